@@ -1,0 +1,1 @@
+//! The shadow build that compiles a workspace against relaysim's facades.

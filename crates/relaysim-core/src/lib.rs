@@ -1,0 +1,1 @@
+//! The executor, virtual clocks and packet network of relaysim.

@@ -1,0 +1,1 @@
+//! The ledger, coordinator and worker of relaysim campaigns.

@@ -1,0 +1,200 @@
+//! Trace events. Tags, discriminants and field widths are stored in bundles: add new ones, never change one.
+//!
+//! Events are numbered from 0 in the order in which they occur. Some have an attachment, a byte string that a
+//! capture receives beside the record.
+
+use crate::record::BitCursor;
+use crate::{AddressId, Endpoint, HostId, SiteId, TaskId, TraceRecord};
+use serde::{Deserialize, Serialize};
+
+/// One event of a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TraceEvent {
+    /// Virtual time since the start of the run.
+    pub time_ns: u64,
+    /// The host on which the event occurred, or [`HostId::NONE`].
+    pub host: HostId,
+    /// What occurred.
+    #[serde(flatten)]
+    pub kind: EventKind,
+}
+
+/// The transport protocol of a packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, strum::Display, strum::FromRepr)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+#[repr(u8)]
+pub enum Protocol {
+    /// A datagram.
+    Udp = 0,
+    /// A segment.
+    Tcp = 1,
+    /// A port-unreachable error. Its source is the endpoint that was unreachable.
+    Icmp = 2,
+}
+
+/// Why a packet was not delivered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, strum::Display, strum::FromRepr)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+#[repr(u8)]
+pub enum DropReason {
+    /// The link's loss probability.
+    LinkLoss = 0,
+    /// A `loss` fault.
+    FaultLoss = 1,
+    /// An `isolate` fault on the source or the destination.
+    Isolated = 2,
+    /// The incarnation to which the packet was sent has died.
+    StaleIncarnation = 3,
+    /// No socket accepts the packet.
+    PortClosed = 4,
+    /// The socket's receive buffer is full.
+    ReceiveBufferFull = 5,
+    /// No host has the destination address.
+    NoRoute = 6,
+}
+
+macro_rules! define_event_kinds {
+    ($($(#[$kind_doc:meta])* $kind:ident = $tag:literal {
+        $($(#[$field_doc:meta])* $field:ident: $type:ty = $width:literal,)*
+    })*) => {
+        /// The type of an event, with its fields.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr, strum::VariantNames)]
+        #[serde(tag = "type", rename_all = "snake_case")]
+        #[strum(serialize_all = "snake_case")]
+        pub enum EventKind {
+            $($(#[$kind_doc])* $kind { $($(#[$field_doc])* $field: $type,)* },)*
+        }
+
+        $(const _: () = assert!(64 + TAG_WIDTH + HOST_WIDTH $(+ $width)* <= 256, "the fields exceed a record");)*
+
+        impl TraceEvent {
+            /// Packs the event into a record.
+            #[inline(always)]
+            pub fn encode(self) -> TraceRecord {
+                let mut cursor = BitCursor::new(TraceRecord::default());
+                cursor.write_field(self.time_ns, 64);
+                cursor.write_field(self.host, HOST_WIDTH);
+                match self.kind {
+                    $(EventKind::$kind { $($field,)* } => {
+                        cursor.write_field($tag as u64, TAG_WIDTH);
+                        $(cursor.write_field($field, $width);)*
+                    })*
+                }
+                cursor.record
+            }
+        }
+
+        impl TraceRecord {
+            /// Unpacks the record. Returns `None` if its tag or a field has an unknown value.
+            pub fn decode(self) -> Option<TraceEvent> {
+                let mut cursor = BitCursor::new(self);
+                let time_ns = cursor.read_field(64)?;
+                let host = cursor.read_field(HOST_WIDTH)?;
+                let kind = match cursor.read_field::<u64>(TAG_WIDTH)? {
+                    $($tag => EventKind::$kind { $($field: cursor.read_field($width)?,)* },)*
+                    _ => return None,
+                };
+                Some(TraceEvent { time_ns, host, kind })
+            }
+        }
+    };
+}
+
+const HOST_WIDTH: usize = 24;
+const TAG_WIDTH: usize = 6;
+
+// Syntax: `Kind = tag { field: Type = width in bits }`.
+define_event_kinds! {
+    /// The set-up function added the host. The attachment is its name.
+    HostDefined = 1 {}
+    /// First use of an IP address. The attachment is its text form.
+    AddressDefined = 2 {
+        /// The new identifier.
+        address: AddressId = 24,
+    }
+    /// First use of a spawn location. The attachment is its file name.
+    SiteDefined = 3 {
+        /// The new identifier.
+        site: SiteId = 20,
+        /// The line in the file.
+        line: u32 = 32,
+    }
+    /// A process started on the host.
+    ProcessStart = 4 {
+        /// The incarnation number, from 1.
+        incarnation: u32 = 32,
+    }
+    /// The host's process was killed, or its main future returned.
+    ProcessExit = 5 {
+        /// The incarnation that ended.
+        incarnation: u32 = 32,
+    }
+    /// A task was spawned.
+    Spawn = 6 {
+        /// Where it was spawned.
+        site: SiteId = 34,
+        /// The new task.
+        task: TaskId = 64,
+    }
+    /// A poll began. `Spawn` and UDP `Send` events that follow on the same host were caused by it.
+    Poll = 7 {
+        /// The incarnation that owns the task.
+        incarnation: u32 = 34,
+        /// The polled task.
+        task: TaskId = 64,
+        /// Where the task was spawned.
+        site: SiteId = 20,
+        /// Index of the event that woke the task: a poll, timer, delivery, fault or process start.
+        cause_index: u64 = 44,
+    }
+    /// A timer expired. The event has no host; the task's next poll names it.
+    Timer = 8 {
+        /// The task that last polled the timer.
+        task: TaskId = 64,
+    }
+    /// A packet was sent. The attachment is its payload.
+    Send = 9 {
+        /// The transport protocol.
+        protocol: Protocol = 2,
+        /// The payload length in bytes.
+        length: u16 = 16,
+        /// The sender.
+        source: Endpoint = 40,
+        /// The addressee.
+        destination: Endpoint = 40,
+        /// A hash of every payload byte.
+        payload_hash: u64 = 64,
+    }
+    /// A packet was accepted by a socket of the host.
+    Delivery = 10 {
+        /// The incarnation that owns the socket.
+        incarnation: u32 = 34,
+        /// Index of the packet's `Send` event.
+        send_index: u64 = 40,
+        /// The host that sent it.
+        source_host: HostId = 24,
+        /// The arrival time that the link drew, before rounding up to the resolution.
+        scheduled_ns: u64 = 64,
+    }
+    /// A packet addressed to the host was dropped.
+    Drop = 11 {
+        /// Why it was dropped.
+        reason: DropReason = 8,
+        /// Index of the packet's `Send` event.
+        send_index: u64 = 40,
+        /// The host that sent it.
+        source_host: HostId = 24,
+    }
+    /// A fault began on the host. The attachment is its text form.
+    FaultStart = 12 {
+        /// Index of the fault in the run's schedule.
+        fault_index: u32 = 32,
+    }
+    /// A fault ended on the host. The attachment is its text form.
+    FaultEnd = 13 {
+        /// Index of the fault in the run's schedule.
+        fault_index: u32 = 32,
+    }
+}

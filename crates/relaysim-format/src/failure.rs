@@ -1,0 +1,104 @@
+//! Why a run failed.
+
+use crate::TaskId;
+use serde::{Deserialize, Serialize};
+
+/// The class of a failure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[derive(strum::Display, strum::EnumString)]
+#[strum(serialize_all = "snake_case")]
+pub enum FailureKind {
+    /// A task or the set-up function panicked.
+    Panic,
+    /// A host or client returned an error.
+    Error,
+    /// An invariant did not hold.
+    Invariant,
+    /// A client was still running at the virtual time limit.
+    Timeout,
+    /// Every task waits and no event is pending.
+    Deadlock,
+    /// Tasks stayed runnable, so virtual time could not advance.
+    Livelock,
+    /// One poll did not return.
+    Hang,
+    /// The process received a fatal signal.
+    Crash,
+    /// The heap exceeded its limit.
+    MemoryLimit,
+    /// The code under test ended the process.
+    ProcessExit,
+    /// The code under test used a kernel socket.
+    RealSocket,
+    /// The code under test read the machine's clock.
+    RealClock,
+    /// The code under test used the machine's resolver.
+    RealNameLookup,
+    /// The code under test started a thread.
+    UnmanagedThread,
+    /// The code under test used an undeclared file.
+    RealFile,
+    /// The code under test started a process.
+    RealProcess,
+    /// The code under test made another system call.
+    RealSyscall,
+    /// A socket or timer of a dead incarnation was used.
+    StaleHandle,
+    /// A dead incarnation changed a static that the next one can read.
+    SharedStatic,
+    /// The code under test called an API that cannot be simulated.
+    Unsupported,
+    /// Two executions of one seed gave different hashes.
+    Nondeterminism,
+}
+
+/// A task, as a failure report names it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskDescription {
+    /// The task's identifier in the trace.
+    pub id: TaskId,
+    /// The name of its host.
+    pub host: String,
+    /// The incarnation that owns it.
+    pub incarnation: u32,
+    /// Where it was spawned, as `file:line`.
+    pub spawn_location: String,
+}
+
+/// The first failure of a run. It occurred at the end of the trace.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    /// The class of the failure.
+    pub kind: FailureKind,
+    /// What happened. It can contain text from the code under test.
+    pub message: String,
+    /// The source location, as `file:line`.
+    pub location: Option<String>,
+    /// What to do about it.
+    pub help: Option<String>,
+    /// The task that was running.
+    pub task: Option<TaskDescription>,
+    /// For a deadlock or timeout: a bounded sample of the waiting tasks, unfinished clients first.
+    pub waiting_tasks: Vec<TaskDescription>,
+    /// Code addresses in the build, innermost frame first.
+    pub backtrace: Vec<u64>,
+}
+
+impl Failure {
+    /// Creates a failure without a location or task.
+    pub fn new(kind: FailureKind, message: impl Into<String>) -> Self {
+        let message = message.into();
+        Self { kind, message, location: None, help: None, task: None, waiting_tasks: Vec::new(), backtrace: Vec::new() }
+    }
+
+    /// Sets the remedy.
+    pub fn with_help(self, help: impl Into<String>) -> Self {
+        Self { help: Some(help.into()), ..self }
+    }
+
+    /// Sets the source location.
+    pub fn with_location(self, location: &std::panic::Location<'_>) -> Self {
+        Self { location: Some(format!("{}:{}", location.file(), location.line())), ..self }
+    }
+}

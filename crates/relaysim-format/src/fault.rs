@@ -1,0 +1,82 @@
+//! Faults and their schedule.
+
+use humantime::format_duration;
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::time::Duration;
+
+/// A disturbance of one or more hosts. Every fault ends by itself, so each can be removed independently.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fault {
+    /// The effect.
+    #[serde(flatten)]
+    pub kind: FaultKind,
+    /// A host name, or a pattern with `*` and `?`. The fault affects every match.
+    pub host: String,
+    /// How long the effect lasts.
+    #[serde(with = "humantime_serde")]
+    pub duration: Duration,
+}
+
+/// The effect of a [`Fault`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum FaultKind {
+    /// See [`Fault::restart`].
+    Restart,
+    /// See [`Fault::loss`].
+    Loss {
+        /// The probability, from 0 to 1, that a packet is dropped.
+        probability: f64,
+    },
+    /// See [`Fault::isolate`].
+    Isolate,
+}
+
+impl Fault {
+    /// Kills the process of `host`, and starts a new incarnation on the same address after `downtime`.
+    pub fn restart(host: impl Into<String>, downtime: Duration) -> Self {
+        Self { kind: FaultKind::Restart, host: host.into(), duration: downtime }
+    }
+
+    /// Drops each packet to or from `host` with `probability`, in addition to the link's own loss.
+    pub fn loss(host: impl Into<String>, probability: f64, duration: Duration) -> Self {
+        Self { kind: FaultKind::Loss { probability }, host: host.into(), duration }
+    }
+
+    /// Drops every packet between `host` and other hosts.
+    pub fn isolate(host: impl Into<String>, duration: Duration) -> Self {
+        Self { kind: FaultKind::Isolate, host: host.into(), duration }
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (host, duration) = (&self.host, format_duration(self.duration));
+        match self.kind {
+            FaultKind::Restart => write!(formatter, "restart {host} (down {duration})"),
+            FaultKind::Loss { probability } => {
+                write!(formatter, "loss {}% on {host} for {duration}", (probability * 100.0) as f32)
+            }
+            FaultKind::Isolate => write!(formatter, "isolate {host} for {duration}"),
+        }
+    }
+}
+
+/// A fault and its start time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScheduledFault {
+    /// Virtual time since the start of the run.
+    #[serde(with = "humantime_serde")]
+    pub at: Duration,
+    /// The fault.
+    #[serde(flatten)]
+    pub fault: Fault,
+}
+
+/// All faults of a run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FaultSchedule {
+    /// Faults that start at the same instant start in this order.
+    pub faults: Vec<ScheduledFault>,
+}

@@ -1,0 +1,88 @@
+//! What a run reports when it ends.
+
+use crate::{Failure, FaultSchedule, TraceHash, TraceRecord};
+use serde::{Deserialize, Serialize};
+use std::net::IpAddr;
+
+/// The deterministic result of one execution.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunSummary {
+    /// How the run ended.
+    pub result: RunResult,
+    /// The hash of the whole trace.
+    pub trace_hash: TraceHash,
+    /// Virtual time at the end.
+    pub end_time_ns: u64,
+    /// Event totals.
+    pub counters: RunCounters,
+    /// The scheduled and generated faults. Running with this schedule gives the same hash.
+    pub schedule: FaultSchedule,
+    /// The number of faults in `schedule` that never started.
+    pub unfired_fault_count: u32,
+    /// The tables that identifiers in `trace` index.
+    pub names: TraceNames,
+    /// The retained part of the trace.
+    pub trace: TraceExcerpt,
+}
+
+/// How a run ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RunResult {
+    /// Every client returned `Ok`.
+    Passed,
+    /// The code under test failed.
+    Failed(Box<Failure>),
+    /// The test, a parameter or the schedule is invalid. This is no verdict.
+    UsageError(String),
+}
+
+/// Event totals of a run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunCounters {
+    /// All trace events.
+    pub event_count: u64,
+    /// Task polls.
+    pub poll_count: u64,
+    /// Timers that were armed, including those that were cancelled or reset afterwards.
+    pub timer_count: u64,
+    /// Packets accepted by a socket.
+    pub delivery_count: u64,
+    /// Packets dropped for any reason.
+    pub drop_count: u64,
+}
+
+/// The tables that trace identifiers index.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TraceNames {
+    /// Host names, by [`HostId`](crate::HostId).
+    pub hosts: Vec<String>,
+    /// IP addresses, by [`AddressId`](crate::AddressId).
+    pub addresses: Vec<IpAddr>,
+    /// Spawn locations as `file:line`, by [`SiteId`](crate::SiteId).
+    pub sites: Vec<String>,
+}
+
+/// The hash of the first `event_count` events.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The length of the hashed prefix.
+    pub event_count: u64,
+    /// Virtual time of the last event of the prefix.
+    pub time_ns: u64,
+    /// The hash of the prefix.
+    pub hash: TraceHash,
+}
+
+/// The bounded part of a trace that every run retains. Replay regenerates the rest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TraceExcerpt {
+    /// Evenly spaced hashes over the whole run.
+    pub checkpoints: Vec<Checkpoint>,
+    /// Fault and process lifecycle events, each with its event index.
+    pub lifecycle_records: Vec<(u64, TraceRecord)>,
+    /// The event index of `final_records[0]`. It is 0 if the whole trace fits in 256 KiB.
+    pub final_start_index: u64,
+    /// The last events of the run.
+    pub final_records: Vec<TraceRecord>,
+}

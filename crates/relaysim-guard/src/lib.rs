@@ -1,0 +1,1 @@
+//! The guarded process of a relaysim run.

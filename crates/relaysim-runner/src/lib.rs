@@ -1,0 +1,1 @@
+//! Supervision, bundles and replay of relaysim runs.

@@ -1,0 +1,1 @@
+//! The API of tokio over the relaysim core.
