@@ -1,0 +1,47 @@
+//! Exit codes, and errors that carry one.
+
+pub(crate) const EXIT_CODE_HELP: &str = "Exit codes:
+  0  every seed passed, or the replay matched its record
+  1  a seed failed
+  2  invalid usage or input
+  3  a trace hash mismatch
+  4  the campaign is incomplete, or the infrastructure failed";
+
+/// The exit code of a command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ExitStatus {
+    /// Every seed passed, or the replay matched its record.
+    Success = 0,
+    /// A seed failed.
+    SeedFailed = 1,
+    /// The usage or an input is invalid.
+    Usage = 2,
+    /// Two executions of one seed gave different trace hashes.
+    HashMismatch = 3,
+    /// The campaign is incomplete, or the infrastructure failed.
+    Incomplete = 4,
+}
+
+/// An error that ends a command. It is printed with its chain of sources.
+#[derive(Debug)]
+pub struct CommandError {
+    /// The exit code.
+    pub status: ExitStatus,
+    /// What happened.
+    pub cause: anyhow::Error,
+}
+
+impl CommandError {
+    /// Creates an error with exit code 2.
+    pub fn from_usage(cause: impl Into<anyhow::Error>) -> Self {
+        Self { status: ExitStatus::Usage, cause: cause.into() }
+    }
+
+    /// Creates an error with exit code 4.
+    pub fn from_infrastructure(cause: impl Into<anyhow::Error>) -> Self {
+        Self { status: ExitStatus::Incomplete, cause: cause.into() }
+    }
+}
+
+/// The result of a subcommand.
+pub type CommandResult<T = ExitStatus> = Result<T, CommandError>;
