@@ -1,0 +1,57 @@
+//! What the harness passes to the guard.
+
+use relaysim_format::Failure;
+use std::time::Duration;
+
+/// The configuration of a guarded run.
+#[derive(Clone, Debug)]
+pub struct GuardOptions {
+    /// Seeds the entropy that [`Hooks::fill_entropy`] does not supply, and process-wide hashers.
+    pub seed: u64,
+    /// The size of the run heap at which the run fails with `memory_limit`.
+    pub memory_limit_bytes: u64,
+    /// The CPU time without a change of [`Hooks::get_progress`] after which the run fails with `hang`.
+    pub hang_cpu_timeout: Duration,
+    /// The only environment variables that the run can read.
+    pub environment: Vec<(String, String)>,
+    /// Callbacks into the simulator.
+    pub hooks: Hooks,
+}
+
+/// Callbacks into the simulator. All of them are called on the run's thread.
+#[derive(Clone, Copy, Debug)]
+pub struct Hooks {
+    /// Fills the buffer from the current random stream. On `false` the guard uses its own seeded stream.
+    pub fill_entropy: fn(&mut [u8]) -> bool,
+    /// Reads the virtual clocks. On `None` the run fails with `real_clock`.
+    pub read_clocks: fn() -> Option<ClockReading>,
+    /// Passes the current host's name to the callback. Outside a host it does not call the callback.
+    pub with_host_name: fn(HostNameCallback<'_>),
+    /// Receives what the code under test writes to file descriptors 1 and 2. It runs on the side heap.
+    pub on_output: fn(OutputStream, &[u8]),
+    /// Returns a value that changes while the run advances. It must be async-signal-safe.
+    pub get_progress: fn() -> u64,
+    /// Reports a fatal failure and calls [`exit`](crate::exit). It runs on the side heap, possibly in a signal handler.
+    pub on_failure: fn(Failure) -> !,
+}
+
+/// The virtual clocks of the current host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClockReading {
+    /// The value of `CLOCK_MONOTONIC`.
+    pub monotonic_ns: u64,
+    /// The value of `CLOCK_REALTIME`, since the Unix epoch.
+    pub wall_ns: u64,
+}
+
+/// A standard stream of the code under test.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OutputStream {
+    /// File descriptor 1.
+    Stdout,
+    /// File descriptor 2.
+    Stderr,
+}
+
+/// Receives the name of the current host.
+pub type HostNameCallback<'a> = &'a mut dyn FnMut(&str);
