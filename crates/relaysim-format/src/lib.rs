@@ -3,16 +3,29 @@
 //! This crate is linked into every run, so it must not depend on tokio.
 #![forbid(unsafe_code)]
 
+mod build_id;
+#[cfg(feature = "storage")]
+mod bundle;
 mod event;
 mod failure;
 mod fault;
 mod identifier;
+pub mod protocol;
 mod record;
+mod request;
+#[cfg(feature = "storage")]
+mod schedule_file;
 mod summary;
 
+pub use build_id::BuildId;
+#[cfg(feature = "storage")]
+pub use bundle::{Bundle, BundleError, MAX_BUNDLE_BYTES};
 pub use event::{DropReason, EventKind, Protocol, TraceEvent};
 pub use failure::{Failure, FailureKind, TaskDescription};
 pub use fault::{Fault, FaultKind, FaultSchedule, ScheduledFault};
 pub use identifier::{AddressId, Endpoint, HostId, SiteId, TaskId, TraceHash};
 pub use record::TraceRecord;
+pub use request::{Capture, EventWindow, RunRequest, RunSpec};
+#[cfg(feature = "storage")]
+pub use schedule_file::{ScheduleError, format_schedule, parse_schedule};
 pub use summary::{Checkpoint, RunCounters, RunResult, RunSummary, TraceExcerpt, TraceNames};

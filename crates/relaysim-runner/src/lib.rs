@@ -1,1 +1,16 @@
-//! Supervision, bundles and replay of relaysim runs.
+//! Executes runs as child processes, stores their builds, and replays their bundles. All functions block.
+#![forbid(unsafe_code)]
+
+mod child;
+mod executable;
+mod log_tail;
+mod render;
+mod storage;
+
+pub use child::Cancellation;
+pub use executable::{AttemptError, Executable, Execution, RunnerCommand};
+pub use relaysim_format::format_schedule;
+pub use render::{escape_control_characters, format_count, format_virtual_time, render_failure, render_log_line};
+pub use storage::{
+    StorageError, archive_build, find_build, get_build_path, read_bundle, read_schedule, verify_build, write_durably,
+};

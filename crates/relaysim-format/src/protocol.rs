@@ -1,0 +1,204 @@
+//! The protocol between the runner and a run's process.
+//!
+//! Each direction starts with [`PREAMBLE`] and continues with frames: a tag byte, a 32-bit payload length and the
+//! payload. Integers are little-endian. Standard input carries one request. Standard output carries log lines, events
+//! and checkpoints, and ends with the summary. Only these two streams are used, so an emulator or a container can wrap
+//! the process.
+
+use crate::{Checkpoint, RunRequest, RunSummary, TraceRecord};
+use serde::{Deserialize, Serialize};
+use std::io::{self, BufRead, Read, Write};
+
+/// Makes a build print its test names as a JSON array.
+pub const LIST_ARGUMENT: &str = "--relaysim-list";
+/// Makes a build execute the request on its standard input.
+pub const RUN_ARGUMENT: &str = "--relaysim-run";
+/// The first line in each direction. It ends with the protocol version.
+pub const PREAMBLE: &str = "relaysim-protocol 1\n";
+/// The largest payload of a frame.
+pub const MAX_FRAME_BYTES: usize = 64 << 20;
+
+const PREAMBLE_PREFIX: &str = "relaysim-protocol ";
+const MAX_BYTES_BEFORE_PREAMBLE: u64 = 1 << 20;
+const RECORD_BYTES: usize = size_of::<TraceRecord>();
+
+#[derive(Clone, Copy, Debug, PartialEq, strum::FromRepr)]
+#[repr(u8)]
+pub(crate) enum Tag {
+    Request = 1,
+    Log = 2,
+    Event = 3,
+    Checkpoint = 4,
+    Summary = 5,
+    BundleHeader = 6,
+}
+
+/// A line that the code under test wrote to standard output or standard error.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogLine {
+    /// Virtual time of the write.
+    pub time_ns: u64,
+    /// The number of events before the write.
+    pub event_count: u64,
+    /// The name of the host. It is empty for the set-up function.
+    pub host: String,
+    /// The line, without its terminator.
+    pub text: String,
+}
+
+/// A streamed trace event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CapturedEvent<'a> {
+    /// The event's index in the trace.
+    pub index: u64,
+    /// The encoded event.
+    pub record: TraceRecord,
+    /// The attachment that the event's kind defines.
+    pub attachment: &'a [u8],
+}
+
+/// A message from a run's process.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Frame<'a> {
+    /// Output of the code under test.
+    Log(LogLine),
+    /// An event that the request's capture selects.
+    Event(CapturedEvent<'a>),
+    /// The hash of a trace prefix, if the request asked for checkpoints.
+    Checkpoint(Checkpoint),
+    /// The last frame. Without it the attempt failed.
+    Summary(Box<RunSummary>),
+}
+
+impl<'a> Frame<'a> {
+    /// Encodes the frame.
+    pub fn write_to(&self, output: &mut impl Write) -> io::Result<()> {
+        match self {
+            Self::Log(line) => write_json(output, Tag::Log, line),
+            Self::Event(event) => write_payload(
+                output,
+                Tag::Event,
+                &[&event.index.to_le_bytes(), event.record.0.map(u64::to_le_bytes).as_flattened(), event.attachment],
+            ),
+            Self::Checkpoint(checkpoint) => write_json(output, Tag::Checkpoint, checkpoint),
+            Self::Summary(summary) => write_summary(output, summary),
+        }
+    }
+
+    /// Decodes the next frame, whose payload is stored in `buffer`.
+    pub fn read_from(input: &mut impl Read, buffer: &'a mut Vec<u8>) -> io::Result<Self> {
+        let tag = read_payload(input, buffer)?;
+        let mut payload = buffer.as_slice();
+        Ok(match tag {
+            Tag::Log => Self::Log(serde_json::from_slice(payload)?),
+            Tag::Event => {
+                let index = u64::from_le_bytes(read_array(&mut payload)?);
+                let record = decode_record(&read_array(&mut payload)?);
+                Self::Event(CapturedEvent { index, record, attachment: payload })
+            }
+            Tag::Checkpoint => Self::Checkpoint(serde_json::from_slice(payload)?),
+            Tag::Summary => Self::Summary(Box::new(decode_summary(payload)?)),
+            Tag::Request | Tag::BundleHeader => return Err(create_data_error(format!("unexpected {tag:?} frame"))),
+        })
+    }
+}
+
+/// Consumes the preamble, and any text that a wrapper command or a constructor printed before it.
+pub fn read_preamble(input: &mut impl BufRead) -> io::Result<()> {
+    for line in input.take(MAX_BYTES_BEFORE_PREAMBLE).split(b'\n') {
+        let line = line?;
+        let line = String::from_utf8_lossy(&line);
+        if let Some(offset) = line.find(PREAMBLE_PREFIX) {
+            let (actual, expected) = (&line[offset..], PREAMBLE.trim_end());
+            if actual == expected {
+                return Ok(());
+            }
+            return Err(create_data_error(format!(
+                "expected {expected:?}, received {actual:?}; use the same version of the relaysim crate and CLI"
+            )));
+        }
+    }
+    Err(io::Error::new(io::ErrorKind::UnexpectedEof, "no relaysim protocol preamble"))
+}
+
+/// Writes the whole standard input of a run.
+pub fn write_request(output: &mut impl Write, request: &RunRequest) -> io::Result<()> {
+    output.write_all(PREAMBLE.as_bytes())?;
+    write_json(output, Tag::Request, request)
+}
+
+/// Reads the output of [`write_request`].
+pub fn read_request(input: &mut impl BufRead) -> io::Result<RunRequest> {
+    read_preamble(input)?;
+    Ok(serde_json::from_slice(&read_expected_payload(input, Tag::Request)?)?)
+}
+
+/// Writes a summary frame: the JSON's length, the JSON without the final records, and those records as raw bytes.
+pub fn write_summary(output: &mut impl Write, summary: &RunSummary) -> io::Result<()> {
+    let mut summary = summary.clone();
+    let records = std::mem::take(&mut summary.trace.final_records);
+    let records: Vec<_> = records.into_iter().map(|record| record.0.map(u64::to_le_bytes)).collect();
+    let json = serde_json::to_vec(&summary)?;
+    let json_length = (json.len() as u32).to_le_bytes();
+    write_payload(output, Tag::Summary, &[&json_length, &json, records.as_flattened().as_flattened()])
+}
+
+pub(crate) fn decode_summary(mut payload: &[u8]) -> io::Result<RunSummary> {
+    let json_length = u32::from_le_bytes(read_array(&mut payload)?) as usize;
+    let parts = payload.split_at_checked(json_length).map(|(json, records)| (json, records.as_chunks()));
+    let Some((json, (records, []))) = parts else {
+        return Err(create_data_error(format!("invalid JSON length {json_length} in a summary frame")));
+    };
+    let mut summary: RunSummary = serde_json::from_slice(json)?;
+    summary.trace.final_records = records.iter().map(decode_record).collect();
+    Ok(summary)
+}
+
+fn decode_record(bytes: &[u8; RECORD_BYTES]) -> TraceRecord {
+    let (words, _) = bytes.as_chunks();
+    TraceRecord(std::array::from_fn(|index| u64::from_le_bytes(words[index])))
+}
+
+pub(crate) fn write_json(output: &mut impl Write, tag: Tag, value: &impl Serialize) -> io::Result<()> {
+    write_payload(output, tag, &[&serde_json::to_vec(value)?])
+}
+
+fn write_payload(output: &mut impl Write, tag: Tag, parts: &[&[u8]]) -> io::Result<()> {
+    let length = check_length(parts.iter().map(|part| part.len()).sum())?;
+    output.write_all(&[tag as u8])?;
+    output.write_all(&(length as u32).to_le_bytes())?;
+    parts.iter().try_for_each(|part| output.write_all(part))
+}
+
+pub(crate) fn read_expected_payload(input: &mut impl Read, expected: Tag) -> io::Result<Vec<u8>> {
+    let mut payload = Vec::new();
+    match read_payload(input, &mut payload)? {
+        tag if tag == expected => Ok(payload),
+        tag => Err(create_data_error(format!("expected a {expected:?} frame, found {tag:?}"))),
+    }
+}
+
+fn read_payload(input: &mut impl Read, payload: &mut Vec<u8>) -> io::Result<Tag> {
+    let [tag, length @ ..] = read_array::<5>(input)?;
+    let tag = Tag::from_repr(tag).ok_or_else(|| create_data_error(format!("unknown frame tag {tag}")))?;
+    payload.resize(check_length(u32::from_le_bytes(length) as usize)?, 0);
+    input.read_exact(payload)?;
+    Ok(tag)
+}
+
+fn check_length(length: usize) -> io::Result<usize> {
+    if length > MAX_FRAME_BYTES {
+        return Err(create_data_error(format!("a frame of {length} bytes exceeds the limit of {MAX_FRAME_BYTES}")));
+    }
+    Ok(length)
+}
+
+pub(crate) fn read_array<const LENGTH: usize>(input: &mut impl Read) -> io::Result<[u8; LENGTH]> {
+    let mut bytes = [0; LENGTH];
+    input.read_exact(&mut bytes)?;
+    Ok(bytes)
+}
+
+fn create_data_error(message: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message)
+}

@@ -1,0 +1,67 @@
+//! The input of a run.
+
+use crate::FaultSchedule;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+/// Everything besides the build that determines a trace hash.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RunSpec {
+    /// The test's module path without the crate name, as libtest prints it.
+    pub test: String,
+    /// The root of all random streams.
+    pub seed: u64,
+    /// The values of `--parameter`.
+    pub parameters: BTreeMap<String, String>,
+    /// If set, replaces the faults of the set-up function.
+    pub schedule: Option<FaultSchedule>,
+}
+
+/// One execution of a [`RunSpec`]. Only `spec` affects the trace.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunRequest {
+    /// What to run.
+    pub spec: RunSpec,
+    /// The CPU time within one poll after which the execution ends with a `hang` failure.
+    pub hang_timeout: Duration,
+    /// What to stream besides the log.
+    pub capture: Capture,
+}
+
+impl RunRequest {
+    /// The default of `hang_timeout`.
+    pub const DEFAULT_HANG_TIMEOUT: Duration = Duration::from_secs(5);
+
+    /// Creates a request that captures nothing.
+    pub fn new(spec: RunSpec) -> Self {
+        Self { spec, hang_timeout: Self::DEFAULT_HANG_TIMEOUT, capture: Capture::default() }
+    }
+}
+
+/// The parts of the trace that a run streams.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capture {
+    /// The events to stream. Events that define a host, address or site are streamed outside the window too.
+    pub events: Option<EventWindow>,
+    /// Whether `Send` events carry their payload.
+    pub payloads: bool,
+    /// Whether to stream the hash after every 128 events.
+    pub checkpoints: bool,
+}
+
+/// Selects the events that lie in both ranges. The default selects all events.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EventWindow {
+    /// Event indices.
+    pub indices: Range<u64>,
+    /// Virtual times.
+    pub times_ns: Range<u64>,
+}
+
+impl Default for EventWindow {
+    fn default() -> Self {
+        Self { indices: 0..u64::MAX, times_ns: 0..u64::MAX }
+    }
+}

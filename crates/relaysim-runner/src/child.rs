@@ -1,0 +1,149 @@
+//! A child process whose three pipes one thread serves.
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Pid, Signal, kill_process_group};
+use std::io::{self, Read, Write};
+use std::os::unix::process::CommandExt;
+use std::process::{Child, ChildStdout, Command, ExitStatus, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+const CANCELLATION_POLL_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
+const STDERR_TAIL_BYTES: usize = 4096;
+const SPAWN_RETRY_COUNT: u32 = 500;
+const SPAWN_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A flag that kills the executions that were started with it. Clones share the flag.
+#[derive(Clone, Debug, Default)]
+pub struct Cancellation(Arc<AtomicBool>);
+
+impl Cancellation {
+    /// Creates a flag that is not set.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Sets the flag.
+    pub fn cancel(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns whether the flag is set.
+    pub fn is_cancelled(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+/// Reads the child's standard output, and meanwhile writes its input and drains its standard error.
+/// Dropping it kills the child's process group.
+pub(crate) struct SupervisedChild<'a> {
+    child: Child,
+    stdout: ChildStdout,
+    pending_input: &'a [u8],
+    stderr_tail: Vec<u8>,
+    cancellation: &'a Cancellation,
+    is_reaped: bool,
+}
+
+impl<'a> SupervisedChild<'a> {
+    pub(crate) fn spawn(command: &mut Command, input: &'a [u8], cancellation: &'a Cancellation) -> io::Result<Self> {
+        // A separate process group keeps the terminal's signals away from the run, and includes a wrapper's children.
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).process_group(0);
+        let mut child = spawn_with_retry(command)?;
+        let stdout = child.stdout.take().expect("stdout is piped");
+        let supervised =
+            Self { child, stdout, pending_input: input, stderr_tail: Vec::new(), cancellation, is_reaped: false };
+        rustix::io::ioctl_fionbio(supervised.child.stdin.as_ref().expect("stdin is piped"), true)?;
+        Ok(supervised)
+    }
+
+    /// Waits for the end of the output and the process. Returns the exit status and the end of standard error.
+    pub(crate) fn wait_for_exit(mut self) -> io::Result<(ExitStatus, String)> {
+        if self.read(&mut [0])? != 0 {
+            self.kill_group();
+        }
+        let status = self.child.wait()?;
+        self.is_reaped = true;
+        Ok((status, String::from_utf8_lossy(&self.stderr_tail).trim().to_owned()))
+    }
+
+    fn kill_group(&self) {
+        // The call fails only if the group has already exited.
+        let _ = kill_process_group(Pid::from_child(&self.child), Signal::KILL);
+    }
+
+    /// Returns the readiness of standard input, output and error.
+    fn poll_pipes(&self) -> io::Result<[bool; 3]> {
+        let pipes = [
+            self.child.stdin.as_ref().map(|pipe| PollFd::new(pipe, PollFlags::OUT)),
+            Some(PollFd::new(&self.stdout, PollFlags::IN)),
+            self.child.stderr.as_ref().map(|pipe| PollFd::new(pipe, PollFlags::IN)),
+        ];
+        let mut open_pipes: Vec<_> = pipes.iter().flatten().cloned().collect();
+        rustix::io::retry_on_intr(|| poll(&mut open_pipes, Some(&CANCELLATION_POLL_INTERVAL)))?;
+        let mut readiness = open_pipes.iter().map(|pipe| !pipe.revents().is_empty());
+        Ok(pipes.map(|pipe| pipe.is_some() && readiness.next() == Some(true)))
+    }
+
+    fn write_input(&mut self) -> io::Result<()> {
+        let Some(stdin) = &mut self.child.stdin else { return Ok(()) };
+        match stdin.write(self.pending_input) {
+            Ok(length) => self.pending_input = &self.pending_input[length..],
+            // The exit status explains why the child did not read its input.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => self.pending_input = &[],
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            Err(error) => return Err(error),
+        }
+        if self.pending_input.is_empty() {
+            self.child.stdin = None;
+        }
+        Ok(())
+    }
+
+    fn read_stderr(&mut self) -> io::Result<()> {
+        let Some(stderr) = &mut self.child.stderr else { return Ok(()) };
+        let mut buffer = [0; STDERR_TAIL_BYTES];
+        match stderr.read(&mut buffer)? {
+            0 => self.child.stderr = None,
+            length => self.stderr_tail.extend(&buffer[..length]),
+        }
+        self.stderr_tail.drain(..self.stderr_tail.len().saturating_sub(STDERR_TAIL_BYTES));
+        Ok(())
+    }
+}
+
+impl Read for SupervisedChild<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while !self.cancellation.is_cancelled() {
+            match self.poll_pipes()? {
+                [true, _, _] => self.write_input()?,
+                [_, _, true] => self.read_stderr()?,
+                [_, true, _] => return self.stdout.read(buffer),
+                _ => {}
+            }
+        }
+        Err(io::Error::other("the execution was cancelled"))
+    }
+}
+
+impl Drop for SupervisedChild<'_> {
+    fn drop(&mut self) {
+        if !self.is_reaped {
+            self.kill_group();
+            let _ = self.child.wait();
+        }
+    }
+}
+
+/// A child that another thread is starting holds a copy of every descriptor until its `exec`. If one of them is a
+/// build that was just written, executing that build fails with `ETXTBSY` until then.
+fn spawn_with_retry(command: &mut Command) -> io::Result<Child> {
+    for _ in 0..SPAWN_RETRY_COUNT {
+        match command.spawn() {
+            Err(error) if error.kind() == io::ErrorKind::ExecutableFileBusy => std::thread::sleep(SPAWN_RETRY_INTERVAL),
+            result => return result,
+        }
+    }
+    command.spawn()
+}

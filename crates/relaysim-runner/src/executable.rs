@@ -1,0 +1,181 @@
+//! The runner's end of the run protocol.
+
+use crate::child::{Cancellation, SupervisedChild};
+use crate::escape_control_characters;
+use crate::log_tail::LogTail;
+use relaysim_format::protocol::{self, Frame, LogLine};
+use relaysim_format::{RunRequest, RunSummary};
+use std::io::{self, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus, Stdio};
+use std::str::FromStr;
+use std::time::{Duration, Instant};
+
+const READ_BUFFER_BYTES: usize = 64 << 10;
+
+/// A command that wraps a run's process, such as `qemu-x86_64 -cpu Nehalem`. It is split into words as by a shell.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RunnerCommand {
+    program: String,
+    arguments: Vec<String>,
+}
+
+impl FromStr for RunnerCommand {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let words = shlex::split(text).ok_or("the runner command has an unterminated quotation or escape")?;
+        let (program, arguments) = words.split_first().ok_or("the runner command is empty")?;
+        Ok(Self { program: program.clone(), arguments: arguments.to_vec() })
+    }
+}
+
+/// A completed execution.
+#[derive(Clone, Debug)]
+pub struct Execution {
+    /// The deterministic outcome.
+    pub summary: RunSummary,
+    /// The last 128 KiB of output.
+    pub log_tail: Vec<LogLine>,
+    /// The time from the start of the process to its exit.
+    pub wall_time: Duration,
+}
+
+/// An attempt that produced no summary. It is no verdict on the seed.
+#[derive(Debug, thiserror::Error)]
+pub enum AttemptError {
+    /// The [`Cancellation`] was set.
+    #[error("the execution was cancelled")]
+    Cancelled,
+    /// The process could not be started.
+    #[error("cannot execute {program}: {error}")]
+    Spawn {
+        /// The build or the runner command.
+        program: PathBuf,
+        /// The cause.
+        error: io::Error,
+    },
+    /// The process ended early, for example by `SIGKILL`.
+    #[error("the process ended without a result ({status}){}", format_stderr(.stderr))]
+    NoSummary {
+        /// How it ended.
+        status: ExitStatus,
+        /// The end of its standard error.
+        stderr: String,
+    },
+    /// The output is invalid, or a pipe failed.
+    #[error("cannot read the output of the run: {0}")]
+    Protocol(io::Error),
+}
+
+fn format_stderr(stderr: &str) -> String {
+    if stderr.is_empty() { String::new() } else { format!(": {}", escape_control_characters(stderr)) }
+}
+
+/// A build on this machine, and the way to start it.
+#[derive(Clone, Debug)]
+pub struct Executable {
+    path: PathBuf,
+    runner: Option<RunnerCommand>,
+}
+
+impl Executable {
+    /// Refers to the build at `path`.
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        // A bare file name would be searched in PATH.
+        Self { path: Path::new(".").join(path.into()), runner: None }
+    }
+
+    /// Sets the command that wraps each process.
+    pub fn with_runner(self, runner: Option<RunnerCommand>) -> Self {
+        Self { runner, ..self }
+    }
+
+    /// The path of the build.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Returns the sorted names of the build's tests.
+    pub fn list_tests(&self) -> Result<Vec<String>, AttemptError> {
+        let mut command = self.create_command(protocol::LIST_ARGUMENT);
+        let output = command.stdin(Stdio::null()).output().map_err(|error| create_spawn_error(&command, error))?;
+        if !output.status.success() {
+            let stderr = String::from_utf8_lossy(&output.stderr).trim().to_owned();
+            return Err(AttemptError::NoSummary { status: output.status, stderr });
+        }
+        // A wrapper command or a constructor can print before the list.
+        let stdout = String::from_utf8_lossy(&output.stdout);
+        let names = stdout.lines().rev().find_map(|line| serde_json::from_str(line).ok());
+        names.ok_or_else(|| AttemptError::Protocol(io::Error::other("the process printed no list of tests")))
+    }
+
+    /// Executes `request` in a fresh process.
+    pub fn execute(&self, request: &RunRequest, cancellation: &Cancellation) -> Result<Execution, AttemptError> {
+        self.execute_streaming(request, cancellation, |_| {})
+    }
+
+    /// Like [`execute`](Self::execute), and passes each frame before the summary to `on_frame`.
+    /// A slow callback blocks the run, so memory use is bounded.
+    pub fn execute_streaming(
+        &self,
+        request: &RunRequest,
+        cancellation: &Cancellation,
+        mut on_frame: impl FnMut(&Frame<'_>),
+    ) -> Result<Execution, AttemptError> {
+        let convert_error =
+            |error| if cancellation.is_cancelled() { AttemptError::Cancelled } else { AttemptError::Protocol(error) };
+        let mut input = Vec::new();
+        protocol::write_request(&mut input, request).map_err(convert_error)?;
+
+        let start_time = Instant::now();
+        let mut command = self.create_command(protocol::RUN_ARGUMENT);
+        let mut child = SupervisedChild::spawn(&mut command, &input, cancellation)
+            .map_err(|error| create_spawn_error(&command, error))?;
+        let output = match read_frames(&mut child, &mut on_frame) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => None,
+            result => Some(result.map_err(convert_error)?),
+        };
+        let (status, stderr) = child.wait_for_exit().map_err(convert_error)?;
+        let wall_time = start_time.elapsed();
+        let (summary, log_tail) = output.ok_or(AttemptError::NoSummary { status, stderr })?;
+        Ok(Execution { summary, log_tail, wall_time })
+    }
+
+    fn create_command(&self, argument: &str) -> Command {
+        let mut command;
+        if let Some(runner) = &self.runner {
+            // A wrapper needs its own variables, such as PATH. The harness clears whatever reaches the run.
+            command = Command::new(&runner.program);
+            command.args(&runner.arguments).arg(&self.path);
+        } else {
+            command = Command::new(&self.path);
+            command.env_clear();
+        }
+        command.arg(argument);
+        command
+    }
+}
+
+fn create_spawn_error(command: &Command, error: io::Error) -> AttemptError {
+    AttemptError::Spawn { program: command.get_program().into(), error }
+}
+
+fn read_frames(
+    child: &mut SupervisedChild<'_>,
+    on_frame: &mut dyn FnMut(&Frame<'_>),
+) -> io::Result<(RunSummary, Vec<LogLine>)> {
+    let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, child);
+    protocol::read_preamble(&mut reader)?;
+    let (mut buffer, mut log_tail) = (Vec::new(), LogTail::default());
+    loop {
+        let frame = Frame::read_from(&mut reader, &mut buffer)?;
+        if let Frame::Summary(summary) = frame {
+            return Ok((*summary, log_tail.into_lines()));
+        }
+        on_frame(&frame);
+        if let Frame::Log(line) = frame {
+            log_tail.push(line);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! The terminal form of failures and log lines.
+
+use relaysim_format::protocol::LogLine;
+use relaysim_format::{EventKind, Failure, RunResult, RunSpec, RunSummary, TaskDescription};
+
+const MAX_FAULT_COUNT: usize = 3;
+const MAX_WAITING_TASK_COUNT: usize = 8;
+
+/// Describes a failed run, without a final newline. `replay_target` is the path or URL of its bundle.
+pub fn render_failure(spec: &RunSpec, summary: &RunSummary, replay_target: Option<&str>) -> String {
+    let mut lines = vec![format!(
+        "FAIL {} seed {} at {} (event {})",
+        spec.test,
+        spec.seed,
+        format_virtual_time(summary.end_time_ns),
+        format_count(summary.counters.event_count),
+    )];
+    match &summary.result {
+        RunResult::Failed(failure) => describe_failure(failure, &mut lines),
+        RunResult::UsageError(message) => lines.push(format!("error: {message}")),
+        RunResult::Passed => {}
+    }
+    let faults = describe_last_faults(summary);
+    if !faults.is_empty() {
+        lines.push(format!("last faults: {}", faults.join("; ")));
+    }
+    if let Some(target) = replay_target {
+        lines.push(format!("replay: relaysim replay {}", shlex::try_quote(target).unwrap_or(target.into())));
+    }
+    let lines: Vec<_> = lines.iter().map(|line| escape_control_characters(line).replace('\n', "\n    ")).collect();
+    lines.join("\n  ")
+}
+
+fn describe_failure(failure: &Failure, lines: &mut Vec<String>) {
+    lines.push(format!("error[{}]: {}", failure.kind, failure.message));
+    let origin: Vec<_> = failure.location.iter().cloned().chain(failure.task.iter().map(describe_task)).collect();
+    if !origin.is_empty() {
+        lines.push(format!("  --> {}", origin.join(", ")));
+    }
+    for task in failure.waiting_tasks.iter().take(MAX_WAITING_TASK_COUNT) {
+        lines.push(format!("waiting: {}", describe_task(task)));
+    }
+    if failure.waiting_tasks.len() > MAX_WAITING_TASK_COUNT {
+        lines.push("waiting: further tasks omitted".into());
+    }
+    lines.extend(failure.help.iter().map(|help| format!("help: {help}")));
+}
+
+fn describe_task(task: &TaskDescription) -> String {
+    format!("host {} (incarnation {}), task spawned at {}", task.host, task.incarnation, task.spawn_location)
+}
+
+/// Lists the faults that started last, latest first.
+fn describe_last_faults(summary: &RunSummary) -> Vec<String> {
+    let events = summary.trace.lifecycle_records.iter().rev().filter_map(|(_, record)| record.decode());
+    let mut starts: Vec<_> = events
+        .filter_map(|event| match event.kind {
+            EventKind::FaultStart { fault_index } => Some((event.time_ns, fault_index as usize)),
+            _ => None,
+        })
+        .collect();
+    // A fault with a host pattern has one event per host.
+    starts.dedup();
+    let describe_start = |(time_ns, index): (u64, usize)| {
+        Some(format!("{} {}", format_virtual_time(time_ns), summary.schedule.faults.get(index)?.fault))
+    };
+    starts.into_iter().filter_map(describe_start).take(MAX_FAULT_COUNT).collect()
+}
+
+/// Prefixes a log line with its virtual time and host.
+pub fn render_log_line(line: &LogLine) -> String {
+    let host = if line.host.is_empty() { "set-up" } else { &line.host };
+    // Log formatters emit colour sequences whether or not their output is a terminal.
+    let text = anstream::adapter::strip_str(&line.text);
+    escape_control_characters(&format!("[{:>9} {host}] {text}", format_virtual_time(line.time_ns)))
+}
+
+/// Formats a time in seconds, with 3, 6 or 9 decimals as its precision requires.
+pub fn format_virtual_time(time_ns: u64) -> String {
+    let (seconds, nanoseconds) = (time_ns / 1_000_000_000, time_ns % 1_000_000_000);
+    if nanoseconds.is_multiple_of(1_000_000) {
+        format!("{seconds}.{:03}s", nanoseconds / 1_000_000)
+    } else if nanoseconds.is_multiple_of(1_000) {
+        format!("{seconds}.{:06}s", nanoseconds / 1_000)
+    } else {
+        format!("{seconds}.{nanoseconds:09}s")
+    }
+}
+
+/// Formats a number with thousands separators.
+pub fn format_count(count: u64) -> String {
+    if count < 1_000 { count.to_string() } else { format!("{},{:03}", format_count(count / 1_000), count % 1_000) }
+}
+
+/// Escapes control characters other than newline and tab, so that text from a run cannot control a terminal.
+pub fn escape_control_characters(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        if character.is_control() && !matches!(character, '\n' | '\t') {
+            escaped.extend(character.escape_default());
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
+}

@@ -1,0 +1,120 @@
+//! Builds, bundles and schedules on disk.
+//!
+//! An output directory holds each build at `builds/<build ID>`. A bundle anywhere below that directory finds it.
+
+use relaysim_format::{BuildId, Bundle, BundleError, FaultSchedule, MAX_BUNDLE_BYTES, ScheduleError, parse_schedule};
+use std::fs::{self, File, Permissions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+const MAX_BUILD_BYTES: u64 = 4 << 30;
+const MAX_SCHEDULE_BYTES: u64 = 16 << 20;
+
+/// Why a file cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each message describes its variant and fields")]
+pub enum StorageError {
+    #[error("cannot read {path}: {error}")]
+    Read { path: PathBuf, error: io::Error },
+    #[error("cannot write {path}: {error}")]
+    Write { path: PathBuf, error: io::Error },
+    #[error("{path} exceeds the size limit of {} MiB", .limit_bytes >> 20)]
+    TooLarge { path: PathBuf, limit_bytes: u64 },
+    #[error("{path}:{error}")]
+    InvalidSchedule { path: PathBuf, error: ScheduleError },
+    #[error("{path}: {error}")]
+    InvalidBundle { path: PathBuf, error: BundleError },
+    #[error(
+        "the build of {bundle_path} is missing: copy builds/{build_id} from the campaign's output directory into \
+         the bundle's directory or one of its ancestors"
+    )]
+    MissingBuild { bundle_path: PathBuf, build_id: BuildId },
+    #[error(
+        "the build {path} is truncated, modified or a different build: its digest is {actual}, expected {expected}"
+    )]
+    BuildMismatch { path: PathBuf, expected: BuildId, actual: BuildId },
+}
+
+/// Reads a schedule file.
+pub fn read_schedule(path: &Path) -> Result<FaultSchedule, StorageError> {
+    let text = io::read_to_string(read_bounded(path, MAX_SCHEDULE_BYTES)?.as_slice())
+        .map_err(|error| StorageError::Read { path: path.into(), error })?;
+    parse_schedule(&text).map_err(|error| StorageError::InvalidSchedule { path: path.into(), error })
+}
+
+/// Reads and verifies a bundle file.
+pub fn read_bundle(path: &Path) -> Result<Bundle, StorageError> {
+    Bundle::decode(&read_bounded(path, MAX_BUNDLE_BYTES as u64)?)
+        .map_err(|error| StorageError::InvalidBundle { path: path.into(), error })
+}
+
+/// Returns the path at which `output_directory` stores a build.
+pub fn get_build_path(output_directory: &Path, build_id: BuildId) -> PathBuf {
+    output_directory.join("builds").join(build_id.to_string())
+}
+
+/// Durably copies `executable` into `output_directory`, replacing a damaged copy. Returns its ID and its new path.
+pub fn archive_build(executable: &Path, output_directory: &Path) -> Result<(BuildId, PathBuf), StorageError> {
+    let contents = read_bounded(executable, MAX_BUILD_BYTES)?;
+    let build_id = BuildId::compute(&contents);
+    let path = get_build_path(output_directory, build_id);
+    replace_file(&path, &contents, 0o777).map_err(|error| StorageError::Write { path: path.clone(), error })?;
+    Ok((build_id, path))
+}
+
+/// Returns the path of the build in the nearest ancestor of `bundle_path` that has it. See also [`verify_build`].
+pub fn find_build(bundle_path: &Path, build_id: BuildId) -> Result<PathBuf, StorageError> {
+    let resolved_path =
+        bundle_path.canonicalize().map_err(|error| StorageError::Read { path: bundle_path.into(), error })?;
+    let mut candidates = resolved_path.ancestors().skip(1).map(|directory| get_build_path(directory, build_id));
+    candidates
+        .find(|path| path.is_file())
+        .ok_or_else(|| StorageError::MissingBuild { bundle_path: bundle_path.into(), build_id })
+}
+
+/// Checks that the file at `path` has the digest `expected`, and restores the execute permission if a copy lost it.
+pub fn verify_build(path: &Path, expected: BuildId) -> Result<(), StorageError> {
+    let actual = BuildId::compute(&read_bounded(path, MAX_BUILD_BYTES)?);
+    if actual != expected {
+        return Err(StorageError::BuildMismatch { path: path.into(), expected, actual });
+    }
+    let result = fs::metadata(path).and_then(|metadata| match metadata.permissions().mode() {
+        mode if mode & 0o111 == 0 => fs::set_permissions(path, Permissions::from_mode(mode | 0o100)),
+        _ => Ok(()),
+    });
+    result.map_err(|error| StorageError::Write { path: path.into(), error })
+}
+
+/// Atomically replaces the file at `path`, creating its directories. On return the file survives a power loss.
+pub fn write_durably(path: &Path, contents: &[u8]) -> Result<(), StorageError> {
+    replace_file(path, contents, 0o666).map_err(|error| StorageError::Write { path: path.into(), error })
+}
+
+/// The umask applies to `mode`.
+fn replace_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+    let missing_count = directory.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    fs::create_dir_all(directory)?;
+    let mut file = tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(directory)?;
+    file.write_all(contents)?;
+    file.as_file().sync_all()?;
+    file.into_temp_path().persist(&path)?;
+    // The parent of `directory` is always synced: a concurrent writer may have created `directory` a moment ago.
+    directory.ancestors().take(missing_count.max(1) + 1).try_for_each(|ancestor| File::open(ancestor)?.sync_all())
+}
+
+fn read_bounded(path: &Path, limit_bytes: u64) -> Result<Vec<u8>, StorageError> {
+    let convert_error = |error| StorageError::Read { path: path.into(), error };
+    let file = File::open(path).map_err(convert_error)?;
+    let length = file.metadata().map_err(convert_error)?.len();
+    if length <= limit_bytes {
+        // A pipe or a device reports no length.
+        let mut contents = Vec::with_capacity(length as usize);
+        if file.take(limit_bytes + 1).read_to_end(&mut contents).map_err(convert_error)? as u64 <= limit_bytes {
+            return Ok(contents);
+        }
+    }
+    Err(StorageError::TooLarge { path: path.into(), limit_bytes })
+}
