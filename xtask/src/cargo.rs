@@ -1,0 +1,37 @@
+//! Cargo invocations in the repository's workspaces.
+
+use std::env;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result};
+use cargo_metadata::Message;
+
+use crate::process::read_stdout;
+
+pub fn get_repository_root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("xtask is a subdirectory of the repository")
+}
+
+/// Returns a `cargo` command that runs in `directory`, which is relative to the repository root.
+pub fn create_command(directory: &str) -> Command {
+    let mut command = Command::new(env!("CARGO"));
+    command.current_dir(get_repository_root().join(directory));
+    command
+}
+
+/// Runs `cargo build` with `arguments` in `directory` and returns the path of the binary named like `package`.
+pub fn build_binary(directory: &str, package: &str, arguments: &[&str]) -> Result<PathBuf> {
+    let messages = read_stdout(
+        create_command(directory)
+            .args(["build", "--message-format=json-render-diagnostics", "--package", package])
+            .args(arguments),
+    )?;
+    Message::parse_stream(messages.as_bytes())
+        .find_map(|message| match message {
+            Ok(Message::CompilerArtifact(artifact)) if artifact.target.name == package => artifact.executable,
+            _ => None,
+        })
+        .map(PathBuf::from)
+        .with_context(|| format!("package {package} has no binary named {package}"))
+}

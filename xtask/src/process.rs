@@ -1,0 +1,31 @@
+//! Child processes whose failure is an error that names the command.
+
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+
+/// Runs `command` with inherited standard streams.
+pub fn run_command(command: &mut Command) -> Result<()> {
+    let status = command.status().with_context(|| format!("cannot start {command:?}"))?;
+    ensure!(status.success(), "{command:?} failed with {status}");
+    Ok(())
+}
+
+/// Runs `command` and returns its standard output. Standard error is inherited.
+pub fn read_stdout(command: &mut Command) -> Result<String> {
+    capture_stdout(command.stderr(Stdio::inherit()))
+}
+
+/// Runs `command` and returns its standard output. Standard error appears only in the error.
+pub fn capture_stdout(command: &mut Command) -> Result<String> {
+    let output = command.output().with_context(|| format!("cannot start {command:?}"))?;
+    let stdout = String::from_utf8_lossy(&output.stdout);
+    ensure!(
+        output.status.success(),
+        "{command:?} failed with {}\n{}{}",
+        output.status,
+        String::from_utf8_lossy(&output.stderr),
+        stdout.lines().last().unwrap_or_default(),
+    );
+    Ok(stdout.into_owned())
+}
