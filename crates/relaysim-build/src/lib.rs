@@ -1,20 +1,50 @@
 //! The shadow build: compiles a workspace's tests against relaysim's facades.
+//!
+//! A `[patch]` changes `Cargo.lock`, and cargo keeps that file beside the root manifest. The build therefore runs in a
+//! mirror of the workspace, and writes only below `target/relaysim`:
+//!
+//! | Path | Contents |
+//! | --- | --- |
+//! | `mirror/` | Symlinks to the user's files, and rewritten manifests. Exists only during a build |
+//! | `facades/` | The generated packages that replace tokio |
+//! | `state/` | Resolved lock files and the patch configuration, per workspace |
+//! | `output/` | Cargo's target directory |
 #![forbid(unsafe_code)]
 
+mod cargo;
+mod compile;
+mod error;
+mod facade;
+mod filesystem;
+mod generated_package;
+mod manifest;
+mod mirror;
 mod options;
+mod profile;
+mod resolve;
+mod toolchain;
+mod workspace;
 
+use std::fs::File;
 use std::path::PathBuf;
 
+pub use error::BuildError;
 pub use options::BuildOptions;
+pub use workspace::read_workspace;
+
+use crate::cargo::Cargo;
+use crate::mirror::Mirror;
+use crate::resolve::Resolver;
+use crate::toolchain::Toolchain;
 
 /// The result of a shadow build. Holds the build directory's lock: archive the executables, then drop it.
 #[derive(Debug)]
-#[non_exhaustive]
 pub struct Build {
     /// The root directory of the user's workspace.
     pub workspace_root: PathBuf,
     /// The executables that contain at least one `#[relaysim::test]`. Never empty.
     pub executables: Vec<TestExecutable>,
+    _lock: File,
 }
 
 /// A static, non-PIE test executable.
@@ -30,16 +60,35 @@ pub struct TestExecutable {
     pub test_names: Vec<String>,
 }
 
-/// The reason why a shadow build failed.
-#[derive(Debug, thiserror::Error)]
-#[non_exhaustive]
-pub enum BuildError {
-    /// No executable contains a test.
-    #[error("no #[relaysim::test] function was found; `cargo relaysim init` adds one")]
-    NoTests,
-}
-
 /// Builds the tests that `options` selects. Cargo's progress and diagnostics go to stderr.
-pub fn build_tests(_options: &BuildOptions) -> Result<Build, BuildError> {
-    Err(BuildError::NoTests)
+///
+/// Blocks while another [`Build`] of the same target directory exists, in any process.
+pub fn build_tests(options: &BuildOptions) -> Result<Build, BuildError> {
+    let workspace = read_workspace(options.manifest_path.as_deref())?;
+    let packages = workspace::select_packages(&workspace, options)?;
+    let toolchain = Toolchain::load(options.target.as_deref())?;
+    let workspace_root = workspace.workspace_root.as_std_path();
+
+    let target_directory = options.target_directory.as_deref().unwrap_or(workspace.target_directory.as_std_path());
+    let target_directory = filesystem::create_canonical_directory(target_directory)?;
+    let build_directory = filesystem::create_canonical_directory(&target_directory.join("relaysim"))?;
+    let lock = filesystem::lock_directory(&build_directory)?;
+
+    let mirror = Mirror::create(build_directory.join("mirror"), &workspace, &target_directory)?;
+    let output_directory = build_directory.join("output");
+    let cargo = Cargo { options, toolchain: &toolchain, mirror: &mirror, output_directory: &output_directory };
+    let state_directory = build_directory.join("state").join(filesystem::hash_to_file_name(workspace_root));
+    let resolver = Resolver { cargo: &cargo, workspace_root, state_directory: &state_directory };
+
+    let original_graph = resolver.resolve_original()?;
+    let patches = facade::generate_patches(&original_graph, &build_directory.join("facades"))?;
+    let patch_config = state_directory.join("patch.toml");
+    filesystem::write_if_changed(&patch_config, &facade::format_patch_config(&patches))?;
+    facade::verify_patches(&patches, &resolver.resolve_patched(&patch_config)?)?;
+
+    let user_packages = workspace::list_user_packages(&original_graph, &patches);
+    mirror.edit_manifest(workspace_root, |manifest| profile::add_profile(manifest, &user_packages))?;
+    compile::clean_foreign_artifacts(&cargo, &workspace, &patch_config)?;
+    let executables = compile::compile_tests(&cargo, &packages, &patch_config)?;
+    Ok(Build { workspace_root: workspace_root.to_owned(), executables, _lock: lock })
 }

@@ -16,6 +16,15 @@ pub struct BuildOptions {
     /// Build the tests of all workspace members
     #[cfg_attr(feature = "clap", arg(long))]
     pub workspace: bool,
+    /// Build only the library's unit tests
+    #[cfg_attr(feature = "clap", arg(long = "lib"))]
+    pub library: bool,
+    /// Build only this binary's unit tests
+    #[cfg_attr(feature = "clap", arg(long = "bin", value_name = "NAME"))]
+    pub binary_targets: Vec<String>,
+    /// Build only this integration test target
+    #[cfg_attr(feature = "clap", arg(long = "test", value_name = "NAME"))]
+    pub test_targets: Vec<String>,
     /// Comma-separated list of features to activate
     #[cfg_attr(feature = "clap", arg(short = 'F', long))]
     pub features: Vec<String>,

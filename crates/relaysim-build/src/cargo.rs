@@ -1,0 +1,64 @@
+//! Invocations of cargo in the mirror.
+
+use std::env;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::thread;
+
+use crate::BuildOptions;
+use crate::error::{BuildError, IoContext};
+use crate::mirror::Mirror;
+use crate::toolchain::Toolchain;
+
+pub(crate) struct Cargo<'a> {
+    pub options: &'a BuildOptions,
+    pub toolchain: &'a Toolchain,
+    pub mirror: &'a Mirror,
+    pub output_directory: &'a Path,
+}
+
+impl Cargo<'_> {
+    /// Returns a command for the mirror of `manifest_path`.
+    ///
+    /// It keeps the current directory, from which cargo and rustup find the user's configuration.
+    pub fn create_command(&self, subcommand: &str, manifest_path: &Path, extra_rustflags: &[&str]) -> Command {
+        let remap_flag = format!("--remap-path-prefix={}=/", self.mirror.root().display());
+        let mut rustflags: Vec<&str> = self.toolchain.rustflags.iter().map(String::as_str).collect();
+        rustflags.push(&remap_flag);
+        rustflags.extend(extra_rustflags);
+
+        let mut command = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
+        command.arg(subcommand).arg("--manifest-path").arg(self.mirror.map_path(manifest_path));
+        command.args(self.options.offline.then_some("--offline"));
+        command.args(self.toolchain.uses_color.then_some("--color=always"));
+        command.env("CARGO_ENCODED_RUSTFLAGS", rustflags.join("\x1f")).env("CARGO_TARGET_DIR", self.output_directory);
+        // `cargo test` sets these for a delegating test. They would rerun build scripts that watch them, such as ring's.
+        for name in env::vars_os().filter_map(|(name, _)| name.into_string().ok()) {
+            if name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_") || name == "OUT_DIR" {
+                command.env_remove(name);
+            }
+        }
+        command
+    }
+
+    /// Runs `command` and returns its stdout. Forwards its stderr, with the user's paths in place of the mirror's.
+    pub fn run_command(&self, command: &mut Command) -> Result<String, BuildError> {
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = command.spawn().with_path("run", command.get_program())?;
+        let stderr = BufReader::new(child.stderr.take().expect("stderr is piped"));
+        let output = thread::scope(|scope| {
+            scope.spawn(|| {
+                for line in stderr.split(b'\n').map_while(Result::ok) {
+                    eprintln!("{}", self.mirror.restore_paths(&String::from_utf8_lossy(&line)));
+                }
+            });
+            child.wait_with_output().with_path("wait for", command.get_program())
+        })?;
+        if !output.status.success() {
+            let subcommand = command.get_args().next().unwrap_or_default().display().to_string();
+            return Err(BuildError::Cargo { subcommand, status: output.status });
+        }
+        Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+    }
+}

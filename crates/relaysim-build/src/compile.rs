@@ -1,0 +1,86 @@
+//! Compilation of the test targets, and discovery of the tests in them.
+
+use std::fs;
+use std::path::Path;
+
+use cargo_metadata::{Message, Metadata, Package};
+use relaysim_format::protocol::LIST_ARGUMENT;
+
+use crate::cargo::Cargo;
+use crate::error::{BuildError, IoContext};
+use crate::filesystem::{read_or_empty, write_if_changed};
+use crate::profile::PROFILE_NAME;
+use crate::{BuildOptions, TestExecutable};
+
+/// Removes a member's artifacts if they were compiled from another workspace.
+///
+/// Cargo identifies a member by its path relative to the workspace root. With a shared `CARGO_TARGET_DIR` it would
+/// accept the newer artifacts of another checkout as fresh, and the campaign would test that checkout's code.
+pub(crate) fn clean_foreign_artifacts(cargo: &Cargo, workspace: &Metadata, config: &Path) -> Result<(), BuildError> {
+    for member in &workspace.packages {
+        let triple = &cargo.toolchain.target_triple;
+        let origin_file = cargo.output_directory.join(triple).join("origins").join(member.name.as_str());
+        let origin = read_or_empty(&origin_file)?;
+        if origin_file.exists() && origin != member.manifest_path {
+            let mut command = cargo.create_command("clean", member.manifest_path.as_std_path(), &[]);
+            command.args(["--quiet", "--profile", PROFILE_NAME, "--target", triple, "--package", &member.name]);
+            cargo.run_command(command.arg("--config").arg(config))?;
+        }
+        write_if_changed(&origin_file, member.manifest_path.as_str())?;
+    }
+    Ok(())
+}
+
+pub(crate) fn compile_tests(
+    cargo: &Cargo,
+    packages: &[&Package],
+    config: &Path,
+) -> Result<Vec<TestExecutable>, BuildError> {
+    let mut command = cargo.create_command("test", packages[0].manifest_path.as_std_path(), &[]);
+    command.args(["--no-run", "--profile", PROFILE_NAME, "--target", &cargo.toolchain.target_triple]);
+    command.arg("--message-format=json-render-diagnostics").arg("--config").arg(config);
+    command.args(packages.iter().map(|package| format!("--package={}@{}", package.name, package.version)));
+    let messages = cargo.run_command(command.args(format_selection(cargo.options)))?;
+
+    let mut executables = Vec::new();
+    for message in Message::parse_stream(messages.as_bytes()) {
+        let Ok(Message::CompilerArtifact(artifact)) = message else { continue };
+        let is_owner =
+            |package: &&&Package| cargo.mirror.map_path(package.manifest_path.as_std_path()) == artifact.manifest_path;
+        let (Some(path), Some(package)) = (&artifact.executable, packages.iter().find(is_owner)) else { continue };
+        let test_names = if artifact.profile.test { list_tests(cargo, path.as_std_path())? } else { continue };
+        if !test_names.is_empty() {
+            let (package_name, target_name) = (package.name.to_string(), artifact.target.name);
+            executables.push(TestExecutable { path: path.into(), package_name, target_name, test_names });
+        }
+    }
+    executables.sort_by_key(|executable| (executable.package_name.clone(), executable.path.clone()));
+    if executables.is_empty() { Err(BuildError::NoTests) } else { Ok(executables) }
+}
+
+/// Returns cargo's arguments for the selected targets and features.
+fn format_selection(options: &BuildOptions) -> Vec<String> {
+    let mut arguments = Vec::from_iter(options.library.then(|| "--lib".to_owned()));
+    arguments.extend(options.binary_targets.iter().map(|name| format!("--bin={name}")));
+    arguments.extend(options.test_targets.iter().map(|name| format!("--test={name}")));
+    if arguments.is_empty() {
+        arguments.push("--tests".into());
+    }
+    arguments.extend(options.features.iter().map(|features| format!("--features={features}")));
+    arguments.extend(options.all_features.then(|| "--all-features".into()));
+    arguments.extend(options.no_default_features.then(|| "--no-default-features".into()));
+    arguments
+}
+
+fn list_tests(cargo: &Cargo, path: &Path) -> Result<Vec<String>, BuildError> {
+    // An executable without the harness is never started: with `harness = false` it would run its own tests.
+    if memchr::memmem::find(&fs::read(path).with_path("read", path)?, LIST_ARGUMENT.as_bytes()).is_none() {
+        return Ok(Vec::new());
+    }
+    let output = cargo.toolchain.create_command(path).arg(LIST_ARGUMENT).output().with_path("run", path)?;
+    let create_error = |reason| BuildError::ListTests { path: path.to_owned(), reason };
+    if !output.status.success() {
+        return Err(create_error(format!("{}: {}", output.status, String::from_utf8_lossy(&output.stderr).trim())));
+    }
+    serde_json::from_slice(&output.stdout).map_err(|error| create_error(error.to_string()))
+}

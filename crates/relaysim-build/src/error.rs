@@ -1,0 +1,60 @@
+//! Errors of the shadow build.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
+
+/// The reason why a shadow build failed.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "each message documents its variant and fields")]
+pub enum BuildError {
+    #[error("cannot {action} {path}: {cause}")]
+    Io { action: &'static str, path: PathBuf, cause: io::Error },
+    #[error("cannot parse {path}: {cause}")]
+    InvalidManifest { path: PathBuf, cause: Box<toml::de::Error> },
+    #[error("cannot read the cargo workspace: {0}")]
+    Metadata(cargo_metadata::Error),
+    #[error("cannot read cargo's configuration")]
+    Config(#[from] cargo_config2::Error),
+    #[error("`cargo {subcommand}` failed ({status}); its diagnostics are above")]
+    Cargo { subcommand: String, status: ExitStatus },
+    #[error("package `{name}` is not a workspace member; the members are: {members}")]
+    UnknownPackage { name: String, members: String },
+    #[error(
+        "no selected package ({packages}) depends on relaysim; run `cargo relaysim init`, or select another package \
+         with --package or --workspace"
+    )]
+    MissingDependency { packages: String },
+    #[error("no #[relaysim::test] function was found; `cargo relaysim init` adds one")]
+    NoTests,
+    #[error(
+        "the rustflags contain `target-cpu=native`, so a failure might not replay on another machine; remove it from \
+         RUSTFLAGS or .cargo/config.toml, or name a CPU, such as `target-cpu=x86-64-v3`"
+    )]
+    NativeTargetCpu,
+    #[error("target `{triple}` is not supported; pass a Linux glibc target, such as --target x86_64-unknown-linux-gnu")]
+    UnsupportedTarget { triple: String },
+    #[error("the dependency graph has no `{name}` package; use the same version of relaysim and cargo-relaysim")]
+    MissingPackage { name: &'static str },
+    #[error("the dependency graph has several copies of `{name}` ({packages}); unify them with a [patch] entry")]
+    DuplicatePackage { name: &'static str, packages: String },
+    #[error(
+        "the facade did not replace `{name}`: the dependency graph still contains {package}; cargo cannot patch a path \
+         dependency, so depend on a version and select the path with [patch.crates-io]"
+    )]
+    IneffectivePatch { name: &'static str, package: String },
+    #[error("cannot list the tests of {path}: {reason}")]
+    ListTests { path: PathBuf, reason: String },
+}
+
+/// Adds the operation and the path to an I/O error.
+pub(crate) trait IoContext<T> {
+    fn with_path(self, action: &'static str, path: impl AsRef<Path>) -> Result<T, BuildError>;
+}
+
+impl<T> IoContext<T> for io::Result<T> {
+    fn with_path(self, action: &'static str, path: impl AsRef<Path>) -> Result<T, BuildError> {
+        self.map_err(|cause| BuildError::Io { action, path: path.as_ref().to_owned(), cause })
+    }
+}

@@ -1,0 +1,199 @@
+//! The packages that replace a crate in the whole dependency graph. For tokio:
+//!
+//! ```text
+//! tokio --cfg(relaysim)-------> tokio-facade --> tokio-real   the locked tokio, with the facade's overlay files
+//!       --cfg(not(relaysim))--> tokio-host                    the locked tokio, for build scripts and macros
+//! ```
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use cargo_metadata::semver::{Version, VersionReq};
+use cargo_metadata::{Metadata, Package};
+use toml::Table;
+
+use crate::error::{BuildError, IoContext};
+use crate::filesystem;
+use crate::generated_package::{GeneratedPackage, get_source_url};
+use crate::manifest::get_or_insert_table;
+
+/// The replacement of one semver-compatible series of a crate.
+struct Facade {
+    crate_name: &'static str,
+    versions: &'static str,
+    /// The package with the facade's source. It names the original crate `real`, and may have an `overlay` directory
+    /// whose files replace those in the original's `src`. relaysim lists it under `cfg(relaysim_facade_sources)`.
+    source_package: &'static str,
+}
+
+const FACADES: &[Facade] = &[Facade { crate_name: "tokio", versions: "1", source_package: "relaysim-tokio" }];
+
+const REEXPORT_SOURCE: &str = "#[cfg(relaysim)]\npub use facade::*;\n#[cfg(not(relaysim))]\npub use host::*;\n";
+
+impl Facade {
+    fn replaces(&self, package: &Package) -> bool {
+        let release = Version::new(package.version.major, package.version.minor, package.version.patch);
+        *package.name == self.crate_name
+            && VersionReq::parse(self.versions).expect("FACADES has valid version requirements").matches(&release)
+    }
+}
+
+/// A generated replacement, and the sources in which it replaces the original.
+pub(crate) struct Patch {
+    facade: &'static Facade,
+    directory: PathBuf,
+    source_urls: BTreeSet<String>,
+}
+
+impl Patch {
+    pub fn crate_name(&self) -> &'static str {
+        self.facade.crate_name
+    }
+}
+
+/// Generates, in `directory`, a replacement for each package of `graph` that has a facade.
+pub(crate) fn generate_patches(graph: &Metadata, directory: &Path) -> Result<Vec<Patch>, BuildError> {
+    let core = require_package(graph, "relaysim-core")?;
+    let mut patches = Vec::new();
+    for facade in FACADES {
+        let Some(original) = find_package(graph, facade.crate_name, |package| facade.replaces(package))? else {
+            continue;
+        };
+        let directory = generate_packages(original, require_package(graph, facade.source_package)?, core, directory)?;
+        let dependencies = graph.packages.iter().flat_map(|package| &package.dependencies);
+        let source_urls = dependencies.filter(|entry| entry.name == facade.crate_name).filter_map(get_source_url);
+        patches.push(Patch { facade, directory, source_urls: source_urls.map(String::from).collect() });
+    }
+    Ok(patches)
+}
+
+/// Returns a cargo configuration file. Its entries take precedence over the user's `[patch]` entries of equal key.
+pub(crate) fn format_patch_config(patches: &[Patch]) -> String {
+    let mut config = Table::new();
+    for (index, patch) in patches.iter().enumerate() {
+        let name = patch.crate_name();
+        for url in &patch.source_urls {
+            let source = if url == "https://github.com/rust-lang/crates.io-index" { "crates-io" } else { url };
+            let entries = get_or_insert_table(&mut config, &["patch", source]);
+            let key = if entries.contains_key(name) { format!("{name}-{index}") } else { name.to_owned() };
+            let entry = get_or_insert_table(entries, &[&key]);
+            entry.insert("package".into(), name.into());
+            entry.insert("path".into(), patch.directory.display().to_string().into());
+        }
+    }
+    config.to_string()
+}
+
+/// Fails if `patched_graph` still contains an original. Cargo only warns about an unused patch.
+pub(crate) fn verify_patches(patches: &[Patch], patched_graph: &Metadata) -> Result<(), BuildError> {
+    for patch in patches {
+        let mut candidates = patched_graph.packages.iter().filter(|package| patch.facade.replaces(package));
+        if let Some(original) = candidates.find(|package| get_directory(package) != patch.directory) {
+            return Err(BuildError::IneffectivePatch { name: patch.crate_name(), package: original.id.to_string() });
+        }
+    }
+    Ok(())
+}
+
+fn find_package<'a>(
+    graph: &'a Metadata,
+    name: &'static str,
+    predicate: impl Fn(&Package) -> bool,
+) -> Result<Option<&'a Package>, BuildError> {
+    let matches: Vec<_> = graph.packages.iter().filter(|package| predicate(package)).collect();
+    if matches.len() > 1 {
+        let identifiers: Vec<_> = matches.iter().map(|package| package.id.to_string()).collect();
+        return Err(BuildError::DuplicatePackage { name, packages: identifiers.join(", ") });
+    }
+    Ok(matches.first().copied())
+}
+
+fn require_package<'a>(graph: &'a Metadata, name: &'static str) -> Result<&'a Package, BuildError> {
+    find_package(graph, name, |package| *package.name == name)?.ok_or(BuildError::MissingPackage { name })
+}
+
+fn get_directory(package: &Package) -> &Path {
+    package.manifest_path.as_std_path().parent().expect("a manifest path has a parent")
+}
+
+/// Writes the four packages, and returns the directory of the one that has the original's name.
+fn generate_packages(original: &Package, source: &Package, core: &Package, root: &Path) -> Result<PathBuf, BuildError> {
+    let (name, version) = (&original.name, &original.version);
+    let overlay_directory = get_directory(source).join("overlay");
+    let overlay_files = list_files(&overlay_directory)?;
+    // Cargo does not notice a symlink that changes to an older file, so every link target is part of the path.
+    let hash = filesystem::hash_to_file_name((&original.manifest_path, &source.manifest_path, &overlay_files));
+    let parent = root.join(format!("{name}-{version}-{hash}"));
+    let version_cfgs: Vec<_> = (0..=version.minor)
+        .map(|minor| format!("{}_since_{}_{minor}", name.replace('-', "_"), version.major))
+        .collect();
+
+    let host = GeneratedPackage::copy_from(&parent, format!("{name}-host"), original);
+
+    let mut real = GeneratedPackage::copy_from(&parent, format!("{name}-real"), original);
+    if !overlay_files.is_empty() {
+        let merged_directory = real.directory.join("src");
+        filesystem::remove_directory(&merged_directory)?;
+        merge_directories(&overlay_directory, &get_directory(original).join("src"), &merged_directory)?;
+        real.set_path("lib", "path", &merged_directory.join("lib.rs"));
+        real.set_dependency(&["dependencies", &core.name], &core.name, get_directory(core));
+        real.write_build_script(&version_cfgs)?;
+    }
+
+    let mut facade = GeneratedPackage::copy_from(&parent, format!("{name}-facade"), source);
+    facade.forward_to(&["dependencies", "real"], &real);
+    facade.write_build_script(&version_cfgs)?;
+
+    let mut replacement = GeneratedPackage::new(&parent, name.to_string(), original);
+    replacement.forward_to(&["target", "cfg(relaysim)", "dependencies", "facade"], &facade);
+    replacement.forward_to(&["target", "cfg(not(relaysim))", "dependencies", "host"], &host);
+    let directory = replacement.directory.clone();
+    filesystem::write_if_changed(&directory.join("src/lib.rs"), REEXPORT_SOURCE)?;
+
+    [host, real, facade, replacement].into_iter().try_for_each(GeneratedPackage::write_manifest)?;
+    Ok(directory)
+}
+
+/// Returns the files at or below `path`.
+fn list_files(path: &Path) -> Result<Vec<PathBuf>, BuildError> {
+    let mut files = Vec::from_iter(path.is_file().then(|| path.to_owned()));
+    if path.is_dir() {
+        for name in filesystem::list_directory(path)? {
+            files.extend(list_files(&path.join(name))?);
+        }
+    }
+    Ok(files)
+}
+
+/// Fills `destination` with symlinks to the files of `overlay`, and to those of `base` that `overlay` lacks.
+fn merge_directories(overlay: &Path, base: &Path, destination: &Path) -> Result<(), BuildError> {
+    fs::create_dir_all(destination).with_path("create", destination)?;
+    for name in filesystem::list_directory(overlay)? {
+        if overlay.join(&name).is_dir() && base.join(&name).is_dir() {
+            merge_directories(&overlay.join(&name), &base.join(&name), &destination.join(&name))?;
+        }
+    }
+    filesystem::link_missing_entries(overlay, destination, |_| true)?;
+    filesystem::link_missing_entries(base, destination, |_| true)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overlay_files_replace_base_files_without_changing_the_base() {
+        let root = tempfile::tempdir().unwrap();
+        let get_path = |relative: &str| root.path().join(relative);
+        for file in ["base/lib.rs", "base/time/mod.rs", "base/time/timeout.rs", "overlay/time/timeout.rs"] {
+            filesystem::write_if_changed(&get_path(file), file).unwrap();
+        }
+        merge_directories(&get_path("overlay"), &get_path("base"), &get_path("merged")).unwrap();
+        let read_files = |directory| -> Vec<_> {
+            list_files(&get_path(directory)).unwrap().iter().map(|file| fs::read_to_string(file).unwrap()).collect()
+        };
+        assert_eq!(read_files("merged"), ["base/lib.rs", "base/time/mod.rs", "overlay/time/timeout.rs"]);
+        assert_eq!(read_files("base"), ["base/lib.rs", "base/time/mod.rs", "base/time/timeout.rs"]);
+    }
+}

@@ -1,0 +1,88 @@
+//! File operations that keep cargo's modification-time fingerprints valid.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use filetime::FileTime;
+
+use crate::error::{BuildError, IoContext};
+
+pub(crate) fn create_canonical_directory(path: &Path) -> Result<PathBuf, BuildError> {
+    fs::create_dir_all(path).and_then(|()| path.canonicalize()).with_path("create", path)
+}
+
+/// Takes an exclusive lock that ends when the file is closed.
+pub(crate) fn lock_directory(directory: &Path) -> Result<File, BuildError> {
+    let path = directory.join("lock");
+    let file = File::create(&path).with_path("create", &path)?;
+    if file.try_lock().is_err() {
+        eprintln!("    Blocking waiting for file lock on {}", directory.display());
+        file.lock().with_path("lock", &path)?;
+    }
+    Ok(file)
+}
+
+pub(crate) fn hash_to_file_name(key: impl Hash) -> String {
+    let mut hasher = DefaultHasher::new();
+    key.hash(&mut hasher);
+    format!("{:016x}", hasher.finish())
+}
+
+fn default_on<T: Default>(kind: ErrorKind, result: io::Result<T>) -> io::Result<T> {
+    result.or_else(|error| if error.kind() == kind { Ok(T::default()) } else { Err(error) })
+}
+
+/// Returns the empty string if `path` does not exist.
+pub(crate) fn read_or_empty(path: &Path) -> Result<String, BuildError> {
+    default_on(ErrorKind::NotFound, fs::read_to_string(path)).with_path("read", path)
+}
+
+/// Keeps the modification time if the contents are equal. Creates missing parent directories.
+pub(crate) fn write_if_changed(path: &Path, contents: &str) -> Result<(), BuildError> {
+    if read_or_empty(path)? == contents {
+        return Ok(());
+    }
+    path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::write(path, contents)).with_path("write", path)
+}
+
+/// Removes `path` if it exists. Does not follow symlinks.
+pub(crate) fn remove_directory(path: &Path) -> Result<(), BuildError> {
+    default_on(ErrorKind::NotFound, fs::remove_dir_all(path)).with_path("remove", path)
+}
+
+/// Returns sorted entry names. A directory without read permission, as `/home` often is, counts as empty.
+pub(crate) fn list_directory(path: &Path) -> Result<Vec<OsString>, BuildError> {
+    let names = fs::read_dir(path).and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect());
+    let mut names: Vec<_> = default_on(ErrorKind::PermissionDenied, names).with_path("list", path)?;
+    names.sort();
+    Ok(names)
+}
+
+/// Adds to `destination` a symlink to each entry of `source` that it lacks and that `filter` accepts.
+pub(crate) fn link_missing_entries(
+    source: &Path,
+    destination: &Path,
+    filter: impl Fn(&Path) -> bool,
+) -> Result<(), BuildError> {
+    for name in list_directory(source)? {
+        let (original, link) = (source.join(&name), destination.join(&name));
+        if filter(&original) && link.symlink_metadata().is_err() {
+            std::os::unix::fs::symlink(original, &link).with_path("create", &link)?;
+            clear_modification_time(&link)?;
+        }
+    }
+    Ok(())
+}
+
+/// Makes a regenerated file or symlink older than every artifact, so that it does not rerun build scripts.
+pub(crate) fn clear_modification_time(path: &Path) -> Result<(), BuildError> {
+    filetime::set_symlink_file_times(path, FileTime::zero(), FileTime::zero()).with_path("set the times of", path)
+}
+
+pub(crate) fn copy_modification_time(source: &Path, destination: &Path) -> Result<(), BuildError> {
+    let time = FileTime::from_last_modification_time(&source.metadata().with_path("read", source)?);
+    filetime::set_symlink_file_times(destination, time, time).with_path("set the times of", destination)
+}

@@ -1,0 +1,134 @@
+//! A manifest generated over existing sources.
+//!
+//! It is derived from `cargo metadata`, which has already expanded workspace inheritance and relative paths.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use cargo_metadata::{Dependency, DependencyKind, Package};
+use toml::{Table, Value, toml};
+
+use crate::BuildError;
+use crate::filesystem::write_if_changed;
+use crate::manifest::{MANIFEST_FILE, get_or_insert_table};
+
+pub(crate) struct GeneratedPackage {
+    pub name: String,
+    pub directory: PathBuf,
+    pub features: BTreeMap<String, Vec<String>>,
+    manifest: Table,
+}
+
+impl GeneratedPackage {
+    /// Returns a package in `parent/name` with the version and edition of `template`, and no dependencies.
+    pub fn new(parent: &Path, name: String, template: &Package) -> Self {
+        let manifest = toml! {
+            [package]
+            name = (name.as_str())
+            version = (template.version.to_string())
+            edition = (template.edition.as_str())
+            // Cargo caps the lints of registry packages only.
+            [lints.rust]
+            warnings = "allow"
+        };
+        Self { directory: parent.join(&name), name, features: BTreeMap::new(), manifest }
+    }
+
+    /// Returns `template` under another name: its library, build script, features and non-development dependencies.
+    pub fn copy_from(parent: &Path, name: String, template: &Package) -> Self {
+        let mut package = Self::new(parent, name, template);
+        package.features = template.features.clone();
+        for target in &template.targets {
+            if target.is_custom_build() {
+                package.set_path("package", "build", target.src_path.as_std_path());
+            } else if target.is_lib() {
+                package.set_path("lib", "path", target.src_path.as_std_path());
+                package.insert_value(&["lib"], "name", target.name.as_str());
+            }
+        }
+        for dependency in &template.dependencies {
+            let section = match dependency.kind {
+                DependencyKind::Normal => "dependencies",
+                DependencyKind::Build => "build-dependencies",
+                _ => continue,
+            };
+            let key = dependency.rename.as_ref().unwrap_or(&dependency.name);
+            let entry = format_dependency(dependency);
+            match &dependency.target {
+                Some(platform) => package.insert_value(&["target", &platform.to_string(), section], key, entry),
+                None => package.insert_value(&[section], key, entry),
+            }
+        }
+        package
+    }
+
+    pub fn set_path(&mut self, section: &str, key: &str, path: &Path) {
+        self.insert_value(&[section], key, path.display().to_string());
+    }
+
+    /// Points the dependency at `keys` to the package `name` in `directory`. Keeps the features that it enables.
+    pub fn set_dependency(&mut self, keys: &[&str], name: &str, directory: &Path) {
+        get_or_insert_table(&mut self.manifest, keys).retain(|key, _| key == "features");
+        self.insert_value(keys, "package", name);
+        self.insert_value(keys, "path", directory.display().to_string());
+        self.insert_value(keys, "default-features", false);
+    }
+
+    /// Depends on `dependency`, and makes each of its features a feature of this package that enables it.
+    pub fn forward_to(&mut self, keys: &[&str], dependency: &Self) {
+        self.set_dependency(keys, &dependency.name, &dependency.directory);
+        let prefix = format!("{}/", keys[keys.len() - 1]);
+        // A facade names the features of the newest release, which an older one may lack.
+        for values in self.features.values_mut() {
+            values
+                .retain(|value| value.strip_prefix(&prefix).is_none_or(|name| dependency.features.contains_key(name)));
+        }
+        for name in dependency.features.keys() {
+            self.features.entry(name.clone()).or_default().push(format!("{prefix}{name}"));
+        }
+    }
+
+    /// Writes a build script that sets `cfgs`. Cargo ignores it if the template has its own build script.
+    pub fn write_build_script(&self, cfgs: &[String]) -> Result<(), BuildError> {
+        let directives: String = cfgs.iter().map(|cfg| format!("cargo::rustc-cfg={cfg}\n")).collect();
+        let output = directives + "cargo::rerun-if-changed=build.rs";
+        write_if_changed(&self.directory.join("build.rs"), &format!("fn main() {{ println!({output:?}); }}\n"))
+    }
+
+    pub fn write_manifest(mut self) -> Result<(), BuildError> {
+        self.manifest.insert("features".into(), self.features.into());
+        write_if_changed(&self.directory.join(MANIFEST_FILE), &self.manifest.to_string())
+    }
+
+    fn insert_value(&mut self, section: &[&str], key: &str, value: impl Into<Value>) {
+        get_or_insert_table(&mut self.manifest, section).insert(key.into(), value.into());
+    }
+}
+
+/// Returns the URL of a registry or git dependency's source, as a key of `[patch]`.
+pub(crate) fn get_source_url(dependency: &Dependency) -> Option<&str> {
+    let source = &dependency.source.as_ref()?.repr;
+    source.trim_start_matches("registry+").trim_start_matches("git+").split(['?', '#']).next()
+}
+
+fn format_dependency(dependency: &Dependency) -> Table {
+    let mut entry = toml! {
+        package = (dependency.name.as_str())
+        version = (dependency.req.to_string())
+        optional = (dependency.optional)
+        default-features = (dependency.uses_default_features)
+        features = (dependency.features.clone())
+    };
+    let git_source = dependency.source.as_ref().and_then(|source| source.repr.strip_prefix("git+"));
+    if let Some(path) = &dependency.path {
+        entry.insert("path".into(), path.as_str().into());
+    } else if let Some(source) = git_source.and_then(|source| source.split('#').next()) {
+        // The query is `branch=`, `tag=` or `rev=`.
+        let (url, query) = source.split_once('?').unwrap_or((source, ""));
+        entry.insert("git".into(), url.into());
+        entry.extend(form_urlencoded::parse(query.as_bytes()).into_owned().map(|(key, value)| (key, value.into())));
+    } else if let Some(index) = &dependency.registry {
+        entry.insert("registry-index".into(), index.as_str().into());
+    }
+    entry
+}

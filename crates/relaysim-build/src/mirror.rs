@@ -1,0 +1,96 @@
+//! A view of the file system in which the workspace has its own manifests and `Cargo.lock`.
+//!
+//! The mirror of `/a/b` is `<root>/a/b`. The members' directories and their ancestors are real directories; all their
+//! other entries are symlinks. Every relative path, such as a build script's `../proto`, therefore resolves.
+//!
+//! Invariants:
+//! - The files that the build writes, manifests and the root `Cargo.lock`, are never symlinks.
+//! - Modification times do not depend on when the mirror was created, so cargo's fingerprints stay valid.
+//! - The mirror is removed on drop: an archiver that follows symlinks must not leave `target/` through it.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use cargo_metadata::Metadata;
+use toml::Table;
+
+use crate::error::{BuildError, IoContext};
+use crate::filesystem;
+use crate::manifest::{self, MANIFEST_FILE};
+use crate::resolve::LOCK_FILE;
+
+pub(crate) struct Mirror {
+    root: PathBuf,
+}
+
+impl Mirror {
+    pub fn create(root: PathBuf, workspace: &Metadata, target_directory: &Path) -> Result<Self, BuildError> {
+        let workspace_root = workspace.workspace_root.as_std_path();
+        let members = workspace.packages.iter().filter_map(|member| member.manifest_path.as_std_path().parent());
+        let mut packages: BTreeSet<PathBuf> = members.chain([workspace_root]).map(Path::to_owned).collect();
+        manifest::add_dependents(&mut packages)?;
+        // A symlink to an ancestor of the target directory would be a cycle.
+        let leaves = packages.iter().map(PathBuf::as_path).chain(target_directory.parent());
+        let directories: BTreeSet<&Path> = leaves.flat_map(Path::ancestors).collect();
+
+        filesystem::remove_directory(&root)?;
+        let mirror = Self { root };
+        let lock_file = workspace_root.join(LOCK_FILE);
+        // Children come first, so that a parent does not link them.
+        for &directory in directories.iter().rev() {
+            let destination = mirror.map_path(directory);
+            fs::create_dir_all(&destination).with_path("create", &destination)?;
+            if directory.join(MANIFEST_FILE).is_file() {
+                let mut manifest = manifest::read_manifest(directory)?;
+                let map_path = |path: PathBuf| if packages.contains(&path) { mirror.map_path(&path) } else { path };
+                manifest::rewrite_paths(&mut manifest, directory, map_path);
+                if directory == workspace_root {
+                    // Ends cargo's search for a workspace root, which would continue above the mirror.
+                    manifest::get_or_insert_table(&mut manifest, &["workspace"]);
+                }
+                mirror.write_manifest(directory, &manifest)?;
+            }
+            filesystem::link_missing_entries(directory, &destination, |entry| {
+                entry != target_directory && entry != lock_file && !entry.ends_with(MANIFEST_FILE)
+            })?;
+            filesystem::copy_modification_time(directory, &destination)?;
+        }
+        Ok(mirror)
+    }
+
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
+    /// Returns the mirror of the absolute path `original`.
+    pub fn map_path(&self, original: &Path) -> PathBuf {
+        self.root.components().chain(original.components().skip(1)).collect()
+    }
+
+    /// Replaces the mirror's paths in `text` with the original paths.
+    pub fn restore_paths(&self, text: &str) -> String {
+        text.replace(&*self.root.to_string_lossy(), "")
+    }
+
+    /// Edits the mirror of the manifest in `directory`.
+    pub fn edit_manifest(&self, directory: &Path, edit: impl FnOnce(&mut Table)) -> Result<(), BuildError> {
+        let mut manifest = manifest::read_manifest(&self.map_path(directory))?;
+        edit(&mut manifest);
+        self.write_manifest(directory, &manifest)
+    }
+
+    fn write_manifest(&self, directory: &Path, manifest: &Table) -> Result<(), BuildError> {
+        let original = directory.join(MANIFEST_FILE);
+        let destination = self.map_path(&original);
+        fs::write(&destination, manifest.to_string()).with_path("write", &destination)?;
+        filesystem::copy_modification_time(&original, &destination)
+    }
+}
+
+impl Drop for Mirror {
+    fn drop(&mut self) {
+        // The next build repeats the removal and reports its error.
+        let _ = filesystem::remove_directory(&self.root);
+    }
+}

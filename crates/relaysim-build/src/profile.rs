@@ -1,0 +1,59 @@
+//! The cargo profile of simulation builds.
+
+use std::collections::BTreeSet;
+
+use toml::{Table, toml};
+
+use crate::manifest::get_or_insert_table;
+
+pub(crate) const PROFILE_NAME: &str = "relaysim";
+
+/// Adds `[profile.relaysim]` to the root manifest. Values that the user has set there take precedence.
+pub(crate) fn add_profile(manifest: &mut Table, user_packages: &BTreeSet<&str>) {
+    let profile = get_or_insert_table(manifest, &["profile", PROFILE_NAME]);
+    for check in ["debug-assertions", "overflow-checks"] {
+        if !profile.contains_key(check) {
+            for name in user_packages {
+                get_or_insert_table(profile, &["package", name]).entry(check).or_insert(true.into());
+            }
+        }
+    }
+    let defaults = toml! {
+        inherits = "release"
+        opt-level = 3
+        lto = false
+        codegen-units = 16
+        panic = "unwind"
+        // A failure's backtrace is resolved from the archived executable alone.
+        debug = "line-tables-only"
+        split-debuginfo = "off"
+        strip = "none"
+    };
+    for (key, value) in defaults {
+        profile.entry(key).or_insert(value);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn user_settings_take_precedence() {
+        let mut manifest = toml! {
+            [profile.relaysim]
+            opt-level = 1
+            overflow-checks = false
+            package.codec.debug-assertions = false
+        };
+        add_profile(&mut manifest, &["codec", "relay"].into());
+        let profile = &manifest["profile"]["relaysim"];
+        assert_eq!(profile["opt-level"], 1.into());
+        assert_eq!(profile["debug"], "line-tables-only".into());
+        let expected = toml! {
+            codec.debug-assertions = false
+            relay.debug-assertions = true
+        };
+        assert_eq!(profile["package"], expected.into());
+    }
+}

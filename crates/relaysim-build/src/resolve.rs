@@ -1,0 +1,65 @@
+//! Dependency resolution in the mirror: first as the user declared it, then with the facades patched in.
+
+use std::path::Path;
+use std::process::Command;
+
+use cargo_metadata::{Metadata, MetadataCommand};
+
+use crate::BuildError;
+use crate::cargo::Cargo;
+use crate::filesystem::{clear_modification_time, read_or_empty, write_if_changed};
+use crate::manifest::MANIFEST_FILE;
+
+pub(crate) const LOCK_FILE: &str = "Cargo.lock";
+
+pub(crate) struct Resolver<'a> {
+    pub cargo: &'a Cargo<'a>,
+    pub workspace_root: &'a Path,
+    pub state_directory: &'a Path,
+}
+
+impl Resolver<'_> {
+    /// Resolves from the user's lock file, and downloads the sources of the packages and of the facades.
+    pub fn resolve_original(&self) -> Result<Metadata, BuildError> {
+        // relaysim depends on its facades under this cfg, which no compilation sets.
+        let mut command = self.create_command(&["--cfg=relaysim_facade_sources"]);
+        command.args(self.cargo.options.locked.then_some("--locked"));
+        let lock = read_or_empty(&self.workspace_root.join(LOCK_FILE))?;
+        // `--locked` must check the user's lock file, not the cached update of it.
+        self.resolve(command, lock, if self.cargo.options.locked { "locked.json" } else { "original.json" })
+    }
+
+    /// Resolves from the result of [`Self::resolve_original`], which has already locked every registry package.
+    pub fn resolve_patched(&self, patch_config: &Path) -> Result<Metadata, BuildError> {
+        let mut command = self.create_command(&[]);
+        command.arg("--quiet").arg("--config").arg(patch_config);
+        let lock = read_or_empty(&self.cargo.mirror.map_path(&self.workspace_root.join(LOCK_FILE)))?;
+        self.resolve(command, lock, "patched.json")
+    }
+
+    fn create_command(&self, extra_rustflags: &[&str]) -> Command {
+        let Cargo { options, toolchain, .. } = self.cargo;
+        let manifest_path = self.workspace_root.join(MANIFEST_FILE);
+        let mut command = self.cargo.create_command("metadata", &manifest_path, extra_rustflags);
+        command.arg("--format-version=1");
+        command.args(["--filter-platform", &toolchain.target_triple, "--filter-platform", &toolchain.host_triple]);
+        // `cargo metadata` has no `--package` to scope feature names, so it resolves a superset.
+        command.args((options.all_features || !options.features.is_empty()).then_some("--all-features"));
+        command
+    }
+
+    /// Runs `command` on `input_lock`, or on its cached result for that input. The cache avoids registry queries, and
+    /// keeps versions stable while the user's lock file is missing or out of date.
+    fn resolve(&self, mut command: Command, input_lock: String, cache_name: &str) -> Result<Metadata, BuildError> {
+        let cache_path = self.state_directory.join(cache_name);
+        let cache: Option<(String, String)> = serde_json::from_str(&read_or_empty(&cache_path)?).ok();
+        let cached_lock = cache.filter(|(input, _)| *input == input_lock).map(|(_, output)| output);
+        let lock_path = self.cargo.mirror.map_path(&self.workspace_root.join(LOCK_FILE));
+        write_if_changed(&lock_path, cached_lock.as_ref().unwrap_or(&input_lock))?;
+
+        let graph = MetadataCommand::parse(self.cargo.run_command(&mut command)?).map_err(BuildError::Metadata)?;
+        write_if_changed(&cache_path, &serde_json::json!([input_lock, read_or_empty(&lock_path)?]).to_string())?;
+        clear_modification_time(&lock_path)?;
+        Ok(graph)
+    }
+}
