@@ -1,1 +1,73 @@
-//! The test attribute of relaysim.
+//! The test attribute of relaysim. Use it through the `relaysim` crate.
+#![forbid(unsafe_code)]
+
+use proc_macro2::TokenStream;
+use quote::{ToTokens, quote};
+use syn::{Error, ItemFn, ReturnType};
+
+/// Declares a simulation test: a `fn(&mut Sim)` that adds hosts, clients, links and faults.
+///
+/// `cargo relaysim run` executes it once per seed, each time in a fresh process. Under `cargo test` it delegates to
+/// the same simulation build. `#[ignore]` applies to `cargo test` only.
+#[proc_macro_attribute]
+pub fn test(arguments: proc_macro::TokenStream, item: proc_macro::TokenStream) -> proc_macro::TokenStream {
+    expand_test(arguments.into(), item.into()).unwrap_or_else(Error::into_compile_error).into()
+}
+
+fn expand_test(arguments: TokenStream, item: TokenStream) -> syn::Result<TokenStream> {
+    let mut function: ItemFn = syn::parse2(item)?;
+    validate_test(&arguments, &function)?;
+    let attributes = std::mem::take(&mut function.attrs).into_iter().map(|attribute| attribute.meta);
+    let name = &function.sig.ident;
+    Ok(quote! {
+        #(#[#attributes])*
+        #[::core::prelude::v1::test]
+        fn #name() {
+            #function
+            ::relaysim::__define_test!(#name);
+        }
+    })
+}
+
+fn validate_test(arguments: &TokenStream, function: &ItemFn) -> syn::Result<()> {
+    let reject = |tokens: &dyn ToTokens, message: &str| Err(Error::new_spanned(tokens, message));
+    let signature = &function.sig;
+    if !arguments.is_empty() {
+        return reject(arguments, "#[relaysim::test] takes no arguments; pass --seeds to `cargo relaysim run`");
+    }
+    if let Some(keyword) = &signature.asyncness {
+        return reject(keyword, "the set-up function cannot be async; pass futures to `sim.add_client`");
+    }
+    if signature.inputs.len() != 1 || !signature.generics.params.is_empty() {
+        return reject(signature, "expected the signature `fn(sim: &mut Sim)`");
+    }
+    if let ReturnType::Type(..) = signature.output {
+        return reject(&signature.output, "the set-up function cannot return a value; return errors from a client");
+    }
+    if let Some(attribute) = function.attrs.iter().find(|attribute| attribute.path().is_ident("should_panic")) {
+        return reject(attribute, "#[should_panic] is unsupported, because a failed simulation build would pass");
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::expand_test;
+    use quote::quote;
+
+    #[test]
+    fn invalid_declarations_name_their_cause() {
+        let cases = [
+            (quote! { seeds = 3 }, quote! { fn example(sim: &mut Sim) {} }, "takes no arguments"),
+            (quote! {}, quote! { async fn example(sim: &mut Sim) {} }, "cannot be async"),
+            (quote! {}, quote! { fn example() {} }, "expected the signature"),
+            (quote! {}, quote! { fn example<T>(sim: &mut Sim) {} }, "expected the signature"),
+            (quote! {}, quote! { fn example(sim: &mut Sim) -> u8 { 0 } }, "cannot return a value"),
+            (quote! {}, quote! { #[should_panic] fn example(sim: &mut Sim) {} }, "should_panic"),
+        ];
+        for (arguments, item, expected) in cases {
+            let message = expand_test(arguments, item).unwrap_err().to_string();
+            assert!(message.contains(expected), "{message:?} lacks {expected:?}");
+        }
+    }
+}

@@ -1,10 +1,11 @@
 //! The runner's end of the run protocol.
 
+use crate::backtrace::resolve_location;
 use crate::child::{Cancellation, SupervisedChild};
 use crate::escape_control_characters;
 use crate::log_tail::LogTail;
 use relaysim_format::protocol::{self, Frame, LogLine};
-use relaysim_format::{RunRequest, RunSummary};
+use relaysim_format::{RunRequest, RunResult, RunSummary};
 use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
@@ -138,7 +139,8 @@ impl Executable {
         };
         let (status, stderr) = child.wait_for_exit().map_err(convert_error)?;
         let wall_time = start_time.elapsed();
-        let (summary, log_tail) = output.ok_or(AttemptError::NoSummary { status, stderr })?;
+        let (mut summary, log_tail) = output.ok_or(AttemptError::NoSummary { status, stderr })?;
+ if let RunResult::Failed(failure) = &mut summary.result { resolve_location(&self.path, failure); }
         Ok(Execution { summary, log_tail, wall_time })
     }
 

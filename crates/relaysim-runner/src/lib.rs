@@ -1,13 +1,17 @@
 //! Executes runs as child processes, stores their builds, and replays their bundles. All functions block.
 #![forbid(unsafe_code)]
 
+mod backtrace;
 mod child;
+mod divergence;
 mod executable;
 mod log_tail;
 mod render;
 mod storage;
 
+pub use backtrace::{SourceFrame, resolve_backtrace};
 pub use child::Cancellation;
+pub use divergence::describe_divergence;
 pub use executable::{AttemptError, Executable, Execution, RunnerCommand};
 pub use relaysim_format::format_schedule;
 pub use render::{escape_control_characters, format_count, format_virtual_time, render_failure, render_log_line};

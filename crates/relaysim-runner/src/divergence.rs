@@ -1,0 +1,81 @@
+//! Compares two executions of one seed.
+
+use crate::{format_count, format_virtual_time};
+use relaysim_format::{Checkpoint, FailureKind, RunResult, RunSummary, TraceRecord};
+use std::collections::HashMap;
+
+/// Returns `None` if `actual` reproduces `expected`, and otherwise says where the two executions differ, as precisely
+/// as their retained traces allow.
+pub fn describe_divergence(expected: &RunSummary, actual: &RunSummary) -> Option<String> {
+    if expected.trace_hash == actual.trace_hash && is_same_result(&expected.result, &actual.result) {
+        return None;
+    }
+    let mut lines = vec![
+        format!("expected: {}", describe_outcome(expected)),
+        format!("actual:   {}", describe_outcome(actual)),
+    ];
+    if expected.trace_hash != actual.trace_hash {
+        lines.extend(locate_divergence(expected, actual));
+    }
+    Some(crate::escape_control_characters(&lines.join("\n")))
+}
+
+fn is_same_result(expected: &RunResult, actual: &RunResult) -> bool {
+    match (expected, actual) {
+        // The message of a hang depends on the request's CPU timeout.
+        (RunResult::Failed(expected), RunResult::Failed(actual)) => {
+            expected.kind == actual.kind && (expected.kind == FailureKind::Hang || expected.message == actual.message)
+        }
+        _ => expected == actual,
+    }
+}
+
+fn describe_outcome(summary: &RunSummary) -> String {
+    let result = match &summary.result {
+        RunResult::Passed => "passed".to_owned(),
+        RunResult::Failed(failure) => format!("error[{}]: {}", failure.kind, failure.message),
+        RunResult::UsageError(message) => format!("error: {message}"),
+    };
+    format!("hash {} after {} events, {result}", summary.trace_hash, format_count(summary.counters.event_count))
+}
+
+fn locate_divergence(expected: &RunSummary, actual: &RunSummary) -> Vec<String> {
+    let actual_hashes: HashMap<_, _> =
+        actual.trace.checkpoints.iter().map(|checkpoint| (checkpoint.event_count, checkpoint.hash)).collect();
+    let select_checkpoints = |is_equal: bool| {
+        let hashes = &actual_hashes;
+        expected.trace.checkpoints.iter().filter(move |checkpoint: &&Checkpoint| {
+            hashes.get(&checkpoint.event_count).is_some_and(|hash| (*hash == checkpoint.hash) == is_equal)
+        })
+    };
+    let (equal_count, equal_time_ns) =
+        select_checkpoints(true).next_back().map_or((0, 0), |checkpoint| (checkpoint.event_count, checkpoint.time_ns));
+
+    if let (Some(expected), Some(actual)) = (get_records_from(expected, equal_count), get_records_from(actual, equal_count))
+        && expected != actual
+    {
+        let offset = expected.iter().zip(actual).take_while(|(expected, actual)| expected == actual).count();
+        return vec![
+            format!("first differing event: {}", format_count(equal_count.saturating_add(offset as u64))),
+            format!("  expected: {}", describe_record(expected.get(offset))),
+            format!("  actual:   {}", describe_record(actual.get(offset))),
+        ];
+    }
+    let end_count =
+        select_checkpoints(false).next().map_or(expected.counters.event_count, |checkpoint| checkpoint.event_count);
+    vec![format!(
+        "the first difference is between event {} (at {}) and event {}",
+        format_count(equal_count),
+        format_virtual_time(equal_time_ns),
+        format_count(end_count),
+    )]
+}
+
+fn get_records_from(summary: &RunSummary, start_index: u64) -> Option<&[TraceRecord]> {
+    summary.trace.final_records.get(start_index.checked_sub(summary.trace.final_start_index)? as usize..)
+}
+
+fn describe_record(record: Option<&TraceRecord>) -> String {
+    let Some(record) = record else { return "the end of the trace".into() };
+    record.decode().map_or_else(|| format!("{record:?}"), |event| serde_json::json!(event).to_string())
+}
