@@ -2,6 +2,7 @@
 #![forbid(unsafe_code)]
 
 pub mod exit;
+mod replay;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
 use exit::CommandResult;
@@ -11,10 +12,15 @@ use std::process::ExitCode;
 /// Deterministic network simulation for unchanged tokio code.
 #[derive(Parser)]
 #[command(name = "relaysim", version, no_binary_name = true, after_help = exit::EXIT_CODE_HELP)]
-enum Command {}
+enum Command {
+    /// Run a saved failure again and compare its trace hash with the record.
+    Replay(replay::Arguments),
+}
 
 fn execute_command(command: Command) -> CommandResult {
-    match command {}
+    match command {
+        Command::Replay(arguments) => replay::execute_command(arguments),
+    }
 }
 
 /// Parses `arguments`, which exclude the program's name, and executes the subcommand.

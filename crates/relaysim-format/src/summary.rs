@@ -25,6 +25,22 @@ pub struct RunSummary {
     pub trace: TraceExcerpt,
 }
 
+impl RunSummary {
+    /// Creates the summary of a run that could not start.
+    pub fn from_usage_error(message: String) -> Self {
+        Self {
+            result: RunResult::UsageError(message),
+            trace_hash: TraceHash::default(),
+            end_time_ns: 0,
+            counters: RunCounters::default(),
+            schedule: FaultSchedule::default(),
+            unfired_fault_count: 0,
+            names: TraceNames::default(),
+            trace: TraceExcerpt::default(),
+        }
+    }
+}
+
 /// How a run ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -1,7 +1,10 @@
 //! Resolves code addresses to source locations with the build's DWARF line tables.
 
-use addr2line::Loader;
+use addr2line::Context;
+use addr2line::gimli::{DwarfSections, EndianSlice, LittleEndian, SectionId};
+use object::{Object, ObjectSection};
 use relaysim_format::Failure;
+use std::borrow::Cow;
 use std::path::Path;
 
 /// Parts of a path that mark the standard library or a dependency from a registry or git.
@@ -23,22 +26,44 @@ pub struct SourceFrame {
 
 /// Returns the frames that have line information, innermost first and including inlined calls.
 pub fn resolve_backtrace(build_path: &Path, addresses: &[u64]) -> Vec<SourceFrame> {
-    let mut resolved = Vec::new();
-    let Some(Ok(loader)) = (!addresses.is_empty()).then(|| Loader::new(build_path)) else { return resolved };
-    for mut frames in addresses.iter().filter_map(|&address| loader.find_frames(address).ok()) {
-        while let Ok(Some(frame)) = frames.next() {
-            let Some((file, line)) = frame.location.and_then(|location| location.file.zip(location.line)) else {
-                continue;
-            };
-            let function = frame.function.and_then(|name| Some(name.demangle().ok()?.into_owned()));
-            resolved.push(SourceFrame {
-                function: function.unwrap_or_else(|| "<unknown>".into()),
-                location: format!("{file}:{line}"),
-                is_user_code: is_user_file(file),
-            });
-        }
+    if addresses.is_empty() {
+        return Vec::new();
     }
-    resolved
+    let contents = std::fs::read(build_path).unwrap_or_default();
+    let Some(sections) = load_sections(&contents) else { return Vec::new() };
+    let dwarf = sections.borrow(|section| EndianSlice::new(section, LittleEndian));
+    let Ok(context) = Context::from_dwarf(dwarf) else { return Vec::new() };
+    addresses.iter().filter_map(|&address| resolve_address(&context, address)).flatten().collect()
+}
+
+fn load_sections(contents: &[u8]) -> Option<DwarfSections<Cow<'_, [u8]>>> {
+    let file = object::File::parse(contents).ok()?;
+    let load_section = |id: SectionId| {
+        file.section_by_name(id.name()).map_or(Ok(Cow::default()), |section| section.uncompressed_data())
+    };
+    DwarfSections::load(load_section).ok()
+}
+
+fn resolve_address(context: &Context<EndianSlice<'_, LittleEndian>>, address: u64) -> Option<Vec<SourceFrame>> {
+    // Cargo compiles workspace members by relative path from the workspace root, and panics report such paths too.
+    let unit = context.find_dwarf_and_unit(address).skip_all_loads()?;
+    let is_workspace_member = unit.name.is_some_and(|name| !name.starts_with(b"/"));
+    let workspace_root = unit.comp_dir.filter(|_| is_workspace_member).map(|root| root.to_string_lossy());
+    let workspace_root = workspace_root.unwrap_or_default();
+
+    let mut frames = context.find_frames(address).skip_all_loads().ok()?;
+    let mut resolved = Vec::new();
+    while let Ok(Some(frame)) = frames.next() {
+        let Some((file, line)) = frame.location.and_then(|location| location.file.zip(location.line)) else { continue };
+        let path = Path::new(file).strip_prefix(&*workspace_root).unwrap_or(file.as_ref());
+        let function = frame.function.and_then(|name| Some(name.demangle().ok()?.into_owned()));
+        resolved.push(SourceFrame {
+            function: function.unwrap_or_else(|| "<unknown>".into()),
+            location: format!("{}:{line}", path.display()),
+            is_user_code: is_user_file(file),
+        });
+    }
+    Some(resolved)
 }
 
 /// Sets a missing location of `failure` to the innermost frame in the user's code.

@@ -10,10 +10,8 @@ pub fn describe_divergence(expected: &RunSummary, actual: &RunSummary) -> Option
     if expected.trace_hash == actual.trace_hash && is_same_result(&expected.result, &actual.result) {
         return None;
     }
-    let mut lines = vec![
-        format!("expected: {}", describe_outcome(expected)),
-        format!("actual:   {}", describe_outcome(actual)),
-    ];
+    let mut lines =
+        vec![format!("expected: {}", describe_outcome(expected)), format!("actual:   {}", describe_outcome(actual))];
     if expected.trace_hash != actual.trace_hash {
         lines.extend(locate_divergence(expected, actual));
     }
@@ -51,7 +49,8 @@ fn locate_divergence(expected: &RunSummary, actual: &RunSummary) -> Vec<String> 
     let (equal_count, equal_time_ns) =
         select_checkpoints(true).next_back().map_or((0, 0), |checkpoint| (checkpoint.event_count, checkpoint.time_ns));
 
-    if let (Some(expected), Some(actual)) = (get_records_from(expected, equal_count), get_records_from(actual, equal_count))
+    if let (Some(expected), Some(actual)) =
+        (get_records_from(expected, equal_count), get_records_from(actual, equal_count))
         && expected != actual
     {
         let offset = expected.iter().zip(actual).take_while(|(expected, actual)| expected == actual).count();

@@ -140,7 +140,9 @@ impl Executable {
         let (status, stderr) = child.wait_for_exit().map_err(convert_error)?;
         let wall_time = start_time.elapsed();
         let (mut summary, log_tail) = output.ok_or(AttemptError::NoSummary { status, stderr })?;
- if let RunResult::Failed(failure) = &mut summary.result { resolve_location(&self.path, failure); }
+        if let RunResult::Failed(failure) = &mut summary.result {
+            resolve_location(&self.path, failure);
+        }
         Ok(Execution { summary, log_tail, wall_time })
     }
 

@@ -1,0 +1,99 @@
+//! `relaysim replay`: executes a bundle's archived build and compares the outcome with the record.
+
+use crate::exit::{CommandError, CommandResult, ExitStatus};
+use relaysim_format::protocol::Frame;
+use relaysim_format::{Bundle, FailureKind, RunRequest, RunResult, RunSummary};
+use relaysim_runner::{AttemptError, Cancellation, Executable, RunnerCommand};
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+const HANG_TIMEOUT_FACTOR: u32 = 4;
+const MAX_HANG_RETRY_COUNT: u32 = 4;
+
+/// The arguments of `relaysim replay`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The bundle file. Its build is read from builds/ in the bundle's directory or one of its ancestors.
+    bundle: PathBuf,
+    /// A command that wraps the run's process, such as "qemu-x86_64 -cpu Nehalem".
+    #[arg(long, value_name = "COMMAND")]
+    runner: Option<RunnerCommand>,
+    /// Do not print the output of the code under test.
+    #[arg(long, short)]
+    quiet: bool,
+}
+
+/// Replays the bundle. A replay that reproduces a failure succeeds.
+pub fn execute_command(arguments: Arguments) -> CommandResult {
+    let bundle = relaysim_runner::read_bundle(&arguments.bundle).map_err(CommandError::from_usage)?;
+    let build_path =
+        relaysim_runner::find_build(&arguments.bundle, bundle.build_id).map_err(CommandError::from_usage)?;
+    relaysim_runner::verify_build(&build_path, bundle.build_id).map_err(CommandError::from_usage)?;
+    let executable = Executable::new(build_path).with_runner(arguments.runner);
+    let summary = execute_bundle(&executable, &bundle, arguments.quiet).map_err(CommandError::from_infrastructure)?;
+
+    let (status, comparison) = compare_with_record(&bundle, &summary);
+    // The exit code reports the comparison even if the reader of standard output has exited.
+    let _ = writeln!(io::stdout(), "{}\n{comparison}", render_outcome(&executable, &bundle, &summary));
+    Ok(status)
+}
+
+fn execute_bundle(executable: &Executable, bundle: &Bundle, is_quiet: bool) -> Result<RunSummary, AttemptError> {
+    let mut request = RunRequest::new(bundle.spec.clone());
+    let (mut printed_line_count, mut retry_count) = (0_u64, 0);
+    loop {
+        let mut line_count = 0;
+        let print_new_line = |frame: &Frame<'_>| {
+            let Frame::Log(line) = frame else { return };
+            line_count += 1;
+            if !is_quiet && line_count > printed_line_count {
+                printed_line_count = line_count;
+                let _ = writeln!(io::stdout(), "{}", relaysim_runner::render_log_line(line));
+            }
+        };
+        let summary = executable.execute_streaming(&request, &Cancellation::new(), print_new_line)?.summary;
+
+        // A poll that completed in the record can exceed the CPU timeout on a slower machine or an emulator.
+        let is_hang = matches!(&summary.result, RunResult::Failed(failure) if failure.kind == FailureKind::Hang);
+        let is_unexpected_hang = is_hang && relaysim_runner::describe_divergence(&bundle.summary, &summary).is_some();
+        if !is_unexpected_hang || retry_count == MAX_HANG_RETRY_COUNT {
+            return Ok(summary);
+        }
+        retry_count += 1;
+        request.hang_timeout *= HANG_TIMEOUT_FACTOR;
+        eprintln!(
+            "note: a poll exceeded the CPU timeout; replaying again with a timeout of {:?}",
+            request.hang_timeout
+        );
+    }
+}
+
+fn render_outcome(executable: &Executable, bundle: &Bundle, summary: &RunSummary) -> String {
+    let mut lines = vec![match summary.result {
+        RunResult::Passed => format!("PASS {} seed {}", bundle.spec.test, bundle.spec.seed),
+        _ => relaysim_runner::render_failure(&bundle.spec, summary, None),
+    }];
+    if let RunResult::Failed(failure) = &summary.result {
+        let mut frames = relaysim_runner::resolve_backtrace(executable.path(), &failure.backtrace);
+        frames.retain(|frame| frame.is_user_code);
+        lines.extend((!frames.is_empty()).then(|| "  backtrace:".into()));
+        lines.extend(frames.iter().map(|frame| format!("    {} in {}", frame.location, frame.function)));
+    }
+    relaysim_runner::escape_control_characters(&lines.join("\n"))
+}
+
+fn compare_with_record(bundle: &Bundle, summary: &RunSummary) -> (ExitStatus, String) {
+    let mut mismatches = Vec::new();
+    if let Some(second_summary) = &bundle.divergent_summary {
+        let divergence = relaysim_runner::describe_divergence(&bundle.summary, second_summary).unwrap_or_default();
+        mismatches.push(format!("MISMATCH the bundle records two executions that differ\n{divergence}"));
+    }
+    if let Some(divergence) = relaysim_runner::describe_divergence(&bundle.summary, summary) {
+        mismatches.push(format!("MISMATCH the replay differs from the record\n{divergence}"));
+    }
+    if mismatches.is_empty() {
+        return (ExitStatus::Success, format!("replay matched the record: trace hash {}", summary.trace_hash));
+    }
+    let mismatches: Vec<_> = mismatches.iter().map(|text| text.replace('\n', "\n  ")).collect();
+    (ExitStatus::HashMismatch, mismatches.join("\n"))
+}

@@ -1,0 +1,71 @@
+use crate::sample::create_schedule;
+use proptest::prelude::*;
+use relaysim_format::{Fault, FaultSchedule, format_schedule, parse_schedule};
+use std::time::Duration;
+
+const SAMPLE: &str = include_str!("samples/version-1.toml");
+
+#[test]
+fn version_1_sample_opens() {
+    let faults: Vec<_> = create_schedule().faults.into_iter().map(|entry| (entry.at.as_secs(), entry.fault)).collect();
+    let restart = Fault::restart("edge-3", Duration::from_millis(2_100));
+    assert_eq!(faults, [(209, restart), (207, Fault::loss("edge-3", 0.2, Duration::from_secs(10)))]);
+}
+
+#[test]
+fn edited_files_equal_the_clean_file() {
+    let variants = [
+        SAMPLE.replace('\n', "\r\n\r\n"),
+        format!("\u{feff}{SAMPLE}"),
+        SAMPLE.replace("version = 1", "# no version"),
+        SAMPLE.replace("2.1s", "2100 ms"),
+        SAMPLE.replace("2.1s", " 2.1 S "),
+        SAMPLE.replace("kind = \"restart\"", "Kind = \"Restart\"").replace("[[fault]]", "[[Fault]]"),
+    ];
+    for text in variants {
+        assert_eq!(parse_schedule(&text), Ok(create_schedule()), "{text:?}");
+    }
+}
+
+#[test]
+fn errors_name_the_line_and_the_cause() {
+    let cases = [
+        ("0.2", "5", "12:1: invalid `probability` 5: expected a number from 0 to 1"),
+        ("0.2", "nan", "12:1: invalid `probability` nan"),
+        ("\"10s\"", "10", "14:1: invalid `duration` 10: expected a string with a unit"),
+        ("\"10s\"", "\"10 parsecs\"", "14:1: invalid `duration` \"10 parsecs\": unknown time unit"),
+        ("\"loss\"", "\"lost\"", "9:1: unknown variant `lost`"),
+        ("\"loss\"", "\"isolate\"", "12:1: unknown key `probability`"),
+        (
+            "duration = \"10s\"",
+            "duraton = \"10s\"",
+            "9:1: missing field `duration`, in the fault with the keys [`at`, `duraton`",
+        ),
+        ("probability", "HOST = \"a\"\nprobability", "14:1: duplicate key `host`"),
+        ("[[fault]]", "[[faults]]", "3:3: unknown field `faults`"),
+        ("version = 1", "version = 2", "1:11: unsupported version 2"),
+    ];
+    for (original, replacement, expected) in cases {
+        let message = parse_schedule(&SAMPLE.replace(original, replacement)).unwrap_err().to_string();
+        assert!(message.starts_with(expected), "{message:?} does not start with {expected:?}");
+    }
+}
+
+#[test]
+fn a_table_can_be_appended_to_an_empty_schedule() {
+    let empty = format_schedule(&FaultSchedule::default());
+    assert_eq!(parse_schedule(&empty), Ok(FaultSchedule::default()));
+    assert_eq!(parse_schedule(&SAMPLE.replace("version = 1\n", &empty)), Ok(create_schedule()));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn formatting_preserves_every_bit(at_ns: u64, duration_ns: u64, probability in 0.0..=1.0, host: String) {
+        let mut schedule = create_schedule();
+        schedule.faults[0].at = Duration::from_nanos(at_ns);
+        schedule.faults[0].fault = Fault::loss(host, probability, Duration::from_nanos(duration_ns));
+        prop_assert_eq!(parse_schedule(&format_schedule(&schedule)), Ok(schedule));
+    }
+}

@@ -1,0 +1,45 @@
+use crate::sample::create_bundle;
+use relaysim_format::MAX_BUNDLE_BYTES;
+use relaysim_runner::*;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+#[test]
+fn a_bundle_finds_its_build_after_the_output_directory_moves() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, original, moved] = ["executable", "a/b/output", "moved"].map(|name| directory.path().join(name));
+    fs::write(&source, "build").unwrap();
+    archive_build(&source, &original).unwrap();
+    write_durably(&original.join("failures/1.bundle"), &create_bundle().encode().unwrap()).unwrap();
+    fs::rename(&original, &moved).unwrap();
+
+    let bundle_path = moved.join("failures/1.bundle");
+    let build_id = read_bundle(&bundle_path).unwrap().build_id;
+    let build_path = find_build(&bundle_path, build_id).unwrap();
+    fs::set_permissions(&build_path, fs::Permissions::from_mode(0o644)).unwrap();
+    verify_build(&build_path, build_id).unwrap();
+    assert_eq!(fs::metadata(&build_path).unwrap().permissions().mode() & 0o777, 0o744);
+
+    fs::write(&build_path, "buil").unwrap();
+    assert!(matches!(verify_build(&build_path, build_id), Err(StorageError::BuildMismatch { .. })));
+    archive_build(&source, &moved).unwrap();
+    verify_build(&build_path, build_id).unwrap();
+    fs::remove_file(&build_path).unwrap();
+    assert!(matches!(find_build(&bundle_path, build_id), Err(StorageError::MissingBuild { .. })));
+}
+
+#[test]
+fn oversized_files_are_refused() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    file.as_file().set_len(MAX_BUNDLE_BYTES as u64 + 1).unwrap();
+    assert!(matches!(read_bundle(file.path()), Err(StorageError::TooLarge { .. })));
+    assert!(matches!(read_schedule(file.path()), Err(StorageError::TooLarge { .. })));
+}
+
+#[test]
+fn a_schedule_error_starts_with_the_path_and_position() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, "[[fault]]\n  at = 3\n").unwrap();
+    let message = read_schedule(file.path()).unwrap_err().to_string();
+    assert!(message.starts_with(&format!("{}:2:3: invalid `at`", file.path().display())), "{message}");
+}
