@@ -1,1 +1,38 @@
 //! The executor, virtual clocks and packet network of relaysim.
+//!
+//! This crate performs no I/O. The state of a run is thread-local, and [`run`] is a pure function of its arguments
+//! as long as the code under test is.
+//!
+//! ```
+//! use relaysim_core::{RunOptions, net::UdpSocket, run};
+//! use relaysim_format::RunResult;
+//!
+//! let summary = run(RunOptions::default(), |sim| {
+//!     sim.add_client("client", async { UdpSocket::bind(([0, 0, 0, 0], 7000).into()).map(drop) });
+//! });
+//! assert_eq!(summary.result, RunResult::Passed);
+//! ```
+#![deny(unsafe_code)]
+
+mod event;
+mod fault;
+mod host;
+pub mod net;
+mod outcome;
+mod prefetch;
+pub mod process;
+mod rng;
+mod run;
+mod sim;
+pub mod task;
+pub mod time;
+mod trace;
+mod wheel;
+mod world;
+
+pub use fault::FaultProfile;
+pub use net::Link;
+pub use outcome::fail_run;
+pub use rng::Rng;
+pub use run::{Hooks, RunOptions, run};
+pub use sim::Sim;

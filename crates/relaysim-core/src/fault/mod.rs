@@ -1,0 +1,7 @@
+//! Generating faults and applying them.
+
+mod injector;
+mod profile;
+
+pub(crate) use injector::{ActiveFaults, FaultInjector, apply_due_faults};
+pub use profile::FaultProfile;

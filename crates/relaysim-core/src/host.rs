@@ -1,0 +1,172 @@
+//! Hosts, and the processes that run on them.
+//!
+//! Each start of a host's process is an incarnation. Every task, timer and socket belongs to one, and cannot be used
+//! by any other.
+
+use crate::fault::ActiveFaults;
+use crate::net::{Interface, SocketId};
+use crate::task::BoxedFuture;
+use crate::world::{World, with_world};
+use crate::{Rng, fail_run};
+use relaysim_format::{EventKind, Failure, FailureKind, HostId, TaskId};
+use std::collections::BTreeSet;
+use std::panic::{AssertUnwindSafe, Location, catch_unwind};
+use std::rc::Rc;
+use wildmatch::WildMatch;
+
+/// Creates the main future of an incarnation. An error is its text form.
+pub(crate) type MainFactory = Rc<dyn Fn() -> BoxedFuture<Result<(), String>>>;
+
+pub(crate) struct Host {
+    pub(crate) name: String,
+    /// A client runs once, and the run passes when every client has returned.
+    pub(crate) is_client: bool,
+    pub(crate) create_main: MainFactory,
+    /// Where the set-up function added the host.
+    pub(crate) location: &'static Location<'static>,
+    /// The live incarnation, or `NONE`.
+    pub(crate) incarnation: IncarnationId,
+    pub(crate) incarnation_count: u32,
+    pub(crate) interface: Interface,
+    pub(crate) faults: ActiveFaults,
+}
+
+/// An index into `World::incarnations`. It is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct IncarnationId(u32);
+
+impl IncarnationId {
+    /// No process. The set-up function runs as this incarnation, which never dies.
+    pub(crate) const NONE: Self = Self(0);
+
+    #[inline]
+    pub(crate) fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+pub(crate) struct Incarnation {
+    pub(crate) host: HostId,
+    /// From 1, per host.
+    pub(crate) number: u32,
+    pub(crate) is_alive: bool,
+    pub(crate) entropy: Rng,
+    pub(crate) tasks: Vec<TaskId>,
+    pub(crate) udp_sockets: BTreeSet<SocketId>,
+}
+
+impl Incarnation {
+    pub(crate) fn new(host: HostId, number: u32, entropy: Rng) -> Self {
+        Self { host, number, is_alive: true, entropy, tasks: Vec::new(), udp_sockets: BTreeSet::new() }
+    }
+}
+
+impl World {
+    #[inline]
+    pub(crate) fn host(&self, host: HostId) -> &Host {
+        &self.hosts[host.0 as usize]
+    }
+
+    #[inline]
+    pub(crate) fn host_mut(&mut self, host: HostId) -> &mut Host {
+        &mut self.hosts[host.0 as usize]
+    }
+
+    #[inline]
+    pub(crate) fn incarnation(&self, incarnation: IncarnationId) -> &Incarnation {
+        &self.incarnations[incarnation.index()]
+    }
+
+    /// Returns the hosts whose names match `pattern`, or an error message if there is none.
+    pub(crate) fn match_hosts(&self, pattern: &str) -> Result<Vec<HostId>, String> {
+        if let Some(host) = self.network.resolver.find_host(pattern) {
+            return Ok(vec![host]);
+        }
+        let matcher = WildMatch::new_case_insensitive(pattern);
+        let hosts = (0..self.hosts.len() as u32).map(HostId);
+        let matches: Vec<HostId> = hosts.filter(|&host| matcher.matches(&self.host(host).name)).collect();
+        if matches.is_empty() {
+            let names: Vec<&str> = self.hosts.iter().take(8).map(|host| host.name.as_str()).collect();
+            let ellipsis = if self.hosts.len() > names.len() { ", ..." } else { "" };
+            return Err(format!("no host matches {pattern:?}; the hosts are {}{ellipsis}", names.join(", ")));
+        }
+        Ok(matches)
+    }
+
+    /// Starts the next incarnation of `host_id`.
+    pub(crate) fn start_process(&mut self, host_id: HostId) {
+        self.current = IncarnationId(self.incarnations.len() as u32);
+        let host = &mut self.hosts[host_id.0 as usize];
+        host.incarnation = self.current;
+        host.incarnation_count += 1;
+        self.running_client_count += usize::from(host.is_client);
+        let (number, location, create_main) = (host.incarnation_count, host.location, host.create_main.clone());
+        let entropy = Rng::from_name(self.seed, &format!("entropy/{}/{number}", host.name));
+        self.incarnations.push(Incarnation::new(host_id, number, entropy));
+        self.record_lifecycle_event(host_id, EventKind::ProcessStart { incarnation: number }, &[]);
+        let main = async move {
+            match create_main().await {
+                Ok(()) => kill_process(host_id),
+                Err(message) => fail_run(Failure::new(FailureKind::Error, message).with_location(location)),
+            }
+        };
+        self.spawn_task(Box::pin(main), location);
+    }
+
+    /// Ends the live incarnation of `host` and makes it current. Returns its futures.
+    fn end_incarnation(&mut self, host: HostId) -> Vec<BoxedFuture> {
+        self.current = std::mem::replace(&mut self.host_mut(host).incarnation, IncarnationId::NONE);
+        if self.current == IncarnationId::NONE {
+            return Vec::new();
+        }
+        self.running_client_count -= usize::from(self.host(host).is_client);
+        let incarnation = &mut self.incarnations[self.current.index()];
+        incarnation.is_alive = false;
+        let (sockets, tasks) = (std::mem::take(&mut incarnation.udp_sockets), incarnation.tasks.clone());
+        let event = EventKind::ProcessExit { incarnation: incarnation.number };
+        self.record_lifecycle_event(host, event, &[]);
+        sockets.into_iter().for_each(|socket| self.close_udp_socket(socket));
+        let futures = tasks.into_iter().filter_map(|task| self.remove_task(task)).collect();
+        self.incarnations[self.current.index()].tasks.shrink_to_fit();
+        futures
+    }
+
+    fn describe_incarnation(&self, incarnation: IncarnationId) -> String {
+        let incarnation = self.incarnation(incarnation);
+        let state = if incarnation.is_alive { "" } else { ", which has ended" };
+        format!("{} (incarnation {}{state})", self.host(incarnation.host).name, incarnation.number)
+    }
+}
+
+/// Ends the process of `host`, if it has one.
+///
+/// A killed process runs no code, but its futures must be dropped to free their memory. They are dropped as the dead
+/// incarnation, which can neither send nor spawn, and a panic in that code is no failure.
+pub(crate) fn kill_process(host: HostId) {
+    for future in with_world(|world| world.end_incarnation(host)) {
+        drop(catch_unwind(AssertUnwindSafe(|| drop(future))));
+    }
+}
+
+/// Borrows the world for an operation on a handle of `owner`. If another incarnation is running, the run fails.
+#[inline(always)]
+pub(crate) fn with_owner<T>(
+    owner: IncarnationId,
+    handle_type: &'static str,
+    operation: impl FnOnce(&mut World) -> T,
+) -> T {
+    if with_world(|world| world.current) != owner && owner != IncarnationId::NONE {
+        report_foreign_handle(owner, handle_type);
+    }
+    with_world(operation)
+}
+
+#[cold]
+fn report_foreign_handle(owner: IncarnationId, handle_type: &str) -> ! {
+    let message = with_world(|world| {
+        let (user, owner) = (world.describe_incarnation(world.current), world.describe_incarnation(owner));
+        format!("{user} used a {handle_type} of {owner}")
+    });
+    let help = "create sockets and timers inside the host's main future, and keep them out of statics and shared state";
+    crate::outcome::end_run(Failure::new(FailureKind::StaleHandle, message).with_help(help).into())
+}

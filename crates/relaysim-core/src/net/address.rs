@@ -1,0 +1,81 @@
+//! IP addresses, interned so that packets and trace records hold small identifiers.
+
+use super::link::LinkClass;
+use crate::Rng;
+use crate::world::World;
+use relaysim_format::{AddressId, EventKind, HostId};
+use rustc_hash::FxHashMap;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+const FIRST_IPV4_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
+const FIRST_IPV6_ADDRESS: Ipv6Addr = Ipv6Addr::new(0xfd00, 0, 0, 0, 0, 0, 0, 1);
+
+/// A host's attachment to the network.
+pub(crate) struct Interface {
+    pub(super) ipv4: AddressId,
+    pub(super) ipv6: AddressId,
+    /// Derived from the seed and the host's name. It keys the random streams of the host's links.
+    pub(super) link_key: u64,
+    pub(super) link_class: LinkClass,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct InternedAddress {
+    pub(super) id: AddressId,
+    /// `NONE` for loopback and unassigned addresses.
+    pub(super) owner: HostId,
+}
+
+#[derive(Default)]
+pub(crate) struct AddressTable {
+    addresses: Vec<IpAddr>,
+    ipv4_entries: FxHashMap<u32, InternedAddress>,
+    ipv6_entries: FxHashMap<Ipv6Addr, InternedAddress>,
+}
+
+impl AddressTable {
+    #[inline]
+    pub(super) fn get_ip(&self, address: AddressId) -> IpAddr {
+        self.addresses[address.0 as usize]
+    }
+
+    pub(crate) fn list_addresses(&self) -> Vec<IpAddr> {
+        self.addresses.clone()
+    }
+}
+
+impl World {
+    pub(crate) fn create_interface(&mut self, host: HostId, name: &str) -> Interface {
+        let ipv4 = Ipv4Addr::from_bits(FIRST_IPV4_ADDRESS.to_bits() + host.0);
+        let ipv6 = Ipv6Addr::from_bits(FIRST_IPV6_ADDRESS.to_bits() + u128::from(host.0));
+        Interface {
+            ipv4: self.define_address(ipv4.into(), host).id,
+            ipv6: self.define_address(ipv6.into(), host).id,
+            link_key: Rng::from_name(self.seed, &format!("link/{name}")).next_u64(),
+            link_class: LinkClass::default(),
+        }
+    }
+
+    #[inline]
+    pub(super) fn intern_address(&mut self, ip: IpAddr) -> InternedAddress {
+        let table = &self.network.addresses;
+        let entry = match ip {
+            IpAddr::V4(ip) => table.ipv4_entries.get(&ip.to_bits()),
+            IpAddr::V6(ip) => table.ipv6_entries.get(&ip),
+        };
+        entry.copied().unwrap_or_else(|| self.define_address(ip, HostId::NONE))
+    }
+
+    #[cold]
+    fn define_address(&mut self, ip: IpAddr, owner: HostId) -> InternedAddress {
+        let table = &mut self.network.addresses;
+        let entry = InternedAddress { id: AddressId(table.addresses.len() as u32), owner };
+        table.addresses.push(ip);
+        match ip {
+            IpAddr::V4(ip) => table.ipv4_entries.insert(ip.to_bits(), entry),
+            IpAddr::V6(ip) => table.ipv6_entries.insert(ip, entry),
+        };
+        self.record_event(owner, EventKind::AddressDefined { address: entry.id }, ip.to_string().as_bytes());
+        entry
+    }
+}

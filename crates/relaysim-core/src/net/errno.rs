@@ -1,0 +1,29 @@
+//! The Linux error numbers that simulated sockets return.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Errno {
+    /// `EINVAL`
+    InvalidArgument = 22,
+    /// `EDESTADDRREQ`
+    DestinationRequired = 89,
+    /// `EMSGSIZE`
+    MessageTooLong = 90,
+    /// `EAFNOSUPPORT`
+    AddressFamilyNotSupported = 97,
+    /// `EADDRINUSE`
+    AddressInUse = 98,
+    /// `EADDRNOTAVAIL`
+    AddressNotAvailable = 99,
+    /// `ENETUNREACH`
+    NetworkUnreachable = 101,
+    /// `ENOTCONN`
+    NotConnected = 107,
+    /// `ECONNREFUSED`
+    ConnectionRefused = 111,
+}
+
+impl From<Errno> for std::io::Error {
+    fn from(errno: Errno) -> Self {
+        Self::from_raw_os_error(errno as i32)
+    }
+}

@@ -1,0 +1,67 @@
+//! What the guarded process asks of the run. These functions can be called at any time.
+
+pub use crate::time::ClockReading;
+use crate::trace::PROGRESS;
+use crate::world::{World, inspect_interrupted_world, try_with_world};
+use relaysim_format::{Failure, HostId, RunSummary, TaskId};
+use std::sync::atomic::Ordering;
+
+/// Where and when code under test is running.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RunContext {
+    /// Virtual time since the start of the run.
+    pub time_ns: u64,
+    /// The number of events so far.
+    pub event_count: u64,
+    /// The host, or [`HostId::NONE`] in the set-up function.
+    pub host: HostId,
+    /// The host's incarnation number.
+    pub incarnation: u32,
+    /// The task that is being polled.
+    pub task: Option<TaskId>,
+}
+
+/// Fills `buffer` from the entropy stream of the current incarnation. Returns false outside a run.
+pub fn fill_entropy(buffer: &mut [u8]) -> bool {
+    try_with_world(|world| world.incarnations[world.current.index()].entropy.fill_bytes(buffer)).is_some()
+}
+
+/// Reads the current host's clocks, if the test called [`Sim::virtualize_std_clocks`](crate::Sim).
+pub fn read_std_clocks() -> Option<ClockReading> {
+    try_with_world(|world| world.has_virtual_std_clocks.then(|| world.clock.read_clocks())).flatten()
+}
+
+/// Returns the current context, or `None` outside a run.
+pub fn get_context() -> Option<RunContext> {
+    try_with_world(|world| RunContext {
+        time_ns: world.clock.now_ns(),
+        event_count: world.trace.event_count(),
+        host: world.incarnation(world.current).host,
+        incarnation: world.incarnation(world.current).number,
+        task: world.executor.current_task,
+    })
+}
+
+/// Calls `read` with the current host's name. Returns `None` outside a host.
+pub fn with_host_name<T>(read: impl FnOnce(&str) -> T) -> Option<T> {
+    try_with_world(|world| Some(read(&world.hosts.get(world.incarnation(world.current).host.0 as usize)?.name)))?
+}
+
+/// Returns a value that changes whenever a poll starts. It is async-signal-safe.
+pub fn get_progress() -> u64 {
+    PROGRESS.load(Ordering::Relaxed)
+}
+
+/// Summarizes a run that an escape or a signal has interrupted.
+///
+/// # Safety
+/// The interrupted code must never resume, because it may hold a borrow of the run's state.
+#[allow(unsafe_code)]
+pub unsafe fn summarize_interrupted_run(failure: Failure) -> RunSummary {
+    let summarize = |world: Option<&World>| match world {
+        Some(world) => world.summarize(failure.into()),
+        None => World::new(0, crate::Hooks::default()).summarize(failure.into()),
+    };
+    // SAFETY: the caller's guarantee is the one that this function requires.
+    unsafe { inspect_interrupted_world(summarize) }
+}

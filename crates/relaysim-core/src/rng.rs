@@ -1,0 +1,84 @@
+//! Random streams, each derived from the seed and a stable name.
+
+use crate::time::to_nanoseconds;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A SplitMix64 stream. Its state is one word, so a stream can be derived per packet instead of stored per link.
+#[derive(Clone, Debug)]
+pub struct Rng(u64);
+
+impl Rng {
+    /// The stream whose initial state is XXH3-64 of `name`, seeded with `seed`.
+    pub(crate) fn from_name(seed: u64, name: &str) -> Self {
+        Self(xxh3_64_with_seed(name.as_bytes(), seed))
+    }
+
+    /// An independent stream for `key`. This stream does not advance.
+    #[inline]
+    pub(crate) fn derive_stream(&self, key: u64) -> Self {
+        Self(Self(self.0 ^ key).next_u64())
+    }
+
+    /// Draws 64 bits.
+    #[inline]
+    pub fn next_u64(&mut self) -> u64 {
+        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let mixed = (self.0 ^ self.0 >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+        mixed ^ mixed >> 31
+    }
+
+    /// Draws an integer in `0..bound`, or 0 if `bound` is 0.
+    #[inline]
+    pub fn draw_below(&mut self, bound: u64) -> u64 {
+        ((u128::from(self.next_u64()) * u128::from(bound)) >> 64) as u64
+    }
+
+    /// Draws an integer in `minimum..=maximum`.
+    #[inline]
+    pub(crate) fn draw_between(&mut self, minimum: u64, maximum: u64) -> u64 {
+        minimum + self.draw_below((maximum - minimum).saturating_add(1))
+    }
+
+    /// Draws a number in `0.0..1.0`.
+    #[inline]
+    pub fn draw_f64(&mut self) -> f64 {
+        (self.next_u64() >> 11) as f64 / (1u64 << 53) as f64
+    }
+
+    /// Returns true with `probability`.
+    #[inline]
+    pub fn draw_bool(&mut self, probability: f64) -> bool {
+        self.draw_f64() < probability
+    }
+
+    /// Draws a duration in `range`.
+    ///
+    /// # Panics
+    /// If `range` is empty.
+    #[track_caller]
+    pub fn draw_duration(&mut self, range: RangeInclusive<Duration>) -> Duration {
+        assert!(!range.is_empty(), "range {range:?} is empty");
+        Duration::from_nanos(self.draw_between(to_nanoseconds(*range.start()), to_nanoseconds(*range.end())))
+    }
+
+    /// Fills `buffer` with random bytes.
+    pub fn fill_bytes(&mut self, buffer: &mut [u8]) {
+        for chunk in buffer.chunks_mut(8) {
+            chunk.copy_from_slice(&self.next_u64().to_le_bytes()[..chunk.len()]);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn output_is_splitmix64() {
+        let mut rng = Rng(0);
+        assert_eq!([rng.next_u64(), rng.next_u64()], [0xe220_a839_7b1d_cdaf, 0x6e78_9e6a_a1b9_65f4]);
+    }
+}

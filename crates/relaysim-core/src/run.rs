@@ -1,0 +1,108 @@
+//! The main loop of a run.
+
+use crate::Sim;
+use crate::event::Event;
+use crate::fault::apply_due_faults;
+use crate::host::kill_process;
+use crate::outcome::{describe_panic, install_panic_hook, record_result};
+use crate::task::poll_runnable_tasks;
+use crate::time::to_nanoseconds;
+use crate::world::{World, enter_world, with_world};
+use relaysim_format::{Checkpoint, FailureKind, FaultSchedule, HostId, RunResult, RunSummary, TraceRecord};
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+/// The inputs of a run, besides its set-up function.
+#[derive(Default)]
+pub struct RunOptions {
+    /// The root of every random stream.
+    pub seed: u64,
+    /// Values for [`Sim::get_parameter`]. A name that the set-up function does not read is a usage error.
+    pub parameters: BTreeMap<String, String>,
+    /// Replaces the faults of the set-up function.
+    pub schedule: Option<FaultSchedule>,
+    /// Callbacks into the process that contains the run.
+    pub hooks: Hooks,
+}
+
+type EventHook = fn(u64, TraceRecord, &[u8]);
+type ScopeHook = fn(&mut dyn FnMut());
+
+/// Callbacks into the process that contains a run.
+#[derive(Clone, Copy, Default)]
+pub struct Hooks {
+    /// Called before each poll.
+    pub before_poll: Option<fn()>,
+    /// Receives the index, record and attachment of each event. It must not call this crate.
+    pub on_event: Option<EventHook>,
+    /// Receives the hash after every 128 events. It must not call this crate.
+    pub on_checkpoint: Option<fn(Checkpoint)>,
+    /// Receives the summary before any task is dropped. It need not return.
+    pub on_finish: Option<fn(&RunSummary)>,
+    /// Calls its argument with allocation redirected, so that the addresses of the code under test are unaffected.
+    pub with_side_heap: Option<ScopeHook>,
+}
+
+/// Runs one simulation to its end.
+pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
+    let RunOptions { seed, parameters, schedule, hooks } = options;
+    install_panic_hook();
+    enter_world(World::new(seed, hooks), || {
+        let result = catch_unwind(AssertUnwindSafe(|| {
+            let mut sim = Sim::new(parameters);
+            set_up(&mut sim);
+            let timeout = sim.finish_set_up(schedule);
+            run_event_loop(timeout, hooks.before_poll.unwrap_or(|| {}))
+        }));
+        record_result(result.unwrap_or_else(|payload| describe_panic(&*payload).into()));
+        let (summary, host_count) = with_world(|world| (world.summary.clone(), world.hosts.len() as u32));
+        (0..host_count).map(HostId).for_each(kill_process);
+        *summary.expect("a result was recorded")
+    })
+}
+
+fn run_event_loop(timeout: Duration, before_poll: fn()) -> RunResult {
+    let timeout_tick = with_world(|world| world.clock.round_up_to_tick(to_nanoseconds(timeout)));
+    let mut tick = 0;
+    loop {
+        apply_due_faults(tick);
+        poll_runnable_tasks(before_poll);
+        let result = with_world(|world| {
+            let fault_tick = world.faults.get_next_tick();
+            if let Some(summary) = &world.summary {
+                Some(summary.result.clone())
+            } else if world.running_client_count == 0 {
+                Some(RunResult::Passed)
+            } else if world.events.is_empty() && fault_tick.is_none() {
+                Some(world.describe_stall(FailureKind::Deadlock, "every task waits and no event is pending").into())
+            } else if tick == timeout_tick {
+                let reason = format!("the virtual time limit of {} passed", humantime::format_duration(timeout));
+                let help = "if the scenario needs more virtual time, call Sim::set_timeout";
+                Some(world.describe_stall(FailureKind::Timeout, &reason).with_help(help).into())
+            } else {
+                tick = world.dispatch_next_tick(fault_tick.unwrap_or(u64::MAX).min(timeout_tick));
+                None
+            }
+        });
+        if let Some(result) = result {
+            return result;
+        }
+    }
+}
+
+impl World {
+    /// Advances to the next event, or to `limit_tick`, and handles all events of that tick before any task runs.
+    fn dispatch_next_tick(&mut self, limit_tick: u64) -> u64 {
+        let tick = self.events.advance(limit_tick);
+        self.clock.advance_to_tick(tick);
+        self.executor.start_instant(self.clock.now_ns());
+        while let Some(event) = self.events.pop_due() {
+            match event {
+                Event::Arrival(packet) => self.receive_packet(packet),
+                Event::Timer(target) => self.expire_timer(target),
+            }
+        }
+        tick
+    }
+}

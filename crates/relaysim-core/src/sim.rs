@@ -1,0 +1,230 @@
+//! The set-up interface of a test.
+
+use crate::fault::{ActiveFaults, FaultInjector};
+use crate::host::{Host, IncarnationId, MainFactory};
+use crate::outcome::{end_run, reject_usage};
+use crate::task::BoxedFuture;
+use crate::time::to_nanoseconds;
+use crate::world::with_world;
+use crate::{FaultProfile, Link, Rng};
+use relaysim_format::{EventKind, Fault, FaultSchedule, HostId, RunResult, ScheduledFault};
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::{Debug, Display};
+use std::net::IpAddr;
+use std::panic::Location;
+use std::rc::Rc;
+use std::str::FromStr;
+use std::time::Duration;
+
+/// Describes the hosts, links and faults of a run. The order of calls matters only where a method says so.
+pub struct Sim {
+    parameters: BTreeMap<String, String>,
+    read_parameters: RefCell<BTreeSet<String>>,
+    timeout: Duration,
+    links: Vec<(&'static Location<'static>, [String; 2], Link)>,
+    faults: Vec<(&'static Location<'static>, ScheduledFault)>,
+    profiles: Vec<(&'static Location<'static>, FaultProfile)>,
+}
+
+impl Sim {
+    pub(crate) fn new(parameters: BTreeMap<String, String>) -> Self {
+        Self {
+            parameters,
+            read_parameters: RefCell::default(),
+            timeout: Duration::from_secs(600),
+            links: Vec::new(),
+            faults: Vec::new(),
+            profiles: Vec::new(),
+        }
+    }
+
+    /// The seed of this run.
+    pub fn seed(&self) -> u64 {
+        with_world(|world| world.seed)
+    }
+
+    /// Creates a random stream that depends only on the seed and `name`.
+    pub fn create_rng(&self, name: &str) -> Rng {
+        Rng::from_name(self.seed(), &format!("test/{name}"))
+    }
+
+    /// Returns the value of `--parameter NAME=VALUE`. A value that does not parse is a usage error.
+    #[track_caller]
+    pub fn get_parameter<T: FromStr<Err: Display>>(&self, name: &str) -> Option<T> {
+        self.read_parameters.borrow_mut().insert(name.to_owned());
+        let text = self.parameters.get(name)?;
+        match text.parse() {
+            Ok(value) => Some(value),
+            Err(error) => reject_usage(
+                Location::caller(),
+                format!("parameter {name}={text:?} is not a valid {}: {error}", std::any::type_name::<T>()),
+            ),
+        }
+    }
+
+    /// Sets the virtual time by which every client must have returned. The default is 10 minutes.
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        self.timeout = timeout;
+    }
+
+    /// Sets the granularity of event times, from 1 ns to the default of 1 ms. A link with a shorter latency lowers it.
+    #[track_caller]
+    pub fn set_resolution(&mut self, resolution: Duration) {
+        if resolution.is_zero() || resolution > Duration::from_millis(1) {
+            reject_usage(Location::caller(), format!("resolution {resolution:?} is not between 1ns and 1ms"));
+        }
+        with_world(|world| world.clock.resolution_ns = to_nanoseconds(resolution));
+    }
+
+    /// Sets how many polls at one instant, beyond 100 per task, are a livelock. The default is 1,000,000.
+    pub fn set_livelock_poll_limit(&mut self, poll_count: u64) {
+        with_world(|world| world.executor.livelock_poll_limit = poll_count);
+    }
+
+    /// Makes `std::time::Instant` and `SystemTime` read the current host's virtual clocks instead of ending the run.
+    pub fn virtualize_std_clocks(&mut self) {
+        with_world(|world| world.has_virtual_std_clocks = true);
+    }
+
+    /// Adds a host. `create_main` is called for each incarnation.
+    ///
+    /// When the future returns `Ok`, the process exits and its tasks are dropped. An error fails the run.
+    #[track_caller]
+    pub fn add_host<F, E>(&mut self, name: impl Into<String>, create_main: impl FnMut() -> F + 'static)
+    where
+        F: Future<Output = Result<(), E>> + 'static,
+        E: Debug,
+    {
+        let create_main = RefCell::new(create_main);
+        define_host(name.into(), false, Rc::new(move || erase_main(create_main.borrow_mut()())));
+    }
+
+    /// Adds a host that runs `main` once. The run passes when every client has returned `Ok`.
+    #[track_caller]
+    pub fn add_client<E: Debug>(
+        &mut self,
+        name: impl Into<String>,
+        main: impl Future<Output = Result<(), E>> + 'static,
+    ) {
+        let main = Cell::new(Some(erase_main(main)));
+        define_host(name.into(), true, Rc::new(move || main.take().expect("a client starts once")));
+    }
+
+    /// Returns the IPv4 address of a host that has been added. Hosts get 10.0.0.1, 10.0.0.2 and so on.
+    #[track_caller]
+    pub fn get_host_address(&self, name: &str) -> IpAddr {
+        let Some(address) = with_world(|world| world.resolve_host_name(name)) else {
+            reject_usage(Location::caller(), format!("no host named {name:?} has been added"));
+        };
+        address
+    }
+
+    /// Sets the link, in both directions, between hosts that match two patterns with `*` and `?`.
+    ///
+    /// The last matching call applies. Without one, hosts are joined by [`Link::new`].
+    #[track_caller]
+    pub fn set_link(&mut self, first_hosts: impl Into<String>, second_hosts: impl Into<String>, link: Link) {
+        self.links.push((Location::caller(), [first_hosts.into(), second_hosts.into()], link));
+    }
+
+    /// Starts `fault` at virtual time `at`.
+    #[track_caller]
+    pub fn schedule_fault(&mut self, at: Duration, fault: Fault) {
+        self.faults.push((Location::caller(), ScheduledFault { at, fault }));
+    }
+
+    /// Adds faults that are drawn from the seed.
+    #[track_caller]
+    pub fn generate_faults(&mut self, profile: FaultProfile) {
+        self.profiles.push((Location::caller(), profile));
+    }
+
+    /// Validates and applies the description, starts every host, and returns the timeout.
+    pub(crate) fn finish_set_up(self, replacement_schedule: Option<FaultSchedule>) -> Duration {
+        if let Err(message) = self.check_usage() {
+            end_run(RunResult::UsageError(message));
+        }
+        for (location, patterns, link) in &self.links {
+            if let Err(message) = with_world(|world| world.add_link_rule(patterns, link)) {
+                reject_usage(location, message);
+            }
+        }
+        install_schedule(&self.collect_faults(), replacement_schedule);
+        with_world(|world| (0..world.hosts.len() as u32).for_each(|host| world.start_process(HostId(host))));
+        self.timeout
+    }
+
+    fn check_usage(&self) -> Result<(), String> {
+        let read_parameters = self.read_parameters.borrow();
+        if let Some(name) = self.parameters.keys().find(|name| !read_parameters.contains(*name)) {
+            return Err(format!(
+                "the test has no parameter {name:?}; it reads {:?}",
+                Vec::from_iter(&*read_parameters)
+            ));
+        }
+        if !with_world(|world| world.hosts.iter().any(|host| host.is_client)) {
+            return Err("the test has no client, so it would check nothing; call Sim::add_client".to_owned());
+        }
+        Ok(())
+    }
+
+    fn collect_faults(&self) -> FaultSchedule {
+        let mut faults = self.faults.clone();
+        for (index, (location, profile)) in self.profiles.iter().enumerate() {
+            let rng = Rng::from_name(self.seed(), &format!("faults/{index}"));
+            match with_world(|world| profile.generate_faults(world, self.timeout, rng)) {
+                Ok(generated) => faults.extend(generated.into_iter().map(|fault| (*location, fault))),
+                Err(message) => reject_usage(location, message),
+            }
+        }
+        for (location, scheduled) in &faults {
+            if let Err(message) = with_world(|world| world.resolve_fault(&scheduled.fault)) {
+                reject_usage(location, format!("{}: {message}", scheduled.fault));
+            }
+        }
+        faults.sort_by_key(|(_, fault)| fault.at);
+        FaultSchedule { faults: faults.into_iter().map(|(_, fault)| fault).collect() }
+    }
+}
+
+/// Both kinds of schedule are compiled on the side heap, so a run with its own saved schedule has the same addresses.
+fn install_schedule(set_up_schedule: &FaultSchedule, mut replacement_schedule: Option<FaultSchedule>) {
+    let with_side_heap = with_world(|world| world.hooks.with_side_heap).unwrap_or(|operation| operation());
+    let mut result = Ok(());
+    with_side_heap(&mut || {
+        let schedule = replacement_schedule.take().unwrap_or_else(|| set_up_schedule.clone());
+        result = with_world(|world| FaultInjector::new(world, schedule).map(|injector| world.faults = injector));
+    });
+    if let Err(message) = result {
+        end_run(RunResult::UsageError(message));
+    }
+}
+
+fn erase_main<E: Debug>(main: impl Future<Output = Result<(), E>> + 'static) -> BoxedFuture<Result<(), String>> {
+    Box::pin(async move { main.await.map_err(|error| format!("{error:?}")) })
+}
+
+#[track_caller]
+fn define_host(name: String, is_client: bool, create_main: MainFactory) {
+    let location = Location::caller();
+    let host = HostId(with_world(|world| world.hosts.len() as u32));
+    if let Err(message) = with_world(|world| world.network.resolver.add_host(&name, host)) {
+        reject_usage(location, message);
+    }
+    with_world(|world| {
+        world.record_event(host, EventKind::HostDefined {}, name.as_bytes());
+        let interface = world.create_interface(host, &name);
+        let (incarnation, faults) = (IncarnationId::NONE, ActiveFaults::default());
+        world.hosts.push(Host {
+            name,
+            is_client,
+            create_main,
+            location,
+            incarnation,
+            incarnation_count: 0,
+            interface,
+            faults,
+        });
+    });
+}

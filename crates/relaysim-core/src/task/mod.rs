@@ -1,0 +1,55 @@
+//! Tasks and their executor.
+
+mod executor;
+mod join;
+mod waiters;
+mod waker;
+
+pub(crate) use executor::{Executor, poll_runnable_tasks};
+pub use join::{AbortHandle, Cancelled, JoinHandle, spawn};
+pub(crate) use waiters::WaiterList;
+pub(crate) use waker::get_waker_task;
+
+use crate::fail_run;
+use crate::world::{try_with_world, with_world};
+use relaysim_format::{Failure, FailureKind, TaskId};
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, Waker};
+
+pub(crate) type BoxedFuture<T = ()> = Pin<Box<dyn Future<Output = T>>>;
+
+/// Returns the task that is being polled.
+pub fn get_current_id() -> Option<TaskId> {
+    try_with_world(|world| world.executor.current_task).flatten()
+}
+
+/// Consumes one unit of the current poll's budget, or yields if none is left.
+#[inline]
+pub fn poll_budget(context: &mut Context<'_>) -> Poll<()> {
+    with_world(|world| world.executor.poll_budget(context.waker()))
+}
+
+/// Whether the current poll may complete another socket or timer operation.
+pub fn has_budget_remaining() -> bool {
+    with_world(|world| world.executor.budget > 0)
+}
+
+/// Calls `operation` without charging the current poll's budget.
+pub fn with_unconstrained_budget<T>(operation: impl FnOnce() -> T) -> T {
+    let budget = with_world(|world| std::mem::replace(&mut world.executor.budget, u32::MAX));
+    let output = operation();
+    with_world(|world| world.executor.budget = budget);
+    output
+}
+
+/// Returns the output of a future that is ready at once. Waiting ends the run as `unsupported`.
+#[track_caller]
+pub fn block_on<F: Future>(future: F) -> F::Output {
+    match pin!(future).poll(&mut Context::from_waker(Waker::noop())) {
+        Poll::Ready(output) => output,
+        Poll::Pending => fail_run(
+            Failure::new(FailureKind::Unsupported, "block_on would block the only thread of the simulation")
+                .with_help("await the future instead"),
+        ),
+    }
+}

@@ -1,0 +1,27 @@
+//! Wakers whose data is a task identifier. Cloning and dropping one touches no memory.
+#![allow(unsafe_code)]
+
+use crate::world::try_with_world;
+use relaysim_format::TaskId;
+use std::mem::ManuallyDrop;
+use std::task::{RawWaker, RawWakerVTable, Waker};
+
+const _: () = assert!(usize::BITS == 64, "a task identifier must fit in a pointer");
+
+static VTABLE: RawWakerVTable = RawWakerVTable::new(|data| RawWaker::new(data, &VTABLE), wake, wake, |_| {});
+
+fn wake(data: *const ()) {
+    try_with_world(|world| world.executor.wake_task(TaskId(data.addr() as u64)));
+}
+
+#[inline]
+pub(super) fn create_waker(task: TaskId) -> ManuallyDrop<Waker> {
+    // SAFETY: the data is never dereferenced, and the functions of VTABLE access only thread-local state.
+    ManuallyDrop::new(unsafe { Waker::new(std::ptr::without_provenance(task.0 as usize), &VTABLE) })
+}
+
+/// Returns the task that `waker` wakes, or `None` for a foreign waker.
+#[inline]
+pub(crate) fn get_waker_task(waker: &Waker) -> Option<TaskId> {
+    std::ptr::eq(waker.vtable(), &VTABLE).then(|| TaskId(waker.data().addr() as u64))
+}

@@ -1,0 +1,277 @@
+//! A hierarchical timer wheel with constant-time insertion and removal.
+//!
+//! The wheel links chunks of entries that share a tick, not single entries. A tick is therefore read from a few
+//! contiguous cache lines, and an entry never moves, so its handle stays valid.
+//!
+//! Invariants:
+//! - A linked chunk has at least one entry, so memory is proportional to the pending entries.
+//! - A chunk is in the slot that `get_slot` computes from its tick and the current tick.
+//! - Entries of one tick expire in insertion order.
+
+use crate::prefetch::prefetch_lines;
+
+const LEVEL_BITS: u32 = 12;
+const SLOTS_PER_LEVEL: usize = 1 << LEVEL_BITS;
+const LEVEL_COUNT: usize = u64::BITS.div_ceil(LEVEL_BITS) as usize;
+const CHUNK_CAPACITY: usize = 14;
+/// Chunk 0 is never linked.
+const NO_CHUNK: u32 = 0;
+
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(64))]
+struct Chunk {
+    /// 0 in a free chunk; entries are always inserted after tick 0.
+    tick: u64,
+    previous: u32,
+    next: u32,
+    entries: [u64; CHUNK_CAPACITY],
+}
+
+/// The position of a pending entry. It is invalid once the entry has expired or been removed.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct EntryHandle(u32);
+
+/// Expired entries, in insertion order.
+#[derive(Clone)]
+pub(crate) struct ExpiredEntries {
+    entries: [u64; CHUNK_CAPACITY],
+    mask: u16,
+}
+
+impl Iterator for ExpiredEntries {
+    type Item = u64;
+
+    #[inline]
+    fn next(&mut self) -> Option<u64> {
+        let entry = *self.entries.get(self.mask.trailing_zeros() as usize)?;
+        self.mask &= self.mask - 1;
+        Some(entry)
+    }
+}
+
+pub(crate) struct TimerWheel {
+    tick: u64,
+    chunks: Vec<Chunk>,
+    /// Per chunk, one bit per pending entry. Separate from `chunks`, so that removal touches 2 bytes.
+    masks: Vec<u16>,
+    free_chunks: Vec<u32>,
+    /// By the low bits of a tick, the chunk that was last allocated for it.
+    open_chunks: Vec<u32>,
+    /// Per slot, the first chunk of a circular list.
+    heads: Vec<u32>,
+    /// One bit per non-empty slot.
+    slot_bitmap: Vec<u64>,
+    /// Per level, one bit per non-zero word of `slot_bitmap`.
+    word_bitmap: [u64; LEVEL_COUNT],
+}
+
+impl TimerWheel {
+    pub(crate) fn new() -> Self {
+        Self {
+            tick: 0,
+            chunks: vec![Chunk::default()],
+            masks: vec![0],
+            free_chunks: Vec::new(),
+            open_chunks: vec![NO_CHUNK; SLOTS_PER_LEVEL],
+            heads: vec![NO_CHUNK; LEVEL_COUNT * SLOTS_PER_LEVEL],
+            slot_bitmap: vec![0; LEVEL_COUNT * SLOTS_PER_LEVEL / 64],
+            word_bitmap: [0; LEVEL_COUNT],
+        }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.word_bitmap == [0; LEVEL_COUNT]
+    }
+
+    #[inline]
+    pub(crate) fn insert(&mut self, tick: u64, entry: u64) -> EntryHandle {
+        assert!(tick > self.tick, "an event was scheduled at or before the current tick");
+        let mut chunk_index = self.open_chunks[tick as usize % SLOTS_PER_LEVEL] as usize;
+        let mut entry_index = (u16::BITS - self.masks[chunk_index].leading_zeros()) as usize;
+        if self.chunks[chunk_index].tick != tick || entry_index >= CHUNK_CAPACITY {
+            (chunk_index, entry_index) = (self.allocate_chunk(tick) as usize, 0);
+        }
+        self.chunks[chunk_index].entries[entry_index] = entry;
+        self.masks[chunk_index] |= 1 << entry_index;
+        EntryHandle((chunk_index << 4 | entry_index) as u32)
+    }
+
+    #[inline]
+    pub(crate) fn remove(&mut self, handle: EntryHandle) {
+        let (chunk_index, bit) = (handle.0 >> 4, 1 << (handle.0 & 15));
+        let mask = &mut self.masks[chunk_index as usize];
+        assert!(*mask & bit != 0, "an event was cancelled that is not pending");
+        *mask &= !bit;
+        if *mask == 0 {
+            self.free_chunk(chunk_index);
+        }
+    }
+
+    /// Advances to the first tick that has entries, or to `limit_tick` if that is earlier, and returns that tick.
+    pub(crate) fn advance(&mut self, limit_tick: u64) -> u64 {
+        while let Some(slot) = self.find_first_slot() {
+            let shift = (slot / SLOTS_PER_LEVEL) as u32 * LEVEL_BITS;
+            let slot_start = self.chunks[self.heads[slot] as usize].tick >> shift << shift;
+            if slot_start > limit_tick {
+                break;
+            }
+            self.tick = slot_start;
+            if shift == 0 {
+                return slot_start;
+            }
+            while let chunk_index @ 1.. = self.heads[slot] {
+                self.unlink_chunk(chunk_index, slot);
+                self.link_chunk(chunk_index);
+            }
+        }
+        self.tick = limit_tick;
+        limit_tick
+    }
+
+    /// Removes the next entries of the current tick.
+    #[inline]
+    pub(crate) fn pop_expired(&mut self) -> Option<ExpiredEntries> {
+        let chunk_index @ 1.. = self.heads[self.tick as usize % SLOTS_PER_LEVEL] else { return None };
+        let chunk = &self.chunks[chunk_index as usize];
+        prefetch_lines(&self.chunks[chunk.next as usize], 2);
+        let entries =
+            ExpiredEntries { entries: chunk.entries, mask: std::mem::take(&mut self.masks[chunk_index as usize]) };
+        self.free_chunk(chunk_index);
+        Some(entries)
+    }
+
+    /// The level is that of the most significant digit in which `tick` differs from the current tick.
+    fn get_slot(&self, tick: u64) -> usize {
+        let level = ((self.tick ^ tick) | 1).ilog2() / LEVEL_BITS;
+        level as usize * SLOTS_PER_LEVEL + (tick >> (level * LEVEL_BITS)) as usize % SLOTS_PER_LEVEL
+    }
+
+    fn find_first_slot(&self) -> Option<usize> {
+        let level = self.word_bitmap.iter().position(|&words| words != 0)?;
+        let word = level * 64 + self.word_bitmap[level].trailing_zeros() as usize;
+        Some(word * 64 + self.slot_bitmap[word].trailing_zeros() as usize)
+    }
+
+    fn allocate_chunk(&mut self, tick: u64) -> u32 {
+        let chunk_index = self.free_chunks.pop().unwrap_or_else(|| {
+            self.chunks.push(Chunk::default());
+            self.masks.push(0);
+            self.chunks.len() as u32 - 1
+        });
+        self.chunks[chunk_index as usize].tick = tick;
+        self.open_chunks[tick as usize % SLOTS_PER_LEVEL] = chunk_index;
+        self.link_chunk(chunk_index);
+        chunk_index
+    }
+
+    fn free_chunk(&mut self, chunk_index: u32) {
+        let tick = std::mem::take(&mut self.chunks[chunk_index as usize].tick);
+        self.unlink_chunk(chunk_index, self.get_slot(tick));
+        self.free_chunks.push(chunk_index);
+    }
+
+    /// Appends the chunk to its slot.
+    fn link_chunk(&mut self, chunk_index: u32) {
+        let slot = self.get_slot(self.chunks[chunk_index as usize].tick);
+        let head = self.heads[slot];
+        if head == NO_CHUNK {
+            self.heads[slot] = chunk_index;
+            self.slot_bitmap[slot / 64] |= 1 << (slot % 64);
+            self.word_bitmap[slot / SLOTS_PER_LEVEL] |= 1 << (slot / 64 % 64);
+            self.set_adjacent(chunk_index, chunk_index);
+        } else {
+            self.set_adjacent(self.chunks[head as usize].previous, chunk_index);
+            self.set_adjacent(chunk_index, head);
+        }
+    }
+
+    fn unlink_chunk(&mut self, chunk_index: u32, slot: usize) {
+        let Chunk { previous, next, .. } = self.chunks[chunk_index as usize];
+        if next == chunk_index {
+            self.heads[slot] = NO_CHUNK;
+            self.slot_bitmap[slot / 64] &= !(1 << (slot % 64));
+            if self.slot_bitmap[slot / 64] == 0 {
+                self.word_bitmap[slot / SLOTS_PER_LEVEL] &= !(1 << (slot / 64 % 64));
+            }
+        } else {
+            self.set_adjacent(previous, next);
+            if self.heads[slot] == chunk_index {
+                self.heads[slot] = next;
+            }
+        }
+    }
+
+    fn set_adjacent(&mut self, previous: u32, next: u32) {
+        self.chunks[previous as usize].next = next;
+        self.chunks[next as usize].previous = previous;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+    use std::collections::BTreeMap;
+
+    #[derive(Clone, Debug)]
+    enum Operation {
+        Insert { delay: u64, count: usize },
+        Remove(prop::sample::Index),
+        Advance(u64),
+    }
+
+    fn generate_operation() -> impl Strategy<Value = Operation> {
+        let delay = || prop_oneof![1..4u64, 4094..4099u64, Just(8193), (0..50u32).prop_map(|shift| 1 << shift)];
+        prop_oneof![
+            (delay(), 1..20usize).prop_map(|(delay, count)| Operation::Insert { delay, count }),
+            any::<prop::sample::Index>().prop_map(Operation::Remove),
+            delay().prop_map(Operation::Advance),
+        ]
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn wheel_matches_an_ordered_map(operations in prop::collection::vec(generate_operation(), 0..300)) {
+            let mut wheel = TimerWheel::new();
+            let mut model = BTreeMap::new();
+            let mut entries = 0u64..;
+            for operation in operations {
+                match operation {
+                    Operation::Insert { delay, count } => {
+                        for entry in entries.by_ref().take(count) {
+                            model.insert((wheel.tick + delay, entry), wheel.insert(wheel.tick + delay, entry));
+                        }
+                    }
+                    Operation::Remove(index) if !model.is_empty() => {
+                        let key = *model.keys().nth(index.index(model.len())).unwrap();
+                        wheel.remove(model.remove(&key).unwrap());
+                    }
+                    Operation::Remove(_) => {}
+                    Operation::Advance(delay) => {
+                        let limit_tick = wheel.tick + delay;
+                        let expected_tick = model.keys().next().map_or(limit_tick, |key| key.0.min(limit_tick));
+                        prop_assert_eq!(wheel.advance(limit_tick), expected_tick);
+                        let expected: Vec<u64> =
+                            model.extract_if(..(expected_tick + 1, 0), |_, _| true).map(|(key, _)| key.1).collect();
+                        let expired: Vec<u64> = std::iter::from_fn(|| wheel.pop_expired()).flatten().collect();
+                        prop_assert_eq!(expired, expected);
+                    }
+                }
+                prop_assert_eq!(wheel.is_empty(), model.is_empty());
+            }
+        }
+    }
+
+    #[test]
+    fn resets_do_not_grow_memory() {
+        let mut wheel = TimerWheel::new();
+        for tick in 1_000_000..1_100_000 {
+            let handle = wheel.insert(tick, 0);
+            wheel.remove(handle);
+        }
+        assert_eq!(wheel.chunks.len(), 2);
+    }
+}

@@ -1,0 +1,119 @@
+//! The state of a run, and thread-local access to it.
+//!
+//! Invariant: code under test never runs while the world is borrowed. Futures are polled and dropped, and foreign
+//! wakers are woken and dropped, between borrows.
+#![allow(unsafe_code)]
+
+use crate::event::EventQueue;
+use crate::fault::FaultInjector;
+use crate::host::{Host, Incarnation, IncarnationId};
+use crate::net::Network;
+use crate::task::Executor;
+use crate::time::{Clock, ForeignTimer};
+use crate::trace::Trace;
+use crate::{Hooks, Rng};
+use relaysim_format::{EventKind, HostId, RunCounters, RunSummary, TraceEvent};
+use slab::Slab;
+use std::cell::{Cell, RefCell};
+
+pub(crate) struct World {
+    pub(crate) seed: u64,
+    pub(crate) hooks: Hooks,
+    pub(crate) clock: Clock,
+    pub(crate) events: EventQueue,
+    pub(crate) executor: Executor,
+    pub(crate) foreign_timers: Slab<ForeignTimer>,
+    pub(crate) hosts: Vec<Host>,
+    pub(crate) incarnations: Vec<Incarnation>,
+    /// The incarnation whose code is running, or ran last.
+    pub(crate) current: IncarnationId,
+    pub(crate) running_client_count: usize,
+    pub(crate) network: Network,
+    pub(crate) faults: FaultInjector,
+    pub(crate) trace: Trace,
+    pub(crate) counters: RunCounters,
+    pub(crate) has_virtual_std_clocks: bool,
+    /// Set by the first result. The run does not continue after it.
+    pub(crate) summary: Option<Box<RunSummary>>,
+}
+
+impl World {
+    pub(crate) fn new(seed: u64, hooks: Hooks) -> Self {
+        Self {
+            seed,
+            hooks,
+            clock: Clock::default(),
+            events: EventQueue::new(),
+            executor: Executor::new(Rng::from_name(seed, "scheduler")),
+            foreign_timers: Slab::new(),
+            hosts: Vec::new(),
+            incarnations: vec![Incarnation::new(HostId::NONE, 0, Rng::from_name(seed, "set-up"))],
+            current: IncarnationId::NONE,
+            running_client_count: 0,
+            network: Network::new(seed),
+            faults: FaultInjector::default(),
+            trace: Trace::new(hooks),
+            counters: RunCounters::default(),
+            has_virtual_std_clocks: false,
+            summary: None,
+        }
+    }
+
+    /// Appends an event at the current time to the trace, and returns its index.
+    #[inline(always)]
+    pub(crate) fn record_event(&mut self, host: HostId, kind: EventKind, attachment: &[u8]) -> u64 {
+        self.trace.append(TraceEvent { time_ns: self.clock.now_ns(), host, kind }.encode(), attachment)
+    }
+
+    /// As `record_event`, for an event that the bundle keeps however early it occurs.
+    pub(crate) fn record_lifecycle_event(&mut self, host: HostId, kind: EventKind, attachment: &[u8]) {
+        let record = TraceEvent { time_ns: self.clock.now_ns(), host, kind }.encode();
+        self.executor.cause_index = self.trace.append_lifecycle(record, attachment);
+    }
+}
+
+thread_local! {
+    static WORLD: Cell<*const RefCell<World>> = const { Cell::new(std::ptr::null()) };
+}
+
+/// Makes `world` the state of this thread's run while `body` executes, then drops it.
+pub(crate) fn enter_world<T>(world: World, body: impl FnOnce() -> T) -> T {
+    struct ExitGuard;
+    impl Drop for ExitGuard {
+        fn drop(&mut self) {
+            WORLD.set(std::ptr::null());
+        }
+    }
+
+    assert!(!is_run_active(), "a simulation cannot be started inside another");
+    let world = RefCell::new(world);
+    let _guard = ExitGuard;
+    WORLD.set(&world);
+    body()
+}
+
+pub(crate) fn is_run_active() -> bool {
+    !WORLD.get().is_null()
+}
+
+/// Borrows the world. Returns `None` outside a run, or if it is already borrowed.
+#[inline(always)]
+pub(crate) fn try_with_world<T>(operation: impl FnOnce(&mut World) -> T) -> Option<T> {
+    // SAFETY: a non-null pointer refers to the local of an `enter_world` call further up this thread's stack.
+    let world = unsafe { WORLD.get().as_ref() }?;
+    Some(operation(&mut *world.try_borrow_mut().ok()?))
+}
+
+#[inline(always)]
+pub(crate) fn with_world<T>(operation: impl FnOnce(&mut World) -> T) -> T {
+    try_with_world(operation).expect("a simulated socket, timer or task was used outside a #[relaysim::test]")
+}
+
+/// Reads the world even if it is borrowed.
+///
+/// # Safety
+/// Code that holds a borrow must never resume.
+pub(crate) unsafe fn inspect_interrupted_world<T>(operation: impl FnOnce(Option<&World>) -> T) -> T {
+    // SAFETY: the pointer is valid as in `try_with_world`, and the caller guarantees that no borrow is used again.
+    operation(unsafe { WORLD.get().as_ref().map(|world| &*world.as_ptr()) })
+}
