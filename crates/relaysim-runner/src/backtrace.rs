@@ -66,11 +66,13 @@ fn resolve_address(context: &Context<EndianSlice<'_, LittleEndian>>, address: u6
     Some(resolved)
 }
 
-/// Sets a missing location of `failure` to the innermost frame in the user's code.
+/// Replaces a location that is missing, or inside a dependency, with the innermost frame in the user's code.
 pub(crate) fn resolve_location(build_path: &Path, failure: &mut Failure) {
-    if failure.location.is_none() {
-        let mut frames = resolve_backtrace(build_path, &failure.backtrace).into_iter();
-        failure.location = frames.find(|frame| frame.is_user_code).map(|frame| frame.location);
+    if !failure.location.as_deref().is_some_and(is_user_file)
+        && let Some(frame) =
+            resolve_backtrace(build_path, &failure.backtrace).into_iter().find(|frame| frame.is_user_code)
+    {
+        failure.location = Some(frame.location);
     }
 }
 

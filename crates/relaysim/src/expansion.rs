@@ -1,0 +1,39 @@
+//! What `#[relaysim::test]` expands to. This crate evaluates `cfg(relaysim)`, so users need not declare that cfg.
+
+#[cfg(not(relaysim))]
+pub use crate::delegate::{TestLocation, delegate_test};
+#[cfg(relaysim)]
+pub use {crate::harness::registry::TestEntry, inventory};
+
+/// Converts a function's path to the name that libtest gives it.
+pub fn strip_crate_name(path: &str) -> &str {
+    path.split_once("::").map_or(path, |(_, name)| name)
+}
+
+#[cfg(relaysim)]
+#[doc(hidden)]
+#[macro_export]
+macro_rules! __define_test {
+    ($set_up:ident) => {
+        $crate::__private::inventory::submit!($crate::__private::TestEntry {
+            path: concat!(module_path!(), "::", stringify!($set_up)),
+            set_up: $set_up,
+        });
+        panic!("a simulation build cannot run under libtest; use `cargo relaysim run`");
+    };
+}
+
+#[cfg(not(relaysim))]
+#[doc(hidden)]
+#[macro_export]
+macro_rules! __define_test {
+    ($set_up:ident) => {
+        let _: fn(&mut $crate::Sim) = $set_up;
+        $crate::__private::delegate_test($crate::__private::TestLocation {
+            manifest_directory: env!("CARGO_MANIFEST_DIR"),
+            package_name: env!("CARGO_PKG_NAME"),
+            crate_name: env!("CARGO_CRATE_NAME"),
+            test_name: $crate::__private::strip_crate_name(concat!(module_path!(), "::", stringify!($set_up))),
+        });
+    };
+}

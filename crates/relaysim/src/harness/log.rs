@@ -1,0 +1,67 @@
+//! Splits the output of the code under test into lines, stamped with the host and virtual time of their first byte.
+
+use super::output;
+use relaysim_core::process;
+use relaysim_format::protocol::{Frame, LogLine};
+use relaysim_guard::OutputStream;
+use std::mem::MaybeUninit;
+use std::sync::Mutex;
+
+/// Longer lines are split, which bounds the memory that output can use.
+const MAX_LINE_BYTES: usize = 16 << 10;
+const STACK_RESERVE_BYTES: usize = 16 << 10;
+
+/// The unterminated line of standard output and of standard error.
+static PARTIAL_LINES: Mutex<[Option<PartialLine>; 2]> = Mutex::new([None, None]);
+
+struct PartialLine {
+    stamp: LogLine,
+    bytes: Vec<u8>,
+}
+
+pub(super) fn append_output(stream: OutputStream, bytes: &[u8]) {
+    probe_stack();
+    let Ok(mut partial_lines) = PARTIAL_LINES.try_lock() else { return };
+    let slot = &mut partial_lines[stream as usize];
+    if slot.as_ref().is_some_and(|line| process::with_host_name(|host| host != line.stamp.host) == Some(true)) {
+        flush_line(slot);
+    }
+    for &byte in bytes {
+        if slot.as_ref().is_some_and(|line| is_split_point(line.bytes.len(), byte)) {
+            flush_line(slot);
+        }
+        let line = slot.get_or_insert_with(start_line);
+        if byte == b'\n' { flush_line(slot) } else { line.bytes.push(byte) }
+    }
+}
+
+pub(super) fn flush_partial_lines() {
+    if let Ok(mut partial_lines) = PARTIAL_LINES.try_lock() {
+        partial_lines.iter_mut().for_each(flush_line);
+    }
+}
+
+/// A full line is split before `next_byte`, unless that byte continues a UTF-8 sequence or ends the line.
+fn is_split_point(length: usize, next_byte: u8) -> bool {
+    let is_continuation = next_byte & 0xc0 == 0x80;
+    next_byte != b'\n' && length >= MAX_LINE_BYTES + if is_continuation { 3 } else { 0 }
+}
+
+fn start_line() -> PartialLine {
+    let (time_ns, event_count) =
+        process::get_context().map_or((0, 0), |context| (context.time_ns, context.event_count));
+    let host = process::with_host_name(str::to_owned).unwrap_or_default();
+    PartialLine { stamp: LogLine { time_ns, event_count, host, text: String::new() }, bytes: Vec::with_capacity(256) }
+}
+
+fn flush_line(slot: &mut Option<PartialLine>) {
+    if let Some(PartialLine { stamp, bytes }) = slot.take() {
+        output::write_frame(&Frame::Log(LogLine { text: String::from_utf8_lossy(&bytes).into_owned(), ..stamp }));
+    }
+}
+
+/// Makes an imminent stack overflow occur before a lock is taken, so that its report includes the buffered lines.
+#[inline(never)]
+fn probe_stack() {
+    std::hint::black_box(&mut MaybeUninit::<[u8; STACK_RESERVE_BYTES]>::uninit());
+}

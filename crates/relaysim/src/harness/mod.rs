@@ -1,0 +1,100 @@
+//! The run's end of the protocol: reads a request, connects the guard to the core, and writes the summary.
+
+mod capture;
+mod log;
+mod output;
+mod panic_backtrace;
+pub(crate) mod registry;
+
+use relaysim_core::{Hooks, RunOptions, Sim, process};
+use relaysim_format::protocol::{self, LIST_ARGUMENT, RUN_ARGUMENT};
+use relaysim_format::{Failure, FailureKind, RunRequest, RunResult, RunSummary};
+use relaysim_guard::{self as guard, GuardOptions};
+
+const MEMORY_LIMIT_BYTES: u64 = 2 << 30;
+const USAGE_EXIT_CODE: i32 = 2;
+
+guard::register_entry_point!(dispatch_command);
+
+fn dispatch_command(argument: &str) -> ! {
+    let error = match argument {
+        // The shadow build recognizes the harness by this string, so it must not be folded into instructions.
+        _ if argument == std::hint::black_box(LIST_ARGUMENT) => {
+            // The first newline ends any partial line that a constructor printed.
+            guard::write_stdout(format!("\n{}\n", serde_json::json!(registry::list_test_names())).as_bytes());
+            guard::exit(0)
+        }
+        RUN_ARGUMENT => match guard::read_stdin().and_then(|input| protocol::read_request(&mut input.as_slice())) {
+            Ok(request) => execute_request(request),
+            Err(error) => format!("invalid request: {error}"),
+        },
+        _ => format!("unknown argument {argument}; expected {LIST_ARGUMENT} or {RUN_ARGUMENT}"),
+    };
+    eprintln!("{error}");
+    guard::exit(USAGE_EXIT_CODE)
+}
+
+fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! {
+    guard::write_stdout(protocol::PREAMBLE.as_bytes());
+    let Some(test) = registry::find_test(&spec.test) else { report_unknown_test(&spec.test) };
+    let mut hooks = Hooks {
+        before_poll: Some(tokio::__relaysim::reset_budget),
+        on_finish: Some(|summary| finish_run(summary)),
+        with_side_heap: Some(|body| guard::with_side_heap(body)),
+        ..Hooks::default()
+    };
+    capture::install_hooks(capture, &mut hooks);
+    let run_options = RunOptions { seed: spec.seed, parameters: spec.parameters, schedule: spec.schedule, hooks };
+    let guard_options = GuardOptions {
+        seed: spec.seed,
+        memory_limit_bytes: MEMORY_LIMIT_BYTES,
+        hang_cpu_timeout: hang_timeout,
+        environment: Vec::new(),
+        hooks: guard::Hooks {
+            fill_entropy: process::fill_entropy,
+            read_clocks,
+            with_host_name: |callback| _ = process::with_host_name(callback),
+            on_output: log::append_output,
+            get_progress: process::get_progress,
+            on_failure: report_interrupted_run,
+        },
+    };
+    let set_up = |sim: &mut Sim| {
+        panic_backtrace::install_hook();
+        (test.set_up)(sim);
+    };
+    guard::enter(guard_options, move || finish_run(&relaysim_core::run(run_options, set_up)))
+}
+
+fn read_clocks() -> Option<guard::ClockReading> {
+    let reading = process::read_std_clocks()?;
+    Some(guard::ClockReading { monotonic_ns: reading.monotonic_ns, wall_ns: reading.wall_ns })
+}
+
+fn finish_run(summary: &RunSummary) -> ! {
+    guard::finish_run();
+    if let RunResult::Failed(failure) = &summary.result
+        && failure.kind == FailureKind::Panic
+    {
+        let failure = Failure { backtrace: panic_backtrace::take_latest_backtrace(), ..*failure.clone() };
+        exit_with_summary(&RunSummary { result: failure.into(), ..summary.clone() })
+    }
+    exit_with_summary(summary)
+}
+
+#[expect(unsafe_code)]
+fn report_interrupted_run(failure: Failure) -> ! {
+    // SAFETY: the process exits below, so the interrupted code never resumes.
+    exit_with_summary(&unsafe { process::summarize_interrupted_run(failure) })
+}
+
+fn report_unknown_test(name: &str) -> ! {
+    let message = format!("the build has no test `{name}`; its tests are: {}", registry::list_test_names().join(", "));
+    exit_with_summary(&RunSummary::from_usage_error(message))
+}
+
+fn exit_with_summary(summary: &RunSummary) -> ! {
+    log::flush_partial_lines();
+    output::write_summary(summary);
+    guard::exit(0)
+}

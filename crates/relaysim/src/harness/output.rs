@@ -1,0 +1,30 @@
+//! Buffers frames for the real standard output. Callers must be on the side heap.
+//!
+//! A fatal signal can interrupt a caller and then write the summary. Therefore only whole frames are flushed, and no
+//! function waits for the lock.
+
+use relaysim_format::RunSummary;
+use relaysim_format::protocol::{self, Frame};
+use std::sync::Mutex;
+
+const FLUSH_THRESHOLD_BYTES: usize = 32 << 10;
+
+static BUFFER: Mutex<Vec<u8>> = Mutex::new(Vec::new());
+
+pub(super) fn write_frame(frame: &Frame<'_>) {
+    let Ok(mut buffer) = BUFFER.try_lock() else { return };
+    frame.write_to(&mut *buffer).expect("log lines and attachments are smaller than the frame limit");
+    if buffer.len() >= FLUSH_THRESHOLD_BYTES {
+        relaysim_guard::write_stdout(&buffer);
+        buffer.clear();
+    }
+}
+
+pub(super) fn write_summary(summary: &RunSummary) {
+    let mut buffer = BUFFER.try_lock().map(|mut buffer| std::mem::take(&mut *buffer)).unwrap_or_default();
+    if let Err(error) = protocol::write_summary(&mut buffer, summary) {
+        let summary = RunSummary::from_usage_error(format!("the summary of the run is too large: {error}"));
+        protocol::write_summary(&mut buffer, &summary).expect("an empty summary is smaller than the frame limit");
+    }
+    relaysim_guard::write_stdout(&buffer);
+}
