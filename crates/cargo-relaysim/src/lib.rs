@@ -2,6 +2,7 @@
 #![forbid(unsafe_code)]
 
 pub mod exit;
+mod init;
 mod replay;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
@@ -13,12 +14,15 @@ use std::process::ExitCode;
 #[derive(Parser)]
 #[command(name = "relaysim", version, no_binary_name = true, after_help = exit::EXIT_CODE_HELP)]
 enum Command {
+    /// Add tests/sim.rs, with a working test, to a package.
+    Init(init::Arguments),
     /// Run a saved failure again and compare its trace hash with the record.
     Replay(replay::Arguments),
 }
 
 fn execute_command(command: Command) -> CommandResult {
     match command {
+        Command::Init(arguments) => init::execute_command(arguments),
         Command::Replay(arguments) => replay::execute_command(arguments),
     }
 }

@@ -74,7 +74,7 @@ impl GeneratedPackage {
         self.insert_value(keys, "default-features", false);
     }
 
-    /// Depends on `dependency`, and makes each of its features a feature of this package that enables it.
+    /// Depends on `dependency`, and forwards each of its features that this package does not declare.
     pub fn forward_to(&mut self, keys: &[&str], dependency: &Self) {
         self.set_dependency(keys, &dependency.name, &dependency.directory);
         let prefix = format!("{}/", keys[keys.len() - 1]);
@@ -84,7 +84,7 @@ impl GeneratedPackage {
                 .retain(|value| value.strip_prefix(&prefix).is_none_or(|name| dependency.features.contains_key(name)));
         }
         for name in dependency.features.keys() {
-            self.features.entry(name.clone()).or_default().push(format!("{prefix}{name}"));
+            self.features.entry(name.clone()).or_insert_with(|| vec![format!("{prefix}{name}")]);
         }
     }
 

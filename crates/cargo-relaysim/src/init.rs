@@ -1,0 +1,77 @@
+//! `init`: adds a working simulation test, and its development dependencies, to a package.
+
+use crate::exit::{CommandError, CommandResult, ExitStatus};
+use anyhow::{Context, ensure};
+use cargo_metadata::{Metadata, Package};
+use std::ffi::OsStr;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{env, fs};
+
+const TEMPLATE: &str = include_str!("../templates/sim.rs");
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Path to Cargo.toml
+    #[arg(long, value_name = "PATH")]
+    manifest_path: Option<PathBuf>,
+    /// Workspace member that gets the test
+    #[arg(short, long, value_name = "NAME")]
+    package: Option<String>,
+    /// Directory of the relaysim crate [default: the source tree that this program was built from]
+    #[arg(long, value_name = "DIRECTORY")]
+    relaysim_path: Option<PathBuf>,
+}
+
+pub fn execute_command(arguments: Arguments) -> CommandResult {
+    initialize_package(arguments).map_err(CommandError::from_usage)?;
+    Ok(ExitStatus::Success)
+}
+
+fn initialize_package(arguments: Arguments) -> anyhow::Result<()> {
+    let workspace = relaysim_build::read_workspace(arguments.manifest_path.as_deref())?;
+    let package = select_package(&workspace, arguments.package.as_deref())?;
+    let test_directory = package.manifest_path.with_file_name("tests");
+    let test_path = test_directory.join("sim.rs");
+    ensure!(!test_path.exists(), "{test_path} already exists; nothing was changed");
+    let has_sim_target = package.targets.iter().any(|target| target.is_test() && target.name == "sim");
+    ensure!(!has_sim_target, "package `{}` already has a test target named `sim`; nothing was changed", package.name);
+
+    if !package.dependencies.iter().any(|dependency| dependency.name == "relaysim") {
+        let default_path = Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("relaysim");
+        let path = arguments.relaysim_path.unwrap_or(default_path);
+        ensure!(
+            path.join("Cargo.toml").is_file(),
+            "the relaysim crate is not at {}; pass --relaysim-path with the crates/relaysim directory of a checkout",
+            path.display()
+        );
+        add_development_dependency(package, &["relaysim".as_ref(), "--path".as_ref(), path.as_os_str()])?;
+    }
+    add_development_dependency(package, &["tokio".as_ref(), "--features=net,time".as_ref()])?;
+
+    fs::create_dir_all(&test_directory)
+        .and_then(|()| fs::File::create_new(&test_path)?.write_all(TEMPLATE.as_bytes()))
+        .with_context(|| format!("cannot create {test_path}"))?;
+    let selection = arguments.package.map(|name| format!(" --package {name}")).unwrap_or_default();
+    println!("created {test_path}\nnext: cargo relaysim run echo_survives_restart --seeds 0..1000{selection}");
+    Ok(())
+}
+
+fn select_package<'a>(workspace: &'a Metadata, name: Option<&str>) -> anyhow::Result<&'a Package> {
+    let candidates = match name {
+        Some(name) => workspace.packages.iter().filter(|member| *member.name == name).collect(),
+        None => workspace.workspace_default_packages(),
+    };
+    let members: Vec<_> = workspace.packages.iter().map(|member| member.name.as_str()).collect();
+    ensure!(candidates.len() == 1, "--package must name one workspace member: {}", members.join(", "));
+    Ok(candidates[0])
+}
+
+fn add_development_dependency(package: &Package, arguments: &[&OsStr]) -> anyhow::Result<()> {
+    let mut command = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
+    command.args(["add", "--dev", "--package", &package.name, "--manifest-path"]).arg(&package.manifest_path);
+    let status = command.args(arguments).status().context("cannot run cargo")?;
+    ensure!(status.success(), "`cargo add` failed ({status}); its diagnostics are above");
+    Ok(())
+}
