@@ -1,0 +1,3 @@
+//! The wait behind `blocking_recv`, `blocking_lock` and similar methods. Parking the only thread would never return.
+
+pub(crate) use relaysim_core::task::block_on;

@@ -1,0 +1,40 @@
+//! The timeout behind `mpsc::Sender::send_timeout`, on the virtual clock.
+//!
+//! The parent module exports the three public names of this file. The facade re-exports none of them.
+
+#[cfg(not(tokio_since_1_44))]
+use crate::runtime::coop;
+#[cfg(tokio_since_1_44)]
+use crate::task::coop;
+use crate::time::error::Elapsed;
+use relaysim_core::time::{get_monotonic_ns, Timer};
+use std::future::{poll_fn, Future};
+use std::task::Poll;
+use std::time::Duration;
+
+pub use self::timeout as timeout_at;
+
+/// Polls `future` for at most `duration` of virtual time.
+pub async fn timeout<F: Future>(duration: Duration, future: F) -> Result<F::Output, Elapsed> {
+    let duration_ns = u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX);
+    let mut timer = Timer::new(get_monotonic_ns().saturating_add(duration_ns));
+    let mut future = std::pin::pin!(future);
+    poll_fn(|cx| match future.as_mut().poll(cx) {
+        Poll::Ready(output) => Poll::Ready(Ok(output)),
+        Poll::Pending => timer.poll_elapsed(cx).map(|()| Err(Elapsed::new())),
+    })
+    .await
+}
+
+/// Gives the facade a public path to tokio's private cooperative budget.
+#[derive(Debug)]
+pub struct Timeout;
+
+impl Timeout {
+    /// Sets the thread's budget to its initial value.
+    #[inline]
+    pub fn reset_budget() {
+        // The constructor is private: `budget` installs the initial value for one call, and `stop` returns it.
+        coop::set(coop::budget(coop::stop));
+    }
+}

@@ -1,0 +1,178 @@
+//! UDP sockets: creation, sending and readiness.
+//!
+//! The per-datagram methods return a `poll_fn` closure, because an `async fn` stores each argument twice.
+
+mod options;
+mod receive;
+
+use super::address::sealed::Target;
+use super::address::{ToSocketAddrs, create_input_error, resolve_target, try_each_address};
+use crate::unsupported::fail_unsupported;
+use real::io::{Interest, Ready};
+use relaysim_core::task::poll_budget;
+use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::task::{Context, Poll, ready};
+use std::{fmt, io};
+
+/// A UDP socket of the incarnation that bound it. Its send buffer is never full.
+pub struct UdpSocket {
+    socket: relaysim_core::net::UdpSocket,
+    options: options::SocketOptions,
+}
+
+define_kernel_conversions!("net::UdpSocket": UdpSocket);
+
+impl UdpSocket {
+    /// Binds to the first address of `address` that is available.
+    pub async fn bind<A: ToSocketAddrs>(address: A) -> io::Result<Self> {
+        let socket = try_each_address(address.to_target()?, relaysim_core::net::UdpSocket::bind).await?;
+        Ok(Self { socket, options: options::SocketOptions::default() })
+    }
+
+    /// Sets the default destination, and filters out datagrams from any other source.
+    pub async fn connect<A: ToSocketAddrs>(&self, peer: A) -> io::Result<()> {
+        try_each_address(peer.to_target()?, |address| self.socket.connect(address)).await
+    }
+
+    /// Returns the bound address.
+    pub fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    /// Returns the address that [`Self::connect`] set.
+    pub fn peer_addr(&self) -> io::Result<SocketAddr> {
+        self.socket.peer_addr()
+    }
+
+    /// Returns and clears `SO_ERROR`.
+    pub fn take_error(&self) -> io::Result<Option<io::Error>> {
+        self.socket.take_error()
+    }
+
+    /// Sends `payload` to the connected peer.
+    #[inline]
+    pub fn send(&self, payload: &[u8]) -> impl Future<Output = io::Result<usize>> {
+        poll_fn(move |cx| self.poll_send(cx, payload))
+    }
+
+    /// The polling form of [`Self::send`].
+    #[inline]
+    pub fn poll_send(&self, cx: &mut Context<'_>, payload: &[u8]) -> Poll<io::Result<usize>> {
+        poll_budget(cx).map(|()| self.try_send(payload))
+    }
+
+    /// The non-blocking form of [`Self::send`].
+    #[inline]
+    pub fn try_send(&self, payload: &[u8]) -> io::Result<usize> {
+        self.socket.try_send(payload, None)
+    }
+
+    /// Sends `payload` to the first address of `destination`.
+    #[inline]
+    pub fn send_to<A: ToSocketAddrs>(&self, payload: &[u8], destination: A) -> impl Future<Output = io::Result<usize>> {
+        // Boxed, so that the lookup's state adds one pointer to the future.
+        let mut lookup = None;
+        poll_fn(move |cx| {
+            ready!(poll_budget(cx));
+            let address = match destination.to_target()? {
+                Target::Address(address) => address,
+                Target::List(addresses) => get_first_address(addresses)?,
+                Target::Name(name, port) => {
+                    let lookup = lookup.get_or_insert_with(|| Box::pin(resolve_first_address(name.to_owned(), port)));
+                    ready!(lookup.as_mut().poll(cx))?
+                }
+            };
+            Poll::Ready(self.try_send_to(payload, address))
+        })
+    }
+
+    /// The polling form of [`Self::send_to`].
+    #[inline]
+    pub fn poll_send_to(
+        &self,
+        cx: &mut Context<'_>,
+        payload: &[u8],
+        destination: SocketAddr,
+    ) -> Poll<io::Result<usize>> {
+        poll_budget(cx).map(|()| self.try_send_to(payload, destination))
+    }
+
+    /// The non-blocking form of [`Self::send_to`].
+    #[inline]
+    pub fn try_send_to(&self, payload: &[u8], destination: SocketAddr) -> io::Result<usize> {
+        self.socket.try_send(payload, Some(destination))
+    }
+
+    /// Waits until the socket is ready for a part of `interest`, which must include reading or writing.
+    pub async fn ready(&self, interest: Interest) -> io::Result<Ready> {
+        if !interest.is_readable() && !interest.is_writable() {
+            fail_unsupported(&format!("net::UdpSocket::ready({interest:?})"));
+        }
+        poll_fn(|cx| {
+            let mut readiness = Ready::EMPTY;
+            if interest.is_readable() && self.socket.poll_readable(cx).is_ready() {
+                readiness |= Ready::READABLE;
+            }
+            if interest.is_writable() && poll_budget(cx).is_ready() {
+                readiness |= Ready::WRITABLE;
+            }
+            if readiness.is_empty() { Poll::Pending } else { Poll::Ready(Ok(readiness)) }
+        })
+        .await
+    }
+
+    /// Waits until a datagram or an error is queued.
+    #[inline]
+    pub fn readable(&self) -> impl Future<Output = io::Result<()>> {
+        poll_fn(move |cx| self.poll_recv_ready(cx))
+    }
+
+    /// The polling form of [`Self::readable`].
+    #[inline]
+    pub fn poll_recv_ready(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.socket.poll_readable(cx).map(Ok)
+    }
+
+    /// Completes as soon as the cooperative budget allows.
+    #[inline]
+    pub fn writable(&self) -> impl Future<Output = io::Result<()>> {
+        poll_fn(move |cx| self.poll_send_ready(cx))
+    }
+
+    /// The polling form of [`Self::writable`].
+    #[inline]
+    pub fn poll_send_ready(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        poll_budget(cx).map(Ok)
+    }
+
+    /// Calls `operation`. Readiness may be spurious in tokio too, so `operation` must handle an empty queue.
+    pub fn try_io<R>(&self, _interest: Interest, operation: impl FnOnce() -> io::Result<R>) -> io::Result<R> {
+        operation()
+    }
+
+    /// Calls `operation` each time the socket is ready for `interest`, until it does not return `WouldBlock`.
+    pub async fn async_io<R>(&self, interest: Interest, mut operation: impl FnMut() -> io::Result<R>) -> io::Result<R> {
+        loop {
+            self.ready(interest).await?;
+            match operation() {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return result,
+            }
+        }
+    }
+}
+
+async fn resolve_first_address(name: String, port: u16) -> io::Result<SocketAddr> {
+    get_first_address(&resolve_target(Target::Name(&name, port)).await?)
+}
+
+fn get_first_address(addresses: &[SocketAddr]) -> io::Result<SocketAddr> {
+    addresses.first().copied().ok_or_else(|| create_input_error("no addresses to send data to"))
+}
+
+impl fmt::Debug for UdpSocket {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.socket.fmt(formatter)
+    }
+}

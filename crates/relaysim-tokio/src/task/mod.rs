@@ -1,0 +1,50 @@
+//! Tasks of the current incarnation. A panic in any task fails the run, so no [`JoinError`] holds one.
+
+pub mod coop;
+mod join;
+mod join_set;
+mod local;
+
+pub use coop::{Unconstrained, unconstrained};
+pub use join::{AbortHandle, Id, JoinError, JoinHandle};
+pub use join_set::JoinSet;
+pub use local::{LocalEnterGuard, LocalSet, spawn_local};
+// This supplies `yield_now`, `consume_budget` and task-local storage.
+pub use real::task::*;
+
+/// Starts `future` as a task of the current incarnation.
+#[inline]
+#[track_caller]
+pub fn spawn<F>(future: F) -> JoinHandle<F::Output>
+where
+    F: Future + Send + 'static,
+    F::Output: Send + 'static,
+{
+    JoinHandle(relaysim_core::task::spawn(future))
+}
+
+/// Calls `function` in a new task. It uses no thread and takes no virtual time.
+#[track_caller]
+pub fn spawn_blocking<F, R>(function: F) -> JoinHandle<R>
+where
+    F: FnOnce() -> R + Send + 'static,
+    R: Send + 'static,
+{
+    spawn(unconstrained(async move { function() }))
+}
+
+/// Calls `function` in the current task.
+pub fn block_in_place<F: FnOnce() -> R, R>(function: F) -> R {
+    function()
+}
+
+/// Returns the identifier of the current task. Panics outside a task.
+#[track_caller]
+pub fn id() -> Id {
+    try_id().expect("tokio::task::id() was called outside a task")
+}
+
+/// Returns the identifier of the current task, or `None` outside a task.
+pub fn try_id() -> Option<Id> {
+    relaysim_core::task::get_current_id().map(Id)
+}

@@ -1,0 +1,64 @@
+//! The facade's behaviour, compared with real tokio on Linux wherever one host and the real clock can show it.
+
+use relaysim_core::{RunOptions, Sim};
+use relaysim_format::{Failure, RunResult};
+
+/// The seeds of each simulated test. They vary the order of tasks that are runnable at one instant.
+const SEEDS: std::ops::Range<u64> = 0..16;
+
+/// Defines each test twice: on real tokio over loopback, and on the facade. `tokio` names the crate under test.
+///
+/// A loaded machine delays real timers, so these tests assert only lower bounds on time.
+macro_rules! test_on_both {
+    ($(async fn $name:ident() $body:block)*) => {$(
+        mod $name {
+            #[allow(unused_imports)]
+            use super::*;
+
+            #[test]
+            fn on_real_tokio() {
+                use ::real as tokio;
+                tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async $body);
+            }
+
+            test_in_simulator!(async fn in_simulator() $body);
+        }
+    )*};
+}
+
+/// Defines tests that each run as the only client of a simulation.
+macro_rules! test_in_simulator {
+    ($(async fn $name:ident() $body:block)*) => {$(
+        #[test]
+        fn $name() {
+            use relaysim_tokio as tokio;
+            crate::assert_seeds_pass(|sim| crate::add_infallible_client(sim, "client", async $body));
+        }
+    )*};
+}
+
+mod signatures;
+mod task;
+mod time;
+mod udp;
+
+fn add_infallible_client(sim: &mut Sim, name: &str, future: impl Future<Output = ()> + 'static) {
+    sim.add_client(name, async {
+        future.await;
+        Ok::<(), ()>(())
+    });
+}
+
+fn assert_seeds_pass(set_up: impl Fn(&mut Sim)) {
+    for seed in SEEDS {
+        let summary = relaysim_core::run(RunOptions { seed, ..RunOptions::default() }, &set_up);
+        assert_eq!(summary.result, RunResult::Passed, "seed {seed}");
+    }
+}
+
+fn run_until_failure(future: impl Future<Output = ()> + 'static) -> Failure {
+    match relaysim_core::run(RunOptions::default(), |sim| add_infallible_client(sim, "client", future)).result {
+        RunResult::Failed(failure) => *failure,
+        result => panic!("expected a failure, got {result:?}"),
+    }
+}
