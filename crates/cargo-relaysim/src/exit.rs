@@ -8,7 +8,7 @@ pub(crate) const EXIT_CODE_HELP: &str = "Exit codes:
   4  the campaign is incomplete, or the infrastructure failed";
 
 /// The exit code of a command.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ExitStatus {
     /// Every seed passed, or the replay matched its record.
     Success = 0,

@@ -4,6 +4,7 @@
 pub mod exit;
 mod init;
 mod replay;
+mod run;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
 use exit::CommandResult;
@@ -16,6 +17,8 @@ use std::process::ExitCode;
 enum Command {
     /// Add tests/sim.rs, with a working test, to a package.
     Init(init::Arguments),
+    /// Build the tests and run a range of seeds, or resume that campaign.
+    Run(Box<run::Arguments>),
     /// Run a saved failure again and compare its trace hash with the record.
     Replay(replay::Arguments),
 }
@@ -23,6 +26,7 @@ enum Command {
 fn execute_command(command: Command) -> CommandResult {
     match command {
         Command::Init(arguments) => init::execute_command(arguments),
+        Command::Run(arguments) => run::execute_command(*arguments),
         Command::Replay(arguments) => replay::execute_command(arguments),
     }
 }

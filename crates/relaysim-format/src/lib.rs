@@ -16,6 +16,7 @@ mod request;
 #[cfg(feature = "storage")]
 mod schedule_file;
 mod summary;
+mod verdict;
 
 pub use build_id::BuildId;
 #[cfg(feature = "storage")]
@@ -29,3 +30,4 @@ pub use request::{Capture, EventWindow, RunRequest, RunSpec};
 #[cfg(feature = "storage")]
 pub use schedule_file::{ScheduleError, format_schedule, parse_schedule};
 pub use summary::{Checkpoint, RunCounters, RunResult, RunSummary, TraceExcerpt, TraceNames};
+pub use verdict::{FailureCause, Outcome, Verdict};

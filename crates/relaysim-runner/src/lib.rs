@@ -14,7 +14,10 @@ pub use child::Cancellation;
 pub use divergence::describe_divergence;
 pub use executable::{AttemptError, Executable, Execution, RunnerCommand};
 pub use relaysim_format::format_schedule;
-pub use render::{escape_control_characters, format_count, format_virtual_time, render_failure, render_log_line};
+pub use render::{
+    escape_control_characters, format_count, format_replay_command, format_virtual_time, render_failure,
+    render_log_line,
+};
 pub use storage::{
     StorageError, archive_build, find_build, get_build_path, read_bundle, read_schedule, verify_build, write_durably,
 };

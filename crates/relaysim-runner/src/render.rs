@@ -25,7 +25,7 @@ pub fn render_failure(spec: &RunSpec, summary: &RunSummary, replay_target: Optio
         lines.push(format!("last faults: {}", faults.join("; ")));
     }
     if let Some(target) = replay_target {
-        lines.push(format!("replay: relaysim replay {}", shlex::try_quote(target).unwrap_or(target.into())));
+        lines.push(format!("replay: {}", format_replay_command(target)));
     }
     let lines: Vec<_> = lines.iter().map(|line| escape_control_characters(line).replace('\n', "\n    ")).collect();
     lines.join("\n  ")
@@ -65,6 +65,11 @@ fn describe_last_faults(summary: &RunSummary) -> Vec<String> {
         Some(format!("{} {}", format_virtual_time(time_ns), summary.schedule.faults.get(index)?.fault))
     };
     starts.into_iter().filter_map(describe_start).take(MAX_FAULT_COUNT).collect()
+}
+
+/// Returns the shell command that replays the bundle at the path or URL `target`.
+pub fn format_replay_command(target: &str) -> String {
+    format!("relaysim replay {}", shlex::try_quote(target).unwrap_or(target.into()))
 }
 
 /// Prefixes a log line with its virtual time and host.

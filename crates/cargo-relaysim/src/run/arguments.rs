@@ -1,0 +1,97 @@
+//! The options of `run`.
+
+use anyhow::{Context, bail, ensure};
+use relaysim_build::BuildOptions;
+use relaysim_farm::{SeedRange, VerificationRate, WorkerOptions};
+use relaysim_format::RunRequest;
+use relaysim_runner::RunnerCommand;
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+const MAX_JOB_COUNT: usize = 512;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The test to run [default: every test]
+    pub test: Option<String>,
+    /// The seeds to run: SEED, START..END or START..=LAST
+    #[arg(long, alias = "seed", value_name = "RANGE", default_value = "0..100")]
+    pub seeds: SeedRange,
+    /// The number of concurrent runs [default: the number of cores]
+    #[arg(short = 'j', long = "jobs", value_name = "N", value_parser = parse_job_count)]
+    job_count: Option<NonZeroUsize>,
+    /// A value for `sim.get_parameter(NAME)`; can be repeated
+    #[arg(long = "parameter", value_name = "NAME=VALUE")]
+    parameters: Vec<String>,
+    /// A TOML file whose faults replace those of the test
+    #[arg(long, value_name = "FILE")]
+    pub schedule: Option<PathBuf>,
+    /// The directory for the ledger, builds and bundles [default: .relaysim in the workspace root]
+    #[arg(long, value_name = "DIRECTORY")]
+    pub output_directory: Option<PathBuf>,
+    /// The format of standard output
+    #[arg(long, value_name = "FORMAT", default_value = "human", ignore_case = true)]
+    pub message_format: MessageFormat,
+    /// A command that wraps each run, such as `qemu-x86_64`
+    #[arg(long, value_name = "COMMAND")]
+    runner: Option<RunnerCommand>,
+    /// The passing seeds that run twice to detect nondeterminism; every failing seed does
+    #[arg(long = "verify", value_name = "all|N%", default_value = "5%")]
+    pub verification_rate: VerificationRate,
+    /// Run every seed again, instead of resuming the campaign with the same build, test, parameters and schedule
+    #[arg(long = "fresh")]
+    pub is_fresh: bool,
+    /// The CPU time within one poll that ends a first attempt; `hang` needs a second attempt, six times as long
+    #[arg(long, value_name = "DURATION", value_parser = parse_hang_timeout)]
+    #[arg(default_value_t = RunRequest::DEFAULT_HANG_TIMEOUT.into())]
+    hang_timeout: humantime::Duration,
+    #[command(flatten)]
+    pub build_options: BuildOptions,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum MessageFormat {
+    /// Failure reports and a summary
+    Human,
+    /// One JSON object per seed and line; the summary goes to standard error
+    Json,
+}
+
+fn parse_job_count(text: &str) -> anyhow::Result<NonZeroUsize> {
+    let count = text.parse().ok().filter(|count: &NonZeroUsize| count.get() <= MAX_JOB_COUNT);
+    count.with_context(|| format!("expected an integer from 1 to {MAX_JOB_COUNT}"))
+}
+
+fn parse_hang_timeout(text: &str) -> anyhow::Result<humantime::Duration> {
+    let timeout = humantime::parse_duration(text)?;
+    let valid_range = Duration::from_millis(10)..=Duration::from_hours(24);
+    ensure!(valid_range.contains(&timeout), "expected a duration from 10ms to 24h");
+    Ok(timeout.into())
+}
+
+impl Arguments {
+    pub fn parse_parameters(&self) -> anyhow::Result<BTreeMap<String, String>> {
+        let mut parameters = BTreeMap::new();
+        for text in &self.parameters {
+            let Some((name, value)) = text.split_once('=').filter(|(name, _)| !name.trim().is_empty()) else {
+                bail!("--parameter {text:?} does not have the form NAME=VALUE");
+            };
+            if let Some(earlier_value) = parameters.insert(name.trim().to_owned(), value.to_owned()) {
+                ensure!(earlier_value == value, "parameter {name:?} has two values: {earlier_value:?} and {value:?}");
+            }
+        }
+        Ok(parameters)
+    }
+
+    pub fn to_worker_options(&self) -> WorkerOptions {
+        WorkerOptions {
+            name: "local".to_owned(),
+            job_count: self.job_count.or(std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN),
+            runner: self.runner.clone(),
+            hang_timeout: self.hang_timeout.into(),
+            exits_when_idle: true,
+        }
+    }
+}

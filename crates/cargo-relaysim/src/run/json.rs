@@ -1,0 +1,37 @@
+//! The lines of `--message-format json`.
+
+use relaysim_farm::AbandonedSeed;
+use relaysim_format::{BuildId, FailureCause, RunCounters, TraceHash};
+use serde::Serialize;
+use std::path::PathBuf;
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum JsonLine<'a> {
+    Verdict {
+        test: &'a str,
+        seed: u64,
+        status: &'static str,
+        trace_hash: TraceHash,
+        wall_seconds: f64,
+        end_time_ns: u64,
+        #[serde(flatten)]
+        counters: &'a RunCounters,
+        fault_count: u64,
+        unfired_fault_count: u64,
+        /// Whether two executions were compared.
+        verified: bool,
+        /// Whether an earlier command committed the verdict.
+        resumed: bool,
+        build_id: BuildId,
+        #[serde(flatten)]
+        failure: Option<&'a FailureCause>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        bundle: Option<PathBuf>,
+    },
+    NotRun {
+        test: &'a str,
+        #[serde(flatten)]
+        seed: &'a AbandonedSeed,
+    },
+}

@@ -1,0 +1,63 @@
+//! The identity of a campaign, and requests to run its seeds.
+
+use crate::{SeedRange, VerificationRate};
+use relaysim_format::{BuildId, FaultSchedule, RunSpec};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A campaign's key in one ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CampaignId(pub i64);
+
+/// A submission's key in one ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SubmissionId(pub i64);
+
+/// Everything except the seed that determines a run. Verdicts are shared only between equal specs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CampaignSpec {
+    /// The digest of the executable.
+    pub build_id: BuildId,
+    /// The name of the test.
+    pub test: String,
+    /// The values of `Sim::get_parameter`.
+    pub parameters: BTreeMap<String, String>,
+    /// The faults that replace those of the set-up function.
+    pub schedule: Option<FaultSchedule>,
+}
+
+impl CampaignSpec {
+    /// Returns the hexadecimal digest that identifies equal specs.
+    pub fn compute_digest(&self) -> String {
+        blake3::hash(&serde_json::to_vec(self).expect("every map key is a string")).to_string()
+    }
+
+    /// Returns the spec of the run with `seed`.
+    pub fn to_run_spec(&self, seed: u64) -> RunSpec {
+        RunSpec { test: self.test.clone(), seed, parameters: self.parameters.clone(), schedule: self.schedule.clone() }
+    }
+}
+
+/// A request for the verdicts of a range of seeds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SubmissionRequest {
+    /// The campaign.
+    pub spec: CampaignSpec,
+    /// The seeds that need a verdict.
+    pub seeds: SeedRange,
+    /// The fraction of passes that run twice. A rate above that of the existing campaign starts a new campaign.
+    pub verification_rate: VerificationRate,
+    /// Whether to start a new campaign even if one has an equal spec.
+    pub is_fresh: bool,
+}
+
+/// An accepted [`SubmissionRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Submission {
+    /// Its key.
+    pub id: SubmissionId,
+    /// The campaign that receives the verdicts.
+    pub campaign_id: CampaignId,
+    /// The seeds that need a verdict.
+    pub seeds: SeedRange,
+}

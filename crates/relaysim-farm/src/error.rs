@@ -1,0 +1,54 @@
+//! Infrastructure errors. None of them is a verdict.
+
+use std::path::PathBuf;
+
+/// A failure of the ledger, the store or a worker.
+#[derive(Debug, thiserror::Error)]
+pub enum FarmError {
+    /// A database operation failed.
+    #[error("ledger operation failed: {0}")]
+    Database(sqlx::Error),
+    /// The schema cannot be brought to this release's version.
+    #[error("cannot migrate the ledger's schema; if a newer relaysim wrote it, upgrade or use another directory")]
+    Migration(#[from] sqlx::migrate::MigrateError),
+    /// A JSON column cannot be decoded.
+    #[error("the ledger contains an invalid record")]
+    InvalidRecord(#[from] serde_json::Error),
+    /// A seed column cannot be decoded.
+    #[error("the ledger contains the invalid seed {0:?}")]
+    InvalidSeed(String),
+    /// An object cannot be saved, loaded or deleted.
+    #[error("store operation failed: {0}")]
+    Store(object_store::Error),
+    /// A local file or directory cannot be used.
+    #[error("cannot access {}", path.display())]
+    File {
+        /// The file or directory.
+        path: PathBuf,
+        /// The operating system's error.
+        source: std::io::Error,
+    },
+    /// The worker stopped, because it completes no attempt.
+    #[error("worker {worker} stopped after {attempt_count} consecutive failed attempts; the last error: {last_error}")]
+    WorkerUnhealthy {
+        /// The worker's name.
+        worker: String,
+        /// The number of consecutive failed attempts.
+        attempt_count: usize,
+        /// The error of the last attempt.
+        last_error: String,
+    },
+}
+
+// The messages of these two errors include their sources, so `#[from]` would print each source twice.
+impl From<sqlx::Error> for FarmError {
+    fn from(error: sqlx::Error) -> Self {
+        Self::Database(error)
+    }
+}
+
+impl From<object_store::Error> for FarmError {
+    fn from(error: object_store::Error) -> Self {
+        Self::Store(error)
+    }
+}

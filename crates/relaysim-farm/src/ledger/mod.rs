@@ -1,0 +1,131 @@
+//! The durable record of campaigns, leases and verdicts, in SQL that SQLite and PostgreSQL share.
+//!
+//! Invariants:
+//! - Write transactions are serialized and numbered by the ledger's revision, which is also the fencing token of
+//!   the leases that they grant and the order in which verdicts are read.
+//! - Every seed below a submission's `next_seed` has a job or a verdict.
+//! - A verdict is inserted only with the job's current fencing token, and is never updated.
+//! - Only the database's clock expires a lease.
+
+mod exchange;
+mod grant;
+mod job;
+mod sql;
+mod submission;
+mod verdict;
+
+pub use exchange::ExchangeCommit;
+pub use submission::{AbandonedSeed, SubmissionStatus};
+pub use verdict::VerdictCursor;
+
+use crate::FarmError;
+use sqlx::any::AnyPoolOptions;
+use sqlx::migrate::{Migration, MigrationType, Migrator};
+use sqlx::{Any, AnyPool, AssertSqlSafe, Executor, SqlSafeStr, Transaction};
+use std::path::Path;
+use std::time::Duration;
+
+/// The schema's versions, from 1.
+const MIGRATIONS: [(&str, &str); 1] = [("create ledger", include_str!("../../migrations/0001_create_ledger.sql"))];
+
+/// All that differs between the databases.
+struct Dialect {
+    connection_settings: &'static str,
+    clock_ms_expression: &'static str,
+}
+
+const SQLITE: Dialect = Dialect {
+    connection_settings: "PRAGMA busy_timeout = 600000; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL",
+    clock_ms_expression: "CAST(unixepoch('subsec') * 1000 AS BIGINT)",
+};
+
+const POSTGRESQL: Dialect = Dialect {
+    // A paused or partitioned client must not keep the lock on the revision.
+    connection_settings: "SET idle_in_transaction_session_timeout = '10s'",
+    clock_ms_expression: "CAST(EXTRACT(EPOCH FROM clock_timestamp()) * 1000 AS BIGINT)",
+};
+
+/// The limits on leases and retries.
+#[derive(Clone, Copy, Debug)]
+pub struct LeasePolicy {
+    /// The time after its last renewal at which a lease can go to another worker.
+    pub lease_duration: Duration,
+    /// The number of failed attempts and expired leases after which a seed is abandoned.
+    pub max_attempt_count: u32,
+    /// The delay after the first failed attempt. It doubles with each further one.
+    pub retry_delay: Duration,
+}
+
+impl Default for LeasePolicy {
+    fn default() -> Self {
+        Self { lease_duration: Duration::from_secs(30), max_attempt_count: 5, retry_delay: Duration::from_millis(100) }
+    }
+}
+
+/// A connection pool to a ledger. Any number of processes can use one ledger.
+#[derive(Clone, Debug)]
+pub struct Ledger {
+    pool: AnyPool,
+    clock_ms_expression: &'static str,
+    policy: LeasePolicy,
+}
+
+/// The only write transaction in progress.
+struct WriteTransaction {
+    connection: Transaction<'static, Any>,
+    revision: i64,
+    now_ms: i64,
+    policy: LeasePolicy,
+}
+
+impl Ledger {
+    /// Opens or creates the SQLite ledger at `path`. Two processes must not create it concurrently.
+    pub async fn open_sqlite(path: &Path) -> Result<Self, FarmError> {
+        let path =
+            percent_encoding::percent_encode(path.as_os_str().as_encoded_bytes(), percent_encoding::NON_ALPHANUMERIC);
+        Self::connect_database(&format!("sqlite:{path}?mode=rwc"), &SQLITE).await
+    }
+
+    /// Connects to the PostgreSQL database at `url`, and creates the ledger's tables if they are missing.
+    pub async fn connect_postgresql(url: &str) -> Result<Self, FarmError> {
+        Self::connect_database(url, &POSTGRESQL).await
+    }
+
+    async fn connect_database(url: &str, dialect: &'static Dialect) -> Result<Self, FarmError> {
+        sqlx::any::install_default_drivers();
+        let pool = AnyPoolOptions::new()
+            .after_connect(|connection, _| {
+                Box::pin(async { connection.execute(dialect.connection_settings).await.map(drop) })
+            })
+            .connect(url)
+            .await?;
+        let migrations = (1..).zip(MIGRATIONS).map(|(version, (description, sql))| {
+            Migration::new(version, description.into(), MigrationType::Simple, sql.into_sql_str(), false)
+        });
+        Migrator::with_migrations(migrations.collect()).run(&pool).await?;
+        Ok(Self { pool, clock_ms_expression: dialect.clock_ms_expression, policy: LeasePolicy::default() })
+    }
+
+    /// Replaces the default policy.
+    pub fn with_policy(self, policy: LeasePolicy) -> Self {
+        Self { policy, ..self }
+    }
+
+    /// Closes the connections of this ledger and its clones. SQLite then merges its write-ahead log.
+    pub async fn close(&self) {
+        self.pool.close().await;
+    }
+
+    async fn begin_write(&self) -> Result<WriteTransaction, FarmError> {
+        let mut connection = self.pool.begin().await?;
+        let sql = format!("UPDATE ledger SET revision = revision + 1 RETURNING revision, {}", self.clock_ms_expression);
+        let (revision, now_ms) = sqlx::query_as(AssertSqlSafe(sql)).fetch_one(&mut *connection).await?;
+        Ok(WriteTransaction { connection, revision, now_ms, policy: self.policy })
+    }
+}
+
+impl WriteTransaction {
+    fn get_lease_expiry_ms(&self) -> i64 {
+        self.now_ms + self.policy.lease_duration.as_millis() as i64
+    }
+}

@@ -1,0 +1,54 @@
+//! Column encodings and multi-row statements.
+
+use super::WriteTransaction;
+use crate::FarmError;
+use itertools::Itertools;
+use sqlx::any::AnyArguments;
+use sqlx::{Any, AssertSqlSafe};
+
+/// SQLite resolves each `$N` by a linear search, so the time to prepare a statement is quadratic in its rows.
+const MAX_ROWS_PER_INSERT: usize = 64;
+
+type Query = sqlx::query::Query<'static, Any, AnyArguments>;
+
+/// Encodes `seed` so that text order equals numeric order.
+pub(super) fn encode_seed(seed: u64) -> String {
+    format!("{seed:020}")
+}
+
+pub(super) fn decode_seed(text: &str) -> Result<u64, FarmError> {
+    text.parse().map_err(|_| FarmError::InvalidSeed(text.to_owned()))
+}
+
+/// Formats `seeds` as the literals of an `IN` list.
+pub(super) fn format_seed_list(seeds: &[u64]) -> String {
+    seeds.iter().map(|seed| format!("'{}'", encode_seed(*seed))).join(",")
+}
+
+/// Replaces the only character that PostgreSQL rejects in a `TEXT` value.
+pub(super) fn encode_text(text: &str) -> String {
+    text.replace('\0', "\u{fffd}")
+}
+
+impl WriteTransaction {
+    /// Inserts `rows` into `table` with few round trips. `bind_row` binds one value for each of `columns`.
+    pub(super) async fn insert_rows<T>(
+        &mut self,
+        table: &'static str,
+        columns: &'static str,
+        conflict_clause: &'static str,
+        rows: &[T],
+        bind_row: impl Fn(Query, &T) -> Result<Query, FarmError>,
+    ) -> Result<(), FarmError> {
+        let column_count = columns.split(',').count();
+        for chunk in rows.chunks(MAX_ROWS_PER_INSERT) {
+            let values = (0..chunk.len())
+                .map(|row| (1..=column_count).map(|column| format!("${}", row * column_count + column)).join(","))
+                .join("),(");
+            let sql = format!("INSERT INTO {table} ({columns}) VALUES ({values}) ON CONFLICT {conflict_clause}");
+            let query = chunk.iter().try_fold(sqlx::query(AssertSqlSafe(sql)), &bind_row)?;
+            query.execute(&mut *self.connection).await?;
+        }
+        Ok(())
+    }
+}

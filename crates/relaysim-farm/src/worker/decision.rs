@@ -1,0 +1,87 @@
+//! The policy that turns executions into a verdict.
+
+use relaysim_format::{FailureKind, Outcome};
+
+/// What follows from an execution.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Decision {
+    /// The current execution is the verdict.
+    AcceptCurrent,
+    /// The earlier execution is the verdict, although the current one did not complete.
+    AcceptEarlier,
+    /// The current execution becomes the provisional outcome, and the seed runs again.
+    Rerun,
+    /// Both executions completed, with different results.
+    ReportNondeterminism,
+}
+
+/// Compares `current` with the provisional outcome `earlier`. Load can cause a hang, so a completed execution wins.
+pub(super) fn decide_seed(earlier: Option<&Outcome>, current: &Outcome, is_sampled: bool) -> Decision {
+    let is_hang = |outcome: &Outcome| outcome.get_failure_kind() == Some(FailureKind::Hang);
+    match earlier {
+        Some(earlier) if is_hang(current) && !is_hang(earlier) => Decision::AcceptEarlier,
+        // The hash of a hang ends at the start of the poll, so equal hashes mean the same poll.
+        Some(earlier) if is_hang(current) && earlier.trace_hash == current.trace_hash => Decision::AcceptCurrent,
+        // Load changes in which poll a trace ends, but not the hash of a given number of events.
+        Some(earlier) if is_hang(current) && earlier.counters.event_count == current.counters.event_count => {
+            Decision::ReportNondeterminism
+        }
+        Some(earlier) if !is_hang(earlier) => {
+            let is_equal = earlier.trace_hash == current.trace_hash && earlier.failure == current.failure;
+            if is_equal { Decision::AcceptCurrent } else { Decision::ReportNondeterminism }
+        }
+        _ if is_sampled || current.failure.is_some() => Decision::Rerun,
+        _ => Decision::AcceptCurrent,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Decision::*;
+    use super::*;
+    use relaysim_format::{FailureCause, RunCounters, TraceHash};
+
+    fn create_outcome(kind: Option<FailureKind>, hash: u128, event_count: u64) -> Outcome {
+        Outcome {
+            failure: kind.map(|kind| FailureCause { kind, message: String::new(), location: None }),
+            trace_hash: TraceHash(hash),
+            end_time_ns: 0,
+            counters: RunCounters { event_count, ..RunCounters::default() },
+            fault_count: 0,
+            unfired_fault_count: 0,
+            wall_seconds: 0.0,
+            worker: String::new(),
+        }
+    }
+
+    #[test]
+    fn decides_each_pair_of_executions() {
+        let pass = &create_outcome(None, 1, 9);
+        let other_pass = &create_outcome(None, 2, 9);
+        let panic = &create_outcome(Some(FailureKind::Panic), 1, 9);
+        let hang = &create_outcome(Some(FailureKind::Hang), 3, 4);
+        let later_hang = &create_outcome(Some(FailureKind::Hang), 4, 5);
+        let divergent_hang = &create_outcome(Some(FailureKind::Hang), 5, 4);
+        for (earlier, current, is_sampled, expected) in [
+            (None, pass, false, AcceptCurrent),
+            (None, pass, true, Rerun),
+            (None, panic, false, Rerun),
+            (None, hang, false, Rerun),
+            (Some(pass), pass, true, AcceptCurrent),
+            (Some(panic), panic, false, AcceptCurrent),
+            (Some(pass), other_pass, true, ReportNondeterminism),
+            (Some(pass), panic, true, ReportNondeterminism),
+            (Some(panic), pass, false, ReportNondeterminism),
+            (Some(pass), hang, true, AcceptEarlier),
+            (Some(panic), hang, false, AcceptEarlier),
+            (Some(hang), hang, false, AcceptCurrent),
+            (Some(hang), later_hang, false, Rerun),
+            (Some(hang), divergent_hang, false, ReportNondeterminism),
+            (Some(hang), pass, false, AcceptCurrent),
+            (Some(hang), pass, true, Rerun),
+            (Some(hang), panic, false, Rerun),
+        ] {
+            assert_eq!(decide_seed(earlier, current, is_sampled), expected, "{earlier:?} then {current:?}");
+        }
+    }
+}

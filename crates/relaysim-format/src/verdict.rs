@@ -1,0 +1,85 @@
+//! The final result of a seed.
+
+use crate::{FailureKind, RunCounters, RunResult, RunSummary, TraceHash};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// The part of a [`Failure`](crate::Failure) that a ledger keeps. The bundle has the rest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailureCause {
+    /// The class of the failure.
+    pub kind: FailureKind,
+    /// The first [`FailureCause::MAX_MESSAGE_BYTES`] of the message.
+    pub message: String,
+    /// The source location, as `file:line`.
+    pub location: Option<String>,
+}
+
+impl FailureCause {
+    /// The limit on the length of `message`.
+    pub const MAX_MESSAGE_BYTES: usize = 8192;
+}
+
+/// One execution of a seed, without its trace.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outcome {
+    /// `None` if the execution passed.
+    pub failure: Option<FailureCause>,
+    /// The hash of the whole trace.
+    pub trace_hash: TraceHash,
+    /// Virtual time at the end.
+    pub end_time_ns: u64,
+    /// Event totals.
+    pub counters: RunCounters,
+    /// The number of scheduled and generated faults.
+    pub fault_count: u64,
+    /// The number of those faults that never started.
+    pub unfired_fault_count: u64,
+    /// The wall time of this execution.
+    pub wall_seconds: f64,
+    /// The name of the worker that executed it.
+    pub worker: String,
+}
+
+impl Outcome {
+    /// Condenses `summary`. A usage error is no outcome, and is returned as the error.
+    pub fn from_summary(summary: &RunSummary, wall_time: Duration, worker: &str) -> Result<Self, String> {
+        let failure = match &summary.result {
+            RunResult::Passed => None,
+            RunResult::Failed(failure) => {
+                let length = failure.message.floor_char_boundary(FailureCause::MAX_MESSAGE_BYTES);
+                let message = failure.message[..length].to_owned();
+                Some(FailureCause { kind: failure.kind, message, location: failure.location.clone() })
+            }
+            RunResult::UsageError(message) => return Err(message.clone()),
+        };
+        Ok(Self {
+            failure,
+            trace_hash: summary.trace_hash,
+            end_time_ns: summary.end_time_ns,
+            counters: summary.counters,
+            fault_count: summary.schedule.faults.len() as u64,
+            unfired_fault_count: summary.unfired_fault_count.into(),
+            wall_seconds: wall_time.as_secs_f64(),
+            worker: worker.to_owned(),
+        })
+    }
+
+    /// Returns the class of the failure, or `None` if the execution passed.
+    pub fn get_failure_kind(&self) -> Option<FailureKind> {
+        self.failure.as_ref().map(|failure| failure.kind)
+    }
+}
+
+/// The final result of a seed. A campaign has at most one per seed, and it never changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Verdict {
+    /// The seed.
+    pub seed: u64,
+    /// The execution that decided the verdict.
+    pub outcome: Outcome,
+    /// The worker of the other execution, if two were compared.
+    pub compared_worker: Option<String>,
+    /// For a failure: the bundle's path relative to the root of the store.
+    pub bundle_key: Option<String>,
+}
