@@ -1,48 +1,38 @@
 //! The guarded process of a relaysim run.
-#![cfg(target_os = "linux")]
+//!
+//! The guard makes ordinary Rust reproducible, and ends the run when the code under test reaches the real machine.
+//!
+//! - `memory`: heaps, stack and thread-local storage at fixed addresses.
+//! - `symbols`: replacements for libc's functions. They alone provide determinism, so a run replays under an emulator.
+//! - `kernel`: seccomp and other traps for code that bypasses libc, fatal signals and the watchdog.
+//! - `policy`: what both of those serve or deny.
+//!
+//! The symbols and the global allocator exist only under `cfg(relaysim)`, and [`enter`] requires that configuration.
+//!
+//! # Invariant
+//!
+//! One thread executes at a time: the main thread until [`enter`], and the run's thread afterwards. No other thread can
+//! start. All mutable statics of this crate rely on that.
+#![cfg(all(target_os = "linux", target_env = "gnu", any(target_arch = "x86_64", target_arch = "aarch64")))]
+#![cfg_attr(not(relaysim), allow(dead_code))]
 
 mod entry_point;
+mod failure;
+mod kernel;
+mod memory;
 mod options;
+mod policy;
+mod run;
+mod stdio;
+#[cfg(relaysim)]
+mod symbols;
 
 #[doc(hidden)]
 pub use entry_point::{Constructor, dispatch_entry_point};
+pub use failure::capture_backtrace;
+pub use kernel::layers::get_missing_layers;
+pub use kernel::raw::exit;
+pub use memory::allocator::with_side_heap;
 pub use options::{ClockReading, GuardOptions, Hooks, HostNameCallback, OutputStream};
-use std::io::{self, Read, Write};
-
-/// Runs `body` under the guard.
-pub fn enter(_options: GuardOptions, body: impl FnOnce() + Send) -> ! {
-    body();
-    exit(0)
-}
-
-/// Ends the guarded part of the run.
-pub fn finish_run() {}
-
-/// Runs `body` with allocations directed to the side heap.
-pub fn with_side_heap<T>(body: impl FnOnce() -> T) -> T {
-    body()
-}
-
-/// Returns the call sites of the current stack, innermost first.
-pub fn capture_backtrace() -> Vec<u64> {
-    Vec::new()
-}
-
-/// Reads the real standard input to its end. Call it before [`enter`].
-pub fn read_stdin() -> io::Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    io::stdin().read_to_end(&mut bytes)?;
-    Ok(bytes)
-}
-
-/// Writes to the real standard output.
-pub fn write_stdout(bytes: &[u8]) {
-    if io::stdout().write_all(bytes).and_then(|()| io::stdout().flush()).is_err() {
-        exit(70);
-    }
-}
-
-/// Ends the process.
-pub fn exit(code: i32) -> ! {
-    std::process::exit(code)
-}
+pub use run::{enter, finish_run};
+pub use stdio::{read_stdin, write_stdout};

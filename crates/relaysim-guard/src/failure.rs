@@ -1,0 +1,95 @@
+//! Ends a run without unwinding, so that `catch_unwind` cannot hide the failure.
+
+use crate::kernel::raw;
+use crate::stdio::RealStream;
+use crate::{entry_point, run};
+use relaysim_format::Failure;
+use std::ffi::{c_int, c_void};
+use std::io::{self, Write};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+/// `EX_SOFTWARE`. The runner sees no summary, so the attempt gives no verdict.
+const ABANDONED_EXIT_CODE: i32 = 70;
+const MAX_FRAME_COUNT: usize = 64;
+
+/// The first failure, until it is passed to the harness.
+static PENDING_FAILURE: Mutex<Option<Failure>> = Mutex::new(None);
+static HAS_FAILED: AtomicBool = AtomicBool::new(false);
+/// The latest backtrace. It is static so that its frames survive a fault of the unwinder on a corrupt stack.
+static FRAMES: [AtomicU64; MAX_FRAME_COUNT] = [const { AtomicU64::new(0) }; MAX_FRAME_COUNT];
+static FRAME_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+unsafe extern "C" {
+    fn _Unwind_Backtrace(callback: extern "C" fn(*mut c_void, *mut c_void) -> c_int, data: *mut c_void) -> c_int;
+    fn _Unwind_GetIPInfo(context: *mut c_void, is_signal_frame: *mut c_int) -> usize;
+}
+
+/// Ends the run with the failure that `describe` creates on the side heap.
+#[cold]
+pub(crate) fn fail_run(describe: impl FnOnce() -> Failure) -> ! {
+    run::stop_run();
+    if !HAS_FAILED.swap(true, Relaxed) {
+        if let Ok(mut pending_failure) = PENDING_FAILURE.try_lock() {
+            *pending_failure = Some(describe());
+        }
+        record_frames();
+        if run::get_options().is_none() {
+            // A constructor failed. The harness reads its request and calls `enter`, which reports the failure.
+            entry_point::call_entry_point();
+        }
+    }
+    report_pending_failure()
+}
+
+/// Reports the failure of a constructor, if there was one.
+pub(crate) fn report_constructor_failure() {
+    if HAS_FAILED.load(Relaxed) {
+        report_pending_failure()
+    }
+}
+
+fn report_pending_failure() -> ! {
+    let failure = PENDING_FAILURE.try_lock().ok().and_then(|mut failure| failure.take());
+    let mut stderr = RealStream(libc::STDERR_FILENO);
+    let _ = match (failure, run::get_options()) {
+        (Some(failure), Some(options)) => (options.hooks.on_failure)(Failure { backtrace: copy_frames(), ..failure }),
+        (Some(failure), None) => writeln!(stderr, "relaysim: {}", failure.message),
+        (None, _) => writeln!(stderr, "relaysim: a second fatal error occurred while reporting the run's failure"),
+    };
+    raw::exit(ABANDONED_EXIT_CODE)
+}
+
+/// Ends the process without a verdict, because the machine refused `operation`. It does not allocate.
+pub(crate) fn abandon_attempt(operation: &str, error: &io::Error) -> ! {
+    let _ = writeln!(RealStream(libc::STDERR_FILENO), "relaysim: the guard cannot {operation}: {}", error.kind());
+    raw::exit(ABANDONED_EXIT_CODE)
+}
+
+/// Returns an address inside the current instruction of each stack frame, innermost first.
+pub fn capture_backtrace() -> Vec<u64> {
+    record_frames();
+    copy_frames()
+}
+
+fn copy_frames() -> Vec<u64> {
+    FRAMES.iter().take(FRAME_COUNT.load(Relaxed)).map(|frame| frame.load(Relaxed)).collect()
+}
+
+fn record_frames() {
+    extern "C" fn record_frame(context: *mut c_void, _data: *mut c_void) -> c_int {
+        const CONTINUE: c_int = 0;
+        const END_OF_STACK: c_int = 5;
+        let mut is_signal_frame = 0;
+        // SAFETY: the unwinder passes a valid `context`.
+        let address = unsafe { _Unwind_GetIPInfo(context, &mut is_signal_frame) } as u64;
+        let Some(frame) = FRAMES.get(FRAME_COUNT.load(Relaxed)).filter(|_| address != 0) else { return END_OF_STACK };
+        // A return address can belong to the line after the call.
+        frame.store(address - u64::from(is_signal_frame == 0), Relaxed);
+        FRAME_COUNT.fetch_add(1, Relaxed);
+        CONTINUE
+    }
+    FRAME_COUNT.store(0, Relaxed);
+    // SAFETY: `record_frame` ignores its data pointer.
+    unsafe { _Unwind_Backtrace(record_frame, std::ptr::null_mut()) };
+}

@@ -1,0 +1,128 @@
+//! Signal handlers. They run on an alternate stack, so they also work after a stack overflow.
+
+use super::raw::call_kernel;
+use super::{layers, registers, watchdog};
+use crate::failure::fail_run;
+use crate::memory::address_space::{READ_WRITE, SIGNAL_STACK, STACK, STACK_GUARD, map_range};
+use crate::policy::escape::Escape;
+use crate::policy::system_call::emulate_trapped_call;
+use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP};
+use relaysim_format::{Failure, FailureKind};
+use std::arch::naked_asm;
+use std::ffi::c_int;
+use std::io;
+
+const FATAL_SIGNALS: [(c_int, &str); 6] = [
+    (SIGSEGV, "segmentation fault (SIGSEGV)"),
+    (SIGBUS, "bus error (SIGBUS)"),
+    (SIGILL, "illegal instruction (SIGILL)"),
+    (SIGFPE, "arithmetic exception (SIGFPE)"),
+    (SIGTRAP, "trap instruction (SIGTRAP)"),
+    (SIGABRT, "abort (SIGABRT)"),
+];
+
+unsafe extern "C" {
+    /// glibc's `sigaction`, which the guard's symbol of that name hides.
+    fn __sigaction(signal: c_int, action: *const libc::sigaction, old_action: *mut libc::sigaction) -> c_int;
+}
+
+/// Blocks the watchdog's signal on the current thread, so that the kernel delivers it to the run's thread.
+pub fn block_watchdog_signal() {
+    set_signal_mask(1 << (watchdog::SIGNAL - 1));
+}
+
+fn set_signal_mask(mask: u64) {
+    let arguments = [libc::SIG_SETMASK as usize, &raw const mask as usize, 0, size_of_val(&mask)];
+    // SAFETY: `mask` has the layout of the kernel's signal set.
+    unsafe { call_kernel(libc::SYS_rt_sigprocmask, arguments) }.expect("the signal mask is valid");
+}
+
+/// Installs the handlers and the alternate stack, and unblocks all signals on the current thread.
+pub fn install_handlers() -> io::Result<()> {
+    map_range(SIGNAL_STACK, READ_WRITE)?;
+    let stack = libc::stack_t { ss_sp: SIGNAL_STACK.start as *mut _, ss_flags: 0, ss_size: SIGNAL_STACK.len() };
+    // SAFETY: the stack stays mapped, a zeroed `sigaction` is valid, and the handler has the `SA_SIGINFO` signature.
+    unsafe {
+        call_kernel(libc::SYS_sigaltstack, [&raw const stack as usize])?;
+        let action = libc::sigaction {
+            sa_sigaction: enter_handler as *const () as usize,
+            // `SA_NODEFER` lets the guard handle a fault of the unwinder, and a system call of a hook.
+            sa_flags: libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_RESTART | libc::SA_NODEFER,
+            ..std::mem::zeroed()
+        };
+        for signal in FATAL_SIGNALS.map(|(signal, _)| signal).into_iter().chain([SIGSYS, watchdog::SIGNAL]) {
+            if __sigaction(signal, &action, std::ptr::null_mut()) != 0 {
+                return Err(io::Error::last_os_error());
+            }
+        }
+    }
+    set_signal_mask(0);
+    Ok(())
+}
+
+/// Calls [`handle_signal`] with an aligned stack, which qemu-user 7.2 does not provide on x86-64.
+#[unsafe(naked)]
+unsafe extern "C" fn enter_handler() {
+    #[cfg(target_arch = "x86_64")]
+    naked_asm!(
+        ".cfi_startproc",
+        "push rbp",
+        ".cfi_def_cfa_offset 16",
+        ".cfi_offset rbp, -16",
+        "mov rbp, rsp",
+        ".cfi_def_cfa_register rbp",
+        "and rsp, -16",
+        "call {handler}",
+        "leave",
+        ".cfi_def_cfa rsp, 8",
+        "ret",
+        ".cfi_endproc",
+        handler = sym handle_signal,
+    );
+    #[cfg(target_arch = "aarch64")]
+    naked_asm!("b {handler}", handler = sym handle_signal);
+}
+
+extern "C" fn handle_signal(signal: c_int, info: &libc::siginfo_t, context: &mut libc::ucontext_t) {
+    let registers = &mut context.uc_mcontext;
+    if signal == watchdog::SIGNAL {
+        watchdog::check_progress();
+    } else if info.si_code <= libc::SI_USER {
+        // The policy denies `kill`, so another process sent this signal. That must not decide a verdict.
+        super::raw::exit(128 + signal);
+    } else if signal == SIGSYS {
+        let (number, arguments) = registers::read_system_call(registers);
+        // SAFETY: the interrupted code passed these arguments to the kernel.
+        let result = unsafe { emulate_trapped_call(number, arguments) };
+        registers::set_system_call_result(registers, result.map_or_else(|code| -code as isize, |value| value as isize));
+    } else {
+        if signal == SIGSEGV {
+            report_known_fault(info, registers);
+        }
+        let entry = FATAL_SIGNALS.iter().find(|(fatal_signal, _)| *fatal_signal == signal);
+        fail_run(|| Failure::new(FailureKind::Crash, entry.map_or("fatal signal", |(_, description)| description)));
+    }
+}
+
+/// Ends the run if a segmentation fault is a stack overflow or a trapped clock read.
+fn report_known_fault(info: &libc::siginfo_t, registers: &libc::mcontext_t) {
+    // SAFETY: the kernel sets `si_addr` for `SIGSEGV`.
+    let address = unsafe { info.si_addr() }.addr();
+    if STACK_GUARD.contains(&address) {
+        report_stack_overflow();
+    }
+    if layers::find_vdso().contains(&address) {
+        Escape::HardwareClock.report("a direct call into the vDSO");
+    }
+    // SAFETY: `SI_KERNEL` excludes a page fault, so the processor fetched the instruction.
+    if info.si_code == libc::SI_KERNEL && unsafe { registers::is_timestamp_read(registers) } {
+        Escape::HardwareClock.report("a timestamp counter instruction");
+    }
+}
+
+pub fn report_stack_overflow() -> ! {
+    fail_run(|| {
+        Failure::new(FailureKind::Crash, format!("stack overflow: the stack exceeded {} MiB", STACK.len() >> 20))
+            .with_help("look for unbounded recursion, or move large values to the heap")
+    })
+}

@@ -1,0 +1,54 @@
+//! Ends a run that is stuck inside one poll. It counts CPU time, so load and `SIGSTOP` cannot trigger it.
+
+use super::raw::call_kernel;
+use crate::failure::{abandon_attempt, fail_run};
+use crate::memory::allocator::{HeapKind, get_selected_heap};
+use crate::run;
+use relaysim_format::{Failure, FailureKind};
+use std::ffi::c_int;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+/// The signal of `ITIMER_PROF`, which counts user and system time. Debuggers pass it on without stopping.
+pub const SIGNAL: c_int = libc::SIGPROF;
+const CHECKS_PER_TIMEOUT: u32 = 8;
+const MIN_INTERVAL: Duration = Duration::from_millis(1);
+
+static LAST_PROGRESS: AtomicU64 = AtomicU64::new(0);
+static STALLED_CHECK_COUNT: AtomicU32 = AtomicU32::new(0);
+
+pub fn start_timer(cpu_timeout: Duration) {
+    set_interval((cpu_timeout / CHECKS_PER_TIMEOUT).max(MIN_INTERVAL));
+}
+
+fn set_interval(interval: Duration) {
+    let interval = libc::timeval { tv_sec: interval.as_secs() as i64, tv_usec: interval.subsec_micros().into() };
+    let timer = libc::itimerval { it_interval: interval, it_value: interval };
+    // SAFETY: `timer` outlives the call.
+    if let Err(error) = unsafe { call_kernel(libc::SYS_setitimer, [libc::ITIMER_PROF as _, &raw const timer as _]) } {
+        abandon_attempt("start the watchdog", &error);
+    }
+}
+
+/// Handles one expiry of the timer.
+pub fn check_progress() {
+    let Some(hooks) = run::get_active_hooks() else { return };
+    let progress = (hooks.get_progress)();
+    if LAST_PROGRESS.swap(progress, Relaxed) != progress {
+        if STALLED_CHECK_COUNT.swap(0, Relaxed) >= CHECKS_PER_TIMEOUT
+            && let Some(options) = run::get_options()
+        {
+            start_timer(options.hang_cpu_timeout);
+        }
+    } else if STALLED_CHECK_COUNT.fetch_add(1, Relaxed) + 1 >= CHECKS_PER_TIMEOUT {
+        if get_selected_heap() == HeapKind::Side {
+            // A hook is running, and the failure report needs its state and its heap. Check again shortly.
+            return set_interval(MIN_INTERVAL);
+        }
+        // The message omits the timeout, which differs between the attempts of one seed.
+        fail_run(|| {
+            Failure::new(FailureKind::Hang, "the code under test exceeded the CPU timeout without yielding")
+                .with_help("look for a loop that never reaches an `.await`")
+        });
+    }
+}

@@ -1,0 +1,40 @@
+//! The fixed layout of the address space.
+//!
+//! Every region lies above a non-PIE executable's randomized `brk` area, and fits in a 39-bit address space.
+
+use crate::kernel::raw::call_kernel;
+use std::ffi::c_int;
+use std::io;
+use std::ops::Range;
+
+const MIB: usize = 1 << 20;
+const GIB: usize = 1 << 30;
+
+pub const SIGNAL_STACK: Range<usize> = 16 * GIB..16 * GIB + MIB;
+/// Stays unmapped, so that a stack overflow faults here.
+pub const STACK_GUARD: Range<usize> = SIGNAL_STACK.end..STACK.start;
+/// glibc places the thread's descriptor and thread-local storage at its upper end.
+pub const STACK: Range<usize> = 16 * GIB + 496 * MIB..16 * GIB + 512 * MIB;
+pub const SIDE_HEAP: Range<usize> = STACK.end + MIB..20 * GIB;
+/// Both heaps start 1 MiB before a huge page boundary, so that a small run never clears a huge page.
+pub const RUN_HEAP: Range<usize> = 32 * GIB + MIB..160 * GIB;
+/// Anonymous mappings of the code under test.
+pub const MAPPINGS: Range<usize> = 160 * GIB..320 * GIB;
+
+pub const READ_WRITE: c_int = libc::PROT_READ | libc::PROT_WRITE;
+
+/// Maps zeroed memory at exactly `range`.
+pub fn map_range(range: Range<usize>, protection: c_int) -> io::Result<()> {
+    let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_FIXED_NOREPLACE;
+    let arguments = [range.start, range.len(), protection as usize, flags as usize, usize::MAX, 0];
+    // SAFETY: `MAP_FIXED_NOREPLACE` never alters an existing mapping.
+    let address = unsafe { call_kernel(libc::SYS_mmap, arguments) }?;
+    // Kernels before 4.17 treat the address as a hint.
+    if address == range.start { Ok(()) } else { Err(io::ErrorKind::AddrInUse.into()) }
+}
+
+/// Requests transparent huge pages for `range`. A refusal costs only speed.
+pub fn request_huge_pages(range: Range<usize>) {
+    // SAFETY: `MADV_HUGEPAGE` does not change the contents of memory.
+    let _ = unsafe { call_kernel(libc::SYS_madvise, [range.start, range.len(), libc::MADV_HUGEPAGE as usize]) };
+}

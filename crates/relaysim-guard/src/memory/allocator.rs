@@ -1,0 +1,115 @@
+//! The global allocator, over two heaps.
+//!
+//! The run heap serves the simulation. The side heap serves everything that may differ between two executions of one
+//! seed, such as start-up and trace capture. A block returns to, and grows in, the heap that contains its address.
+
+use super::address_space::{RUN_HEAP, SIDE_HEAP};
+use super::heap::Heap;
+use crate::failure::fail_run;
+use relaysim_format::{Failure, FailureKind};
+use std::alloc::{GlobalAlloc, Layout};
+use std::ptr::NonNull;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicPtr, compiler_fence};
+
+static mut RUN: Heap = Heap::new(RUN_HEAP);
+static mut SIDE: Heap = Heap::new(SIDE_HEAP);
+static SELECTED_HEAP: AtomicPtr<Heap> = AtomicPtr::new(&raw mut SIDE);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum HeapKind {
+    Run,
+    Side,
+}
+
+#[inline]
+pub fn get_selected_heap() -> HeapKind {
+    if SELECTED_HEAP.load(Relaxed) == &raw mut RUN { HeapKind::Run } else { HeapKind::Side }
+}
+
+#[inline]
+pub fn select_heap(kind: HeapKind) {
+    // The compiler assumes that an allocation reads no visible memory, and could move one across a plain store.
+    compiler_fence(SeqCst);
+    SELECTED_HEAP.store(if kind == HeapKind::Run { &raw mut RUN } else { &raw mut SIDE }, Relaxed);
+    compiler_fence(SeqCst);
+}
+
+/// Runs `body` with new allocations directed to the side heap, so that it cannot change the run's addresses.
+#[inline]
+pub fn with_side_heap<T>(body: impl FnOnce() -> T) -> T {
+    struct RestoreHeap(HeapKind);
+    impl Drop for RestoreHeap {
+        #[inline]
+        fn drop(&mut self) {
+            select_heap(self.0);
+        }
+    }
+    let _restore = RestoreHeap(get_selected_heap());
+    select_heap(HeapKind::Side);
+    body()
+}
+
+pub fn set_memory_limit(limit_bytes: usize) {
+    let heap = &raw mut RUN;
+    // SAFETY: one thread executes, and it is not inside the allocator.
+    unsafe { (*heap).lower_size_limit(limit_bytes) }
+}
+
+/// Ends the run because a request for `size` bytes does not fit in `limit_bytes`.
+#[cold]
+#[inline(never)]
+pub fn fail_allocation(size: usize, limit_bytes: usize) -> ! {
+    fail_run(|| {
+        let message = format!("an allocation of {size} bytes exceeded the memory limit of {} MiB", limit_bytes >> 20);
+        Failure::new(FailureKind::MemoryLimit, message)
+            .with_help("look for a queue or map that grows without bound, or raise the memory limit")
+    })
+}
+
+#[inline(always)]
+fn find_owner(block: *mut u8) -> *mut Heap {
+    const { assert!(SIDE_HEAP.end <= RUN_HEAP.start) };
+    if block.addr() >= RUN_HEAP.start { &raw mut RUN } else { &raw mut SIDE }
+}
+
+/// Never returns null: an allocation that does not fit ends the run.
+pub struct Allocator;
+
+// SAFETY: `Heap` returns disjoint blocks that fit their layouts. The crate's single-thread invariant makes each
+// reference to a heap exclusive, and a signal handler that allocates never interrupts the side heap and never returns.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline(always)]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let heap = SELECTED_HEAP.load(Relaxed);
+        // SAFETY: the caller guarantees that the size is not zero.
+        unsafe { (*heap).allocate(layout).unwrap_or_else(|| fail_allocation(layout.size(), (*heap).get_size_limit())) }
+            .as_ptr()
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        let heap = SELECTED_HEAP.load(Relaxed);
+        // SAFETY: the caller guarantees that the size is not zero.
+        unsafe {
+            let block = (*heap).allocate_zeroed(layout);
+            block.unwrap_or_else(|| fail_allocation(layout.size(), (*heap).get_size_limit())).as_ptr()
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: the caller guarantees that `block` is live with `layout`.
+        unsafe { (*find_owner(block)).deallocate(NonNull::new_unchecked(block), layout) }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        let heap = find_owner(block);
+        // SAFETY: the caller guarantees `new_size`, and that `block` is live with `layout`.
+        unsafe {
+            let new_block = (*heap).reallocate(NonNull::new_unchecked(block), layout, new_size);
+            new_block.unwrap_or_else(|| fail_allocation(new_size, (*heap).get_size_limit())).as_ptr()
+        }
+    }
+}

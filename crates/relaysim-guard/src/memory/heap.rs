@@ -1,0 +1,216 @@
+//! A single-threaded heap whose addresses depend only on the sequence of calls.
+//!
+//! Small blocks have no header and are recycled through one LIFO free list per size class. The classes are 16 bytes,
+//! 32 bytes and each multiple of the cache line, so a block occupies the fewest lines that its size allows. New blocks
+//! of all classes come from one chunk, so objects that are created together are adjacent. `talc` manages the chunks
+//! and all other blocks.
+
+use super::address_space::{READ_WRITE, map_range, request_huge_pages};
+use crate::failure::abandon_attempt;
+use std::alloc::Layout;
+use std::ops::Range;
+use std::ptr::{self, NonNull};
+use talc::{OomHandler, Span, Talc};
+
+const CACHE_LINE_SIZE: usize = 64;
+const MAX_SMALL_SIZE: usize = 4096;
+const CLASS_COUNT: usize = 2 + MAX_SMALL_SIZE / CACHE_LINE_SIZE;
+const CHUNK_SIZE: usize = 64 << 10;
+const HUGE_PAGE_SIZE: usize = 2 << 20;
+/// An upper bound on the bytes that `talc` writes after a block: its tag and the header of the next gap.
+const TRAILING_METADATA_SIZE: usize = 64;
+/// An upper bound on the bins that `talc` stores at the start of a heap, plus the overhead of one block.
+const GROWTH_OVERHEAD: usize = 4096;
+
+/// Returns the size class that serves `layout`, or `None` if `talc` serves it.
+#[inline(always)]
+fn find_size_class(layout: Layout) -> Option<usize> {
+    let last_offset = layout.size().max(layout.align()) - 1;
+    (last_offset < MAX_SMALL_SIZE && layout.align() <= CACHE_LINE_SIZE).then_some(if last_offset < 32 {
+        last_offset / 16
+    } else {
+        2 + last_offset / CACHE_LINE_SIZE
+    })
+}
+
+fn get_block_size(class: usize) -> usize {
+    if class < 2 { 16 << class } else { (class - 1) * CACHE_LINE_SIZE }
+}
+
+/// The address range of a heap, mapped on demand.
+struct Region {
+    range: Range<usize>,
+    mapped_end: usize,
+    span: Span,
+    /// Memory from this address on has never been written, except for `talc`'s footer at `mapped_end`.
+    zeroed_start: usize,
+}
+
+impl OomHandler for Region {
+    fn handle_oom(talc: &mut Talc<Self>, layout: Layout) -> Result<(), ()> {
+        let Region { range: Range { start, end: limit }, mapped_end: old_end, span: old_span, .. } = talc.oom_handler;
+        if old_end >= limit || layout.size().max(layout.align()) > limit - start {
+            return Err(());
+        }
+        let growth = (layout.size() + layout.align() + GROWTH_OVERHEAD).max((old_end - start) / 4);
+        let new_end = (old_end + growth).next_multiple_of(HUGE_PAGE_SIZE).min(limit);
+        // A machine that is short of memory must not decide a verdict.
+        map_range(old_end..new_end, READ_WRITE).unwrap_or_else(|error| abandon_attempt("map heap memory", &error));
+        if new_end - old_end >= HUGE_PAGE_SIZE {
+            request_huge_pages(old_end..new_end);
+        }
+        let span = Span::new(start as *mut u8, new_end as *mut u8);
+        // SAFETY: `span` is mapped, belongs to this heap alone, and contains `old_span`, which `talc` returned last.
+        let span = unsafe { if old_span.is_empty() { talc.claim(span)? } else { talc.extend(old_span, span) } };
+        let zeroed_start = old_end + GROWTH_OVERHEAD;
+        talc.oom_handler = Region { range: start..limit, mapped_end: new_end, span, zeroed_start };
+        Ok(())
+    }
+}
+
+/// See the module's documentation. Allocation returns `None` at the size limit.
+#[repr(C, align(64))]
+pub struct Heap {
+    /// The first word of a free block points to the next one.
+    free_lists: [*mut u8; CLASS_COUNT],
+    /// The unused part of the current chunk, in whole cache lines.
+    chunk: Range<usize>,
+    talc: Talc<Region>,
+}
+
+impl Heap {
+    /// Creates a heap in `range`, which must be unmapped and start on a page boundary.
+    pub const fn new(range: Range<usize>) -> Self {
+        let region = Region { mapped_end: range.start, zeroed_start: range.start, span: Span::empty(), range };
+        Self { free_lists: [ptr::null_mut(); CLASS_COUNT], chunk: 0..0, talc: Talc::new(region) }
+    }
+
+    pub fn get_size_limit(&self) -> usize {
+        self.talc.oom_handler.range.len()
+    }
+
+    pub fn lower_size_limit(&mut self, limit_bytes: usize) {
+        let range = &mut self.talc.oom_handler.range;
+        range.end = range.start + limit_bytes.min(range.len());
+    }
+
+    /// # Safety
+    /// `layout.size()` must not be zero.
+    #[inline(always)]
+    pub unsafe fn allocate(&mut self, layout: Layout) -> Option<NonNull<u8>> {
+        // SAFETY: the caller guarantees the size.
+        let Some(class) = find_size_class(layout) else { return unsafe { self.allocate_large(layout) } };
+        let Some(block) = NonNull::new(self.free_lists[class]) else { return self.allocate_from_chunk(class) };
+        // SAFETY: `block` is on a free list, so its first word is the next pointer.
+        self.free_lists[class] = unsafe { block.cast().read() };
+        Some(block)
+    }
+
+    /// Leaves fresh pages untouched, so that a large sparse table costs no page faults.
+    ///
+    /// # Safety
+    /// `layout.size()` must not be zero.
+    #[inline]
+    pub unsafe fn allocate_zeroed(&mut self, layout: Layout) -> Option<NonNull<u8>> {
+        // SAFETY: the caller guarantees the size, and the writes stay within the new block.
+        unsafe {
+            if find_size_class(layout).is_some() {
+                return self.allocate(layout).inspect(|block| block.write_bytes(0, layout.size()));
+            }
+            let block = self.talc.malloc(layout).ok()?;
+            let dirty_size = self.talc.oom_handler.zeroed_start.saturating_sub(block.addr().get());
+            block.write_bytes(0, dirty_size.min(layout.size()));
+            Some(self.mark_dirty(block, layout.size()))
+        }
+    }
+
+    /// # Safety
+    /// `block` must be a live allocation of this heap with `layout`.
+    #[inline(always)]
+    pub unsafe fn deallocate(&mut self, block: NonNull<u8>, layout: Layout) {
+        // SAFETY: `layout` selects the path that allocated `block`.
+        unsafe {
+            match find_size_class(layout) {
+                Some(class) => self.push_free_block(class, block.as_ptr()),
+                None => self.deallocate_large(block, layout),
+            }
+        }
+    }
+
+    /// # Safety
+    /// As for [`std::alloc::GlobalAlloc::realloc`].
+    pub unsafe fn reallocate(&mut self, block: NonNull<u8>, layout: Layout, new_size: usize) -> Option<NonNull<u8>> {
+        // SAFETY: the caller guarantees `new_size`, and that `block` is live with `layout`.
+        unsafe {
+            let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
+            match (find_size_class(layout), find_size_class(new_layout)) {
+                (Some(old_class), Some(new_class)) if old_class == new_class => Some(block),
+                (None, None) if new_size <= layout.size() => {
+                    self.talc.shrink(block, layout, new_size);
+                    Some(block)
+                }
+                (None, None) => {
+                    let new_block = self.talc.grow(block, layout, new_size).ok()?;
+                    Some(self.mark_dirty(new_block, new_size))
+                }
+                _ => {
+                    let new_block = self.allocate(new_layout)?;
+                    new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
+                    self.deallocate(block, layout);
+                    Some(new_block)
+                }
+            }
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn push_free_block(&mut self, class: usize, block: *mut u8) {
+        // SAFETY: the caller passes an unused block of `class`, which holds an aligned pointer.
+        unsafe { block.cast::<*mut u8>().write(self.free_lists[class]) };
+        self.free_lists[class] = block;
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn allocate_from_chunk(&mut self, class: usize) -> Option<NonNull<u8>> {
+        let block_size = get_block_size(class);
+        let reserved_size = block_size.max(CACHE_LINE_SIZE);
+        if self.chunk.len() < reserved_size {
+            let layout = Layout::from_size_align(CHUNK_SIZE, CACHE_LINE_SIZE).ok()?;
+            // SAFETY: `CHUNK_SIZE` is not zero.
+            let start = unsafe { self.allocate_large(layout) }?.as_ptr() as usize;
+            self.chunk = start..start + CHUNK_SIZE;
+        }
+        let start = self.chunk.start;
+        self.chunk.start += reserved_size;
+        let mut spare_address = self.chunk.start - block_size;
+        while spare_address > start {
+            // SAFETY: the address lies in the cache line that was just reserved, at a multiple of `block_size`.
+            unsafe { self.push_free_block(class, spare_address as *mut u8) };
+            spare_address -= block_size;
+        }
+        NonNull::new(start as *mut u8)
+    }
+
+    #[inline(never)]
+    unsafe fn allocate_large(&mut self, layout: Layout) -> Option<NonNull<u8>> {
+        // SAFETY: the caller guarantees that the size is not zero.
+        let block = unsafe { self.talc.malloc(layout) }.ok()?;
+        Some(self.mark_dirty(block, layout.size()))
+    }
+
+    #[inline(never)]
+    unsafe fn deallocate_large(&mut self, block: NonNull<u8>, layout: Layout) {
+        // SAFETY: the caller guarantees that `talc` allocated `block` with `layout`.
+        unsafe { self.talc.free(block, layout) }
+    }
+
+    fn mark_dirty(&mut self, block: NonNull<u8>, size: usize) -> NonNull<u8> {
+        let region = &mut self.talc.oom_handler;
+        region.zeroed_start = region.zeroed_start.max(block.addr().get() + size + TRAILING_METADATA_SIZE);
+        block
+    }
+}
+
+#[cfg(test)]
+mod tests;

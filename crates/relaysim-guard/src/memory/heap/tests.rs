@@ -1,0 +1,103 @@
+use super::*;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+/// Runs `body` on a heap of `size` bytes. Tests that run in parallel use different values of `region_index`.
+fn with_heap<T>(region_index: usize, size: usize, body: impl FnOnce(&mut Heap) -> T) -> T {
+    let start = ((24 + region_index) << 30) + (1 << 20);
+    let result = body(&mut Heap::new(start..start + size));
+    // SAFETY: the heap that owned the range is gone.
+    unsafe { libc::munmap(start as *mut _, size) };
+    result
+}
+
+#[derive(Clone, Debug)]
+enum Operation {
+    Allocate { size: usize, alignment: usize, is_zeroed: bool },
+    Reallocate { index: usize, size: usize },
+    Deallocate { index: usize },
+}
+
+fn generate_operation() -> impl Strategy<Value = Operation> {
+    let size = || prop_oneof![8 => 1..130usize, 8 => 1..9000usize, 1 => 1..700_000usize];
+    prop_oneof![
+        2 => (size(), 0..13u32, any::<bool>())
+            .prop_map(|(size, shift, is_zeroed)| Operation::Allocate { size, alignment: 1 << shift, is_zeroed }),
+        1 => (any::<usize>(), size()).prop_map(|(index, size)| Operation::Reallocate { index, size }),
+        1 => any::<usize>().prop_map(|index| Operation::Deallocate { index }),
+    ]
+}
+
+/// Fills each block with its own byte, checks the contents at each later use, and returns the addresses.
+fn apply_operations(heap: &mut Heap, operations: &[Operation]) -> Vec<usize> {
+    let mut live_blocks: Vec<(NonNull<u8>, Layout, u8)> = Vec::new();
+    let mut addresses = Vec::new();
+    // SAFETY: sizes are positive, and each block is used within its layout while it is live.
+    unsafe {
+        let assert_filled = |block: NonNull<u8>, size: usize, byte: u8| {
+            assert!(std::slice::from_raw_parts(block.as_ptr(), size) == vec![byte; size], "expected only byte {byte}");
+        };
+        for (operation, byte) in operations.iter().zip((1..=255).cycle()) {
+            let (block, layout) = match *operation {
+                Operation::Allocate { size, alignment, is_zeroed } => {
+                    let layout = Layout::from_size_align(size, alignment).unwrap();
+                    let block = if is_zeroed {
+                        heap.allocate_zeroed(layout).inspect(|&block| assert_filled(block, size, 0))
+                    } else {
+                        heap.allocate(layout)
+                    };
+                    (block.unwrap(), layout)
+                }
+                _ if live_blocks.is_empty() => continue,
+                Operation::Reallocate { index, size } => {
+                    let (block, layout, old_byte) = live_blocks.swap_remove(index % live_blocks.len());
+                    let block = heap.reallocate(block, layout, size).unwrap();
+                    assert_filled(block, size.min(layout.size()), old_byte);
+                    (block, Layout::from_size_align(size, layout.align()).unwrap())
+                }
+                Operation::Deallocate { index } => {
+                    let (block, layout, old_byte) = live_blocks.swap_remove(index % live_blocks.len());
+                    assert_filled(block, layout.size(), old_byte);
+                    heap.deallocate(block, layout);
+                    continue;
+                }
+            };
+            assert_eq!(block.addr().get() % layout.align(), 0);
+            block.write_bytes(byte, layout.size());
+            live_blocks.push((block, layout, byte));
+            addresses.push(block.addr().get());
+        }
+        live_blocks.into_iter().for_each(|(block, layout, byte)| assert_filled(block, layout.size(), byte));
+    }
+    addresses
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::with_cases(128) })]
+
+    #[test]
+    fn blocks_keep_their_contents_and_addresses_repeat(operations in prop::collection::vec(generate_operation(), 1..600)) {
+        let addresses = with_heap(0, 1 << 29, |heap| apply_operations(heap, &operations));
+        prop_assert_eq!(addresses, with_heap(0, 1 << 29, |heap| apply_operations(heap, &operations)));
+    }
+}
+
+#[test]
+fn small_blocks_occupy_the_fewest_cache_lines() {
+    with_heap(1, 1 << 29, |heap| {
+        for size in 1..=MAX_SMALL_SIZE {
+            // SAFETY: `size` is positive.
+            let address = unsafe { heap.allocate(Layout::array::<u8>(size).unwrap()) }.unwrap().addr().get();
+            assert_eq!((address % CACHE_LINE_SIZE + size).div_ceil(CACHE_LINE_SIZE), size.div_ceil(CACHE_LINE_SIZE));
+        }
+    });
+}
+
+#[test]
+fn allocation_fails_at_the_size_limit() {
+    with_heap(2, 10_500_000, |heap| {
+        let layout = Layout::new::<[u8; 1_000_000]>();
+        // SAFETY: the size is positive.
+        assert_eq!(std::iter::from_fn(|| unsafe { heap.allocate(layout) }).count(), 10);
+    });
+}

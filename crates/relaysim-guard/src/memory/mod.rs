@@ -1,0 +1,6 @@
+//! Memory at addresses that are equal in every run.
+
+pub mod address_space;
+pub mod allocator;
+mod heap;
+pub mod stack;

@@ -1,0 +1,56 @@
+//! The run's thread. The main thread's stack and thread-local storage are at random addresses, so it only waits.
+
+use super::address_space::{READ_WRITE, STACK, map_range};
+use crate::failure::abandon_attempt;
+use crate::stdio::exit_with_runner;
+use std::ffi::{c_int, c_void};
+use std::mem::MaybeUninit;
+use std::{io, ptr};
+
+type StartRoutine = extern "C" fn(*mut c_void) -> *mut c_void;
+type CreateThread =
+    unsafe extern "C" fn(*mut libc::pthread_t, *const libc::pthread_attr_t, StartRoutine, *mut c_void) -> c_int;
+
+/// Returns glibc's `pthread_create`, which the guard's symbol of that name hides.
+#[cfg(target_feature = "crt-static")]
+fn find_real_pthread_create() -> CreateThread {
+    unsafe extern "C" {
+        fn __pthread_create_2_1(
+            thread: *mut libc::pthread_t,
+            attributes: *const libc::pthread_attr_t,
+            start_routine: StartRoutine,
+            argument: *mut c_void,
+        ) -> c_int;
+    }
+    __pthread_create_2_1
+}
+
+#[cfg(not(target_feature = "crt-static"))]
+fn find_real_pthread_create() -> CreateThread {
+    // SAFETY: glibc defines the symbol with this signature.
+    unsafe { std::mem::transmute(libc::dlsym(libc::RTLD_NEXT, c"pthread_create".as_ptr())) }
+}
+
+/// Runs `body`, which must end the process, on a thread whose stack is [`STACK`].
+pub fn run_on_fixed_stack<F: FnOnce() + Send>(body: F) -> ! {
+    extern "C" fn start_thread<F: FnOnce()>(body: *mut c_void) -> *mut c_void {
+        // SAFETY: `body` is the box that the main thread released below.
+        let body = unsafe { Box::from_raw(body.cast::<F>()) };
+        body();
+        ptr::null_mut()
+    }
+
+    map_range(STACK, READ_WRITE).unwrap_or_else(|error| abandon_attempt("map the stack", &error));
+    let body = Box::into_raw(Box::new(body));
+    let mut attributes = MaybeUninit::uninit();
+    let mut thread = 0;
+    // SAFETY: `attributes` is initialized before its use, and `STACK` is mapped and unused.
+    unsafe {
+        libc::pthread_attr_init(attributes.as_mut_ptr());
+        libc::pthread_attr_setstack(attributes.as_mut_ptr(), STACK.start as *mut c_void, STACK.len());
+        match find_real_pthread_create()(&mut thread, attributes.as_ptr(), start_thread::<F>, body.cast()) {
+            0 => exit_with_runner(),
+            code => abandon_attempt("start the run's thread", &io::Error::from_raw_os_error(code)),
+        }
+    }
+}

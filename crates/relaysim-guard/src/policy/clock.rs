@@ -1,0 +1,23 @@
+//! Clock reads.
+
+use super::escape::Escape;
+use crate::run;
+use std::time::Duration;
+
+/// Returns the virtual value of `clock`, or ends the run.
+pub fn read_clock(clock: libc::clockid_t) -> Duration {
+    let Some(hooks) = run::get_active_hooks() else {
+        // Constructors, and the hashers that `seed_process` initializes, see a constant.
+        return Duration::from_secs(1);
+    };
+    let read_clocks = |operation| (hooks.read_clocks)().unwrap_or_else(|| Escape::Clock.report(operation));
+    Duration::from_nanos(match clock {
+        libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE | libc::CLOCK_TAI => {
+            read_clocks("std::time::SystemTime::now() or clock_gettime(CLOCK_REALTIME)").wall_ns
+        }
+        libc::CLOCK_MONOTONIC | libc::CLOCK_MONOTONIC_COARSE | libc::CLOCK_MONOTONIC_RAW | libc::CLOCK_BOOTTIME => {
+            read_clocks("std::time::Instant::now() or clock_gettime(CLOCK_MONOTONIC)").monotonic_ns
+        }
+        _ => Escape::HardwareClock.report(format_args!("clock_gettime() with clock ID {clock}")),
+    })
+}

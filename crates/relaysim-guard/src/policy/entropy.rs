@@ -1,0 +1,31 @@
+//! Seeded entropy.
+
+use crate::run;
+use std::hint::black_box;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// The state of the stream that serves requests outside any host. Constructors run before the seed is known.
+static PROCESS_STREAM: AtomicU64 = AtomicU64::new(0);
+
+pub fn fill_entropy(buffer: &mut [u8]) {
+    if !run::get_active_hooks().is_some_and(|hooks| (hooks.fill_entropy)(buffer)) {
+        let mut stream = fastrand::Rng::with_seed(PROCESS_STREAM.load(Relaxed));
+        stream.fill(buffer);
+        PROCESS_STREAM.store(stream.get_seed(), Relaxed);
+    }
+}
+
+/// Seeds the process-wide and thread-local generators. Call it on the run's thread, before the hooks are active.
+///
+/// fastrand and foldhash seed themselves from the clock at their first use, which would otherwise end the run.
+pub fn seed_process(seed: u64) {
+    let mut stream = fastrand::Rng::with_seed(seed);
+    PROCESS_STREAM.store(stream.u64(..), Relaxed);
+    fastrand::seed(stream.u64(..));
+    // std draws its keys once. Drawing them here keeps them independent of which host creates the first map.
+    black_box(std::hash::RandomState::new());
+    // foldhash has no entropy source besides addresses and the clock, but each hasher advances its state.
+    for _ in 0..stream.u32(1..=1024) {
+        black_box((foldhash_v1::fast::RandomState::default(), foldhash_v2::fast::RandomState::default()));
+    }
+}

@@ -1,0 +1,74 @@
+//! The kind, message and remedy of each denied operation.
+
+use crate::failure::fail_run;
+use relaysim_format::{Failure, FailureKind};
+use std::fmt::Display;
+
+/// A class of operations that end the run.
+#[derive(Clone, Copy)]
+pub enum Escape {
+    Socket,
+    Clock,
+    HardwareClock,
+    Sleep,
+    BlockingWait,
+    NameLookup,
+    Thread,
+    File,
+    Process,
+    Pipe,
+    Exit,
+    Abort,
+    SystemCall,
+}
+
+impl Escape {
+    /// Ends the run. `operation` is the subject of the message.
+    #[cold]
+    #[inline(never)]
+    pub fn report(self, operation: impl Display) -> ! {
+        let (kind, effect, help) = self.get_description();
+        fail_run(|| Failure::new(kind, format!("{operation} {effect}")).with_help(help))
+    }
+
+    fn get_description(self) -> (FailureKind, &'static str, &'static str) {
+        use FailureKind::*;
+        match self {
+            Self::Socket => (RealSocket, "used a real socket", "use tokio::net instead of std::net, mio or libc"),
+            Self::Clock => (
+                RealClock,
+                "read the real clock",
+                "use tokio::time::Instant, or call sim.virtualize_std_clocks() to give std::time the virtual clocks",
+            ),
+            Self::HardwareClock => {
+                (RealClock, "read a real clock that cannot be virtualized", "use tokio::time::Instant")
+            }
+            Self::Sleep => (RealClock, "waited in real time", "use tokio::time::sleep or tokio::time::timeout"),
+            Self::BlockingWait => (
+                Deadlock,
+                "blocked the only thread of the simulation",
+                "release std::sync locks before `.await`, and use tokio::sync to wait for another task",
+            ),
+            Self::NameLookup => (
+                RealNameLookup,
+                "used the real resolver",
+                "use tokio::net::lookup_host instead of std::net::ToSocketAddrs",
+            ),
+            Self::Thread => (UnmanagedThread, "started a thread", "use tokio::spawn or tokio::task::spawn_blocking"),
+            Self::File => {
+                (RealFile, "used a real file", "embed the data with include_bytes!, or pass it as a parameter")
+            }
+            Self::Process => {
+                (RealProcess, "started or signalled a real process", "model the program with sim.add_host")
+            }
+            Self::Pipe => (
+                RealProcess,
+                "created a pipe for a real process",
+                "replace std::process::Command with sim.add_host, or a pipe with tokio::io::duplex",
+            ),
+            Self::Exit => (ProcessExit, "ended the process of the whole simulation", "return from the host's future"),
+            Self::Abort => (Crash, "aborted the process", "the run's last output usually names the cause"),
+            Self::SystemCall => (RealSyscall, "called the real kernel", "exclude the call with #[cfg(not(relaysim))]"),
+        }
+    }
+}

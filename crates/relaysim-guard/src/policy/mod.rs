@@ -1,0 +1,12 @@
+//! What the code under test gets when it calls the operating system, by symbol or by instruction.
+
+mod clock;
+pub mod entropy;
+pub mod escape;
+pub mod files;
+pub mod identity;
+mod mappings;
+pub mod system_call;
+
+/// The return value of a system call, or its `errno`.
+pub type CallResult = Result<usize, std::ffi::c_int>;

@@ -1,0 +1,144 @@
+//! Serves or denies a system call. libc's symbols, `libc::syscall` and the `SIGSYS` handler all lead here.
+#![allow(non_upper_case_globals, reason = "libc names the constants")]
+
+use super::clock::read_clock;
+use super::escape::Escape;
+use super::{CallResult, entropy, files, identity, mappings};
+use libc::*;
+use std::ffi::CStr;
+use std::slice;
+
+/// The size of the kernel's `struct sigaction`.
+const KERNEL_SIGACTION_SIZE: usize = 32;
+
+/// Returns a reproducible result for the system call `number`, or ends the run.
+///
+/// The upper half of an `int` argument is unspecified, and so are the arguments that `number` does not take.
+///
+/// # Safety
+/// `arguments` must be valid for the system call `number`.
+pub unsafe fn emulate_system_call(number: c_long, arguments: [usize; 4]) -> CallResult {
+    let [first, second, third, fourth] = arguments;
+    // SAFETY: each arm accesses only the memory that the kernel would access for `number`.
+    unsafe {
+        match number {
+            SYS_getrandom => {
+                entropy::fill_entropy(borrow_output(first, second));
+                Ok(second)
+            }
+            SYS_clock_gettime => {
+                let time = read_clock(first as clockid_t);
+                write_result(second, timespec { tv_sec: time.as_secs() as i64, tv_nsec: time.subsec_nanos().into() })
+            }
+            SYS_gettimeofday => {
+                let time = read_clock(CLOCK_REALTIME);
+                write_result(first, timeval { tv_sec: time.as_secs() as i64, tv_usec: time.subsec_micros().into() })
+            }
+            SYS_clock_getres => write_result(second, timespec { tv_sec: 0, tv_nsec: 1 }),
+
+            #[cfg(target_arch = "x86_64")]
+            SYS_open => files::open_file(borrow_path(first)?),
+            SYS_openat => files::open_file(borrow_path(second)?),
+            SYS_statx | SYS_newfstatat => files::deny_path("stat", borrow_path(second)?),
+            SYS_readlinkat => files::deny_path("readlink", borrow_path(second)?),
+            SYS_read => files::read_descriptor(first as c_int, borrow_output(second, third)),
+            SYS_write => files::write_descriptor(first as c_int, borrow_input(second, third)),
+            SYS_writev => borrow_input::<iovec>(second, third as u32 as usize)
+                .iter()
+                .map(|part| files::write_descriptor(first as c_int, borrow_input(part.iov_base as usize, part.iov_len)))
+                .sum(),
+            SYS_close | SYS_fcntl => files::check_descriptor(first as c_int),
+            SYS_ioctl => files::check_descriptor(first as c_int).and(Err(ENOTTY)),
+
+            SYS_getpid | SYS_gettid => Ok(identity::PROCESS_ID),
+            SYS_getppid => Ok(identity::PARENT_PROCESS_ID),
+            SYS_getuid | SYS_geteuid | SYS_getgid | SYS_getegid => Ok(identity::USER_ID),
+            SYS_uname => write_result(first, identity::describe_system()),
+            SYS_getcpu => write_result(first, 0u32).and(write_result(second, 0u32)),
+            SYS_sched_getaffinity if second < size_of::<u64>() => Err(EINVAL),
+            SYS_sched_getaffinity => write_result(third, 1u64).and(Ok(size_of::<u64>())),
+
+            SYS_mmap => mappings::create_mapping(second, third as c_int, fourth as c_int),
+            SYS_munmap | SYS_mprotect => mappings::change_mapping(number, arguments),
+            SYS_madvise if third as c_int == MADV_DONTNEED => mappings::change_mapping(number, arguments),
+            SYS_madvise | SYS_mlock | SYS_munlock | SYS_sched_yield => Ok(0),
+
+            // No signal is ever delivered to the code under test, and it must not displace the guard's handlers.
+            SYS_rt_sigaction => write_result(third, [0u8; KERNEL_SIGACTION_SIZE]),
+            SYS_rt_sigprocmask => write_result(third, 0u64),
+
+            SYS_futex => match second as c_int & FUTEX_CMD_MASK {
+                FUTEX_WAKE | FUTEX_WAKE_BITSET => Ok(0),
+                FUTEX_WAIT | FUTEX_WAIT_BITSET if (first as *const u32).read() != third as u32 => Err(EAGAIN),
+                FUTEX_WAIT | FUTEX_WAIT_BITSET if fourth != 0 => Escape::Sleep.report("a blocking call with a timeout"),
+                _ => Escape::BlockingWait.report("a wait on a lock, condition variable or blocking channel"),
+            },
+            SYS_exit | SYS_exit_group => Escape::Exit.report(format_args!("exit({})", first as c_int)),
+            _ => classify_denied_call(number).report(format_args!("system call {number}")),
+        }
+    }
+}
+
+/// Handles a system call instruction that seccomp trapped.
+///
+/// Without seccomp, as under an emulator, the instruction reaches the kernel. So a run may continue only if the kernel's
+/// result is as reproducible as the emulated one.
+///
+/// # Safety
+/// `arguments` must be valid for the system call `number`.
+pub unsafe fn emulate_trapped_call(number: c_long, arguments: [usize; 4]) -> CallResult {
+    // SAFETY: the caller guarantees the arguments.
+    let result = unsafe { emulate_system_call(number, arguments) };
+    match number {
+        SYS_futex | SYS_sched_yield | SYS_rt_sigprocmask | SYS_mprotect | SYS_madvise => result,
+        SYS_write | SYS_writev if arguments[0] as c_int == STDERR_FILENO => result,
+        _ => classify_denied_call(number).report(format_args!("system call {number}, which bypassed the libc symbol,")),
+    }
+}
+
+fn classify_denied_call(number: c_long) -> Escape {
+    match number {
+        SYS_socket | SYS_socketpair | SYS_bind | SYS_connect | SYS_listen | SYS_accept | SYS_accept4 | SYS_sendto
+        | SYS_sendmsg | SYS_sendmmsg | SYS_recvfrom | SYS_recvmsg | SYS_recvmmsg => Escape::Socket,
+        SYS_nanosleep | SYS_clock_nanosleep | SYS_timerfd_create | SYS_timer_create | SYS_setitimer => Escape::Sleep,
+        SYS_clock_gettime | SYS_gettimeofday | SYS_times | SYS_getrusage | SYS_adjtimex | SYS_sysinfo => {
+            Escape::HardwareClock
+        }
+        SYS_clone | SYS_clone3 => Escape::Thread,
+        SYS_execve | SYS_execveat | SYS_kill | SYS_tkill | SYS_tgkill => Escape::Process,
+        SYS_openat | SYS_openat2 | SYS_mkdirat | SYS_unlinkat | SYS_renameat2 | SYS_linkat | SYS_symlinkat
+        | SYS_faccessat | SYS_faccessat2 | SYS_fchmodat | SYS_fstat | SYS_chdir | SYS_getcwd => Escape::File,
+        #[cfg(target_arch = "x86_64")]
+        SYS_time => Escape::HardwareClock,
+        #[cfg(target_arch = "x86_64")]
+        SYS_fork | SYS_vfork => Escape::Process,
+        #[cfg(target_arch = "x86_64")]
+        SYS_creat | SYS_stat | SYS_lstat | SYS_access | SYS_mkdir | SYS_rmdir | SYS_unlink | SYS_rename
+        | SYS_renameat | SYS_readlink => Escape::File,
+        _ => Escape::SystemCall,
+    }
+}
+
+/// Stores `value` at `address` unless that is null.
+unsafe fn write_result<T>(address: usize, value: T) -> CallResult {
+    if address != 0 {
+        // SAFETY: the caller passes the address of a system call's output of type `T`.
+        unsafe { (address as *mut T).write_unaligned(value) };
+    }
+    Ok(0)
+}
+
+unsafe fn borrow_input<'a, T>(address: usize, length: usize) -> &'a [T] {
+    // SAFETY: the caller passes a system call's input buffer, which can be null only if it is empty.
+    if length == 0 { &[] } else { unsafe { slice::from_raw_parts(address as *const T, length) } }
+}
+
+unsafe fn borrow_output<'a>(address: usize, length: usize) -> &'a mut [u8] {
+    // SAFETY: the caller passes a system call's output buffer, which can be null only if it is empty.
+    if length == 0 { &mut [] } else { unsafe { slice::from_raw_parts_mut(address as *mut u8, length) } }
+}
+
+unsafe fn borrow_path<'a>(address: usize) -> Result<&'a CStr, c_int> {
+    // SAFETY: the caller passes a system call's path, which is null or a C string.
+    if address == 0 { Err(EFAULT) } else { Ok(unsafe { CStr::from_ptr(address as *const c_char) }) }
+}

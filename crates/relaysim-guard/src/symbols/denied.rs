@@ -1,0 +1,29 @@
+//! Functions that end the run. They ignore their arguments, so one signature serves all of them.
+
+use crate::policy::escape::Escape;
+
+macro_rules! deny_functions {
+    ($($escape:ident: $($name:ident),+;)+) => {$($(
+        #[unsafe(no_mangle)]
+        extern "C" fn $name() -> ! {
+            Escape::$escape.report(concat!(stringify!($name), "()"))
+        }
+    )+)+};
+}
+
+deny_functions! {
+    Socket: socket, socketpair, bind, connect, listen, accept, accept4, send, sendto, sendmsg, sendmmsg, recv, recvfrom,
+        recvmsg, recvmmsg, getifaddrs, if_nametoindex, if_nameindex;
+    NameLookup: getaddrinfo, getnameinfo, gethostbyname, gethostbyname_r, gethostbyname2, gethostbyname2_r,
+        gethostbyaddr, gethostbyaddr_r, res_query, res_nquery, res_search, res_nsearch;
+    Sleep: sleep, usleep, nanosleep, clock_nanosleep, alarm, setitimer, timer_create, timerfd_create;
+    HardwareClock: clock, times, getrusage, adjtimex, sysinfo;
+    Thread: pthread_create, thrd_create, clone;
+    Process: fork, vfork, posix_spawn, posix_spawnp, pidfd_spawnp, system, popen, execv, execve, execvp, kill;
+    Pipe: pipe, pipe2;
+    File: creat, creat64, mkdir, mkdirat, rmdir, unlink, unlinkat, rename, renameat, link, linkat, symlink, chdir,
+        chmod, chown, truncate, truncate64, mkfifo, mkstemp, tmpfile;
+    Exit: pthread_exit;
+    Abort: abort, raise;
+    SystemCall: epoll_create, epoll_create1, eventfd, inotify_init1, signalfd, poll, ppoll, select, pselect, pause;
+}

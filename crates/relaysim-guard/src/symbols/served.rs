@@ -1,0 +1,189 @@
+//! Functions whose arguments the policy examines.
+//!
+//! On x86-64 and AArch64 Linux, integer and pointer arguments are passed in the same registers whether or not a function
+//! is variadic, and a callee may declare more of them than the caller passes.
+
+use crate::policy::system_call::emulate_system_call;
+use crate::policy::{CallResult, entropy, files, identity};
+use std::ffi::{CStr, c_char, c_int, c_long};
+
+/// The result of `sysconf(_SC_PHYS_PAGES)`: 16 GiB in pages of 4 KiB.
+const PHYSICAL_PAGE_COUNT: c_long = 4 << 20;
+
+pub fn set_errno(code: c_int) {
+    // SAFETY: glibc returns the address of the current thread's `errno`.
+    unsafe { libc::__errno_location().write(code) }
+}
+
+/// Converts to libc's convention of -1 and `errno`.
+fn convert_result(result: CallResult) -> isize {
+    result.inspect_err(|&code| set_errno(code)).map_or(-1, |value| value as isize)
+}
+
+/// Defines functions that take the arguments of a system call.
+macro_rules! forward_functions {
+    ($($number:ident: $($name:ident),+;)+) => {$($(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(first: usize, second: usize, third: usize, fourth: usize) -> isize {
+            // SAFETY: the function's contract is that of the system call. The policy reads at most four arguments.
+            convert_result(unsafe { emulate_system_call(libc::$number, [first, second, third, fourth]) })
+        }
+    )+)+};
+}
+
+forward_functions! {
+    SYS_getrandom: getrandom, arc4random_buf;
+    SYS_clock_gettime: clock_gettime, __clock_gettime;
+    SYS_clock_getres: clock_getres;
+    SYS_gettimeofday: gettimeofday;
+    SYS_openat: openat, openat64;
+    SYS_statx: statx;
+    SYS_read: read;
+    SYS_write: write;
+    SYS_writev: writev;
+    SYS_close: close;
+    SYS_fcntl: fcntl, fcntl64;
+    SYS_ioctl: ioctl;
+    SYS_getpid: getpid, gettid;
+    SYS_getppid: getppid;
+    SYS_getuid: getuid, geteuid, getgid, getegid;
+    SYS_uname: uname;
+    SYS_getcpu: getcpu;
+    SYS_sched_yield: sched_yield;
+    SYS_mmap: mmap, mmap64;
+    SYS_munmap: munmap;
+    SYS_mprotect: mprotect;
+    SYS_madvise: madvise;
+    SYS_mlock: mlock, munlock;
+    SYS_rt_sigaction: sigaction;
+    SYS_rt_sigprocmask: sigprocmask, pthread_sigmask;
+    SYS_exit_group: exit, quick_exit, _exit, _Exit;
+}
+
+/// Defines functions whose first argument is a path, with the value that each returns on an error.
+macro_rules! deny_path_functions {
+    ($($error_value:literal: $($name:ident),+;)+) => {$($(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(path: *const c_char) -> isize {
+            // SAFETY: `path` is a C string.
+            convert_result(files::deny_path(stringify!($name), unsafe { CStr::from_ptr(path) }));
+            $error_value
+        }
+    )+)+};
+}
+
+deny_path_functions! {
+    -1: stat, stat64, lstat, lstat64, access, readlink;
+    0: fopen, fopen64, opendir, realpath;
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn syscall(number: c_long, first: usize, second: usize, third: usize, fourth: usize) -> isize {
+    // SAFETY: the arguments are valid for `number`. The policy reads at most four of them.
+    convert_result(unsafe { emulate_system_call(number, [first, second, third, fourth]) })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn open(path: *const c_char) -> isize {
+    // SAFETY: `path` is a C string.
+    convert_result(files::open_file(unsafe { CStr::from_ptr(path) }))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn open64(path: *const c_char) -> isize {
+    // SAFETY: both functions have the same contract.
+    unsafe { open(path) }
+}
+
+/// std calls this to format a backtrace, so it returns an error instead of ending the run.
+#[unsafe(no_mangle)]
+extern "C" fn getcwd() -> *mut c_char {
+    set_errno(libc::ENOENT);
+    std::ptr::null_mut()
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn isatty() -> c_int {
+    set_errno(libc::ENOTTY);
+    0
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn getentropy(buffer: usize, length: usize) -> c_int {
+    // SAFETY: `buffer` is writable for `length` bytes.
+    unsafe { getrandom(buffer, length, 0, 0) };
+    0
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn arc4random() -> u32 {
+    let mut bytes = [0; 4];
+    entropy::fill_entropy(&mut bytes);
+    u32::from_le_bytes(bytes)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn arc4random_uniform(upper_bound: u32) -> u32 {
+    fastrand::Rng::with_seed(arc4random().into()).u32(..upper_bound.max(1))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn time(output: *mut libc::time_t) -> libc::time_t {
+    let mut now = libc::timeval { tv_sec: 0, tv_usec: 0 };
+    // SAFETY: `now` is writable, and so is `output` unless it is null.
+    unsafe {
+        gettimeofday(&raw mut now as usize, 0, 0, 0);
+        if !output.is_null() {
+            output.write(now.tv_sec);
+        }
+    }
+    now.tv_sec
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn gethostname(buffer: *mut c_char, length: usize) -> isize {
+    let name = identity::describe_system().nodename;
+    let size = name.iter().take_while(|&&character| character != 0).count() + 1;
+    // SAFETY: `buffer` is writable for `length` bytes.
+    unsafe { buffer.copy_from_nonoverlapping(name.as_ptr(), size.min(length)) };
+    convert_result(if size <= length { Ok(0) } else { Err(libc::ENAMETOOLONG) })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sched_getaffinity(_process_id: c_int, size: usize, mask: *mut u8) -> isize {
+    // SAFETY: `mask` is writable for `size` bytes.
+    unsafe {
+        mask.write_bytes(0, size);
+        syscall(libc::SYS_sched_getaffinity, 0, size, mask as usize, 0).min(0)
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn sched_getcpu() -> c_int {
+    0
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn get_nprocs() -> c_int {
+    1
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn signal() -> libc::sighandler_t {
+    libc::SIG_DFL
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn sysconf(name: c_int) -> c_long {
+    unsafe extern "C" {
+        safe fn __sysconf(name: c_int) -> c_long;
+    }
+    match name {
+        libc::_SC_NPROCESSORS_CONF | libc::_SC_NPROCESSORS_ONLN => 1,
+        libc::_SC_PHYS_PAGES | libc::_SC_AVPHYS_PAGES => PHYSICAL_PAGE_COUNT,
+        libc::_SC_OPEN_MAX => 1024,
+        // glibc returns 0 for a cache parameter that it does not know.
+        libc::_SC_LEVEL1_ICACHE_SIZE..=libc::_SC_LEVEL4_CACHE_LINESIZE => 0,
+        _ => __sysconf(name),
+    }
+}

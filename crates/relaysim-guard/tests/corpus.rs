@@ -1,0 +1,204 @@
+//! Runs the leaks and escapes of `tests/probes` as real processes. It needs `qemu-x86_64` and `addr2line`.
+#![cfg(all(target_os = "linux", target_arch = "x86_64"))]
+
+use relaysim_format::{Failure, FailureKind};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::LazyLock;
+
+const TARGET: &str = "x86_64-unknown-linux-gnu";
+const GUARD_FLAGS: &str = "--cfg relaysim --cfg getrandom_backend=\"linux_getrandom\" -Ctarget-feature=+crt-static \
+    -Crelocation-model=static -Clink-arg=-Wl,--allow-multiple-definition";
+
+static GUARDED: LazyLock<PathBuf> = LazyLock::new(|| build_probes("guarded", GUARD_FLAGS));
+static UNGUARDED: LazyLock<PathBuf> = LazyLock::new(|| build_probes("unguarded", ""));
+
+fn build_probes(variant: &str, flags: &str) -> PathBuf {
+    let target_directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("guard-probes").join(variant);
+    let mut command = Command::new(env!("CARGO"));
+    command.args(["build", "--target", TARGET, "--target-dir"]).arg(&target_directory);
+    command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/probes"));
+    read_output(command.env_remove("CARGO_ENCODED_RUSTFLAGS").env("RUSTFLAGS", flags), 0);
+    target_directory.join(TARGET).join("debug/guard-probes")
+}
+
+#[track_caller]
+fn read_output(command: &mut Command, expected_code: i32) -> String {
+    let output = command.output().unwrap_or_else(|error| panic!("cannot start {command:?}: {error}"));
+    let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    assert_eq!(output.status.code(), Some(expected_code), "{command:?}: {}\n{stdout}\n{stderr}", output.status);
+    stdout
+}
+
+/// Creates the command that runs a probe natively, or under qemu-user as `cpu_model`.
+fn create_command(executable: &Path, cpu_model: Option<&str>, probe: &str) -> Command {
+    let mut command = Command::new(cpu_model.map_or(executable, |_| Path::new("qemu-x86_64")));
+    if let Some(cpu_model) = cpu_model {
+        command.args(["-cpu", cpu_model]).arg(executable);
+    }
+    command.arg("--relaysim-run").env("PROBE", probe).env("SEED", "1");
+    command
+}
+
+/// Returns the probe's value natively, on two emulated CPUs, and with another path, directory and environment.
+fn observe_everywhere(executable: &Path, probe: &str) -> Vec<String> {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let relocated_executable = directory.path().join("long-name-".repeat(20));
+    std::fs::hard_link(executable, &relocated_executable).unwrap();
+    let mut relocated = create_command(&relocated_executable, None, probe);
+    relocated.current_dir(&directory).env("TZ", "Asia/Tokyo").env("LD_LIBRARY_PATH", "/missing:".repeat(50));
+    let commands = [None, Some("Nehalem"), Some("Haswell")].map(|model| create_command(executable, model, probe));
+    commands.into_iter().chain([relocated]).map(|mut command| read_output(&mut command, 0)).collect()
+}
+
+fn assert_reproducible(probe: &str) {
+    let values = observe_everywhere(&GUARDED, probe);
+    assert!(values.iter().all(|value| *value == values[0]), "{probe} varies under the guard: {values:#?}");
+    let controls = observe_everywhere(&UNGUARDED, probe);
+    assert!(controls.iter().any(|value| *value != controls[0]), "{probe} is constant without the guard");
+}
+
+fn assert_follows_seed(probe: &str) {
+    let observe = |seed| read_output(create_command(&GUARDED, None, probe).env("SEED", seed), 0);
+    assert_eq!(observe("1"), observe("1"), "{probe} varies for one seed");
+    assert_ne!(observe("1"), observe("2"), "{probe} ignores the seed");
+}
+
+fn read_failure(cpu_model: Option<&str>, probe: &str) -> Failure {
+    let output = read_output(&mut create_command(&GUARDED, cpu_model, probe), 1);
+    serde_json::from_str(output.lines().last().unwrap()).unwrap()
+}
+
+#[test]
+fn entropy_depends_only_on_the_seed() {
+    let hashers = ["std_hash_set", "hashbrown", "ahash", "foldhash", "pointer_keys"];
+    let generators = ["fastrand", "rand", "uuid", "ring"];
+    let sources = ["getrandom", "getrandom_v2", "getentropy", "libc_syscall", "urandom"];
+    for probe in [&hashers[..], &generators, &sources].concat() {
+        assert_reproducible(probe);
+        assert_follows_seed(probe);
+    }
+}
+
+#[test]
+fn addresses_are_reproducible() {
+    let regions = ["heap", "malloc", "mmap", "stack", "thread_local", "code"];
+    regions.iter().for_each(|region| assert_reproducible(&format!("{region}_address")));
+    assert_reproducible("constructor_values");
+}
+
+#[test]
+fn process_identity_is_reproducible() {
+    let probes = ["process_id", "thread_id", "arguments", "executable_path", "working_directory", "environment"];
+    probes.into_iter().for_each(assert_reproducible);
+}
+
+#[test]
+fn results_do_not_depend_on_the_cpu_model() {
+    ["floats", "cpu_features", "regex"].into_iter().for_each(assert_reproducible);
+}
+
+#[test]
+fn served_calls_return_the_specified_values() {
+    for (probe, expected) in [
+        ("cpu_count", "(1, 1)"),
+        ("user_id", "1000"),
+        ("terminal", "false"),
+        ("host_name", "\"edge-3\""),
+        ("host_entropy", "[7, 7, 7, 7]"),
+        ("environment", r#"[("DECLARED", "1")]"#),
+        ("virtual_clocks", "(Instant { tv_sec: 5, tv_nsec: 6 }, 7.000000008s, 7)"),
+        ("output", "stdout\nstderr\nprintf 1\n9"),
+        ("backtrace", "false"),
+        ("caught_panic", "true"),
+        ("side_heap", "log\n1024"),
+    ] {
+        assert_eq!(observe_everywhere(&GUARDED, probe), [expected; 4], "{probe}");
+    }
+}
+
+#[test]
+fn watchdog_ignores_a_run_that_makes_progress() {
+    assert_eq!(read_output(&mut create_command(&GUARDED, None, "loop_with_progress"), 0), "()");
+}
+
+#[test]
+fn missing_kernel_layers_are_reported() {
+    assert_eq!(read_output(&mut create_command(&GUARDED, None, "missing_layers"), 0), "[]");
+    assert!(read_output(&mut create_command(&GUARDED, Some("Nehalem"), "missing_layers"), 0).contains("seccomp"));
+}
+
+/// Each probe with its failure kind and a part of its message. Only the kernel layers catch the `inline_` probes.
+const ESCAPES: &[(&str, FailureKind, &str)] = {
+    use FailureKind::*;
+    &[
+        ("udp_socket", RealSocket, "socket()"),
+        ("tcp_listener", RealSocket, "socket()"),
+        ("socket_pair", RealSocket, "socketpair()"),
+        ("syscall_socket", RealSocket, "system call 41"),
+        ("inline_socket", RealSocket, "system call 41"),
+        ("socket_in_catch_unwind", RealSocket, "socket()"),
+        ("instant", RealClock, "Instant::now()"),
+        ("system_time", RealClock, "SystemTime::now()"),
+        ("c_time", RealClock, "CLOCK_REALTIME"),
+        ("clock_in_drop", RealClock, "Instant::now()"),
+        ("thread_sleep", RealClock, "nanosleep()"),
+        ("inline_vdso", RealClock, "vDSO"),
+        ("inline_rdtsc", RealClock, "timestamp counter"),
+        ("name_lookup", RealNameLookup, "getaddrinfo()"),
+        ("thread_spawn", UnmanagedThread, "pthread_create()"),
+        ("constructor_thread", UnmanagedThread, "pthread_create()"),
+        ("file_read", RealFile, "missing/file"),
+        ("file_metadata", RealFile, "missing/file"),
+        ("directory_read", RealFile, "missing/file"),
+        ("inline_open", RealFile, "missing/file"),
+        ("stdin_read", RealFile, "file descriptor 0"),
+        ("command_status", RealProcess, "spawn"),
+        ("command_output", RealProcess, "pipe"),
+        ("epoll", RealSyscall, "epoll_create1()"),
+        ("inline_unknown_call", RealSyscall, "system call 140"),
+        ("inline_getrandom", RealSyscall, "system call 318"),
+        ("exit", ProcessExit, "exit(0)"),
+        ("abort", Crash, "abort()"),
+        ("invalid_write", Crash, "SIGSEGV"),
+        ("illegal_instruction", Crash, "SIGILL"),
+        ("stack_overflow", Crash, "stack overflow"),
+        ("stack_overflow_with_output", Crash, "stack overflow"),
+        ("small_allocations", MemoryLimit, "100 bytes exceeded the memory limit of 64 MiB"),
+        ("huge_allocation", MemoryLimit, "70368744177664 bytes"),
+        ("mutex_relock", Deadlock, "lock"),
+        ("loop_empty", Hang, "CPU timeout"),
+        ("loop_with_allocation", Hang, "CPU timeout"),
+    ]
+};
+
+#[test]
+fn escapes_end_the_run_with_their_kind_and_call_site() {
+    for &(probe, kind, message_part) in ESCAPES {
+        let failure = read_failure(None, probe);
+        assert!(failure.kind == kind && failure.message.contains(message_part), "{probe}: {failure:?}");
+        let addresses = failure.backtrace.iter().map(|address| format!("{address:x}"));
+        let locations = read_output(Command::new("addr2line").arg("-ie").arg(&*GUARDED).args(addresses), 0);
+        assert!(locations.contains("src/escapes.rs:"), "{probe}: {locations}");
+    }
+}
+
+#[test]
+fn escapes_through_libc_are_equal_without_the_kernel_layers() {
+    for &(probe, kind, _) in ESCAPES.iter().filter(|(probe, ..)| !probe.starts_with("inline_")) {
+        let failure = read_failure(Some("Nehalem"), probe);
+        assert_eq!((failure.kind, failure.message), (kind, read_failure(None, probe).message), "{probe}");
+    }
+}
+
+#[test]
+fn a_crash_is_reported_when_the_stack_cannot_be_unwound() {
+    assert_eq!(read_failure(None, "invalid_call").kind, FailureKind::Crash);
+}
+
+#[test]
+fn a_run_exits_without_a_verdict_when_its_reader_closes() {
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    read_output(create_command(&GUARDED, None, "spin").stdout(writer), 70);
+}

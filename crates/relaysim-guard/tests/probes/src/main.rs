@@ -1,0 +1,60 @@
+//! A minimal harness. `guard-probes --relaysim-run` runs the probe that `PROBE` names, with the seed `SEED`.
+//!
+//! It prints the probe's output and result, or a last line with the failure as JSON. Built without `cfg(relaysim)`, it
+//! runs the probe unguarded, as a control.
+
+mod escapes;
+mod leaks;
+
+use relaysim_guard::{ClockReading, GuardOptions, Hooks};
+use std::env;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+static HAS_VIRTUAL_CLOCKS: AtomicBool = AtomicBool::new(false);
+static HAS_HOST_ENTROPY: AtomicBool = AtomicBool::new(false);
+/// The number of further watchdog checks that observe progress.
+static REMAINING_PROGRESS: AtomicU64 = AtomicU64::new(0);
+
+const HOOKS: Hooks = Hooks {
+    fill_entropy: |buffer| {
+        buffer.fill(7);
+        HAS_HOST_ENTROPY.load(Relaxed)
+    },
+    read_clocks: || {
+        HAS_VIRTUAL_CLOCKS.load(Relaxed).then_some(ClockReading { monotonic_ns: 5_000_000_006, wall_ns: 7_000_000_008 })
+    },
+    with_host_name: |callback| callback("edge-3"),
+    on_output: |_, bytes| relaysim_guard::write_stdout(&std::hint::black_box(bytes.to_vec())),
+    get_progress: || REMAINING_PROGRESS.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).unwrap_or(0),
+    on_failure: |failure| {
+        relaysim_guard::write_stdout(format!("\n{}", serde_json::to_string(&failure).unwrap()).as_bytes());
+        relaysim_guard::exit(1)
+    },
+};
+
+relaysim_guard::register_entry_point!(run_harness);
+
+fn run_harness(_argument: &str) -> ! {
+    let name = env::var("PROBE").unwrap();
+    let run_probe = || match leaks::observe_leak(&name) {
+        Some(value) => print!("{value}"),
+        None => escapes::attempt_escape(&name),
+    };
+    if !cfg!(relaysim) {
+        run_probe();
+        std::process::exit(0);
+    }
+    let options = GuardOptions {
+        seed: env::var("SEED").unwrap().parse().unwrap(),
+        memory_limit_bytes: 64 << 20,
+        hang_cpu_timeout: Duration::from_millis(if name.starts_with("loop") { 200 } else { 60_000 }),
+        environment: vec![("DECLARED".into(), "1".into())],
+        hooks: HOOKS,
+    };
+    relaysim_guard::enter(options, run_probe)
+}
+
+fn main() {
+    eprintln!("usage: PROBE=NAME SEED=NUMBER guard-probes --relaysim-run");
+}
