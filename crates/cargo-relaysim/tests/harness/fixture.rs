@@ -1,0 +1,36 @@
+use relaysim_build::BuildOptions;
+use relaysim_format::{RunRequest, RunSpec};
+use relaysim_runner::{Cancellation, Executable, Execution};
+use std::path::Path;
+use std::sync::LazyLock;
+
+pub static EXECUTABLE: LazyLock<Executable> = LazyLock::new(|| {
+    let options = BuildOptions {
+        manifest_path: Some(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/harness/Cargo.toml")),
+        target_directory: Some(env!("CARGO_TARGET_TMPDIR").into()),
+        ..BuildOptions::default()
+    };
+    let build = relaysim_build::build_tests(&options).unwrap();
+    let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join("harness-fixture");
+    Executable::new(relaysim_runner::archive_build(&build.executables[0].path, &path).unwrap().1)
+});
+
+pub fn create_request(test: &str) -> RunRequest {
+    RunRequest::new(RunSpec { test: test.into(), seed: u64::MAX, ..RunSpec::default() })
+}
+
+pub fn create_action_request(action: &str) -> RunRequest {
+    let mut request = create_request("client_action");
+    request.spec.parameters.insert("action".into(), action.into());
+    request
+}
+
+pub fn execute_request(request: &RunRequest) -> Execution {
+    EXECUTABLE.execute(request, &Cancellation::new()).unwrap()
+}
+
+/// Returns the location of the fixture's match arm for `action`.
+pub fn find_action_location(action: &str) -> String {
+    let mut lines = include_str!("../fixtures/harness/tests/sim.rs").lines();
+    format!("tests/sim.rs:{}", lines.position(|line| line.contains(&format!("{action:?} =>"))).unwrap() + 1)
+}

@@ -1,0 +1,144 @@
+use crate::fixture::{EXECUTABLE, create_action_request, create_request, execute_request, find_action_location};
+use relaysim_format::protocol::{self, Frame};
+use relaysim_format::{Capture, EventKind, EventWindow, Failure, FailureKind, RunResult};
+use relaysim_runner::{Cancellation, Execution, describe_divergence};
+use std::io::BufReader;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+fn get_failure(execution: &Execution) -> &Failure {
+    match &execution.summary.result {
+        RunResult::Failed(failure) => failure,
+        result => panic!("expected a failure, found {result:?}"),
+    }
+}
+
+#[test]
+fn tests_have_libtest_names() {
+    assert_eq!(EXECUTABLE.list_tests().unwrap(), ["client_action", "nested::output", "process_state"]);
+    let expected = "the build has no test `output`; its tests are: client_action, nested::output, process_state";
+    assert_eq!(execute_request(&create_request("output")).summary.result, RunResult::UsageError(expected.into()));
+}
+
+#[test]
+fn output_is_stamped_with_host_and_virtual_time() {
+    let execution = execute_request(&create_request("nested::output"));
+    assert_eq!(execution.summary.result, RunResult::Passed);
+    let lines = execution.log_tail.iter().map(|line| (line.time_ns / 1_000_000, &*line.host, &*line.text));
+    let expected = [
+        (0, "", "setting up"),
+        (10, "first", "one line"),
+        (10, "first", "two"),
+        (10, "first", &"€".repeat(5_462)),
+        (10, "first", &"€".repeat(538)),
+        (10, "first", "unterminated \u{fffd}"),
+        (20, "second", "another host"),
+        (20, "second", "last"),
+    ];
+    assert_eq!(lines.collect::<Vec<_>>(), expected);
+}
+
+#[test]
+fn a_failure_names_the_line_in_the_test_and_keeps_the_log() {
+    let cases = [
+        ("panic", FailureKind::Panic),
+        ("panic_in_std", FailureKind::Panic),
+        ("real_clock", FailureKind::RealClock),
+        ("real_socket", FailureKind::RealSocket),
+        ("thread", FailureKind::UnmanagedThread),
+        ("exit", FailureKind::ProcessExit),
+        ("abort", FailureKind::Crash),
+    ];
+    for (action, kind) in cases {
+        let execution = execute_request(&create_action_request(action));
+        let failure = get_failure(&execution);
+        assert_eq!((failure.kind, &failure.location), (kind, &Some(find_action_location(action))), "{action}");
+        assert_eq!(failure.task.as_ref().unwrap().host, "client");
+        assert_eq!(execution.summary.end_time_ns, 1_500_000_000);
+        assert_eq!(execution.log_tail[0].text, format!("starting {action}"));
+    }
+}
+
+#[test]
+fn a_stack_overflow_while_printing_keeps_the_log() {
+    let execution = execute_request(&create_action_request("stack_overflow"));
+    assert_eq!(get_failure(&execution).kind, FailureKind::Crash);
+    assert!(execution.log_tail.last().unwrap().text.starts_with("depth "));
+}
+
+#[test]
+fn a_hang_while_printing_gives_one_outcome_for_any_timeout() {
+    let mut request = create_action_request("print_forever");
+    let executions = [200, 210, 220, 230, 240, 250, 260, 270].map(|timeout_ms| {
+        request.hang_timeout = Duration::from_millis(timeout_ms);
+        execute_request(&request)
+    });
+    for execution in &executions {
+        assert_eq!(get_failure(execution).kind, FailureKind::Hang);
+        assert_eq!(describe_divergence(&executions[0].summary, &execution.summary), None);
+    }
+}
+
+#[test]
+fn capture_streams_the_trace_without_changing_it() {
+    let mut request = create_request("process_state");
+    let expected = execute_request(&request).summary;
+    assert_eq!((&expected.result, expected.trace.final_start_index), (&RunResult::Passed, 0));
+
+    request.capture = Capture { events: Some(EventWindow::default()), payloads: true, checkpoints: true };
+    let (mut records, mut payload_count, mut checkpoint_count) = (Vec::new(), 0, 0);
+    let collect_frame = |frame: &Frame<'_>| match frame {
+        Frame::Event(event) => {
+            assert_eq!(event.index, records.len() as u64);
+            records.push(event.record);
+            payload_count += u32::from(event.attachment.starts_with(b"state 0x"));
+        }
+        Frame::Checkpoint(_) => checkpoint_count += 1,
+        _ => {}
+    };
+    assert_eq!(EXECUTABLE.execute_streaming(&request, &Cancellation::new(), collect_frame).unwrap().summary, expected);
+    assert_eq!(records, expected.trace.final_records);
+    assert_eq!((payload_count, checkpoint_count), (200, expected.counters.event_count / 128));
+}
+
+#[test]
+fn a_capture_window_selects_events_and_keeps_definitions() {
+    let mut request = create_request("process_state");
+    request.capture.events = Some(EventWindow { indices: 100..120, ..EventWindow::default() });
+    let (mut indices, mut host_names) = (Vec::new(), Vec::new());
+    let collect_frame = |frame: &Frame<'_>| {
+        let Frame::Event(event) = frame else { return };
+        match event.record.decode().unwrap().kind {
+            EventKind::HostDefined {} => host_names.push(event.attachment.to_vec()),
+            EventKind::AddressDefined { .. } | EventKind::SiteDefined { .. } => {}
+            _ => indices.push(event.index),
+        }
+        assert!(!event.attachment.starts_with(b"state 0x"), "payloads were not requested");
+    };
+    EXECUTABLE.execute_streaming(&request, &Cancellation::new(), collect_frame).unwrap();
+    assert_eq!(indices, Vec::from_iter(100..120));
+    assert_eq!(host_names, [b"server", b"client"]);
+}
+
+#[test]
+fn a_saved_schedule_gives_the_same_hash() {
+    let mut request = create_request("process_state");
+    let expected = execute_request(&request).summary;
+    let text = relaysim_format::format_schedule(&expected.schedule);
+    request.spec.schedule = Some(relaysim_format::parse_schedule(&text).unwrap());
+    assert_eq!(execute_request(&request).summary.trace_hash, expected.trace_hash);
+    request.spec.schedule = Some(Default::default());
+    assert_ne!(execute_request(&request).summary.trace_hash, expected.trace_hash);
+}
+
+#[test]
+fn a_run_exits_when_its_runner_closes_the_output_pipe() {
+    let mut request = create_action_request("spin");
+    request.hang_timeout = Duration::from_secs(1_000_000);
+    let mut command = Command::new("timeout");
+    command.arg("120").arg(EXECUTABLE.path()).arg(protocol::RUN_ARGUMENT);
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    protocol::write_request(&mut child.stdin.take().unwrap(), &request).unwrap();
+    protocol::read_preamble(&mut BufReader::new(child.stdout.take().unwrap())).unwrap();
+    assert_eq!(child.wait().unwrap().code(), Some(70));
+}

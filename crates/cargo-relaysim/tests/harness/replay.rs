@@ -1,0 +1,80 @@
+use crate::fixture::{EXECUTABLE, create_action_request, create_request, execute_request, find_action_location};
+use relaysim_format::{Bundle, RunRequest};
+use relaysim_runner::{Execution, archive_build, get_build_path, write_durably};
+use std::fs;
+use std::process::Command;
+use tempfile::TempDir;
+
+const BUNDLE_PATH: &str = "failures/saved.bundle";
+
+fn record_bundle(request: RunRequest) -> (TempDir, Bundle) {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (build_id, _) = archive_build(EXECUTABLE.path(), directory.path()).unwrap();
+    let Execution { summary, log_tail, .. } = execute_request(&request);
+    let bundle = Bundle { build_id, spec: request.spec, summary, log_tail, divergent_summary: None };
+    save_bundle(&directory, &bundle);
+    (directory, bundle)
+}
+
+fn save_bundle(directory: &TempDir, bundle: &Bundle) {
+    write_durably(&directory.path().join(BUNDLE_PATH), &bundle.encode().unwrap()).unwrap();
+}
+
+#[track_caller]
+fn assert_replay(directory: &TempDir, options: &[&str], expected_code: i32, expected_texts: &[&str]) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_relaysim"));
+    let output = command.current_dir(directory).args(["replay", BUNDLE_PATH]).args(options).output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert_eq!(output.status.code(), Some(expected_code), "{text}");
+    for expected in expected_texts {
+        assert!(text.contains(expected), "{expected:?} is not in:\n{text}");
+    }
+}
+
+#[test]
+fn a_reproduced_failure_exits_with_0() {
+    let (directory, bundle) = record_bundle(create_action_request("real_clock"));
+    let expected_texts = [
+        "[   1.500s client] starting real_clock\nFAIL client_action seed 18446744073709551615 at 1.500s",
+        &format!("backtrace:\n    {} in ", find_action_location("real_clock")),
+        &format!("replay matched the record: trace hash {}", bundle.summary.trace_hash),
+    ];
+    assert_replay(&directory, &[], 0, &expected_texts);
+}
+
+#[test]
+fn the_path_of_the_build_and_a_runner_command_do_not_change_the_hash() {
+    let (directory, _) = record_bundle(create_request("process_state"));
+    assert_replay(&directory, &["--runner", "env TZ=Asia/Tokyo RUST_BACKTRACE=1"], 0, &["PASS process_state"]);
+}
+
+#[test]
+fn a_different_trace_exits_with_3() {
+    let (directory, mut bundle) = record_bundle(create_request("process_state"));
+    bundle.spec.seed = 1;
+    save_bundle(&directory, &bundle);
+    assert_replay(&directory, &["--quiet"], 3, &["the replay differs from the record", "first differing event"]);
+
+    let matching_summary = execute_request(&RunRequest::new(bundle.spec.clone())).summary;
+    bundle.divergent_summary = Some(std::mem::replace(&mut bundle.summary, matching_summary));
+    save_bundle(&directory, &bundle);
+    assert_replay(&directory, &["--quiet"], 3, &["the bundle records two executions that differ"]);
+}
+
+#[test]
+fn damaged_or_missing_files_exit_with_2() {
+    let (directory, bundle) = record_bundle(create_action_request("panic"));
+    let build_path = get_build_path(directory.path(), bundle.build_id);
+    fs::remove_file(&build_path).unwrap();
+    assert_replay(&directory, &[], 2, &[&format!("is missing: copy builds/{}", bundle.build_id)]);
+    fs::write(&build_path, [fs::read(EXECUTABLE.path()).unwrap(), vec![0]].concat()).unwrap();
+    assert_replay(&directory, &[], 2, &["is truncated, modified or a different build"]);
+    fs::write(directory.path().join(BUNDLE_PATH), &bundle.encode().unwrap()[..100]).unwrap();
+    assert_replay(&directory, &[], 2, &["saved.bundle: the bundle is truncated or corrupt"]);
+}
+
+#[test]
+fn a_process_that_gives_no_summary_exits_with_4() {
+    let (directory, _) = record_bundle(create_action_request("panic"));
+    assert_replay(&directory, &["--runner", "true"], 4, &["the process ended without a result (exit status: 0)"]);
+}
