@@ -32,8 +32,6 @@ type ScopeHook = fn(&mut dyn FnMut());
 /// Callbacks into the process that contains a run.
 #[derive(Clone, Copy, Default)]
 pub struct Hooks {
-    /// Called before each poll.
-    pub before_poll: Option<fn()>,
     /// Receives the index, record and attachment of each event. It must not call this crate.
     pub on_event: Option<EventHook>,
     /// Receives the hash after every 128 events. It must not call this crate.
@@ -53,7 +51,7 @@ pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
             let mut sim = Sim::new(parameters);
             set_up(&mut sim);
             let timeout = sim.finish_set_up(schedule);
-            run_event_loop(timeout, hooks.before_poll.unwrap_or(|| {}))
+            run_event_loop(timeout)
         }));
         record_result(result.unwrap_or_else(|payload| describe_panic(&*payload).into()));
         let (summary, host_count) = with_world(|world| (world.summary.clone(), world.hosts.len() as u32));
@@ -62,12 +60,12 @@ pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
     })
 }
 
-fn run_event_loop(timeout: Duration, before_poll: fn()) -> RunResult {
+fn run_event_loop(timeout: Duration) -> RunResult {
     let timeout_tick = with_world(|world| world.clock.round_up_to_tick(to_nanoseconds(timeout)));
     let mut tick = 0;
     loop {
         apply_due_faults(tick);
-        poll_runnable_tasks(before_poll);
+        poll_runnable_tasks();
         let result = with_world(|world| {
             let fault_tick = world.faults.get_next_tick();
             if let Some(summary) = &world.summary {

@@ -23,15 +23,6 @@ pub mod time;
 pub use real::*;
 pub use task::spawn;
 
-/// The interface to the test harness.
+/// The harness imports this module, so that a build in which `tokio` is not the facade fails to compile.
 #[doc(hidden)]
-pub mod __relaysim {
-    /// Refills the cooperative budget of `sync` and `io`. The executor calls this before each poll.
-    ///
-    /// Only the shadow build, which sets the `tokio_since_*` cfgs, has the overlay. Elsewhere the budget is unlimited.
-    #[inline]
-    pub fn reset_budget() {
-        #[cfg(tokio_since_1_38)]
-        real::time::Timeout::reset_budget();
-    }
-}
+pub mod __relaysim {}

@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use std::panic::Location;
 use std::task::{Context, Poll, Waker};
 
-/// Ready socket and timer operations per poll, as in tokio.
+/// Ready socket, timer and channel operations per poll, as in tokio.
 const POLL_BUDGET: u32 = 128;
 const MAX_PREFETCH_LINE_COUNT: usize = 8;
 /// Added to the livelock limit per task slot, so that the limit scales with the scenario.
@@ -301,11 +301,10 @@ pub(super) fn spawn_boxed(future: BoxedFuture, location: &'static Location<'stat
 }
 
 /// Polls tasks until none is runnable, or the run has a result.
-pub(crate) fn poll_runnable_tasks(before_poll: fn()) {
+pub(crate) fn poll_runnable_tasks() {
     loop {
         match with_world(World::start_next_step) {
             Step::Poll { task, mut future, is_aborted } => {
-                before_poll();
                 if is_aborted || future.as_mut().poll(&mut Context::from_waker(&create_waker(task))).is_ready() {
                     drop(future);
                     with_world(|world| world.remove_task(task));

@@ -29,9 +29,16 @@ pub fn poll_budget(context: &mut Context<'_>) -> Poll<()> {
     with_world(|world| world.executor.poll_budget(context.waker()))
 }
 
-/// Whether the current poll may complete another socket or timer operation.
+/// Whether the current poll may complete another operation. Outside a run the budget is unlimited.
+#[inline]
 pub fn has_budget_remaining() -> bool {
-    with_world(|world| world.executor.budget > 0)
+    try_with_world(|world| world.executor.budget > 0).unwrap_or(true)
+}
+
+/// Consumes one unit of the current poll's budget, if any is left.
+#[inline]
+pub fn consume_budget() {
+    try_with_world(|world| world.executor.budget = world.executor.budget.saturating_sub(1));
 }
 
 /// Calls `operation` without charging the current poll's budget.
@@ -45,7 +52,7 @@ pub fn with_unconstrained_budget<T>(operation: impl FnOnce() -> T) -> T {
 /// Returns the output of a future that is ready at once. Waiting ends the run as `unsupported`.
 #[track_caller]
 pub fn block_on<F: Future>(future: F) -> F::Output {
-    match pin!(future).poll(&mut Context::from_waker(Waker::noop())) {
+    match with_unconstrained_budget(|| pin!(future).poll(&mut Context::from_waker(Waker::noop()))) {
         Poll::Ready(output) => output,
         Poll::Pending => fail_run(
             Failure::new(FailureKind::Unsupported, "block_on would block the only thread of the simulation")

@@ -2,10 +2,6 @@
 //!
 //! The parent module exports the three public names of this file. The facade re-exports none of them.
 
-#[cfg(not(tokio_since_1_44))]
-use crate::runtime::coop;
-#[cfg(tokio_since_1_44)]
-use crate::task::coop;
 use crate::time::error::Elapsed;
 use relaysim_core::time::{get_monotonic_ns, Timer};
 use std::future::{poll_fn, Future};
@@ -26,15 +22,6 @@ pub async fn timeout<F: Future>(duration: Duration, future: F) -> Result<F::Outp
     .await
 }
 
-/// Gives the facade a public path to tokio's private cooperative budget.
+/// Exists only because the parent module exports the name.
 #[derive(Debug)]
 pub struct Timeout;
-
-impl Timeout {
-    /// Sets the thread's budget to its initial value.
-    #[inline]
-    pub fn reset_budget() {
-        // The constructor is private: `budget` installs the initial value for one call, and `stop` returns it.
-        coop::set(coop::budget(coop::stop));
-    }
-}

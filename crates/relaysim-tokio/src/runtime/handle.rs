@@ -76,7 +76,7 @@ impl Handle {
     /// Returns the output of `future` if its first poll is ready, and otherwise ends the run as `unsupported`.
     #[track_caller]
     pub fn block_on<F: Future>(&self, future: F) -> F::Output {
-        relaysim_core::task::block_on(task::coop::unconstrained(future))
+        relaysim_core::task::block_on(future)
     }
 
     /// Returns the flavor that the builder selected.

@@ -1,15 +1,13 @@
 //! Tasks of the current incarnation. A panic in any task fails the run, so no [`JoinError`] holds one.
 
-pub mod coop;
 mod join;
 mod join_set;
 mod local;
 
-pub use coop::{Unconstrained, unconstrained};
 pub use join::{AbortHandle, Id, JoinError, JoinHandle};
 pub use join_set::JoinSet;
 pub use local::{LocalEnterGuard, LocalSet, spawn_local};
-// This supplies `yield_now`, `consume_budget` and task-local storage.
+// This supplies `yield_now`, `coop` and task-local storage.
 pub use real::task::*;
 
 /// Starts `future` as a task of the current incarnation.
@@ -30,12 +28,12 @@ where
     F: FnOnce() -> R + Send + 'static,
     R: Send + 'static,
 {
-    spawn(unconstrained(async move { function() }))
+    spawn(async move { block_in_place(function) })
 }
 
-/// Calls `function` in the current task.
+/// Calls `function` in the current task, exempt from the cooperative budget.
 pub fn block_in_place<F: FnOnce() -> R, R>(function: F) -> R {
-    function()
+    relaysim_core::task::with_unconstrained_budget(function)
 }
 
 /// Returns the identifier of the current task. Panics outside a task.

@@ -10,18 +10,31 @@ const SEEDS: std::ops::Range<u64> = 0..16;
 ///
 /// A loaded machine delays real timers, so these tests assert only lower bounds on time.
 macro_rules! test_on_both {
-    ($(async fn $name:ident() $body:block)*) => {$(
-        mod $name {
-            #[allow(unused_imports)]
+    ($($tests:tt)*) => {
+        mod on_real_tokio {
             use super::*;
+            test_on_real_tokio!($($tests)*);
+        }
 
-            #[test]
-            fn on_real_tokio() {
-                use ::real as tokio;
-                tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async $body);
-            }
+        mod in_simulator {
+            use super::*;
+            test_in_simulator!($($tests)*);
+        }
+    };
+}
 
-            test_in_simulator!(async fn in_simulator() $body);
+/// Defines tests on real tokio. They need the overlay or a patched dependency, so `cargo-relaysim`'s end-to-end tests
+/// run their simulated form, with another definition of this macro.
+macro_rules! test_in_shadow_build {
+    ($($tests:tt)*) => { test_on_real_tokio!($($tests)*); };
+}
+
+macro_rules! test_on_real_tokio {
+    ($(async fn $name:ident() $body:block)*) => {$(
+        #[test]
+        fn $name() {
+            use real as tokio;
+            tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async $body);
         }
     )*};
 }
@@ -37,6 +50,8 @@ macro_rules! test_in_simulator {
     )*};
 }
 
+mod ecosystem;
+mod overlay;
 mod signatures;
 mod task;
 mod time;

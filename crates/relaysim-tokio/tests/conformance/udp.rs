@@ -153,18 +153,12 @@ test_on_both! {
         assert_eq!(receives.next().await, Some(3));
     }
 
-    async fn always_ready_socket_yields_unless_unconstrained() {
+    async fn always_ready_socket_yields_after_128_operations() {
         let (socket, _) = bind_loopback!();
         socket.writable().await.unwrap();
-        let poll_repeatedly = async || {
-            for _ in 0..1_000 {
-                poll_fn(|cx| socket.poll_send_ready(cx)).await.unwrap();
-            }
-        };
-        assert!(tokio::task::coop::unconstrained(poll_repeatedly()).now_or_never().is_some());
-        assert!(tokio::task::coop::has_budget_remaining());
-        assert!(poll_repeatedly().now_or_never().is_none());
-        assert!(!tokio::task::coop::has_budget_remaining());
+        tokio::task::yield_now().await;
+        let results = std::iter::from_fn(|| poll_fn(|cx| socket.poll_send_ready(cx)).now_or_never());
+        assert_eq!(results.take(1_000).count(), 128);
     }
 
     async fn options_have_the_defaults_and_ranges_of_linux() {
@@ -193,8 +187,12 @@ test_in_simulator! {
         receiver.send_to(b"bc", mapped_source).await.unwrap();
         assert_eq!(sender.recv_from(&mut [0; 8]).await.unwrap(), (2, (Ipv4Addr::LOCALHOST, 7000).into()));
     }
+}
 
-    async fn ephemeral_ports_are_finite_and_reusable() {
+#[test]
+fn ephemeral_ports_are_finite_and_reusable() {
+    use relaysim_tokio as tokio;
+    let client = async {
         let mut sockets = Vec::new();
         let error = loop {
             match tokio::net::UdpSocket::bind("127.0.0.1:0").await {
@@ -205,7 +203,9 @@ test_in_simulator! {
         assert_eq!(error.raw_os_error(), Some(libc::EADDRINUSE));
         let released_address = sockets.swap_remove(100).local_addr().unwrap();
         assert_eq!(bind_loopback!().1, released_address);
-    }
+    };
+    let summary = relaysim_core::run(Default::default(), |sim| add_infallible_client(sim, "client", client));
+    assert_eq!(summary.result, relaysim_format::RunResult::Passed);
 }
 
 #[test]

@@ -10,6 +10,9 @@ use relaysim_core::{Hooks, RunOptions, Sim, process};
 use relaysim_format::protocol::{self, LIST_ARGUMENT, RUN_ARGUMENT};
 use relaysim_format::{Failure, FailureKind, RunRequest, RunResult, RunSummary};
 use relaysim_guard::{self as guard, GuardOptions};
+// Only the facade has this module, so an ineffective patch is a compile error.
+#[allow(unused_imports)]
+use tokio::__relaysim as _;
 
 const MEMORY_LIMIT_BYTES: u64 = 2 << 30;
 const USAGE_EXIT_CODE: i32 = 2;
@@ -38,7 +41,6 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
     guard::write_stdout(protocol::PREAMBLE.as_bytes());
     let Some(test) = registry::find_test(&spec.test) else { report_unknown_test(&spec.test) };
     let mut hooks = Hooks {
-        before_poll: Some(tokio::__relaysim::reset_budget),
         on_finish: Some(|summary| finish_run(summary)),
         with_side_heap: Some(|body| guard::with_side_heap(body)),
         ..Hooks::default()
