@@ -2,9 +2,12 @@
 
 #![forbid(unsafe_code)]
 
+mod bench;
 mod cargo;
 mod process;
 mod test_suite;
+
+use std::process::ExitCode;
 
 use clap::Parser;
 
@@ -13,10 +16,20 @@ use clap::Parser;
 enum Task {
     /// Install missing test prerequisites, then run the tests of the main workspace and of the examples
     Test,
+    /// Time relaysim and other simulators on the same workloads
+    BenchPeers(bench::Arguments),
 }
 
-fn main() -> anyhow::Result<()> {
-    match Task::parse() {
+fn main() -> ExitCode {
+    let result = match Task::parse() {
         Task::Test => test_suite::run_tests(),
+        Task::BenchPeers(arguments) => bench::run_benchmarks(&arguments),
+    };
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
     }
 }
