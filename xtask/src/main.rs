@@ -14,7 +14,7 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask", about)]
 enum Task {
-    /// Install missing test prerequisites, then run the tests of the main workspace and of the examples
+    /// Install missing test prerequisites, then run the tests of the main workspace, the examples and the benchmarks
     Test,
     /// Time relaysim and other simulators on the same workloads
     BenchPeers(bench::Arguments),

@@ -14,7 +14,7 @@ const PREREQUISITES: &[(&str, &str)] =
     &[("cc", "build-essential"), ("addr2line", "binutils"), ("qemu-x86_64", "qemu-user")];
 
 /// Workspaces that use relaysim as a user's project does. Their tests find the CLI on `PATH`.
-const USER_WORKSPACES: &[&str] = &["examples/relay-chain"];
+const USER_WORKSPACES: &[&str] = &["examples/relay-chain", "benchmarks"];
 
 const TEST_ARGUMENTS: [&str; 3] = ["test", "--workspace", "--no-fail-fast"];
 

@@ -34,7 +34,7 @@ pub fn add_scenario(sim: &mut Sim, build_scenario: BuildScenario) {
     let running_count = Rc::new(Cell::new(clients.len()));
     for host in clients {
         let (scenario, running_count) = (scenario.clone(), running_count.clone());
-        sim.add_client(&format!("host-{host}"), async move {
+        sim.add_client(format!("host-{host}"), async move {
             (scenario.run_host)(host).await;
             running_count.update(|count| count - 1);
             if running_count.get() == 0 {
