@@ -68,7 +68,7 @@ On an overloaded machine it probably explains the extra 3 ms of wall time, as on
 
 - Under qemu-user 7.2, reporting a segmentation fault faulted again. Realigning the stack on entry to the signal handler
   fixed it.
-- rustix was meant to be the probe for a direct vDSO call, but in a static build it called libc's `clock_gettime`. The
+- rustix was meant to be the probe for a direct vDSO call, but its clock read never reached the vDSO trap. The
   probe now parses the vDSO itself.
 - Formatting a `Backtrace` calls `open("")` when `/proc/self/exe` is absent, which ended the run with `real_file`. An
   empty path now gives `ENOENT`, as on Linux.
