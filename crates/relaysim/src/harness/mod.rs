@@ -13,6 +13,9 @@ use relaysim_guard::{self as guard, GuardOptions};
 // Only the facade has this module, so an ineffective patch is a compile error.
 #[allow(unused_imports)]
 use tokio::__relaysim as _;
+// Lets clippy check this module outside a shadow build.
+#[cfg(relaysim_facade_sources)]
+use relaysim_tokio as tokio;
 
 const MEMORY_LIMIT_BYTES: u64 = 2 << 30;
 const USAGE_EXIT_CODE: i32 = 2;
