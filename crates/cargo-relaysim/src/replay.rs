@@ -6,6 +6,7 @@ use relaysim_format::{Bundle, FailureKind, RunRequest, RunResult, RunSummary};
 use relaysim_runner::{AttemptError, Cancellation, Executable, RunnerCommand};
 use std::io::{self, Write};
 use std::path::PathBuf;
+use std::time::Duration;
 
 const HANG_TIMEOUT_FACTOR: u32 = 4;
 const MAX_HANG_RETRY_COUNT: u32 = 4;
@@ -51,20 +52,34 @@ fn execute_bundle(executable: &Executable, bundle: &Bundle, is_quiet: bool) -> R
                 let _ = writeln!(io::stdout(), "{}", relaysim_runner::render_log_line(line));
             }
         };
-        let summary = executable.execute_streaming(&request, &Cancellation::new(), print_new_line)?.summary;
-
-        // A poll that completed in the record can exceed the CPU timeout on a slower machine or an emulator.
-        let is_hang = matches!(&summary.result, RunResult::Failed(failure) if failure.kind == FailureKind::Hang);
-        let is_unexpected_hang = is_hang && relaysim_runner::describe_divergence(&bundle.summary, &summary).is_some();
-        if !is_unexpected_hang || retry_count == MAX_HANG_RETRY_COUNT {
-            return Ok(summary);
+        let execution = executable.execute_streaming(&request, &Cancellation::new(), print_new_line)?;
+        if retry_count == 0 && !execution.missing_layers.is_empty() {
+            eprintln!(
+                "note: escape detection layers unavailable in this replay: {}",
+                execution.missing_layers.join(", ")
+            );
+        }
+        match adjust_hang_timeout(request.hang_timeout, &bundle.summary, &execution.summary) {
+            Some(timeout) if retry_count < MAX_HANG_RETRY_COUNT => request.hang_timeout = timeout,
+            _ => return Ok(execution.summary),
         }
         retry_count += 1;
-        request.hang_timeout *= HANG_TIMEOUT_FACTOR;
-        eprintln!(
-            "note: a poll exceeded the CPU timeout; replaying again with a timeout of {:?}",
-            request.hang_timeout
-        );
+        eprintln!("note: replaying again with a CPU timeout of {:.1?} per poll", request.hang_timeout);
+    }
+}
+
+/// Whether a long poll is a `hang` depends on the machine's speed and the campaign's timeout. Returns the next timeout
+/// to try if that can explain a difference between the record and the replay.
+fn adjust_hang_timeout(timeout: Duration, expected: &RunSummary, actual: &RunSummary) -> Option<Duration> {
+    let hangs_before = |first: &RunSummary, second: &RunSummary| {
+        matches!(&first.result, RunResult::Failed(failure) if failure.kind == FailureKind::Hang)
+            && first.counters.event_count <= second.counters.event_count
+    };
+    relaysim_runner::describe_divergence(expected, actual)?;
+    if hangs_before(actual, expected) {
+        Some(timeout * HANG_TIMEOUT_FACTOR)
+    } else {
+        hangs_before(expected, actual).then(|| timeout / HANG_TIMEOUT_FACTOR)
     }
 }
 
@@ -76,6 +91,7 @@ fn render_outcome(executable: &Executable, bundle: &Bundle, summary: &RunSummary
     if let RunResult::Failed(failure) = &summary.result {
         let mut frames = relaysim_runner::resolve_backtrace(executable.path(), &failure.backtrace);
         frames.retain(|frame| frame.is_user_code);
+        frames.dedup();
         lines.extend((!frames.is_empty()).then(|| "  backtrace:".into()));
         lines.extend(frames.iter().map(|frame| format!("    {} in {}", frame.location, frame.function)));
     }

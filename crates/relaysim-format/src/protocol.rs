@@ -31,6 +31,7 @@ pub(crate) enum Tag {
     Checkpoint = 4,
     Summary = 5,
     BundleHeader = 6,
+    MissingLayers = 7,
 }
 
 /// A line that the code under test wrote to standard output or standard error.
@@ -66,6 +67,8 @@ pub enum Frame<'a> {
     Event(CapturedEvent<'a>),
     /// The hash of a trace prefix, if the request asked for checkpoints.
     Checkpoint(Checkpoint),
+    /// The kernel-level escape detection that the machine or emulator refused. Absent if all layers are enabled.
+    MissingLayers(Vec<String>),
     /// The last frame. Without it the attempt failed.
     Summary(Box<RunSummary>),
 }
@@ -81,6 +84,7 @@ impl<'a> Frame<'a> {
                 &[&event.index.to_le_bytes(), event.record.0.map(u64::to_le_bytes).as_flattened(), event.attachment],
             ),
             Self::Checkpoint(checkpoint) => write_json(output, Tag::Checkpoint, checkpoint),
+            Self::MissingLayers(names) => write_json(output, Tag::MissingLayers, names),
             Self::Summary(summary) => write_summary(output, summary),
         }
     }
@@ -97,6 +101,7 @@ impl<'a> Frame<'a> {
                 Self::Event(CapturedEvent { index, record, attachment: payload })
             }
             Tag::Checkpoint => Self::Checkpoint(serde_json::from_slice(payload)?),
+            Tag::MissingLayers => Self::MissingLayers(serde_json::from_slice(payload)?),
             Tag::Summary => Self::Summary(Box::new(decode_summary(payload)?)),
             Tag::Request | Tag::BundleHeader => return Err(create_data_error(format!("unexpected {tag:?} frame"))),
         })

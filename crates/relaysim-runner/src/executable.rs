@@ -38,6 +38,8 @@ pub struct Execution {
     pub summary: RunSummary,
     /// The last 128 KiB of output.
     pub log_tail: Vec<LogLine>,
+    /// The guard's kernel layers that were unavailable. Without them, an escape that bypasses libc goes undetected.
+    pub missing_layers: Vec<String>,
     /// The time from the start of the process to its exit.
     pub wall_time: Duration,
 }
@@ -138,12 +140,12 @@ impl Executable {
             result => Some(result.map_err(convert_error)?),
         };
         let (status, stderr) = child.wait_for_exit().map_err(convert_error)?;
-        let wall_time = start_time.elapsed();
-        let (mut summary, log_tail) = output.ok_or(AttemptError::NoSummary { status, stderr })?;
-        if let RunResult::Failed(failure) = &mut summary.result {
+        let mut execution = output.ok_or(AttemptError::NoSummary { status, stderr })?;
+        execution.wall_time = start_time.elapsed();
+        if let RunResult::Failed(failure) = &mut execution.summary.result {
             resolve_location(&self.path, failure);
         }
-        Ok(Execution { summary, log_tail, wall_time })
+        Ok(execution)
     }
 
     fn create_command(&self, argument: &str) -> Command {
@@ -165,21 +167,21 @@ fn create_spawn_error(command: &Command, error: io::Error) -> AttemptError {
     AttemptError::Spawn { program: command.get_program().into(), error }
 }
 
-fn read_frames(
-    child: &mut SupervisedChild<'_>,
-    on_frame: &mut dyn FnMut(&Frame<'_>),
-) -> io::Result<(RunSummary, Vec<LogLine>)> {
+fn read_frames(child: &mut SupervisedChild<'_>, on_frame: &mut dyn FnMut(&Frame<'_>)) -> io::Result<Execution> {
     let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, child);
     protocol::read_preamble(&mut reader)?;
-    let (mut buffer, mut log_tail) = (Vec::new(), LogTail::default());
-    loop {
+    let (mut buffer, mut log_tail, mut missing_layers) = (Vec::new(), LogTail::default(), Vec::new());
+    let summary = loop {
         let frame = Frame::read_from(&mut reader, &mut buffer)?;
         if let Frame::Summary(summary) = frame {
-            return Ok((*summary, log_tail.into_lines()));
+            break *summary;
         }
         on_frame(&frame);
-        if let Frame::Log(line) = frame {
-            log_tail.push(line);
+        match frame {
+            Frame::Log(line) => log_tail.push(line),
+            Frame::MissingLayers(names) => missing_layers = names,
+            _ => {}
         }
-    }
+    };
+    Ok(Execution { summary, log_tail: log_tail.into_lines(), missing_layers, wall_time: Duration::ZERO })
 }

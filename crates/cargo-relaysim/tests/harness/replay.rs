@@ -78,3 +78,23 @@ fn a_process_that_gives_no_summary_exits_with_4() {
     let (directory, _) = record_bundle(create_action_request("panic"));
     assert_replay(&directory, &["--runner", "true"], 4, &["the process ended without a result (exit status: 0)"]);
 }
+
+#[test]
+fn a_hang_in_a_finite_poll_is_reproduced() {
+    let mut request = create_action_request("long_poll");
+    request.hang_timeout = std::time::Duration::from_millis(50);
+    let (directory, _) = record_bundle(request);
+    assert_replay(&directory, &[], 0, &["error[hang]"]);
+}
+
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn an_emulator_gives_the_same_hash_and_its_missing_layers_are_reported() {
+    let (directory, _) = record_bundle(create_request("process_state"));
+    assert_replay(
+        &directory,
+        &["--runner", "qemu-x86_64 -cpu Nehalem"],
+        0,
+        &["unavailable in this replay: ", "seccomp"],
+    );
+}

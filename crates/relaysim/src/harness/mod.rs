@@ -7,7 +7,7 @@ mod panic_backtrace;
 pub(crate) mod registry;
 
 use relaysim_core::{Hooks, RunOptions, Sim, process};
-use relaysim_format::protocol::{self, LIST_ARGUMENT, RUN_ARGUMENT};
+use relaysim_format::protocol::{self, Frame, LIST_ARGUMENT, RUN_ARGUMENT};
 use relaysim_format::{Failure, FailureKind, RunRequest, RunResult, RunSummary};
 use relaysim_guard::{self as guard, GuardOptions};
 // Only the facade has this module, so an ineffective patch is a compile error.
@@ -100,6 +100,9 @@ fn report_unknown_test(name: &str) -> ! {
 
 fn exit_with_summary(summary: &RunSummary) -> ! {
     log::flush_partial_lines();
+    if let names @ [_, ..] = guard::get_missing_layers() {
+        output::write_frame(&Frame::MissingLayers(names.iter().map(|&name| name.into()).collect()));
+    }
     output::write_summary(summary);
     guard::exit(0)
 }
