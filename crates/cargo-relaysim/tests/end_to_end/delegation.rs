@@ -1,0 +1,52 @@
+//! `#[relaysim::test]` under plain `cargo test`.
+
+use std::fs;
+
+use crate::fixture::{Project, format_client_test, run_command};
+
+#[test]
+fn cargo_test_runs_seeds_in_the_simulation_build() {
+    let project = Project::new("delegation-seeds");
+    let source = r#"
+        #[relaysim::test]
+        fn fails_on_seed_20(sim: &mut relaysim::Sim) {
+            let seed = sim.seed();
+            sim.add_client("client", async move { if seed == 20 { Err("planted error") } else { Ok(()) } });
+        }
+    "#;
+    project.write_file("tests/sim.rs", source);
+    let arguments = ["test", "--test", "sim"];
+    project.run_cargo(&arguments).assert_exit_code(0).assert_contains("1 passed");
+
+    let run_seeds =
+        |count| run_command(project.create_command(env!("CARGO"), &arguments).env("RELAYSIM_SEED_COUNT", count));
+    run_seeds("0").assert_exit_code(101).assert_contains("must be a positive integer");
+    run_seeds("21").assert_exit_code(101).assert_contains("seed 20").assert_contains("planted error");
+    let bundle = fs::read_dir(project.root.join(".relaysim/failures")).unwrap().next().unwrap().unwrap().path();
+    project.run_relaysim(&["replay", bundle.to_str().unwrap()]).assert_exit_code(0).assert_contains("planted error");
+}
+
+#[test]
+fn parallel_unit_tests_keep_the_features_of_cargo_test() {
+    let project = Project::new("delegation-features");
+    project.append_to_file("Cargo.toml", "[features]\ndefault = [\"disabled\"]\ndisabled = []\nenabled = []");
+    let statement = r#"assert!(cfg!(feature = "enabled") && !cfg!(feature = "disabled"))"#;
+    let tests = ["first", "second", "third"].map(|name| format_client_test(name, statement)).concat();
+    project.write_file("src/lib.rs", format!("#[cfg(test)] mod tests {{ {tests} }}"));
+    let arguments = ["test", "--lib", "--no-default-features", "--features", "enabled"];
+    project.run_cargo(&arguments).assert_exit_code(0).assert_contains("3 passed");
+}
+
+#[test]
+fn a_test_that_cannot_run_in_the_simulation_build_fails() {
+    let project = Project::new("delegation-absent");
+    let tests = format_client_test("present", "()") + "#[cfg(not(relaysim))]" + &format_client_test("absent", "()");
+    project.write_file("tests/sim.rs", tests);
+    let arguments = ["test", "--test", "sim"];
+    let output = project.run_cargo(&arguments).assert_exit_code(101);
+    output.assert_contains("has no test `absent`").assert_contains("1 passed; 1 failed");
+
+    project.append_to_file("tests/sim.rs", "#[cfg(relaysim)] compile_error!(\"planted error\");");
+    let output = project.run_cargo(&arguments).assert_exit_code(101);
+    output.assert_contains("error: planted error").assert_contains("0 passed; 2 failed");
+}

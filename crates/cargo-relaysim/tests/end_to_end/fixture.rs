@@ -1,0 +1,150 @@
+//! Temporary cargo projects outside the repository.
+//!
+//! All projects share one target directory, the repository's locked versions and one set of rustflags, so their
+//! dependencies compile once. A test that changes the rustflags or tokio's features recompiles them.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// The rustflags in each project's `.cargo/config.toml`.
+pub const RUSTFLAGS: &str = "--cfg fixture_rustflag";
+
+pub fn get_repository_root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap()
+}
+
+/// Returns a manifest without dependencies.
+pub fn format_package(name: &str) -> String {
+    format!("[package]\nname = {name:?}\nversion = \"0.1.0\"\nedition = \"2024\"\n")
+}
+
+/// Returns a manifest that depends on relaysim and tokio. It ends inside `[dependencies]`.
+pub fn format_manifest(name: &str) -> String {
+    let relaysim_directory = get_repository_root().join("crates/relaysim");
+    format_package(name)
+        + &format!("[dev-dependencies]\nrelaysim.path = {relaysim_directory:?}\n")
+        + "[dependencies]\ntokio = { version = \"1\", features = [\"full\"] }\n"
+}
+
+/// Returns a test whose only client executes `statements`.
+pub fn format_client_test(name: &str, statements: &str) -> String {
+    format!(
+        "#[relaysim::test]\nfn {name}(sim: &mut relaysim::Sim) {{\n    \
+         sim.add_client(\"client\", async {{ {statements}; Ok::<(), std::io::Error>(()) }});\n}}\n"
+    )
+}
+
+/// A package in a temporary directory whose path contains a space.
+pub struct Project {
+    pub root: PathBuf,
+    _directory: TempDir,
+}
+
+impl Project {
+    /// Creates an empty library with the manifest of [`format_manifest`]. Each test uses its own `name`.
+    pub fn new(name: &str) -> Self {
+        let directory = TempDir::with_prefix("relaysim fixture ").unwrap();
+        let project = Self { root: directory.path().canonicalize().unwrap().join(name), _directory: directory };
+        project.write_file("Cargo.toml", format_manifest(name)).write_file("src/lib.rs", "");
+        project.write_file("Cargo.lock", fs::read(get_repository_root().join("Cargo.lock")).unwrap());
+        // Link-time optimization would compile the dependencies again for each project.
+        let config = format!("build.rustflags = {RUSTFLAGS:?}\nprofile.relaysim.lto = false\n");
+        project.write_file(".cargo/config.toml", config);
+        project
+    }
+
+    /// Writes the file at `path`, relative to the root. One leading `..` stays inside the temporary directory.
+    pub fn write_file(&self, path: &str, contents: impl AsRef<[u8]>) -> &Self {
+        let path = self.root.join(path);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, contents).unwrap();
+        self
+    }
+
+    pub fn append_to_file(&self, path: &str, text: &str) -> &Self {
+        self.write_file(path, self.read_file(path) + text)
+    }
+
+    pub fn read_file(&self, path: &str) -> String {
+        fs::read_to_string(self.root.join(path)).unwrap()
+    }
+
+    /// Returns a command in the project's root with the shared target directory.
+    pub fn create_command(&self, program: &str, arguments: &[&str]) -> Command {
+        let mut command = Command::new(program);
+        command.args(arguments).current_dir(&self.root);
+        command.env("CARGO_TARGET_DIR", Path::new(env!("CARGO_TARGET_TMPDIR")).join("fixture target"));
+        command.env("CARGO_TERM_COLOR", "never").env_remove("RUSTFLAGS").env_remove("CARGO_ENCODED_RUSTFLAGS");
+        command
+    }
+
+    /// Returns the command `cargo relaysim ARGUMENTS`.
+    pub fn create_relaysim_command(&self, arguments: &[&str]) -> Command {
+        self.create_command(env!("CARGO_BIN_EXE_cargo-relaysim"), &[&["relaysim"], arguments].concat())
+    }
+
+    pub fn run_relaysim(&self, arguments: &[&str]) -> CommandOutput {
+        run_command(&mut self.create_relaysim_command(arguments))
+    }
+
+    /// Runs `cargo relaysim run --message-format json ARGUMENTS`.
+    pub fn run_campaign(&self, arguments: &[&str]) -> CommandOutput {
+        self.run_relaysim(&[&["run", "--message-format", "json"], arguments].concat())
+    }
+
+    pub fn run_cargo(&self, arguments: &[&str]) -> CommandOutput {
+        run_command(&mut self.create_command(env!("CARGO"), arguments))
+    }
+}
+
+pub fn run_command(command: &mut Command) -> CommandOutput {
+    let output = command.output().unwrap_or_else(|error| panic!("cannot run {command:?}: {error}"));
+    CommandOutput {
+        exit_code: output.status.code(),
+        stdout: String::from_utf8_lossy(&output.stdout).into_owned(),
+        stderr: String::from_utf8_lossy(&output.stderr).into_owned(),
+    }
+}
+
+pub struct CommandOutput {
+    pub exit_code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl CommandOutput {
+    #[track_caller]
+    pub fn assert_exit_code(self, expected: i32) -> Self {
+        assert_eq!(self.exit_code, Some(expected), "\n{}\n{}", self.stdout, self.stderr);
+        self
+    }
+
+    /// Asserts that stdout or stderr contains `expected`.
+    #[track_caller]
+    pub fn assert_contains(self, expected: &str) -> Self {
+        let text = format!("{}\n{}", self.stdout, self.stderr);
+        assert!(text.contains(expected), "the output lacks {expected:?}:\n{text}");
+        self
+    }
+
+    /// Returns the verdict lines of JSON output, sorted by seed.
+    pub fn parse_verdicts(&self) -> Vec<Value> {
+        let messages = self.stdout.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let mut verdicts: Vec<_> = messages.filter(|message| message["type"] == "verdict").collect();
+        verdicts.sort_by_key(|verdict| verdict["seed"].as_u64());
+        verdicts
+    }
+
+    /// Asserts that a campaign succeeded with `expected_count` verdicts.
+    #[track_caller]
+    pub fn assert_passed(self, expected_count: usize) -> Self {
+        let output = self.assert_exit_code(0);
+        let statuses: Vec<_> = output.parse_verdicts().iter().map(|verdict| verdict["status"].clone()).collect();
+        assert_eq!(statuses, vec!["passed"; expected_count]);
+        output
+    }
+}

@@ -1,0 +1,8 @@
+//! Tests of the built programs on temporary cargo projects. Add a module per topic.
+
+mod delegation;
+mod fixture;
+mod init;
+mod interface;
+mod shadow_build;
+mod workspace_layouts;
