@@ -82,5 +82,8 @@ fn list_tests(cargo: &Cargo, path: &Path) -> Result<Vec<String>, BuildError> {
     if !output.status.success() {
         return Err(create_error(format!("{}: {}", output.status, String::from_utf8_lossy(&output.stderr).trim())));
     }
-    serde_json::from_slice(&output.stdout).map_err(|error| create_error(error.to_string()))
+    // A constructor can print before the list.
+    let stdout = String::from_utf8_lossy(&output.stdout);
+    serde_json::from_str(stdout.lines().next_back().unwrap_or_default())
+        .map_err(|error| create_error(error.to_string()))
 }

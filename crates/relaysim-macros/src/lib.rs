@@ -14,6 +14,16 @@ pub fn test(arguments: proc_macro::TokenStream, item: proc_macro::TokenStream) -
     expand_test(arguments.into(), item.into()).unwrap_or_else(Error::into_compile_error).into()
 }
 
+/// Expands to an array of the names of the calling crate's enabled cargo features.
+#[doc(hidden)]
+#[proc_macro]
+pub fn list_enabled_features(_: proc_macro::TokenStream) -> proc_macro::TokenStream {
+    // A macro runs inside rustc, to which cargo passes `--cfg feature="NAME"`. Only build scripts get a variable.
+    let features = std::env::args_os()
+        .filter_map(|argument| Some(argument.to_str()?.strip_prefix("feature=\"")?.strip_suffix('"')?.to_owned()));
+    quote! { [#(#features),*] }.into()
+}
+
 fn expand_test(arguments: TokenStream, item: TokenStream) -> syn::Result<TokenStream> {
     let mut function: ItemFn = syn::parse2(item)?;
     validate_test(&arguments, &function)?;

@@ -25,6 +25,8 @@ pub struct TestLocation {
     pub package_name: &'static str,
     /// The value of `CARGO_CRATE_NAME`.
     pub crate_name: &'static str,
+    /// The package's enabled features.
+    pub features: &'static [&'static str],
     /// The test's path without the crate name.
     pub test_name: &'static str,
 }
@@ -85,6 +87,8 @@ fn select_targets(location: TestLocation) -> Result<BuildOptions, Box<dyn Error>
     let mut options = BuildOptions {
         manifest_path: Some(Path::new(location.manifest_directory).join("Cargo.toml")),
         packages: vec![location.package_name.into()],
+        features: location.features.iter().filter(|&&name| name != "default").map(ToString::to_string).collect(),
+        no_default_features: !location.features.contains(&"default"),
         ..BuildOptions::default()
     };
     let members = read_workspace(options.manifest_path.as_deref())?.packages.into_iter();

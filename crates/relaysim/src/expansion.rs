@@ -1,7 +1,10 @@
 //! What `#[relaysim::test]` expands to. This crate evaluates `cfg(relaysim)`, so users need not declare that cfg.
 
 #[cfg(not(relaysim))]
-pub use crate::delegate::{TestLocation, delegate_test};
+pub use {
+    crate::delegate::{TestLocation, delegate_test},
+    relaysim_macros::list_enabled_features,
+};
 #[cfg(relaysim)]
 pub use {crate::harness::registry::TestEntry, inventory};
 
@@ -33,6 +36,7 @@ macro_rules! __define_test {
             manifest_directory: env!("CARGO_MANIFEST_DIR"),
             package_name: env!("CARGO_PKG_NAME"),
             crate_name: env!("CARGO_CRATE_NAME"),
+            features: &$crate::__private::list_enabled_features!(),
             test_name: $crate::__private::strip_crate_name(concat!(module_path!(), "::", stringify!($set_up))),
         });
     };
