@@ -40,9 +40,11 @@ pub enum BuildError {
     #[error("the dependency graph has several copies of `{name}` ({packages}); unify them with a [patch] entry")]
     DuplicatePackage { name: &'static str, packages: String },
     #[error(
-        "the facade did not replace `{name}`: the dependency graph still contains {package}; cargo cannot patch a path \
-         dependency, so depend on a version and select the path with [patch.crates-io]"
+        "the facade cannot replace `{name}`, because `{dependent}` has a path dependency on it; depend on a version, \
+         and select the path with [patch.crates-io]"
     )]
+    PathDependency { name: &'static str, dependent: String },
+    #[error("the facade did not replace `{name}`: the dependency graph still contains {package}")]
     IneffectivePatch { name: &'static str, package: String },
     #[error("cannot list the tests of {path}: {reason}")]
     ListTests { path: PathBuf, reason: String },

@@ -61,9 +61,17 @@ pub(crate) fn generate_patches(graph: &Metadata, directory: &Path) -> Result<Vec
             continue;
         };
         let directory = generate_packages(original, require_package(graph, facade.source_package)?, core, directory)?;
-        let dependencies = graph.packages.iter().flat_map(|package| &package.dependencies);
-        let source_urls = dependencies.filter(|entry| entry.name == facade.crate_name).filter_map(get_source_url);
-        patches.push(Patch { facade, directory, source_urls: source_urls.map(String::from).collect() });
+        let mut source_urls = BTreeSet::new();
+        for node in graph.resolve.iter().flat_map(|resolve| &resolve.nodes) {
+            let dependent = &graph[&node.id];
+            let declarations = dependent.dependencies.iter().filter(|dependency| dependency.name == facade.crate_name);
+            for dependency in declarations.filter(|_| node.dependencies.contains(&original.id)) {
+                let create_error =
+                    || BuildError::PathDependency { name: facade.crate_name, dependent: dependent.name.to_string() };
+                source_urls.insert(get_source_url(dependency).ok_or_else(create_error)?.to_owned());
+            }
+        }
+        patches.push(Patch { facade, directory, source_urls });
     }
     Ok(patches)
 }
@@ -146,6 +154,9 @@ fn generate_packages(original: &Package, source: &Package, core: &Package, root:
     facade.write_build_script(&version_cfgs)?;
 
     let mut replacement = GeneratedPackage::new(&parent, name.to_string(), original);
+    for feature in original.features.keys() {
+        replacement.features.insert(feature.clone(), vec![format!("facade/{feature}"), format!("host/{feature}")]);
+    }
     replacement.forward_to(&["target", "cfg(relaysim)", "dependencies", "facade"], &facade);
     replacement.forward_to(&["target", "cfg(not(relaysim))", "dependencies", "host"], &host);
     let directory = replacement.directory.clone();

@@ -105,5 +105,5 @@ fn build_fails_if_the_patch_is_ineffective() {
     project.write_file("Cargo.toml", manifest);
     project.run_campaign(ONE_SEED).assert_exit_code(2).assert_contains("several copies of `tokio`");
     project.append_to_file("Cargo.toml", "[patch.crates-io]\ntokio.path = \"../tokio\"");
-    project.run_campaign(ONE_SEED).assert_exit_code(2).assert_contains("the facade did not replace `tokio`");
+    project.run_campaign(ONE_SEED).assert_exit_code(2).assert_contains("the facade cannot replace `tokio`");
 }
