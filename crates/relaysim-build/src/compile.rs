@@ -3,33 +3,13 @@
 use std::fs;
 use std::path::Path;
 
-use cargo_metadata::{Message, Metadata, Package};
+use cargo_metadata::{Message, Package};
 use relaysim_format::protocol::LIST_ARGUMENT;
 
 use crate::cargo::Cargo;
 use crate::error::{BuildError, IoContext};
-use crate::filesystem::{read_or_empty, write_if_changed};
 use crate::profile::PROFILE_NAME;
 use crate::{BuildOptions, TestExecutable};
-
-/// Removes a member's artifacts if they were compiled from another workspace.
-///
-/// Cargo identifies a member by its path relative to the workspace root. With a shared `CARGO_TARGET_DIR` it would
-/// accept the newer artifacts of another checkout as fresh, and the campaign would test that checkout's code.
-pub(crate) fn clean_foreign_artifacts(cargo: &Cargo, workspace: &Metadata, config: &Path) -> Result<(), BuildError> {
-    for member in &workspace.packages {
-        let triple = &cargo.toolchain.target_triple;
-        let origin_file = cargo.output_directory.join(triple).join("origins").join(member.name.as_str());
-        let origin = read_or_empty(&origin_file)?;
-        if origin_file.exists() && origin != member.manifest_path {
-            let mut command = cargo.create_command("clean", member.manifest_path.as_std_path(), &[]);
-            command.args(["--quiet", "--profile", PROFILE_NAME, "--target", triple, "--package", &member.name]);
-            cargo.run_command(command.arg("--config").arg(config))?;
-        }
-        write_if_changed(&origin_file, member.manifest_path.as_str())?;
-    }
-    Ok(())
-}
 
 pub(crate) fn compile_tests(
     cargo: &Cargo,

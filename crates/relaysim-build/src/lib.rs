@@ -88,7 +88,6 @@ pub fn build_tests(options: &BuildOptions) -> Result<Build, BuildError> {
 
     let user_packages = workspace::list_user_packages(&original_graph, &patches);
     mirror.edit_manifest(workspace_root, |manifest| profile::add_profile(manifest, &user_packages))?;
-    compile::clean_foreign_artifacts(&cargo, &workspace, &patch_config)?;
     let executables = compile::compile_tests(&cargo, &packages, &patch_config)?;
     Ok(Build { workspace_root: workspace_root.to_owned(), executables, _lock: lock })
 }

@@ -8,6 +8,7 @@ use path_clean::PathClean;
 use toml::{Table, Value};
 
 use crate::error::{BuildError, IoContext};
+use crate::filesystem::hash_to_file_name;
 
 pub(crate) const MANIFEST_FILE: &str = "Cargo.toml";
 
@@ -52,6 +53,21 @@ pub(crate) fn rewrite_paths(manifest: &mut Table, directory: &Path, map_path: im
         if let Some(path) = resolve_path(directory, dependency) {
             dependency.insert("path".into(), map_path(path).display().to_string().into());
         }
+    }
+}
+
+/// Makes cargo recompile the package if its artifacts came from another directory.
+///
+/// Cargo identifies a member by its path relative to the workspace root. With a shared `CARGO_TARGET_DIR` it accepts the
+/// newer artifacts of another checkout as fresh, so a campaign would test that checkout's code. Lint levels are part of
+/// the fingerprint, and rustc ignores clippy's.
+pub(crate) fn add_directory_to_fingerprint(manifest: &mut Table, directory: &Path) {
+    let lint = format!("directory_{}", hash_to_file_name(directory));
+    if manifest.contains_key("workspace") {
+        get_or_insert_table(manifest, &["workspace", "lints", "clippy"]).insert(lint.clone(), "allow".into());
+    }
+    if manifest.contains_key("package") && !get_or_insert_table(manifest, &["lints"]).contains_key("workspace") {
+        get_or_insert_table(manifest, &["lints", "clippy"]).insert(lint, "allow".into());
     }
 }
 

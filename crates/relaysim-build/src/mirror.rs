@@ -49,6 +49,7 @@ impl Mirror {
                     // Ends cargo's search for a workspace root, which would continue above the mirror.
                     manifest::get_or_insert_table(&mut manifest, &["workspace"]);
                 }
+                manifest::add_directory_to_fingerprint(&mut manifest, directory);
                 mirror.write_manifest(directory, &manifest)?;
             }
             filesystem::link_missing_entries(directory, &destination, |entry| {
