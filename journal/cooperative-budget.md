@@ -16,7 +16,7 @@ found by a CPU watchdog, where it should be a `livelock` at the same event on ev
    hook before each poll. Sockets and timers use the core's budget.
 4. **One budget** (chosen). The overlay replaces tokio's `coop` module with one that charges the core's budget.
 
-Measured in process with tokio 1.55.1, fat LTO, 5,000,000 polls, tracing on. Times are nanoseconds per poll, as the
+Measured in process with tokio 1.55.1, fat LTO, 5,000,000 polls, hashing on. Times are nanoseconds per poll, as the
 median (range) of 9 alternating runs on a shared AMD EPYC VM with 32 cores and a load average of 48.
 
 | Option | `yield_now` loop | Two tasks exchanging over `mpsc` | False timeouts in 10,000 | Priority inversions in 10,000 |
@@ -43,7 +43,8 @@ it). It charges an operation when it makes progress, so a pending one costs a re
 
 Its cost is a wider dependency on private names: ten instead of three. A mismatch is a compile error, never a wrong
 run. The first version had one: `cooperative` became public in 1.47, but 1.43 already uses it privately, at the old
-module path. Testing only the oldest and newest version missed that. Compiled since: 1.38.2, 1.40.0, 1.41.1, 1.43.1,
+module path. The oldest and the newest version both compiled, so a check of only those misses it. The fix then broke
+1.38, whose own `ready!` macro conflicts with an import of std's. Versions compiled: 1.38.2, 1.40.0, 1.41.1, 1.43.1,
 1.44.2, 1.47.1, 1.51.0 and 1.55.1.
 
 ## Related faults

@@ -5,4 +5,5 @@ mod fixture;
 mod init;
 mod interface;
 mod shadow_build;
+mod tokio_facade;
 mod workspace_layouts;

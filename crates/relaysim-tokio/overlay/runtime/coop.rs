@@ -9,7 +9,7 @@ use relaysim_core::task as core_task;
 use std::cell::Cell;
 use std::future::Future;
 use std::pin::Pin;
-use std::task::{ready, Context, Poll};
+use std::task::{Context, Poll};
 
 pub use core_task::has_budget_remaining;
 pub(crate) use core_task::with_unconstrained_budget as with_unconstrained;
@@ -66,8 +66,8 @@ impl<F: Future> Future for Coop<F> {
 
     #[inline]
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<F::Output> {
-        ready!(poll_budget_available(cx));
-        let output = ready!(self.project().future.poll(cx));
+        std::task::ready!(poll_budget_available(cx));
+        let output = std::task::ready!(self.project().future.poll(cx));
         core_task::consume_budget();
         Poll::Ready(output)
     }

@@ -1,0 +1,63 @@
+//! The parts of the tokio facade that exist only in the shadow build: the overlay, and crates that depend on tokio.
+
+use std::fs;
+
+use crate::fixture::{Project, format_client_test, get_repository_root};
+
+const SEED_COUNT: usize = 4;
+
+/// Runs every test in `module_names`, which are modules of the facade's conformance suite.
+fn assert_conformance_tests_pass(project: &Project, module_names: &[&str]) {
+    let source_directory = get_repository_root().join("crates/relaysim-tokio/tests/conformance");
+    project.write_file("tests/sim/main.rs", include_str!("sources/tokio_facade.rs"));
+    let mut test_count = 0;
+    for name in module_names {
+        let source = fs::read_to_string(source_directory.join(format!("{name}.rs"))).unwrap();
+        test_count += source.matches("async fn ").count();
+        project.write_file(&format!("tests/sim/{name}.rs"), source);
+        project.append_to_file("tests/sim/main.rs", &format!("mod {name};\n"));
+    }
+    project.run_campaign(&["--seeds", &format!("0..{SEED_COUNT}")]).assert_passed(test_count * SEED_COUNT);
+}
+
+#[test]
+fn overlay_and_tokio_util_conform() {
+    let project = Project::new("conformance");
+    project.append_to_file("Cargo.toml", "tokio-util = { version = \"0.7\", features = [\"full\"] }\n");
+    project.append_to_file("Cargo.toml", "futures-util = { version = \"0.3\", features = [\"sink\"] }\n");
+    assert_conformance_tests_pass(&project, &["overlay", "ecosystem"]);
+}
+
+#[test]
+fn overlay_conforms_with_the_oldest_supported_tokio() {
+    let project = Project::new("oldest_conformance");
+    let manifest = project.read_file("Cargo.toml").replace("version = \"1\"", "version = \"=1.38.2\"");
+    project.write_file("Cargo.toml", manifest).run_cargo(&["update", "tokio"]).assert_exit_code(0);
+    assert!(project.read_file("Cargo.lock").contains("name = \"tokio\"\nversion = \"1.38.2\""));
+    assert_conformance_tests_pass(&project, &["overlay"]);
+}
+
+#[test]
+fn reexported_items_end_the_run_by_name_at_the_calling_line() {
+    let cases = [
+        ("real_file", "_ = tokio::fs::read(\"absent.txt\").await"),
+        ("real_process", "_ = tokio::process::Command::new(\"./absent\").status().await"),
+        ("real_socket", "_ = tokio::net::UnixStream::pair()"),
+        ("unsupported", "let lock = tokio::sync::Mutex::new(()); _ = [lock.blocking_lock(), lock.blocking_lock()]"),
+        (
+            "livelock",
+            "let (_, mut receiver) = tokio::sync::mpsc::channel::<()>(1); \
+             tokio::spawn(async move { while receiver.recv().await.is_none() {} }).await?",
+        ),
+    ];
+    let project = Project::new("reexports");
+    let source = cases.map(|(kind, statements)| format_client_test(kind, statements)).concat();
+    project.write_file("tests/sim.rs", &source);
+    let verdicts = project.run_campaign(&["--seeds", "0..1"]).assert_exit_code(1).parse_verdicts();
+    for (kind, statements) in cases {
+        let verdict = verdicts.iter().find(|verdict| verdict["test"] == kind).unwrap();
+        let line_number = source.lines().position(|line| line.contains(statements)).unwrap() + 1;
+        assert_eq!(verdict["kind"], kind);
+        assert_eq!(verdict["location"], format!("tests/sim.rs:{line_number}"), "{kind}");
+    }
+}
