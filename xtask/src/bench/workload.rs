@@ -76,10 +76,11 @@ impl Workload {
         }
     }
 
-    /// Returns the allocator with which a peer is faster (journal/benchmark-harness.md). relaysim has its own.
+    /// Returns a peer's faster allocator, where they differ (journal/benchmark-harness.md). relaysim has its own.
     pub fn get_best_allocator(self, backend: Backend) -> Option<Allocator> {
         match (self, backend) {
             (_, Backend::Relaysim) => None,
+            (Nightly | Tcp, Backend::Madsim) | (Timers, Backend::Bach) => Some(Allocator::Mimalloc),
             (_, Backend::Madsim | Backend::Bach) => Some(Allocator::System),
             (_, Backend::TurmoilNet | Backend::Turmoil) => Some(Allocator::Mimalloc),
         }
