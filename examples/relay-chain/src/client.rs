@@ -1,6 +1,6 @@
 //! A client: receives sessions through chains of relays, and reconnects with exponential backoff.
 
-use crate::connection::ConnectionError;
+use crate::connection::{ConnectionError, Event, Inbox};
 use crate::endpoint::Endpoint;
 use crate::media::{Frame, SessionId};
 use crate::subscriber::Subscriber;
@@ -106,17 +106,19 @@ impl Session {
         let first_hop = route.remove(0);
         let SessionConfig { session_id, frame_rate, .. } = self.config;
         let subscription = Subscription { session_id, start_sequence: self.next_sequence, frame_rate, route };
-        let mut subscriber = Subscriber::connect(self.endpoint.clone(), first_hop, subscription).await?;
+        let mut inbox = Inbox::new();
+        let mut subscriber = Subscriber::connect(self.endpoint.clone(), first_hop, subscription, &mut inbox).await?;
         let mut keepalive_interval = interval(KEEPALIVE_INTERVAL);
         keepalive_interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             tokio::select! {
-                frame = subscriber.receive_frame() => {
-                    let frame = frame?;
-                    self.next_sequence = self.next_sequence.max(frame.sequence.saturating_add(1));
-                    self.backoff = MIN_BACKOFF;
-                    if self.frames.send(frame).await.is_err() {
-                        return Ok(());
+                event = inbox.receive_event(subscriber.idle_deadline) => {
+                    if let Event::Frame(frame) = event? && subscriber.acknowledge_frame(frame.sequence) {
+                        self.next_sequence = self.next_sequence.max(frame.sequence.saturating_add(1));
+                        self.backoff = MIN_BACKOFF;
+                        if self.frames.send(frame).await.is_err() {
+                            return Ok(());
+                        }
                     }
                 }
                 _ = keepalive_interval.tick() => subscriber.send_keepalive(),

@@ -1,20 +1,15 @@
-//! What both sides of a hop share: its identity, timeouts and errors.
+//! What both sides of a hop share: its identity, its timeouts, and the inbox of the task that owns it.
 
+use crate::media::Frame;
 use crate::wire::ConnectionId;
-use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
 
 /// The time to wait for an acknowledgement after each transmission of a frame or a subscription.
-pub const RETRANSMIT_TIMEOUTS: [Duration; 5] = [
-    Duration::from_millis(200),
-    Duration::from_millis(400),
-    Duration::from_millis(800),
-    Duration::from_secs(1),
-    Duration::from_secs(1),
-];
+pub const RETRANSMIT_TIMEOUTS: &[Duration] =
+    &[Duration::from_millis(200), Duration::from_millis(400), Duration::from_millis(800), Duration::from_secs(1)];
 
 /// A subscriber closes after this time without a new frame, and a publisher after this time without a keepalive.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,48 +26,36 @@ pub struct ConnectionKey {
 pub enum ConnectionError {
     #[error("closed by the peer")]
     ClosedByPeer,
-    #[error("no acknowledgement after {} transmissions", RETRANSMIT_TIMEOUTS.len())]
-    Unacknowledged,
-    #[error("idle for {IDLE_TIMEOUT:?}")]
-    IdleTimeout,
+    #[error("timed out")]
+    TimedOut,
 }
 
-/// The inboxes of the open connections that receive messages of type `M`.
-pub struct ConnectionTable<M> {
-    inboxes: Mutex<HashMap<ConnectionKey, mpsc::Sender<M>>>,
+/// What the endpoint reports to the task that owns a connection.
+pub enum Event {
+    Accepted,
+    Frame(Frame),
+    Keepalive,
+    Closed,
 }
 
-impl<M> ConnectionTable<M> {
+/// The events of all connections of one session on this host.
+pub struct Inbox {
+    pub sender: mpsc::Sender<Event>,
+    receiver: mpsc::Receiver<Event>,
+}
+
+impl Inbox {
     pub fn new() -> Self {
-        Self { inboxes: Mutex::default() }
-    }
-
-    pub fn insert(&self, key: ConnectionKey) -> mpsc::Receiver<M> {
         let (sender, receiver) = mpsc::channel(INBOX_CAPACITY);
-        self.lock_inboxes().insert(key, sender);
-        receiver
+        Self { sender, receiver }
     }
 
-    pub fn remove(&self, key: ConnectionKey) {
-        self.lock_inboxes().remove(&key);
-    }
-
-    pub fn contains(&self, key: ConnectionKey) -> bool {
-        self.lock_inboxes().contains_key(&key)
-    }
-
-    /// Queues `message` for the connection, or returns it if `key` is unknown.
-    pub fn deliver_message(&self, key: ConnectionKey, message: M) -> Result<(), M> {
-        let inboxes = self.lock_inboxes();
-        let Some(inbox) = inboxes.get(&key) else { return Err(message) };
-        // One slow connection must not block the socket, so overflow is treated as packet loss.
-        if inbox.try_send(message).is_err() {
-            tracing::debug!(?key, "inbox full, message dropped");
+    /// Returns the next event, or an error if that is [`Event::Closed`] or `deadline` passes. Cancel safe.
+    pub async fn receive_event(&mut self, deadline: Instant) -> Result<Event, ConnectionError> {
+        match timeout_at(deadline, self.receiver.recv()).await {
+            Ok(Some(Event::Closed) | None) => Err(ConnectionError::ClosedByPeer),
+            Ok(Some(event)) => Ok(event),
+            Err(_) => Err(ConnectionError::TimedOut),
         }
-        Ok(())
-    }
-
-    fn lock_inboxes(&self) -> MutexGuard<'_, HashMap<ConnectionKey, mpsc::Sender<M>>> {
-        self.inboxes.lock().expect("the connection table mutex is poisoned")
     }
 }

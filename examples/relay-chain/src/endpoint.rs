@@ -1,20 +1,29 @@
 //! One UDP socket, multiplexed between connections.
 
-use crate::connection::{ConnectionKey, ConnectionTable};
-use crate::wire::{self, ConnectionId, Message, PublisherMessage, SubscriberMessage, Subscription};
+use crate::connection::{ConnectionKey, Event};
+use crate::wire::{self, ConnectionId, Message, Subscription};
+use parking_lot::Mutex;
+use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::net::UdpSocket;
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
 use tracing::debug;
+
+/// The inbox of each open connection.
+type ConnectionTable = Mutex<HashMap<ConnectionKey, mpsc::Sender<Event>>>;
 
 pub struct Endpoint {
     socket: UdpSocket,
     pub local_address: SocketAddr,
     next_connection_id: AtomicU64,
-    pub publishers: ConnectionTable<SubscriberMessage>,
-    pub subscribers: ConnectionTable<PublisherMessage>,
+    pub publishers: ConnectionTable,
+    pub subscribers: ConnectionTable,
+    /// The retransmit task of each unacknowledged frame, by connection and sequence number.
+    pub retransmit_tasks: Mutex<HashMap<(ConnectionKey, u64), AbortHandle>>,
 }
 
 impl Endpoint {
@@ -27,8 +36,9 @@ impl Endpoint {
             local_address: socket.local_addr()?,
             socket,
             next_connection_id: AtomicU64::new(first_connection_id),
-            publishers: ConnectionTable::new(),
-            subscribers: ConnectionTable::new(),
+            publishers: Mutex::default(),
+            subscribers: Mutex::default(),
+            retransmit_tasks: Mutex::default(),
         }))
     }
 
@@ -36,8 +46,8 @@ impl Endpoint {
         ConnectionId(self.next_connection_id.fetch_add(1, Ordering::Relaxed))
     }
 
-    pub fn send_message(&self, key: ConnectionKey, message: impl Into<Message>) {
-        self.send_datagram(key.peer, &wire::encode_message(key.id, &message.into()));
+    pub fn send_message(&self, key: ConnectionKey, message: &Message) {
+        self.send_datagram(key.peer, &wire::encode_message(key.id, message));
     }
 
     /// Sends without waiting. A full send buffer or an unreachable peer is treated as packet loss.
@@ -63,22 +73,39 @@ impl Endpoint {
                     continue;
                 }
             };
-            // A message for an unknown connection is answered by closing that connection at the peer.
             match message {
-                Message::Subscribe(subscription) if self.publishers.contains(key) => {
+                Message::Subscribe(subscription) if self.publishers.lock().contains_key(&key) => {
                     debug!(session_id = %subscription.session_id, ?key, "duplicate subscription");
-                    self.send_message(key, PublisherMessage::Accept);
+                    self.send_message(key, &Message::Accept);
                 }
                 Message::Subscribe(subscription) => on_subscription(key, subscription),
-                Message::FromSubscriber(message) => match self.publishers.deliver_message(key, message) {
-                    Ok(()) | Err(SubscriberMessage::Unsubscribe) => {}
-                    Err(_) => self.send_message(key, PublisherMessage::Reset),
-                },
-                Message::FromPublisher(message) => match self.subscribers.deliver_message(key, message) {
-                    Ok(()) | Err(PublisherMessage::Reset) => {}
-                    Err(_) => self.send_message(key, SubscriberMessage::Unsubscribe),
-                },
+                Message::Ack { sequence } => {
+                    if let Some(task) = self.retransmit_tasks.lock().remove(&(key, sequence)) {
+                        task.abort();
+                    }
+                }
+                Message::Keepalive => self.deliver_event(&self.publishers, key, Event::Keepalive, Some(Message::Reset)),
+                Message::Unsubscribe => self.deliver_event(&self.publishers, key, Event::Closed, None),
+                Message::Accept => {
+                    self.deliver_event(&self.subscribers, key, Event::Accepted, Some(Message::Unsubscribe))
+                }
+                Message::Frame(frame) => {
+                    self.deliver_event(&self.subscribers, key, Event::Frame(frame), Some(Message::Unsubscribe))
+                }
+                Message::Reset => self.deliver_event(&self.subscribers, key, Event::Closed, None),
             }
+        }
+    }
+
+    /// Queues `event` for its connection. If `key` is unknown, sends `rejection`, which closes it at the peer.
+    fn deliver_event(&self, table: &ConnectionTable, key: ConnectionKey, event: Event, rejection: Option<Message>) {
+        if let Some(inbox) = table.lock().get(&key) {
+            // One slow session must not block the socket, so overflow is treated as packet loss.
+            if let Err(error) = inbox.try_send(event) {
+                debug!(?key, %error, "event dropped");
+            }
+        } else if let Some(rejection) = rejection {
+            self.send_message(key, &rejection);
         }
     }
 }

@@ -1,86 +1,56 @@
 //! The upstream side of a hop: sends frames, and retransmits each until it is acknowledged.
 
-use crate::connection::{ConnectionError, ConnectionKey, IDLE_TIMEOUT, RETRANSMIT_TIMEOUTS};
+use crate::connection::{ConnectionKey, IDLE_TIMEOUT, Inbox, RETRANSMIT_TIMEOUTS};
 use crate::endpoint::Endpoint;
 use crate::media::Frame;
-use crate::wire::{self, PublisherMessage, SubscriberMessage};
-use futures_util::future::BoxFuture;
-use futures_util::stream::{FuturesUnordered, StreamExt};
-use std::collections::HashMap;
-use std::pin::Pin;
+use crate::wire::{self, Message};
 use std::sync::Arc;
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 /// Dropping a publisher closes the connection.
 pub struct Publisher {
     endpoint: Arc<Endpoint>,
     key: ConnectionKey,
-    inbox: mpsc::Receiver<SubscriberMessage>,
-    /// One future for each unacknowledged frame.
-    transmissions: FuturesUnordered<BoxFuture<'static, Result<(), ConnectionError>>>,
-    /// Completes the transmission of a frame, by sequence number.
-    ack_senders: HashMap<u64, oneshot::Sender<()>>,
-    idle_timer: Pin<Box<Sleep>>,
+    pub idle_deadline: Instant,
 }
 
 impl Publisher {
-    pub fn accept(endpoint: Arc<Endpoint>, key: ConnectionKey) -> Self {
-        let inbox = endpoint.publishers.insert(key);
-        endpoint.send_message(key, PublisherMessage::Accept);
-        Self {
-            endpoint,
-            key,
-            inbox,
-            transmissions: FuturesUnordered::new(),
-            ack_senders: HashMap::new(),
-            idle_timer: Box::pin(sleep(IDLE_TIMEOUT)),
-        }
+    pub fn accept(endpoint: Arc<Endpoint>, key: ConnectionKey, inbox: &Inbox) -> Self {
+        endpoint.publishers.lock().insert(key, inbox.sender.clone());
+        endpoint.send_message(key, &Message::Accept);
+        Self { endpoint, key, idle_deadline: Instant::now() + IDLE_TIMEOUT }
     }
 
-    /// Queues `frame` for transmission by [`Self::receive_keepalive`].
-    pub fn queue_frame(&mut self, frame: Frame) {
-        let (ack_sender, mut ack_receiver) = oneshot::channel();
-        self.ack_senders.insert(frame.sequence, ack_sender);
-        let datagram = wire::encode_message(self.key.id, &PublisherMessage::Frame(frame).into());
-        let (endpoint, peer) = (self.endpoint.clone(), self.key.peer);
-        self.transmissions.push(Box::pin(async move {
-            for retransmit_timeout in RETRANSMIT_TIMEOUTS.iter() {
-                endpoint.send_datagram(peer, &datagram);
-                if timeout(*retransmit_timeout, &mut ack_receiver).await.is_ok() {
-                    return Ok(());
-                }
-            }
-            Err(ConnectionError::Unacknowledged)
-        }));
+    pub fn record_keepalive(&mut self) {
+        self.idle_deadline = Instant::now() + IDLE_TIMEOUT;
     }
 
-    /// Drives the transmissions until the next keepalive arrives. Cancel safe.
-    pub async fn receive_keepalive(&mut self) -> Result<(), ConnectionError> {
-        loop {
-            tokio::select! {
-                message = self.inbox.recv() => match message {
-                    Some(SubscriberMessage::Ack { sequence }) => {
-                        if let Some(ack_sender) = self.ack_senders.remove(&sequence) {
-                            let _ = ack_sender.send(());
-                        }
-                    }
-                    Some(SubscriberMessage::Keepalive) => {
-                        self.idle_timer.as_mut().reset(Instant::now() + IDLE_TIMEOUT);
-                        return Ok(());
-                    }
-                    Some(SubscriberMessage::Unsubscribe) | None => return Err(ConnectionError::ClosedByPeer),
-                },
-                Some(result) = self.transmissions.next() => result?,
-                () = &mut self.idle_timer => return Err(ConnectionError::IdleTimeout),
-            }
-        }
+    /// Sends `frame` and starts its retransmit task, which the endpoint aborts when the acknowledgement arrives.
+    pub fn send_frame(&self, frame: Frame) {
+        let (key, sequence) = (self.key, frame.sequence);
+        let datagram = wire::encode_message(key.id, &Message::Frame(frame));
+        // Locked before the send, so that the acknowledgement cannot be processed before the insertion.
+        let mut retransmit_tasks = self.endpoint.retransmit_tasks.lock();
+        self.endpoint.send_datagram(key.peer, &datagram);
+        let task = tokio::spawn(retransmit_frame(self.endpoint.clone(), key, sequence, datagram));
+        retransmit_tasks.insert((key, sequence), task.abort_handle());
     }
+}
+
+async fn retransmit_frame(endpoint: Arc<Endpoint>, key: ConnectionKey, sequence: u64, datagram: Vec<u8>) {
+    for &retransmit_timeout in RETRANSMIT_TIMEOUTS {
+        sleep(retransmit_timeout).await;
+        if !endpoint.publishers.lock().contains_key(&key) {
+            break;
+        }
+        endpoint.send_datagram(key.peer, &datagram);
+    }
+    endpoint.retransmit_tasks.lock().remove(&(key, sequence));
 }
 
 impl Drop for Publisher {
     fn drop(&mut self) {
-        self.endpoint.publishers.remove(self.key);
-        self.endpoint.send_message(self.key, PublisherMessage::Reset);
+        self.endpoint.publishers.lock().remove(&self.key);
+        self.endpoint.send_message(self.key, &Message::Reset);
     }
 }

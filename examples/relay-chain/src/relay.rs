@@ -1,6 +1,6 @@
 //! A relay: subscribes to the next hop on behalf of each subscriber, and forwards frames and keepalives.
 
-use crate::connection::ConnectionError;
+use crate::connection::{ConnectionError, Event, Inbox};
 use crate::endpoint::Endpoint;
 use crate::publisher::Publisher;
 use crate::subscriber::Subscriber;
@@ -64,9 +64,10 @@ impl Relay {
             }
             let next_hop = subscription.route.remove(0);
             let endpoint = self.endpoint.clone();
-            let downstream = Publisher::accept(endpoint.clone(), key);
+            let inbox = Inbox::new();
+            let downstream = Publisher::accept(endpoint.clone(), key, &inbox);
             tokio::spawn(async move {
-                let Err(error) = forward_session(endpoint, downstream, next_hop, subscription).await;
+                let Err(error) = forward_session(endpoint, inbox, downstream, next_hop, subscription).await;
                 debug!(%session_id, ?key, %error, "session closed");
             });
         };
@@ -76,18 +77,20 @@ impl Relay {
 
 async fn forward_session(
     endpoint: Arc<Endpoint>,
+    mut inbox: Inbox,
     mut downstream: Publisher,
     next_hop: SocketAddr,
     subscription: Subscription,
 ) -> Result<Infallible, ConnectionError> {
-    let mut upstream = Subscriber::connect(endpoint, next_hop, subscription).await?;
+    let mut upstream = Subscriber::connect(endpoint, next_hop, subscription, &mut inbox).await?;
     loop {
-        tokio::select! {
-            frame = upstream.receive_frame() => downstream.queue_frame(frame?),
-            keepalive = downstream.receive_keepalive() => {
-                keepalive?;
+        match inbox.receive_event(upstream.idle_deadline.min(downstream.idle_deadline)).await? {
+            Event::Frame(frame) if upstream.acknowledge_frame(frame.sequence) => downstream.send_frame(frame),
+            Event::Keepalive => {
+                downstream.record_keepalive();
                 upstream.send_keepalive();
             }
+            _ => {}
         }
     }
 }

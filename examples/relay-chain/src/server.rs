@@ -1,6 +1,6 @@
 //! A media server: streams synthetic frames to each subscriber.
 
-use crate::connection::ConnectionError;
+use crate::connection::{ConnectionError, Event, Inbox};
 use crate::endpoint::Endpoint;
 use crate::media::{FRAME_SIZES, Frame, generate_payload};
 use crate::publisher::Publisher;
@@ -38,10 +38,11 @@ impl Server {
     pub async fn run(self) -> io::Result<()> {
         info!(address = %self.local_addr(), "server started");
         let on_subscription = |key, subscription: Subscription| {
-            let publisher = Publisher::accept(self.endpoint.clone(), key);
+            let inbox = Inbox::new();
+            let publisher = Publisher::accept(self.endpoint.clone(), key, &inbox);
             let frame_size = self.frame_size;
             tokio::spawn(async move {
-                let Err(error) = stream_frames(publisher, &subscription, frame_size).await;
+                let Err(error) = stream_frames(inbox, publisher, &subscription, frame_size).await;
                 debug!(session_id = %subscription.session_id, ?key, %error, "session closed");
             });
         };
@@ -50,6 +51,7 @@ impl Server {
 }
 
 async fn stream_frames(
+    mut inbox: Inbox,
     mut publisher: Publisher,
     subscription: &Subscription,
     frame_size: usize,
@@ -61,10 +63,14 @@ async fn stream_frames(
         tokio::select! {
             _ = frame_interval.tick() => {
                 let payload = generate_payload(subscription.session_id, sequence, frame_size);
-                publisher.queue_frame(Frame { sequence, payload });
+                publisher.send_frame(Frame { sequence, payload });
                 sequence = sequence.wrapping_add(1);
             }
-            keepalive = publisher.receive_keepalive() => keepalive?,
+            event = inbox.receive_event(publisher.idle_deadline) => {
+                if let Event::Keepalive = event? {
+                    publisher.record_keepalive();
+                }
+            }
         }
     }
 }

@@ -1,23 +1,19 @@
-//! The downstream side of a hop: opens the connection, acknowledges frames and discards duplicates.
+//! The downstream side of a hop: opens the connection, acknowledges frames and detects duplicates.
 
-use crate::connection::{ConnectionError, ConnectionKey, IDLE_TIMEOUT, RETRANSMIT_TIMEOUTS};
+use crate::connection::{ConnectionError, ConnectionKey, Event, IDLE_TIMEOUT, Inbox, RETRANSMIT_TIMEOUTS};
 use crate::endpoint::Endpoint;
-use crate::media::Frame;
 use crate::replay_window::ReplayWindow;
-use crate::wire::{self, Message, PublisherMessage, SubscriberMessage, Subscription};
+use crate::wire::{self, Message, Subscription};
 use std::net::SocketAddr;
-use std::pin::Pin;
 use std::sync::Arc;
-use tokio::sync::mpsc;
-use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio::time::Instant;
 
 /// Dropping a subscriber closes the connection.
 pub struct Subscriber {
     endpoint: Arc<Endpoint>,
     key: ConnectionKey,
-    inbox: mpsc::Receiver<PublisherMessage>,
     replay_window: ReplayWindow,
-    idle_timer: Pin<Box<Sleep>>,
+    pub idle_deadline: Instant,
 }
 
 impl Subscriber {
@@ -26,59 +22,49 @@ impl Subscriber {
         endpoint: Arc<Endpoint>,
         peer: SocketAddr,
         subscription: Subscription,
+        inbox: &mut Inbox,
     ) -> Result<Self, ConnectionError> {
         let key = ConnectionKey { peer, id: endpoint.allocate_connection_id() };
         tracing::debug!(session_id = %subscription.session_id, ?key, "subscribing");
-        let mut subscriber = Self {
-            inbox: endpoint.subscribers.insert(key),
-            endpoint,
-            key,
-            replay_window: ReplayWindow::default(),
-            idle_timer: Box::pin(sleep(IDLE_TIMEOUT)),
-        };
+        endpoint.subscribers.lock().insert(key, inbox.sender.clone());
+        let idle_deadline = Instant::now() + IDLE_TIMEOUT;
+        let subscriber = Self { endpoint, key, replay_window: ReplayWindow::default(), idle_deadline };
         let datagram = wire::encode_message(key.id, &Message::Subscribe(subscription));
-        for retransmit_timeout in RETRANSMIT_TIMEOUTS.iter() {
+        for &retransmit_timeout in RETRANSMIT_TIMEOUTS {
             subscriber.endpoint.send_datagram(peer, &datagram);
-            match timeout(*retransmit_timeout, subscriber.inbox.recv()).await {
-                // A frame implies a lost or late `Accept`. It stays unacknowledged, so it is retransmitted.
-                Ok(Some(PublisherMessage::Accept | PublisherMessage::Frame(_))) => return Ok(subscriber),
-                Ok(Some(PublisherMessage::Reset) | None) => return Err(ConnectionError::ClosedByPeer),
-                Err(_) => {}
+            let deadline = Instant::now() + retransmit_timeout;
+            loop {
+                match inbox.receive_event(deadline).await {
+                    // A frame implies a lost or late `Accept`. It stays unacknowledged, so it is retransmitted.
+                    Ok(Event::Accepted | Event::Frame(_)) => return Ok(subscriber),
+                    Ok(_) => {}
+                    Err(ConnectionError::TimedOut) => break,
+                    Err(error) => return Err(error),
+                }
             }
         }
-        Err(ConnectionError::Unacknowledged)
+        Err(ConnectionError::TimedOut)
     }
 
     pub fn send_keepalive(&self) {
-        self.endpoint.send_message(self.key, SubscriberMessage::Keepalive);
+        self.endpoint.send_message(self.key, &Message::Keepalive);
     }
 
-    /// Returns the next frame that is not a duplicate. Cancel safe.
-    pub async fn receive_frame(&mut self) -> Result<Frame, ConnectionError> {
-        loop {
-            let message = tokio::select! {
-                message = self.inbox.recv() => message,
-                () = &mut self.idle_timer => return Err(ConnectionError::IdleTimeout),
-            };
-            match message {
-                Some(PublisherMessage::Frame(frame)) => {
-                    self.endpoint.send_message(self.key, SubscriberMessage::Ack { sequence: frame.sequence });
-                    // Duplicates are not activity: a delayed `Subscribe` can make the peer repeat the whole stream.
-                    if self.replay_window.insert(frame.sequence) {
-                        self.idle_timer.as_mut().reset(Instant::now() + IDLE_TIMEOUT);
-                        return Ok(frame);
-                    }
-                }
-                Some(PublisherMessage::Accept) => {}
-                Some(PublisherMessage::Reset) | None => return Err(ConnectionError::ClosedByPeer),
-            }
+    /// Acknowledges the frame with `sequence`. Returns false if it is a duplicate.
+    pub fn acknowledge_frame(&mut self, sequence: u64) -> bool {
+        self.endpoint.send_message(self.key, &Message::Ack { sequence });
+        let is_new = self.replay_window.insert(sequence);
+        // Duplicates are not activity: a delayed `Subscribe` can make the peer repeat the whole stream.
+        if is_new {
+            self.idle_deadline = Instant::now() + IDLE_TIMEOUT;
         }
+        is_new
     }
 }
 
 impl Drop for Subscriber {
     fn drop(&mut self) {
-        self.endpoint.subscribers.remove(self.key);
-        self.endpoint.send_message(self.key, SubscriberMessage::Unsubscribe);
+        self.endpoint.subscribers.lock().remove(&self.key);
+        self.endpoint.send_message(self.key, &Message::Unsubscribe);
     }
 }

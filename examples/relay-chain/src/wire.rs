@@ -33,36 +33,15 @@ pub struct Subscription {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Message {
-    /// Opens a connection.
+    // From the subscriber.
     Subscribe(Subscription),
-    FromSubscriber(SubscriberMessage),
-    FromPublisher(PublisherMessage),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum SubscriberMessage {
     Ack { sequence: u64 },
     Keepalive,
     Unsubscribe,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum PublisherMessage {
+    // From the publisher.
     Accept,
     Frame(Frame),
     Reset,
-}
-
-impl From<SubscriberMessage> for Message {
-    fn from(message: SubscriberMessage) -> Self {
-        Self::FromSubscriber(message)
-    }
-}
-
-impl From<PublisherMessage> for Message {
-    fn from(message: PublisherMessage) -> Self {
-        Self::FromPublisher(message)
-    }
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -79,7 +58,7 @@ pub enum DecodeError {
 
 pub fn encode_message(connection_id: ConnectionId, message: &Message) -> Vec<u8> {
     let payload_size = match message {
-        Message::FromPublisher(PublisherMessage::Frame(frame)) => frame.payload.len(),
+        Message::Frame(frame) => frame.payload.len(),
         _ => 0,
     };
     let mut datagram = Vec::with_capacity(HEADER_SIZE + payload_size);
@@ -89,19 +68,19 @@ pub fn encode_message(connection_id: ConnectionId, message: &Message) -> Vec<u8>
             datagram.put_u8(SUBSCRIBE);
             encode_subscription(&mut datagram, subscription);
         }
-        Message::FromSubscriber(SubscriberMessage::Ack { sequence }) => {
+        Message::Ack { sequence } => {
             datagram.put_u8(ACK);
             datagram.put_u64(*sequence);
         }
-        Message::FromSubscriber(SubscriberMessage::Keepalive) => datagram.put_u8(KEEPALIVE),
-        Message::FromSubscriber(SubscriberMessage::Unsubscribe) => datagram.put_u8(UNSUBSCRIBE),
-        Message::FromPublisher(PublisherMessage::Accept) => datagram.put_u8(ACCEPT),
-        Message::FromPublisher(PublisherMessage::Frame(frame)) => {
+        Message::Keepalive => datagram.put_u8(KEEPALIVE),
+        Message::Unsubscribe => datagram.put_u8(UNSUBSCRIBE),
+        Message::Accept => datagram.put_u8(ACCEPT),
+        Message::Frame(frame) => {
             datagram.put_u8(FRAME);
             datagram.put_u64(frame.sequence);
             datagram.put_slice(&frame.payload);
         }
-        Message::FromPublisher(PublisherMessage::Reset) => datagram.put_u8(RESET),
+        Message::Reset => datagram.put_u8(RESET),
     }
     datagram
 }
@@ -110,15 +89,15 @@ pub fn decode_message(mut datagram: &[u8]) -> Result<(ConnectionId, Message), De
     let connection_id = ConnectionId(datagram.try_get_u64()?);
     let message = match datagram.try_get_u8()? {
         SUBSCRIBE => Message::Subscribe(decode_subscription(datagram)?),
-        ACK => SubscriberMessage::Ack { sequence: datagram.try_get_u64()? }.into(),
-        KEEPALIVE => SubscriberMessage::Keepalive.into(),
-        UNSUBSCRIBE => SubscriberMessage::Unsubscribe.into(),
-        ACCEPT => PublisherMessage::Accept.into(),
+        ACK => Message::Ack { sequence: datagram.try_get_u64()? },
+        KEEPALIVE => Message::Keepalive,
+        UNSUBSCRIBE => Message::Unsubscribe,
+        ACCEPT => Message::Accept,
         FRAME => {
             let sequence = datagram.try_get_u64()?;
-            PublisherMessage::Frame(Frame { sequence, payload: Bytes::copy_from_slice(datagram) }).into()
+            Message::Frame(Frame { sequence, payload: Bytes::copy_from_slice(datagram) })
         }
-        RESET => PublisherMessage::Reset.into(),
+        RESET => Message::Reset,
         message_type => return Err(DecodeError::UnknownType(message_type)),
     };
     Ok((connection_id, message))
@@ -170,12 +149,12 @@ mod tests {
             Subscription { session_id: SessionId(3), start_sequence: 9, frame_rate: NonZeroU8::MAX, route };
         for message in [
             Message::Subscribe(subscription),
-            SubscriberMessage::Ack { sequence: 5 }.into(),
-            SubscriberMessage::Keepalive.into(),
-            SubscriberMessage::Unsubscribe.into(),
-            PublisherMessage::Accept.into(),
-            PublisherMessage::Frame(Frame { sequence: 5, payload: Bytes::from_static(b"media") }).into(),
-            PublisherMessage::Reset.into(),
+            Message::Ack { sequence: 5 },
+            Message::Keepalive,
+            Message::Unsubscribe,
+            Message::Accept,
+            Message::Frame(Frame { sequence: 5, payload: Bytes::from_static(b"media") }),
+            Message::Reset,
         ] {
             assert_eq!(decode_message(&encode_message(ConnectionId(7), &message)), Ok((ConnectionId(7), message)));
         }
@@ -183,7 +162,7 @@ mod tests {
 
     #[test]
     fn malformed_datagrams_are_rejected() {
-        let ack = encode_message(ConnectionId(7), &SubscriberMessage::Ack { sequence: 5 }.into());
+        let ack = encode_message(ConnectionId(7), &Message::Ack { sequence: 5 });
         for length in 0..ack.len() {
             assert!(matches!(decode_message(&ack[..length]), Err(DecodeError::Truncated(_))), "length {length}");
         }
