@@ -17,7 +17,7 @@ pub enum BuildError {
     Metadata(cargo_metadata::Error),
     #[error("cannot read cargo's configuration")]
     Config(#[from] cargo_config2::Error),
-    #[error("`cargo {subcommand}` failed ({status}); its diagnostics are above")]
+    #[error("the simulation build failed in `cargo {subcommand}` ({status}); its diagnostics are above")]
     Cargo { subcommand: String, status: ExitStatus },
     #[error("package `{name}` is not a workspace member; the members are: {members}")]
     UnknownPackage { name: String, members: String },

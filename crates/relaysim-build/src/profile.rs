@@ -21,6 +21,8 @@ pub(crate) fn add_profile(manifest: &mut Table, user_packages: &BTreeSet<&str>) 
     let defaults = toml! {
         inherits = "release"
         opt-level = 3
+        // Fat LTO with one codegen unit ran 0 to 18% faster, within noise, and tripled the rebuild time. Turn it on if
+        // it measurably shortens a long campaign. See journal/build-profile.md.
         lto = false
         codegen-units = 16
         panic = "unwind"
