@@ -60,11 +60,22 @@ fn interrupted_campaign_resumes_with_only_the_missing_seeds() {
     let project = create_project("campaign_resumption");
     for (signal, expected_exit_code) in [(Signal::KILL, None), (Signal::INT, Some(4))] {
         let directory_option = format!("--output-directory=output-{}", signal.as_raw());
-        let arguments = ["run", "sleeps", "--seeds=0..30", "--jobs=3", "--verify=0%", "--message-format=json", RUNNER_OPTION, &directory_option];
+        let arguments = [
+            "run",
+            "sleeps",
+            "--seeds=0..30",
+            "--jobs=3",
+            "--verify=0%",
+            "--message-format=json",
+            RUNNER_OPTION,
+            &directory_option,
+        ];
         write_runner(&project, "[ $seed -lt 10 ] || { while kill -0 $PPID; do sleep 0.05; done; exit; }");
-        let mut child = project.create_relaysim_command(&arguments).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        let mut child =
+            project.create_relaysim_command(&arguments).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
         let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
-        let mut reported: Vec<Value> = lines.by_ref().take(10).map(|line| serde_json::from_str(&line.unwrap()).unwrap()).collect();
+        let mut reported: Vec<Value> =
+            lines.by_ref().take(10).map(|line| serde_json::from_str(&line.unwrap()).unwrap()).collect();
         // After all three jobs block, no process of this command writes to the log again.
         while reported.len() == 10 && read_executed_seeds(&project).len() < 13 {
             std::thread::sleep(std::time::Duration::from_millis(10));
@@ -87,7 +98,11 @@ fn concurrent_commands_run_each_seed_once() {
     let project = create_project("campaign_concurrency");
     std::thread::scope(|scope| {
         for _ in 0..3 {
-            scope.spawn(|| project.run_campaign(&["sleeps", "--seeds=0..100", "--jobs=1", "--verify=0%", RUNNER_OPTION]).assert_passed(100));
+            scope.spawn(|| {
+                project
+                    .run_campaign(&["sleeps", "--seeds=0..100", "--jobs=1", "--verify=0%", RUNNER_OPTION])
+                    .assert_passed(100)
+            });
         }
     });
     assert_eq!(read_executed_seeds(&project), Vec::from_iter(0..100));
@@ -147,7 +162,8 @@ fn killed_attempts_are_retried_and_never_pass() {
 #[test]
 fn hang_needs_a_second_attempt() {
     let project = create_project("campaign_hang");
-    let output = project.run_campaign(&["hangs", "--seeds=18446744073709551615", "--hang-timeout=200ms", RUNNER_OPTION]);
+    let output =
+        project.run_campaign(&["hangs", "--seeds=18446744073709551615", "--hang-timeout=200ms", RUNNER_OPTION]);
     assert_eq!(get_field_values(&output.assert_exit_code(1), "kind"), ["hang"]);
     assert_eq!(read_executed_seeds(&project), [u64::MAX; 2]);
 }
