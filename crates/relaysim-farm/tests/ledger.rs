@@ -99,6 +99,7 @@ fn create_outcome(worker: &str) -> Outcome {
         fault_count: 0,
         unfired_fault_count: 0,
         wall_seconds: 0.5,
+        missing_guard_layers: Vec::new(),
         worker: worker.into(),
     }
 }
@@ -266,4 +267,12 @@ async fn ledger_of_a_newer_release_is_refused() {
     let pool = sqlx::SqlitePool::connect(path.to_str().unwrap()).await.unwrap();
     sqlx::query("UPDATE _sqlx_migrations SET version = 1000 WHERE version = 1").execute(&pool).await.unwrap();
     assert!(matches!(Ledger::open_sqlite(&path).await, Err(FarmError::Migration(_))));
+}
+
+#[tokio::test]
+async fn error_for_a_corrupt_ledger_names_the_cause() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "arbitrary text instead of a header").unwrap();
+    let message = Ledger::open_sqlite(file.path()).await.unwrap_err().to_string();
+    assert!(message.contains("not a database"), "{message}");
 }

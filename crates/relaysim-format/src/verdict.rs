@@ -39,6 +39,9 @@ pub struct Outcome {
     pub wall_seconds: f64,
     /// The name of the worker that executed it.
     pub worker: String,
+    /// The guard's kernel layers that the machine or the runner command refused.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missing_guard_layers: Vec<String>,
 }
 
 impl Outcome {
@@ -62,6 +65,7 @@ impl Outcome {
             unfired_fault_count: summary.unfired_fault_count.into(),
             wall_seconds: wall_time.as_secs_f64(),
             worker: worker.to_owned(),
+            missing_guard_layers: Vec::new(),
         })
     }
 

@@ -24,6 +24,8 @@ pub enum JsonLine<'a> {
         /// Whether an earlier command committed the verdict.
         resumed: bool,
         build_id: BuildId,
+        #[serde(skip_serializing_if = "<[String]>::is_empty")]
+        missing_guard_layers: &'a [String],
         #[serde(flatten)]
         failure: Option<&'a FailureCause>,
         #[serde(skip_serializing_if = "Option::is_none")]

@@ -95,6 +95,10 @@ async fn run_campaigns(
             exit_status = exit_status.max(ExitStatus::Usage);
             continue;
         }
+        if result.as_ref().is_err_and(anyhow::Error::is::<std::io::Error>) {
+            // Standard output failed, so the reporter's totals lack committed verdicts.
+            return result.map(|_| exit_status).map_err(CommandError::from_infrastructure);
+        }
         let abandoned_seeds = result.as_ref().map_or(&[][..], |status| &status.abandoned_seeds);
         let campaign_status = reporter.report_summary(abandoned_seeds);
         exit_status = exit_status.max(result.and(campaign_status).map_err(CommandError::from_infrastructure)?);

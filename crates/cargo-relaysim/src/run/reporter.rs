@@ -118,6 +118,7 @@ impl<'a> Reporter<'a> {
             verified: verdict.compared_worker.is_some(),
             resumed: self.progress_bar.is_none(),
             build_id: self.request.spec.build_id,
+            missing_guard_layers: &outcome.missing_guard_layers,
             failure: outcome.failure.as_ref(),
             bundle: self.get_bundle_path(verdict),
         }
@@ -165,6 +166,9 @@ impl<'a> Reporter<'a> {
         if summary.unfired_fault_count > 0 {
             let [unfired_count, fault_count] = [summary.unfired_fault_count, summary.fault_count].map(format_count);
             writeln!(text, "  {unfired_count} of {fault_count} faults never fired")?;
+        }
+        for layer in &summary.missing_guard_layers {
+            writeln!(text, "  warning: runs lacked a layer of the guard: {}", escape_control_characters(layer))?;
         }
         if not_run_count > 0 {
             writeln!(text, "  incomplete: {} not run; the same command resumes", format_seed_count(not_run_count))?;

@@ -2,7 +2,7 @@
 
 use crate::exit::ExitStatus;
 use relaysim_format::{FailureKind, Verdict};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The failures with one kind and source location.
 pub struct FailureGroup {
@@ -19,6 +19,7 @@ pub struct CampaignSummary {
     pub fault_count: u64,
     pub unfired_fault_count: u64,
     pub total_wall_seconds: f64,
+    pub missing_guard_layers: BTreeSet<String>,
     pub failure_groups: BTreeMap<(FailureKind, Option<String>), FailureGroup>,
 }
 
@@ -30,6 +31,7 @@ impl CampaignSummary {
         self.fault_count += outcome.fault_count;
         self.unfired_fault_count += outcome.unfired_fault_count;
         self.total_wall_seconds += outcome.wall_seconds;
+        self.missing_guard_layers.extend(outcome.missing_guard_layers.iter().cloned());
         let Some(failure) = &outcome.failure else {
             self.passed_count += 1;
             return false;

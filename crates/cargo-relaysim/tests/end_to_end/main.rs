@@ -1,5 +1,6 @@
 //! Tests of the built programs on temporary cargo projects. Add a module per topic.
 
+mod campaign;
 mod delegation;
 mod fixture;
 mod init;

@@ -21,7 +21,7 @@ pub use verdict::VerdictCursor;
 use crate::FarmError;
 use sqlx::any::AnyPoolOptions;
 use sqlx::migrate::{Migration, MigrationType, Migrator};
-use sqlx::{Any, AnyPool, AssertSqlSafe, Executor, SqlSafeStr, Transaction};
+use sqlx::{Any, AnyConnection, AnyPool, AssertSqlSafe, Connection, Executor, SqlSafeStr, Transaction};
 use std::path::Path;
 use std::time::Duration;
 
@@ -93,6 +93,10 @@ impl Ledger {
 
     async fn connect_database(url: &str, dialect: &'static Dialect) -> Result<Self, FarmError> {
         sqlx::any::install_default_drivers();
+        // The pool retries a failed connection and then reports only its own timeout, without the cause.
+        let mut connection = AnyConnection::connect(url).await?;
+        connection.execute(dialect.connection_settings).await?;
+        connection.close().await?;
         let pool = AnyPoolOptions::new()
             .after_connect(|connection, _| {
                 Box::pin(async { connection.execute(dialect.connection_settings).await.map(drop) })

@@ -9,7 +9,7 @@ use relaysim_format::{Bundle, BundleError, FailureCause, FailureKind, Outcome, R
 use relaysim_runner::{AttemptError, Cancellation, Executable};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 
 /// The factor by which a rerun's hang timeout exceeds the first execution's.
 const RERUN_HANG_TIMEOUT_FACTOR: u32 = 6;
@@ -45,18 +45,20 @@ enum InfrastructureError {
 }
 
 impl<C: Coordinator> Attempt<C> {
-    pub async fn compute_result(&self) -> AttemptResult {
-        match self.try_compute_result().await {
+    /// Releases `permit` when the execution ends, before any bundle is saved.
+    pub async fn compute_result(&self, permit: SemaphorePermit<'_>) -> AttemptResult {
+        match self.try_compute_result(permit).await {
             Ok(result) => result,
             Err(_) if self.cancellation.is_cancelled() => AttemptResult::Released,
             Err(error) => AttemptResult::Failed(error.to_string()),
         }
     }
 
-    async fn try_compute_result(&self) -> Result<AttemptResult, InfrastructureError> {
-        let (bundle, wall_time) = self.execute_seed().await?;
+    async fn try_compute_result(&self, permit: SemaphorePermit<'_>) -> Result<AttemptResult, InfrastructureError> {
+        let (bundle, wall_time, missing_guard_layers) = self.execute_seed().await?;
+        drop(permit);
         let outcome = match Outcome::from_summary(&bundle.summary, wall_time, &self.context.options.name) {
-            Ok(outcome) => outcome,
+            Ok(outcome) => Outcome { missing_guard_layers, ..outcome },
             Err(message) => return Ok(AttemptResult::UsageError(message)),
         };
         let earlier = self.lease.provisional_outcome.as_ref();
@@ -86,8 +88,7 @@ impl<C: Coordinator> Attempt<C> {
         Ok((spec, Executable::new(path).with_runner(self.context.options.runner.clone())))
     }
 
-    async fn execute_seed(&self) -> Result<(Bundle, Duration), InfrastructureError> {
-        let _permit = self.context.execution_permits.acquire().await.expect("the semaphore is never closed");
+    async fn execute_seed(&self) -> Result<(Bundle, Duration, Vec<String>), InfrastructureError> {
         let (campaign_spec, executable) = self.campaign.get_or_try_init(|| self.fetch_campaign()).await?;
         if self.cancellation.is_cancelled() {
             return Err(AttemptError::Cancelled.into());
@@ -105,7 +106,7 @@ impl<C: Coordinator> Attempt<C> {
             log_tail: execution.log_tail,
             divergent_summary: None,
         };
-        Ok((bundle, execution.wall_time))
+        Ok((bundle, execution.wall_time, execution.missing_layers))
     }
 
     /// Returns `None` if the bundle is missing or corrupt, which no retry would repair.

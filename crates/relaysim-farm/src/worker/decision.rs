@@ -51,6 +51,7 @@ mod tests {
             unfired_fault_count: 0,
             wall_seconds: 0.0,
             worker: String::new(),
+            missing_guard_layers: Vec::new(),
         }
     }
 

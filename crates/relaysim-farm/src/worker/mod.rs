@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -49,6 +49,8 @@ pub struct Worker<C> {
     campaigns: BTreeMap<CampaignId, Arc<CampaignCell>>,
     held_leases: HashMap<LeaseId, Cancellation>,
     attempts: JoinSet<(LeaseId, AttemptResult)>,
+    /// Closes when the latest attempt has its execution permit.
+    last_start_receiver: Option<oneshot::Receiver<()>>,
     unsent_results: Vec<(LeaseId, AttemptResult)>,
     /// An exponential moving average over executions.
     mean_wall_seconds: Option<f64>,
@@ -65,6 +67,7 @@ impl<C: Coordinator> Worker<C> {
             campaigns: BTreeMap::new(),
             held_leases: HashMap::new(),
             attempts: JoinSet::new(),
+            last_start_receiver: None,
             unsent_results: Vec::new(),
             mean_wall_seconds: None,
             consecutive_failure_count: 0,
@@ -136,7 +139,17 @@ impl<C: Coordinator> Worker<C> {
         let cancellation = Cancellation::new();
         self.held_leases.insert(lease.id, cancellation.clone());
         let attempt = Attempt { context: self.context.clone(), campaign, lease, cancellation };
-        self.attempts.spawn(async move { (attempt.lease.id, attempt.compute_result().await) });
+        // Tasks are first polled in any order, so each waits for its predecessor to keep the ledger's order.
+        let (start_sender, start_receiver) = oneshot::channel();
+        let predecessor = self.last_start_receiver.replace(start_receiver);
+        self.attempts.spawn(async move {
+            if let Some(predecessor) = predecessor {
+                let _ = predecessor.await;
+            }
+            let permit = attempt.context.execution_permits.acquire().await.expect("the semaphore is never closed");
+            drop(start_sender);
+            (attempt.lease.id, attempt.compute_result(permit).await)
+        });
     }
 
     /// Collects results until the next exchange is due: after `timeout`, or when half of the prefetched leases are used.
