@@ -19,7 +19,7 @@ pub enum ConnectionIdPolicy {
     /// Count from a random 64-bit value.
     #[default]
     RandomStart,
-    /// Count from 0, but accept no subscription for 1.5 s. Every publisher sends at least one frame per second, and a
+    /// Count from 0, but accept no subscription for 2 s. Every publisher sends at least one frame per second, and a
     /// frame for an unknown connection is answered with `Unsubscribe`, so old connections should be closed by then.
     ///
     /// **This is the planted bug**: the argument assumes that those packets arrive. Select it only to demonstrate a
@@ -38,7 +38,7 @@ impl Relay {
     pub async fn bind(address: SocketAddr, policy: ConnectionIdPolicy) -> io::Result<Self> {
         let (first_connection_id, quiet_period) = match policy {
             ConnectionIdPolicy::RandomStart => (rand::random(), Duration::ZERO),
-            ConnectionIdPolicy::QuietPeriod => (0, Duration::from_millis(1500)),
+            ConnectionIdPolicy::QuietPeriod => (0, Duration::from_secs(2)),
         };
         let endpoint = Endpoint::bind(address, first_connection_id).await?;
         Ok(Self { endpoint, quiet_period_end: Instant::now() + quiet_period })
