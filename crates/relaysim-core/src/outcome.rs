@@ -83,6 +83,7 @@ impl World {
         if let RunResult::Failed(failure) = &mut result {
             is_hang = failure.kind == FailureKind::Hang;
             failure.task = self.executor.current_task.map(|task| self.describe_task(task));
+            failure.notes.extend(self.describe_stale_deliveries());
             if failure.message.len() > MAX_MESSAGE_LENGTH {
                 failure.message.truncate(failure.message.floor_char_boundary(MAX_MESSAGE_LENGTH));
                 failure.message.push_str(" [truncated]");

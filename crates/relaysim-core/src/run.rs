@@ -66,6 +66,9 @@ fn run_event_loop(timeout: Duration) -> RunResult {
     loop {
         apply_due_faults(tick);
         poll_runnable_tasks();
+        while crate::net::apply_packet_filters() {
+            poll_runnable_tasks();
+        }
         let result = with_world(|world| {
             let fault_tick = world.faults.get_next_tick();
             if let Some(summary) = &world.summary {

@@ -6,12 +6,11 @@ use crate::outcome::{end_run, reject_usage};
 use crate::task::BoxedFuture;
 use crate::time::to_nanoseconds;
 use crate::world::with_world;
-use crate::{FaultProfile, Link, Rng};
+use crate::{FaultProfile, Rng};
 use relaysim_format::{EventKind, Fault, FaultSchedule, HostId, RunResult, ScheduledFault};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Debug, Display};
-use std::net::IpAddr;
 use std::panic::Location;
 use std::rc::Rc;
 use std::str::FromStr;
@@ -22,7 +21,6 @@ pub struct Sim {
     parameters: BTreeMap<String, String>,
     read_parameters: RefCell<BTreeSet<String>>,
     timeout: Duration,
-    links: Vec<(&'static Location<'static>, [String; 2], Link)>,
     faults: Vec<(&'static Location<'static>, ScheduledFault)>,
     profiles: Vec<(&'static Location<'static>, FaultProfile)>,
 }
@@ -33,7 +31,6 @@ impl Sim {
             parameters,
             read_parameters: RefCell::default(),
             timeout: Duration::from_secs(600),
-            links: Vec::new(),
             faults: Vec::new(),
             profiles: Vec::new(),
         }
@@ -111,23 +108,6 @@ impl Sim {
         define_host(name.into(), true, Rc::new(move || main.take().expect("a client starts once")));
     }
 
-    /// Returns the IPv4 address of a host that has been added. Hosts get 10.0.0.1, 10.0.0.2 and so on.
-    #[track_caller]
-    pub fn get_host_address(&self, name: &str) -> IpAddr {
-        let Some(address) = with_world(|world| world.resolve_host_name(name)) else {
-            reject_usage(Location::caller(), format!("no host named {name:?} has been added"));
-        };
-        address
-    }
-
-    /// Sets the link, in both directions, between hosts that match two patterns with `*` and `?`.
-    ///
-    /// The last matching call applies. Without one, hosts are joined by [`Link::new`].
-    #[track_caller]
-    pub fn set_link(&mut self, first_hosts: impl Into<String>, second_hosts: impl Into<String>, link: Link) {
-        self.links.push((Location::caller(), [first_hosts.into(), second_hosts.into()], link));
-    }
-
     /// Starts `fault` at virtual time `at`.
     #[track_caller]
     pub fn schedule_fault(&mut self, at: Duration, fault: Fault) {
@@ -145,11 +125,7 @@ impl Sim {
         if let Err(message) = self.check_usage() {
             end_run(RunResult::UsageError(message));
         }
-        for (location, patterns, link) in &self.links {
-            if let Err(message) = with_world(|world| world.add_link_rule(patterns, link)) {
-                reject_usage(location, message);
-            }
-        }
+        crate::net::finish_network_set_up();
         install_schedule(&self.collect_faults(), replacement_schedule);
         with_world(|world| (0..world.hosts.len() as u32).for_each(|host| world.start_process(HostId(host))));
         self.timeout

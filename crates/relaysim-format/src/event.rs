@@ -53,6 +53,22 @@ pub enum DropReason {
     ReceiveBufferFull = 5,
     /// No host has the destination address.
     NoRoute = 6,
+    /// The source or the destination has no power, or is suspended.
+    HostDown = 20,
+    /// A `partition` fault.
+    Partitioned = 21,
+    /// The link's burst loss.
+    BurstLoss = 22,
+    /// The queue of a link with limited bandwidth, or of a `hold` fault, is full.
+    QueueFull = 23,
+    /// The packet exceeds the link's MTU and cannot be fragmented.
+    MtuExceeded = 24,
+    /// The link corrupted the packet, and its checksum failed.
+    BadChecksum = 25,
+    /// A packet filter of the test.
+    Filtered = 26,
+    /// A NAT gateway has no mapping that admits the packet.
+    NoNatMapping = 27,
 }
 
 macro_rules! define_event_kinds {
@@ -186,6 +202,36 @@ define_event_kinds! {
         send_index: u64 = 40,
         /// The host that sent it.
         source_host: HostId = 24,
+    }
+    /// The preceding `Delivery` was of a packet sent to an earlier incarnation, which the test allowed.
+    StaleDelivery = 40 {
+        /// Index of the packet's `Send` event.
+        send_index: u64 = 40,
+        /// The incarnation to which the packet was sent.
+        incarnation: u32 = 32,
+    }
+    /// The link inverted a bit of a datagram addressed to the host.
+    Corruption = 41 {
+        /// Index of the packet's `Send` event.
+        send_index: u64 = 40,
+        /// The position in the payload, from the least significant bit of the first byte.
+        bit_index: u32 = 32,
+    }
+    /// The host's NAT gateway created a mapping.
+    NatMapping = 42 {
+        /// The transport protocol.
+        protocol: Protocol = 2,
+        /// The host's own endpoint.
+        private: Endpoint = 40,
+        /// The endpoint that peers see.
+        public: Endpoint = 40,
+    }
+    /// The host began a name lookup. The attachment is the name.
+    Lookup = 43 {
+        /// The number of addresses in the answer, or 0 if the lookup fails.
+        address_count: u32 = 32,
+        /// How long the answer takes.
+        delay_ns: u64 = 64,
     }
     /// A fault began on the host. The attachment is its text form.
     FaultStart = 12 {

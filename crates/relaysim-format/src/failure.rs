@@ -77,6 +77,9 @@ pub struct Failure {
     pub location: Option<String>,
     /// What to do about it.
     pub help: Option<String>,
+    /// Circumstances of the run that may have contributed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub notes: Vec<String>,
     /// The task that was running.
     pub task: Option<TaskDescription>,
     /// For a deadlock or timeout: a bounded sample of the waiting tasks, unfinished clients first.
@@ -89,7 +92,16 @@ impl Failure {
     /// Creates a failure without a location or task.
     pub fn new(kind: FailureKind, message: impl Into<String>) -> Self {
         let message = message.into();
-        Self { kind, message, location: None, help: None, task: None, waiting_tasks: Vec::new(), backtrace: Vec::new() }
+        Self {
+            kind,
+            message,
+            location: None,
+            help: None,
+            notes: Vec::new(),
+            task: None,
+            waiting_tasks: Vec::new(),
+            backtrace: Vec::new(),
+        }
     }
 
     /// Sets the remedy.

@@ -31,6 +31,38 @@ pub enum FaultKind {
     },
     /// See [`Fault::isolate`].
     Isolate,
+    /// See [`Fault::partition`].
+    Partition {
+        /// The hosts on the other side: a name or a pattern.
+        peer: String,
+        /// Whether only packets from `host` to `peer` are affected.
+        #[serde(default)]
+        one_way: bool,
+    },
+    /// See [`Fault::hold`].
+    Hold {
+        /// The hosts on the other side: a name or a pattern.
+        peer: String,
+        /// Whether only packets from `host` to `peer` are affected.
+        #[serde(default)]
+        one_way: bool,
+    },
+    /// See [`Fault::delay`].
+    Delay {
+        /// The added one-way delay.
+        #[serde(with = "humantime_serde")]
+        delay: Duration,
+    },
+    /// See [`Fault::nat_rebind`].
+    NatRebind,
+    /// See [`Fault::dns_failure`].
+    DnsFailure,
+    /// See [`Fault::dns_delay`].
+    DnsDelay {
+        /// The time added to each lookup.
+        #[serde(with = "humantime_serde")]
+        delay: Duration,
+    },
 }
 
 impl Fault {
@@ -59,6 +91,20 @@ impl fmt::Display for Fault {
                 write!(formatter, "loss {}% on {host} for {duration}", (probability * 100.0) as f32)
             }
             FaultKind::Isolate => write!(formatter, "isolate {host} for {duration}"),
+            FaultKind::Partition { ref peer, one_way } => {
+                write!(formatter, "partition {host} {} {peer} for {duration}", if one_way { "->" } else { "<->" })
+            }
+            FaultKind::Hold { ref peer, one_way } => {
+                write!(formatter, "hold {host} {} {peer} for {duration}", if one_way { "->" } else { "<->" })
+            }
+            FaultKind::Delay { delay } => {
+                write!(formatter, "delay {} on {host} for {duration}", format_duration(delay))
+            }
+            FaultKind::NatRebind => write!(formatter, "NAT rebinding of {host} (down {duration})"),
+            FaultKind::DnsFailure => write!(formatter, "DNS failure on {host} for {duration}"),
+            FaultKind::DnsDelay { delay } => {
+                write!(formatter, "DNS delay {} on {host} for {duration}", format_duration(delay))
+            }
         }
     }
 }

@@ -10,6 +10,7 @@ mod event;
 mod failure;
 mod fault;
 mod identifier;
+mod network_fault;
 pub mod protocol;
 mod record;
 mod request;

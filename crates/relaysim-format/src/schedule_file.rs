@@ -98,12 +98,14 @@ fn parse_fault(table: &FaultTable) -> Result<ScheduledFault, OffsetError> {
 fn normalize_value(key: &str, value: &Value) -> Result<Value, String> {
     match (key, value) {
         ("kind", Value::String(kind)) => Ok(kind.to_lowercase().into()),
-        ("at" | "duration", Value::String(text)) => {
+        ("at" | "duration" | "delay", Value::String(text)) => {
             let text = text.to_lowercase();
             humantime::parse_duration(&text).map_err(|error| error.to_string())?;
             Ok(text.into())
         }
-        ("at" | "duration", _) => Err("expected a string with a unit, such as \"1.5s\" or \"1500 ms\"".into()),
+        ("at" | "duration" | "delay", _) => {
+            Err("expected a string with a unit, such as \"1.5s\" or \"1500 ms\"".into())
+        }
         ("probability", Value::Float(0.0..=1.0) | Value::Integer(0..=1)) => Ok(value.clone()),
         ("probability", _) => Err("expected a number from 0 to 1".into()),
         _ => Ok(value.clone()),

@@ -43,6 +43,7 @@ fn describe_failure(failure: &Failure, lines: &mut Vec<String>) {
     if failure.waiting_tasks.len() > MAX_WAITING_TASK_COUNT {
         lines.push("waiting: further tasks omitted".into());
     }
+    lines.extend(failure.notes.iter().map(|note| format!("note: {note}")));
     lines.extend(failure.help.iter().map(|help| format!("help: {help}")));
 }
 

@@ -51,6 +51,7 @@ mod harness;
 #[path = "expansion.rs"]
 pub mod __private;
 
+pub use relaysim_core::net::{FilterAction, FilteredPacket, Nat, NatType};
 pub use relaysim_core::{FaultProfile, Link, Rng, Sim};
-pub use relaysim_format::Fault;
+pub use relaysim_format::{Fault, Protocol};
 pub use relaysim_macros::test;

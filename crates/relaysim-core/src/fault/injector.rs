@@ -1,7 +1,6 @@
 //! Starts and ends the faults of a schedule. Faults on one host may overlap in any way.
 
 use crate::host::kill_process;
-use crate::net::check_probability;
 use crate::time::to_nanoseconds;
 use crate::world::{World, with_world};
 use relaysim_format::{EventKind, Fault, FaultKind, FaultSchedule, HostId};
@@ -12,18 +11,6 @@ use std::rc::Rc;
 #[derive(Default)]
 pub(crate) struct ActiveFaults {
     restart_count: u32,
-    isolation_count: u32,
-    /// The index and probability of each `loss` fault.
-    losses: Vec<(u32, f64)>,
-    /// The probability that any of `losses` drops a packet.
-    pub(crate) loss_probability: f64,
-}
-
-impl ActiveFaults {
-    #[inline]
-    pub(crate) fn is_isolated(&self) -> bool {
-        self.isolation_count > 0
-    }
 }
 
 struct ResolvedFault {
@@ -103,8 +90,7 @@ impl World {
                     ));
                 }
             }
-            FaultKind::Loss { probability } => check_probability("loss", probability)?,
-            FaultKind::Isolate => {}
+            _ => self.check_network_fault(&fault.kind, &hosts)?,
         }
         Ok(hosts)
     }
@@ -122,16 +108,7 @@ impl World {
                     self.start_process(host);
                 }
             }
-            FaultKind::Isolate => update_count(&mut active.isolation_count),
-            FaultKind::Loss { probability } => {
-                if is_end {
-                    active.losses.retain(|&(index, _)| index != fault_index);
-                } else {
-                    active.losses.push((fault_index, probability));
-                }
-                let delivery_probability: f64 = active.losses.iter().map(|(_, loss)| 1.0 - loss).product();
-                active.loss_probability = 1.0 - delivery_probability;
-            }
+            _ => self.apply_network_fault(fault_index, &fault.kind, host, is_end),
         }
     }
 }

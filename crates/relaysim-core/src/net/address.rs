@@ -1,6 +1,7 @@
 //! IP addresses, interned so that packets and trace records hold small identifiers.
 
-use super::link::LinkClass;
+use super::link_table::LinkClass;
+use super::slow_path::InterfaceExtensions;
 use crate::Rng;
 use crate::world::World;
 use relaysim_format::{AddressId, EventKind, HostId};
@@ -17,6 +18,17 @@ pub(crate) struct Interface {
     /// Derived from the seed and the host's name. It keys the random streams of the host's links.
     pub(super) link_key: u64,
     pub(super) link_class: LinkClass,
+    /// `None` for a plain host.
+    pub(super) extensions: Option<Box<InterfaceExtensions>>,
+}
+
+/// Whether `ip` is the limited broadcast address, or that of the subnet 10.0.0.0/8 or of the loopback interface.
+pub(super) fn is_broadcast(ip: IpAddr) -> bool {
+    matches!(ip, IpAddr::V4(ip) if matches!(ip.octets(), [10 | 127 | 255, 255, 255, 255]))
+}
+
+pub(super) fn is_group_address(ip: IpAddr) -> bool {
+    ip.is_multicast() || is_broadcast(ip)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +51,14 @@ impl AddressTable {
         self.addresses[address.0 as usize]
     }
 
+    #[inline]
+    fn find_entry(&self, ip: IpAddr) -> Option<InternedAddress> {
+        match ip {
+            IpAddr::V4(ip) => self.ipv4_entries.get(&ip.to_bits()).copied(),
+            IpAddr::V6(ip) => self.ipv6_entries.get(&ip).copied(),
+        }
+    }
+
     pub(crate) fn list_addresses(&self) -> Vec<IpAddr> {
         self.addresses.clone()
     }
@@ -53,17 +73,24 @@ impl World {
             ipv6: self.define_address(ipv6.into(), host).id,
             link_key: Rng::from_name(self.seed, &format!("link/{name}")).next_u64(),
             link_class: LinkClass::default(),
+            extensions: None,
         }
+    }
+
+    pub(super) fn add_secondary_address(&mut self, host: HostId, ip: IpAddr) -> Result<(), String> {
+        if ip.is_unspecified() || ip.is_loopback() || is_group_address(ip) {
+            return Err(format!("{ip} is an unspecified, loopback, broadcast or multicast address"));
+        }
+        if self.network.addresses.find_entry(ip).is_some() {
+            return Err(format!("address {ip} already belongs to a host or a NAT gateway"));
+        }
+        self.define_address(ip, host);
+        Ok(())
     }
 
     #[inline]
     pub(super) fn intern_address(&mut self, ip: IpAddr) -> InternedAddress {
-        let table = &self.network.addresses;
-        let entry = match ip {
-            IpAddr::V4(ip) => table.ipv4_entries.get(&ip.to_bits()),
-            IpAddr::V6(ip) => table.ipv6_entries.get(&ip),
-        };
-        entry.copied().unwrap_or_else(|| self.define_address(ip, HostId::NONE))
+        self.network.addresses.find_entry(ip).unwrap_or_else(|| self.define_address(ip, HostId::NONE))
     }
 
     #[cold]

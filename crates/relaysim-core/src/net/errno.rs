@@ -2,12 +2,22 @@
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Errno {
+    /// `EAGAIN`
+    WouldBlock = 11,
+    /// `EACCES`
+    PermissionDenied = 13,
+    /// `ENODEV`
+    NoDevice = 19,
     /// `EINVAL`
     InvalidArgument = 22,
     /// `EDESTADDRREQ`
     DestinationRequired = 89,
     /// `EMSGSIZE`
     MessageTooLong = 90,
+    /// `ENOPROTOOPT`
+    OptionNotAvailable = 92,
+    /// `EOPNOTSUPP`
+    OperationNotSupported = 95,
     /// `EAFNOSUPPORT`
     AddressFamilyNotSupported = 97,
     /// `EADDRINUSE`

@@ -12,6 +12,16 @@ use std::ptr::NonNull;
 /// The hardware prefetcher continues from there.
 const MAX_PREFETCH_LINE_COUNT: usize = 4;
 
+/// How the IP layer treats a packet.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PacketMode {
+    Unicast,
+    /// Unicast, and dropped if it exceeds the MTU.
+    DontFragment,
+    /// One host's copy of a broadcast or multicast datagram.
+    Group,
+}
+
 /// 48 bytes, so that a short payload shares its cache line.
 #[derive(Clone, Copy)]
 pub(crate) struct PacketHeader {
@@ -29,6 +39,7 @@ pub(crate) struct PacketHeader {
     pub(super) addressee: IncarnationId,
     pub(super) length: u16,
     pub(super) protocol: Protocol,
+    pub(super) mode: PacketMode,
 }
 
 const _: () = assert!(size_of::<PacketHeader>() == 48);

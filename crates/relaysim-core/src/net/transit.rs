@@ -1,25 +1,12 @@
 //! The path of a packet from the sending host to the receiving host's protocol.
 
-use super::packet::{Packet, PacketHeader};
+use super::link::Transit;
+use super::packet::{Packet, PacketHeader, PacketMode};
+use super::route::Route;
 use crate::event::Event;
 use crate::host::IncarnationId;
 use crate::world::World;
-use relaysim_format::{DropReason, Endpoint, EventKind, HostId, Protocol};
-
-/// The two ends of a packet's path.
-#[derive(Clone, Copy)]
-pub(super) struct Route {
-    pub(super) source: Endpoint,
-    pub(super) destination: Endpoint,
-    pub(super) source_host: HostId,
-    /// `NONE` if no host has the destination address.
-    pub(super) destination_host: HostId,
-}
-
-struct Transit {
-    delay_ns: u64,
-    duplicate_delay_ns: Option<u64>,
-}
+use relaysim_format::{DropReason, EventKind, HostId, Protocol};
 
 impl World {
     /// The live incarnation of `host`, to which a packet sent now is addressed.
@@ -38,10 +25,23 @@ impl World {
         addressee: IncarnationId,
         payload: &[u8],
     ) {
+        let header = self.record_send(protocol, route, sender, addressee, payload);
+        self.transmit_packet(header, payload);
+    }
+
+    #[inline(always)]
+    pub(super) fn record_send(
+        &mut self,
+        protocol: Protocol,
+        route: Route,
+        sender: IncarnationId,
+        addressee: IncarnationId,
+        payload: &[u8],
+    ) -> PacketHeader {
         let Route { source, destination, source_host, destination_host } = route;
         let (length, payload_hash) = (payload.len() as u16, xxhash_rust::xxh3::xxh3_64(payload));
         let event = EventKind::Send { protocol, length, source, destination, payload_hash };
-        let header = PacketHeader {
+        PacketHeader {
             send_index: self.record_event(source_host, event, payload),
             scheduled_ns: 0,
             source_address: source.address,
@@ -54,48 +54,41 @@ impl World {
             addressee,
             length,
             protocol,
-        };
-        match self.draw_transit(source_host, destination_host) {
-            Ok(transit) => {
-                self.schedule_arrival(header, transit.delay_ns, payload);
-                if let Some(delay_ns) = transit.duplicate_delay_ns {
-                    self.schedule_arrival(header, delay_ns, payload);
-                }
-            }
-            Err(reason) => self.record_drop(&header, reason),
+            mode: PacketMode::Unicast,
         }
     }
 
     #[inline(always)]
-    fn draw_transit(&mut self, source_host: HostId, destination_host: HostId) -> Result<Transit, DropReason> {
-        if source_host == destination_host {
-            return Ok(Transit { delay_ns: 0, duplicate_delay_ns: None });
+    pub(super) fn transmit_packet(&mut self, header: PacketHeader, payload: &[u8]) {
+        match self.draw_plain_transit(header.source_host, header.destination_host) {
+            Some(Ok(transit)) => self.schedule_transit(header, transit, payload),
+            Some(Err(reason)) => self.record_drop(&header, reason),
+            None => self.transmit_on_slow_path(header, payload),
         }
-        let source = &self.hosts[source_host.0 as usize];
-        let destination = self.hosts.get(destination_host.0 as usize).ok_or(DropReason::NoRoute)?;
-        if source.faults.is_isolated() {
-            return Err(DropReason::Isolated);
+    }
+
+    /// Returns `None` unless both hosts and their link are plain.
+    #[inline(always)]
+    fn draw_plain_transit(&mut self, source: HostId, destination: HostId) -> Option<Result<Transit, DropReason>> {
+        if source == destination {
+            return Some(Ok(Transit::default()));
         }
-        let links = &mut self.network.links;
-        let mut rng = links.create_packet_rng(&source.interface, &destination.interface, self.clock.now_ns());
-        let (link, latency_ns) = links.get_link(&source.interface, &destination.interface);
-        if rng.draw_bool(link.loss_probability) {
-            return Err(DropReason::LinkLoss);
+        let source = &self.hosts[source.0 as usize].interface;
+        let destination = &self.hosts.get(destination.0 as usize)?.interface;
+        let (link, latency_ns) = self.network.links.get_link(source, destination);
+        if source.extensions.is_some() | destination.extensions.is_some() | link.impairments.is_some() {
+            return None;
         }
-        let mut transit = Transit { delay_ns: latency_ns, duplicate_delay_ns: None };
-        if link.reorder_probability > 0.0 && rng.draw_bool(link.reorder_probability) {
-            transit.delay_ns += rng.draw_between(0, link.max_reorder_delay_ns);
+        let mut rng = self.network.packet_streams.create_packet_rng(source, destination, self.clock.now_ns());
+        Some(link.draw_transit(latency_ns, &mut rng))
+    }
+
+    #[inline(always)]
+    pub(super) fn schedule_transit(&mut self, header: PacketHeader, transit: Transit, payload: &[u8]) {
+        self.schedule_arrival(header, transit.delay_ns, payload);
+        if let Some(offset_ns) = transit.duplicate_offset_ns {
+            self.schedule_arrival(header, transit.delay_ns + offset_ns, payload);
         }
-        if link.duplicate_probability > 0.0 && rng.draw_bool(link.duplicate_probability) {
-            transit.duplicate_delay_ns = Some(transit.delay_ns + rng.draw_between(0, latency_ns));
-        }
-        // Faults draw last, so that they do not change what the link does to the packets that they spare.
-        for probability in [source.faults.loss_probability, destination.faults.loss_probability] {
-            if probability > 0.0 && rng.draw_bool(probability) {
-                return Err(DropReason::FaultLoss);
-            }
-        }
-        Ok(transit)
     }
 
     /// Every packet takes at least one tick, so that an exchange over loopback lets time advance.
@@ -109,13 +102,21 @@ impl World {
     #[inline]
     pub(crate) fn receive_packet(&mut self, packet: Packet) {
         assert!(self.clock.now_ns() >= packet.scheduled_ns, "a packet arrived before its scheduled time");
-        let host = self.host(packet.destination_host);
-        if packet.addressee != host.incarnation && packet.addressee != IncarnationId::NONE {
-            return self.record_drop(&packet, DropReason::StaleIncarnation);
+        let has_extensions = self.host(packet.destination_host).interface.extensions.is_some();
+        if self.is_stale(&packet) | has_extensions | self.network.path_faults.is_any_active() {
+            return self.receive_on_slow_path(packet);
         }
-        if host.faults.is_isolated() && packet.source_host != packet.destination_host {
-            return self.record_drop(&packet, DropReason::Isolated);
-        }
+        self.dispatch_packet(packet);
+    }
+
+    /// Whether the incarnation to which the packet was sent has died.
+    #[inline(always)]
+    pub(super) fn is_stale(&self, header: &PacketHeader) -> bool {
+        header.addressee != self.host(header.destination_host).incarnation && header.addressee != IncarnationId::NONE
+    }
+
+    #[inline(always)]
+    pub(super) fn dispatch_packet(&mut self, packet: Packet) {
         match packet.protocol {
             Protocol::Udp => self.receive_datagram(packet),
             Protocol::Icmp => self.receive_port_unreachable(&packet),

@@ -1,0 +1,211 @@
+//! The kernel side of UDP: port bindings, demultiplexing and receive queues.
+
+mod group;
+mod icmp;
+mod options;
+mod receive;
+mod socket;
+
+pub use group::MulticastInterface;
+pub use options::SocketOption;
+pub use receive::{Datagram, ReceiveMode};
+pub use socket::UdpSocket;
+
+use super::binding::{LocalAddress, PortTable};
+use super::errno::Errno;
+use super::packet::{Packet, PacketHeader, PacketMode};
+use super::route::Route;
+use crate::host::IncarnationId;
+use crate::task::WaiterList;
+use crate::world::World;
+use relaysim_format::{DropReason, HostId};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use std::collections::VecDeque;
+
+/// Linux charges a receive buffer for a datagram's metadata too.
+const DATAGRAM_OVERHEAD: u32 = 768;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct SocketId(u32);
+
+struct SocketState {
+    queue: VecDeque<Packet>,
+    readers: WaiterList,
+    queued_size: u32,
+    receive_buffer_size: u32,
+    /// When a waiting reader was last woken.
+    reader_wake_ns: u64,
+    /// tokio's cached readiness: set by a datagram, and cleared when a read finds none.
+    has_read_readiness: bool,
+    pending_error: Option<Errno>,
+    send_mode: PacketMode,
+    owner: IncarnationId,
+    host: HostId,
+    local: LocalAddress,
+    /// 0 until the socket is bound.
+    local_port: u16,
+    /// The route to the peer of a connected socket.
+    connection: Option<Route>,
+}
+
+const _: () = assert!(size_of::<SocketState>() <= 128, "settings that no datagram reads belong in `UdpTable`");
+
+impl SocketState {
+    #[inline]
+    fn pop_datagram(&mut self) {
+        if let Some(packet) = self.queue.pop_front() {
+            self.queued_size = self.queued_size.wrapping_sub(get_charged_size(&packet));
+        }
+    }
+}
+
+#[inline]
+fn get_charged_size(header: &PacketHeader) -> u32 {
+    u32::from(header.length) + DATAGRAM_OVERHEAD
+}
+
+#[derive(Default)]
+pub(super) struct UdpTable {
+    sockets: Slab<SocketState>,
+    ports: PortTable<SocketId>,
+    /// The options that have been set.
+    options: FxHashMap<SocketId, FxHashMap<SocketOption, u32>>,
+    memberships: group::Memberships,
+    icmp_limits: icmp::RateLimits,
+}
+
+impl UdpTable {
+    #[inline]
+    fn socket(&self, socket: SocketId) -> &SocketState {
+        &self.sockets[socket.0 as usize]
+    }
+
+    #[inline]
+    fn socket_mut(&mut self, socket: SocketId) -> &mut SocketState {
+        &mut self.sockets[socket.0 as usize]
+    }
+}
+
+impl World {
+    fn create_udp_socket(&mut self, is_ipv6: bool) -> Result<SocketId, Errno> {
+        let owner = self.current;
+        let incarnation = &mut self.incarnations[owner.index()];
+        if !incarnation.is_alive {
+            return Err(Errno::AddressNotAvailable);
+        }
+        let socket = SocketId(self.network.udp.sockets.insert(SocketState {
+            queue: VecDeque::new(),
+            readers: WaiterList::default(),
+            queued_size: 0,
+            receive_buffer_size: SocketOption::ReceiveBufferSize.get_default(),
+            reader_wake_ns: 0,
+            has_read_readiness: false,
+            pending_error: None,
+            send_mode: PacketMode::Unicast,
+            owner,
+            host: incarnation.host,
+            local: LocalAddress::wildcard(is_ipv6, false),
+            local_port: 0,
+            connection: None,
+        }) as u32);
+        incarnation.udp_sockets.insert(socket);
+        Ok(socket)
+    }
+
+    fn bind_udp_socket(&mut self, socket: SocketId, local: LocalAddress, requested_port: u16) -> Result<(), Errno> {
+        let &SocketState { owner, host, .. } = self.network.udp.socket(socket);
+        let is_free = |world: &World, port| {
+            let udp = &world.network.udp;
+            udp.ports.get_sockets(host, port).iter().all(|&other| {
+                let is_shared = |option| udp.is_enabled(socket, option) && udp.is_enabled(other, option);
+                !local.overlaps(udp.socket(other).local)
+                    || requested_port != 0
+                        && (is_shared(SocketOption::ReuseAddress) || is_shared(SocketOption::ReusePort))
+            })
+        };
+        let port = self.choose_port(owner, requested_port, is_free).ok_or(Errno::AddressInUse)?;
+        self.network.udp.ports.insert(host, port, socket);
+        let state = self.network.udp.socket_mut(socket);
+        (state.local, state.local_port) = (local, port);
+        Ok(())
+    }
+
+    pub(crate) fn close_udp_socket(&mut self, socket: SocketId) {
+        let udp = &mut self.network.udp;
+        let mut state = udp.sockets.remove(socket.0 as usize);
+        state.readers.wake_all(&mut self.executor);
+        self.incarnations[state.owner.index()].udp_sockets.remove(&socket);
+        udp.ports.remove(state.host, state.local_port, socket);
+        udp.options.remove(&socket);
+        udp.memberships.remove_socket(socket);
+    }
+
+    #[inline(always)]
+    fn accepts_datagram(&self, socket: SocketId, header: &PacketHeader) -> bool {
+        let state = self.network.udp.socket(socket);
+        state.local.accepts(header.destination_address, &self.network.addresses)
+            && state.connection.is_none_or(|route| route.destination == header.source())
+    }
+
+    fn list_accepting_sockets(&self, header: &PacketHeader) -> impl Iterator<Item = SocketId> {
+        let sockets = self.network.udp.ports.get_sockets(header.destination_host, header.destination_port);
+        sockets.iter().copied().filter(move |&socket| self.accepts_datagram(socket, header))
+    }
+
+    /// Selects the most specific socket. Among equals: by flow with `SO_REUSEPORT`, and otherwise the newest.
+    fn find_receiving_socket(&self, header: &PacketHeader) -> Option<SocketId> {
+        let udp = &self.network.udp;
+        let get_score =
+            |&socket: &SocketId| (udp.socket(socket).connection.is_some(), udp.socket(socket).local.get_specificity());
+        let newest = self.list_accepting_sockets(header).max_by_key(get_score)?;
+        if !udp.is_enabled(newest, SocketOption::ReusePort) {
+            return Some(newest);
+        }
+        let list_group =
+            || self.list_accepting_sockets(header).filter(|socket| get_score(socket) == get_score(&newest));
+        let flow = [header.source_address.0, header.source_port.into(), header.destination_address.0];
+        let flow_hash = xxhash_rust::xxh3::xxh3_64_with_seed(bytemuck::bytes_of(&flow), self.seed);
+        list_group().nth(flow_hash as usize % list_group().count())
+    }
+
+    #[inline(always)]
+    pub(super) fn receive_datagram(&mut self, packet: Packet) {
+        match *self.network.udp.ports.get_sockets(packet.destination_host, packet.destination_port) {
+            [socket] if packet.mode != PacketMode::Group && self.accepts_datagram(socket, &packet) => {
+                self.enqueue_datagram(socket, packet);
+            }
+            _ => self.demultiplex_datagram(packet),
+        }
+    }
+
+    #[cold]
+    fn demultiplex_datagram(&mut self, packet: Packet) {
+        if packet.mode == PacketMode::Group {
+            return self.receive_group_datagram(&packet);
+        }
+        match self.find_receiving_socket(&packet) {
+            Some(socket) => self.enqueue_datagram(socket, packet),
+            None => self.reject_datagram(&packet),
+        }
+    }
+
+    #[inline(always)]
+    fn enqueue_datagram(&mut self, socket: SocketId, packet: Packet) {
+        let state = self.network.udp.socket(socket);
+        // A waiting reader would have drained the queue between arrivals that only rounding made simultaneous.
+        let is_draining = state.reader_wake_ns == self.clock.now_ns();
+        if state.queued_size >= state.receive_buffer_size && !is_draining {
+            return self.record_drop(&packet, DropReason::ReceiveBufferFull);
+        }
+        packet.prefetch_payload();
+        self.record_delivery(&packet);
+        let state = self.network.udp.socket_mut(socket);
+        state.queued_size = state.queued_size.wrapping_add(get_charged_size(&packet));
+        state.has_read_readiness = true;
+        state.queue.push_back(packet);
+        if state.readers.wake_all(&mut self.executor) {
+            state.reader_wake_ns = self.clock.now_ns();
+        }
+    }
+}

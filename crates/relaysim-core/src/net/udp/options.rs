@@ -1,0 +1,142 @@
+//! Socket options, with Linux's defaults, ranges and errors.
+
+use super::{SocketId, UdpSocket, UdpTable};
+use crate::net::binding::LocalAddress;
+use crate::net::errno::Errno;
+use crate::net::packet::PacketMode;
+use std::io;
+
+/// `rmem_default` and `wmem_default`.
+const DEFAULT_BUFFER_SIZE: u32 = 212_992;
+/// `rmem_max` and `wmem_max`.
+const MAX_REQUESTED_BUFFER_SIZE: u32 = 4 << 20;
+/// `SOCK_MIN_RCVBUF`.
+const MIN_RECEIVE_BUFFER_SIZE: u32 = 2304;
+/// `SOCK_MIN_SNDBUF`.
+const MIN_SEND_BUFFER_SIZE: u32 = 4608;
+
+/// An integer option of a UDP socket. A flag is 0 or 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum SocketOption {
+    /// `SO_REUSEADDR`: sockets share a port, and the newest receives.
+    ReuseAddress,
+    /// `SO_REUSEPORT`: sockets share a port, and each flow reaches one of them.
+    ReusePort,
+    /// `IPV6_V6ONLY`. It can be set only before the socket is bound.
+    OnlyV6,
+    /// `SO_BROADCAST`.
+    Broadcast,
+    /// `IP_PMTUDISC_PROBE` and `IPV6_DONTFRAG`: a datagram that exceeds the link's MTU is lost.
+    DontFragment,
+    /// `SO_RCVBUF`. The value that is set is doubled.
+    ReceiveBufferSize,
+    /// `SO_SNDBUF`. The value that is set is doubled. It does not affect delivery.
+    SendBufferSize,
+    /// `IP_TTL`. It does not affect delivery.
+    Ttl,
+    /// `IP_TOS`. It does not affect delivery.
+    Tos,
+    /// `IPV6_TCLASS`. It does not affect delivery.
+    TrafficClass,
+    /// `IPV6_UNICAST_HOPS`. It does not affect delivery.
+    UnicastHops,
+    /// `IP_MULTICAST_TTL`. With 0, datagrams stay on the host.
+    MulticastTtl,
+    /// `IPV6_MULTICAST_HOPS`. With 0, datagrams stay on the host.
+    MulticastHops,
+    /// `IP_MULTICAST_LOOP`.
+    MulticastLoopV4,
+    /// `IPV6_MULTICAST_LOOP`.
+    MulticastLoopV6,
+}
+
+impl SocketOption {
+    pub(super) fn get_default(self) -> u32 {
+        match self {
+            Self::ReceiveBufferSize | Self::SendBufferSize => DEFAULT_BUFFER_SIZE,
+            Self::Ttl | Self::UnicastHops => 64,
+            Self::MulticastTtl | Self::MulticastHops | Self::MulticastLoopV4 | Self::MulticastLoopV6 => 1,
+            _ => 0,
+        }
+    }
+
+    fn requires_ipv6(self) -> bool {
+        matches!(
+            self,
+            Self::OnlyV6 | Self::TrafficClass | Self::UnicastHops | Self::MulticastHops | Self::MulticastLoopV6
+        )
+    }
+
+    /// Returns what the kernel stores for `value`, which it reads as signed.
+    fn convert_value(self, value: u32) -> Result<u32, Errno> {
+        let buffer_size = value.min(MAX_REQUESTED_BUFFER_SIZE) * 2;
+        match self {
+            Self::ReceiveBufferSize => Ok(buffer_size.max(MIN_RECEIVE_BUFFER_SIZE)),
+            Self::SendBufferSize => Ok(buffer_size.max(MIN_SEND_BUFFER_SIZE)),
+            Self::Tos => Ok(value & 0xff),
+            Self::Ttl if value == 0 => Err(Errno::InvalidArgument),
+            Self::Ttl | Self::TrafficClass | Self::UnicastHops | Self::MulticastTtl | Self::MulticastHops => {
+                match value.cast_signed() {
+                    -1 => Ok(self.get_default()),
+                    0..=255 => Ok(value),
+                    _ => Err(Errno::InvalidArgument),
+                }
+            }
+            _ => Ok((value != 0).into()),
+        }
+    }
+}
+
+impl UdpTable {
+    fn get_option(&self, socket: SocketId, option: SocketOption) -> u32 {
+        let state = self.socket(socket);
+        match option {
+            SocketOption::OnlyV6 => (!state.local.accepts_ipv4).into(),
+            SocketOption::DontFragment => (state.send_mode == PacketMode::DontFragment).into(),
+            SocketOption::ReceiveBufferSize => state.receive_buffer_size,
+            _ => self
+                .options
+                .get(&socket)
+                .and_then(|values| values.get(&option).copied())
+                .unwrap_or(option.get_default()),
+        }
+    }
+
+    pub(super) fn is_enabled(&self, socket: SocketId, option: SocketOption) -> bool {
+        self.get_option(socket, option) != 0
+    }
+
+    fn set_option(&mut self, socket: SocketId, option: SocketOption, value: u32) -> Result<(), Errno> {
+        let state = self.socket_mut(socket);
+        if option.requires_ipv6() && !state.local.is_ipv6 {
+            return Err(Errno::OptionNotAvailable);
+        }
+        let value = option.convert_value(value)?;
+        match option {
+            SocketOption::OnlyV6 if state.local_port != 0 => return Err(Errno::InvalidArgument),
+            SocketOption::OnlyV6 => state.local = LocalAddress::wildcard(true, value != 0),
+            SocketOption::DontFragment if value == 0 => state.send_mode = PacketMode::Unicast,
+            SocketOption::DontFragment => state.send_mode = PacketMode::DontFragment,
+            SocketOption::ReceiveBufferSize => state.receive_buffer_size = value,
+            _ => _ = self.options.entry(socket).or_default().insert(option, value),
+        }
+        Ok(())
+    }
+}
+
+impl UdpSocket {
+    /// `getsockopt`.
+    pub fn get_option(&self, option: SocketOption) -> io::Result<u32> {
+        self.with_open_socket(|world| {
+            if option.requires_ipv6() && !world.network.udp.socket(self.id).local.is_ipv6 {
+                return Err(Errno::OperationNotSupported.into());
+            }
+            Ok(world.network.udp.get_option(self.id, option))
+        })?
+    }
+
+    /// `setsockopt`.
+    pub fn set_option(&self, option: SocketOption, value: u32) -> io::Result<()> {
+        Ok(self.with_open_socket(|world| world.network.udp.set_option(self.id, option, value))??)
+    }
+}
