@@ -1,5 +1,6 @@
 //! The options of `run`.
 
+use super::report_file::ReportFile;
 use anyhow::{Context, bail, ensure};
 use relaysim_build::BuildOptions;
 use relaysim_farm::{SeedRange, VerificationRate, WorkerOptions};
@@ -34,6 +35,9 @@ pub struct Arguments {
     /// The format of standard output
     #[arg(long, value_name = "FORMAT", default_value = "human", ignore_case = true)]
     pub message_format: MessageFormat,
+    /// Write the report to a .json, .xml (JUnit) or .html file; can be repeated
+    #[arg(long = "report", value_name = "FILE")]
+    pub report_files: Vec<ReportFile>,
     /// A command that wraps each run, such as `qemu-x86_64`
     #[arg(long, value_name = "COMMAND")]
     runner: Option<RunnerCommand>,

@@ -2,15 +2,17 @@
 
 mod arguments;
 mod json;
+mod report_file;
 mod reporter;
 mod selection;
-mod summary;
 
 pub use arguments::Arguments;
 
 use crate::exit::{CommandError, CommandResult, ExitStatus};
 use anyhow::anyhow;
 use relaysim_farm::{CampaignSpec, LocalCampaign, OutputDirectory, SubmissionRequest, SubmissionStatus};
+use relaysim_format::FailureKind;
+use relaysim_report::CampaignReport;
 use relaysim_runner::escape_control_characters;
 use reporter::Reporter;
 use std::path::{Path, PathBuf};
@@ -86,6 +88,7 @@ async fn run_campaigns(
 ) -> CommandResult {
     let shutdown = listen_for_shutdown().map_err(CommandError::from_infrastructure)?;
     let mut exit_status = ExitStatus::Success;
+    let mut reports = Vec::new();
     for request in requests {
         let mut reporter = Reporter::new(&request, directory.path(), arguments.message_format);
         let result = run_campaign(arguments, directory, &request, &mut reporter, &shutdown).await;
@@ -100,10 +103,26 @@ async fn run_campaigns(
             return result.map(|_| exit_status).map_err(CommandError::from_infrastructure);
         }
         let abandoned_seeds = result.as_ref().map_or(&[][..], |status| &status.abandoned_seeds);
-        let campaign_status = reporter.report_summary(abandoned_seeds);
-        exit_status = exit_status.max(result.and(campaign_status).map_err(CommandError::from_infrastructure)?);
+        let report = reporter.report_summary(abandoned_seeds);
+        reports.push(result.and(report).map_err(CommandError::from_infrastructure)?);
     }
-    Ok(exit_status)
+    for file in &arguments.report_files {
+        file.write_reports(&reports).map_err(CommandError::from_infrastructure)?;
+    }
+    Ok(reports.iter().map(get_exit_status).fold(exit_status, ExitStatus::max))
+}
+
+/// Returns the highest exit code that applies to the campaign.
+fn get_exit_status(report: &CampaignReport) -> ExitStatus {
+    if report.not_run_count > 0 {
+        ExitStatus::Incomplete
+    } else if report.failure_groups.iter().any(|group| group.cause.kind == FailureKind::Nondeterminism) {
+        ExitStatus::HashMismatch
+    } else if report.failed_count > 0 {
+        ExitStatus::SeedFailed
+    } else {
+        ExitStatus::Success
+    }
 }
 
 async fn run_campaign(

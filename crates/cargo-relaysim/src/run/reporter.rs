@@ -2,14 +2,13 @@
 
 use super::arguments::MessageFormat;
 use super::json::JsonLine;
-use super::summary::CampaignSummary;
-use crate::exit::ExitStatus;
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use relaysim_farm::{AbandonedSeed, SubmissionRequest};
 use relaysim_format::{FailureCause, FailureKind, Verdict};
+use relaysim_report::{CampaignReport, CampaignSummary, format_seed_count};
 use relaysim_runner::{escape_control_characters, format_count, read_bundle, render_failure};
-use std::fmt::{self, Write as _};
+use std::fmt::Write as _;
 use std::io::Write as _;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -47,7 +46,7 @@ impl<'a> Reporter<'a> {
         let progress_bar = ProgressBar::new(seeds.count_seeds().try_into().unwrap_or(u64::MAX))
             .with_style(style.progress_chars("=> "))
             .with_position(resumed_count)
-            .with_message(format_count(self.summary.failed_count));
+            .with_message(format_count(self.summary.count_failures()));
         // The estimator must observe the resumed position before its reset, or it counts those seeds as progress.
         progress_bar.tick();
         progress_bar.reset_eta();
@@ -61,10 +60,10 @@ impl<'a> Reporter<'a> {
             let is_first_of_group = self.summary.add_verdict(verdict);
             match (self.format, &verdict.outcome.failure) {
                 (MessageFormat::Json, _) => writeln!(text, "{}", serde_json::to_string(&self.to_json_line(verdict))?)?,
-                (_, Some(failure)) if is_first_of_group && self.summary.failure_groups.len() <= MAX_LIST_LENGTH => {
+                (_, Some(failure)) if is_first_of_group && self.summary.count_causes() <= MAX_LIST_LENGTH => {
                     writeln!(text, "{}", self.render_details(verdict, failure))?;
                 }
-                (_, Some(failure)) if self.summary.failed_count <= MAX_LIST_LENGTH as u64 => {
+                (_, Some(failure)) if self.summary.count_failures() <= MAX_LIST_LENGTH as u64 => {
                     writeln!(text, "FAIL {} seed {}: {}", self.request.spec.test, verdict.seed, format_cause(failure))?;
                 }
                 _ => {}
@@ -72,7 +71,7 @@ impl<'a> Reporter<'a> {
         }
         if let Some(progress_bar) = &self.progress_bar {
             progress_bar.set_position(self.summary.count_verdicts());
-            progress_bar.set_message(format_count(self.summary.failed_count));
+            progress_bar.set_message(format_count(self.summary.count_failures()));
         }
         match &self.progress_bar {
             Some(progress_bar) if !text.is_empty() => progress_bar.suspend(|| write_stdout(&text)),
@@ -80,12 +79,22 @@ impl<'a> Reporter<'a> {
         }
     }
 
-    /// Prints the totals, and returns the campaign's exit code.
-    pub fn report_summary(mut self, abandoned_seeds: &[AbandonedSeed]) -> anyhow::Result<ExitStatus> {
+    /// Prints and returns the campaign's report.
+    pub fn report_summary(mut self, abandoned_seeds: &[AbandonedSeed]) -> anyhow::Result<CampaignReport> {
         if let Some(progress_bar) = self.progress_bar.take() {
             progress_bar.finish_and_clear();
         }
-        let summary_text = self.render_summary(abandoned_seeds)?;
+        let SubmissionRequest { spec, seeds, .. } = self.request;
+        let locate_bundle = |key: &str| self.output_directory.join(key).display().to_string();
+        let report = self.summary.create_report(&spec.test, spec.build_id, seeds.count_seeds(), locate_bundle);
+        let mut summary_text = String::new();
+        for AbandonedSeed { seed, attempt_count, last_error } in abandoned_seeds.iter().take(MAX_LIST_LENGTH) {
+            writeln!(
+                summary_text,
+                "NOT RUN seed {seed}: {attempt_count} attempts failed; the last error: {last_error}"
+            )?;
+        }
+        writeln!(summary_text, "{report}  finished in {:.1?}", self.start_time.elapsed())?;
         match self.format {
             MessageFormat::Human => write_stdout(&summary_text)?,
             MessageFormat::Json => {
@@ -96,7 +105,7 @@ impl<'a> Reporter<'a> {
                 }
             }
         }
-        Ok(self.summary.get_exit_status(self.request.seeds.count_seeds()))
+        Ok(report)
     }
 
     fn get_bundle_path(&self, verdict: &Verdict) -> Option<PathBuf> {
@@ -134,59 +143,10 @@ impl<'a> Reporter<'a> {
         let (test, message) = (&self.request.spec.test, escape_control_characters(&failure.message));
         format!("FAIL {test} seed {}\n  error[{}]: {message}\n  {last_line}", verdict.seed, failure.kind)
     }
-
-    fn render_summary(&self, abandoned_seeds: &[AbandonedSeed]) -> Result<String, fmt::Error> {
-        let summary = &self.summary;
-        let mut text = String::new();
-        if summary.failed_count > 0 {
-            writeln!(text, "\nFailures by kind and location:")?;
-        }
-        for ((kind, location), group) in &summary.failure_groups {
-            let verdict = &group.shortest_verdict;
-            let location = location.as_ref().map(|location| format!(" at {}", escape_control_characters(location)));
-            writeln!(text, "  {kind}{}: {}", location.unwrap_or_default(), format_seed_count(group.seed_count.into()))?;
-            if let Some((failure, path)) = verdict.outcome.failure.as_ref().zip(self.get_bundle_path(verdict)) {
-                writeln!(text, "    shortest is seed {}: {}", verdict.seed, format_cause(failure))?;
-                writeln!(text, "    {}", format_replay_line(&path))?;
-            }
-        }
-        for AbandonedSeed { seed, attempt_count, last_error } in abandoned_seeds.iter().take(MAX_LIST_LENGTH) {
-            writeln!(text, "NOT RUN seed {seed}: {attempt_count} attempts failed; the last error: {last_error}")?;
-        }
-
-        let not_run_count = self.request.seeds.count_seeds() - u128::from(summary.count_verdicts());
-        let [passed_count, failed_count] = [summary.passed_count, summary.failed_count].map(format_count);
-        let (test, elapsed) = (&self.request.spec.test, self.start_time.elapsed());
-        writeln!(text, "{test}: {passed_count} passed, {failed_count} failed in {elapsed:.1?}")?;
-        if summary.count_verdicts() > 0 {
-            let mean = Duration::from_secs_f64(summary.total_wall_seconds / summary.count_verdicts() as f64);
-            let verified_count = format_seed_count(summary.verified_count.into());
-            writeln!(text, "  mean run time {mean:.1?}; {verified_count} compared with a second run")?;
-        }
-        if summary.unfired_fault_count > 0 {
-            let [unfired_count, fault_count] = [summary.unfired_fault_count, summary.fault_count].map(format_count);
-            writeln!(text, "  {unfired_count} of {fault_count} faults never fired")?;
-        }
-        for layer in &summary.missing_guard_layers {
-            writeln!(text, "  warning: runs lacked a layer of the guard: {}", escape_control_characters(layer))?;
-        }
-        if not_run_count > 0 {
-            writeln!(text, "  incomplete: {} not run; the same command resumes", format_seed_count(not_run_count))?;
-        }
-        Ok(text)
-    }
 }
 
 fn write_stdout(text: &str) -> anyhow::Result<()> {
     std::io::stdout().write_all(text.as_bytes()).context("cannot write to standard output")
-}
-
-fn format_seed_count(count: u128) -> String {
-    match u64::try_from(count) {
-        Ok(1) => "1 seed".to_owned(),
-        Ok(count) => format!("{} seeds", format_count(count)),
-        Err(_) => format!("{count} seeds"),
-    }
 }
 
 fn format_cause(failure: &FailureCause) -> String {

@@ -1,0 +1,112 @@
+//! Selects the events that a run streams. Filtering inside the run keeps gigabytes of events out of the pipe.
+
+use crate::{AddressId, Endpoint, EventKind, HostId, TaskId, TraceEvent};
+use fixedbitset::FixedBitSet;
+use serde::{Deserialize, Serialize};
+
+/// Conditions that an event must all meet. An empty list is no condition.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EventFilter {
+    /// The event occurred on one of these hosts, or concerns a packet that one of them sent or can receive.
+    pub hosts: Vec<HostId>,
+    /// The event concerns one of these tasks, occurred during its poll, or concerns a packet that it sent.
+    pub tasks: Vec<TaskId>,
+    /// A packet has one of these addresses, each with an optional port, as its source or destination.
+    pub endpoints: Vec<(AddressId, Option<u16>)>,
+    /// A packet's payload contains these bytes.
+    pub payload: Vec<u8>,
+    /// Whether to omit `Poll`, `Timer` and `Spawn` events.
+    pub omits_scheduling: bool,
+}
+
+impl EventKind {
+    /// Returns the index of the `Send` event whose packet this event concerns.
+    pub fn get_send_index(self) -> Option<u64> {
+        match self {
+            Self::Delivery { send_index, .. }
+            | Self::Drop { send_index, .. }
+            | Self::StaleDelivery { send_index, .. }
+            | Self::Corruption { send_index, .. } => Some(send_index),
+            _ => None,
+        }
+    }
+
+    /// Returns the task that a `Poll`, `Timer` or `Spawn` event concerns.
+    pub fn get_task(self) -> Option<TaskId> {
+        match self {
+            Self::Poll { task, .. } | Self::Timer { task } | Self::Spawn { task, .. } => Some(task),
+            _ => None,
+        }
+    }
+}
+
+/// Applies an [`EventFilter`] to consecutive events.
+#[derive(Debug)]
+pub struct EventSelector {
+    filter: EventFilter,
+    payload_finder: memchr::memmem::Finder<'static>,
+    selected_hosts: FixedBitSet,
+    /// The indices of the selected `Send` events. It stays empty if the filter selects every packet.
+    selected_sends: FixedBitSet,
+    /// The addresses from which selected hosts, and other hosts, have sent. A `Send` does not name its receiver.
+    selected_sources: FixedBitSet,
+    other_sources: FixedBitSet,
+    /// The time of the current poll, if its task is selected.
+    selected_poll_time_ns: Option<u64>,
+}
+
+impl EventSelector {
+    /// Creates a selector that has seen no event.
+    pub fn new(filter: EventFilter) -> Self {
+        let mut selected_hosts = FixedBitSet::default();
+        filter.hosts.iter().for_each(|host| selected_hosts.grow_and_insert(host.0 as usize));
+        Self {
+            payload_finder: memchr::memmem::Finder::new(&filter.payload).into_owned(),
+            filter,
+            selected_hosts,
+            selected_sends: FixedBitSet::default(),
+            selected_sources: FixedBitSet::default(),
+            other_sources: FixedBitSet::default(),
+            selected_poll_time_ns: None,
+        }
+    }
+
+    /// Returns whether the filter selects `event`.
+    #[inline]
+    pub fn select_event(&mut self, index: u64, event: &TraceEvent, attachment: &[u8]) -> bool {
+        let EventFilter { hosts, tasks, endpoints, payload, omits_scheduling } = &self.filter;
+        let selects_all_packets = hosts.is_empty() && tasks.is_empty() && endpoints.is_empty() && payload.is_empty();
+        if let Some(send_index) = event.kind.get_send_index() {
+            return selects_all_packets || self.selected_sends.contains(send_index as usize);
+        }
+        let subject_task = event.kind.get_task();
+        let is_subject_selected = subject_task.is_some_and(|task| tasks.contains(&task));
+        if matches!(event.kind, EventKind::Poll { .. }) {
+            self.selected_poll_time_ns = is_subject_selected.then_some(event.time_ns);
+        }
+        let matches_task = tasks.is_empty() || is_subject_selected || self.selected_poll_time_ns == Some(event.time_ns);
+        let matches_host = hosts.is_empty() || self.selected_hosts.contains(event.host.0 as usize);
+        let EventKind::Send { source, destination, .. } = event.kind else {
+            return matches_host && matches_task && !(*omits_scheduling && subject_task.is_some());
+        };
+        if selects_all_packets {
+            return true;
+        }
+
+        let sources = if matches_host { &mut self.selected_sources } else { &mut self.other_sources };
+        sources.grow_and_insert(source.address.0 as usize);
+        let address = destination.address.0 as usize;
+        let matches_endpoint = |endpoint: Endpoint| {
+            endpoints.contains(&(endpoint.address, None))
+                || endpoints.contains(&(endpoint.address, Some(endpoint.port)))
+        };
+        let is_selected = matches_task
+            && (matches_host || self.selected_sources.contains(address) || !self.other_sources.contains(address))
+            && (endpoints.is_empty() || matches_endpoint(source) || matches_endpoint(destination))
+            && self.payload_finder.find(attachment).is_some();
+        if is_selected {
+            self.selected_sends.grow_and_insert(index as usize);
+        }
+        is_selected
+    }
+}

@@ -1,0 +1,54 @@
+//! The JUnit XML format of campaign reports.
+
+use super::{CampaignReport, FailureGroup, format_seed_count};
+use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
+use std::time::Duration;
+
+/// Returns a document with a suite per campaign. Each cause is one test case, whose name is the same every night.
+pub fn render_junit_report(reports: &[CampaignReport]) -> String {
+    let mut document = Report::new("relaysim");
+    document.add_test_suites(reports.iter().map(create_suite));
+    document.to_string().expect("writing XML to memory cannot fail")
+}
+
+fn create_suite(report: &CampaignReport) -> TestSuite {
+    let mut cases: Vec<_> = report.failure_groups.iter().map(create_failure_case).collect();
+    if report.passed_count > 0 {
+        cases.push(TestCase::new("passed seeds", TestCaseStatus::success()));
+    }
+    if report.not_run_count > 0 {
+        let mut status = TestCaseStatus::non_success(NonSuccessKind::Error);
+        status.set_message(format!("{} not run", format_seed_count(report.not_run_count)));
+        cases.push(TestCase::new("incomplete campaign", status));
+    }
+
+    let mut suite = TestSuite::new(&report.test);
+    for mut case in cases {
+        case.set_classname(&report.test);
+        suite.add_test_case(case);
+    }
+    let mut add_property = |name: &str, value: String| _ = suite.add_property((name, value.as_str()));
+    add_property("build_id", report.build_id.to_string());
+    add_property("passed_count", report.passed_count.to_string());
+    add_property("failed_count", report.failed_count.to_string());
+    for marker in &report.markers {
+        add_property(&format!("marker.{}", marker.name), marker.seed_count.to_string());
+    }
+    if let Some(wall_seconds) = &report.wall_seconds {
+        for (name, value) in wall_seconds.format_statistics() {
+            add_property(&format!("run_time.{name}"), value);
+        }
+        let total_seconds = wall_seconds.mean * (report.passed_count + report.failed_count) as f64;
+        suite.set_time(Duration::try_from_secs_f64(total_seconds).unwrap_or_default());
+    }
+    suite
+}
+
+fn create_failure_case(group: &FailureGroup) -> TestCase {
+    let cause = &group.cause;
+    let mut status = TestCaseStatus::non_success(NonSuccessKind::Failure);
+    status.set_type(cause.kind.to_string()).set_description(group.to_string());
+    status.set_message(&group.quickest_seeds[0].message);
+    let location = cause.location.as_ref().map(|location| format!(" at {location}")).unwrap_or_default();
+    TestCase::new(format!("{}{location}: {}", cause.kind, cause.message_pattern), status)
+}

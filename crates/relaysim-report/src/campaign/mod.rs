@@ -1,0 +1,107 @@
+//! The report of a campaign. Its serialization is the JSON format.
+
+mod junit;
+mod summary;
+mod text;
+
+pub use junit::render_junit_report;
+pub use summary::CampaignSummary;
+pub use text::format_seed_count;
+
+use crate::CauseKey;
+use relaysim_format::BuildId;
+use serde::Serialize;
+use std::time::Duration;
+
+/// The result of one campaign. `Display` gives the terminal format.
+#[derive(Clone, Debug, Serialize)]
+pub struct CampaignReport {
+    /// The name of the test.
+    pub test: String,
+    /// The build that ran.
+    pub build_id: BuildId,
+    /// The number of seeds that passed.
+    pub passed_count: u64,
+    /// The number of seeds that failed.
+    pub failed_count: u64,
+    /// The number of seeds without a verdict.
+    pub not_run_count: u128,
+    /// The number of seeds whose hash was compared with a second execution.
+    pub verified_count: u64,
+    /// The number of faults in all schedules.
+    pub fault_count: u64,
+    /// The number of those faults that never started.
+    pub unfired_fault_count: u64,
+    /// The guard's layers that at least one run lacked.
+    pub missing_guard_layers: Vec<String>,
+    /// Wall seconds per execution. `None` if there is no verdict.
+    pub wall_seconds: Option<RunTimePercentiles>,
+    /// The coverage markers, rarest first.
+    pub markers: Vec<MarkerCoverage>,
+    /// The failures by cause, most frequent first.
+    pub failure_groups: Vec<FailureGroup>,
+}
+
+/// The failures with one cause.
+#[derive(Clone, Debug, Serialize)]
+pub struct FailureGroup {
+    /// See [`CauseKey::compute_id`].
+    pub id: String,
+    /// The cause.
+    #[serde(flatten)]
+    pub cause: CauseKey,
+    /// The number of seeds that failed with this cause.
+    pub seed_count: u64,
+    /// Up to ten seeds, ordered by event count, so the first replays fastest. Never empty.
+    pub quickest_seeds: Vec<FailedSeed>,
+}
+
+/// One failure of a group.
+#[derive(Clone, Debug, Serialize)]
+pub struct FailedSeed {
+    /// The seed.
+    pub seed: u64,
+    /// The number of events before the failure.
+    pub event_count: u64,
+    /// Virtual time of the failure.
+    pub end_time_ns: u64,
+    /// The message, with its variable parts.
+    pub message: String,
+    /// The path or URL of the bundle.
+    pub bundle: String,
+}
+
+/// How many seeds reached a coverage marker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct MarkerCoverage {
+    /// The name of the marker.
+    pub name: String,
+    /// The number of seeds that reached it.
+    pub seed_count: u64,
+}
+
+/// The distribution of wall seconds per execution. Percentiles use the nearest rank.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[expect(missing_docs, reason = "each field is named for its statistic")]
+pub struct RunTimePercentiles {
+    pub mean: f64,
+    pub p50: f64,
+    pub p90: f64,
+    pub p99: f64,
+    pub max: f64,
+}
+
+impl RunTimePercentiles {
+    fn from_samples(mut samples: Vec<f64>) -> Option<Self> {
+        samples.sort_unstable_by(f64::total_cmp);
+        let max = *samples.last()?;
+        let [p50, p90, p99] = [50, 90, 99].map(|percent| samples[(samples.len() * percent).div_ceil(100) - 1]);
+        Some(Self { mean: samples.iter().sum::<f64>() / samples.len() as f64, p50, p90, p99, max })
+    }
+
+    /// Returns the name and the formatted value of each statistic.
+    pub fn format_statistics(&self) -> [(&'static str, String); 5] {
+        [("mean", self.mean), ("p50", self.p50), ("p90", self.p90), ("p99", self.p99), ("max", self.max)]
+            .map(|(name, seconds)| (name, format!("{:.1?}", Duration::try_from_secs_f64(seconds).unwrap_or_default())))
+    }
+}

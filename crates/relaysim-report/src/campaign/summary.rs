@@ -1,0 +1,104 @@
+//! Accumulates verdicts. The result does not depend on their order.
+
+use super::{CampaignReport, FailedSeed, FailureGroup, MarkerCoverage, RunTimePercentiles};
+use crate::CauseKey;
+use relaysim_format::{BuildId, FailureCause, Verdict};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+const MAX_SEEDS_PER_GROUP: usize = 10;
+
+/// The running totals of a campaign. It retains eight bytes per verdict and ten seeds per cause.
+#[derive(Clone, Debug, Default)]
+pub struct CampaignSummary {
+    failed_count: u64,
+    verified_count: u64,
+    fault_count: u64,
+    unfired_fault_count: u64,
+    wall_seconds: Vec<f64>,
+    missing_guard_layers: BTreeSet<String>,
+    marker_seed_counts: BTreeMap<String, u64>,
+    /// `FailedSeed::bundle` holds the bundle's key.
+    failure_groups: BTreeMap<CauseKey, FailureGroup>,
+}
+
+impl CampaignSummary {
+    /// Adds `verdict` to the totals. Returns whether it is the first failure with its cause.
+    pub fn add_verdict(&mut self, verdict: &Verdict) -> bool {
+        let outcome = &verdict.outcome;
+        self.verified_count += u64::from(verdict.compared_worker.is_some());
+        self.fault_count += outcome.fault_count;
+        self.unfired_fault_count += outcome.unfired_fault_count;
+        self.wall_seconds.push(outcome.wall_seconds);
+        self.missing_guard_layers.extend(outcome.missing_guard_layers.iter().cloned());
+        outcome.failure.as_ref().is_some_and(|failure| self.add_failure(verdict, failure))
+    }
+
+    fn add_failure(&mut self, verdict: &Verdict, failure: &FailureCause) -> bool {
+        self.failed_count += 1;
+        let group = self.failure_groups.entry(CauseKey::new(failure)).or_insert_with_key(|cause| FailureGroup {
+            id: cause.compute_id(),
+            cause: cause.clone(),
+            seed_count: 0,
+            quickest_seeds: Vec::new(),
+        });
+        let (seed, event_count) = (verdict.seed, verdict.outcome.counters.event_count);
+        let rank = group.quickest_seeds.partition_point(|other| (other.event_count, other.seed) < (event_count, seed));
+        if rank < MAX_SEEDS_PER_GROUP {
+            let (message, bundle) = (failure.message.clone(), verdict.bundle_key.clone().unwrap_or_default());
+            let end_time_ns = verdict.outcome.end_time_ns;
+            group.quickest_seeds.insert(rank, FailedSeed { seed, event_count, end_time_ns, message, bundle });
+            group.quickest_seeds.truncate(MAX_SEEDS_PER_GROUP);
+        }
+        group.seed_count += 1;
+        group.seed_count == 1
+    }
+
+    /// Returns the number of verdicts.
+    pub fn count_verdicts(&self) -> u64 {
+        self.wall_seconds.len() as u64
+    }
+
+    /// Returns the number of failed seeds.
+    pub fn count_failures(&self) -> u64 {
+        self.failed_count
+    }
+
+    /// Returns the number of distinct causes.
+    pub fn count_causes(&self) -> usize {
+        self.failure_groups.len()
+    }
+
+    /// Creates the report of a campaign of `seed_count` seeds. `locate_bundle` maps a bundle's key to its path or URL.
+    pub fn create_report(
+        &self,
+        test: &str,
+        build_id: BuildId,
+        seed_count: u128,
+        locate_bundle: impl Fn(&str) -> String,
+    ) -> CampaignReport {
+        let mut failure_groups: Vec<_> = self.failure_groups.values().cloned().collect();
+        failure_groups.sort_by_key(|group| Reverse(group.seed_count));
+        for seed in failure_groups.iter_mut().flat_map(|group| &mut group.quickest_seeds) {
+            seed.bundle = locate_bundle(&seed.bundle);
+        }
+        let mut markers: Vec<_> = (self.marker_seed_counts.iter())
+            .map(|(name, &seed_count)| MarkerCoverage { name: name.clone(), seed_count })
+            .collect();
+        markers.sort_by_key(|marker| marker.seed_count);
+        CampaignReport {
+            test: test.to_owned(),
+            build_id,
+            passed_count: self.count_verdicts() - self.failed_count,
+            failed_count: self.failed_count,
+            not_run_count: seed_count.saturating_sub(self.count_verdicts().into()),
+            verified_count: self.verified_count,
+            fault_count: self.fault_count,
+            unfired_fault_count: self.unfired_fault_count,
+            missing_guard_layers: self.missing_guard_layers.iter().cloned().collect(),
+            wall_seconds: RunTimePercentiles::from_samples(self.wall_seconds.clone()),
+            markers,
+            failure_groups,
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! The terminal format of a campaign report.
+
+use super::{CampaignReport, FailureGroup};
+use relaysim_runner::{escape_control_characters, format_count, format_replay_command, format_virtual_time};
+use std::fmt::{self, Display, Formatter};
+
+const MAX_LIST_LENGTH: usize = 20;
+
+/// Formats `count` with thousands separators and the noun "seed".
+pub fn format_seed_count(count: impl Into<u128>) -> String {
+    let count = count.into();
+    match u64::try_from(count) {
+        Ok(1) => "1 seed".to_owned(),
+        Ok(count) => format!("{} seeds", format_count(count)),
+        Err(_) => format!("{count} seeds"),
+    }
+}
+
+impl Display for FailureGroup {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let (cause, seed_count) = (&self.cause, format_seed_count(self.seed_count));
+        let mut lines = vec![format!("{seed_count}: error[{}]: {:.200}", cause.kind, cause.message_pattern)];
+        lines.extend(cause.location.iter().map(|location| format!("--> {location}")));
+        if let [quickest, others @ ..] = self.quickest_seeds.as_slice() {
+            let (time, event_count) = (format_virtual_time(quickest.end_time_ns), format_count(quickest.event_count));
+            lines.push(format!("quickest: seed {} at {time} (event {event_count})", quickest.seed));
+            let other_seeds: Vec<_> = others.iter().map(|other| other.seed.to_string()).collect();
+            lines.extend((!others.is_empty()).then(|| format!("next: {}", other_seeds.join(", "))));
+            lines.push(format!("replay: {}", format_replay_command(&quickest.bundle)));
+        }
+        formatter.write_str(&escape_control_characters(&lines.join("\n    ")))
+    }
+}
+
+impl Display for CampaignReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let mut lines = Vec::new();
+        if !self.failure_groups.is_empty() {
+            lines.push("\nFailures by cause:".to_owned());
+            append_list(&mut lines, self.failure_groups.iter().map(ToString::to_string));
+        }
+        if !self.markers.is_empty() {
+            lines.push("Coverage markers:".to_owned());
+            let markers = self.markers.iter().map(|marker| match marker.seed_count {
+                0 => format!("{}: never reached", marker.name),
+                seed_count => format!("{}: {}", marker.name, format_seed_count(seed_count)),
+            });
+            append_list(&mut lines, markers);
+        }
+        let [passed_count, failed_count] = [self.passed_count, self.failed_count].map(format_count);
+        lines.push(format!("{}: {passed_count} passed, {failed_count} failed", self.test));
+        if let Some(wall_seconds) = &self.wall_seconds {
+            let statistics = wall_seconds.format_statistics().map(|(name, value)| format!("{name} {value}"));
+            lines.push(format!("  run time: {}", statistics.join(", ")));
+            lines.push(format!("  {} compared with a second run", format_seed_count(self.verified_count)));
+        }
+        if self.unfired_fault_count > 0 {
+            let [unfired_count, fault_count] = [self.unfired_fault_count, self.fault_count].map(format_count);
+            lines.push(format!("  {unfired_count} of {fault_count} faults never fired"));
+        }
+        for layer in &self.missing_guard_layers {
+            lines.push(format!("  warning: runs lacked a layer of the guard: {layer}"));
+        }
+        if self.not_run_count > 0 {
+            let seed_count = format_seed_count(self.not_run_count);
+            lines.push(format!("  incomplete: {seed_count} not run; the same command resumes"));
+        }
+        writeln!(formatter, "{}", escape_control_characters(&lines.join("\n")))
+    }
+}
+
+fn append_list(lines: &mut Vec<String>, items: impl ExactSizeIterator<Item = String>) {
+    let omitted_count = items.len().saturating_sub(MAX_LIST_LENGTH);
+    lines.extend(items.take(MAX_LIST_LENGTH).map(|item| format!("  {item}")));
+    if omitted_count > 0 {
+        lines.push(format!("  {} more; --report FILE lists all", format_count(omitted_count as u64)));
+    }
+}

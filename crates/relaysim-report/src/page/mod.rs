@@ -1,0 +1,96 @@
+//! Self-contained HTML pages. They have no script and load nothing, and the templates escape all text from a run.
+
+mod sequence;
+mod timeline;
+
+use crate::{CampaignReport, Explanation, FailedSeed, format_seed_count};
+use askama::Template;
+use relaysim_format::protocol::LogLine;
+use relaysim_format::{Bundle, Failure, RunResult};
+use relaysim_runner::{format_count, format_replay_command, format_virtual_time, render_failure, render_log_line};
+use sequence::SequenceDiagram;
+use timeline::TimelineRow;
+
+const MAX_LOG_LINE_COUNT: usize = 100;
+/// The number of groups per campaign whose quickest failure is embedded in the report page.
+const MAX_EMBEDDED_FAILURE_COUNT: usize = 20;
+
+#[derive(Template)]
+#[template(path = "page.html")]
+struct Page<'a, Body: Template> {
+    title: &'a str,
+    sections: &'a [Body],
+}
+
+#[derive(Template)]
+#[template(path = "failure.html")]
+struct FailureSection<'a> {
+    bundle: &'a Bundle,
+    failure: Option<&'a Failure>,
+    /// For `nondeterminism`: where the two executions differ.
+    divergence: Option<String>,
+    replay_target: &'a str,
+    explanation: &'a Explanation,
+    timeline: Vec<TimelineRow>,
+    diagram: SequenceDiagram,
+    log_tail: &'a [LogLine],
+}
+
+impl<'a> FailureSection<'a> {
+    fn new(bundle: &'a Bundle, explanation: &'a Explanation, replay_target: &'a str) -> Self {
+        let summary = &bundle.summary;
+        Self {
+            bundle,
+            failure: if let RunResult::Failed(failure) = &summary.result { Some(failure) } else { None },
+            divergence: (bundle.divergent_summary.as_ref())
+                .and_then(|second_summary| relaysim_runner::describe_divergence(summary, second_summary)),
+            replay_target,
+            explanation,
+            timeline: timeline::create_timeline(summary, &explanation.hosts),
+            diagram: SequenceDiagram::new(summary, explanation),
+            log_tail: &bundle.log_tail[bundle.log_tail.len().saturating_sub(MAX_LOG_LINE_COUNT)..],
+        }
+    }
+}
+
+#[derive(Template)]
+#[template(path = "campaign.html")]
+struct CampaignSection<'a> {
+    report: &'a CampaignReport,
+    /// The rendered [`FailureSection`] of each of the first groups, if its bundle is readable.
+    failure_sections: Vec<Option<String>>,
+}
+
+/// Returns the page of a failure from the events that its bundle retains. `replay_target` is the bundle's path or URL.
+pub fn render_failure_page(bundle: &Bundle, replay_target: &str) -> String {
+    render_explanation_page(bundle, &explain_retained_events(bundle), replay_target)
+}
+
+/// Like [`render_failure_page`], with an explanation from a regenerated trace.
+pub fn render_explanation_page(bundle: &Bundle, explanation: &Explanation, replay_target: &str) -> String {
+    let title = format!("{} seed {}", bundle.spec.test, bundle.spec.seed);
+    Page { title: &title, sections: &[FailureSection::new(bundle, explanation, replay_target)] }.to_string()
+}
+
+/// Returns one page for `reports`. It embeds the quickest failure of the largest groups, read with `read_bundle`.
+pub fn render_report_page(reports: &[CampaignReport], read_bundle: impl Fn(&FailedSeed) -> Option<Bundle>) -> String {
+    let render_seed = |seed: &FailedSeed| {
+        let bundle = read_bundle(seed)?;
+        Some(FailureSection::new(&bundle, &explain_retained_events(&bundle), &seed.bundle).to_string())
+    };
+    let sections = reports.iter().map(|report| {
+        let groups = report.failure_groups.iter().take(MAX_EMBEDDED_FAILURE_COUNT);
+        CampaignSection {
+            report,
+            failure_sections: groups.map(|group| render_seed(&group.quickest_seeds[0])).collect(),
+        }
+    });
+    Page { title: "Campaign report", sections: &sections.collect::<Vec<_>>() }.to_string()
+}
+
+fn explain_retained_events(bundle: &Bundle) -> Explanation {
+    let trace = &bundle.summary.trace;
+    let events = (trace.final_records.iter().enumerate().rev())
+        .filter_map(|(offset, record)| Some((trace.final_start_index + offset as u64, record.decode()?)));
+    Explanation::new(&bundle.summary, events, &bundle.log_tail)
+}
