@@ -1,7 +1,7 @@
 //! The queue of future events. Each event is one tagged word in the timer wheel.
 #![allow(unsafe_code)]
 
-use crate::net::Packet;
+use crate::net::{Packet, TcpSocketId};
 use crate::prefetch::prefetch_lines;
 use crate::time::TimerTarget;
 use crate::wheel::{EntryHandle, TimerWheel};
@@ -12,10 +12,12 @@ const TAG_MASK: u64 = 15 << 60;
 const PACKET_TAG: u64 = 0;
 const TASK_TIMER_TAG: u64 = 1 << 60;
 const FOREIGN_TIMER_TAG: u64 = 2 << 60;
+const TCP_TIMER_TAG: u64 = 8 << 60;
 
 pub(crate) enum Event {
     Arrival(Packet),
     Timer(TimerTarget),
+    TcpTimer(TcpSocketId),
 }
 
 pub(crate) struct EventQueue {
@@ -39,6 +41,7 @@ impl EventQueue {
         let entry = match event {
             Event::Arrival(packet) => PACKET_TAG | packet.into_address() as u64,
             Event::Timer(TimerTarget::Task(task)) => TASK_TIMER_TAG | task.0,
+            Event::TcpTimer(socket) => TCP_TIMER_TAG | u64::from(socket.0),
             Event::Timer(TimerTarget::Foreign(index)) => FOREIGN_TIMER_TAG | u64::from(index),
         };
         self.wheel.insert(tick, entry)
@@ -77,6 +80,7 @@ impl EventQueue {
             PACKET_TAG => Event::Arrival(unsafe { Packet::from_address(entry as usize) }),
             TASK_TIMER_TAG => Event::Timer(TimerTarget::Task(TaskId(entry & !TAG_MASK))),
             FOREIGN_TIMER_TAG => Event::Timer(TimerTarget::Foreign(entry as u32)),
+            TCP_TIMER_TAG => Event::TcpTimer(TcpSocketId(entry as u32)),
             _ => unreachable!("event entry has an unknown tag"),
         })
     }

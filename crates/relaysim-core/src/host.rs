@@ -126,6 +126,7 @@ impl World {
         let event = EventKind::ProcessExit { incarnation: incarnation.number };
         self.record_lifecycle_event(host, event, &[]);
         sockets.into_iter().for_each(|socket| self.close_udp_socket(socket));
+        self.close_tcp_sockets(host);
         let futures = tasks.into_iter().filter_map(|task| self.remove_task(task)).collect();
         self.incarnations[self.current.index()].tasks.shrink_to_fit();
         futures

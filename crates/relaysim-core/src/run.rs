@@ -101,6 +101,7 @@ impl World {
         while let Some(event) = self.events.pop_due() {
             match event {
                 Event::Arrival(packet) => self.receive_packet(packet),
+                Event::TcpTimer(socket) => self.expire_tcp_timer(socket),
                 Event::Timer(target) => self.expire_timer(target),
             }
         }

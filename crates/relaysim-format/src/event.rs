@@ -53,6 +53,8 @@ pub enum DropReason {
     ReceiveBufferFull = 5,
     /// No host has the destination address.
     NoRoute = 6,
+    /// The accept queue of the TCP listener is full.
+    BacklogFull = 7,
     /// The source or the destination has no power, or is suspended.
     HostDown = 20,
     /// A `partition` fault.
@@ -232,6 +234,13 @@ define_event_kinds! {
         address_count: u32 = 32,
         /// How long the answer takes.
         delay_ns: u64 = 64,
+    }
+    /// A timer of a TCP connection expired in the host's kernel.
+    TcpTimeout = 50 {
+        /// The host's end of the connection.
+        local: Endpoint = 40,
+        /// The peer.
+        remote: Endpoint = 40,
     }
     /// A fault began on the host. The attachment is its text form.
     FaultStart = 12 {

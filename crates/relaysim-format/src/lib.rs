@@ -17,6 +17,7 @@ mod record;
 mod request;
 #[cfg(feature = "storage")]
 mod schedule_file;
+mod segment;
 mod summary;
 mod verdict;
 
@@ -32,5 +33,6 @@ pub use record::TraceRecord;
 pub use request::{Capture, EventWindow, RunRequest, RunSpec};
 #[cfg(feature = "storage")]
 pub use schedule_file::{ScheduleError, format_schedule, parse_schedule};
+pub use segment::SegmentHeader;
 pub use summary::{Checkpoint, RunCounters, RunResult, RunSummary, TraceExcerpt, TraceNames};
 pub use verdict::{FailureCause, Outcome, Verdict};

@@ -10,6 +10,8 @@ pub(super) enum Errno {
     NoDevice = 19,
     /// `EINVAL`
     InvalidArgument = 22,
+    /// `EPIPE`
+    BrokenPipe = 32,
     /// `EDESTADDRREQ`
     DestinationRequired = 89,
     /// `EMSGSIZE`
@@ -26,10 +28,18 @@ pub(super) enum Errno {
     AddressNotAvailable = 99,
     /// `ENETUNREACH`
     NetworkUnreachable = 101,
+    /// `ECONNRESET`
+    ConnectionReset = 104,
+    /// `EISCONN`
+    AlreadyConnected = 106,
     /// `ENOTCONN`
     NotConnected = 107,
+    /// `ETIMEDOUT`
+    TimedOut = 110,
     /// `ECONNREFUSED`
     ConnectionRefused = 111,
+    /// `EALREADY`
+    AlreadyInProgress = 114,
 }
 
 impl From<Errno> for std::io::Error {

@@ -114,7 +114,7 @@ fn filter_packet(packet: &Packet) {
             protocol: packet.protocol,
             source: world.to_socket_address(packet.source(), false),
             destination: world.to_socket_address(packet.destination(), false),
-            payload: packet.payload(),
+            payload: if packet.protocol == Protocol::Tcp { packet.decode_segment().1 } else { packet.payload() },
         };
         (world.list_filters(packet).cloned().collect::<SmallVec<[_; 4]>>(), view)
     });

@@ -151,7 +151,6 @@ impl LinkQueue {
 
 impl World {
     /// The MTU of the link that `route` uses, if it has one.
-    #[allow(dead_code)]
     pub(super) fn get_path_mtu(&mut self, route: Route) -> Option<u16> {
         let destination = self.hosts.get(route.destination_host.0 as usize)?;
         let source = &self.hosts[route.source_host.0 as usize];

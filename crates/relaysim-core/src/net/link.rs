@@ -54,6 +54,12 @@ impl Link {
         }
     }
 
+    /// Whether every packet arrives once, after the same delay.
+    pub(super) fn is_ideal(&self) -> bool {
+        self.loss_probability + self.reorder_probability + self.duplicate_probability == 0.0
+            && self.impairments.is_none()
+    }
+
     /// Sets the one-way latency. It is drawn from `range` once per host pair.
     #[must_use]
     pub fn latency(self, range: RangeInclusive<Duration>) -> Self {

@@ -19,6 +19,7 @@ mod route;
 mod set_up;
 mod slow_path;
 mod stale_delivery;
+mod tcp;
 mod transit;
 mod udp;
 
@@ -30,6 +31,8 @@ pub use nat::{Nat, NatType};
 pub(crate) use packet::Packet;
 pub use resolver::lookup_host;
 pub(crate) use set_up::finish_network_set_up;
+pub(crate) use tcp::TcpSocketId;
+pub use tcp::{TcpOption, TcpReadiness, TcpSocket};
 pub(crate) use udp::SocketId;
 pub use udp::{Datagram, MulticastInterface, ReceiveMode, SocketOption, UdpSocket};
 
@@ -45,6 +48,7 @@ pub(crate) struct Network {
     nat: nat::NatTable,
     set_up_steps: Vec<set_up::SetUpStep>,
     udp: udp::UdpTable,
+    tcp: tcp::TcpTable,
 }
 
 impl Network {
@@ -61,6 +65,7 @@ impl Network {
             nat: Default::default(),
             set_up_steps: Vec::new(),
             udp: Default::default(),
+            tcp: Default::default(),
         }
     }
 }

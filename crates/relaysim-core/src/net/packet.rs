@@ -3,7 +3,7 @@
 
 use crate::host::IncarnationId;
 use crate::prefetch::{CACHE_LINE_SIZE, prefetch_lines};
-use relaysim_format::{AddressId, Endpoint, HostId, Protocol};
+use relaysim_format::{AddressId, Endpoint, HostId, Protocol, SegmentHeader};
 use std::alloc::{self, Layout};
 use std::mem::ManuallyDrop;
 use std::ops::Deref;
@@ -56,29 +56,119 @@ impl PacketHeader {
     }
 }
 
-/// Owns a header, which is immutable, and the `length` payload bytes that follow it.
+/// Owns a header and the `length` payload bytes that follow it, which are immutable.
+///
+/// The payload of a TCP packet is followed by one byte, which counts the packet and its [`SharedPayload`].
 pub(crate) struct Packet(NonNull<PacketHeader>);
 
+/// A reference to the payload of a TCP packet, which its sender keeps for retransmission. It never reads the header.
+pub(super) struct SharedPayload {
+    allocation: NonNull<PacketHeader>,
+    length: u16,
+}
+
 #[inline]
-fn get_layout(payload_length: u16) -> Layout {
-    let size = (size_of::<PacketHeader>() + usize::from(payload_length)).next_multiple_of(CACHE_LINE_SIZE);
-    Layout::from_size_align(size, CACHE_LINE_SIZE).expect("the size is below 128 KiB")
+fn get_layout(payload_length: u16, protocol: Protocol) -> Layout {
+    let size = size_of::<PacketHeader>() + usize::from(payload_length) + usize::from(protocol == Protocol::Tcp);
+    Layout::from_size_align(size.next_multiple_of(CACHE_LINE_SIZE), CACHE_LINE_SIZE).expect("the size is below 128 KiB")
+}
+
+#[inline]
+fn get_reference_count(allocation: NonNull<PacketHeader>, payload_length: u16) -> *mut u8 {
+    allocation.as_ptr().wrapping_add(1).cast::<u8>().wrapping_add(payload_length.into())
+}
+
+/// Gives up one reference to an allocation, and frees it with the last.
+///
+/// # Safety
+/// The caller must own the reference, and pass the length and protocol with which the packet was created.
+#[inline(always)]
+unsafe fn release_allocation(allocation: NonNull<PacketHeader>, payload_length: u16, protocol: Protocol) {
+    // SAFETY: a TCP packet has an initialized count, which no Rust reference covers, and the layout is that of `alloc`.
+    unsafe {
+        if protocol == Protocol::Tcp {
+            let count = get_reference_count(allocation, payload_length);
+            *count -= 1;
+            if *count > 0 {
+                return;
+            }
+        }
+        alloc::dealloc(allocation.as_ptr().cast(), get_layout(payload_length, protocol));
+    }
 }
 
 impl Packet {
     #[inline]
     pub(super) fn new(header: PacketHeader, payload: &[u8]) -> Self {
-        assert!(usize::from(header.length) == payload.len(), "the header's length differs from the payload's");
-        let layout = get_layout(header.length);
-        // SAFETY: the layout is not empty, and has room for the header followed by the payload.
+        Self::from_parts(header, [payload])
+    }
+
+    #[inline(always)]
+    fn from_parts<const PART_COUNT: usize>(header: PacketHeader, parts: [&[u8]; PART_COUNT]) -> Self {
+        let length: usize = parts.iter().map(|part| part.len()).sum();
+        assert!(usize::from(header.length) == length, "the header's length differs from the payload's");
+        let layout = get_layout(header.length, header.protocol);
+        // SAFETY: the layout is not empty, and has room for the header, the payload and a TCP packet's count.
         unsafe {
             let Some(pointer) = NonNull::new(alloc::alloc(layout).cast::<PacketHeader>()) else {
                 alloc::handle_alloc_error(layout)
             };
             pointer.write(header);
-            pointer.add(1).cast::<u8>().as_ptr().copy_from_nonoverlapping(payload.as_ptr(), payload.len());
+            let mut target = pointer.add(1).cast::<u8>().as_ptr();
+            for part in parts {
+                if PART_COUNT == 1 || !part.is_empty() {
+                    target.copy_from_nonoverlapping(part.as_ptr(), part.len());
+                    target = target.add(part.len());
+                }
+            }
+            if header.protocol == Protocol::Tcp {
+                target.write(1);
+            }
             Self(pointer)
         }
+    }
+
+    /// Creates a TCP packet, whose addresses [`Self::with_header`] sets when it is sent.
+    #[inline(always)]
+    pub(super) fn new_segment(segment_header: &SegmentHeader, [first_part, second_part]: [&[u8]; 2]) -> Self {
+        let header = PacketHeader {
+            send_index: 0,
+            scheduled_ns: 0,
+            source_address: AddressId(0),
+            destination_address: AddressId(0),
+            source_port: 0,
+            destination_port: 0,
+            source_host: HostId(0),
+            destination_host: HostId(0),
+            sender: IncarnationId::NONE,
+            addressee: IncarnationId::NONE,
+            length: (SegmentHeader::LENGTH + first_part.len() + second_part.len()) as u16,
+            protocol: Protocol::Tcp,
+            mode: PacketMode::Unicast,
+        };
+        Self::from_parts(header, [&segment_header.encode(), first_part, second_part])
+    }
+
+    #[inline]
+    pub(super) fn decode_segment(&self) -> (SegmentHeader, &[u8]) {
+        SegmentHeader::decode(self.payload()).expect("a TCP packet has a segment header")
+    }
+
+    #[inline]
+    pub(super) fn with_header(self, header: PacketHeader) -> Self {
+        assert!(header.length == self.length && header.protocol == self.protocol, "the header changes the layout");
+        // SAFETY: only `self` can read the header, and it is not borrowed.
+        unsafe { self.0.write(header) };
+        self
+    }
+
+    #[inline]
+    pub(super) fn share_payload(&self) -> SharedPayload {
+        assert!(self.protocol == Protocol::Tcp, "only a TCP packet has a reference count");
+        let count = get_reference_count(self.0, self.length);
+        // SAFETY: `from_parts` initialized the count, and no Rust reference covers it.
+        unsafe { *count = (*count).strict_add(1) };
+        SharedPayload { allocation: self.0, length: self.length }
     }
 
     #[inline]
@@ -89,7 +179,8 @@ impl Packet {
 
     #[inline]
     pub(super) fn prefetch_payload(&self) {
-        let line_count = (get_layout(self.length).size() / CACHE_LINE_SIZE - 1).min(MAX_PREFETCH_LINE_COUNT);
+        let line_count =
+            (get_layout(self.length, Protocol::Udp).size() / CACHE_LINE_SIZE - 1).min(MAX_PREFETCH_LINE_COUNT);
         prefetch_lines(self.0.as_ptr().wrapping_byte_add(CACHE_LINE_SIZE), line_count);
     }
 
@@ -120,7 +211,25 @@ impl Deref for Packet {
 impl Drop for Packet {
     #[inline]
     fn drop(&mut self) {
-        // SAFETY: `new` allocated with this layout, and `length` has not changed.
-        unsafe { alloc::dealloc(self.0.as_ptr().cast(), get_layout(self.length)) }
+        // SAFETY: `self` owns one reference, and the length and protocol never change.
+        unsafe { release_allocation(self.0, self.length, self.protocol) }
+    }
+}
+
+impl Deref for SharedPayload {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        // SAFETY: `self` keeps the allocation alive, and its `length` payload bytes are initialized and immutable.
+        unsafe { std::slice::from_raw_parts(self.allocation.add(1).cast().as_ptr(), self.length.into()) }
+    }
+}
+
+impl Drop for SharedPayload {
+    #[inline]
+    fn drop(&mut self) {
+        // SAFETY: `share_payload` counted this reference to a TCP packet of this length.
+        unsafe { release_allocation(self.allocation, self.length, Protocol::Tcp) }
     }
 }

@@ -67,6 +67,28 @@ impl World {
         }
     }
 
+    /// As `transmit_packet`, but a single arrival over a plain link reuses the allocation of `packet`.
+    #[inline(always)]
+    pub(super) fn transmit_owned_packet(&mut self, header: PacketHeader, packet: Packet) {
+        match self.draw_plain_transit(header.source_host, header.destination_host) {
+            Some(Ok(transit)) if transit.duplicate_offset_ns.is_none() => {
+                self.schedule_arrival(header, transit.delay_ns, |header| packet.with_header(header));
+            }
+            Some(Ok(transit)) => self.schedule_transit(header, transit, packet.payload()),
+            Some(Err(reason)) => self.record_drop(&header, reason),
+            None => self.transmit_on_slow_path(header, packet.payload()),
+        }
+    }
+
+    /// Whether all packets that `source` sends to `destination` at this instant share one fate.
+    pub(super) fn is_path_ideal(&mut self, source: HostId, destination: HostId) -> bool {
+        let Some(destination_host) = self.hosts.get(destination.0 as usize) else { return false };
+        let interfaces = [&self.hosts[source.0 as usize].interface, &destination_host.interface];
+        source == destination
+            || interfaces.iter().all(|interface| interface.extensions.is_none())
+                && self.network.links.get_link(interfaces[0], interfaces[1]).0.is_ideal()
+    }
+
     /// Returns `None` unless both hosts and their link are plain.
     #[inline(always)]
     fn draw_plain_transit(&mut self, source: HostId, destination: HostId) -> Option<Result<Transit, DropReason>> {
@@ -85,17 +107,22 @@ impl World {
 
     #[inline(always)]
     pub(super) fn schedule_transit(&mut self, header: PacketHeader, transit: Transit, payload: &[u8]) {
-        self.schedule_arrival(header, transit.delay_ns, payload);
+        self.schedule_arrival(header, transit.delay_ns, |header| Packet::new(header, payload));
         if let Some(offset_ns) = transit.duplicate_offset_ns {
-            self.schedule_arrival(header, transit.delay_ns + offset_ns, payload);
+            self.schedule_arrival(header, transit.delay_ns + offset_ns, |header| Packet::new(header, payload));
         }
     }
 
     /// Every packet takes at least one tick, so that an exchange over loopback lets time advance.
     #[inline(always)]
-    fn schedule_arrival(&mut self, header: PacketHeader, delay_ns: u64, payload: &[u8]) {
+    fn schedule_arrival(
+        &mut self,
+        header: PacketHeader,
+        delay_ns: u64,
+        create_packet: impl FnOnce(PacketHeader) -> Packet,
+    ) {
         let scheduled_ns = self.clock.now_ns() + delay_ns.max(1);
-        let packet = Packet::new(PacketHeader { scheduled_ns, ..header }, payload);
+        let packet = create_packet(PacketHeader { scheduled_ns, ..header });
         self.events.schedule(self.clock.round_up_to_tick(scheduled_ns), Event::Arrival(packet));
     }
 
@@ -120,7 +147,7 @@ impl World {
         match packet.protocol {
             Protocol::Udp => self.receive_datagram(packet),
             Protocol::Icmp => self.receive_port_unreachable(&packet),
-            Protocol::Tcp => self.record_drop(&packet, DropReason::PortClosed),
+            Protocol::Tcp => self.receive_segment(packet),
         }
     }
 

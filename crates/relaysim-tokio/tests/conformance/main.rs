@@ -54,6 +54,7 @@ mod ecosystem;
 mod overlay;
 mod signatures;
 mod task;
+mod tcp;
 mod time;
 mod udp;
 

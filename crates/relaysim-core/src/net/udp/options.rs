@@ -68,7 +68,7 @@ impl SocketOption {
     }
 
     /// Returns what the kernel stores for `value`, which it reads as signed.
-    fn convert_value(self, value: u32) -> Result<u32, Errno> {
+    pub(in crate::net) fn convert_value(self, value: u32) -> Result<u32, Errno> {
         let buffer_size = value.min(MAX_REQUESTED_BUFFER_SIZE) * 2;
         match self {
             Self::ReceiveBufferSize => Ok(buffer_size.max(MIN_RECEIVE_BUFFER_SIZE)),

@@ -1,0 +1,103 @@
+//! Passive opens: the handshakes in progress and the accept queue.
+
+use super::connection::{Connection, State, create_reset};
+use super::{TcpSocketId, TcpTable};
+use crate::net::errno::Errno;
+use crate::net::packet::Packet;
+use crate::world::World;
+use relaysim_format::{DropReason, SegmentHeader};
+use std::collections::{BTreeSet, VecDeque};
+
+/// `somaxconn`.
+const MAX_BACKLOG: u32 = 4096;
+
+#[derive(Default)]
+pub(super) struct Listener {
+    backlog: u32,
+    handshakes: BTreeSet<TcpSocketId>,
+    pub(super) accept_queue: VecDeque<TcpSocketId>,
+    /// When a waiting acceptor was last woken.
+    acceptor_wake_ns: u64,
+}
+
+impl TcpTable {
+    fn listener_mut(&mut self, id: TcpSocketId) -> &mut Listener {
+        self.socket_mut(id).listener.as_mut().expect("the socket listens")
+    }
+}
+
+impl World {
+    pub(super) fn listen_on_tcp_socket(&mut self, id: TcpSocketId, backlog: u32) -> Result<(), Errno> {
+        let socket = self.network.tcp.socket(id);
+        if socket.connection.state != State::Unconnected {
+            return Err(Errno::InvalidArgument);
+        }
+        if socket.binding.is_none() {
+            self.bind_tcp_socket(id, self.get_bound_address(socket.local, 0))?;
+        }
+        self.network.tcp.register_listener(id)?;
+        self.network.tcp.socket_mut(id).listener.get_or_insert_default().backlog = backlog.min(MAX_BACKLOG);
+        Ok(())
+    }
+
+    /// Handles a segment that belongs to no connection.
+    #[cold]
+    pub(super) fn receive_unmatched_segment(&mut self, packet: &Packet) {
+        let (header, route) = (packet.decode_segment().0, packet.reverse_route());
+        let Some(listener) = self.find_listener(route).filter(|_| header.flags == SegmentHeader::SYN) else {
+            self.record_drop(packet, DropReason::PortClosed);
+            if let Some(reset) = create_reset(&header) {
+                // The reset is addressed to the segment's sender, so that a later incarnation never receives it.
+                self.send_segment(route, crate::host::IncarnationId::NONE, packet.sender, reset);
+            }
+            return;
+        };
+        if self.drop_if_backlog_full(listener, packet) {
+            return;
+        }
+        self.record_delivery(packet);
+        let parent = self.network.tcp.socket(listener);
+        let id = self.create_tcp_socket(parent.owner, parent.local, Connection::new(parent.connection.options.clone()));
+        let tcp = &mut self.network.tcp;
+        tcp.inherit_binding(id, listener);
+        tcp.socket_mut(id).parent = Some(listener);
+        tcp.listener_mut(listener).handshakes.insert(id);
+        self.open_connection(id, route, Some(&header));
+    }
+
+    /// Linux ignores a handshake while the accept queue is full, and the peer retransmits.
+    pub(super) fn drop_if_backlog_full(&mut self, listener: TcpSocketId, packet: &Packet) -> bool {
+        let listener = self.network.tcp.listener_mut(listener);
+        // A waiting acceptor would have drained the queue between arrivals that only rounding made simultaneous.
+        let is_dropped = listener.accept_queue.len() > listener.backlog as usize
+            && listener.acceptor_wake_ns != self.clock.now_ns()
+            && !packet.decode_segment().0.has_flag(SegmentHeader::RST);
+        if is_dropped {
+            self.record_drop(packet, DropReason::BacklogFull);
+        }
+        is_dropped
+    }
+
+    /// Moves a socket whose handshake has ended to the accept queue, or abandons it if the handshake failed.
+    pub(super) fn finish_passive_open(&mut self, id: TcpSocketId, listener: TcpSocketId) {
+        let tcp = &mut self.network.tcp;
+        tcp.listener_mut(listener).handshakes.remove(&id);
+        let connection = &mut tcp.socket_mut(id).connection;
+        if connection.state == State::Closed {
+            connection.is_orphan = true;
+            return;
+        }
+        tcp.listener_mut(listener).accept_queue.push_back(id);
+        if tcp.socket_mut(listener).readers.wake_all(&mut self.executor) {
+            tcp.listener_mut(listener).acceptor_wake_ns = self.clock.now_ns();
+        }
+    }
+
+    /// Stops listening, and returns the sockets that were not accepted.
+    pub(super) fn remove_listener(&mut self, id: TcpSocketId) -> Vec<TcpSocketId> {
+        let tcp = &mut self.network.tcp;
+        let Some(listener) = tcp.socket_mut(id).listener.take() else { return Vec::new() };
+        listener.handshakes.iter().for_each(|&child| tcp.socket_mut(child).parent = None);
+        listener.handshakes.into_iter().chain(listener.accept_queue).collect()
+    }
+}

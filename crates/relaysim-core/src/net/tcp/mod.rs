@@ -1,0 +1,217 @@
+//! TCP as Linux behaves, over the packet network. This module joins the state machine in `connection` to the
+//! network, the event queue and the executor.
+//!
+//! Invariants:
+//! - A socket is freed when its connection is `Closed` and no handle or accept queue refers to it.
+//! - A socket has at most one entry in the event queue, at or before its earliest deadline. A deadline that moves
+//!   later leaves the entry in place, so a busy connection rarely touches the queue.
+
+mod connection;
+mod lifecycle;
+mod listener;
+mod options;
+mod ports;
+mod socket;
+
+pub use connection::TcpReadiness;
+pub use options::TcpOption;
+pub use socket::TcpSocket;
+
+use super::binding::LocalAddress;
+use super::packet::Packet;
+use super::route::Route;
+use crate::event::Event;
+use crate::host::IncarnationId;
+use crate::task::WaiterList;
+use crate::wheel::EntryHandle;
+use crate::world::World;
+use connection::{Connection, Effects, NEVER, State};
+use relaysim_format::{Endpoint, EventKind, HostId, Protocol};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use std::collections::BTreeSet;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct TcpSocketId(pub(crate) u32);
+
+struct SocketState {
+    connection: Connection,
+    /// Until the socket connects, only the source host and port are valid.
+    route: Route,
+    readers: WaiterList,
+    writers: WaiterList,
+    /// The deadline for which `timer_entry` was scheduled, or `NEVER` if there is no entry.
+    timer_ns: u64,
+    timer_entry: EntryHandle,
+    /// `NONE` once the process has closed the socket.
+    owner: IncarnationId,
+    local: LocalAddress,
+    binding: Option<ports::BindingId>,
+    /// The listener that waits for this socket's handshake.
+    parent: Option<TcpSocketId>,
+    listener: Option<Box<listener::Listener>>,
+}
+
+/// The host and the four-tuple of a connection.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct ConnectionKey(u64, u64);
+
+impl ConnectionKey {
+    #[inline]
+    fn new(route: Route) -> Self {
+        let pack = |endpoint: Endpoint| u64::from(endpoint.address.0) << 16 | u64::from(endpoint.port);
+        Self(u64::from(route.source_host.0) << 40 | pack(route.source), pack(route.destination))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct TcpTable {
+    sockets: Slab<SocketState>,
+    connections: FxHashMap<ConnectionKey, TcpSocketId>,
+    /// Reused by every operation, and empty between operations.
+    effects: Effects,
+    bindings: ports::BindingTable,
+    host_sockets: BTreeSet<(HostId, TcpSocketId)>,
+    /// When each suspended host was suspended.
+    suspension_times: FxHashMap<HostId, u64>,
+}
+
+impl TcpTable {
+    #[inline]
+    fn socket(&self, id: TcpSocketId) -> &SocketState {
+        &self.sockets[id.0 as usize]
+    }
+
+    #[inline]
+    fn socket_mut(&mut self, id: TcpSocketId) -> &mut SocketState {
+        &mut self.sockets[id.0 as usize]
+    }
+}
+
+impl World {
+    fn create_tcp_socket(&mut self, owner: IncarnationId, local: LocalAddress, connection: Connection) -> TcpSocketId {
+        let host = self.incarnation(owner).host;
+        let endpoint = Endpoint { address: self.host(host).interface.ipv4, port: 0 };
+        let id = TcpSocketId(self.network.tcp.sockets.insert(SocketState {
+            connection,
+            route: Route { source: endpoint, destination: endpoint, source_host: host, destination_host: host },
+            readers: WaiterList::default(),
+            writers: WaiterList::default(),
+            timer_ns: NEVER,
+            timer_entry: EntryHandle::default(),
+            owner,
+            local,
+            binding: None,
+            parent: None,
+            listener: None,
+        }) as u32);
+        self.network.tcp.host_sockets.insert((host, id));
+        id
+    }
+
+    /// Runs `operation` on a connection and applies its effects. The socket may be freed afterwards.
+    #[inline(always)]
+    fn update_connection<T>(
+        &mut self,
+        id: TcpSocketId,
+        operation: impl FnOnce(&mut Connection, &mut Effects) -> T,
+    ) -> T {
+        let tcp = &mut self.network.tcp;
+        let connection = &mut tcp.sockets[id.0 as usize].connection;
+        let previous_state = connection.state;
+        tcp.effects.now_ns = self.clock.now_ns();
+        let output = operation(connection, &mut tcp.effects);
+        self.apply_effects(id, previous_state);
+        output
+    }
+
+    fn apply_effects(&mut self, id: TcpSocketId, previous_state: State) {
+        let tcp = &mut self.network.tcp;
+        let socket = &mut tcp.sockets[id.0 as usize];
+        tcp.effects.can_aggregate = false;
+        if std::mem::take(&mut tcp.effects.wakes_readers) {
+            socket.readers.wake_all(&mut self.executor);
+        }
+        if std::mem::take(&mut tcp.effects.wakes_writers) {
+            socket.writers.wake_all(&mut self.executor);
+        }
+        // Without a deadline the entry is cancelled, which costs less than loading a cold socket when it expires.
+        let deadline_ns = socket.connection.get_deadline_ns();
+        if deadline_ns < socket.timer_ns || deadline_ns == NEVER {
+            // The entries of the current tick have left the queue.
+            if (self.clock.now_ns() + 1..NEVER).contains(&socket.timer_ns) {
+                self.events.cancel(socket.timer_entry);
+            }
+            socket.timer_ns = deadline_ns.max(self.clock.now_ns() + 1);
+            if deadline_ns != NEVER {
+                let tick = self.clock.round_up_to_tick(socket.timer_ns);
+                socket.timer_entry = self.events.schedule(tick, Event::TcpTimer(id));
+            }
+        }
+        let (route, owner, state) = (socket.route, socket.owner, socket.connection.state);
+        if !tcp.effects.packets.is_empty() {
+            let mut packets = std::mem::take(&mut tcp.effects.packets);
+            let addressee = self.get_addressee(route.destination_host);
+            packets.drain(..).for_each(|packet| self.send_segment(route, owner, addressee, packet));
+            self.network.tcp.effects.packets = packets;
+        }
+        if state != previous_state || state == State::Closed {
+            self.apply_state_change(id, previous_state);
+        }
+    }
+
+    #[inline]
+    fn send_segment(&mut self, route: Route, sender: IncarnationId, addressee: IncarnationId, packet: Packet) {
+        let header = self.record_send(Protocol::Tcp, route, sender, addressee, packet.payload());
+        self.transmit_owned_packet(header, packet);
+    }
+
+    /// Lets the next operation aggregate segments, if it has several to send and the path treats them all alike.
+    #[inline]
+    fn enable_aggregation(&mut self, id: TcpSocketId, write_length: usize) {
+        let socket = self.network.tcp.socket(id);
+        if socket.connection.exceeds_one_segment(write_length) {
+            let Route { source_host, destination_host, .. } = socket.route;
+            self.network.tcp.effects.can_aggregate = self.is_path_ideal(source_host, destination_host);
+        }
+    }
+
+    #[inline(never)]
+    pub(super) fn receive_segment(&mut self, packet: Packet) {
+        let Some(&id) = self.network.tcp.connections.get(&ConnectionKey::new(packet.reverse_route())) else {
+            return self.receive_unmatched_segment(&packet);
+        };
+        let socket = self.network.tcp.socket(id);
+        if socket.connection.state != State::Established {
+            if socket.connection.is_superseded_by(&packet.decode_segment().0) {
+                self.update_connection(id, |connection, effects| connection.terminate(None, effects));
+                return self.receive_unmatched_segment(&packet);
+            }
+            if socket.parent.is_some_and(|listener| self.drop_if_backlog_full(listener, &packet)) {
+                return;
+            }
+        }
+        packet.prefetch_payload();
+        self.record_delivery(&packet);
+        self.enable_aggregation(id, 0);
+        self.update_connection(id, |connection, effects| connection.receive_segment(packet, effects));
+    }
+
+    #[inline(never)]
+    pub(crate) fn expire_tcp_timer(&mut self, id: TcpSocketId) {
+        let (tcp, now_ns) = (&mut self.network.tcp, self.clock.now_ns());
+        // An earlier event of this tick may have freed the socket or set another timer.
+        let Some(socket) = tcp.sockets.get_mut(id.0 as usize).filter(|socket| socket.timer_ns <= now_ns) else {
+            return;
+        };
+        socket.timer_ns = NEVER;
+        let Route { source: local, destination: remote, source_host, .. } = socket.route;
+        if tcp.suspension_times.contains_key(&source_host) {
+            return;
+        }
+        if socket.connection.get_deadline_ns() <= now_ns {
+            self.executor.cause_index = self.record_event(source_host, EventKind::TcpTimeout { local, remote }, &[]);
+        }
+        self.update_connection(id, Connection::expire_timers);
+    }
+}

@@ -1,0 +1,100 @@
+//! A TCP socket that neither listens nor is connected.
+
+use super::{TcpListener, TcpStream};
+use crate::unsupported::fail_unsupported;
+use std::future::poll_fn;
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, RawFd};
+
+/// A socket whose options can be set before it becomes a [`TcpListener`] or a [`TcpStream`].
+#[derive(Debug)]
+pub struct TcpSocket {
+    pub(crate) socket: relaysim_core::net::TcpSocket,
+}
+
+impl TcpSocket {
+    pub(super) fn new(is_ipv6: bool) -> io::Result<Self> {
+        Ok(Self { socket: relaysim_core::net::TcpSocket::new(is_ipv6)? })
+    }
+
+    /// Creates an IPv4 socket.
+    pub fn new_v4() -> io::Result<Self> {
+        Self::new(false)
+    }
+
+    /// Creates an IPv6 socket.
+    pub fn new_v6() -> io::Result<Self> {
+        Self::new(true)
+    }
+
+    /// Binds the socket to `address`.
+    pub fn bind(&self, address: SocketAddr) -> io::Result<()> {
+        self.socket.bind(address)
+    }
+
+    /// Opens a connection to `peer`.
+    pub async fn connect(self, peer: SocketAddr) -> io::Result<TcpStream> {
+        self.socket.start_connect(peer)?;
+        poll_fn(|cx| self.socket.poll_connect(cx)).await?;
+        Ok(TcpStream { socket: self.socket })
+    }
+
+    /// Starts to listen, with room for `backlog + 1` connections that have not been accepted.
+    pub fn listen(self, backlog: u32) -> io::Result<TcpListener> {
+        self.socket.listen(backlog)?;
+        Ok(TcpListener { socket: self.socket })
+    }
+
+    define_connection_options!();
+
+    define_tcp_options! {
+        "SO_KEEPALIVE": keepalive, set_keepalive(bool) = KeepAlive;
+        "SO_REUSEADDR": reuseaddr, set_reuseaddr(bool) = ReuseAddress;
+        "SO_REUSEPORT": reuseport, set_reuseport(bool) = ReusePort;
+        "SO_SNDBUF": send_buffer_size, set_send_buffer_size(u32) = SendBufferSize;
+        "SO_RCVBUF": recv_buffer_size, set_recv_buffer_size(u32) = ReceiveBufferSize;
+        "IP_TOS": tos_v4, set_tos_v4(u32) = Tos;
+        "IP_TOS": tos, set_tos(u32) = Tos;
+        "IPV6_TCLASS": tclass_v6, set_tclass_v6(u32) = TrafficClass;
+    }
+
+    /// Returns `SO_BINDTODEVICE`, which is never set.
+    pub fn device(&self) -> io::Result<Option<Vec<u8>>> {
+        Ok(None)
+    }
+
+    define_unsupported! { "net::TcpSocket":
+        fn bind_device(&self, interface: Option<&[u8]>) -> io::Result<()>;
+        fn from_std_stream(stream: std::net::TcpStream) -> Self;
+    }
+}
+
+impl AsRawFd for TcpSocket {
+    #[track_caller]
+    fn as_raw_fd(&self) -> RawFd {
+        fail_unsupported("net::TcpSocket::as_raw_fd")
+    }
+}
+
+impl AsFd for TcpSocket {
+    #[track_caller]
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        fail_unsupported("net::TcpSocket::as_fd")
+    }
+}
+
+impl IntoRawFd for TcpSocket {
+    #[track_caller]
+    fn into_raw_fd(self) -> RawFd {
+        fail_unsupported("net::TcpSocket::into_raw_fd")
+    }
+}
+
+#[allow(unsafe_code)]
+impl FromRawFd for TcpSocket {
+    #[track_caller]
+    unsafe fn from_raw_fd(_: RawFd) -> Self {
+        fail_unsupported("net::TcpSocket::from_raw_fd")
+    }
+}
