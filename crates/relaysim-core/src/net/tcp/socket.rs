@@ -82,6 +82,15 @@ impl TcpSocket {
         })??)
     }
 
+    /// Ends the writing direction from `Drop` code. Like a drop, it is valid after the end of the process or the run.
+    pub fn shut_down_on_drop(&self) {
+        try_with_world(|world| {
+            world.incarnation(self.owner).is_alive.then(|| {
+                world.update_connection(self.id, |connection, effects| connection.shut_down(Shutdown::Write, effects))
+            })
+        });
+    }
+
     /// `getsockname`.
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
         let (local, port) = self.with_state(|socket| (socket.local, socket.route.source.port))?;
@@ -200,13 +209,16 @@ impl TcpSocket {
     /// As [`Self::try_write`], but waits for room in the send buffer or an error.
     pub fn poll_write(&self, context: &mut Context<'_>, buffers: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
         with_live_owner(self.owner, |world| {
-            let socket = world.network.tcp.socket_mut(self.id);
-            if !socket.connection.get_readiness().is_writable {
-                socket.writers.register(&mut world.executor, context.waker());
-                return Poll::Pending;
+            if world.network.tcp.socket(self.id).connection.get_readiness().is_writable {
+                ready!(world.executor.poll_budget(context.waker()));
+                match world.write_tcp_socket(self.id, buffers) {
+                    // The previous write filled the buffer exactly, or the buffer has shrunk.
+                    Err(Errno::WouldBlock) => {}
+                    result => return Poll::Ready(Ok(result?)),
+                }
             }
-            ready!(world.executor.poll_budget(context.waker()));
-            Poll::Ready(Ok(world.write_tcp_socket(self.id, buffers)?))
+            world.network.tcp.socket_mut(self.id).writers.register(&mut world.executor, context.waker());
+            Poll::Pending
         })?
     }
 }

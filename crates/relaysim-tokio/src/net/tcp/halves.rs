@@ -76,7 +76,7 @@ impl OwnedWriteHalf {
 impl Drop for OwnedWriteHalf {
     fn drop(&mut self) {
         if self.shuts_down_on_drop {
-            drop(self.stream.shut_down_writing());
+            self.stream.socket.shut_down_on_drop();
         }
     }
 }

@@ -134,7 +134,7 @@ impl TcpStream {
     }
 
     /// As in tokio, a connection that has already ended is no error.
-    pub(super) fn shut_down_writing(&self) -> io::Result<()> {
+    fn shut_down_writing(&self) -> io::Result<()> {
         match self.socket.shutdown(Shutdown::Write) {
             Err(error) if error.kind() == io::ErrorKind::NotConnected => Ok(()),
             result => result,
