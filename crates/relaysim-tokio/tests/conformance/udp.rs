@@ -21,6 +21,11 @@ fn get_errno<T>(result: io::Result<T>) -> Option<i32> {
     result.err()?.raw_os_error()
 }
 
+mod addressing;
+mod errors;
+mod groups;
+mod sharing;
+
 test_on_both! {
     async fn payload_limit_is_65507_bytes() {
         let (socket, address) = bind_loopback!();
@@ -176,16 +181,6 @@ test_on_both! {
 test_in_simulator! {
     async fn foreign_address_is_not_available() {
         assert_eq!(get_errno(tokio::net::UdpSocket::bind("192.0.2.1:0").await), Some(libc::EADDRNOTAVAIL));
-    }
-
-    async fn ipv6_wildcard_receives_from_mapped_ipv4_sources() {
-        let receiver = tokio::net::UdpSocket::bind("[::]:7000").await.unwrap();
-        let (sender, source) = bind_loopback!();
-        sender.send_to(b"a", "127.0.0.1:7000").await.unwrap();
-        let (_, mapped_source) = receiver.recv_from(&mut [0; 8]).await.unwrap();
-        assert_eq!(mapped_source, (Ipv4Addr::LOCALHOST.to_ipv6_mapped(), source.port()).into());
-        receiver.send_to(b"bc", mapped_source).await.unwrap();
-        assert_eq!(sender.recv_from(&mut [0; 8]).await.unwrap(), (2, (Ipv4Addr::LOCALHOST, 7000).into()));
     }
 }
 

@@ -7,56 +7,37 @@ use crate::world::World;
 use relaysim_format::{AddressId, DropReason, HostId, Protocol};
 use rustc_hash::FxHashMap;
 
-/// `icmp_ratelimit`: one error a second to each address, after a burst of 6.
-type PeerBucket = TokenBucket<1_000_000_000, 6>;
-/// `icmp_msgs_per_sec` and `icmp_msgs_burst`.
-type HostBucket = TokenBucket<1_000_000, 50>;
+/// `net.ipv4.icmp_ratelimit`.
+const IPV4_ERROR_INTERVAL_NS: u64 = 1_000_000_000;
+/// `net.ipv6.icmp.ratelimit`.
+const IPV6_ERROR_INTERVAL_NS: u64 = 100_000_000;
+/// `XRLIM_BURST_FACTOR`.
+const ERROR_BURST_COUNT: u64 = 6;
 
-#[derive(Default)]
-struct TokenBucket<const INTERVAL_NS: u64, const CAPACITY: u64> {
-    /// When the bucket is full again.
-    full_time_ns: u64,
-}
-
-impl<const INTERVAL_NS: u64, const CAPACITY: u64> TokenBucket<INTERVAL_NS, CAPACITY> {
-    fn has_token(&self, now_ns: u64) -> bool {
-        self.full_time_ns <= now_ns + (CAPACITY - 1) * INTERVAL_NS
-    }
-
-    fn take_token(&mut self, now_ns: u64) {
-        self.full_time_ns = self.full_time_ns.max(now_ns) + INTERVAL_NS;
-    }
-}
-
-#[derive(Default)]
-pub(super) struct RateLimits {
-    hosts: FxHashMap<HostId, HostBucket>,
-    peers: FxHashMap<(HostId, AddressId), PeerBucket>,
-}
-
-impl RateLimits {
-    fn admit_error(&mut self, host: HostId, peer: AddressId, now_ns: u64) -> bool {
-        let (host_bucket, peer_bucket) =
-            (self.hosts.entry(host).or_default(), self.peers.entry((host, peer)).or_default());
-        let is_admitted = host_bucket.has_token(now_ns) && peer_bucket.has_token(now_ns);
-        if is_admitted {
-            host_bucket.take_token(now_ns);
-            peer_bucket.take_token(now_ns);
-        }
-        is_admitted
-    }
-}
+/// For each host and peer address, when its token bucket is full again.
+pub(super) type RateLimits = FxHashMap<(HostId, AddressId), u64>;
 
 impl World {
     /// The error is addressed to the datagram's sender, so that a later incarnation never receives it.
     pub(super) fn reject_datagram(&mut self, header: &PacketHeader) {
         self.record_drop(header, DropReason::PortClosed);
-        let limits = &mut self.network.udp.icmp_limits;
         if header.source_host == header.destination_host
-            || limits.admit_error(header.destination_host, header.source_address, self.clock.now_ns())
+            || self.take_error_token(header.destination_host, header.source_address)
         {
             self.send_packet(Protocol::Icmp, header.reverse_route(), IncarnationId::NONE, header.sender, &[]);
         }
+    }
+
+    fn take_error_token(&mut self, host: HostId, peer: AddressId) -> bool {
+        let is_ipv4 = self.network.addresses.get_ip(peer).is_ipv4();
+        let interval_ns = if is_ipv4 { IPV4_ERROR_INTERVAL_NS } else { IPV6_ERROR_INTERVAL_NS };
+        let (now_ns, full_time_ns) =
+            (self.clock.now_ns(), self.network.udp.icmp_limits.entry((host, peer)).or_default());
+        let has_token = *full_time_ns <= now_ns + (ERROR_BURST_COUNT - 1) * interval_ns;
+        if has_token {
+            *full_time_ns = now_ns.max(*full_time_ns) + interval_ns;
+        }
+        has_token
     }
 
     /// Linux reports the error only to a connected socket.

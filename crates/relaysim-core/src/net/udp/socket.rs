@@ -84,6 +84,9 @@ impl UdpSocket {
     /// Sets the default destination, and accepts datagrams only from it. A wildcard becomes the source address.
     pub fn connect(&self, peer: SocketAddr) -> io::Result<()> {
         self.with_open_socket(|world| {
+            if peer.is_ipv4() && world.network.udp.is_enabled(self.id, SocketOption::OnlyV6) {
+                return Err(Errno::AddressFamilyNotSupported.into());
+            }
             let route = world.route_datagram(self.id, peer, None)?;
             let state = world.network.udp.socket_mut(self.id);
             if state.local.address.is_none() {

@@ -18,7 +18,6 @@ use std::{fmt, io};
 /// A UDP socket of the incarnation that bound it. Its send buffer is never full.
 pub struct UdpSocket {
     socket: relaysim_core::net::UdpSocket,
-    options: options::SocketOptions,
 }
 
 define_kernel_conversions!("net::UdpSocket": UdpSocket);
@@ -27,7 +26,7 @@ impl UdpSocket {
     /// Binds to the first address of `address` that is available.
     pub async fn bind<A: ToSocketAddrs>(address: A) -> io::Result<Self> {
         let socket = try_each_address(address.to_target()?, relaysim_core::net::UdpSocket::bind).await?;
-        Ok(Self { socket, options: options::SocketOptions::default() })
+        Ok(Self { socket })
     }
 
     /// Sets the default destination, and filters out datagrams from any other source.
@@ -104,9 +103,9 @@ impl UdpSocket {
         self.socket.try_send(payload, Some(destination))
     }
 
-    /// Waits until the socket is ready for a part of `interest`, which must include reading or writing.
+    /// Waits until the socket is ready for a part of `interest`, which must include reading, writing or errors.
     pub async fn ready(&self, interest: Interest) -> io::Result<Ready> {
-        if !interest.is_readable() && !interest.is_writable() {
+        if !interest.is_readable() && !interest.is_writable() && !interest.is_error() {
             fail_unsupported(&format!("net::UdpSocket::ready({interest:?})"));
         }
         poll_fn(|cx| {
@@ -117,12 +116,15 @@ impl UdpSocket {
             if interest.is_writable() && poll_budget(cx).is_ready() {
                 readiness |= Ready::WRITABLE;
             }
+            if interest.is_error() && self.socket.poll_error(cx).is_ready() {
+                readiness |= Ready::ERROR;
+            }
             if readiness.is_empty() { Poll::Pending } else { Poll::Ready(Ok(readiness)) }
         })
         .await
     }
 
-    /// Waits until a datagram or an error is queued.
+    /// Waits until a datagram is queued. An ICMP error does not end the wait.
     #[inline]
     pub fn readable(&self) -> impl Future<Output = io::Result<()>> {
         poll_fn(move |cx| self.poll_recv_ready(cx))

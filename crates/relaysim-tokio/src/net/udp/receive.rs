@@ -1,10 +1,12 @@
 //! The receive methods of a UDP socket. A datagram that is longer than the buffer is truncated.
+//!
+//! As in tokio, an ICMP error wakes the asynchronous methods; the polling and non-blocking ones need read readiness.
 
 use super::UdpSocket;
 #[cfg(feature = "io-util")]
 use bytes::BufMut;
 use real::io::ReadBuf;
-use relaysim_core::net::ReceiveMode::{Consume, Peek};
+use relaysim_core::net::ReceiveMode::{self, Consume, Peek};
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
@@ -28,6 +30,9 @@ macro_rules! define_receive {
         #[doc = concat!("The non-blocking form of [`Self::", stringify!($name), "`].")]
         #[inline]
         pub fn $try_name $(<$generic: $bound>)? (&self $(, $buffer: $buffer_type)?) -> io::Result<$output> {
+            if !self.socket.is_readable() {
+                return Err(io::ErrorKind::WouldBlock.into());
+            }
             self.socket.try_receive($mode, $copy)
         }
     )*};
@@ -59,16 +64,26 @@ impl UdpSocket {
             = Consume, |payload, source| (copy_to_chunk(payload, buffer), source);
     }
 
+    #[inline]
+    fn poll_read<T>(
+        &self,
+        cx: &mut Context<'_>,
+        mode: ReceiveMode,
+        copy: impl FnOnce(&[u8], SocketAddr) -> T,
+    ) -> Poll<io::Result<T>> {
+        self.socket.poll_readable(cx).map(|()| self.socket.try_receive(mode, copy))
+    }
+
     /// The polling form of [`Self::recv`].
     #[inline]
     pub fn poll_recv(&self, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        self.socket.poll_receive(cx, Consume, |payload, _| copy_to_read_buf(payload, buffer))
+        self.poll_read(cx, Consume, |payload, _| copy_to_read_buf(payload, buffer))
     }
 
     /// The polling form of [`Self::recv_from`].
     #[inline]
     pub fn poll_recv_from(&self, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>> {
-        self.socket.poll_receive(cx, Consume, |payload, source| {
+        self.poll_read(cx, Consume, |payload, source| {
             copy_to_read_buf(payload, buffer);
             source
         })
@@ -77,13 +92,13 @@ impl UdpSocket {
     /// The polling form of [`Self::peek`].
     #[inline]
     pub fn poll_peek(&self, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        self.socket.poll_receive(cx, Peek, |payload, _| copy_to_read_buf(payload, buffer))
+        self.poll_read(cx, Peek, |payload, _| copy_to_read_buf(payload, buffer))
     }
 
     /// The polling form of [`Self::peek_from`].
     #[inline]
     pub fn poll_peek_from(&self, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<SocketAddr>> {
-        self.socket.poll_receive(cx, Peek, |payload, source| {
+        self.poll_read(cx, Peek, |payload, source| {
             copy_to_read_buf(payload, buffer);
             source
         })
@@ -92,7 +107,7 @@ impl UdpSocket {
     /// The polling form of [`Self::peek_sender`].
     #[inline]
     pub fn poll_peek_sender(&self, cx: &mut Context<'_>) -> Poll<io::Result<SocketAddr>> {
-        self.socket.poll_receive(cx, Peek, |_, source| source)
+        self.poll_read(cx, Peek, |_, source| source)
     }
 }
 
