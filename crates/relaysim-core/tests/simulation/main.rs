@@ -2,6 +2,7 @@
 
 mod executor;
 mod links;
+mod network;
 mod restarts;
 mod scenario;
 mod usage;

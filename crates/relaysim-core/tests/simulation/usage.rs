@@ -3,7 +3,7 @@ use relaysim_core::{Link, RunOptions, Sim, run};
 use relaysim_format::{Fault, RunResult};
 
 #[track_caller]
-fn assert_usage_error(parameters: &[(&str, &str)], expected_text: &str, set_up: impl FnOnce(&mut Sim)) {
+pub fn assert_usage_error(parameters: &[(&str, &str)], expected_text: &str, set_up: impl FnOnce(&mut Sim)) {
     let parameters = parameters.iter().map(|&(name, value)| (name.to_owned(), value.to_owned())).collect();
     let result = run(RunOptions { parameters, ..RunOptions::default() }, |sim| {
         sim.add_client("client", async { OK });

@@ -3,7 +3,6 @@
 use crate::run_until_failure;
 use relaysim_format::FailureKind;
 use std::fmt::Debug;
-use std::net::Ipv4Addr;
 use std::panic::{RefUnwindSafe, UnwindSafe};
 
 fn assert_handle_traits<T: Send + Sync + Unpin + Debug>() {}
@@ -46,11 +45,11 @@ test_in_simulator! {
 fn unsupported_call_names_the_item_and_its_caller() {
     let failure = run_until_failure(async {
         let socket = relaysim_tokio::net::UdpSocket::bind("0.0.0.0:0").await.unwrap();
-        let _ = socket.join_multicast_v4(Ipv4Addr::new(224, 0, 0, 1), Ipv4Addr::UNSPECIFIED);
+        let _ = socket.bind_device(None);
     });
     assert_eq!(failure.location, Some(format!("{}:{}", file!(), line!() - 2)));
     assert_eq!(failure.kind, FailureKind::Unsupported);
-    assert_eq!(failure.message, "tokio::net::UdpSocket::join_multicast_v4 is not simulated");
+    assert_eq!(failure.message, "tokio::net::UdpSocket::bind_device is not simulated");
 }
 
 #[test]

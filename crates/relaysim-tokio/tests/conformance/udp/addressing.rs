@@ -88,18 +88,18 @@ test_on_both! {
     }
 
     async fn unusable_destination_gives_the_error_of_linux() {
-        for (local, destination, expected_errno) in [
-            ("127.0.0.1", "::1", libc::EAFNOSUPPORT),
-            ("127.0.0.1", "::ffff:127.0.0.1", libc::EAFNOSUPPORT),
-            ("::1", "127.0.0.1", libc::ENETUNREACH),
-            ("::1", "::ffff:127.0.0.1", libc::ENETUNREACH),
-            ("::ffff:127.0.0.1", "::1", libc::EAFNOSUPPORT),
+        for (local, destination, expected_errnos) in [
+            ("127.0.0.1", "::1", [libc::EAFNOSUPPORT; 2]),
+            ("127.0.0.1", "::ffff:127.0.0.1", [libc::EAFNOSUPPORT; 2]),
+            ("::1", "127.0.0.1", [libc::ENETUNREACH, libc::EAFNOSUPPORT]),
+            ("::1", "::ffff:127.0.0.1", [libc::ENETUNREACH; 2]),
+            ("::ffff:127.0.0.1", "::1", [libc::EAFNOSUPPORT; 2]),
         ] {
             let socket = tokio::net::UdpSocket::bind((local, 0)).await.unwrap();
             let peer = tokio::net::UdpSocket::bind((destination, 0)).await.unwrap();
             let address = peer.local_addr().unwrap();
             let errors = [get_errno(socket.send_to(b"a", address).await), get_errno(socket.connect(address).await)];
-            assert_eq!(errors, [Some(expected_errno); 2], "{local} to {destination}");
+            assert_eq!(errors, expected_errnos.map(Some), "{local} to {destination}");
             assert_eq!(get_errno(socket.send_to(b"a", (local, 0)).await), Some(libc::EINVAL));
         }
     }

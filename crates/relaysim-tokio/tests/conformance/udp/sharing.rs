@@ -86,6 +86,7 @@ test_on_both! {
         let choices: [&[SocketOption]; 3] = [&[], &[ReuseAddress], &[ReusePort]];
         for (first, second) in choices.iter().flat_map(|first| choices.map(|second| (*first, second))) {
             let socket = RawSocket::bind("127.78.0.1", 0, first).unwrap();
+            assert!(tokio::net::UdpSocket::bind(("127.78.0.1", socket.get_port())).await.is_err());
             let expected_errno = (first != second || first.is_empty()).then_some(libc::EADDRINUSE);
             assert_eq!(get_errno(RawSocket::bind("127.78.0.1", socket.get_port(), second)), expected_errno);
         }
@@ -144,8 +145,10 @@ test_on_both! {
         RawSocket::bind("127.78.0.6", port, &[]).unwrap();
     }
 
-    async fn buffer_sizes_have_a_minimum() {
+    async fn smallest_buffer_accepts_one_datagram_of_any_size() {
         let socket = RawSocket::bind("127.0.0.1", 0, &[ReceiveBufferSize, SendBufferSize]).unwrap();
         assert_eq!(socket.get_buffer_sizes(), [2304, 4608]);
+        bind_loopback!().0.send_to(&[0; 9000], ("127.0.0.1", socket.get_port())).await.unwrap();
+        assert_eq!(count_datagrams!([&socket], 1), [1]);
     }
 }

@@ -1,0 +1,57 @@
+use super::*;
+use relaysim_core::net::lookup_host;
+use relaysim_format::Fault;
+use std::net::IpAddr;
+
+/// Looks up `name` from host 0 at each of `times_ms`. Returns the duration in milliseconds and the text of each answer.
+fn observe_lookups(name: &'static str, times_ms: Vec<u64>, configure: impl FnOnce(&mut Sim)) -> Vec<(u64, String)> {
+    let answers = Rc::new(RefCell::new(Vec::new()));
+    let log = answers.clone();
+    assert_passed(&run_seed(0, |sim| {
+        sim.add_client("client", async move {
+            for time_ms in times_ms {
+                sleep_until(time_ms).await;
+                let answer = lookup_host(name).await.map_or_else(|error| error.to_string(), |ips| format!("{ips:?}"));
+                log.borrow_mut().push((get_time_ms() - time_ms, answer));
+            }
+            OK
+        });
+        configure(sim);
+    }));
+    answers.take()
+}
+
+#[test]
+fn record_changes_at_its_scheduled_time() {
+    let answers = observe_lookups("Client.", vec![9, 10, 20], |sim| {
+        sim.schedule_dns_record(ms(20), "client", []);
+        sim.schedule_dns_record(ms(10), "CLIENT", [sim.get_host_ipv6_address("client"), IpAddr::from([192, 0, 2, 7])]);
+    });
+    assert_eq!(answers[..2], [(0, "[10.0.0.1]".to_owned()), (0, "[fd00::1, 192.0.2.7]".to_owned())]);
+    assert!(answers[2].1.contains("Name or service not known"), "{answers:?}");
+}
+
+#[test]
+fn delay_and_failure_are_drawn_for_each_lookup() {
+    let answers = observe_lookups("relay.example", (0..100_000).step_by(100).collect(), |sim| {
+        sim.set_dns_record("relay.example", [sim.get_host_address("client")]);
+        sim.set_dns_delay(ms(10)..=ms(30));
+        sim.set_dns_failure_probability(0.2);
+    });
+    let durations = answers.iter().map(|answer| answer.0);
+    assert_eq!((durations.clone().min(), durations.max()), (Some(11), Some(30)));
+    assert!((750..850).contains(&answers.iter().filter(|answer| answer.1 == "[10.0.0.1]").count()));
+}
+
+#[test]
+fn faults_affect_names_but_not_literals_or_localhost() {
+    let observe_faults = |name| {
+        let answers = observe_lookups(name, vec![0, 100, 200, 300], |sim| {
+            sim.schedule_fault(ms(0), Fault::dns_delay("client", ms(49), ms(150)));
+            sim.schedule_fault(ms(100), Fault::dns_failure("client", ms(150)));
+        });
+        Vec::from_iter(answers.iter().map(|(duration_ms, answer)| (*duration_ms, answer.contains("Temporary failure"))))
+    };
+    assert_eq!(observe_faults("client"), [(50, false), (50, true), (0, true), (0, false)]);
+    assert_eq!([observe_faults("localhost"), observe_faults("10.0.0.1")], [[(0, false); 4]; 2]);
+}

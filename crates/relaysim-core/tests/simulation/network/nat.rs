@@ -1,0 +1,141 @@
+use super::*;
+use relaysim_core::Link;
+use relaysim_core::net::{Nat, NatType};
+use relaysim_format::{DropReason, Fault};
+
+/// Returns a function that finds the source of the first logged datagram.
+fn track_first_source(testbed: &Testbed<'_>) -> impl Fn() -> SocketAddr + Clone + use<> {
+    let arrivals = testbed.arrivals.clone();
+    move || arrivals.borrow()[0].source
+}
+
+#[test]
+fn each_type_admits_its_own_set_of_peers() {
+    for (nat_type, expected_arrivals) in [
+        (NatType::FullCone, "pong@2 other-port@11 other-host@21"),
+        (NatType::AddressRestricted, "pong@2 other-port@11"),
+        (NatType::PortRestricted, "pong@2"),
+        (NatType::Symmetric, "pong@2"),
+    ] {
+        let mut public_ip = None;
+        let observation = observe_network(|testbed| {
+            let [get_mapping, get_same_mapping] = [(); 2].map(|()| track_first_source(testbed));
+            testbed.add_peer("server", async move |_| {
+                sleep_until(10).await;
+                send_datagram(&UdpSocket::new(false).unwrap(), "other-port", get_mapping());
+            });
+            testbed.add_peer("other", async move |socket| {
+                sleep_until(20).await;
+                send_datagram(socket, "other-host", get_same_mapping());
+                send_datagram(socket, "private-address", get_address(2));
+            });
+            testbed.add_peer("private", async |socket| {
+                send_datagram(socket, "ping", get_address(0));
+                send_timestamps(socket, 1, 8, [30]).await;
+            });
+            public_ip = Some(testbed.sim.add_nat("private", Nat::new(nat_type)));
+        });
+        assert_eq!(observation.format_arrivals("private"), expected_arrivals);
+        let [first, second] =
+            ["server", "other"].map(|host| observation.map_arrivals(host, |arrival| arrival.source)[0]);
+        assert_eq!([first.ip(), second.ip()], [public_ip.unwrap(); 2]);
+        assert_eq!(first != second, nat_type == NatType::Symmetric);
+    }
+}
+
+#[test]
+fn idle_mapping_expires_and_the_next_has_another_port() {
+    for (refreshes_on_inbound, expected_count) in [(true, 2), (false, 1)] {
+        let observation = observe_network(|testbed| {
+            let get_mapping = track_first_source(testbed);
+            testbed.add_peer("server", async move |socket| {
+                for time_ms in [1800, 2700, 3700, 5010] {
+                    sleep_until(time_ms).await;
+                    send_datagram(socket, "push", get_mapping());
+                }
+            });
+            testbed.add_peer("private", async |socket| send_timestamps(socket, 0, 8, [0, 900, 5000]).await);
+            let nat = Nat::new(NatType::PortRestricted).udp_timeout(ms(1000)).refresh_on_inbound(refreshes_on_inbound);
+            testbed.sim.add_nat("private", nat);
+        });
+        assert_eq!(observation.map_arrivals("private", |arrival| arrival.time_ms), [1801, 2701][..expected_count]);
+        let sources = observation.map_arrivals("server", |arrival| arrival.source);
+        assert!(sources[0] == sources[1] && sources[1] != sources[2], "{sources:?}");
+    }
+}
+
+#[test]
+fn rebinding_loses_the_replies_in_flight() {
+    let observation = observe_network(|testbed| {
+        testbed.add_peer("server", async |_| {});
+        for host in ["private-0", "private-1"] {
+            testbed.add_peer(host, async |socket| {
+                for time_ms in [0, 17, 19] {
+                    sleep_until(time_ms).await;
+                    send_datagram(socket, "ping", get_address(0));
+                }
+            });
+        }
+        testbed.sim.set_link("*", "*", Link::new().latency(ms(10)..=ms(10)));
+        testbed.sim.add_nat("private-*", Nat::new(NatType::FullCone));
+        testbed.sim.schedule_fault(ms(15), Fault::nat_rebind("private-0", ms(3)));
+    });
+    assert_eq!(observation.format_arrivals("private-0"), "pong@39");
+    assert_eq!(observation.format_arrivals("private-1"), "pong@20 pong@37 pong@39");
+    assert_eq!(count_drops(&observation.summary, DropReason::NoNatMapping), 2);
+}
+
+#[test]
+fn hole_punching_works_unless_a_gateway_is_symmetric() {
+    for (patterns, nat_type, expected_count) in [
+        (&["a", "b"][..], NatType::PortRestricted, 2),
+        (&["?"], NatType::PortRestricted, 2),
+        (&["a", "b"], NatType::Symmetric, 0),
+    ] {
+        let observation = observe_network(|testbed| {
+            testbed.add_peer("rendezvous", async |_| {});
+            for (index, host) in ["a", "b"].into_iter().enumerate() {
+                let arrivals = testbed.arrivals.clone();
+                testbed.add_peer(host, async move |socket| {
+                    send_timestamps(socket, 0, 8, [index as u64]).await;
+                    sleep_until(10).await;
+                    send_datagram(socket, "direct", arrivals.borrow()[1 - index].source);
+                });
+            }
+            patterns.iter().for_each(|&hosts| _ = testbed.sim.add_nat(hosts, Nat::new(nat_type)));
+        });
+        assert_eq!(observation.arrivals.iter().filter(|arrival| arrival.payload == b"direct").count(), expected_count);
+    }
+}
+
+#[test]
+fn private_network_and_ipv6_are_not_translated() {
+    let observation = observe_network(|testbed| {
+        testbed.add_peer("server", async |_| {});
+        testbed.add_peer("private-0", async |_| {});
+        let server_ip = testbed.sim.get_host_ipv6_address("server");
+        testbed.add_peer("private-1", async move |socket| {
+            send_datagram(socket, "", get_address(1));
+            send_datagram(socket, "", (server_ip, PORT));
+        });
+        testbed.sim.add_nat("private-*", Nat::new(NatType::Symmetric));
+    });
+    let sources =
+        ["private-0", "server"].map(|host| observation.map_arrivals(host, |arrival| arrival.source.to_string()));
+    assert_eq!(sources, [["10.0.0.3:7000"], ["[fd00::3]:7000"]]);
+}
+
+#[test]
+fn icmp_error_returns_through_the_mapping() {
+    assert_passed(&run_seed(0, |sim| {
+        sim.add_host("server", pending::<io::Result<()>>);
+        sim.add_client("private", async {
+            let socket = bind_socket();
+            socket.connect(get_address(0))?;
+            socket.try_send(b"", None)?;
+            assert_eq!(receive_datagram(&socket).await.unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
+            OK
+        });
+        sim.add_nat("private", Nat::new(NatType::Symmetric));
+    }));
+}
