@@ -9,7 +9,7 @@ use cargo_config2::{Color, Config, PathAndArgs};
 use crate::BuildError;
 
 /// These follow the user's flags, so they take precedence.
-const SIMULATION_RUSTFLAGS: [&str; 6] = [
+const SIMULATION_RUSTFLAGS: [&str; 7] = [
     "--cfg=relaysim",
     "--check-cfg=cfg(relaysim)",
     // The default backend finds `getrandom` with `dlsym`, which fails in a static executable.
@@ -18,6 +18,8 @@ const SIMULATION_RUSTFLAGS: [&str; 6] = [
     "-Crelocation-model=static",
     // The guard defines symbols that the static glibc defines too.
     "-Clink-arg=-Wl,--allow-multiple-definition",
+    // The guard forbids threads, so atomic operations can be plain ones.
+    "-Cpasses=lower-atomic",
 ];
 
 pub(crate) struct Toolchain {

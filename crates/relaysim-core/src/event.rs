@@ -62,12 +62,23 @@ impl EventQueue {
         while let Some(entries) = self.wheel.pop_expired() {
             for entry in entries {
                 if entry & TAG_MASK == PACKET_TAG {
-                    prefetch_lines(entry as *const u8, 1);
+                    prefetch_lines(entry as *const u8, 2);
                 }
                 self.due_entries.push(entry);
             }
         }
         tick
+    }
+
+    /// Calls `visit` with each packet that `pop_due` has yet to return.
+    #[inline(always)]
+    pub(crate) fn visit_due_packets(&self, mut visit: impl FnMut(&Packet)) {
+        for &entry in &self.due_entries[self.next_due_index..] {
+            if entry & TAG_MASK == PACKET_TAG {
+                // SAFETY: `schedule` made this entry with `into_address`. The queue still owns the packet.
+                visit(&std::mem::ManuallyDrop::new(unsafe { Packet::from_address(entry as usize) }));
+            }
+        }
     }
 
     /// Returns the next event of the current tick, in the order of scheduling.

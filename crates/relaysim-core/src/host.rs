@@ -8,7 +8,7 @@ use crate::net::{Interface, SocketId};
 use crate::task::BoxedFuture;
 use crate::world::{World, with_world};
 use crate::{Rng, fail_run};
-use relaysim_format::{EventKind, Failure, FailureKind, HostId, TaskId};
+use relaysim_format::{EventKind, Failure, FailureKind, HostId};
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, Location, catch_unwind};
 use std::rc::Rc;
@@ -51,13 +51,14 @@ pub(crate) struct Incarnation {
     pub(crate) number: u32,
     pub(crate) is_alive: bool,
     pub(crate) entropy: Rng,
-    pub(crate) tasks: Vec<TaskId>,
+    /// The lowest and highest slot index that its tasks have had.
+    pub(crate) slot_bounds: (u32, u32),
     pub(crate) udp_sockets: BTreeSet<SocketId>,
 }
 
 impl Incarnation {
     pub(crate) fn new(host: HostId, number: u32, entropy: Rng) -> Self {
-        Self { host, number, is_alive: true, entropy, tasks: Vec::new(), udp_sockets: BTreeSet::new() }
+        Self { host, number, is_alive: true, entropy, slot_bounds: (u32::MAX, 0), udp_sockets: BTreeSet::new() }
     }
 }
 
@@ -122,14 +123,12 @@ impl World {
         self.running_client_count -= usize::from(self.host(host).is_client);
         let incarnation = &mut self.incarnations[self.current.index()];
         incarnation.is_alive = false;
-        let (sockets, tasks) = (std::mem::take(&mut incarnation.udp_sockets), incarnation.tasks.clone());
+        let sockets = std::mem::take(&mut incarnation.udp_sockets);
         let event = EventKind::ProcessExit { incarnation: incarnation.number };
         self.record_lifecycle_event(host, event, &[]);
         sockets.into_iter().for_each(|socket| self.close_udp_socket(socket));
         self.close_tcp_sockets(host);
-        let futures = tasks.into_iter().filter_map(|task| self.remove_task(task)).collect();
-        self.incarnations[self.current.index()].tasks.shrink_to_fit();
-        futures
+        self.list_tasks(self.current).into_iter().filter_map(|task| self.remove_task(task)).collect()
     }
 
     fn describe_incarnation(&self, incarnation: IncarnationId) -> String {

@@ -68,10 +68,10 @@ impl World {
     pub(crate) fn describe_stall(&self, kind: FailureKind, reason: &str) -> Failure {
         let message = format!("{} client(s) did not finish: {reason}", self.running_client_count);
         let (clients, servers): (Vec<_>, Vec<_>) = self.hosts.iter().partition(|host| host.is_client);
-        let tasks = clients.into_iter().chain(servers).flat_map(|host| &self.incarnation(host.incarnation).tasks);
+        let tasks = clients.into_iter().chain(servers).flat_map(|host| self.list_tasks(host.incarnation));
         let mut listed = std::collections::BTreeSet::new();
         let waiting_tasks = tasks
-            .map(|&task| self.describe_task(task))
+            .map(|task| self.describe_task(task))
             .filter(|task| listed.insert((task.host.clone(), task.spawn_location.clone())))
             .take(MAX_WAITING_TASK_COUNT)
             .collect();

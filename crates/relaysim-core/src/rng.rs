@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// A SplitMix64 stream. Its state is one word, so a stream can be derived per packet instead of stored per link.
+/// A wyrand stream. Its state is one word, so a stream can be derived per packet instead of stored per link.
 #[derive(Clone, Debug)]
 pub struct Rng(u64);
 
@@ -24,10 +24,9 @@ impl Rng {
     /// Draws 64 bits.
     #[inline]
     pub fn next_u64(&mut self) -> u64 {
-        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
-        let mixed = (self.0 ^ self.0 >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        let mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-        mixed ^ mixed >> 31
+        self.0 = self.0.wrapping_add(0xa076_1d64_78bd_642f);
+        let product = u128::from(self.0) * u128::from(self.0 ^ 0xe703_7ed1_a0b4_28db);
+        product as u64 ^ (product >> 64) as u64
     }
 
     /// Draws an integer in `0..bound`, or 0 if `bound` is 0.
@@ -77,8 +76,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn output_is_splitmix64() {
+    fn output_is_wyrand() {
         let mut rng = Rng(0);
-        assert_eq!([rng.next_u64(), rng.next_u64()], [0xe220_a839_7b1d_cdaf, 0x6e78_9e6a_a1b9_65f4]);
+        assert_eq!([rng.next_u64(), rng.next_u64()], [0x111c_b3a7_8f59_a58e, 0xceab_d938_ff4e_856d]);
     }
 }

@@ -5,7 +5,7 @@ use crate::event::Event;
 use crate::fault::apply_due_faults;
 use crate::host::kill_process;
 use crate::outcome::{describe_panic, install_panic_hook, record_result};
-use crate::task::poll_runnable_tasks;
+use crate::task::{HeapScanner, poll_runnable_tasks};
 use crate::time::to_nanoseconds;
 use crate::world::{World, enter_world, with_world};
 use relaysim_format::{Checkpoint, FailureKind, FaultSchedule, HostId, RunResult, RunSummary, TraceRecord};
@@ -40,6 +40,8 @@ pub struct Hooks {
     pub on_finish: Option<fn(&RunSummary)>,
     /// Calls its argument with allocation redirected, so that the addresses of the code under test are unaffected.
     pub with_side_heap: Option<ScopeHook>,
+    /// Lets the executor prefetch what futures point to. It needs `with_side_heap`.
+    pub heap_scanner: Option<HeapScanner>,
 }
 
 /// Runs one simulation to its end.
@@ -94,17 +96,21 @@ fn run_event_loop(timeout: Duration) -> RunResult {
 
 impl World {
     /// Advances to the next event, or to `limit_tick`, and handles all events of that tick before any task runs.
+    #[inline(never)]
     fn dispatch_next_tick(&mut self, limit_tick: u64) -> u64 {
         let tick = self.events.advance(limit_tick);
         self.clock.advance_to_tick(tick);
         self.executor.start_instant(self.clock.now_ns());
+        self.prefetch_arrivals();
         while let Some(event) = self.events.pop_due() {
+            self.prefetch_next_task();
             match event {
                 Event::Arrival(packet) => self.receive_packet(packet),
                 Event::TcpTimer(socket) => self.expire_tcp_timer(socket),
                 Event::Timer(target) => self.expire_timer(target),
             }
         }
+        self.update_working_sets();
         tick
     }
 }

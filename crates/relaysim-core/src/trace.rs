@@ -14,6 +14,7 @@ const RING_LENGTH: u64 = 1024;
 const RING_BLOCK_COUNT: usize = (RING_LENGTH / BLOCK_LENGTH) as usize;
 /// 256 KiB.
 const BUFFER_LENGTH: usize = 8192;
+const RING_START: usize = BUFFER_LENGTH - RING_LENGTH as usize;
 const MAX_CHECKPOINT_COUNT: usize = 512;
 const MAX_LIFECYCLE_RECORD_COUNT: usize = 4096;
 
@@ -31,8 +32,10 @@ pub(crate) struct TracePrefix {
 pub(crate) struct Trace {
     hooks: Hooks,
     event_count: u64,
-    /// Equals `get_position(event_count)`.
-    position: usize,
+    /// An event's position in `buffer` is its index with these bits set: 0 at first, then the start of the ring.
+    position_bits: usize,
+    /// The event count at which `publish_last_record` is next due.
+    publish_count: u64,
     buffer: Box<[[u64; 4]; BUFFER_LENGTH]>,
     /// For each block in the ring, the hash of all events before it.
     block_start_hashes: [TraceHash; RING_BLOCK_COUNT],
@@ -50,7 +53,8 @@ impl Trace {
         Self {
             hooks,
             event_count: 0,
-            position: 0,
+            position_bits: 0,
+            publish_count: 1,
             buffer: vec![[0; 4]; BUFFER_LENGTH].try_into().expect("the length is BUFFER_LENGTH"),
             block_start_hashes: Default::default(),
             checkpoints: Vec::new(),
@@ -68,10 +72,9 @@ impl Trace {
     #[inline(always)]
     pub(crate) fn append(&mut self, record: TraceRecord, attachment: &[u8]) -> u64 {
         let index = self.event_count;
-        self.buffer[self.position % BUFFER_LENGTH] = record.0;
-        self.position += 1;
-        self.event_count += 1;
-        if self.hooks.on_event.is_some() || self.event_count.is_multiple_of(BLOCK_LENGTH) {
+        self.buffer[(index as usize % BUFFER_LENGTH) | self.position_bits & RING_START] = record.0;
+        self.event_count = index + 1;
+        if index + 1 == self.publish_count {
             self.publish_last_record(attachment);
         }
         index
@@ -95,9 +98,12 @@ impl Trace {
     }
 
     #[cold]
+    #[inline(never)]
     fn publish_last_record(&mut self, attachment: &[u8]) {
-        let record = TraceRecord(self.buffer[self.position - 1]);
+        let record = TraceRecord(self.buffer[get_position(self.event_count - 1)]);
+        self.publish_count = (self.event_count + 1).next_multiple_of(BLOCK_LENGTH);
         if let Some(on_event) = self.hooks.on_event {
+            self.publish_count = self.event_count + 1;
             on_event(self.event_count - 1, record, attachment);
         }
         if self.event_count.is_multiple_of(BLOCK_LENGTH) {
@@ -108,7 +114,9 @@ impl Trace {
     fn finish_block(&mut self, time_ns: u64) {
         let hash = self.hash_block(self.event_count - BLOCK_LENGTH, BLOCK_LENGTH);
         self.block_start_hashes[get_block_index(self.event_count)] = hash;
-        self.position = get_position(self.event_count);
+        if self.event_count == BUFFER_LENGTH as u64 {
+            self.position_bits = RING_START;
+        }
 
         let checkpoint = Checkpoint { event_count: self.event_count, time_ns, hash };
         if let Some(on_checkpoint) = self.hooks.on_checkpoint {
@@ -172,7 +180,7 @@ fn get_position(event_index: u64) -> usize {
     if event_index < BUFFER_LENGTH as u64 {
         event_index as usize
     } else {
-        BUFFER_LENGTH - RING_LENGTH as usize + (event_index % RING_LENGTH) as usize
+        RING_START + (event_index % RING_LENGTH) as usize
     }
 }
 

@@ -20,11 +20,18 @@ const NO_CHUNK: u32 = 0;
 #[derive(Clone, Copy, Default)]
 #[repr(C, align(64))]
 struct Chunk {
-    /// 0 in a free chunk; entries are always inserted after tick 0.
     tick: u64,
     previous: u32,
     next: u32,
     entries: [u64; CHUNK_CAPACITY],
+}
+
+/// Repeats the chunk's tick, so that an insertion does not wait for the chunk to load.
+#[derive(Clone, Copy, Default)]
+struct OpenChunk {
+    /// 0 if there is no chunk; entries are always inserted after tick 0.
+    tick: u64,
+    index: u32,
 }
 
 /// The position of a pending entry. It is invalid once the entry has expired or been removed.
@@ -56,7 +63,7 @@ pub(crate) struct TimerWheel {
     masks: Vec<u16>,
     free_chunks: Vec<u32>,
     /// By the low bits of a tick, the chunk that was last allocated for it.
-    open_chunks: Vec<u32>,
+    open_chunks: Box<[OpenChunk; SLOTS_PER_LEVEL]>,
     /// Per slot, the first chunk of a circular list.
     heads: Vec<u32>,
     /// One bit per non-empty slot.
@@ -72,7 +79,7 @@ impl TimerWheel {
             chunks: vec![Chunk::default()],
             masks: vec![0],
             free_chunks: Vec::new(),
-            open_chunks: vec![NO_CHUNK; SLOTS_PER_LEVEL],
+            open_chunks: Box::new([OpenChunk::default(); SLOTS_PER_LEVEL]),
             heads: vec![NO_CHUNK; LEVEL_COUNT * SLOTS_PER_LEVEL],
             slot_bitmap: vec![0; LEVEL_COUNT * SLOTS_PER_LEVEL / 64],
             word_bitmap: [0; LEVEL_COUNT],
@@ -83,12 +90,13 @@ impl TimerWheel {
         self.word_bitmap == [0; LEVEL_COUNT]
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn insert(&mut self, tick: u64, entry: u64) -> EntryHandle {
         assert!(tick > self.tick, "an event was scheduled at or before the current tick");
-        let mut chunk_index = self.open_chunks[tick as usize % SLOTS_PER_LEVEL] as usize;
-        let mut entry_index = (u16::BITS - self.masks[chunk_index].leading_zeros()) as usize;
-        if self.chunks[chunk_index].tick != tick || entry_index >= CHUNK_CAPACITY {
+        let open_chunk = self.open_chunks[tick as usize % SLOTS_PER_LEVEL];
+        let mut chunk_index = open_chunk.index as usize;
+        let mut entry_index = (u32::from(self.masks[chunk_index]) * 2 + 1).ilog2() as usize;
+        if open_chunk.tick != tick || entry_index >= CHUNK_CAPACITY {
             (chunk_index, entry_index) = (self.allocate_chunk(tick) as usize, 0);
         }
         self.chunks[chunk_index].entries[entry_index] = entry;
@@ -152,6 +160,8 @@ impl TimerWheel {
         Some(word * 64 + self.slot_bitmap[word].trailing_zeros() as usize)
     }
 
+    #[cold]
+    #[inline(never)]
     fn allocate_chunk(&mut self, tick: u64) -> u32 {
         let chunk_index = self.free_chunks.pop().unwrap_or_else(|| {
             self.chunks.push(Chunk::default());
@@ -159,13 +169,19 @@ impl TimerWheel {
             self.chunks.len() as u32 - 1
         });
         self.chunks[chunk_index as usize].tick = tick;
-        self.open_chunks[tick as usize % SLOTS_PER_LEVEL] = chunk_index;
+        self.open_chunks[tick as usize % SLOTS_PER_LEVEL] = OpenChunk { tick, index: chunk_index };
         self.link_chunk(chunk_index);
         chunk_index
     }
 
+    #[cold]
+    #[inline(never)]
     fn free_chunk(&mut self, chunk_index: u32) {
-        let tick = std::mem::take(&mut self.chunks[chunk_index as usize].tick);
+        let tick = self.chunks[chunk_index as usize].tick;
+        let open_chunk = &mut self.open_chunks[tick as usize % SLOTS_PER_LEVEL];
+        if open_chunk.index == chunk_index {
+            *open_chunk = OpenChunk::default();
+        }
         self.unlink_chunk(chunk_index, self.get_slot(tick));
         self.free_chunks.push(chunk_index);
     }

@@ -41,6 +41,8 @@ pub(super) struct InternedAddress {
 #[derive(Default)]
 pub(crate) struct AddressTable {
     addresses: Vec<IpAddr>,
+    /// The first IPv4 address of each host. They are consecutive, so finding one needs no hashing.
+    primary_addresses: Vec<AddressId>,
     ipv4_entries: FxHashMap<u32, InternedAddress>,
     ipv6_entries: FxHashMap<Ipv6Addr, InternedAddress>,
 }
@@ -68,8 +70,10 @@ impl World {
     pub(crate) fn create_interface(&mut self, host: HostId, name: &str) -> Interface {
         let ipv4 = Ipv4Addr::from_bits(FIRST_IPV4_ADDRESS.to_bits() + host.0);
         let ipv6 = Ipv6Addr::from_bits(FIRST_IPV6_ADDRESS.to_bits() + u128::from(host.0));
+        let ipv4 = self.define_address(ipv4.into(), host).id;
+        self.network.addresses.primary_addresses.push(ipv4);
         Interface {
-            ipv4: self.define_address(ipv4.into(), host).id,
+            ipv4,
             ipv6: self.define_address(ipv6.into(), host).id,
             link_key: Rng::from_name(self.seed, &format!("link/{name}")).next_u64(),
             link_class: LinkClass::default(),
@@ -88,8 +92,19 @@ impl World {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn intern_address(&mut self, ip: IpAddr) -> InternedAddress {
+        if let IpAddr::V4(ip) = ip
+            && let host_index = ip.to_bits().wrapping_sub(FIRST_IPV4_ADDRESS.to_bits())
+            && let Some(&id) = self.network.addresses.primary_addresses.get(host_index as usize)
+        {
+            return InternedAddress { id, owner: HostId(host_index) };
+        }
+        self.intern_other_address(ip)
+    }
+
+    #[inline(never)]
+    fn intern_other_address(&mut self, ip: IpAddr) -> InternedAddress {
         self.network.addresses.find_entry(ip).unwrap_or_else(|| self.define_address(ip, HostId::NONE))
     }
 

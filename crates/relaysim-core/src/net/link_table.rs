@@ -9,6 +9,7 @@ use crate::world::World;
 use rustc_hash::FxHashMap;
 
 const SEQUENCE_COUNTER_COUNT: usize = 1024;
+const RECENT_RULE_COUNT: usize = 64;
 
 /// Identifies the set of patterns that a host matches. Class 0 matches none.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -28,14 +29,17 @@ pub(super) struct LinkTable {
     class_patterns: Vec<Vec<u32>>,
     /// The rule of each pair of classes that has exchanged a packet.
     rule_cache: FxHashMap<u64, u32>,
+    /// A direct-mapped cache of `rule_cache`.
+    recent_rules: [(u64, u32); RECENT_RULE_COUNT],
     latency_rng: Rng,
 }
 
 pub(super) struct PacketStreams {
     packet_rng: Rng,
     /// Packets sent at `sequence_time_ns`, by a hash of the link. Links that collide only skip sequence numbers.
-    sequence_counters: Box<[u32; SEQUENCE_COUNTER_COUNT]>,
-    used_counters: Vec<u16>,
+    sequence_counters: [u32; SEQUENCE_COUNTER_COUNT],
+    /// One bit per counter that is valid. The others stand for 0.
+    used_counters: [u64; SEQUENCE_COUNTER_COUNT / 64],
     sequence_time_ns: u64,
 }
 
@@ -46,17 +50,21 @@ impl LinkTable {
             pattern_indices: FxHashMap::default(),
             class_patterns: vec![Vec::new()],
             rule_cache: FxHashMap::default(),
+            recent_rules: [(u64::MAX, 0); RECENT_RULE_COUNT],
             latency_rng: Rng::from_name(seed, "latency"),
         }
     }
 
     /// Returns the settings and the latency of the path between two hosts.
-    #[inline]
+    #[inline(always)]
     pub(super) fn get_link(&mut self, source: &Interface, destination: &Interface) -> (&Link, u64) {
         let classes = [source.link_class, destination.link_class];
         let key = u64::from(classes[0].0) << 32 | u64::from(classes[1].0);
-        let rule_index = self.rule_cache.get(&key).copied().unwrap_or_else(|| self.find_rule(key, classes));
-        let link = &self.rules[rule_index as usize].link;
+        let position = (classes[0].0 as usize * 8 + classes[1].0 as usize) % RECENT_RULE_COUNT;
+        if self.recent_rules[position].0 != key {
+            self.recent_rules[position] = (key, self.find_rule(key, classes));
+        }
+        let link = &self.rules[self.recent_rules[position].1 as usize].link;
         (link, self.create_pair_rng(source, destination).draw_between(link.min_latency_ns, link.max_latency_ns))
     }
 
@@ -67,14 +75,13 @@ impl LinkTable {
     }
 
     #[cold]
+    #[inline(never)]
     fn find_rule(&mut self, key: u64, classes: [LinkClass; 2]) -> u32 {
         let [source, destination] = classes.map(|class| &self.class_patterns[class.0 as usize]);
         let matches = |LinkRule { pattern_indices: [first, second], .. }: &LinkRule| {
             source.binary_search(first).is_ok() && destination.binary_search(second).is_ok()
         };
-        let rule_index = self.rules.iter().rposition(matches).unwrap_or(0) as u32;
-        self.rule_cache.insert(key, rule_index);
-        rule_index
+        *self.rule_cache.entry(key).or_insert_with(|| self.rules.iter().rposition(matches).unwrap_or(0) as u32)
     }
 }
 
@@ -82,26 +89,25 @@ impl PacketStreams {
     pub(super) fn new(seed: u64) -> Self {
         Self {
             packet_rng: Rng::from_name(seed, "packets"),
-            sequence_counters: Box::new([0; SEQUENCE_COUNTER_COUNT]),
-            used_counters: Vec::new(),
+            sequence_counters: [0; _],
+            used_counters: [0; _],
             sequence_time_ns: 0,
         }
     }
 
     /// Returns the random stream of the next packet from `source` to `destination`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn create_packet_rng(&mut self, source: &Interface, destination: &Interface, now_ns: u64) -> Rng {
         if self.sequence_time_ns != now_ns {
             self.sequence_time_ns = now_ns;
-            self.used_counters.drain(..).for_each(|index| self.sequence_counters[usize::from(index)] = 0);
+            self.used_counters = [0; _];
         }
         let link_key = source.link_key ^ destination.link_key.rotate_left(31);
         let counter_index = link_key as usize % SEQUENCE_COUNTER_COUNT;
         let counter = &mut self.sequence_counters[counter_index];
-        if *counter == 0 {
-            self.used_counters.push(counter_index as u16);
-        }
-        *counter = counter.wrapping_add(1);
+        let (word, bit) = (&mut self.used_counters[counter_index / 64], 1 << (counter_index % 64));
+        *counter = std::hint::select_unpredictable(*word & bit == 0, 0, *counter).wrapping_add(1);
+        *word |= bit;
         self.packet_rng.derive_stream(link_key ^ now_ns).derive_stream((*counter).into())
     }
 }

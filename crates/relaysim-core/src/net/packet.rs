@@ -3,6 +3,7 @@
 
 use crate::host::IncarnationId;
 use crate::prefetch::{CACHE_LINE_SIZE, prefetch_lines};
+use crate::task::FlowKey;
 use relaysim_format::{AddressId, Endpoint, HostId, Protocol, SegmentHeader};
 use std::alloc::{self, Layout};
 use std::mem::ManuallyDrop;
@@ -10,9 +11,8 @@ use std::ops::Deref;
 use std::ptr::NonNull;
 
 /// The hardware prefetcher continues from there.
-const MAX_PREFETCH_LINE_COUNT: usize = 4;
+const MAX_PREFETCH_LENGTH: usize = 1500;
 
-/// How the IP layer treats a packet.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum PacketMode {
     Unicast,
@@ -22,7 +22,6 @@ pub(super) enum PacketMode {
     Group,
 }
 
-/// 48 bytes, so that a short payload shares its cache line.
 #[derive(Clone, Copy)]
 pub(crate) struct PacketHeader {
     pub(super) send_index: u64,
@@ -37,12 +36,13 @@ pub(crate) struct PacketHeader {
     pub(super) sender: IncarnationId,
     /// The incarnation to which it was sent, or `NONE` if the destination had no process.
     pub(super) addressee: IncarnationId,
+    pub(crate) flow: FlowKey,
     pub(super) length: u16,
     pub(super) protocol: Protocol,
     pub(super) mode: PacketMode,
 }
 
-const _: () = assert!(size_of::<PacketHeader>() == 48);
+const _: () = assert!(size_of::<PacketHeader>() == 56);
 
 impl PacketHeader {
     #[inline]
@@ -142,6 +142,7 @@ impl Packet {
             destination_host: HostId(0),
             sender: IncarnationId::NONE,
             addressee: IncarnationId::NONE,
+            flow: FlowKey::default(),
             length: (SegmentHeader::LENGTH + first_part.len() + second_part.len()) as u16,
             protocol: Protocol::Tcp,
             mode: PacketMode::Unicast,
@@ -178,10 +179,13 @@ impl Packet {
     }
 
     #[inline]
-    pub(super) fn prefetch_payload(&self) {
-        let line_count =
-            (get_layout(self.length, Protocol::Udp).size() / CACHE_LINE_SIZE - 1).min(MAX_PREFETCH_LINE_COUNT);
-        prefetch_lines(self.0.as_ptr().wrapping_byte_add(CACHE_LINE_SIZE), line_count);
+    pub(crate) fn prefetch_payload(&self) {
+        // The event queue has requested the first two lines.
+        let mut offset = 2 * CACHE_LINE_SIZE;
+        while offset < size_of::<PacketHeader>() + usize::from(self.length).min(MAX_PREFETCH_LENGTH) {
+            prefetch_lines(self.0.as_ptr().wrapping_byte_add(offset), 3);
+            offset += 3 * CACHE_LINE_SIZE;
+        }
     }
 
     #[inline]

@@ -8,6 +8,12 @@ use crate::host::IncarnationId;
 use crate::world::World;
 use relaysim_format::{DropReason, EventKind, HostId, Protocol};
 
+/// rapidhashMicro V3, whose output is specified. It needs fewer instructions than XXH3 with SSE2.
+#[inline(always)]
+fn hash_payload(payload: &[u8]) -> u64 {
+    rapidhash::v3::rapidhash_v3_micro_inline::<true, false>(payload, &rapidhash::v3::DEFAULT_RAPID_SECRETS)
+}
+
 impl World {
     /// The live incarnation of `host`, to which a packet sent now is addressed.
     #[inline]
@@ -39,7 +45,7 @@ impl World {
         payload: &[u8],
     ) -> PacketHeader {
         let Route { source, destination, source_host, destination_host } = route;
-        let (length, payload_hash) = (payload.len() as u16, xxhash_rust::xxh3::xxh3_64(payload));
+        let (length, payload_hash) = (payload.len() as u16, hash_payload(payload));
         let event = EventKind::Send { protocol, length, source, destination, payload_hash };
         PacketHeader {
             send_index: self.record_event(source_host, event, payload),
@@ -52,6 +58,7 @@ impl World {
             destination_host,
             sender,
             addressee,
+            flow: self.get_flow_key(destination_host, length),
             length,
             protocol,
             mode: PacketMode::Unicast,

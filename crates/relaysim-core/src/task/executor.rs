@@ -1,45 +1,40 @@
-//! The task table and the seeded scheduler.
+//! The seeded scheduler.
 //!
 //! Invariants:
 //! - A slot has at most one entry in the run queue, exactly when its bit in `queued_bitmap` is set.
-//! - A slot's generation changes when its task ends, so a stale waker never polls the slot's next task.
 //! - Each runnable task is equally likely to be polled next.
 
 use super::BoxedFuture;
+use super::join::JoinEntry;
+use super::prefetcher::Prefetcher;
+use super::table::TaskSlot;
 use super::waker::{create_waker, get_waker_task};
-use crate::host::IncarnationId;
-use crate::outcome::reject_usage;
-use crate::prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 use crate::world::{World, with_world};
 use crate::{Rng, fail_run};
-use relaysim_format::{EventKind, Failure, FailureKind, HostId, SiteId, TaskDescription, TaskId};
+use relaysim_format::{EventKind, Failure, FailureKind, SiteId, TaskId};
 use rustc_hash::FxHashMap;
 use std::panic::Location;
 use std::task::{Context, Poll, Waker};
 
 /// Ready socket, timer and channel operations per poll, as in tokio.
 const POLL_BUDGET: u32 = 128;
-const MAX_PREFETCH_LINE_COUNT: usize = 8;
 /// Added to the livelock limit per task slot, so that the limit scales with the scenario.
 const LIVELOCK_POLLS_PER_TASK: u64 = 100;
 
-#[repr(align(32))]
-struct TaskSlot {
-    /// `None` if the slot is free, or its task is being polled.
-    future: Option<BoxedFuture>,
-    generation: u32,
-    owner: IncarnationId,
-    site: SiteId,
-    prefetch_line_count: u8,
-    /// The task was woken while its slot already had a queue entry, which may be of an earlier generation.
-    is_notified: bool,
-    is_aborted: bool,
+/// Why a task is runnable. A slot holds the reasons that arrived while it already had a queue entry, which may be
+/// that of an earlier generation.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum PendingWake {
+    None,
+    Poll,
+    Abort,
 }
 
 #[derive(Clone, Copy)]
 struct Runnable {
     task: TaskId,
     cause_index: u64,
+    wake: PendingWake,
 }
 
 /// An operation on a foreign waker, which can run arbitrary code and so waits until the world is not borrowed.
@@ -49,14 +44,12 @@ enum DeferredCall {
 }
 
 pub(crate) struct Executor {
-    slots: Vec<TaskSlot>,
-    /// Per slot, the task's position in `Incarnation::tasks`.
-    owner_positions: Vec<u32>,
-    free_slots: Vec<u32>,
+    pub(super) slots: Vec<TaskSlot>,
+    pub(super) free_slots: Vec<u32>,
+    pub(super) joins: FxHashMap<TaskId, JoinEntry>,
+    pub(crate) prefetcher: Prefetcher,
     run_queue: Vec<Runnable>,
-    /// The futures of `run_queue[..prefetched_count]` have been prefetched.
-    prefetched_count: usize,
-    queued_bitmap: Vec<u64>,
+    pub(super) queued_bitmap: Vec<u64>,
     deferred_calls: Vec<DeferredCall>,
     root_rng: Rng,
     instant_rng: Rng,
@@ -68,17 +61,17 @@ pub(crate) struct Executor {
     /// The event that is being handled, and so the cause of any wake.
     pub(crate) cause_index: u64,
     pub(crate) site_names: Vec<String>,
-    site_ids: FxHashMap<*const Location<'static>, SiteId>,
+    pub(super) site_ids: FxHashMap<*const Location<'static>, SiteId>,
 }
 
 impl Executor {
     pub(crate) fn new(rng: Rng) -> Self {
         Self {
             slots: Vec::new(),
-            owner_positions: Vec::new(),
+            joins: FxHashMap::default(),
             free_slots: Vec::new(),
             run_queue: Vec::new(),
-            prefetched_count: 0,
+            prefetcher: Prefetcher::new(),
             queued_bitmap: Vec::new(),
             deferred_calls: Vec::new(),
             instant_rng: rng.derive_stream(0),
@@ -100,18 +93,24 @@ impl Executor {
         self.instant_rng = self.root_rng.derive_stream(time_ns);
         self.instant_ns = time_ns;
         self.instant_poll_count = 0;
+        self.prefetcher.start_instant();
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn wake_task(&mut self, task: TaskId) {
+        self.prefetcher.record_wake(&self.slots, task);
+        self.enqueue_task(task, PendingWake::Poll);
+    }
+
+    /// Does not read the slot unless it is already queued, because that would wait for memory.
+    #[inline(always)]
+    pub(super) fn enqueue_task(&mut self, task: TaskId, wake: PendingWake) {
         let (word, bit) = (&mut self.queued_bitmap[task.index() / 64], 1 << (task.index() % 64));
-        let slot = &mut self.slots[task.index()];
         if *word & bit == 0 {
             *word |= bit;
-            prefetch_lines(slot, 1);
-            self.run_queue.push(Runnable { task, cause_index: self.cause_index });
-        } else if slot.generation == task.generation() {
-            slot.is_notified = true;
+            self.run_queue.push(Runnable { task, cause_index: self.cause_index, wake });
+        } else if let Some(slot) = self.get_live_slot(task) {
+            slot.pending_wake = slot.pending_wake.max(wake);
         }
     }
 
@@ -129,6 +128,7 @@ impl Executor {
     #[inline]
     pub(crate) fn poll_budget(&mut self, waker: &Waker) -> Poll<()> {
         if self.budget == 0 {
+            std::hint::cold_path();
             self.wake(waker.clone());
             return Poll::Pending;
         }
@@ -136,33 +136,28 @@ impl Executor {
         Poll::Ready(())
     }
 
-    pub(super) fn is_finished(&self, task: TaskId) -> bool {
-        self.slots.get(task.index()).is_none_or(|slot| slot.generation != task.generation())
-    }
-
     pub(super) fn abort_task(&mut self, task: TaskId) {
-        if !self.is_finished(task) {
-            self.slots[task.index()].is_aborted = true;
-            self.wake_task(task);
+        if task.index() < self.slots.len() {
+            self.prefetcher.push_slot(&self.slots, task.index());
+            self.enqueue_task(task, PendingWake::Abort);
         }
     }
 
     /// Removes a uniformly chosen entry from the run queue. Returns `None` if its task has ended.
     #[inline(always)]
     fn choose_runnable(&mut self) -> Option<Runnable> {
-        for runnable in &self.run_queue[self.prefetched_count..] {
-            let slot = &self.slots[runnable.task.index()];
-            if let Some(future) = &slot.future {
-                prefetch_lines(&**future, slot.prefetch_line_count.into());
-            }
-        }
+        self.prefetcher.start_poll(&mut self.slots);
         let position = self.instant_rng.draw_below(self.run_queue.len() as u64) as usize;
-        let Runnable { task, cause_index } = self.run_queue.swap_remove(position);
-        self.prefetched_count = self.run_queue.len();
+        let Runnable { task, cause_index, wake } = self.run_queue.swap_remove(position);
         self.queued_bitmap[task.index() / 64] &= !(1 << (task.index() % 64));
         let slot = &mut self.slots[task.index()];
-        let is_woken = std::mem::take(&mut slot.is_notified) || slot.generation == task.generation();
-        is_woken.then_some(Runnable { task: TaskId::new(task.index() as u32, slot.generation), cause_index })
+        let later_wake = std::mem::replace(&mut slot.pending_wake, PendingWake::None);
+        if slot.generation == task.generation() {
+            return Some(Runnable { task, cause_index, wake: wake.max(later_wake) });
+        }
+        std::hint::cold_path();
+        let task = TaskId::new(task.index() as u32, slot.generation);
+        (later_wake != PendingWake::None).then_some(Runnable { task, cause_index, wake: later_wake })
     }
 }
 
@@ -175,83 +170,6 @@ enum Step {
 }
 
 impl World {
-    /// Adds a runnable task to the current incarnation.
-    pub(crate) fn spawn_task(&mut self, future: BoxedFuture, location: &'static Location<'static>) -> TaskId {
-        let site = self.intern_site(location);
-        let executor = &mut self.executor;
-        let owner = &mut self.incarnations[self.current.index()];
-        let end_offset = (&raw const *future).addr() % CACHE_LINE_SIZE + size_of_val(&*future);
-        let mut slot = TaskSlot {
-            future: Some(future),
-            generation: 0,
-            owner: self.current,
-            site,
-            prefetch_line_count: end_offset.div_ceil(CACHE_LINE_SIZE).min(MAX_PREFETCH_LINE_COUNT) as u8,
-            is_notified: false,
-            is_aborted: false,
-        };
-        let index = if let Some(index) = executor.free_slots.pop() {
-            slot.generation = executor.slots[index as usize].generation;
-            executor.slots[index as usize] = slot;
-            index as usize
-        } else {
-            executor.slots.push(slot);
-            executor.owner_positions.push(0);
-            executor.queued_bitmap.resize(executor.slots.len().div_ceil(64), 0);
-            executor.slots.len() - 1
-        };
-        let task = TaskId::new(index as u32, executor.slots[index].generation);
-        executor.owner_positions[index] = owner.tasks.len() as u32;
-        owner.tasks.push(task);
-        executor.wake_task(task);
-        let host = owner.host;
-        self.record_event(host, EventKind::Spawn { site, task }, &[]);
-        task
-    }
-
-    fn intern_site(&mut self, location: &'static Location<'static>) -> SiteId {
-        let new_site = SiteId(self.executor.site_names.len() as u32);
-        let site = *self.executor.site_ids.entry(location).or_insert(new_site);
-        if site == new_site {
-            let (file, line) = (location.file(), location.line());
-            self.executor.site_names.push(format!("{file}:{line}"));
-            self.record_event(HostId::NONE, EventKind::SiteDefined { site, line }, file.as_bytes());
-        }
-        site
-    }
-
-    /// Frees the slot of `task`. The caller drops the returned future once the world is not borrowed.
-    pub(crate) fn remove_task(&mut self, task: TaskId) -> Option<BoxedFuture> {
-        let executor = &mut self.executor;
-        if executor.is_finished(task) {
-            return None;
-        }
-        let slot = &mut executor.slots[task.index()];
-        let tasks = &mut self.incarnations[slot.owner.index()].tasks;
-        let position = executor.owner_positions[task.index()];
-        tasks.swap_remove(position as usize);
-        if let Some(moved_task) = tasks.get(position as usize) {
-            executor.owner_positions[moved_task.index()] = position;
-        }
-        slot.generation += 1;
-        slot.is_notified = false;
-        if slot.generation < TaskId::MAX_GENERATION {
-            executor.free_slots.push(task.index() as u32);
-        }
-        slot.future.take()
-    }
-
-    pub(crate) fn describe_task(&self, task: TaskId) -> TaskDescription {
-        let slot = &self.executor.slots[task.index()];
-        let owner = self.incarnation(slot.owner);
-        TaskDescription {
-            id: task,
-            host: self.host(owner.host).name.clone(),
-            incarnation: owner.number,
-            spawn_location: self.executor.site_names[slot.site.0 as usize].clone(),
-        }
-    }
-
     #[inline(always)]
     fn start_next_step(&mut self) -> Step {
         let executor = &mut self.executor;
@@ -261,7 +179,7 @@ impl World {
         if let Some(call) = executor.deferred_calls.pop() {
             return Step::Call(call);
         }
-        let Runnable { task, cause_index } = loop {
+        let Runnable { task, cause_index, wake } = loop {
             if executor.run_queue.is_empty() {
                 executor.current_task = None;
                 return Step::Idle;
@@ -280,7 +198,7 @@ impl World {
         }
         let slot = &mut executor.slots[task.index()];
         let future = slot.future.take().expect("a runnable task has a future");
-        let (site, is_aborted) = (slot.site, slot.is_aborted);
+        let (site, is_aborted) = (slot.site, wake == PendingWake::Abort);
         self.current = slot.owner;
         self.counters.poll_count += 1;
         let owner = self.incarnation(self.current);
@@ -291,16 +209,8 @@ impl World {
     }
 }
 
-/// Spawns `future` on the current incarnation. A dead incarnation's `Drop` code spawns nothing.
-pub(super) fn spawn_boxed(future: BoxedFuture, location: &'static Location<'static>) -> TaskId {
-    let (current, is_alive) = with_world(|world| (world.current, world.incarnation(world.current).is_alive));
-    if current == IncarnationId::NONE {
-        reject_usage(location, "the set-up function spawned a task; spawn it inside a host or client");
-    }
-    if is_alive { with_world(|world| world.spawn_task(future, location)) } else { TaskId::new(u32::MAX, 0) }
-}
-
 /// Polls tasks until none is runnable, or the run has a result.
+#[inline(never)]
 pub(crate) fn poll_runnable_tasks() {
     loop {
         match with_world(World::start_next_step) {

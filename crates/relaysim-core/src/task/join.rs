@@ -1,11 +1,15 @@
 //! Spawning a task and receiving its output.
+//!
+//! A task has join state only while its handle waits or its output is unclaimed, so a spawn is one allocation.
 
-use super::executor::spawn_boxed;
-use crate::world::try_with_world;
+use super::Executor;
+use crate::host::IncarnationId;
+use crate::outcome::reject_usage;
+use crate::world::{try_with_world, with_world};
 use relaysim_format::TaskId;
+use std::any::Any;
 use std::panic::Location;
 use std::pin::Pin;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Waker, ready};
 
 /// The task was aborted, or its process ended, before it completed.
@@ -13,63 +17,106 @@ use std::task::{Context, Poll, Waker, ready};
 #[error("the task was cancelled")]
 pub struct Cancelled;
 
-struct JoinState<T> {
-    output: Option<T>,
-    is_finished: bool,
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum JoinInterest {
+    /// The task has no `JoinHandle`.
+    Detached,
+    Attached,
+    /// The task has a `JoinHandle` and a `JoinEntry`.
+    Registered,
+}
+
+#[derive(Default)]
+pub(super) struct JoinEntry {
+    output: Option<Box<dyn Any>>,
     waker: Option<Waker>,
 }
 
-fn lock_state<T>(state: &Mutex<JoinState<T>>) -> MutexGuard<'_, JoinState<T>> {
-    state.lock().unwrap_or_else(PoisonError::into_inner)
-}
+impl Executor {
+    /// Returns the entry of a live task that has a handle.
+    #[inline]
+    fn register_join(&mut self, task: TaskId) -> Option<&mut JoinEntry> {
+        let slot = self.get_live_slot(task).filter(|slot| slot.join_interest != JoinInterest::Detached)?;
+        slot.join_interest = JoinInterest::Registered;
+        Some(self.joins.entry(task).or_default())
+    }
 
-/// Finishes the join when the task is dropped, whether or not it completed.
-struct Completion<T>(Arc<Mutex<JoinState<T>>>);
+    /// The caller drops the returned entry once the world is not borrowed.
+    #[inline]
+    fn detach_task(&mut self, task: TaskId) -> Option<JoinEntry> {
+        let interest =
+            self.get_live_slot(task).map(|slot| std::mem::replace(&mut slot.join_interest, JoinInterest::Detached));
+        if interest == Some(JoinInterest::Attached) { None } else { self.joins.remove(&task) }
+    }
 
-impl<T> Drop for Completion<T> {
-    fn drop(&mut self) {
-        let mut state = lock_state(&self.0);
-        state.is_finished = true;
-        if let Some(waker) = state.waker.take() {
-            drop(state);
-            waker.wake();
+    pub(super) fn wake_joiner(&mut self, task: TaskId) {
+        if let Some(waker) = self.joins.get_mut(&task).and_then(|entry| entry.waker.take()) {
+            self.wake(waker);
         }
     }
 }
 
 pin_project_lite::pin_project! {
     // An `async` block would store `future` twice.
-    struct JoinableTask<F: Future> {
+    struct JoinableTask<F> {
         #[pin]
         future: F,
-        completion: Completion<F::Output>,
     }
 }
 
-impl<F: Future> Future for JoinableTask<F> {
+impl<F: Future<Output: 'static>> Future for JoinableTask<F> {
     type Output = ();
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
-        let task = self.project();
-        let output = ready!(task.future.poll(context));
-        lock_state(&task.completion.0).output = Some(output);
-        Poll::Ready(())
+        self.project().future.poll(context).map(|output| store_output(Box::new(output)))
     }
 }
 
+fn store_output(output: Box<dyn Any>) {
+    let mut output = Some(output);
+    with_world(|world| {
+        if let Some(entry) = world.executor.current_task.and_then(|task| world.executor.register_join(task)) {
+            entry.output = output.take();
+        }
+    });
+}
+
 /// Runs `future` as a task of the current incarnation. A panic in it fails the run.
+#[inline]
 #[track_caller]
 pub fn spawn<F: Future + 'static>(future: F) -> JoinHandle<F::Output> {
-    let state = Arc::new(Mutex::new(JoinState { output: None, is_finished: false, waker: None }));
-    let task =
-        spawn_boxed(Box::pin(JoinableTask { future, completion: Completion(state.clone()) }), Location::caller());
-    JoinHandle { state, abort_handle: AbortHandle(task) }
+    let task = spawn_boxed(Box::pin(JoinableTask { future }), Location::caller());
+    JoinHandle { abort_handle: AbortHandle(task), downcast: |output| *output.downcast().expect("the task stored it") }
+}
+
+/// A dead incarnation's `Drop` code spawns nothing.
+fn spawn_boxed(future: super::BoxedFuture, location: &'static Location<'static>) -> TaskId {
+    let (current, is_alive) = with_world(|world| (world.current, world.incarnation(world.current).is_alive));
+    if current == IncarnationId::NONE {
+        reject_usage(location, "the set-up function spawned a task; spawn it inside a host or client");
+    }
+    if !is_alive {
+        return TaskId::new(u32::MAX, 0);
+    }
+    with_world(|world| {
+        let task = world.spawn_task(future, location);
+        world.executor.slots[task.index()].join_interest = JoinInterest::Attached;
+        task
+    })
 }
 
 /// The output of a task. Dropping the handle detaches the task.
 pub struct JoinHandle<T> {
-    state: Arc<Mutex<JoinState<T>>>,
     abort_handle: AbortHandle,
+    /// Avoids a `'static` bound on `T` in the implementation of `Future`.
+    downcast: fn(Box<dyn Any>) -> T,
+}
+
+impl<T> Drop for JoinHandle<T> {
+    #[inline]
+    fn drop(&mut self) {
+        try_with_world(|world| world.executor.detach_task(self.id()));
+    }
 }
 
 impl<T> JoinHandle<T> {
@@ -98,13 +145,13 @@ impl<T> Future for JoinHandle<T> {
     type Output = Result<T, Cancelled>;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let mut state = lock_state(&self.state);
-        if state.is_finished {
-            ready!(super::poll_budget(context));
-            return Poll::Ready(state.output.take().ok_or(Cancelled));
+        if !self.is_finished() {
+            with_world(|world| world.executor.register_join(self.id())?.waker.replace(context.waker().clone()));
+            return Poll::Pending;
         }
-        state.waker = Some(context.waker().clone());
-        Poll::Pending
+        ready!(super::poll_budget(context));
+        let entry = with_world(|world| world.executor.detach_task(self.id()));
+        Poll::Ready(entry.and_then(|entry| entry.output).map(self.downcast).ok_or(Cancelled))
     }
 }
 
@@ -126,7 +173,7 @@ impl AbortHandle {
 
     /// Whether the task has completed or been cancelled.
     pub fn is_finished(&self) -> bool {
-        try_with_world(|world| world.executor.is_finished(self.0)).unwrap_or(true)
+        try_with_world(|world| world.executor.get_live_slot(self.0).is_none()).unwrap_or(true)
     }
 
     /// The task's identifier.

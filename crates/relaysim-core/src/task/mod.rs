@@ -2,11 +2,15 @@
 
 mod executor;
 mod join;
+mod prefetcher;
+mod table;
 mod waiters;
 mod waker;
 
 pub(crate) use executor::{Executor, poll_runnable_tasks};
 pub use join::{AbortHandle, Cancelled, JoinHandle, spawn};
+pub(crate) use prefetcher::FlowKey;
+pub use prefetcher::HeapScanner;
 pub(crate) use waiters::WaiterList;
 pub(crate) use waker::get_waker_task;
 

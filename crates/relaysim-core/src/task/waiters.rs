@@ -28,6 +28,7 @@ impl WaiterList {
         }
     }
 
+    #[cold]
     fn register_overflow(&mut self, executor: &mut Executor, waker: &Waker) {
         let overflow = self.overflow.get_or_insert_default();
         if overflow.wakers.iter().any(|registered| registered.will_wake(waker)) {
@@ -40,7 +41,7 @@ impl WaiterList {
     }
 
     /// Wakes and removes every waiter. Returns whether there was one.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn wake_all(&mut self, executor: &mut Executor) -> bool {
         let had_first_task = self.first_task.take().map(|task| executor.wake_task(task)).is_some();
         had_first_task | self.overflow.as_mut().is_some_and(|overflow| overflow.wake_all(executor))
@@ -48,6 +49,7 @@ impl WaiterList {
 }
 
 impl Overflow {
+    #[cold]
     fn wake_all(&mut self, executor: &mut Executor) -> bool {
         let had_waiter = !self.wakers.is_empty();
         self.purge_time_ns = executor.instant_ns;

@@ -9,8 +9,8 @@ use crate::failure::fail_run;
 use relaysim_format::{Failure, FailureKind};
 use std::alloc::{GlobalAlloc, Layout};
 use std::ptr::NonNull;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicPtr, compiler_fence};
+use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::Ordering::Relaxed;
 
 static mut RUN: Heap = Heap::new(RUN_HEAP);
 static mut SIDE: Heap = Heap::new(SIDE_HEAP);
@@ -30,9 +30,16 @@ pub fn get_selected_heap() -> HeapKind {
 #[inline]
 pub fn select_heap(kind: HeapKind) {
     // The compiler assumes that an allocation reads no visible memory, and could move one across a plain store.
-    compiler_fence(SeqCst);
+    clobber_memory();
     SELECTED_HEAP.store(if kind == HeapKind::Run { &raw mut RUN } else { &raw mut SIDE }, Relaxed);
-    compiler_fence(SeqCst);
+    clobber_memory();
+}
+
+/// A compiler barrier. `compiler_fence` is none here, because the build lowers atomic operations to plain ones.
+#[inline(always)]
+fn clobber_memory() {
+    // SAFETY: the block is empty.
+    unsafe { std::arch::asm!("", options(nostack, preserves_flags)) }
 }
 
 /// Runs `body` with new allocations directed to the side heap, so that it cannot change the run's addresses.
@@ -54,6 +61,18 @@ pub fn set_memory_limit(limit_bytes: usize) {
     let heap = &raw mut RUN;
     // SAFETY: one thread executes, and it is not inside the allocator.
     unsafe { (*heap).lower_size_limit(limit_bytes) }
+}
+
+/// Returns the addresses that the run heap has mapped.
+pub fn get_heap_range() -> std::ops::Range<usize> {
+    inspect_run_heap(Heap::get_mapped_range)
+}
+
+/// Calls `inspect`, whose allocations go to the side heap, with the run heap.
+pub(super) fn inspect_run_heap<T>(inspect: impl FnOnce(&Heap) -> T) -> T {
+    let heap = &raw const RUN;
+    // SAFETY: one thread executes, and no caller frees a block of the run heap in `inspect`.
+    with_side_heap(|| inspect(unsafe { &*heap }))
 }
 
 /// Ends the run because a request for `size` bytes does not fit in `limit_bytes`.

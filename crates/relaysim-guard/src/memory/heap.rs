@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::ptr::{self, NonNull};
 use talc::{OomHandler, Span, Talc};
 
-const CACHE_LINE_SIZE: usize = 64;
+pub const CACHE_LINE_SIZE: usize = 64;
 const MAX_SMALL_SIZE: usize = 4096;
 const CLASS_COUNT: usize = 2 + MAX_SMALL_SIZE / CACHE_LINE_SIZE;
 const CHUNK_SIZE: usize = 64 << 10;
@@ -35,6 +35,15 @@ fn find_size_class(layout: Layout) -> Option<usize> {
 
 fn get_block_size(class: usize) -> usize {
     if class < 2 { 16 << class } else { (class - 1) * CACHE_LINE_SIZE }
+}
+
+/// The start of a chunk. Blocks never change their size, so recording it costs an allocation nothing after the first.
+#[repr(C, align(64))]
+struct ChunkHeader {
+    previous: *mut ChunkHeader,
+    /// The cache lines of each block after the header, in order. Blocks that share a line count as one.
+    line_counts: [u8; CHUNK_SIZE / CACHE_LINE_SIZE - 10],
+    block_count: u16,
 }
 
 /// The address range of a heap, mapped on demand.
@@ -75,6 +84,7 @@ pub struct Heap {
     free_lists: [*mut u8; CLASS_COUNT],
     /// The unused part of the current chunk, in whole cache lines.
     chunk: Range<usize>,
+    chunk_header: *mut ChunkHeader,
     talc: Talc<Region>,
 }
 
@@ -82,11 +92,40 @@ impl Heap {
     /// Creates a heap in `range`, which must be unmapped and start on a page boundary.
     pub const fn new(range: Range<usize>) -> Self {
         let region = Region { mapped_end: range.start, zeroed_start: range.start, span: Span::empty(), range };
-        Self { free_lists: [ptr::null_mut(); CLASS_COUNT], chunk: 0..0, talc: Talc::new(region) }
+        Self {
+            free_lists: [ptr::null_mut(); CLASS_COUNT],
+            chunk: 0..0,
+            chunk_header: ptr::null_mut(),
+            talc: Talc::new(region),
+        }
     }
 
     pub fn get_size_limit(&self) -> usize {
         self.talc.oom_handler.range.len()
+    }
+
+    pub fn get_mapped_range(&self) -> Range<usize> {
+        self.talc.oom_handler.range.start..self.talc.oom_handler.mapped_end
+    }
+
+    /// The part of the mapped range that may have been written.
+    pub fn get_used_range(&self) -> Range<usize> {
+        let region = &self.talc.oom_handler;
+        region.range.start..region.zeroed_start.next_multiple_of(CACHE_LINE_SIZE).min(region.mapped_end)
+    }
+
+    /// Calls `visit` with the address and the number of cache lines of each small block, whether or not it is free.
+    pub fn visit_small_blocks(&self, mut visit: impl FnMut(usize, u8)) {
+        let mut next_header = self.chunk_header;
+        // SAFETY: `start_chunk` initialized each header, and chunks are never freed.
+        while let Some(header) = unsafe { next_header.as_ref() } {
+            let mut address = next_header.addr() + size_of::<ChunkHeader>();
+            for &line_count in &header.line_counts[..header.block_count.into()] {
+                visit(address, line_count);
+                address += usize::from(line_count) * CACHE_LINE_SIZE;
+            }
+            next_header = header.previous;
+        }
     }
 
     pub fn lower_size_limit(&mut self, limit_bytes: usize) {
@@ -176,11 +215,12 @@ impl Heap {
         let block_size = get_block_size(class);
         let reserved_size = block_size.max(CACHE_LINE_SIZE);
         if self.chunk.len() < reserved_size {
-            let layout = Layout::from_size_align(CHUNK_SIZE, CACHE_LINE_SIZE).ok()?;
-            // SAFETY: `CHUNK_SIZE` is not zero.
-            let start = unsafe { self.allocate_large(layout) }?.as_ptr() as usize;
-            self.chunk = start..start + CHUNK_SIZE;
+            self.start_chunk()?;
         }
+        // SAFETY: `start_chunk` initialized the header of the current chunk, and no block overlaps it.
+        let header = unsafe { &mut *self.chunk_header };
+        header.line_counts[usize::from(header.block_count)] = (reserved_size / CACHE_LINE_SIZE) as u8;
+        header.block_count += 1;
         let start = self.chunk.start;
         self.chunk.start += reserved_size;
         let mut spare_address = self.chunk.start - block_size;
@@ -190,6 +230,18 @@ impl Heap {
             spare_address -= block_size;
         }
         NonNull::new(start as *mut u8)
+    }
+
+    fn start_chunk(&mut self) -> Option<()> {
+        let layout = Layout::from_size_align(CHUNK_SIZE, CACHE_LINE_SIZE).ok()?;
+        // SAFETY: `CHUNK_SIZE` is not zero.
+        let header = unsafe { self.allocate_large(layout) }?.cast::<ChunkHeader>();
+        // SAFETY: the new chunk is aligned for a header and larger than one.
+        unsafe { header.write(ChunkHeader { previous: self.chunk_header, line_counts: [0; _], block_count: 0 }) };
+        self.chunk_header = header.as_ptr();
+        let start = header.as_ptr() as usize;
+        self.chunk = start + size_of::<ChunkHeader>()..start + CHUNK_SIZE;
+        Some(())
     }
 
     #[inline(never)]

@@ -3,4 +3,5 @@
 pub mod address_space;
 pub mod allocator;
 mod heap;
+pub mod heap_graph;
 pub mod stack;

@@ -46,6 +46,10 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
     let mut hooks = Hooks {
         on_finish: Some(|summary| finish_run(summary)),
         with_side_heap: Some(|body| guard::with_side_heap(body)),
+        heap_scanner: Some(relaysim_core::task::HeapScanner {
+            get_heap_range: guard::get_heap_range,
+            find_working_sets: guard::find_working_sets,
+        }),
         ..Hooks::default()
     };
     capture::install_hooks(capture, &mut hooks);

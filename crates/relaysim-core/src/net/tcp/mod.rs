@@ -191,7 +191,6 @@ impl World {
                 return;
             }
         }
-        packet.prefetch_payload();
         self.record_delivery(&packet);
         self.enable_aggregation(id, 0);
         self.update_connection(id, |connection, effects| connection.receive_segment(packet, effects));

@@ -198,7 +198,6 @@ impl World {
         if state.queued_size >= state.receive_buffer_size && !is_draining {
             return self.record_drop(&packet, DropReason::ReceiveBufferFull);
         }
-        packet.prefetch_payload();
         self.record_delivery(&packet);
         let state = self.network.udp.socket_mut(socket);
         state.queued_size = state.queued_size.wrapping_add(get_charged_size(&packet));

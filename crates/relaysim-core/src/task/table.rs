@@ -1,0 +1,115 @@
+//! Adding tasks to the executor's slots and removing them.
+//!
+//! Invariant: a slot's generation changes when its task ends, so a stale identifier never names the slot's next task.
+
+use super::executor::PendingWake;
+use super::join::JoinInterest;
+use super::prefetcher::SlotHint;
+use super::{BoxedFuture, Executor};
+use crate::host::IncarnationId;
+use crate::world::World;
+use relaysim_format::{EventKind, HostId, SiteId, TaskDescription, TaskId};
+use std::panic::Location;
+
+#[repr(align(32))]
+pub(super) struct TaskSlot {
+    /// `None` if the slot is free, or its task is being polled.
+    pub(super) future: Option<BoxedFuture>,
+    pub(super) generation: u32,
+    /// `NONE` if the slot is free.
+    pub(super) owner: IncarnationId,
+    pub(super) site: SiteId,
+    pub(super) pending_wake: PendingWake,
+    pub(super) join_interest: JoinInterest,
+    pub(super) hint: SlotHint,
+}
+
+const _: () = assert!(size_of::<TaskSlot>() == 32);
+
+impl Executor {
+    #[inline]
+    pub(super) fn get_live_slot(&mut self, task: TaskId) -> Option<&mut TaskSlot> {
+        self.slots.get_mut(task.index()).filter(|slot| slot.generation == task.generation())
+    }
+
+    #[cold]
+    fn add_slot(&mut self) -> u32 {
+        self.slots.push(TaskSlot {
+            future: None,
+            generation: 0,
+            owner: IncarnationId::NONE,
+            site: SiteId(0),
+            pending_wake: PendingWake::None,
+            join_interest: JoinInterest::Detached,
+            hint: SlotHint::default(),
+        });
+        self.queued_bitmap.resize(self.slots.len().div_ceil(64), 0);
+        self.slots.len() as u32 - 1
+    }
+}
+
+impl World {
+    /// Adds a runnable, detached task to the current incarnation.
+    pub(crate) fn spawn_task(&mut self, future: BoxedFuture, location: &'static Location<'static>) -> TaskId {
+        let site = self.executor.site_ids.get(&std::ptr::from_ref(location)).copied();
+        let site = site.unwrap_or_else(|| self.define_site(location));
+        let executor = &mut self.executor;
+        let index = executor.free_slots.pop().unwrap_or_else(|| executor.add_slot());
+        let slot = &mut executor.slots[index as usize];
+        slot.hint = SlotHint::new(&future);
+        (slot.future, slot.owner, slot.site) = (Some(future), self.current, site);
+        let task = TaskId::new(index, slot.generation);
+        executor.enqueue_task(task, PendingWake::Poll);
+        let owner = &mut self.incarnations[self.current.index()];
+        owner.slot_bounds = (owner.slot_bounds.0.min(index), owner.slot_bounds.1.max(index));
+        let host = owner.host;
+        self.record_event(host, EventKind::Spawn { site, task }, &[]);
+        task
+    }
+
+    #[cold]
+    fn define_site(&mut self, location: &'static Location<'static>) -> SiteId {
+        let site = SiteId(self.executor.site_names.len() as u32);
+        let (file, line) = (location.file(), location.line());
+        self.executor.site_ids.insert(location, site);
+        self.executor.site_names.push(format!("{file}:{line}"));
+        self.record_event(HostId::NONE, EventKind::SiteDefined { site, line }, file.as_bytes());
+        site
+    }
+
+    /// Frees the slot of `task`. The caller drops the returned future once the world is not borrowed.
+    #[inline]
+    pub(crate) fn remove_task(&mut self, task: TaskId) -> Option<BoxedFuture> {
+        let executor = &mut self.executor;
+        let slot = executor.get_live_slot(task)?;
+        slot.generation += 1;
+        (slot.owner, slot.pending_wake) = (IncarnationId::NONE, PendingWake::None);
+        let future = slot.future.take();
+        if std::mem::replace(&mut slot.join_interest, JoinInterest::Detached) == JoinInterest::Registered {
+            executor.wake_joiner(task);
+        }
+        if task.generation() + 1 < TaskId::MAX_GENERATION {
+            executor.free_slots.push(task.index() as u32);
+        }
+        future
+    }
+
+    /// Scans the slots: a list per incarnation would cost every spawn and exit several cache misses.
+    pub(crate) fn list_tasks(&self, owner: IncarnationId) -> Vec<TaskId> {
+        let (first_index, last_index) = self.incarnation(owner).slot_bounds;
+        let slots = (first_index..=last_index).map(|index| (index, &self.executor.slots[index as usize]));
+        slots.filter(|(_, slot)| slot.owner == owner).map(|(index, slot)| TaskId::new(index, slot.generation)).collect()
+    }
+
+    /// Describes a live task, or the current one.
+    pub(crate) fn describe_task(&self, task: TaskId) -> TaskDescription {
+        let slot = &self.executor.slots[task.index()];
+        let owner = self.incarnation(if slot.owner == IncarnationId::NONE { self.current } else { slot.owner });
+        TaskDescription {
+            id: task,
+            host: self.host(owner.host).name.clone(),
+            incarnation: owner.number,
+            spawn_location: self.executor.site_names[slot.site.0 as usize].clone(),
+        }
+    }
+}

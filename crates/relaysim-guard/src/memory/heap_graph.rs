@@ -1,0 +1,156 @@
+//! A conservative scan of the heap, which guesses the cache lines that polling a future will touch.
+//!
+//! Any word that holds a heap address counts as a pointer, so the result is only a hint for prefetching.
+
+use super::allocator::inspect_run_heap;
+use super::heap::{CACHE_LINE_SIZE, Heap};
+use std::ops::Range;
+
+const MAX_LINE_COUNT: usize = 56;
+const MAX_BLOCK_LINE_COUNT: u8 = 20;
+const MAX_DEPTH: u8 = 3;
+/// A block with more pointers to it is shared by many tasks.
+const MAX_PRIVATE_REFERENCE_COUNT: u8 = 8;
+/// Shared blocks are added only to a working set that is smaller than this.
+const MAX_LINE_COUNT_WITH_SHARED: usize = 20;
+
+/// What is known about one cache line.
+#[derive(Clone, Copy, Default)]
+struct LineInfo {
+    /// The line's position in its small block.
+    offset: u8,
+    /// The length of that block, or 0 in a large block, whose extent is unknown.
+    line_count: u8,
+    /// Pointers to the node that starts here.
+    reference_count: u8,
+}
+
+impl LineInfo {
+    /// Whether the line is part of a table or buffer, of which a task uses one element.
+    fn is_in_array(self) -> bool {
+        !(1..=MAX_BLOCK_LINE_COUNT).contains(&self.line_count)
+    }
+}
+
+/// A node is a range of line indices: a small block, or the surroundings of an array element.
+type Node = Range<usize>;
+
+struct HeapGraph {
+    start: usize,
+    lines: Vec<LineInfo>,
+    /// Sorted pairs of a node's first line and the word index of an array element that points to it.
+    array_references: Vec<(u32, u32)>,
+}
+
+/// Calls `visit` once per root, in order, with the addresses of the cache lines around the block at that address.
+pub fn find_working_sets(roots: &[usize], visit: &mut dyn FnMut(&mut [usize])) {
+    let graph = inspect_run_heap(HeapGraph::scan_heap);
+    let (mut nodes, mut addresses) = (Vec::new(), Vec::new());
+    for &root in roots {
+        graph.collect_nodes(root, &mut nodes);
+        addresses.clear();
+        let lines = nodes.drain(..).flat_map(|(node, _)| node).take(MAX_LINE_COUNT);
+        addresses.extend(lines.map(|line| graph.start + line * CACHE_LINE_SIZE));
+        visit(&mut addresses);
+    }
+}
+
+impl HeapGraph {
+    fn scan_heap(heap: &Heap) -> Self {
+        let range = heap.get_used_range();
+        let mut lines = vec![LineInfo::default(); range.len() / CACHE_LINE_SIZE];
+        heap.visit_small_blocks(|address, line_count| {
+            let block = &mut lines[(address - range.start) / CACHE_LINE_SIZE..];
+            (0..line_count).zip(block).for_each(|(offset, line)| *line = LineInfo { offset, line_count, ..*line });
+        });
+        let mut graph = Self { start: range.start, lines, array_references: Vec::new() };
+        for word in 0..graph.lines.len() * 8 {
+            let Some(target) = graph.follow_pointer(word) else { continue };
+            let reference_count = &mut graph.lines[target.start].reference_count;
+            *reference_count = reference_count.saturating_add(1);
+            if *reference_count <= MAX_PRIVATE_REFERENCE_COUNT && graph.lines[word / 8].is_in_array() {
+                graph.array_references.push((target.start as u32, word as u32));
+            }
+        }
+        graph.array_references.sort_unstable();
+        graph
+    }
+
+    #[inline]
+    fn find_node(&self, address: usize) -> Option<Node> {
+        let line = address.wrapping_sub(self.start) / CACHE_LINE_SIZE;
+        let info = *self.lines.get(line)?;
+        let start = line - usize::from(info.offset);
+        Some(if info.is_in_array() {
+            line..self.lines.len().min(line + 2)
+        } else {
+            start..start + usize::from(info.line_count)
+        })
+    }
+
+    #[inline]
+    fn follow_pointer(&self, word: usize) -> Option<Node> {
+        assert!(word / 8 < self.lines.len());
+        // SAFETY: the word is aligned and lies in the heap's mapped range, which is never unmapped.
+        self.find_node(unsafe { load_word(self.start + word * 8) })
+    }
+
+    fn list_targets(&self, node: Node) -> impl Iterator<Item = Node> {
+        (node.start * 8..node.end * 8).filter_map(|word| self.follow_pointer(word))
+    }
+
+    /// Appends the nodes around `root` with their distance from it, the most promising first.
+    fn collect_nodes(&self, root: usize, nodes: &mut Vec<(Node, u8)>) {
+        let Some(mut root_node) = self.find_node(root) else { return };
+        if self.lines[root_node.start].is_in_array() {
+            root_node.end = self.lines.len().min(root_node.start + usize::from(MAX_BLOCK_LINE_COUNT));
+        }
+        let mut line_count = root_node.len();
+        nodes.push((root_node, 0));
+        for (max_reference_count, max_depth, max_line_count) in
+            [(MAX_PRIVATE_REFERENCE_COUNT, MAX_DEPTH, MAX_LINE_COUNT), (u8::MAX, 2, MAX_LINE_COUNT_WITH_SHARED)]
+        {
+            let mut next_index = 0;
+            while let Some((node, depth)) = nodes.get(next_index).cloned().filter(|_| line_count < max_line_count) {
+                next_index += 1;
+                for target in self.list_targets(if depth < max_depth { node } else { 0..0 }) {
+                    let is_known = || nodes.iter().any(|(node, _)| node.contains(&target.start));
+                    if self.lines[target.start].reference_count > max_reference_count || is_known() {
+                        continue;
+                    }
+                    line_count += target.len();
+                    nodes.push((target.clone(), depth + 1));
+                    if depth == 0 && max_reference_count == MAX_PRIVATE_REFERENCE_COUNT {
+                        nodes.extend(self.list_referring_elements(target.start).map(|element| (element, MAX_DEPTH)));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Lists the array elements that point to a node: for example, the hash table entry that holds a channel's sender.
+    fn list_referring_elements(&self, first_line: usize) -> impl Iterator<Item = Node> {
+        let start = self.array_references.partition_point(|&(line, _)| (line as usize) < first_line);
+        let references =
+            self.array_references[start..].iter().take_while(move |&&(line, _)| line as usize == first_line);
+        // An entry's key precedes the pointer.
+        references.map(|&(_, word)| word.saturating_sub(5) as usize / 8..word as usize / 8 + 1)
+    }
+}
+
+/// Reads a word that may be uninitialized or borrowed, which only assembly is allowed to do.
+///
+/// # Safety
+/// `address` must be mapped and aligned.
+#[inline(always)]
+unsafe fn load_word(address: usize) -> usize {
+    let word;
+    // SAFETY: the caller guarantees the address, and the instruction only reads it.
+    unsafe {
+        #[cfg(target_arch = "x86_64")]
+        std::arch::asm!("mov {}, [{}]", lateout(reg) word, in(reg) address, options(nostack, readonly, pure));
+        #[cfg(target_arch = "aarch64")]
+        std::arch::asm!("ldr {}, [{}]", lateout(reg) word, in(reg) address, options(nostack, readonly, pure));
+    }
+    word
+}
