@@ -1,5 +1,7 @@
 //! Exit codes, and errors that carry one.
 
+use relaysim_debug::DebugError;
+
 pub(crate) const EXIT_CODE_HELP: &str = "Exit codes:
   0  every seed passed, or the replay matched its record
   1  a seed failed
@@ -40,6 +42,17 @@ impl CommandError {
     /// Creates an error with exit code 4.
     pub fn from_infrastructure(cause: impl Into<anyhow::Error>) -> Self {
         Self { status: ExitStatus::Incomplete, cause: cause.into() }
+    }
+}
+
+impl From<DebugError> for CommandError {
+    fn from(error: DebugError) -> Self {
+        let status = match error {
+            DebugError::Mismatch(_) => ExitStatus::HashMismatch,
+            DebugError::Attempt(_) | DebugError::Output(_) | DebugError::TemporaryFile(_) => ExitStatus::Incomplete,
+            _ => ExitStatus::Usage,
+        };
+        Self { status, cause: error.into() }
     }
 }
 

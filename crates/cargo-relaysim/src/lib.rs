@@ -1,10 +1,17 @@
 //! The command line of relaysim. Each subcommand is a module with an `Arguments` type and an `execute_command` function.
 #![forbid(unsafe_code)]
 
+mod debugger;
 pub mod exit;
+mod explain;
 mod init;
+mod output_file;
+mod recorded_run;
 mod replay;
 mod run;
+mod shrink;
+mod trace;
+mod trace_selection;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
 use exit::CommandResult;
@@ -21,6 +28,12 @@ enum Command {
     Run(Box<run::Arguments>),
     /// Run a saved failure again and compare its trace hash with the record.
     Replay(replay::Arguments),
+    /// Reduce the faults of a saved failure to those that matter.
+    Shrink(shrink::Arguments),
+    /// Show the wakes, timers and packets that led to a saved failure.
+    Explain(explain::Arguments),
+    /// Regenerate the events, packets and log lines of a saved failure.
+    Trace(Box<trace::Arguments>),
 }
 
 fn execute_command(command: Command) -> CommandResult {
@@ -28,6 +41,9 @@ fn execute_command(command: Command) -> CommandResult {
         Command::Init(arguments) => init::execute_command(arguments),
         Command::Run(arguments) => run::execute_command(*arguments),
         Command::Replay(arguments) => replay::execute_command(arguments),
+        Command::Shrink(arguments) => shrink::execute_command(arguments),
+        Command::Explain(arguments) => explain::execute_command(arguments),
+        Command::Trace(arguments) => trace::execute_command(*arguments),
     }
 }
 

@@ -1,11 +1,12 @@
 //! `relaysim replay`: executes a bundle's archived build and compares the outcome with the record.
 
+use crate::debugger::DebuggerArguments;
 use crate::exit::{CommandError, CommandResult, ExitStatus};
+use crate::recorded_run::BundleArguments;
 use relaysim_format::protocol::Frame;
 use relaysim_format::{Bundle, FailureKind, RunRequest, RunResult, RunSummary};
-use relaysim_runner::{AttemptError, Cancellation, Executable, RunnerCommand};
+use relaysim_runner::{AttemptError, Cancellation, Executable};
 use std::io::{self, Write};
-use std::path::PathBuf;
 use std::time::Duration;
 
 const HANG_TIMEOUT_FACTOR: u32 = 4;
@@ -14,24 +15,25 @@ const MAX_HANG_RETRY_COUNT: u32 = 4;
 /// The arguments of `relaysim replay`.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The bundle file. Its build is read from builds/ in the bundle's directory or one of its ancestors.
-    bundle: PathBuf,
-    /// A command that wraps the run's process, such as "qemu-x86_64 -cpu Nehalem".
-    #[arg(long, value_name = "COMMAND")]
-    runner: Option<RunnerCommand>,
+    #[command(flatten)]
+    bundle: BundleArguments,
     /// Do not print the output of the code under test.
     #[arg(long, short)]
     quiet: bool,
+    #[command(flatten)]
+    debugger: DebuggerArguments,
 }
 
 /// Replays the bundle. A replay that reproduces a failure succeeds.
 pub fn execute_command(arguments: Arguments) -> CommandResult {
-    let bundle = relaysim_runner::read_bundle(&arguments.bundle).map_err(CommandError::from_usage)?;
-    let build_path =
-        relaysim_runner::find_build(&arguments.bundle, bundle.build_id).map_err(CommandError::from_usage)?;
-    relaysim_runner::verify_build(&build_path, bundle.build_id).map_err(CommandError::from_usage)?;
-    let executable = Executable::new(build_path).with_runner(arguments.runner);
-    let summary = execute_bundle(&executable, &bundle, arguments.quiet).map_err(CommandError::from_infrastructure)?;
+    let run = arguments.bundle.load_run()?;
+    let (executable, bundle) = (run.open_executable()?, run.bundle);
+    let summary = if arguments.debugger.is_enabled {
+        let Some(summary) = arguments.debugger.debug_run(&executable, &bundle)? else { return Ok(ExitStatus::Success) };
+        summary
+    } else {
+        execute_bundle(&executable, &bundle, arguments.quiet).map_err(CommandError::from_infrastructure)?
+    };
 
     let (status, comparison) = compare_with_record(&bundle, &summary);
     // The exit code reports the comparison even if the reader of standard output has exited.

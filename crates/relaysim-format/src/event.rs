@@ -106,6 +106,7 @@ macro_rules! define_event_kinds {
 
         impl TraceRecord {
             /// Unpacks the record. Returns `None` if its tag or a field has an unknown value.
+            #[inline]
             pub fn decode(self) -> Option<TraceEvent> {
                 let mut cursor = BitCursor::new(self);
                 let time_ns = cursor.read_field(64)?;

@@ -1,6 +1,7 @@
 //! Selects the events that a run streams. Filtering inside the run keeps gigabytes of events out of the pipe.
 
-use crate::{AddressId, Endpoint, EventKind, HostId, TaskId, TraceEvent};
+use crate::protocol::CapturedEvent;
+use crate::{AddressId, Endpoint, EventKind, HostId, TaskId};
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +52,8 @@ pub struct EventSelector {
     /// The addresses from which selected hosts, and other hosts, have sent. A `Send` does not name its receiver.
     selected_sources: FixedBitSet,
     other_sources: FixedBitSet,
+    /// The task slots whose latest task belongs to a selected host. A `Timer` does not name its host.
+    selected_slots: FixedBitSet,
     /// The time of the current poll, if its task is selected.
     selected_poll_time_ns: Option<u64>,
 }
@@ -67,13 +70,15 @@ impl EventSelector {
             selected_sends: FixedBitSet::default(),
             selected_sources: FixedBitSet::default(),
             other_sources: FixedBitSet::default(),
+            selected_slots: FixedBitSet::default(),
             selected_poll_time_ns: None,
         }
     }
 
-    /// Returns whether the filter selects `event`.
+    /// Returns whether the filter selects the event.
     #[inline]
-    pub fn select_event(&mut self, index: u64, event: &TraceEvent, attachment: &[u8]) -> bool {
+    pub fn select_event(&mut self, &CapturedEvent { index, record, attachment }: &CapturedEvent<'_>) -> bool {
+        let Some(event) = record.decode() else { return true };
         let EventFilter { hosts, tasks, endpoints, payload, omits_scheduling } = &self.filter;
         let selects_all_packets = hosts.is_empty() && tasks.is_empty() && endpoints.is_empty() && payload.is_empty();
         if let Some(send_index) = event.kind.get_send_index() {
@@ -81,11 +86,17 @@ impl EventSelector {
         }
         let subject_task = event.kind.get_task();
         let is_subject_selected = subject_task.is_some_and(|task| tasks.contains(&task));
-        if matches!(event.kind, EventKind::Poll { .. }) {
-            self.selected_poll_time_ns = is_subject_selected.then_some(event.time_ns);
+        let mut matches_host = hosts.is_empty() || self.selected_hosts.contains(event.host.0 as usize);
+        match event.kind {
+            EventKind::Poll { .. } => self.selected_poll_time_ns = is_subject_selected.then_some(event.time_ns),
+            EventKind::Timer { task } => matches_host |= self.selected_slots.contains(task.index()),
+            EventKind::Spawn { task, .. } => {
+                self.selected_slots.grow(task.index() + 1);
+                self.selected_slots.set(task.index(), matches_host);
+            }
+            _ => {}
         }
         let matches_task = tasks.is_empty() || is_subject_selected || self.selected_poll_time_ns == Some(event.time_ns);
-        let matches_host = hosts.is_empty() || self.selected_hosts.contains(event.host.0 as usize);
         let EventKind::Send { source, destination, .. } = event.kind else {
             return matches_host && matches_task && !(*omits_scheduling && subject_task.is_some());
         };

@@ -7,6 +7,14 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TraceRecord(pub [u64; 4]);
 
+impl TraceRecord {
+    /// Returns the event's virtual time without decoding the other fields.
+    #[inline]
+    pub fn get_time_ns(&self) -> u64 {
+        self.0[0]
+    }
+}
+
 /// A bit position in a record. Widths are constants, so inlining reduces each access to shifts.
 pub(crate) struct BitCursor {
     pub(crate) record: TraceRecord,

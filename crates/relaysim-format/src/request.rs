@@ -1,6 +1,7 @@
 //! The input of a run.
 
-use crate::FaultSchedule;
+use crate::protocol::CapturedEvent;
+use crate::{EventFilter, FaultSchedule};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -45,6 +46,11 @@ impl RunRequest {
 pub struct Capture {
     /// The events to stream. Events that define a host, address or site are streamed outside the window too.
     pub events: Option<EventWindow>,
+    /// Further conditions on the events in the window.
+    #[serde(default)]
+    pub filter: EventFilter,
+    /// The run calls the function `relaysim_breakpoint` at the first event in this window.
+    pub breakpoint: Option<EventWindow>,
     /// Whether `Send` events carry their payload.
     pub payloads: bool,
     /// Whether to stream the hash after every 128 events.
@@ -58,6 +64,14 @@ pub struct EventWindow {
     pub indices: Range<u64>,
     /// Virtual times.
     pub times_ns: Range<u64>,
+}
+
+impl EventWindow {
+    /// Returns whether `event` lies in both ranges.
+    #[inline]
+    pub fn contains_event(&self, event: &CapturedEvent<'_>) -> bool {
+        self.indices.contains(&event.index) && self.times_ns.contains(&event.record.get_time_ns())
+    }
 }
 
 impl Default for EventWindow {

@@ -1,6 +1,7 @@
 //! Builds, bundles and schedules on disk.
 //!
-//! An output directory holds each build at `builds/<build ID>`. A bundle anywhere below that directory finds it.
+//! An output directory holds each build at `builds/<build ID>`. A bundle anywhere below that directory finds it, and
+//! so does one anywhere in the workspace that has the default output directory, `.relaysim`.
 
 use relaysim_format::{BuildId, Bundle, BundleError, FaultSchedule, MAX_BUNDLE_BYTES, ScheduleError, parse_schedule};
 use std::fs::{self, File, Permissions};
@@ -67,7 +68,8 @@ pub fn archive_build(executable: &Path, output_directory: &Path) -> Result<(Buil
 pub fn find_build(bundle_path: &Path, build_id: BuildId) -> Result<PathBuf, StorageError> {
     let resolved_path =
         bundle_path.canonicalize().map_err(|error| StorageError::Read { path: bundle_path.into(), error })?;
-    let mut candidates = resolved_path.ancestors().skip(1).map(|directory| get_build_path(directory, build_id));
+    let directories = resolved_path.ancestors().skip(1).flat_map(|path| [path.into(), path.join(".relaysim")]);
+    let mut candidates = directories.map(|directory| get_build_path(&directory, build_id));
     candidates
         .find(|path| path.is_file())
         .ok_or_else(|| StorageError::MissingBuild { bundle_path: bundle_path.into(), build_id })

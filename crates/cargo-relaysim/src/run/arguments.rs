@@ -1,5 +1,6 @@
 //! The options of `run`.
 
+use super::full_trace::TraceRetention;
 use super::report_file::ReportFile;
 use anyhow::{Context, bail, ensure};
 use relaysim_build::BuildOptions;
@@ -38,6 +39,9 @@ pub struct Arguments {
     /// Write the report to a .json, .xml (JUnit) or .html file; can be repeated
     #[arg(long = "report", value_name = "FILE")]
     pub report_files: Vec<ReportFile>,
+    /// How much of each failure's trace to save
+    #[arg(long = "trace", value_name = "AMOUNT", default_value = "excerpt", ignore_case = true)]
+    pub trace_retention: TraceRetention,
     /// A command that wraps each run, such as `qemu-x86_64`
     #[arg(long, value_name = "COMMAND")]
     runner: Option<RunnerCommand>,
@@ -63,7 +67,7 @@ pub enum MessageFormat {
     Json,
 }
 
-fn parse_job_count(text: &str) -> anyhow::Result<NonZeroUsize> {
+pub fn parse_job_count(text: &str) -> anyhow::Result<NonZeroUsize> {
     let count = text.parse().ok().filter(|count: &NonZeroUsize| count.get() <= MAX_JOB_COUNT);
     count.with_context(|| format!("expected an integer from 1 to {MAX_JOB_COUNT}"))
 }

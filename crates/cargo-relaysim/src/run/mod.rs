@@ -1,15 +1,17 @@
 //! `run`: builds the tests once, and runs a campaign for each.
 
 mod arguments;
+mod full_trace;
 mod json;
 mod report_file;
 mod reporter;
 mod selection;
 
-pub use arguments::Arguments;
+pub use arguments::{Arguments, parse_job_count};
 
 use crate::exit::{CommandError, CommandResult, ExitStatus};
 use anyhow::anyhow;
+use full_trace::{TraceRetention, save_full_traces};
 use relaysim_farm::{CampaignSpec, LocalCampaign, OutputDirectory, SubmissionRequest, SubmissionStatus};
 use relaysim_format::FailureKind;
 use relaysim_report::CampaignReport;
@@ -88,7 +90,7 @@ async fn run_campaigns(
 ) -> CommandResult {
     let shutdown = listen_for_shutdown().map_err(CommandError::from_infrastructure)?;
     let mut exit_status = ExitStatus::Success;
-    let mut reports = Vec::new();
+    let (mut reports, mut bundle_paths) = (Vec::new(), Vec::new());
     for request in requests {
         let mut reporter = Reporter::new(&request, directory.path(), arguments.message_format);
         let result = run_campaign(arguments, directory, &request, &mut reporter, &shutdown).await;
@@ -103,11 +105,16 @@ async fn run_campaigns(
             return result.map(|_| exit_status).map_err(CommandError::from_infrastructure);
         }
         let abandoned_seeds = result.as_ref().map_or(&[][..], |status| &status.abandoned_seeds);
+        bundle_paths.append(&mut reporter.bundle_paths);
         let report = reporter.report_summary(abandoned_seeds);
         reports.push(result.and(report).map_err(CommandError::from_infrastructure)?);
     }
     for file in &arguments.report_files {
         file.write_reports(&reports).map_err(CommandError::from_infrastructure)?;
+    }
+    if arguments.trace_retention == TraceRetention::Full {
+        let options = arguments.to_worker_options();
+        save_full_traces(bundle_paths, options.runner, options.job_count.get(), &shutdown).await?;
     }
     Ok(reports.iter().map(get_exit_status).fold(exit_status, ExitStatus::max))
 }

@@ -22,6 +22,8 @@ pub struct Reporter<'a> {
     output_directory: &'a Path,
     format: MessageFormat,
     summary: CampaignSummary,
+    /// The bundle of each reported failure.
+    pub bundle_paths: Vec<PathBuf>,
     start_time: Instant,
     /// `None` while the verdicts of earlier commands are reported. It is hidden unless standard error is a terminal.
     progress_bar: Option<ProgressBar>,
@@ -29,8 +31,16 @@ pub struct Reporter<'a> {
 
 impl<'a> Reporter<'a> {
     pub fn new(request: &'a SubmissionRequest, output_directory: &'a Path, format: MessageFormat) -> Self {
-        let summary = CampaignSummary::default();
-        Self { request, output_directory, format, summary, start_time: Instant::now(), progress_bar: None }
+        let (summary, bundle_paths) = Default::default();
+        Self {
+            request,
+            output_directory,
+            format,
+            summary,
+            bundle_paths,
+            start_time: Instant::now(),
+            progress_bar: None,
+        }
     }
 
     /// Announces the campaign and shows the progress bar.
@@ -58,6 +68,7 @@ impl<'a> Reporter<'a> {
         let mut text = String::new();
         for verdict in verdicts {
             let is_first_of_group = self.summary.add_verdict(verdict);
+            self.bundle_paths.extend(self.get_bundle_path(verdict));
             match (self.format, &verdict.outcome.failure) {
                 (MessageFormat::Json, _) => writeln!(text, "{}", serde_json::to_string(&self.to_json_line(verdict))?)?,
                 (_, Some(failure)) if is_first_of_group && self.summary.count_causes() <= MAX_LIST_LENGTH => {

@@ -85,7 +85,8 @@ fn capture_streams_the_trace_without_changing_it() {
     let expected = execute_request(&request).summary;
     assert_eq!((&expected.result, expected.trace.final_start_index), (&RunResult::Passed, 0));
 
-    request.capture = Capture { events: Some(EventWindow::default()), payloads: true, checkpoints: true };
+    request.capture =
+        Capture { events: Some(EventWindow::default()), payloads: true, checkpoints: true, ..Capture::default() };
     let (mut records, mut payload_count, mut checkpoint_count) = (Vec::new(), 0, 0);
     let collect_frame = |frame: &Frame<'_>| match frame {
         Frame::Event(event) => {

@@ -1,30 +1,49 @@
-//! Streams the events and checkpoints that the request selects.
+//! Streams the events and checkpoints that the request selects, and signals its breakpoint.
 
 use super::output;
 use relaysim_core::Hooks;
 use relaysim_format::protocol::{CapturedEvent, Frame};
-use relaysim_format::{Capture, Checkpoint, EventKind, TraceRecord};
+use relaysim_format::{Capture, Checkpoint, EventKind, EventSelector, TraceRecord};
 use relaysim_guard::with_side_heap;
-use std::sync::OnceLock;
+use std::sync::Mutex;
 
-static CAPTURE: OnceLock<Capture> = OnceLock::new();
+static STATE: Mutex<Option<(Capture, EventSelector)>> = Mutex::new(None);
 
 pub(super) fn install_hooks(capture: Capture, hooks: &mut Hooks) {
-    let capture = CAPTURE.get_or_init(|| capture);
-    hooks.on_event = capture.events.is_some().then_some(capture_event);
+    hooks.on_event = (capture.events.is_some() || capture.breakpoint.is_some()).then_some(capture_event);
     hooks.on_checkpoint = capture.checkpoints.then_some(capture_checkpoint);
+    let selector = EventSelector::new(capture.filter.clone());
+    *STATE.lock().expect("the run has not started") = Some((capture, selector));
 }
 
 fn capture_event(index: u64, record: TraceRecord, attachment: &[u8]) {
-    let Some(Capture { events: Some(window), payloads, .. }) = CAPTURE.get() else { return };
-    let event = record.decode().expect("the core emits valid records");
-    let attachment = match event.kind {
-        EventKind::HostDefined {} | EventKind::AddressDefined { .. } | EventKind::SiteDefined { .. } => attachment,
-        _ if !window.indices.contains(&index) || !window.times_ns.contains(&event.time_ns) => return,
-        EventKind::Send { .. } if !payloads => &[],
-        _ => attachment,
-    };
-    with_side_heap(|| output::write_frame(&Frame::Event(CapturedEvent { index, record, attachment })));
+    let Ok(mut state) = STATE.try_lock() else { return };
+    let Some((capture, selector)) = &mut *state else { return };
+    let mut event = CapturedEvent { index, record, attachment };
+    if capture.breakpoint.take_if(|window| window.contains_event(&event)).is_some() {
+        relaysim_breakpoint();
+    }
+    let Some(window) = &capture.events else { return };
+    with_side_heap(|| {
+        // The selector also sees the events before the window, because packets and timers outlast its start.
+        let is_selected = selector.select_event(&event) && window.contains_event(&event);
+        match record.decode().expect("the core emits valid records").kind {
+            EventKind::HostDefined {} | EventKind::AddressDefined { .. } | EventKind::SiteDefined { .. } => {}
+            _ if !is_selected => return,
+            EventKind::Send { .. } if !capture.payloads => event.attachment = &[],
+            _ => {}
+        }
+        output::write_frame(&Frame::Event(event));
+    });
+}
+
+/// `relaysim replay --debug` sets a breakpoint on this symbol.
+#[expect(unsafe_code)]
+// SAFETY: the prefix keeps the symbol distinct from those of other crates.
+#[unsafe(no_mangle)]
+#[inline(never)]
+extern "C" fn relaysim_breakpoint() {
+    std::hint::black_box("the run is at the requested event");
 }
 
 fn capture_checkpoint(checkpoint: Checkpoint) {

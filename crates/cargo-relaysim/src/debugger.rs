@@ -1,0 +1,61 @@
+//! `relaysim replay --debug`: replays under gdb or lldb.
+
+use crate::exit::{CommandError, CommandResult};
+use crate::trace_selection::parse_nanoseconds;
+use anyhow::{Result, ensure};
+use relaysim_debug::{Debugger, find_failing_poll};
+use relaysim_format::{Bundle, EventWindow, RunSummary};
+use relaysim_runner::{Executable, format_count, format_virtual_time, render_failure};
+
+#[derive(clap::Args)]
+pub struct DebuggerArguments {
+    /// Open the build in a debugger, stopped at the start of the failing poll.
+    #[arg(long = "debug", conflicts_with = "runner")]
+    pub is_enabled: bool,
+    /// Stop at the event with this index instead.
+    #[arg(long = "at-event", value_name = "INDEX", value_parser = parse_event_index, requires = "is_enabled")]
+    event_index: Option<u64>,
+    /// Stop at the first event at or after this virtual time instead.
+    #[arg(long = "at-time", value_name = "TIME", value_parser = parse_nanoseconds)]
+    #[arg(requires = "is_enabled", conflicts_with = "event_index")]
+    time_ns: Option<u64>,
+    /// The command that starts gdb or lldb, such as "rust-gdb --tui".
+    #[arg(long, value_name = "COMMAND", default_value = "gdb", requires = "is_enabled")]
+    debugger: Debugger,
+}
+
+/// Accepts an index as traces and failure reports print it.
+fn parse_event_index(text: &str) -> Result<u64> {
+    Ok(text.replace(['#', ',', '_'], "").parse()?)
+}
+
+impl DebuggerArguments {
+    /// Returns the run's summary if the user continued it to its end.
+    pub fn debug_run(&self, executable: &Executable, bundle: &Bundle) -> CommandResult<Option<RunSummary>> {
+        self.check_position(&bundle.summary).map_err(CommandError::from_usage)?;
+        let mut breakpoint = EventWindow::default();
+        let position = if let Some(time_ns) = self.time_ns {
+            breakpoint.times_ns.start = time_ns;
+            format_virtual_time(time_ns)
+        } else {
+            breakpoint.indices.start = self.event_index.map_or_else(|| find_failing_poll(executable, bundle), Ok)?;
+            format!("event {}", format_count(breakpoint.indices.start))
+        };
+        eprintln!("{}", render_failure(&bundle.spec, &bundle.summary, None));
+        eprintln!(
+            "The run stops at {position}, inside the simulator. Set breakpoints in your code there, and continue."
+        );
+        Ok(self.debugger.debug_run(executable.path(), bundle, breakpoint)?)
+    }
+
+    fn check_position(&self, summary: &RunSummary) -> Result<()> {
+        let event_count = summary.counters.event_count;
+        if let Some(index) = self.event_index {
+            ensure!(index < event_count, "--at-event {index} is too large: the run has {event_count} events, from 0");
+        }
+        let last_time_ns = summary.trace.final_records.last().map_or(0, |record| record.get_time_ns());
+        let [time, last_time] = [self.time_ns.unwrap_or(0), last_time_ns].map(format_virtual_time);
+        ensure!(self.time_ns <= Some(last_time_ns), "--at-time {time} is after the run's last event at {last_time}");
+        Ok(())
+    }
+}

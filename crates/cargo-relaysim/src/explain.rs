@@ -1,0 +1,64 @@
+//! `relaysim explain`: shows the wakes, timers and packets that led to a failure.
+
+use crate::exit::{CommandError, CommandResult, ExitStatus};
+use crate::output_file::check_output_path;
+use crate::recorded_run::BundleArguments;
+use crate::trace_selection::parse_nanoseconds;
+use clap::ValueEnum;
+use relaysim_debug::DebugError;
+use relaysim_format::Capture;
+use relaysim_report::render_explanation_page;
+use relaysim_runner::{render_failure, write_durably};
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    bundle: BundleArguments,
+    /// The virtual time before the failure to examine [default: the last 16 million events]
+    #[arg(long = "last", value_name = "DURATION", value_parser = parse_nanoseconds)]
+    last_ns: Option<u64>,
+    /// The output format [default: by the extension of --output, or text]
+    #[arg(long, ignore_case = true)]
+    format: Option<Format>,
+    /// The output file [default: standard output]
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Format {
+    /// One line per event
+    Text,
+    /// One JSON document
+    Json,
+    /// A page with the fault timeline and a sequence diagram
+    Html,
+}
+
+pub fn execute_command(arguments: Arguments) -> CommandResult {
+    let run = arguments.bundle.load_run()?;
+    let (bundle, summary, output_path) = (&run.bundle, &run.bundle.summary, arguments.output.as_deref());
+    output_path.map(check_output_path).transpose().map_err(CommandError::from_usage)?;
+    let start_time_ns = arguments.last_ns.map(|last_ns| summary.end_time_ns.saturating_sub(last_ns));
+    let source = run.open_trace_source(false)?;
+    let explanation = relaysim_debug::explain_failure(&source, bundle, start_time_ns, Capture::default())?;
+
+    let extension_format = output_path.and_then(|path| Format::from_str(path.extension()?.to_str()?, true).ok());
+    let text = match arguments.format.or(extension_format).unwrap_or(Format::Text) {
+        Format::Text => {
+            format!("{}\n\n{}\n", explanation.format_text(&summary.names), render_failure(&bundle.spec, summary, None))
+        }
+        Format::Json => format!("{:#}\n", explanation.to_json(&summary.names)),
+        Format::Html => render_explanation_page(bundle, &explanation, &run.path.to_string_lossy()),
+    };
+    match output_path {
+        Some(path) => write_durably(path, text.as_bytes()).map_err(CommandError::from_infrastructure)?,
+        None => match io::stdout().write_all(text.as_bytes()) {
+            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => return Err(DebugError::Output(error).into()),
+            _ => {}
+        },
+    }
+    Ok(ExitStatus::Success)
+}

@@ -1,0 +1,46 @@
+//! The bundle that a command operates on, and its archived build.
+
+use crate::exit::{CommandError, CommandResult};
+use relaysim_debug::{TraceSource, get_trace_path};
+use relaysim_format::Bundle;
+use relaysim_runner::{Executable, RunnerCommand};
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct BundleArguments {
+    /// The bundle file. Its build is read from builds/ in the bundle's directory or one of its ancestors.
+    pub bundle: PathBuf,
+    /// A command that wraps the run's process, such as "qemu-x86_64 -cpu Nehalem".
+    #[arg(long, value_name = "COMMAND")]
+    pub runner: Option<RunnerCommand>,
+}
+
+pub struct RecordedRun {
+    pub bundle: Bundle,
+    pub path: PathBuf,
+    runner: Option<RunnerCommand>,
+}
+
+impl BundleArguments {
+    pub fn load_run(&self) -> CommandResult<RecordedRun> {
+        let bundle = relaysim_runner::read_bundle(&self.bundle).map_err(CommandError::from_usage)?;
+        Ok(RecordedRun { bundle, path: self.bundle.clone(), runner: self.runner.clone() })
+    }
+}
+
+impl RecordedRun {
+    pub fn open_executable(&self) -> CommandResult<Executable> {
+        let build_id = self.bundle.build_id;
+        let build_path = relaysim_runner::find_build(&self.path, build_id).map_err(CommandError::from_usage)?;
+        relaysim_runner::verify_build(&build_path, build_id).map_err(CommandError::from_usage)?;
+        Ok(Executable::new(build_path).with_runner(self.runner.clone()))
+    }
+
+    /// Prefers the file of `--trace full`, unless the command `needs_replay` for log lines that the file lacks.
+    pub fn open_trace_source(&self, needs_replay: bool) -> CommandResult<TraceSource> {
+        match get_trace_path(&self.path) {
+            path if path.is_file() && !needs_replay => Ok(TraceSource::File(path)),
+            _ => self.open_executable().map(TraceSource::Replay),
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! `relaysim shrink`: writes a smaller schedule with the same failure, and its bundle.
+
+use crate::exit::{CommandError, CommandResult, ExitStatus};
+use crate::output_file::check_output_path;
+use crate::recorded_run::{BundleArguments, RecordedRun};
+use anyhow::{Result, ensure};
+use relaysim_debug::{DebugError, ShrinkOptions, ShrinkResult, shrink_failure};
+use relaysim_format::Bundle;
+use relaysim_runner::{
+    archive_build, escape_control_characters, find_build, format_schedule, format_virtual_time, render_failure,
+    write_durably,
+};
+use std::io::{self, Write};
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+/// Another build draws differently, so the regression test needs more than the one seed.
+const REGRESSION_SEED_COUNT: u64 = 100;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    bundle: BundleArguments,
+    /// The schedule file to write. The new bundle is written beside it, with the extension .bundle
+    #[arg(long, short, value_name = "FILE")]
+    output: PathBuf,
+    /// The number of concurrent runs [default: the number of cores]
+    #[arg(short = 'j', long = "jobs", value_name = "N", value_parser = crate::run::parse_job_count)]
+    job_count: Option<NonZeroUsize>,
+    /// The number of seeds to try with each schedule; one whose run is shorter gets up to four times as many
+    #[arg(long, value_name = "N", default_value = "8", value_parser = parse_seed_count)]
+    seeds_per_candidate: NonZeroU32,
+    /// The wall time after which the smallest failure so far is the result
+    #[arg(long, value_name = "DURATION", default_value = "12m")]
+    timeout: humantime::Duration,
+}
+
+fn parse_seed_count(text: &str) -> Result<NonZeroU32, &'static str> {
+    text.parse().ok().filter(|count: &NonZeroU32| count.get() <= 1000).ok_or("expected an integer from 1 to 1000")
+}
+
+pub fn execute_command(arguments: Arguments) -> CommandResult {
+    let run = arguments.bundle.load_run()?;
+    let executable = run.open_executable()?;
+    let (schedule_path, bundle_path) = (&arguments.output, &arguments.output.with_extension("bundle"));
+    check_paths(&run, schedule_path, bundle_path).map_err(CommandError::from_usage)?;
+    let options = ShrinkOptions {
+        job_count: arguments.job_count.or(std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN),
+        seeds_per_candidate: arguments.seeds_per_candidate,
+        timeout: arguments.timeout.into(),
+    };
+
+    let start_time = Instant::now();
+    // Each improvement is saved at once, so an interruption loses nothing.
+    let save_progress = |bundle: &Bundle| {
+        eprintln!("[{:>6.1}s] {}", start_time.elapsed().as_secs_f64(), describe_failure(bundle));
+        save_failure(bundle, executable.path(), schedule_path, bundle_path)
+            .map_err(|error| DebugError::Output(io::Error::other(error)))
+    };
+    let ShrinkResult { bundle, run_count, is_timed_out } =
+        shrink_failure(&executable, &run.bundle, options, &save_progress)?;
+
+    let faults = &bundle.summary.schedule.faults;
+    let (original_count, elapsed) = (run.bundle.summary.schedule.faults.len(), start_time.elapsed());
+    let mut lines =
+        vec![format!("Kept {} of {original_count} faults, after {run_count} runs in {elapsed:.1?}", faults.len())];
+    lines.extend(
+        faults.iter().map(|fault| format!("  {} {}", format_virtual_time(fault.at.as_nanos() as u64), fault.fault)),
+    );
+    if is_timed_out {
+        lines.push(format!("note: --timeout {} passed; shrink the new bundle to continue", arguments.timeout));
+    }
+    lines.push(render_failure(&bundle.spec, &bundle.summary, Some(&bundle_path.to_string_lossy())));
+    lines.push(format!("  regression test: {}", format_regression_command(&bundle, schedule_path)));
+    // The files are the result, even if the reader of standard output has exited.
+    let _ = writeln!(io::stdout(), "{}", escape_control_characters(&lines.join("\n")));
+    Ok(ExitStatus::Success)
+}
+
+fn check_paths(run: &RecordedRun, schedule_path: &Path, bundle_path: &Path) -> Result<()> {
+    check_output_path(schedule_path)?;
+    ensure!(schedule_path != bundle_path, "--output names the schedule, so its extension cannot be .bundle");
+    ensure!(
+        !bundle_path.exists() || bundle_path.canonicalize().ok() != run.path.canonicalize().ok(),
+        "the new bundle {} would overwrite the input; choose another --output",
+        bundle_path.display()
+    );
+    Ok(())
+}
+
+fn describe_failure(Bundle { spec, summary, .. }: &Bundle) -> String {
+    let (faults, end_time) = (&summary.schedule.faults, format_virtual_time(summary.end_time_ns));
+    let total_seconds = faults.iter().fold(0.0, |total, scheduled| total + scheduled.fault.duration.as_secs_f64());
+    format!("faults: {}, lasting {total_seconds:.3}s; seed {} fails at {end_time}", faults.len(), spec.seed)
+}
+
+fn save_failure(bundle: &Bundle, build_path: &Path, schedule_path: &Path, bundle_path: &Path) -> Result<()> {
+    write_durably(bundle_path, &bundle.encode()?)?;
+    if find_build(bundle_path, bundle.build_id).is_err() {
+        archive_build(build_path, &bundle_path.with_file_name(""))?;
+    }
+    let command = escape_control_characters(&format_regression_command(bundle, schedule_path)).replace('\n', "\n# ");
+    let text = format!("# {command}\n\n{}", format_schedule(&bundle.summary.schedule));
+    Ok(write_durably(schedule_path, text.as_bytes())?)
+}
+
+fn format_regression_command(Bundle { spec, .. }: &Bundle, schedule_path: &Path) -> String {
+    let seeds = format!("{}..={}", spec.seed, spec.seed.saturating_add(REGRESSION_SEED_COUNT - 1));
+    let quote_word = |word: &str| shlex::try_quote(word).unwrap_or(word.into()).into_owned();
+    let [test, path] = [&spec.test, &*schedule_path.to_string_lossy()].map(quote_word);
+    let parameters =
+        spec.parameters.iter().map(|(name, value)| format!(" --parameter {}={}", quote_word(name), quote_word(value)));
+    format!("cargo relaysim run {test} --schedule {path} --seeds {seeds}{}", parameters.collect::<String>())
+}

@@ -1,0 +1,120 @@
+//! Starts gdb or lldb on an archived build, stopped at one event.
+//!
+//! The run calls [`BREAKPOINT_FUNCTION`] at that event, so it reaches the event at full speed.
+
+use crate::DebugError;
+use crate::source::replay_frames;
+use relaysim_format::protocol::{self, Frame};
+use relaysim_format::{Bundle, Capture, EventKind, EventWindow, RunRequest, RunSummary, TraceRecord};
+use relaysim_runner::Executable;
+use std::fs::File;
+use std::io::{self, BufReader};
+use std::path::Path;
+use std::process::Command;
+use std::str::FromStr;
+use std::time::Duration;
+
+const BREAKPOINT_FUNCTION: &str = "relaysim_breakpoint";
+
+/// The command that starts gdb or lldb, split into words as by a shell.
+#[derive(Clone, Debug)]
+pub struct Debugger {
+    program: String,
+    arguments: Vec<String>,
+}
+
+impl FromStr for Debugger {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let words = shlex::split(text).ok_or("the debugger command has an unterminated quotation or escape")?;
+        let (program, arguments) = words.split_first().ok_or("the debugger command is empty")?;
+        Ok(Self { program: program.clone(), arguments: arguments.to_vec() })
+    }
+}
+
+impl Debugger {
+    /// Runs the debugger on this process's terminal, with the run stopped at the first event in `breakpoint`.
+    /// Returns the run's summary if the user continued it to its end.
+    pub fn debug_run(
+        &self,
+        build_path: &Path,
+        bundle: &Bundle,
+        breakpoint: EventWindow,
+    ) -> Result<Option<RunSummary>, DebugError> {
+        // Conditional breakpoints and watchpoints slow a poll down without limit.
+        let mut request = RunRequest { hang_timeout: Duration::from_hours(24), ..RunRequest::new(bundle.spec.clone()) };
+        request.capture.breakpoint = Some(breakpoint);
+        let directory = tempfile::tempdir().map_err(DebugError::TemporaryFile)?;
+        let [input_path, output_path] = ["input", "output"].map(|name| directory.path().join(name));
+        File::create(&input_path)
+            .and_then(|mut file| protocol::write_request(&mut file, &request))
+            .map_err(DebugError::TemporaryFile)?;
+
+        self.create_command(&input_path, &output_path)
+            .arg(build_path)
+            .status()
+            .map_err(|error| DebugError::DebuggerUnavailable { program: self.program.clone(), error })?;
+        Ok(read_summary(&output_path).ok())
+    }
+
+    /// The guard handles `SIGSYS` and `SIGPROF` in every run, so the debugger passes them on silently.
+    fn create_command(&self, input_path: &Path, output_path: &Path) -> Command {
+        let quote_path =
+            |path: &Path| shlex::try_quote(&path.to_string_lossy()).expect("a path has no NUL").into_owned();
+        let (input, output, argument) = (quote_path(input_path), quote_path(output_path), protocol::RUN_ARGUMENT);
+        let is_lldb = self.program.rsplit('/').next().is_some_and(|name| name.contains("lldb"));
+        let (option, script) = if is_lldb {
+            let script = vec![
+                format!("breakpoint set --name {BREAKPOINT_FUNCTION}"),
+                format!("process launch --stop-at-entry --disable-aslr false -i {input} -o {output} -- {argument}"),
+                "process handle --stop false --notify false --pass true SIGSYS SIGPROF".into(),
+                "continue".into(),
+            ];
+            ("--one-line", script)
+        } else {
+            let script = vec![
+                "handle SIGSYS SIGPROF nostop noprint pass".into(),
+                format!("tbreak {BREAKPOINT_FUNCTION}"),
+                format!("run {argument} < {input} > {output}"),
+            ];
+            ("--eval-command", script)
+        };
+        let mut command = Command::new(&self.program);
+        command.args((!is_lldb).then_some("--quiet"));
+        command.args(script.iter().flat_map(|line| [option, line])).args(&self.arguments);
+        command
+    }
+}
+
+fn read_summary(path: &Path) -> io::Result<RunSummary> {
+    let (mut reader, mut buffer) = (BufReader::new(File::open(path)?), Vec::new());
+    protocol::read_preamble(&mut reader)?;
+    loop {
+        if let Frame::Summary(summary) = Frame::read_from(&mut reader, &mut buffer)? {
+            return Ok(*summary);
+        }
+    }
+}
+
+/// Returns the event index of the run's last poll, in which a task's failure occurred, or 0 if there is no poll.
+pub fn find_failing_poll(executable: &Executable, bundle: &Bundle) -> Result<u64, DebugError> {
+    let is_poll =
+        |record: &TraceRecord| record.decode().is_some_and(|event| matches!(event.kind, EventKind::Poll { .. }));
+    let RunSummary { trace, end_time_ns, .. } = &bundle.summary;
+    if let Some(offset) = trace.final_records.iter().rposition(is_poll) {
+        return Ok(trace.final_start_index + offset as u64);
+    }
+    // The poll caused more events than the bundle retains.
+    let window = EventWindow { indices: 0..trace.final_start_index, times_ns: *end_time_ns..u64::MAX };
+    let mut poll_index = 0;
+    replay_frames(executable, bundle, Capture { events: Some(window), ..Capture::default() }, &mut |frame| {
+        if let Frame::Event(event) = frame
+            && is_poll(&event.record)
+        {
+            poll_index = event.index;
+        }
+        Ok(())
+    })?;
+    Ok(poll_index)
+}

@@ -1,0 +1,27 @@
+//! The error type of this crate.
+
+use relaysim_runner::AttemptError;
+use std::io;
+use std::path::PathBuf;
+
+/// Why an analysis has no result.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each message describes its variant and fields")]
+pub enum DebugError {
+    #[error("the run differs from the bundle's record\n{0}")]
+    Mismatch(String),
+    #[error("the bundle records {0}, which cannot be shrunk")]
+    NotShrinkable(&'static str),
+    #[error("event {index} has a type that this release does not know; upgrade relaysim")]
+    UnknownEvent { index: u64 },
+    #[error(transparent)]
+    Attempt(#[from] AttemptError),
+    #[error("cannot read the saved trace {path}: {error}; without that file, the trace is regenerated")]
+    SavedTrace { path: PathBuf, error: io::Error },
+    #[error("cannot write the output: {0}")]
+    Output(io::Error),
+    #[error("cannot use a temporary file: {0}")]
+    TemporaryFile(io::Error),
+    #[error("cannot start the debugger {program}: {error}; install it, or name another with --debugger")]
+    DebuggerUnavailable { program: String, error: io::Error },
+}

@@ -1,0 +1,16 @@
+//! Analyses a failure by executing its archived build again: traces, explanations, shrinking and debuggers.
+#![forbid(unsafe_code)]
+
+mod debugger;
+mod error;
+mod explain;
+mod shrink;
+mod source;
+mod trace;
+
+pub use debugger::{Debugger, find_failing_poll};
+pub use error::DebugError;
+pub use explain::explain_failure;
+pub use shrink::{ShrinkOptions, ShrinkResult, shrink_failure};
+pub use source::{TraceSource, get_trace_path, save_full_trace};
+pub use trace::{TraceFormat, TraceQuery, write_trace};

@@ -1,0 +1,164 @@
+//! Schedules that are smaller than the schedule of a failed run.
+
+use itertools::Itertools;
+use relaysim_format::{EventKind, FaultKind, FaultSchedule, RunSummary, ScheduledFault};
+use serde_json::{Value, json};
+use std::time::Duration;
+
+/// Every single fault and pair among this many last faults is a candidate.
+const RECENT_FAULT_COUNT: usize = 4;
+/// Durations and strengths are divided by these factors.
+const WEAKENING_DIVISORS: [u32; 2] = [8, 2];
+/// The start time of the first fault is divided by these factors, and the other faults move with it.
+const START_TIME_DIVISORS: [u32; 2] = [32, 4];
+/// Faults move no earlier than this, so that they do not change from disturbing traffic to disturbing start-up.
+const MIN_START_TIME: Duration = Duration::from_secs(5);
+const MIN_CUTOFF_MARGIN: Duration = Duration::from_secs(5);
+const MIN_STRENGTH: f64 = 0.01;
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Candidate {
+    pub schedule: FaultSchedule,
+    /// The virtual time after which a trial is abandoned.
+    pub cutoff: Duration,
+}
+
+impl Candidate {
+    fn new(faults: Vec<ScheduledFault>, expected_failure_time: Duration) -> Self {
+        Self { schedule: FaultSchedule { faults }, cutoff: get_cutoff(expected_failure_time) }
+    }
+}
+
+pub(super) fn get_cutoff(expected_failure_time: Duration) -> Duration {
+    expected_failure_time + MIN_CUTOFF_MARGIN.max(expected_failure_time / 10)
+}
+
+/// Returns schedules with fewer faults, fewest first. Each also appears moved to earlier times, which shortens its run.
+pub(super) fn list_removals(summary: &RunSummary) -> Vec<Candidate> {
+    let (faults, failure_time) = (&summary.schedule.faults, Duration::from_nanos(summary.end_time_ns));
+    let mut candidates = Vec::new();
+    for subset in list_subsets(&list_started_faults(summary)).filter(|subset| subset.len() < faults.len()) {
+        let subset: Vec<_> = subset.into_iter().sorted().map(|index| faults[index].clone()).collect();
+        let start_time = subset.iter().map(|fault| fault.at).min().unwrap_or_default();
+        let get_shift = |divisor| start_time.saturating_sub(MIN_START_TIME.max(start_time / divisor)).as_secs();
+        for shift in START_TIME_DIVISORS.map(get_shift).into_iter().chain([0]).dedup().map(Duration::from_secs) {
+            let moved = subset.iter().map(|fault| ScheduledFault { at: fault.at - shift, ..fault.clone() });
+            candidates.push(Candidate::new(moved.collect(), failure_time.saturating_sub(shift)));
+        }
+    }
+    candidates
+}
+
+/// Returns the indices of the faults that can have started, in the order of their starts.
+fn list_started_faults(summary: &RunSummary) -> Vec<usize> {
+    let faults = &summary.schedule.faults;
+    let mut start_times: Vec<_> = faults.iter().map(|fault| fault.at).collect();
+    // A triggered fault starts later than `at`.
+    for event in summary.trace.lifecycle_records.iter().filter_map(|(_, record)| record.decode()) {
+        if let EventKind::FaultStart { fault_index } = event.kind
+            && let Some(start_time) = start_times.get_mut(fault_index as usize)
+        {
+            *start_time = Duration::from_nanos(event.time_ns);
+        }
+    }
+    let indices = (0..faults.len()).filter(|&index| start_times[index] <= Duration::from_nanos(summary.end_time_ns));
+    indices.sorted_by_key(|&index| start_times[index]).collect()
+}
+
+/// Lists small sets of recent faults, suffixes, and the complements of ever shorter chunks as in delta debugging.
+fn list_subsets(indices: &[usize]) -> impl Iterator<Item = Vec<usize>> + use<> {
+    let count = indices.len();
+    let recent = indices.iter().rev().take(RECENT_FAULT_COUNT).copied();
+    let mut subsets: Vec<Vec<usize>> = (0..=2).flat_map(|size| recent.clone().combinations(size)).collect();
+    let suffix_lengths = itertools::iterate(3, |length| length * 3 / 2).take_while(|&length| length < count);
+    subsets.extend(suffix_lengths.chain([count]).map(|length| indices[count - length..].to_vec()));
+    for length in itertools::iterate(count / 2, |length| length / 2).take_while(|&length| length > 0) {
+        let remove_chunk = |start: usize| [&indices[..start], &indices[count.min(start + length)..]].concat();
+        subsets.extend((0..count).step_by(length).map(remove_chunk));
+    }
+    subsets.into_iter().update(|subset| subset.sort_unstable()).unique().sorted_by_key(Vec::len)
+}
+
+/// Returns schedules in which the fault at `index` is shorter or weaker.
+pub(super) fn list_weakenings(summary: &RunSummary, index: usize) -> Vec<Candidate> {
+    let original = &summary.schedule.faults[index];
+    let mut candidates = Vec::new();
+    let mut add_variant = |delay: Duration, duration: Duration, kind: FaultKind| {
+        let mut faults = summary.schedule.faults.clone();
+        faults[index].at += delay;
+        (faults[index].fault.duration, faults[index].fault.kind) = (duration, kind);
+        candidates.push(Candidate::new(faults, Duration::from_nanos(summary.end_time_ns)));
+    };
+    let (duration, kind) = (original.fault.duration, &original.fault.kind);
+    for divisor in WEAKENING_DIVISORS {
+        if let Some(shorter) = divide_duration(duration, divisor) {
+            // Either the start or the end of the fault stays.
+            add_variant(Duration::ZERO, shorter, kind.clone());
+            add_variant(duration - shorter, shorter, kind.clone());
+        }
+        list_weaker_kinds(kind, divisor).into_iter().for_each(|weaker| add_variant(Duration::ZERO, duration, weaker));
+    }
+    candidates
+}
+
+/// Rounds down to milliseconds. Returns `None` instead of zero.
+fn divide_duration(duration: Duration, divisor: u32) -> Option<Duration> {
+    Some(Duration::from_millis((duration / divisor).as_millis() as u64)).filter(|quotient| !quotient.is_zero())
+}
+
+/// Divides each quantity of the serialized `kind` in turn, so a new kind of fault needs no code here.
+fn list_weaker_kinds(kind: &FaultKind, divisor: u32) -> Vec<FaultKind> {
+    let Value::Object(fields) = json!(kind) else { unreachable!("a fault serializes as a map") };
+    let weaken_field = |(name, value): (&String, &Value)| {
+        let quotient = match value {
+            Value::Number(number) if number.is_f64() => {
+                json!(Some(number.as_f64()? / f64::from(divisor)).filter(|quotient| quotient.abs() >= MIN_STRENGTH)?)
+            }
+            Value::Number(number) => {
+                json!(Some(number.as_i64()? / i64::from(divisor)).filter(|&quotient| quotient != 0)?)
+            }
+            Value::String(text) if name != "peer" => {
+                let (sign, magnitude) = text.split_at(usize::from(text.starts_with(['+', '-'])));
+                let quotient = divide_duration(humantime::parse_duration(magnitude).ok()?, divisor)?;
+                json!(format!("{sign}{}", humantime::format_duration(quotient)))
+            }
+            _ => return None,
+        };
+        let mut fields = fields.clone();
+        fields.insert(name.clone(), quotient);
+        serde_json::from_value(fields.into()).ok()
+    };
+    fields.iter().filter_map(weaken_field).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn subsets_include_the_removal_of_each_single_fault() {
+        for count in 1..50 {
+            let indices: Vec<_> = (0..count).collect();
+            let subsets: Vec<_> = list_subsets(&indices).collect();
+            for removed in 0..count {
+                let expected: Vec<_> = (0..count).filter(|&index| index != removed).collect();
+                assert!(subsets.contains(&expected), "count {count}, removed {removed}");
+            }
+            assert!(subsets.len() <= 3 * count + 12, "count {count}: {} subsets", subsets.len());
+        }
+    }
+
+    #[test]
+    fn weakens_quantities_and_nothing_else() {
+        let create_delay = |milliseconds| FaultKind::Delay { delay: Duration::from_millis(milliseconds) };
+        for (kind, expected) in [
+            (FaultKind::Loss { probability: 1.0 }, Some(FaultKind::Loss { probability: 0.5 })),
+            (FaultKind::Loss { probability: 0.015 }, None),
+            (create_delay(1501), Some(create_delay(750))),
+            (create_delay(1), None),
+            (FaultKind::Partition { peer: "10s".into(), one_way: true }, None),
+        ] {
+            assert_eq!(list_weaker_kinds(&kind, 2), Vec::from_iter(expected));
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Reduces the fault schedule of a failure while the cause stays the same.
+//!
+//! Each step lists candidate schedules, tries each with several seeds, and adopts the first trial in list order that
+//! fails with the original cause. The result therefore does not depend on the number of jobs or on load.
+
+mod candidate;
+mod search;
+
+use crate::DebugError;
+use crate::source::verify_summary;
+use candidate::Candidate;
+use relaysim_format::protocol::Frame;
+use relaysim_format::{Bundle, FaultSchedule, RunRequest, RunResult, RunSpec, RunSummary};
+use relaysim_report::CauseKey;
+use relaysim_runner::{AttemptError, Cancellation, Executable};
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+/// A candidate whose run is shorter than the original gets proportionally more seeds, up to this factor.
+const MAX_SEED_FACTOR: f64 = 4.0;
+
+/// The effort that shrinking may take.
+#[derive(Clone, Copy, Debug)]
+pub struct ShrinkOptions {
+    /// The number of concurrent runs.
+    pub job_count: NonZeroUsize,
+    /// The number of seeds for a candidate that runs as long as the original failure.
+    pub seeds_per_candidate: NonZeroU32,
+    /// The wall time after which no further trial starts.
+    pub timeout: Duration,
+}
+
+/// The smallest failure that was found.
+#[derive(Clone, Debug)]
+pub struct ShrinkResult {
+    /// Its bundle. `spec.schedule` is set, and a second execution has confirmed the hash.
+    pub bundle: Bundle,
+    /// The number of runs that were started.
+    pub run_count: u64,
+    /// Whether the timeout ended the search.
+    pub is_timed_out: bool,
+}
+
+/// Shrinks the failure of `original`, and passes each smaller failure to `on_progress` as it is found.
+pub fn shrink_failure(
+    executable: &Executable,
+    original: &Bundle,
+    options: ShrinkOptions,
+    on_progress: &(dyn Fn(&Bundle) -> Result<(), DebugError> + Sync),
+) -> Result<ShrinkResult, DebugError> {
+    if original.divergent_summary.is_some() {
+        return Err(DebugError::NotShrinkable("nondeterminism"));
+    }
+    let mut shrinker = Shrinker {
+        executable,
+        original,
+        cause: get_cause(&original.summary).ok_or(DebugError::NotShrinkable("a run that did not fail"))?,
+        options,
+        on_progress,
+        start_time: Instant::now(),
+        run_count: AtomicU64::new(0),
+        smallest: original.clone(),
+        rejected: Vec::new(),
+    };
+    shrinker.smallest.spec.schedule = Some(original.summary.schedule.clone());
+    on_progress(&shrinker.smallest)?;
+    while shrinker.adopt_first_failure(candidate::list_removals)? {}
+    for index in 0..shrinker.smallest.summary.schedule.faults.len() {
+        while shrinker.adopt_first_failure(|summary| candidate::list_weakenings(summary, index))? {}
+    }
+    while shrinker.adopt_first_failure(candidate::list_removals)? {}
+
+    let is_timed_out = shrinker.is_timed_out();
+    let Shrinker { smallest: bundle, run_count, .. } = shrinker;
+    let execution = executable.execute(&RunRequest::new(bundle.spec.clone()), &Cancellation::new())?;
+    verify_summary(&bundle.summary, &execution.summary)?;
+    Ok(ShrinkResult { bundle, run_count: run_count.into_inner() + 1, is_timed_out })
+}
+
+fn get_cause(summary: &RunSummary) -> Option<CauseKey> {
+    if let RunResult::Failed(failure) = &summary.result { Some(CauseKey::from_failure(failure)) } else { None }
+}
+
+struct Shrinker<'a> {
+    executable: &'a Executable,
+    original: &'a Bundle,
+    cause: CauseKey,
+    options: ShrinkOptions,
+    on_progress: &'a (dyn Fn(&Bundle) -> Result<(), DebugError> + Sync),
+    start_time: Instant,
+    run_count: AtomicU64,
+    smallest: Bundle,
+    /// The schedules that no seed of theirs made fail.
+    rejected: Vec<FaultSchedule>,
+}
+
+impl Shrinker<'_> {
+    fn is_timed_out(&self) -> bool {
+        self.start_time.elapsed() >= self.options.timeout
+    }
+
+    /// Returns whether one of the candidates that derive from the smallest failure has replaced it.
+    fn adopt_first_failure(
+        &mut self,
+        list_candidates: impl Fn(&RunSummary) -> Vec<Candidate>,
+    ) -> Result<bool, DebugError> {
+        let mut candidates = list_candidates(&self.smallest.summary);
+        candidates.retain(|candidate| !self.rejected.contains(&candidate.schedule));
+        let trials = self.list_trials(&candidates);
+        let run_trial = |&(candidate, seed): &(&Candidate, u64), cancellation: &Cancellation| {
+            self.run_trial(candidate, seed, cancellation).transpose()
+        };
+        let Some(bundle) = search::find_first_result(&trials, self.options.job_count, run_trial).transpose()? else {
+            self.rejected.extend(candidates.into_iter().map(|candidate| candidate.schedule));
+            return Ok(false);
+        };
+        (self.on_progress)(&bundle)?;
+        self.smallest = bundle;
+        Ok(true)
+    }
+
+    /// Pairs candidates with seeds, starting at the current one. The order gives each candidate an equal share of the
+    /// virtual time that is simulated, so short runs come first.
+    fn list_trials<'b>(&self, candidates: &'b [Candidate]) -> Vec<(&'b Candidate, u64)> {
+        let original_cutoff = candidate::get_cutoff(Duration::from_nanos(self.original.summary.end_time_ns));
+        let mut trials = Vec::new();
+        for candidate in candidates {
+            let factor = original_cutoff.div_duration_f64(candidate.cutoff).clamp(1.0, MAX_SEED_FACTOR);
+            let seed_count = (f64::from(self.options.seeds_per_candidate.get()) * factor) as u32;
+            trials.extend((0..seed_count).map(|offset| (candidate, offset)));
+        }
+        trials.sort_by_key(|(candidate, offset)| candidate.cutoff * (offset + 1));
+        let seed = self.smallest.spec.seed;
+        trials.into_iter().map(|(candidate, offset)| (candidate, seed.wrapping_add(offset.into()))).collect()
+    }
+
+    fn run_trial(
+        &self,
+        candidate: &Candidate,
+        seed: u64,
+        cancellation: &Cancellation,
+    ) -> Result<Option<Bundle>, AttemptError> {
+        if self.is_timed_out() {
+            return Ok(None);
+        }
+        self.run_count.fetch_add(1, Ordering::Relaxed);
+        let schedule = Some(candidate.schedule.clone());
+        let mut request = RunRequest::new(RunSpec { seed, schedule, ..self.original.spec.clone() });
+        request.capture.checkpoints = true;
+        let cancel_after_cutoff = |frame: &Frame<'_>| {
+            if matches!(frame, Frame::Checkpoint(checkpoint) if Duration::from_nanos(checkpoint.time_ns) > candidate.cutoff)
+            {
+                cancellation.cancel();
+            }
+        };
+        let execution = match self.executable.execute_streaming(&request, cancellation, cancel_after_cutoff) {
+            // A run can end before the cancellation takes effect, and accepting it would make the result depend on load.
+            _ if cancellation.is_cancelled() => return Ok(None),
+            result => result?,
+        };
+        let (summary, log_tail) = (execution.summary, execution.log_tail);
+        let has_same_cause = get_cause(&summary).as_ref() == Some(&self.cause);
+        Ok(has_same_cause.then(|| Bundle { spec: request.spec, summary, log_tail, ..self.original.clone() }))
+    }
+}

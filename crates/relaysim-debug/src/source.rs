@@ -1,0 +1,124 @@
+//! The events and log lines of a recorded run, verified against its bundle.
+
+use crate::DebugError;
+use relaysim_format::protocol::{self, Frame};
+use relaysim_format::{Bundle, Capture, EventSelector, EventWindow, RunRequest, RunSummary};
+use relaysim_runner::{AttemptError, Cancellation, Executable, describe_divergence, format_count};
+use std::fs::File;
+use std::io::{self, BufReader, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+/// Where the events of a run come from.
+pub enum TraceSource {
+    /// An execution of the archived build.
+    Replay(Executable),
+    /// A file that [`save_full_trace`] wrote.
+    File(PathBuf),
+}
+
+type FrameCallback<'a> = &'a mut dyn FnMut(&Frame<'_>) -> Result<(), DebugError>;
+
+impl TraceSource {
+    /// Passes the log lines, and at least the events that `capture` selects, to `on_frame`.
+    pub(crate) fn stream_frames(
+        &self,
+        bundle: &Bundle,
+        capture: Capture,
+        on_frame: FrameCallback<'_>,
+    ) -> Result<(), DebugError> {
+        match self {
+            Self::Replay(executable) => replay_frames(executable, bundle, capture, on_frame),
+            Self::File(path) => read_frames(path, bundle, capture, on_frame),
+        }
+    }
+}
+
+/// The run is ended at the first recorded checkpoint after the window, whose hash verifies everything before it.
+pub(crate) fn replay_frames(
+    executable: &Executable,
+    bundle: &Bundle,
+    capture: Capture,
+    on_frame: FrameCallback<'_>,
+) -> Result<(), DebugError> {
+    let end_time_ns = capture.events.as_ref().map_or(u64::MAX, |window| window.times_ns.end);
+    let last_checkpoint = bundle.summary.trace.checkpoints.iter().find(|checkpoint| checkpoint.time_ns >= end_time_ns);
+    let capture = Capture { checkpoints: last_checkpoint.is_some(), ..capture };
+    let request = RunRequest { capture, ..RunRequest::new(bundle.spec.clone()) };
+
+    let cancellation = Cancellation::new();
+    let mut early_result = None;
+    let execution = executable.execute_streaming(&request, &cancellation, |frame| {
+        early_result = match (frame, last_checkpoint) {
+            _ if early_result.is_some() => return,
+            (Frame::Checkpoint(actual), Some(expected)) if actual == expected => Some(Ok(())),
+            (Frame::Checkpoint(actual), Some(expected)) if actual.event_count == expected.event_count => {
+                let (event_count, actual, expected) = (format_count(actual.event_count), actual.hash, expected.hash);
+                let message = format!("the hash after {event_count} events is {actual}, expected {expected}");
+                Some(Err(DebugError::Mismatch(message)))
+            }
+            _ => on_frame(frame).err().map(Err),
+        };
+        if early_result.is_some() {
+            cancellation.cancel();
+        }
+    });
+    early_result.unwrap_or_else(|| verify_summary(&bundle.summary, &execution?.summary))
+}
+
+fn read_frames(path: &Path, bundle: &Bundle, capture: Capture, on_frame: FrameCallback<'_>) -> Result<(), DebugError> {
+    let convert_error = |error| DebugError::SavedTrace { path: path.into(), error };
+    let mut reader = BufReader::new(File::open(path).and_then(zstd::Decoder::new).map_err(convert_error)?);
+    protocol::read_preamble(&mut reader).map_err(convert_error)?;
+    let (mut selector, mut buffer) = (EventSelector::new(capture.filter), Vec::new());
+    loop {
+        match Frame::read_from(&mut reader, &mut buffer).map_err(convert_error)? {
+            Frame::Summary(summary) => {
+                // The decoder verifies its checksum at the end of the stream.
+                io::copy(&mut reader, &mut io::sink()).map_err(convert_error)?;
+                return verify_summary(&bundle.summary, &summary)
+                    .map_err(|_| convert_error(io::Error::other("it belongs to another run")));
+            }
+            Frame::Event(event) if !selector.select_event(&event) => {}
+            frame => on_frame(&frame)?,
+        }
+    }
+}
+
+pub(crate) fn verify_summary(expected: &RunSummary, actual: &RunSummary) -> Result<(), DebugError> {
+    describe_divergence(expected, actual).map_or(Ok(()), |divergence| Err(DebugError::Mismatch(divergence)))
+}
+
+/// Returns the path of the full trace that belongs to the bundle at `bundle_path`.
+pub fn get_trace_path(bundle_path: &Path) -> PathBuf {
+    bundle_path.with_added_extension("trace")
+}
+
+/// Replays `bundle`, and atomically writes every event, payload and log line to `path` as compressed protocol frames.
+pub fn save_full_trace(
+    executable: &Executable,
+    bundle: &Bundle,
+    path: &Path,
+    cancellation: &Cancellation,
+) -> Result<(), DebugError> {
+    let create_encoder = || {
+        let file = tempfile::Builder::new().make_in(path.with_file_name(""), |path| File::create_new(path))?;
+        let mut encoder = zstd::Encoder::new(file, 1)?;
+        encoder.include_checksum(true)?;
+        encoder.write_all(protocol::PREAMBLE.as_bytes())?;
+        Ok(BufWriter::new(encoder))
+    };
+    let mut writer = create_encoder().map_err(DebugError::Output)?;
+    let capture = Capture { events: Some(EventWindow::default()), payloads: true, ..Capture::default() };
+    replay_frames(executable, bundle, capture, &mut |frame| {
+        if cancellation.is_cancelled() {
+            return Err(AttemptError::Cancelled.into());
+        }
+        frame.write_to(&mut writer).map_err(DebugError::Output)
+    })?;
+    let result = protocol::write_summary(&mut writer, &bundle.summary).and_then(|()| {
+        let file = writer.into_inner()?.finish()?;
+        file.as_file().sync_all()?;
+        Ok(file.into_temp_path().persist(path)?)
+    });
+    result.map_err(DebugError::Output)
+}

@@ -1,0 +1,83 @@
+//! Writes a part of a run's trace in one of four formats.
+
+mod ip_packet;
+mod lines;
+mod packet_table;
+mod pcapng;
+mod perfetto;
+mod query;
+
+pub use query::TraceQuery;
+
+use crate::{DebugError, TraceSource};
+use lines::{JsonWriter, TextWriter};
+use packet_table::PacketTable;
+use pcapng::PcapngWriter;
+use perfetto::PerfettoWriter;
+use relaysim_format::protocol::Frame;
+use relaysim_format::{Bundle, Capture};
+use relaysim_report::TraceEntry;
+use std::io::{self, Write};
+
+/// The output format of a trace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum TraceFormat {
+    /// One line per entry.
+    Text,
+    /// One JSON object per entry and line.
+    Json,
+    /// IP packets for Wireshark.
+    Pcapng,
+    /// The JSON trace event format, which Perfetto opens.
+    Perfetto,
+}
+
+trait EntryWriter {
+    /// `payload` belongs to the entry's packet. It is empty unless payloads are captured.
+    fn write_entry(&mut self, entry: &TraceEntry, payload: &[u8]) -> io::Result<()>;
+
+    fn finish_output(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Streams the entries that `query` selects to `output`, and returns their number. `capture` supplies the log settings.
+pub fn write_trace(
+    source: &TraceSource,
+    bundle: &Bundle,
+    query: &TraceQuery,
+    capture: Capture,
+    output: &mut dyn Write,
+) -> Result<u64, DebugError> {
+    let (names, includes_payloads) = (&bundle.summary.names, query.includes_payloads);
+    let mut writer: Box<dyn EntryWriter> = match query.format {
+        TraceFormat::Text => Box::new(TextWriter { output, names }),
+        TraceFormat::Json => Box::new(JsonWriter { output, names, includes_payloads }),
+        TraceFormat::Pcapng => Box::new(PcapngWriter::new(output, names).map_err(DebugError::Output)?),
+        TraceFormat::Perfetto => Box::new(PerfettoWriter::new(output, names).map_err(DebugError::Output)?),
+    };
+    let (mut packets, mut entry_count, mut last_event) = (PacketTable::default(), 0, None);
+    source.stream_frames(bundle, query.create_capture(&bundle.summary, capture), &mut |frame| {
+        let (entry, payload) = match frame {
+            Frame::Log(line) if query.includes_log_line(line, names, last_event.as_ref()) => {
+                (TraceEntry::Log(line.clone()), &[][..])
+            }
+            Frame::Event(captured) => {
+                let event = captured.record.decode().ok_or(DebugError::UnknownEvent { index: captured.index })?;
+                last_event = Some((captured.index, event));
+                let (entry, payload) = packets.resolve_event(captured.index, event, captured.attachment);
+                if !query.includes_event(&event) {
+                    return Ok(());
+                }
+                (TraceEntry::Event(entry), payload)
+            }
+            _ => return Ok(()),
+        };
+        entry_count += 1;
+        writer.write_entry(&entry, payload).map_err(DebugError::Output)
+    })?;
+    writer.finish_output().map_err(DebugError::Output)?;
+    drop(writer);
+    output.flush().map_err(DebugError::Output)?;
+    Ok(entry_count)
+}

@@ -1,0 +1,105 @@
+//! Which entries a trace contains. The run streams a superset, because a delivery needs the fields of its `Send`.
+
+use super::TraceFormat;
+use regex::Regex;
+use relaysim_format::protocol::LogLine;
+use relaysim_format::{Capture, EventFilter, EventKind, EventWindow, RunSummary, TraceEvent, TraceNames};
+use relaysim_report::{TraceEntry, get_host_name};
+use std::collections::HashMap;
+use std::ops::Range;
+
+/// How long a packet is assumed to be in flight unless a fault holds it. A slower packet appears without its fields.
+const MAX_TRANSIT_NS: u64 = 5_000_000_000;
+
+/// The selection and format of a trace.
+#[derive(Clone, Debug)]
+pub struct TraceQuery {
+    /// The output format.
+    pub format: TraceFormat,
+    /// The virtual times of the entries.
+    pub times_ns: Range<u64>,
+    /// The hosts, tasks and packets. `omits_scheduling` is derived from the other fields.
+    pub filter: EventFilter,
+    /// The type names of the entries. If empty: all types, but no polls, timers or spawns beside a packet filter.
+    pub types: Vec<String>,
+    /// A pattern that log lines must contain.
+    pub log_pattern: Option<Regex>,
+    /// Whether text and JSON entries show their packet's payload.
+    pub includes_payloads: bool,
+}
+
+impl TraceQuery {
+    pub(super) fn create_capture(&self, summary: &RunSummary, base: Capture) -> Capture {
+        let start_ns = find_earliest_send_time(summary, self.times_ns.start);
+        // The polls of a selected task identify its log lines.
+        let omits_scheduling = self.filter.tasks.is_empty()
+            && !["poll", "timer", "spawn"].iter().any(|name| self.includes_type(name, true));
+        Capture {
+            events: Some(EventWindow {
+                indices: 0..summary.counters.event_count,
+                times_ns: start_ns..self.times_ns.end,
+            }),
+            filter: EventFilter { omits_scheduling, ..self.filter.clone() },
+            payloads: self.includes_payloads || self.format == TraceFormat::Pcapng,
+            ..base
+        }
+    }
+
+    fn includes_type(&self, name: &str, is_scheduling: bool) -> bool {
+        let filters_packets = !self.filter.endpoints.is_empty() || !self.filter.payload.is_empty();
+        if self.types.is_empty() {
+            !(is_scheduling && (filters_packets || self.format == TraceFormat::Pcapng))
+        } else {
+            self.types.iter().any(|selected| selected == name)
+        }
+    }
+
+    /// A host's entries are its own events, and the drops of the packets that it sent.
+    pub(super) fn includes_event(&self, event: &TraceEvent) -> bool {
+        let hosts = &self.filter.hosts;
+        let matches_host = match event.kind {
+            _ if hosts.is_empty() || hosts.contains(&event.host) => true,
+            EventKind::Drop { source_host, .. } => hosts.contains(&source_host),
+            // A timer has no host, and the run has selected it by its task.
+            kind => matches!(kind, EventKind::Timer { .. }),
+        };
+        matches_host
+            && self.times_ns.contains(&event.time_ns)
+            && self.includes_type(event.kind.into(), event.kind.get_task().is_some())
+    }
+
+    /// `last_event` is the latest streamed event, with its index.
+    pub(super) fn includes_log_line(
+        &self,
+        line: &LogLine,
+        names: &TraceNames,
+        last_event: Option<&(u64, TraceEvent)>,
+    ) -> bool {
+        let EventFilter { hosts, tasks, .. } = &self.filter;
+        // Every event of a selected task's poll is streamed. Its own spawn occurs in another task's poll.
+        let is_in_selected_poll = |(index, event): &(u64, TraceEvent)| {
+            index + 1 == line.event_count
+                && !matches!(event.kind, EventKind::Spawn { task, .. } if tasks.contains(&task))
+        };
+        self.times_ns.contains(&line.time_ns)
+            && self.includes_type(TraceEntry::LOG_TYPE, false)
+            && (hosts.is_empty() || hosts.iter().any(|&host| get_host_name(names, host) == line.host))
+            && (tasks.is_empty() || last_event.is_some_and(is_in_selected_poll))
+            && self.log_pattern.as_ref().is_none_or(|pattern| pattern.is_match(&line.text))
+    }
+}
+
+/// Returns the earliest time at which a packet that is in flight at `time_ns` can have been sent.
+fn find_earliest_send_time(summary: &RunSummary, time_ns: u64) -> u64 {
+    let release_time_ns = time_ns.saturating_sub(MAX_TRANSIT_NS);
+    let mut active_faults = HashMap::new();
+    let events = summary.trace.lifecycle_records.iter().filter_map(|(_, record)| record.decode());
+    for event in events.take_while(|event| event.time_ns < release_time_ns) {
+        match event.kind {
+            EventKind::FaultStart { fault_index } => _ = active_faults.insert(fault_index, event.time_ns),
+            EventKind::FaultEnd { fault_index } => _ = active_faults.remove(&fault_index),
+            _ => {}
+        }
+    }
+    active_faults.into_values().min().unwrap_or(release_time_ns).saturating_sub(MAX_TRANSIT_NS)
+}
