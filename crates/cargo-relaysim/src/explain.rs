@@ -7,7 +7,7 @@ use crate::trace_selection::parse_nanoseconds;
 use clap::ValueEnum;
 use relaysim_debug::DebugError;
 use relaysim_format::Capture;
-use relaysim_report::render_explanation_page;
+use relaysim_report::{Explanation, render_explanation_page};
 use relaysim_runner::{render_failure, write_durably};
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -16,6 +16,9 @@ use std::path::PathBuf;
 pub struct Arguments {
     #[command(flatten)]
     bundle: BundleArguments,
+    /// The number of polls of the path to show
+    #[arg(long = "steps", value_name = "N", default_value_t = Explanation::DEFAULT_STEP_COUNT)]
+    step_count: usize,
     /// The virtual time before the failure to examine [default: the last 16 million events]
     #[arg(long = "last", value_name = "DURATION", value_parser = parse_nanoseconds)]
     last_ns: Option<u64>,
@@ -43,7 +46,8 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     output_path.map(check_output_path).transpose().map_err(CommandError::from_usage)?;
     let start_time_ns = arguments.last_ns.map(|last_ns| summary.end_time_ns.saturating_sub(last_ns));
     let source = run.open_trace_source(false)?;
-    let explanation = relaysim_debug::explain_failure(&source, bundle, start_time_ns, Capture::default())?;
+    let explanation =
+        relaysim_debug::explain_failure(&source, bundle, start_time_ns, arguments.step_count, Capture::default())?;
 
     let extension_format = output_path.and_then(|path| Format::from_str(path.extension()?.to_str()?, true).ok());
     let text = match arguments.format.or(extension_format).unwrap_or(Format::Text) {

@@ -31,6 +31,9 @@ pub struct Arguments {
     /// The number of seeds to try with each schedule; one whose run is shorter gets up to four times as many
     #[arg(long, value_name = "N", default_value = "8", value_parser = parse_seed_count)]
     seeds_per_candidate: NonZeroU32,
+    /// Only remove faults. The schedule then fails with more seeds, which suits a regression test
+    #[arg(long = "no-weaken")]
+    keeps_strength: bool,
     /// The wall time after which the smallest failure so far is the result
     #[arg(long, value_name = "DURATION", default_value = "12m")]
     timeout: humantime::Duration,
@@ -48,6 +51,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     let options = ShrinkOptions {
         job_count: arguments.job_count.or(std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN),
         seeds_per_candidate: arguments.seeds_per_candidate,
+        weakens_faults: !arguments.keeps_strength,
         timeout: arguments.timeout.into(),
     };
 

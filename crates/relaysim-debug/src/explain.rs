@@ -20,6 +20,7 @@ pub fn explain_failure(
     source: &TraceSource,
     bundle: &Bundle,
     start_time_ns: Option<u64>,
+    max_step_count: usize,
     capture: Capture,
 ) -> Result<Explanation, DebugError> {
     let event_count = bundle.summary.counters.event_count;
@@ -48,7 +49,7 @@ pub fn explain_failure(
     let result = itertools::process_results(read_chunks_backwards(&file, record_count), |chunks| {
         let records = (0..event_count).rev().zip(chunks.flat_map(|chunk| chunk.into_iter().rev()));
         let events = records.filter_map(|(index, words)| Some((index, TraceRecord(words).decode()?)));
-        Explanation::new(&bundle.summary, events, log.make_contiguous())
+        Explanation::new(&bundle.summary, events, log.make_contiguous(), max_step_count)
     });
     result.map_err(DebugError::TemporaryFile)
 }

@@ -2,7 +2,6 @@
 #![forbid(unsafe_code)]
 
 mod campaign;
-mod causal_path;
 mod cause;
 mod entry;
 mod explanation;

@@ -27,6 +27,8 @@ pub struct ShrinkOptions {
     pub job_count: NonZeroUsize,
     /// The number of seeds for a candidate that runs as long as the original failure.
     pub seeds_per_candidate: NonZeroU32,
+    /// Whether to shorten and weaken the faults that remain.
+    pub weakens_faults: bool,
     /// The wall time after which no further trial starts.
     pub timeout: Duration,
 }
@@ -66,10 +68,12 @@ pub fn shrink_failure(
     shrinker.smallest.spec.schedule = Some(original.summary.schedule.clone());
     on_progress(&shrinker.smallest)?;
     while shrinker.adopt_first_failure(candidate::list_removals)? {}
-    for index in 0..shrinker.smallest.summary.schedule.faults.len() {
-        while shrinker.adopt_first_failure(|summary| candidate::list_weakenings(summary, index))? {}
+    if options.weakens_faults {
+        for index in 0..shrinker.smallest.summary.schedule.faults.len() {
+            while shrinker.adopt_first_failure(|summary| candidate::list_weakenings(summary, index))? {}
+        }
+        while shrinker.adopt_first_failure(candidate::list_removals)? {}
     }
-    while shrinker.adopt_first_failure(candidate::list_removals)? {}
 
     let is_timed_out = shrinker.is_timed_out();
     let Shrinker { smallest: bundle, run_count, .. } = shrinker;

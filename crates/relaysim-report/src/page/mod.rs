@@ -92,5 +92,5 @@ fn explain_retained_events(bundle: &Bundle) -> Explanation {
     let trace = &bundle.summary.trace;
     let events = (trace.final_records.iter().enumerate().rev())
         .filter_map(|(offset, record)| Some((trace.final_start_index + offset as u64, record.decode()?)));
-    Explanation::new(&bundle.summary, events, &bundle.log_tail)
+    Explanation::new(&bundle.summary, events, &bundle.log_tail, Explanation::DEFAULT_STEP_COUNT)
 }

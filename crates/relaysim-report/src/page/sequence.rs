@@ -83,7 +83,11 @@ impl SequenceDiagram {
                         let [start_x, host_x] =
                             [source_host, entry.event.host].map(|host| diagram.get_or_add_column(summary, host));
                         // The arrow of a lost packet ends before it reaches the destination.
-                        let end_x = if is_lost { (start_x + 3 * host_x) / 4 } else { host_x };
+                        let end_x = if is_lost {
+                            start_x.clamp(host_x - COLUMN_WIDTH / 3, host_x + COLUMN_WIDTH / 3)
+                        } else {
+                            host_x
+                        };
                         let start_y = send_rows.get(&send_index).copied().unwrap_or(y);
                         diagram.arrows.push(Arrow { start: (start_x, start_y), end: (end_x, y), is_lost });
                         x = None;

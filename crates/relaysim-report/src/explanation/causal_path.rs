@@ -22,23 +22,23 @@ enum Predecessor {
 type Flow = (Protocol, Endpoint, Endpoint);
 
 /// Decides which events lie on the causal path. It must see every event, latest first.
-pub(crate) struct CausalPath {
+pub(super) struct CausalPath {
     predecessor: Predecessor,
 }
 
 impl CausalPath {
     /// Starts at the last poll of `task`, or at the last poll of the run.
-    pub(crate) fn new(task: Option<TaskId>) -> Self {
+    pub(super) fn new(task: Option<TaskId>) -> Self {
         Self { predecessor: Predecessor::Poll(task) }
     }
 
     /// Returns whether the path has reached an event without a cause, such as a process start or a fault.
-    pub(crate) fn is_complete(&self) -> bool {
+    pub(super) fn is_complete(&self) -> bool {
         matches!(self.predecessor, Predecessor::None)
     }
 
     /// Returns whether `event` lies on the path.
-    pub(crate) fn visit_event(&mut self, index: u64, event: &TraceEvent) -> bool {
+    pub(super) fn visit_event(&mut self, index: u64, event: &TraceEvent) -> bool {
         let is_on_path = match self.predecessor {
             Predecessor::Poll(expected) => {
                 matches!(event.kind, EventKind::Poll { task, .. } if expected.is_none_or(|expected| expected == task))
