@@ -10,8 +10,15 @@ use crate::cargo;
 use crate::process::run_command;
 
 /// Programs that the tests execute, each with the Debian package that provides it.
-const PREREQUISITES: &[(&str, &str)] =
-    &[("cc", "build-essential"), ("addr2line", "binutils"), ("qemu-x86_64", "qemu-user")];
+const PREREQUISITES: &[(&str, &str)] = &[
+    ("cc", "build-essential"),
+    ("addr2line", "binutils"),
+    ("chromium", "chromium"),
+    ("gdb", "gdb"),
+    ("lldb", "lldb"),
+    ("tshark", "tshark"),
+    ("qemu-x86_64", "qemu-user"),
+];
 
 /// Workspaces that use relaysim as a user's project does. Their tests find the CLI on `PATH`.
 const USER_WORKSPACES: &[&str] = &["examples/relay-chain", "benchmarks"];

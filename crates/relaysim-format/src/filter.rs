@@ -1,7 +1,7 @@
 //! Selects the events that a run streams. Filtering inside the run keeps gigabytes of events out of the pipe.
 
 use crate::protocol::CapturedEvent;
-use crate::{AddressId, Endpoint, EventKind, HostId, TaskId};
+use crate::{AddressId, Endpoint, EventKind, HostId, Protocol, SegmentHeader, TaskId};
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 
@@ -97,7 +97,7 @@ impl EventSelector {
             _ => {}
         }
         let matches_task = tasks.is_empty() || is_subject_selected || self.selected_poll_time_ns == Some(event.time_ns);
-        let EventKind::Send { source, destination, .. } = event.kind else {
+        let EventKind::Send { protocol, source, destination, .. } = event.kind else {
             return matches_host && matches_task && !(*omits_scheduling && subject_task.is_some());
         };
         if selects_all_packets {
@@ -111,10 +111,11 @@ impl EventSelector {
             endpoints.contains(&(endpoint.address, None))
                 || endpoints.contains(&(endpoint.address, Some(endpoint.port)))
         };
+        let header_length = if protocol == Protocol::Tcp { SegmentHeader::LENGTH } else { 0 };
         let is_selected = matches_task
             && (matches_host || self.selected_sources.contains(address) || !self.other_sources.contains(address))
             && (endpoints.is_empty() || matches_endpoint(source) || matches_endpoint(destination))
-            && self.payload_finder.find(attachment).is_some();
+            && self.payload_finder.find(attachment.get(header_length..).unwrap_or_default()).is_some();
         if is_selected {
             self.selected_sends.grow_and_insert(index as usize);
         }

@@ -1,9 +1,11 @@
 //! Trace events and log lines with their identifiers resolved, as text and JSON.
 
 use relaysim_format::protocol::LogLine;
-use relaysim_format::{AddressId, Endpoint, EventKind, HostId, Protocol, SiteId, TaskId, TraceEvent, TraceNames};
+use relaysim_format::{
+    AddressId, Endpoint, EventKind, HostId, Protocol, SegmentHeader, SiteId, TaskId, TraceEvent, TraceNames,
+};
 use relaysim_runner::{escape_control_characters, format_virtual_time};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
@@ -158,6 +160,11 @@ impl EventEntry {
         let Value::Object(mut fields) = json!(self.event.kind) else { unreachable!("an event serializes as a map") };
         fields.remove("type");
         for (name, value) in &mut fields {
+            if value.is_object()
+                && let Ok(Endpoint { address, port }) = Endpoint::deserialize(&*value)
+            {
+                *value = json!(SocketAddr::new(get_address(names, address), port));
+            }
             let Some(number) = value.as_u64() else { continue };
             *value = match name.as_str() {
                 "task" => json!(TaskId(number).to_string()),
@@ -210,6 +217,8 @@ impl EventEntry {
     fn describe_packet(&self, names: &TraceNames) -> String {
         let Some(packet) = &self.packet else { return "packet".into() };
         let [source, destination] = packet.resolve_addresses(names);
-        format!("{} {source} > {destination}, {} bytes", packet.protocol, packet.length)
+        let header_length = if packet.protocol == Protocol::Tcp { SegmentHeader::LENGTH } else { 0 };
+        let data_length = usize::from(packet.length).saturating_sub(header_length);
+        format!("{} {source} > {destination}, {data_length} bytes", packet.protocol)
     }
 }

@@ -2,6 +2,9 @@
 
 use relaysim_format::protocol::LogLine;
 use relaysim_format::{EventKind, Failure, RunResult, RunSpec, RunSummary, TaskDescription};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 const MAX_FAULT_COUNT: usize = 3;
 const MAX_WAITING_TASK_COUNT: usize = 8;
@@ -51,21 +54,26 @@ fn describe_task(task: &TaskDescription) -> String {
     format!("host {} (incarnation {}), task spawned at {}", task.host, task.incarnation, task.spawn_location)
 }
 
-/// Lists the faults that started last, latest first.
+/// Lists the faults that are still active or ended last, latest start first.
 fn describe_last_faults(summary: &RunSummary) -> Vec<String> {
-    let events = summary.trace.lifecycle_records.iter().rev().filter_map(|(_, record)| record.decode());
-    let mut starts: Vec<_> = events
-        .filter_map(|event| match event.kind {
-            EventKind::FaultStart { fault_index } => Some((event.time_ns, fault_index as usize)),
-            _ => None,
-        })
-        .collect();
-    // A fault with a host pattern has one event per host.
-    starts.dedup();
-    let describe_start = |(time_ns, index): (u64, usize)| {
-        Some(format!("{} {}", format_virtual_time(time_ns), summary.schedule.faults.get(index)?.fault))
+    let mut intervals = BTreeMap::new();
+    for event in summary.trace.lifecycle_records.iter().filter_map(|(_, record)| record.decode()) {
+        match event.kind {
+            EventKind::FaultStart { fault_index } => _ = intervals.insert(fault_index, event.time_ns..u64::MAX),
+            EventKind::FaultEnd { fault_index } => {
+                intervals.entry(fault_index).and_modify(|interval| interval.end = event.time_ns);
+            }
+            _ => {}
+        }
+    }
+    let mut intervals = Vec::from_iter(intervals);
+    intervals.sort_by_key(|(_, interval)| Reverse((interval.end, interval.start)));
+    intervals.truncate(MAX_FAULT_COUNT);
+    intervals.sort_by_key(|(index, interval)| Reverse((interval.start, *index)));
+    let describe_fault = |(index, interval): &(u32, Range<u64>)| {
+        Some(format!("{} {}", format_virtual_time(interval.start), summary.schedule.faults.get(*index as usize)?.fault))
     };
-    starts.into_iter().filter_map(describe_start).take(MAX_FAULT_COUNT).collect()
+    intervals.iter().filter_map(describe_fault).collect()
 }
 
 /// Returns the shell command that replays the bundle at the path or URL `target`.

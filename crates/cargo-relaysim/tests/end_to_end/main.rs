@@ -1,6 +1,7 @@
 //! Tests of the built programs on temporary cargo projects. Add a module per topic.
 
 mod campaign;
+mod debugging;
 mod delegation;
 mod fixture;
 mod init;

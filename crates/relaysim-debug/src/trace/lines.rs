@@ -1,20 +1,36 @@
 //! The formats with one line per entry.
 
 use super::EntryWriter;
-use relaysim_format::TraceNames;
-use relaysim_report::TraceEntry;
+use relaysim_format::{Protocol, SegmentHeader, TraceNames};
+use relaysim_report::{EventEntry, TraceEntry};
 use serde::Serialize;
 use std::io::{self, Write};
+
+const TCP_FLAG_NAMES: [(u8, &str); 3] =
+    [(SegmentHeader::SYN, "SYN"), (SegmentHeader::FIN, "FIN"), (SegmentHeader::RST, "RST")];
 
 pub(super) struct TextWriter<'a> {
     pub output: &'a mut dyn Write,
     pub names: &'a TraceNames,
+    pub includes_payloads: bool,
 }
 
 impl EntryWriter for TextWriter<'_> {
-    fn write_entry(&mut self, entry: &TraceEntry, payload: &[u8]) -> io::Result<()> {
-        let separator = if payload.is_empty() { "" } else { ": " };
-        writeln!(self.output, "{}{separator}{}", entry.format_line(self.names), hex::encode(payload))
+    fn write_entry(&mut self, entry: &TraceEntry, mut payload: &[u8]) -> io::Result<()> {
+        self.output.write_all(entry.format_line(self.names).as_bytes())?;
+        if matches!(entry, TraceEntry::Event(EventEntry { packet: Some(packet), .. }) if packet.protocol == Protocol::Tcp)
+            && let Some((header, data)) = SegmentHeader::decode(payload)
+        {
+            write!(self.output, ", seq {} ack {}", header.sequence as u32, header.acknowledgment as u32)?;
+            for (_, name) in TCP_FLAG_NAMES.iter().filter(|(flag, _)| header.has_flag(*flag)) {
+                write!(self.output, " {name}")?;
+            }
+            payload = data;
+        }
+        if self.includes_payloads && !payload.is_empty() {
+            write!(self.output, ": {}", hex::encode(payload))?;
+        }
+        writeln!(self.output)
     }
 }
 

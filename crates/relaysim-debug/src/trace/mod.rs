@@ -15,7 +15,7 @@ use packet_table::PacketTable;
 use pcapng::PcapngWriter;
 use perfetto::PerfettoWriter;
 use relaysim_format::protocol::Frame;
-use relaysim_format::{Bundle, Capture};
+use relaysim_format::{Bundle, Capture, EventKind};
 use relaysim_report::TraceEntry;
 use std::io::{self, Write};
 
@@ -51,20 +51,24 @@ pub fn write_trace(
 ) -> Result<u64, DebugError> {
     let (names, includes_payloads) = (&bundle.summary.names, query.includes_payloads);
     let mut writer: Box<dyn EntryWriter> = match query.format {
-        TraceFormat::Text => Box::new(TextWriter { output, names }),
+        TraceFormat::Text => Box::new(TextWriter { output, names, includes_payloads }),
         TraceFormat::Json => Box::new(JsonWriter { output, names, includes_payloads }),
         TraceFormat::Pcapng => Box::new(PcapngWriter::new(output, names).map_err(DebugError::Output)?),
         TraceFormat::Perfetto => Box::new(PerfettoWriter::new(output, names).map_err(DebugError::Output)?),
     };
-    let (mut packets, mut entry_count, mut last_event) = (PacketTable::default(), 0, None);
+    let (mut packets, mut entry_count) = (PacketTable::default(), 0);
+    // The index after the latest streamed poll and the consecutive events that follow it.
+    let mut poll_end_index = None;
     source.stream_frames(bundle, query.create_capture(&bundle.summary, capture), &mut |frame| {
         let (entry, payload) = match frame {
-            Frame::Log(line) if query.includes_log_line(line, names, last_event.as_ref()) => {
+            Frame::Log(line) if query.includes_log_line(line, names, poll_end_index == Some(line.event_count)) => {
                 (TraceEntry::Log(line.clone()), &[][..])
             }
             Frame::Event(captured) => {
                 let event = captured.record.decode().ok_or(DebugError::UnknownEvent { index: captured.index })?;
-                last_event = Some((captured.index, event));
+                if matches!(event.kind, EventKind::Poll { .. }) || poll_end_index == Some(captured.index) {
+                    poll_end_index = Some(captured.index + 1);
+                }
                 let (entry, payload) = packets.resolve_event(captured.index, event, captured.attachment);
                 if !query.includes_event(&event) {
                     return Ok(());

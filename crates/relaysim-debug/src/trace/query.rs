@@ -40,7 +40,8 @@ impl TraceQuery {
                 times_ns: start_ns..self.times_ns.end,
             }),
             filter: EventFilter { omits_scheduling, ..self.filter.clone() },
-            payloads: self.includes_payloads || self.format == TraceFormat::Pcapng,
+            // The payload of a TCP packet begins with its header, which the text format shows.
+            payloads: self.includes_payloads || matches!(self.format, TraceFormat::Pcapng | TraceFormat::Text),
             ..base
         }
     }
@@ -68,23 +69,12 @@ impl TraceQuery {
             && self.includes_type(event.kind.into(), event.kind.get_task().is_some())
     }
 
-    /// `last_event` is the latest streamed event, with its index.
-    pub(super) fn includes_log_line(
-        &self,
-        line: &LogLine,
-        names: &TraceNames,
-        last_event: Option<&(u64, TraceEvent)>,
-    ) -> bool {
+    pub(super) fn includes_log_line(&self, line: &LogLine, names: &TraceNames, is_in_streamed_poll: bool) -> bool {
         let EventFilter { hosts, tasks, .. } = &self.filter;
-        // Every event of a selected task's poll is streamed. Its own spawn occurs in another task's poll.
-        let is_in_selected_poll = |(index, event): &(u64, TraceEvent)| {
-            index + 1 == line.event_count
-                && !matches!(event.kind, EventKind::Spawn { task, .. } if tasks.contains(&task))
-        };
         self.times_ns.contains(&line.time_ns)
             && self.includes_type(TraceEntry::LOG_TYPE, false)
             && (hosts.is_empty() || hosts.iter().any(|&host| get_host_name(names, host) == line.host))
-            && (tasks.is_empty() || last_event.is_some_and(is_in_selected_poll))
+            && (tasks.is_empty() || is_in_streamed_poll)
             && self.log_pattern.as_ref().is_none_or(|pattern| pattern.is_match(&line.text))
     }
 }

@@ -67,6 +67,7 @@ fn get_predecessor(&TraceEvent { time_ns, host, kind }: &TraceEvent) -> Predeces
         (EventKind::Poll { cause_index, .. }, ..) => Predecessor::Index(cause_index),
         // The trace does not record which poll armed a timer. The task's previous poll left it pending.
         (EventKind::Timer { task }, ..) => Predecessor::Poll(Some(task)),
+        (EventKind::TcpTimeout { local, remote }, ..) => Predecessor::Send((Protocol::Tcp, local, remote)),
         (_, Some(send_index), _) => Predecessor::Index(send_index),
         (.., Some(flow)) => Predecessor::Sender { host, time_ns, flow },
         _ => Predecessor::None,
@@ -84,6 +85,7 @@ fn can_send(kind: EventKind, protocol: Protocol) -> bool {
         EventKind::Poll { .. } => true,
         EventKind::Delivery { .. }
         | EventKind::Drop { reason: DropReason::PortClosed, .. }
+        | EventKind::TcpTimeout { .. }
         | EventKind::ProcessExit { .. } => protocol != Protocol::Udp,
         _ => false,
     }

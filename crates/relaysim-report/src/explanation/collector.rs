@@ -11,6 +11,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 /// The number of consecutive repeated steps that are shown.
 const MAX_REPEAT_COUNT: usize = 2;
+/// Kernels can exchange any number of TCP segments without a poll.
+const MAX_STEP_LENGTH: usize = 8;
 const MAX_DROPS_PER_TASK: usize = 3;
 const MAX_LOG_LINES_PER_TASK: usize = 8;
 const MAX_BATCHED_DELIVERY_COUNT: usize = 4;
@@ -38,9 +40,8 @@ pub(super) struct Collector<'a> {
     oldest_shown_index: u64,
     /// The deliveries of the oldest visited instant that has any, latest first.
     instant_deliveries: Vec<(u64, TraceEvent)>,
-    /// The deliveries that reached the host between the delivery of the incomplete step and the poll that it woke.
-    /// That poll can have handled them too.
-    batched_deliveries: Vec<EventEntry>,
+    /// The drops of the incomplete step's packets, and the other deliveries that the poll after it can have handled.
+    step_context: Vec<EventEntry>,
     /// The index of each shown delivery whose `Send` has not been visited, by the index of that `Send`.
     unmatched_deliveries: HashMap<u64, u64>,
     /// Drops whose `Send` has not been visited, by its index.
@@ -74,16 +75,20 @@ impl<'a> Collector<'a> {
             let batch = self.instant_deliveries.iter().rev();
             let batch = batch.filter(|(_, other)| (other.host, other.time_ns) == (event.host, event.time_ns));
             let batch = batch.take(MAX_BATCHED_DELIVERY_COUNT).map(|&(index, other)| EventEntry::new(index, other));
-            self.batched_deliveries.extend(batch);
+            self.step_context.extend(batch);
+        }
+        if let Some(drop) = self.unmatched_drops.remove(&index) {
+            self.step_context.push(EventEntry { packet: entry.packet, ..drop });
         }
         self.step.push(entry);
-        if get_polled_task(&event).is_some() {
+        let is_full = self.step.len() >= MAX_STEP_LENGTH && matches!(event.kind, EventKind::Send { .. });
+        if is_full || get_polled_task(&event).is_some() {
             self.finish_step();
         }
     }
 
     pub(super) fn finish_step(&mut self) {
-        let (step, batch) = (std::mem::take(&mut self.step), std::mem::take(&mut self.batched_deliveries));
+        let (step, context) = (std::mem::take(&mut self.step), std::mem::take(&mut self.step_context));
         let Some(oldest_index) = step.last().map(|entry| entry.index) else { return };
         let signature =
             step.iter().map(|EventEntry { event, .. }| (event.kind.into(), event.host, get_polled_task(event)));
@@ -94,7 +99,7 @@ impl<'a> Collector<'a> {
         }
         self.shown_step_count += 1;
         self.oldest_shown_index = oldest_index;
-        for entry in batch {
+        for entry in context {
             self.unmatched_deliveries
                 .extend(entry.event.kind.get_send_index().map(|send_index| (send_index, entry.index)));
             self.insert_event(entry, false);
@@ -144,7 +149,7 @@ impl<'a> Collector<'a> {
         if let Some(drop) = self.unmatched_drops.remove(&index) {
             self.unattributed_drops.push((send.host, EventEntry { packet, ..drop }));
         }
-        for delivery in &mut self.batched_deliveries {
+        for delivery in &mut self.step_context {
             if delivery.event.kind.get_send_index() == Some(index) {
                 delivery.packet = packet;
             }

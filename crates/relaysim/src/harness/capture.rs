@@ -26,10 +26,12 @@ fn capture_event(index: u64, record: TraceRecord, attachment: &[u8]) {
     let Some(window) = &capture.events else { return };
     with_side_heap(|| {
         // The selector also sees the events before the window, because packets and timers outlast its start.
-        let is_selected = selector.select_event(&event) && window.contains_event(&event);
+        if !selector.select_event(&event) {
+            return;
+        }
         match record.decode().expect("the core emits valid records").kind {
             EventKind::HostDefined {} | EventKind::AddressDefined { .. } | EventKind::SiteDefined { .. } => {}
-            _ if !is_selected => return,
+            _ if !window.contains_event(&event) => return,
             EventKind::Send { .. } if !capture.payloads => event.attachment = &[],
             _ => {}
         }

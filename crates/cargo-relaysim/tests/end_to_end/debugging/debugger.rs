@@ -1,0 +1,23 @@
+use super::{RECORDING, read_trace, run_subcommand};
+
+/// Each position precedes a known number of calls of `check_counter`, which the debugger counts.
+#[test]
+fn debugger_stops_at_the_requested_position_and_keeps_the_hash() {
+    let bundle = &RECORDING.counter_bundle;
+    let replies = read_trace(bundle, &["--host=client", "--type=delivery"]);
+    let at_event = format!("--at-event=#{}", replies[replies.len() - 3]["index"]);
+    let at_time = format!("--at-time={}ns", replies[replies.len() - 7]["time_ns"]);
+    let gdb = "--debugger=gdb --batch --nx -ex 'break check_counter' -ex 'ignore 2 99' -ex continue -ex 'info break'";
+    let lldb =
+        "--debugger=lldb --batch -o 'breakpoint set -n check_counter -G true' -o continue -o 'breakpoint list 2'";
+    for (arguments, expected) in [
+        (&[gdb][..], "already hit 1 time"),
+        (&[gdb, &at_event], "already hit 3 times"),
+        (&[gdb, &at_time], "already hit 7 times"),
+        (&[lldb, &at_event], "hit count = 3"),
+    ] {
+        let output = run_subcommand("replay", bundle, &[&["--debug"], arguments].concat()).assert_exit_code(0);
+        output.assert_contains(expected).assert_contains("replay matched the record");
+    }
+    run_subcommand("replay", bundle, &["--debug", "--at-time=1h"]).assert_exit_code(2).assert_contains("last event");
+}

@@ -1,0 +1,37 @@
+use super::{PROXY_NAME, RECORDING, run_subcommand};
+use serde_json::{Value, json};
+
+fn read_explanation(bundle: &str, arguments: &[&str]) -> Value {
+    let output = run_subcommand("explain", bundle, &[&["--format=json"], arguments].concat()).assert_exit_code(0);
+    serde_json::from_str(&output.stdout).unwrap()
+}
+
+#[test]
+fn path_crosses_hosts_and_shows_only_their_restarts_and_drops() {
+    let explanation = read_explanation(&RECORDING.counter_bundle, &[]);
+    let rows = explanation["rows"].as_array().unwrap();
+    let path = rows.iter().filter(|row| row["is_on_path"] == true);
+    let path: Vec<_> = path.map(|row| (row["host"].as_str().unwrap(), row["type"].as_str().unwrap())).collect();
+    let mut expected = vec![("client", "timer"), ("client", "poll")];
+    for hop in ["client", PROXY_NAME, "server", PROXY_NAME, "client"].windows(2) {
+        expected.extend([(hop[0], "send"), (hop[1], "delivery"), (hop[1], "poll")]);
+    }
+    assert_eq!(path[path.len() - expected.len()..], expected);
+    assert_eq!(explanation["hosts"], json!(["client", PROXY_NAME, "server"]));
+
+    let has_row = |field: &str, value: &str| rows.iter().any(|row| row[field] == value);
+    assert!(has_row("text", "restart server (down 100ms)"));
+    assert!(has_row("text", "counter <b>1</b>"));
+    assert!(has_row("reason", "isolated"));
+    assert!(rows.iter().any(|row| row["omitted_step_count"].as_u64() > Some(30)), "the retries are not omitted");
+    assert!(!explanation.to_string().contains("unrelated"));
+}
+
+#[test]
+fn path_through_tcp_reaches_the_start_of_the_client() {
+    let explanation = read_explanation(&RECORDING.traffic_bundle, &["--steps=1000"]);
+    assert_eq!((&explanation["is_complete"], &explanation["hosts"]), (&json!(true), &json!(["client", "server"])));
+    let first = explanation["rows"].as_array().unwrap().iter().find(|row| row["is_on_path"] == true).unwrap();
+    assert_eq!((&first["host"], &first["type"]), (&json!("client"), &json!("process_start")));
+    assert_eq!(read_explanation(&RECORDING.traffic_bundle, &["--steps=1000", "--last=50ms"])["is_complete"], false);
+}

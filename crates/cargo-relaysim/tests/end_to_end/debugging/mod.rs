@@ -1,0 +1,59 @@
+//! The commands that analyse a failure. All tests share one build.
+
+mod capture;
+mod debugger;
+mod explain;
+mod report;
+mod shrink;
+mod trace;
+
+use crate::fixture::{CommandOutput, Project, run_command};
+use serde_json::Value;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::LazyLock;
+
+const PROXY_NAME: &str = "<img src=x>proxy";
+
+/// The output directory and the bundles of one campaign.
+struct Recording {
+    directory: PathBuf,
+    counter_bundle: String,
+    traffic_bundle: String,
+    /// The same run as `traffic_bundle`, with its full trace and without its build.
+    traced_bundle: String,
+}
+
+static RECORDING: LazyLock<Recording> = LazyLock::new(|| {
+    let project = create_project("debugging");
+    let directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("debugging");
+    let _ = std::fs::remove_dir_all(&directory);
+    let record_failure = |name: &str, arguments: &[&str]| {
+        let mut command = project.create_relaysim_command(&["run", "--message-format=json", "--seeds=0..3"]);
+        command.args(arguments).arg("--output-directory").arg(directory.join(name));
+        for extension in ["json", "xml", "HTML"] {
+            command.arg("--report").arg(directory.join(name).with_extension(extension));
+        }
+        run_command(&mut command).assert_exit_code(1).parse_verdicts()[0]["bundle"].as_str().unwrap().to_owned()
+    };
+    let counter_bundle = record_failure("counter", &["counter_survives_restart"]);
+    let traffic_bundle = record_failure("traffic", &["mixed_traffic"]);
+    let traced_bundle = record_failure("traced", &["mixed_traffic", "--trace", "full"]);
+    std::fs::remove_dir_all(directory.join("traced/builds")).unwrap();
+    Recording { directory, counter_bundle, traffic_bundle, traced_bundle }
+});
+
+fn create_project(name: &str) -> Project {
+    let project = Project::new(name);
+    project.write_file("tests/sim.rs", include_str!("../sources/debugging_test.rs"));
+    project
+}
+
+fn run_subcommand(name: &str, bundle: &str, arguments: &[&str]) -> CommandOutput {
+    run_command(Command::new(env!("CARGO_BIN_EXE_relaysim")).args([name, bundle]).args(arguments))
+}
+
+fn read_trace(bundle: &str, arguments: &[&str]) -> Vec<Value> {
+    let output = run_subcommand("trace", bundle, &[&["--format=json", "--payloads"], arguments].concat());
+    output.assert_exit_code(0).stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}

@@ -1,0 +1,60 @@
+//! Report files, and pages as Chromium parses them.
+
+use super::{RECORDING, run_subcommand};
+use crate::fixture::run_command;
+use serde_json::Value;
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+fn dump_dom(page: &Path) -> String {
+    let profile_directory = tempfile::tempdir().unwrap();
+    let mut command = Command::new("chromium");
+    command.args(["--headless", "--dump-dom", "--disable-gpu", "--no-first-run", "--disable-background-networking"]);
+    command.args(["--disable-component-update", "--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND"]);
+    // Chromium refuses to start as root with its sandbox.
+    command.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
+    command.arg(format!("--user-data-dir={}", profile_directory.path().display())).arg(page);
+    run_command(&mut command).assert_exit_code(0).stdout
+}
+
+#[test]
+fn markup_in_host_names_messages_and_logs_stays_text() {
+    let failure_page = RECORDING.directory.join("failure.html");
+    run_subcommand("explain", &RECORDING.counter_bundle, &["--output", failure_page.to_str().unwrap()])
+        .assert_exit_code(0);
+    for page in [failure_page, RECORDING.directory.join("counter.HTML")] {
+        let dom = dump_dom(&page);
+        for element in ["<img", "<script", "<b>", "<link"] {
+            assert!(!dom.contains(element), "{page:?} has the element {element}");
+        }
+        for expected in [
+            "<title>&lt;img src=x&gt;proxy</title>",
+            "<td>isolate &lt;img src=x&gt;proxy for 4s</td>",
+            "&lt;/pre&gt;&lt;script&gt;counter&lt;/script&gt; 1 after",
+            ">log counter &lt;b&gt;1&lt;/b&gt;</text>",
+            "<title>incarnation 2</title>",
+            "class=\"arrow lost\"",
+        ] {
+            assert!(dom.contains(expected), "{page:?} lacks {expected}");
+        }
+    }
+}
+
+#[test]
+fn report_files_group_the_failures_of_a_campaign() {
+    let read_report = |name| fs::read_to_string(RECORDING.directory.join(name)).unwrap();
+    let document: Value = serde_json::from_str(&read_report("counter.json")).unwrap();
+    let [group] = document["campaigns"][0]["failure_groups"].as_array().unwrap().as_slice() else {
+        panic!("{document}")
+    };
+    assert_eq!(group["message_pattern"], "</pre><script>counter</script> # after #");
+    assert_eq!(group["seed_count"], 3);
+    run_subcommand("replay", group["quickest_seeds"][0]["bundle"].as_str().unwrap(), &["--quiet"]).assert_exit_code(0);
+
+    let junit = read_report("counter.xml");
+    assert!(
+        junit.contains("failures=\"1\"") && junit.contains("&lt;script&gt;") && !junit.contains("<script"),
+        "{junit}"
+    );
+}

@@ -1,0 +1,37 @@
+use super::{PROXY_NAME, RECORDING, create_project, run_subcommand};
+use std::time::Duration;
+
+#[test]
+fn shrunk_schedule_has_the_necessary_faults_and_is_a_regression_test() {
+    let project = create_project("regression");
+    let shrink_schedule = |job_option| {
+        let arguments =
+            ["shrink", &RECORDING.counter_bundle, "--output=tests/a b.toml", "--seeds-per-candidate=1", job_option];
+        project.run_relaysim(&arguments).assert_exit_code(0).assert_contains("Kept 2 of 14 faults");
+        project.read_file("tests/a b.toml")
+    };
+    let text = shrink_schedule("--jobs=1");
+    assert_eq!(shrink_schedule("--jobs=4"), text);
+
+    let faults = relaysim_format::parse_schedule(&text).unwrap().faults;
+    let [isolation, restart] = [&faults[0].fault, &faults[1].fault];
+    assert_eq!((isolation.host.as_str(), restart.host.as_str()), (PROXY_NAME, "server"));
+    assert!((400..=1000).contains(&isolation.duration.as_millis()), "{isolation}");
+    assert_eq!(restart.duration, Duration::from_millis(1));
+
+    project
+        .run_relaysim(&["replay", "--quiet", "tests/a b.bundle"])
+        .assert_exit_code(0)
+        .assert_contains("error[panic]");
+    let words = shlex::split(text.lines().next().unwrap().strip_prefix("# cargo relaysim ").unwrap()).unwrap();
+    let arguments: Vec<_> = words.iter().map(String::as_str).collect();
+    project.run_relaysim(&arguments).assert_exit_code(1).assert_contains("100 seeds: error[panic]");
+}
+
+#[test]
+fn input_bundle_is_never_overwritten() {
+    let bundle = &RECORDING.counter_bundle;
+    for output in [bundle, &bundle.replace(".bundle", ".toml")] {
+        run_subcommand("shrink", bundle, &["--output", output]).assert_exit_code(2).assert_contains("would overwrite");
+    }
+}

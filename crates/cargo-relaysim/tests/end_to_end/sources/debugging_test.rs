@@ -1,0 +1,109 @@
+use relaysim::{Fault, Link, Sim};
+use std::io;
+use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
+use tokio::time::{sleep, timeout};
+
+const PROXY_NAME: &str = "<img src=x>proxy";
+
+/// The client fails only if the server restarts and at least five consecutive requests time out.
+#[relaysim::test]
+fn counter_survives_restart(sim: &mut Sim) {
+    let ms = Duration::from_millis;
+    sim.set_link("*", "*", Link::new().latency(ms(10)..=ms(10)));
+    sim.add_host("server", run_server);
+    sim.add_host(PROXY_NAME, run_proxy);
+    sim.add_host("unrelated", run_unrelated_host);
+    sim.add_client("client", run_client());
+    for index in 0..12 {
+        sim.schedule_fault(ms(1000 + 2500 * index), Fault::restart("unrelated", ms(300)));
+    }
+    sim.schedule_fault(ms(20_000), Fault::isolate(PROXY_NAME, ms(4000)));
+    sim.schedule_fault(ms(20_500), Fault::restart("server", ms(100)));
+}
+
+async fn run_server() -> io::Result<()> {
+    let socket = UdpSocket::bind("0.0.0.0:7000").await?;
+    for counter in 1_u32.. {
+        let (_, peer) = socket.recv_from(&mut [0; 16]).await?;
+        println!("counter <b>{counter}</b>");
+        socket.send_to(&counter.to_be_bytes(), peer).await?;
+    }
+    Ok(())
+}
+
+async fn run_proxy() -> io::Result<()> {
+    let socket = UdpSocket::bind("0.0.0.0:7001").await?;
+    let (mut buffer, mut client) = ([0; 16], None);
+    loop {
+        let (length, peer) = socket.recv_from(&mut buffer).await?;
+        if peer.port() == 7000 {
+            socket.send_to(&buffer[..length], client.unwrap_or(peer)).await?;
+        } else {
+            client = Some(peer);
+            socket.send_to(&buffer[..length], "server:7000").await?;
+        }
+    }
+}
+
+async fn run_unrelated_host() -> io::Result<()> {
+    let socket = UdpSocket::bind("0.0.0.0:7002").await?;
+    loop {
+        println!("unrelated line");
+        socket.send_to(b"unrelated", "server:7003").await?;
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
+async fn run_client() -> io::Result<()> {
+    let socket = UdpSocket::bind("0.0.0.0:7004").await?;
+    let (mut last_counter, mut timeout_count) = (0, 0);
+    for index in 0..300 {
+        println!("request {index}");
+        socket.send_to(b"request", (PROXY_NAME, 7001)).await?;
+        let mut reply = [0; 4];
+        if timeout(Duration::from_millis(100), socket.recv(&mut reply)).await.is_ok() {
+            let counter = u32::from_be_bytes(reply);
+            check_counter(counter, last_counter, timeout_count);
+            (last_counter, timeout_count) = (counter, 0);
+            sleep(Duration::from_millis(60)).await;
+        } else {
+            timeout_count += 1;
+        }
+    }
+    Ok(())
+}
+
+#[inline(never)]
+#[unsafe(no_mangle)]
+fn check_counter(counter: u32, last_counter: u32, timeout_count: u32) {
+    assert!(counter > last_counter || timeout_count < 5, "</pre><script>counter</script> {counter} after {last_counter}");
+}
+
+/// Echoes 100,000 bytes over a lossy link, sends to closed ports over both IP versions, and fails.
+#[relaysim::test]
+fn mixed_traffic(sim: &mut Sim) {
+    let ms = Duration::from_millis;
+    sim.set_timeout(Duration::from_secs(3600));
+    sim.set_link("*", "*", Link::new().latency(ms(10)..=ms(10)).loss(0.1).reorder(0.1, ms(30)).duplicate(0.05));
+    sim.add_host("server", || async {
+        let (mut stream, _) = TcpListener::bind("0.0.0.0:7100").await?.accept().await?;
+        let mut data = Vec::new();
+        stream.read_to_end(&mut data).await?;
+        stream.write_all(&data).await
+    });
+    sim.add_client("client", async {
+        let mut stream = TcpStream::connect("server:7100").await?;
+        for chunk in (0..25_000_u32).flat_map(u32::to_be_bytes).collect::<Vec<_>>().chunks(1000) {
+            stream.write_all(chunk).await?;
+            sleep(Duration::from_millis(5)).await;
+        }
+        stream.shutdown().await?;
+        for address in ["127.0.0.1", "::1"] {
+            UdpSocket::bind((address, 7101)).await?.send_to(b"datagram", (address, 7102)).await?;
+        }
+        stream.read_to_end(&mut Vec::new()).await?;
+        Err::<(), _>(io::Error::other("the scenario always fails"))
+    });
+}
