@@ -3,7 +3,7 @@
 //! Each start of a host's process is an incarnation. Every task, timer and socket belongs to one, and cannot be used
 //! by any other.
 
-use crate::fault::ActiveFaults;
+use crate::host_fault::ProcessState;
 use crate::net::{Interface, SocketId};
 use crate::task::BoxedFuture;
 use crate::world::{World, with_world};
@@ -28,7 +28,7 @@ pub(crate) struct Host {
     pub(crate) incarnation: IncarnationId,
     pub(crate) incarnation_count: u32,
     pub(crate) interface: Interface,
-    pub(crate) faults: ActiveFaults,
+    pub(crate) process: Box<ProcessState>,
 }
 
 /// An index into `World::incarnations`. It is never reused.
@@ -50,6 +50,8 @@ pub(crate) struct Incarnation {
     /// From 1, per host.
     pub(crate) number: u32,
     pub(crate) is_alive: bool,
+    /// The process is paused or its host is suspended, so none of its tasks may be polled.
+    pub(crate) is_paused: bool,
     pub(crate) entropy: Rng,
     /// The lowest and highest slot index that its tasks have had.
     pub(crate) slot_bounds: (u32, u32),
@@ -58,7 +60,15 @@ pub(crate) struct Incarnation {
 
 impl Incarnation {
     pub(crate) fn new(host: HostId, number: u32, entropy: Rng) -> Self {
-        Self { host, number, is_alive: true, entropy, slot_bounds: (u32::MAX, 0), udp_sockets: BTreeSet::new() }
+        Self {
+            host,
+            number,
+            is_alive: true,
+            is_paused: false,
+            entropy,
+            slot_bounds: (u32::MAX, 0),
+            udp_sockets: BTreeSet::new(),
+        }
     }
 }
 
@@ -103,7 +113,8 @@ impl World {
         self.running_client_count += usize::from(host.is_client);
         let (number, location, create_main) = (host.incarnation_count, host.location, host.create_main.clone());
         let entropy = Rng::from_name(self.seed, &format!("entropy/{}/{number}", host.name));
-        self.incarnations.push(Incarnation::new(host_id, number, entropy));
+        self.incarnations
+            .push(Incarnation { is_paused: host.process.is_paused(), ..Incarnation::new(host_id, number, entropy) });
         self.record_lifecycle_event(host_id, EventKind::ProcessStart { incarnation: number }, &[]);
         let main = async move {
             match create_main().await {
@@ -126,6 +137,7 @@ impl World {
         let sockets = std::mem::take(&mut incarnation.udp_sockets);
         let event = EventKind::ProcessExit { incarnation: incarnation.number };
         self.record_lifecycle_event(host, event, &[]);
+        self.reset_process_state(host);
         sockets.into_iter().for_each(|socket| self.close_udp_socket(socket));
         self.close_tcp_sockets(host);
         self.list_tasks(self.current).into_iter().filter_map(|task| self.remove_task(task)).collect()

@@ -17,12 +17,14 @@
 mod event;
 mod fault;
 mod host;
+mod host_fault;
 pub mod net;
 mod outcome;
 mod prefetch;
 pub mod process;
 mod rng;
 mod run;
+pub mod signal;
 mod sim;
 pub mod task;
 pub mod time;

@@ -28,7 +28,7 @@ pub fn fill_entropy(buffer: &mut [u8]) -> bool {
 
 /// Reads the current host's clocks, if the test called [`Sim::virtualize_std_clocks`](crate::Sim).
 pub fn read_std_clocks() -> Option<ClockReading> {
-    try_with_world(|world| world.has_virtual_std_clocks.then(|| world.clock.read_clocks())).flatten()
+    try_with_world(|world| world.has_virtual_std_clocks.then(|| world.read_clocks())).flatten()
 }
 
 /// Returns the current context, or `None` outside a run.

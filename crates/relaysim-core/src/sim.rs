@@ -1,6 +1,6 @@
 //! The set-up interface of a test.
 
-use crate::fault::{ActiveFaults, FaultInjector};
+use crate::fault::FaultInjector;
 use crate::host::{Host, IncarnationId, MainFactory};
 use crate::outcome::{end_run, reject_usage};
 use crate::task::BoxedFuture;
@@ -191,7 +191,7 @@ fn define_host(name: String, is_client: bool, create_main: MainFactory) {
     with_world(|world| {
         world.record_event(host, EventKind::HostDefined {}, name.as_bytes());
         let interface = world.create_interface(host, &name);
-        let (incarnation, faults) = (IncarnationId::NONE, ActiveFaults::default());
+        let incarnation = IncarnationId::NONE;
         world.hosts.push(Host {
             name,
             is_client,
@@ -199,8 +199,8 @@ fn define_host(name: String, is_client: bool, create_main: MainFactory) {
             location,
             incarnation,
             incarnation_count: 0,
+            process: Box::default(),
             interface,
-            faults,
         });
     });
 }

@@ -9,7 +9,7 @@ use crate::fault::FaultInjector;
 use crate::host::{Host, Incarnation, IncarnationId};
 use crate::net::Network;
 use crate::task::Executor;
-use crate::time::{Clock, ForeignTimer};
+use crate::time::{Clock, ForeignTimer, HostClock};
 use crate::trace::Trace;
 use crate::{Hooks, Rng};
 use relaysim_format::{EventKind, HostId, RunCounters, RunSummary, TraceEvent};
@@ -20,6 +20,8 @@ pub(crate) struct World {
     pub(crate) seed: u64,
     pub(crate) hooks: Hooks,
     pub(crate) clock: Clock,
+    /// Indexed by host. Empty until the first clock fault.
+    pub(crate) host_clocks: Vec<HostClock>,
     pub(crate) events: EventQueue,
     pub(crate) executor: Executor,
     pub(crate) foreign_timers: Slab<ForeignTimer>,
@@ -43,6 +45,7 @@ impl World {
             seed,
             hooks,
             clock: Clock::default(),
+            host_clocks: Vec::new(),
             events: EventQueue::new(),
             executor: Executor::new(Rng::from_name(seed, "scheduler")),
             foreign_timers: Slab::new(),

@@ -150,6 +150,33 @@ define_event_kinds! {
         /// The incarnation that ended.
         incarnation: u32 = 32,
     }
+    /// A signal was sent to the host's process.
+    Signal = 59 {
+        /// The signal's number on Linux.
+        signal_number: u16 = 16,
+    }
+    /// The host's process was paused. None of its tasks is polled until `ProcessResume`.
+    ProcessPause = 51 {}
+    /// The last pause of the host's process ended.
+    ProcessResume = 52 {}
+    /// The host was suspended. None of its tasks is polled until `HostResume`.
+    HostSuspend = 53 {}
+    /// The last suspension of the host ended.
+    HostResume = 54 {}
+    /// The host lost power.
+    PowerOff = 55 {}
+    /// The host booted.
+    PowerOn = 56 {}
+    /// The host's wall clock was set.
+    ClockSet = 57 {
+        /// The new reading minus the old one.
+        step_ns: i64 = 64,
+    }
+    /// The rate of the host's clocks changed.
+    ClockDrift = 58 {
+        /// The sum of the active drifts, in parts per million.
+        ppm: i64 = 64,
+    }
     /// A task was spawned.
     Spawn = 6 {
         /// Where it was spawned.

@@ -1,5 +1,6 @@
 //! Faults and their schedule.
 
+use crate::{ClockDirection, Signal};
 use humantime::format_duration;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -24,6 +25,36 @@ pub struct Fault {
 pub enum FaultKind {
     /// See [`Fault::restart`].
     Restart,
+    /// See [`Fault::stop`].
+    Stop {
+        /// The signal that asks the process to exit.
+        #[serde(default)]
+        signal: Signal,
+    },
+    /// See [`Fault::signal`].
+    Signal {
+        /// The signal to deliver.
+        signal: Signal,
+    },
+    /// See [`Fault::power_loss`].
+    PowerLoss,
+    /// See [`Fault::pause`].
+    Pause,
+    /// See [`Fault::suspend`].
+    Suspend,
+    /// See [`Fault::clock_forward`] and [`Fault::clock_backward`].
+    ClockSet {
+        /// The size of the step.
+        #[serde(with = "humantime_serde")]
+        offset: Duration,
+        /// The sign of the first step.
+        direction: ClockDirection,
+    },
+    /// See [`Fault::clock_drift`].
+    ClockDrift {
+        /// The change of rate in parts per million, from -500,000 to 500,000.
+        ppm: i32,
+    },
     /// See [`Fault::loss`].
     Loss {
         /// The probability, from 0 to 1, that a packet is dropped.
@@ -87,6 +118,19 @@ impl fmt::Display for Fault {
         let (host, duration) = (&self.host, format_duration(self.duration));
         match self.kind {
             FaultKind::Restart => write!(formatter, "restart {host} (down {duration})"),
+            FaultKind::Stop { signal } => write!(formatter, "stop {host} with {signal} (restart after {duration})"),
+            FaultKind::Signal { signal } => write!(formatter, "signal {signal} to {host}"),
+            FaultKind::PowerLoss => write!(formatter, "power loss on {host} (down {duration})"),
+            FaultKind::Pause => write!(formatter, "pause {host} for {duration}"),
+            FaultKind::Suspend => write!(formatter, "suspend {host} for {duration}"),
+            FaultKind::ClockSet { offset, direction } => {
+                write!(
+                    formatter,
+                    "clock set {direction} {} on {host} for {duration}",
+                    format_duration(offset.to_owned())
+                )
+            }
+            FaultKind::ClockDrift { ppm } => write!(formatter, "clock drift {ppm:+} ppm on {host} for {duration}"),
             FaultKind::Loss { probability } => {
                 write!(formatter, "loss {}% on {host} for {duration}", (probability * 100.0) as f32)
             }

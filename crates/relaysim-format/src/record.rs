@@ -75,6 +75,7 @@ macro_rules! implement_bit_field {
 
 implement_bit_field! {
     u64: |value| value, |bits| Some(bits);
+    i64: |value| value as u64, |bits| Some(bits as i64);
     u32: |value| value.into(), |bits| Some(bits as u32);
     u16: |value| value.into(), |bits| Some(bits as u16);
     HostId: |value| value.0.into(), |bits| Some(HostId(bits as u32));

@@ -97,13 +97,13 @@ fn parse_fault(table: &FaultTable) -> Result<ScheduledFault, OffsetError> {
 /// Checks a value while its position is known; serde loses positions in flattened fields.
 fn normalize_value(key: &str, value: &Value) -> Result<Value, String> {
     match (key, value) {
-        ("kind", Value::String(kind)) => Ok(kind.to_lowercase().into()),
-        ("at" | "duration" | "delay", Value::String(text)) => {
+        ("kind" | "signal" | "direction", Value::String(kind)) => Ok(kind.to_lowercase().into()),
+        ("at" | "duration" | "delay" | "offset", Value::String(text)) => {
             let text = text.to_lowercase();
             humantime::parse_duration(&text).map_err(|error| error.to_string())?;
             Ok(text.into())
         }
-        ("at" | "duration" | "delay", _) => {
+        ("at" | "duration" | "delay" | "offset", _) => {
             Err("expected a string with a unit, such as \"1.5s\" or \"1500 ms\"".into())
         }
         ("probability", Value::Float(0.0..=1.0) | Value::Integer(0..=1)) => Ok(value.clone()),

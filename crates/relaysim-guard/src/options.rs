@@ -40,6 +40,8 @@ pub struct Hooks {
 pub struct ClockReading {
     /// The value of `CLOCK_MONOTONIC`.
     pub monotonic_ns: u64,
+    /// The value of `CLOCK_BOOTTIME`.
+    pub boot_ns: u64,
     /// The value of `CLOCK_REALTIME`, since the Unix epoch.
     pub wall_ns: u64,
 }

@@ -1,4 +1,4 @@
-//! Signals. No fault sends one, so a listener waits for as long as its process lives.
+//! Signals, which the `stop` and `signal` faults send.
 
 use std::io;
 
@@ -11,15 +11,26 @@ pub async fn ctrl_c() -> io::Result<()> {
 /// Listeners for any Unix signal.
 pub mod unix {
     pub use real::signal::unix::SignalKind;
+    use relaysim_core::signal::SignalListener;
+    use std::io;
     use std::task::{Context, Poll};
+
+    const MAX_SIGNAL_NUMBER: i32 = 64;
+    /// tokio installs no handler for these.
+    const FORBIDDEN_SIGNALS: [i32; 5] = [libc::SIGKILL, libc::SIGSTOP, libc::SIGILL, libc::SIGFPE, libc::SIGSEGV];
 
     /// A listener for one kind of signal.
     #[derive(Debug)]
-    pub struct Signal(());
+    pub struct Signal(SignalListener);
 
-    /// Creates a listener.
-    pub fn signal(_kind: SignalKind) -> std::io::Result<Signal> {
-        Ok(Signal(()))
+    /// Creates a listener. From then on, that signal no longer ends the process.
+    #[track_caller]
+    pub fn signal(kind: SignalKind) -> io::Result<Signal> {
+        let signal_number = kind.as_raw_value();
+        if !(1..=MAX_SIGNAL_NUMBER).contains(&signal_number) || FORBIDDEN_SIGNALS.contains(&signal_number) {
+            return Err(io::Error::other(format!("signal {signal_number} cannot have a listener")));
+        }
+        Ok(Signal(SignalListener::new(signal_number)))
     }
 
     impl Signal {
@@ -29,8 +40,8 @@ pub mod unix {
         }
 
         /// The polling form of [`Self::recv`].
-        pub fn poll_recv(&mut self, _cx: &mut Context<'_>) -> Poll<Option<()>> {
-            Poll::Pending
+        pub fn poll_recv(&mut self, cx: &mut Context<'_>) -> Poll<Option<()>> {
+            self.0.poll_receive(cx).map(Some)
         }
     }
 }

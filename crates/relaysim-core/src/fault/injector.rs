@@ -1,17 +1,11 @@
 //! Starts and ends the faults of a schedule. Faults on one host may overlap in any way.
 
-use crate::host::kill_process;
+use crate::host_fault::apply_host_fault;
 use crate::time::to_nanoseconds;
 use crate::world::{World, with_world};
 use relaysim_format::{EventKind, Fault, FaultKind, FaultSchedule, HostId};
 use std::cmp::Reverse;
 use std::rc::Rc;
-
-/// The faults that are in effect on a host.
-#[derive(Default)]
-pub(crate) struct ActiveFaults {
-    restart_count: u32,
-}
 
 struct ResolvedFault {
     index: u32,
@@ -70,9 +64,7 @@ pub(crate) fn apply_due_faults(tick: u64) {
     while let Some(transition) = with_world(|world| world.faults.pending_transitions.pop_if(|next| next.tick <= tick)) {
         for &host in &transition.fault.hosts {
             with_world(|world| world.apply_transition(&transition, host));
-            if !transition.is_end && transition.fault.kind == FaultKind::Restart {
-                kill_process(host);
-            }
+            apply_host_fault(&transition.fault.kind, host, transition.is_end);
         }
     }
 }
@@ -81,17 +73,8 @@ impl World {
     /// Returns the hosts that `fault` affects, or why it is invalid.
     pub(crate) fn resolve_fault(&self, fault: &Fault) -> Result<Vec<HostId>, String> {
         let hosts = self.match_hosts(&fault.host)?;
-        match fault.kind {
-            FaultKind::Restart => {
-                if let Some(client) = hosts.iter().map(|&host| self.host(host)).find(|host| host.is_client) {
-                    return Err(format!(
-                        "{} is a client, which cannot restart; add it with Sim::add_host",
-                        client.name
-                    ));
-                }
-            }
-            _ => self.check_network_fault(&fault.kind, &hosts)?,
-        }
+        self.check_host_fault(&fault.kind, &hosts)?;
+        self.check_network_fault(&fault.kind, &hosts)?;
         Ok(hosts)
     }
 
@@ -99,16 +82,6 @@ impl World {
         let fault_index = fault.index;
         let event = if is_end { EventKind::FaultEnd { fault_index } } else { EventKind::FaultStart { fault_index } };
         self.record_lifecycle_event(host, event, fault.description.as_bytes());
-        let update_count = |count: &mut u32| *count = if is_end { *count - 1 } else { *count + 1 };
-        let active = &mut self.host_mut(host).faults;
-        match fault.kind {
-            FaultKind::Restart => {
-                update_count(&mut active.restart_count);
-                if active.restart_count == 0 {
-                    self.start_process(host);
-                }
-            }
-            _ => self.apply_network_fault(fault_index, &fault.kind, host, is_end),
-        }
+        self.apply_network_fault(fault_index, &fault.kind, host, is_end);
     }
 }

@@ -3,5 +3,5 @@
 mod injector;
 mod profile;
 
-pub(crate) use injector::{ActiveFaults, FaultInjector, apply_due_faults};
+pub(crate) use injector::{FaultInjector, apply_due_faults};
 pub use profile::FaultProfile;

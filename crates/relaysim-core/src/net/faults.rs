@@ -135,7 +135,6 @@ impl World {
     }
 
     /// Starts or ends one power loss or suspension, during which `host` neither sends nor receives.
-    #[allow(dead_code)]
     pub(crate) fn set_interface_down(&mut self, host: HostId, is_down: bool) {
         self.update_extensions(host, |extensions| {
             extensions.down_count = if is_down { extensions.down_count + 1 } else { extensions.down_count - 1 };

@@ -136,7 +136,7 @@ impl Executor {
         Poll::Ready(())
     }
 
-    pub(super) fn abort_task(&mut self, task: TaskId) {
+    pub(crate) fn abort_task(&mut self, task: TaskId) {
         if task.index() < self.slots.len() {
             self.prefetcher.push_slot(&self.slots, task.index());
             self.enqueue_task(task, PendingWake::Abort);
@@ -180,14 +180,20 @@ impl World {
             return Step::Call(call);
         }
         let Runnable { task, cause_index, wake } = loop {
+            let executor = &mut self.executor;
             if executor.run_queue.is_empty() {
                 executor.current_task = None;
                 return Step::Idle;
             }
             if let Some(runnable) = executor.choose_runnable() {
-                break runnable;
+                let owner = executor.slots[runnable.task.index()].owner;
+                if !self.incarnation(owner).is_paused {
+                    break runnable;
+                }
+                self.park_task(owner, runnable.task, runnable.wake == PendingWake::Abort);
             }
         };
+        let executor = &mut self.executor;
         executor.current_task = Some(task);
         executor.budget = POLL_BUDGET;
         executor.instant_poll_count += 1;

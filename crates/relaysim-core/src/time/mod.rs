@@ -1,9 +1,11 @@
 //! Virtual time and timers.
 
 mod clock;
+mod host_clock;
 mod timer;
 
 pub(crate) use clock::{Clock, to_nanoseconds};
-pub use clock::{ClockReading, get_monotonic_ns};
+pub use host_clock::{ClockReading, get_monotonic_ns};
+pub(crate) use host_clock::{HostClock, MAX_DRIFT_PPM};
 pub use timer::Timer;
 pub(crate) use timer::{ForeignTimer, TimerTarget};

@@ -1,7 +1,10 @@
 //! One-shot timers on a host's monotonic clock.
 //!
-//! Invariant: a timer has a pending event exactly when it has a registration and its deadline is finite and has not
-//! elapsed. Expiry therefore never needs to write to the timer.
+//! Invariant: a timer has a pending event exactly when its `event_tick` is in the future. Expiry therefore never needs
+//! to write to the timer.
+//!
+//! A change of the clock's rate leaves events at the wrong tick. The timer's next poll moves its event. An early event
+//! causes that poll itself; for late events, `wake_timer_waiters` does.
 
 use crate::event::Event;
 use crate::host::{IncarnationId, with_owner};
@@ -9,6 +12,7 @@ use crate::task::get_waker_task;
 use crate::wheel::EntryHandle;
 use crate::world::{World, try_with_world};
 use relaysim_format::{EventKind, HostId, TaskId};
+use std::num::NonZeroU64;
 use std::task::{Context, Poll, Waker};
 
 /// What an expiry wakes.
@@ -17,6 +21,31 @@ pub(crate) enum TimerTarget {
     Task(TaskId),
     /// An index into `World::foreign_timers`. The timer owns the entry.
     Foreign(u32),
+}
+
+/// A `TimerTarget` in one word. A task identifier has 60 bits.
+#[derive(Clone, Copy, Debug)]
+struct PackedTarget(NonZeroU64);
+
+impl PackedTarget {
+    const TASK_TAG: NonZeroU64 = NonZeroU64::new(1 << 63).unwrap();
+    const FOREIGN_TAG: NonZeroU64 = NonZeroU64::new(1 << 62).unwrap();
+
+    #[inline]
+    fn new(target: TimerTarget) -> Self {
+        match target {
+            TimerTarget::Task(task) => Self(Self::TASK_TAG | task.0),
+            TimerTarget::Foreign(index) => Self(Self::FOREIGN_TAG | u64::from(index)),
+        }
+    }
+
+    #[inline]
+    fn to_target(self) -> TimerTarget {
+        match self.0.get().checked_sub(Self::TASK_TAG.get()) {
+            Some(task) => TimerTarget::Task(TaskId(task)),
+            None => TimerTarget::Foreign(self.0.get() as u32),
+        }
+    }
 }
 
 /// The waker of a timer that is polled by a combinator such as `FuturesUnordered`.
@@ -30,7 +59,9 @@ pub(crate) struct ForeignTimer {
 #[derive(Debug)]
 pub struct Timer {
     deadline_ns: u64,
-    target: Option<TimerTarget>,
+    target: Option<PackedTarget>,
+    /// The tick of `event`, or 0 if none was scheduled or it was cancelled.
+    event_tick: u64,
     event: EntryHandle,
     /// The incarnation that first polled or reset the timer.
     owner: IncarnationId,
@@ -40,7 +71,7 @@ impl Timer {
     /// Creates a timer for a reading of the monotonic clock. `u64::MAX` never elapses.
     #[inline]
     pub fn new(deadline_ns: u64) -> Self {
-        Self { deadline_ns, target: None, event: EntryHandle::default(), owner: IncarnationId::NONE }
+        Self { deadline_ns, target: None, event_tick: 0, event: EntryHandle::default(), owner: IncarnationId::NONE }
     }
 
     /// The deadline on the monotonic clock.
@@ -63,7 +94,7 @@ impl Timer {
             let had_elapsed = self.has_elapsed(world);
             self.cancel_event(world);
             self.deadline_ns = deadline_ns;
-            match self.target {
+            match self.target.map(PackedTarget::to_target) {
                 Some(_) if had_elapsed => self.release_target(world),
                 Some(target) if self.has_elapsed(world) => world.wake_timer_target(target),
                 Some(target) => self.schedule_event(world, target),
@@ -82,7 +113,8 @@ impl Timer {
                 return world.executor.poll_budget(waker);
             }
             let task = get_waker_task(waker);
-            match self.target {
+            match self.target.map(PackedTarget::to_target) {
+                _ if self.is_event_misplaced(world) => self.register_waker(world, waker),
                 Some(TimerTarget::Task(registered)) if task == Some(registered) => {}
                 Some(TimerTarget::Foreign(index)) if world.foreign_timers[index as usize].waker.will_wake(waker) => {}
                 _ => self.register_waker(world, waker),
@@ -93,7 +125,13 @@ impl Timer {
 
     #[inline]
     fn has_elapsed(&self, world: &World) -> bool {
-        world.clock.monotonic_ns() > self.deadline_ns
+        world.get_monotonic_ns() > self.deadline_ns
+    }
+
+    /// Whether a clock fault has changed the tick at which the deadline elapses.
+    #[inline]
+    fn is_event_misplaced(&self, world: &World) -> bool {
+        !world.host_clocks.is_empty() && self.event_tick != world.get_expiry_tick(self.deadline_ns)
     }
 
     fn register_waker(&mut self, world: &mut World, waker: &Waker) {
@@ -103,7 +141,7 @@ impl Timer {
             let timer = ForeignTimer { waker: waker.clone(), task, owner: world.current };
             TimerTarget::Foreign(world.foreign_timers.insert(timer) as u32)
         });
-        self.target = Some(target);
+        self.target = Some(PackedTarget::new(target));
         self.schedule_event(world, target);
     }
 
@@ -117,20 +155,21 @@ impl Timer {
     fn schedule_event(&mut self, world: &mut World, target: TimerTarget) {
         if self.deadline_ns != u64::MAX {
             world.counters.timer_count += 1;
-            self.event = world.events.schedule(world.clock.get_expiry_tick(self.deadline_ns), Event::Timer(target));
+            self.event_tick = world.get_expiry_tick(self.deadline_ns);
+            self.event = world.events.schedule(self.event_tick, Event::Timer(target));
         }
     }
 
     #[inline]
-    fn cancel_event(&self, world: &mut World) {
-        if self.target.is_some() && self.deadline_ns != u64::MAX && !self.has_elapsed(world) {
+    fn cancel_event(&mut self, world: &mut World) {
+        if std::mem::take(&mut self.event_tick) > world.clock.get_current_tick() {
             world.events.cancel(self.event);
         }
     }
 
     #[inline]
     fn release_target(&mut self, world: &mut World) {
-        if let Some(TimerTarget::Foreign(index)) = self.target.take() {
+        if let Some(TimerTarget::Foreign(index)) = self.target.take().map(PackedTarget::to_target) {
             world.executor.defer_drop(world.foreign_timers.remove(index as usize).waker);
         }
     }
@@ -146,6 +185,14 @@ impl Drop for Timer {
 }
 
 impl World {
+    /// Wakes everything that may wait for a timer of `owner`.
+    pub(crate) fn wake_timer_waiters(&mut self, owner: IncarnationId) {
+        self.list_tasks(owner).into_iter().for_each(|task| self.executor.wake_task(task));
+        for (_, timer) in self.foreign_timers.iter().filter(|(_, timer)| timer.owner == owner) {
+            self.executor.wake(timer.waker.clone());
+        }
+    }
+
     #[inline]
     pub(crate) fn expire_timer(&mut self, target: TimerTarget) {
         let task = match target {

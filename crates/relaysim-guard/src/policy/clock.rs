@@ -15,9 +15,10 @@ pub fn read_clock(clock: libc::clockid_t) -> Duration {
         libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE | libc::CLOCK_TAI => {
             read_clocks("std::time::SystemTime::now() or clock_gettime(CLOCK_REALTIME)").wall_ns
         }
-        libc::CLOCK_MONOTONIC | libc::CLOCK_MONOTONIC_COARSE | libc::CLOCK_MONOTONIC_RAW | libc::CLOCK_BOOTTIME => {
+        libc::CLOCK_MONOTONIC | libc::CLOCK_MONOTONIC_COARSE | libc::CLOCK_MONOTONIC_RAW => {
             read_clocks("std::time::Instant::now() or clock_gettime(CLOCK_MONOTONIC)").monotonic_ns
         }
+        libc::CLOCK_BOOTTIME => read_clocks("clock_gettime(CLOCK_BOOTTIME)").boot_ns,
         _ => Escape::HardwareClock.report(format_args!("clock_gettime() with clock ID {clock}")),
     })
 }

@@ -77,7 +77,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
 
 fn read_clocks() -> Option<guard::ClockReading> {
     let reading = process::read_std_clocks()?;
-    Some(guard::ClockReading { monotonic_ns: reading.monotonic_ns, wall_ns: reading.wall_ns })
+    Some(guard::ClockReading { monotonic_ns: reading.monotonic_ns, boot_ns: reading.boot_ns, wall_ns: reading.wall_ns })
 }
 
 fn finish_run(summary: &RunSummary) -> ! {

@@ -140,7 +140,6 @@ impl World {
     }
 
     /// Stops or restarts the TCP timers of `host`.
-    #[allow(dead_code)]
     pub(crate) fn set_tcp_suspended(&mut self, host: HostId, is_suspended: bool) {
         let now_ns = self.clock.now_ns();
         if is_suspended {

@@ -22,7 +22,8 @@ const HOOKS: Hooks = Hooks {
         HAS_HOST_ENTROPY.load(Relaxed)
     },
     read_clocks: || {
-        HAS_VIRTUAL_CLOCKS.load(Relaxed).then_some(ClockReading { monotonic_ns: 5_000_000_006, wall_ns: 7_000_000_008 })
+        let reading = ClockReading { monotonic_ns: 5_000_000_006, boot_ns: 6_000_000_007, wall_ns: 7_000_000_008 };
+        HAS_VIRTUAL_CLOCKS.load(Relaxed).then_some(reading)
     },
     with_host_name: |callback| callback("edge-3"),
     on_output: |_, bytes| relaysim_guard::write_stdout(&std::hint::black_box(bytes.to_vec())),

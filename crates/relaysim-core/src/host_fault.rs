@@ -1,0 +1,155 @@
+//! Faults of a host's process and clocks. They may overlap in any way, so each effect is counted or summed.
+
+use crate::host::{IncarnationId, kill_process};
+use crate::signal::SignalHandlers;
+use crate::time::{MAX_DRIFT_PPM, to_nanoseconds};
+use crate::world::{World, with_world};
+use relaysim_format::{ClockDirection, EventKind, FaultKind, HostId, TaskId};
+use std::collections::BTreeMap;
+
+/// The state that process faults keep per host.
+#[derive(Default)]
+pub(crate) struct ProcessState {
+    /// Active faults that end the process. The next incarnation starts when the last of them ends.
+    outage_count: u32,
+    power_loss_count: u32,
+    pause_count: u32,
+    suspend_count: u32,
+    /// Tasks that were woken while the process was paused or the host was suspended, and whether each was aborted.
+    parked_tasks: BTreeMap<TaskId, bool>,
+    /// A signal without a handler has arrived. As on Linux, it ends a paused process only when that continues.
+    has_fatal_signal: bool,
+    pub(crate) signal_handlers: SignalHandlers,
+}
+
+impl ProcessState {
+    pub(crate) fn is_paused(&self) -> bool {
+        self.pause_count > 0 || self.suspend_count > 0
+    }
+}
+
+/// Counts the start or end of a fault. Returns whether it is the first to start or the last to end.
+fn update_count(count: &mut u32, is_end: bool) -> bool {
+    *count = if is_end { *count - 1 } else { *count + 1 };
+    *count == u32::from(!is_end)
+}
+
+/// Starts or ends a fault on `host`. Network faults are ignored.
+pub(crate) fn apply_host_fault(kind: &FaultKind, host: HostId, is_end: bool) {
+    if with_world(|world| world.update_host(kind, host, is_end)) {
+        kill_process(host);
+    }
+    with_world(|world| {
+        if kind.ends_process() && update_count(&mut world.host_mut(host).process.outage_count, is_end) && is_end {
+            world.start_process(host);
+        }
+    });
+}
+
+impl World {
+    /// Returns why a process or clock fault cannot be applied to `hosts`.
+    pub(crate) fn check_host_fault(&self, kind: &FaultKind, hosts: &[HostId]) -> Result<(), String> {
+        if kind.ends_process()
+            && let Some(client) = hosts.iter().map(|&host| self.host(host)).find(|host| host.is_client)
+        {
+            return Err(format!("{} is a client, which cannot restart; add it with Sim::add_host", client.name));
+        }
+        match *kind {
+            FaultKind::ClockDrift { ppm } if i64::from(ppm).abs() > MAX_DRIFT_PPM => {
+                Err(format!("ppm {ppm} is not between -{MAX_DRIFT_PPM} and {MAX_DRIFT_PPM}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether the process must now be killed.
+    fn update_host(&mut self, kind: &FaultKind, host: HostId, is_end: bool) -> bool {
+        let process = &mut self.host_mut(host).process;
+        match *kind {
+            FaultKind::Restart => return !is_end,
+            FaultKind::PowerLoss => {
+                if update_count(&mut process.power_loss_count, is_end) {
+                    if is_end { self.power_on(host) } else { self.power_off(host) }
+                }
+                return !is_end;
+            }
+            FaultKind::Stop { .. } if is_end => return true,
+            FaultKind::Stop { signal } => {
+                let is_fatal = self.host(host).incarnation != IncarnationId::NONE && !self.deliver_signal(host, signal);
+                self.host_mut(host).process.has_fatal_signal |= is_fatal;
+            }
+            FaultKind::Signal { signal } if !is_end => _ = self.deliver_signal(host, signal),
+            FaultKind::Pause if update_count(&mut process.pause_count, is_end) => {
+                let event = if is_end { EventKind::ProcessResume {} } else { EventKind::ProcessPause {} };
+                self.record_lifecycle_event(host, event, &[]);
+                self.update_pause(host);
+            }
+            FaultKind::Suspend if update_count(&mut process.suspend_count, is_end) => {
+                let event = if is_end { EventKind::HostResume {} } else { EventKind::HostSuspend {} };
+                self.record_lifecycle_event(host, event, &[]);
+                self.adjust_clock(host).is_suspended = !is_end;
+                self.set_interface_down(host, !is_end);
+                self.set_tcp_suspended(host, !is_end);
+                self.update_pause(host);
+            }
+            FaultKind::ClockSet { offset, direction } => {
+                let sign = if (direction == ClockDirection::Backward) == is_end { 1 } else { -1 };
+                let step_ns = sign * to_nanoseconds(offset) as i64;
+                self.record_lifecycle_event(host, EventKind::ClockSet { step_ns }, &[]);
+                self.adjust_clock(host).wall_offset_ns += i128::from(step_ns);
+            }
+            FaultKind::ClockDrift { ppm } => self.change_clock_rate(host, (if is_end { -ppm } else { ppm }).into()),
+            _ => {}
+        }
+        let process = &self.host(host).process;
+        process.has_fatal_signal && !process.is_paused()
+    }
+
+    /// Discards the kernel's state. The process is killed afterwards.
+    fn power_off(&mut self, host: HostId) {
+        self.record_lifecycle_event(host, EventKind::PowerOff {}, &[]);
+        self.set_interface_down(host, true);
+        self.discard_tcp_sockets(host);
+    }
+
+    fn power_on(&mut self, host: HostId) {
+        self.record_lifecycle_event(host, EventKind::PowerOn {}, &[]);
+        self.set_interface_down(host, false);
+    }
+
+    fn change_clock_rate(&mut self, host: HostId, change_ppm: i64) {
+        let clock = self.adjust_clock(host);
+        clock.drift_ppm += change_ppm;
+        let event = EventKind::ClockDrift { ppm: clock.drift_ppm };
+        self.record_lifecycle_event(host, event, &[]);
+        if change_ppm > 0 {
+            self.wake_timer_waiters(self.host(host).incarnation);
+        }
+    }
+
+    fn update_pause(&mut self, host: HostId) {
+        let host = &mut self.hosts[host.0 as usize];
+        if host.incarnation != IncarnationId::NONE {
+            self.incarnations[host.incarnation.index()].is_paused = host.process.is_paused();
+        }
+        if !host.process.is_paused() {
+            for (task, is_aborted) in std::mem::take(&mut host.process.parked_tasks) {
+                if is_aborted { self.executor.abort_task(task) } else { self.executor.wake_task(task) }
+            }
+        }
+    }
+
+    /// Defers the poll of `task` until `owner` continues.
+    #[cold]
+    pub(crate) fn park_task(&mut self, owner: IncarnationId, task: TaskId, is_aborted: bool) {
+        *self.host_mut(self.incarnation(owner).host).process.parked_tasks.entry(task).or_default() |= is_aborted;
+    }
+
+    /// Discards the state that belongs to the incarnation of `host` that has ended.
+    pub(crate) fn reset_process_state(&mut self, host: HostId) {
+        self.remove_signal_handlers(host);
+        let process = &mut self.host_mut(host).process;
+        process.parked_tasks.clear();
+        process.has_fatal_signal = false;
+    }
+}

@@ -1,0 +1,93 @@
+//! Faults of a host's process and clocks.
+
+use crate::{Fault, FaultKind};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// A Unix signal. The discriminant is its number on Linux.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "UPPERCASE")]
+#[repr(u8)]
+pub enum Signal {
+    /// `SignalKind::hangup()`.
+    Sighup = 1,
+    /// `SignalKind::interrupt()` and `ctrl_c()`.
+    Sigint = 2,
+    /// `SignalKind::quit()`.
+    Sigquit = 3,
+    /// `SignalKind::user_defined1()`.
+    Sigusr1 = 10,
+    /// `SignalKind::user_defined2()`.
+    Sigusr2 = 12,
+    /// `SignalKind::terminate()`.
+    #[default]
+    Sigterm = 15,
+}
+
+/// The sign of a step of the wall clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum ClockDirection {
+    /// To a later time.
+    Forward,
+    /// To an earlier time.
+    Backward,
+}
+
+impl FaultKind {
+    /// Whether the fault ends the host's process and starts a new incarnation. A client cannot be its target.
+    pub fn ends_process(&self) -> bool {
+        matches!(self, Self::Restart | Self::Stop { .. } | Self::PowerLoss)
+    }
+}
+
+impl Fault {
+    /// Sends `SIGTERM` to the process of `host`. After `duration`, kills it if it still runs, and starts a new
+    /// incarnation. A process that has never listened for the signal dies at once.
+    pub fn stop(host: impl Into<String>, duration: Duration) -> Self {
+        Self::stop_with_signal(host, Signal::Sigterm, duration)
+    }
+
+    /// As [`Fault::stop`], with another signal. `tokio::signal::ctrl_c` waits for [`Signal::Sigint`].
+    pub fn stop_with_signal(host: impl Into<String>, signal: Signal, duration: Duration) -> Self {
+        Self { kind: FaultKind::Stop { signal }, host: host.into(), duration }
+    }
+
+    /// Delivers `signal` to the listeners in the process of `host`. Without a listener it has no effect.
+    pub fn signal(host: impl Into<String>, signal: Signal) -> Self {
+        Self { kind: FaultKind::Signal { signal }, host: host.into(), duration: Duration::ZERO }
+    }
+
+    /// Ends the process and the kernel of `host`, so that peers get no FIN, RST or ICMP error. Boots after `downtime`.
+    pub fn power_loss(host: impl Into<String>, downtime: Duration) -> Self {
+        Self { kind: FaultKind::PowerLoss, host: host.into(), duration: downtime }
+    }
+
+    /// Stops the tasks of `host`, as `SIGSTOP` does. Its clocks advance and its kernel still receives packets.
+    pub fn pause(host: impl Into<String>, duration: Duration) -> Self {
+        Self { kind: FaultKind::Pause, host: host.into(), duration }
+    }
+
+    /// Stops the tasks, the network interface and the monotonic clock of `host`. Its wall clock advances.
+    pub fn suspend(host: impl Into<String>, duration: Duration) -> Self {
+        Self { kind: FaultKind::Suspend, host: host.into(), duration }
+    }
+
+    /// Sets the wall clock of `host` forward by `offset`, and back after `duration`.
+    pub fn clock_forward(host: impl Into<String>, offset: Duration, duration: Duration) -> Self {
+        Self { kind: FaultKind::ClockSet { offset, direction: ClockDirection::Forward }, host: host.into(), duration }
+    }
+
+    /// Sets the wall clock of `host` back by `offset`, and forward after `duration`.
+    pub fn clock_backward(host: impl Into<String>, offset: Duration, duration: Duration) -> Self {
+        Self { kind: FaultKind::ClockSet { offset, direction: ClockDirection::Backward }, host: host.into(), duration }
+    }
+
+    /// Makes all clocks of `host` run faster by `ppm` parts per million, or slower if `ppm` is negative. The
+    /// accumulated offset remains after `duration`.
+    pub fn clock_drift(host: impl Into<String>, ppm: i32, duration: Duration) -> Self {
+        Self { kind: FaultKind::ClockDrift { ppm }, host: host.into(), duration }
+    }
+}
