@@ -69,3 +69,20 @@ proptest! {
         prop_assert_eq!(parse_schedule(&format_schedule(&schedule)), Ok(schedule));
     }
 }
+
+#[test]
+fn network_faults_parse_and_round_trip() {
+    let second = Duration::from_secs(1);
+    for (keys, expected_fault) in [
+        ("kind = 'partition'\npeer = 'b'", Fault::partition("a", "b", second)),
+        ("kind = 'hold'\npeer = 'b'\nOne_Way = true", Fault::hold_one_way("a", "b", second)),
+        ("kind = 'delay'\ndelay = '1000 MS'", Fault::delay("a", second, second)),
+        ("kind = 'NAT_rebind'", Fault::nat_rebind("a", second)),
+        ("kind = 'dns_failure'", Fault::dns_failure("a", second)),
+        ("kind = 'dns_delay'\ndelay = '1s'", Fault::dns_delay("a", second, second)),
+    ] {
+        let schedule = parse_schedule(&format!("[[fault]]\nat = '0s'\nhost = 'a'\nduration = '1s'\n{keys}")).unwrap();
+        assert_eq!(schedule.faults[0].fault, expected_fault);
+        assert_eq!(parse_schedule(&format_schedule(&schedule)), Ok(schedule));
+    }
+}
