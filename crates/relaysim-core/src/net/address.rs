@@ -53,7 +53,7 @@ impl AddressTable {
         self.addresses[address.0 as usize]
     }
 
-    #[inline]
+    #[inline(always)]
     fn find_entry(&self, ip: IpAddr) -> Option<InternedAddress> {
         match ip {
             IpAddr::V4(ip) => self.ipv4_entries.get(&ip.to_bits()).copied(),

@@ -10,7 +10,7 @@ use crate::outcome::reject_usage;
 use crate::world::{World, try_with_world, with_world};
 use relaysim_format::{HostId, Protocol};
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::panic::Location;
 
 const MAX_IPV4_PAYLOAD_LENGTH: usize = 65_507;
@@ -103,8 +103,25 @@ impl UdpSocket {
     }
 
     /// Sends a datagram to `destination`, or to the connected peer. It never blocks.
+    #[inline(always)]
     pub fn try_send(&self, payload: &[u8], destination: Option<SocketAddr>) -> io::Result<usize> {
-        self.send_datagram(payload, destination, None)
+        match destination {
+            Some(SocketAddr::V4(address)) => self.send_to_ipv4(payload, address.ip().to_bits(), address.port()),
+            Some(SocketAddr::V6(address)) => self.try_send_from(payload, address.into(), None),
+            None => self.send_to_peer(payload),
+        }
+    }
+
+    /// Takes scalars, because a `SocketAddr` argument is stored by field and loaded whole, which defeats store
+    /// forwarding (journal/network-fast-path.md).
+    #[inline(never)]
+    fn send_to_ipv4(&self, payload: &[u8], ip_bits: u32, port: u16) -> io::Result<usize> {
+        self.send_datagram(payload, Some((Ipv4Addr::from_bits(ip_bits), port).into()), None)
+    }
+
+    #[inline(never)]
+    fn send_to_peer(&self, payload: &[u8]) -> io::Result<usize> {
+        self.send_datagram(payload, None, None)
     }
 
     /// Sends a datagram to `destination`. `source_ip` overrides the source address, as `IP_PKTINFO` does.

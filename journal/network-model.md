@@ -1,0 +1,53 @@
+# The network model
+
+The criterion for each choice: a failure must be possible in production, and production's failures must be possible.
+Alternatives without numbers were rejected by reasoning, not built.
+
+## Burst loss
+
+| Option | Result |
+| --- | --- |
+| A Gilbert-Elliott chain that steps once per packet | A burst ends only if traffic flows. A burst of 10 packets lasts 0.2 s for 50 packets/s of media, and 205 s for a sender that backs off from 200 ms. That would be a phantom timeout |
+| A chain in continuous time, advanced per pair | State per pair, work in proportion to the elapsed time, and `ln` from the platform's libm |
+| The same chain, as a Poisson process that redraws the state (chosen) | No state and no transcendental function. Bursts are a function of the seed, the pair and the time, so removing a fault does not move them |
+
+A unit test checks that both mean durations are within 5% and that their tails are exponential.
+
+## Jitter and bandwidth
+
+Jitter keeps the order of packets. Independent delays would reorder any two packets that are closer than the jitter,
+which queueing does not do, and `reorder` exists for that. The bandwidth queue keeps its idle time in nanoseconds times
+bits per second. With whole nanoseconds, 100-byte packets at 7 Gbit/s (114.29 ns each) would be 0.6% slow.
+
+## Holds
+
+Held packets are delivered inside the fault's end, not scheduled for the next tick, where they would queue behind newer
+packets. A property test compares up to six overlapping holds or partitions with a reference model.
+
+## Filters
+
+Calling a filter inside the send would run the test's code while the world is borrowed, so `Instant::now()` in a filter
+would panic. Packets wait in a queue until every task is idle instead, which costs one branch per tick without filters.
+
+## Delivery across a restart
+
+It is off by default, because no failure may depend on a leftover of a dead incarnation. The deliveries are listed from
+their own ring of 16. As lifecycle events, a restart under load could have evicted the fault events from that ring of 4,096.
+
+## What Linux 7.3 and tokio 1.55 decided
+
+- An ICMP error raises `EPOLLERR` only. The simulator treated it as read readiness, so `readable()`, `poll_recv` and
+  `try_recv` reported `ECONNREFUSED` where tokio waits. Sockets now keep tokio's cached readiness bit.
+- Wrong guess: on an IPv6-only socket, `connect` to a plain IPv4 address gives `EAFNOSUPPORT`, although `sendto` gives
+  `ENETUNREACH`.
+- Wrong guess: the first ICMP limiter had 1 s per peer for IPv6, and 1,000/s with a burst of 50 per host. The kernel's
+  settings read 100 ms, and 10,000/s with a burst of 10,000. The limit per host was removed. Loopback is exempt from
+  these limits, and an attempt to set up a veth pair failed, so the burst of 6 per peer has not been measured.
+- The default receive buffer, filled over loopback:
+
+  | Payload bytes | 0 | 64 | 200 | 640 | 700 | 1,200 | 1,600 | 4,000 | 60,000 |
+  | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+  | Datagrams in Linux | 256 | 256 | 166 | 166 | 92 | 92 | 92 | 25 | 3 |
+  | With length + 768 bytes each | 278 | 256 | 221 | 152 | 146 | 109 | 90 | 45 | 4 |
+
+  Linux's steps are its allocator's size classes, and depend on the driver. The linear charge was kept.
