@@ -116,12 +116,14 @@ impl UdpSocket {
     /// forwarding (journal/network-fast-path.md).
     #[inline(never)]
     fn send_to_ipv4(&self, payload: &[u8], ip_bits: u32, port: u16) -> io::Result<usize> {
-        self.send_datagram(payload, Some((Ipv4Addr::from_bits(ip_bits), port).into()), None)
+        Ok(self.with_open_socket(|world| {
+            world.send_datagram(self.id, payload, Some((Ipv4Addr::from_bits(ip_bits), port).into()), None)
+        })??)
     }
 
     #[inline(never)]
     fn send_to_peer(&self, payload: &[u8]) -> io::Result<usize> {
-        self.send_datagram(payload, None, None)
+        Ok(self.with_open_socket(|world| world.send_datagram(self.id, payload, None, None))??)
     }
 
     /// Sends a datagram to `destination`. `source_ip` overrides the source address, as `IP_PKTINFO` does.
@@ -131,46 +133,8 @@ impl UdpSocket {
         destination: SocketAddr,
         source_ip: Option<IpAddr>,
     ) -> io::Result<usize> {
-        self.send_datagram(payload, Some(destination), source_ip.filter(|ip| !ip.to_canonical().is_unspecified()))
-    }
-
-    #[inline(always)]
-    fn send_datagram(
-        &self,
-        payload: &[u8],
-        destination: Option<SocketAddr>,
-        source_ip: Option<IpAddr>,
-    ) -> io::Result<usize> {
-        self.with_open_socket(
-            #[inline(always)]
-            |world| {
-                let route = match destination {
-                    Some(destination) if destination.port() == 0 => return Err(Errno::InvalidArgument),
-                    Some(destination) => world.route_datagram(self.id, destination, source_ip)?,
-                    None => world.network.udp.socket(self.id).connection.ok_or(Errno::DestinationRequired)?,
-                };
-                let get_ip = |world: &World| world.network.addresses.get_ip(route.destination.address);
-                if payload.len() > MAX_IPV4_PAYLOAD_LENGTH
-                    && (payload.len() > MAX_IPV6_PAYLOAD_LENGTH || get_ip(world).is_ipv4())
-                {
-                    return Err(Errno::MessageTooLong);
-                }
-                let state = world.network.udp.socket_mut(self.id);
-                if let Some(error) = state.pending_error.take() {
-                    return Err(error);
-                }
-                let (mode, addressee) = (state.send_mode, world.get_addressee(route.destination_host));
-                let header =
-                    PacketHeader { mode, ..world.record_send(Protocol::Udp, route, self.owner, addressee, payload) };
-                if route.destination_host == HostId::NONE && is_group_address(get_ip(world)) {
-                    world.transmit_group_datagram(self.id, header, payload);
-                } else {
-                    world.transmit_packet(header, payload);
-                }
-                Ok(())
-            },
-        )??;
-        Ok(payload.len())
+        let source_ip = source_ip.filter(|ip| !ip.to_canonical().is_unspecified());
+        Ok(self.with_open_socket(|world| world.send_datagram(self.id, payload, Some(destination), source_ip))??)
     }
 }
 
@@ -182,6 +146,39 @@ impl Drop for UdpSocket {
 }
 
 impl World {
+    #[inline(always)]
+    fn send_datagram(
+        &mut self,
+        socket: SocketId,
+        payload: &[u8],
+        destination: Option<SocketAddr>,
+        source_ip: Option<IpAddr>,
+    ) -> Result<usize, Errno> {
+        let route = match destination {
+            Some(destination) if destination.port() == 0 => return Err(Errno::InvalidArgument),
+            Some(destination) => self.route_datagram(socket, destination, source_ip)?,
+            None => self.network.udp.socket(socket).connection.ok_or(Errno::DestinationRequired)?,
+        };
+        let get_ip = |world: &World| world.network.addresses.get_ip(route.destination.address);
+        if payload.len() > MAX_IPV4_PAYLOAD_LENGTH
+            && (payload.len() > MAX_IPV6_PAYLOAD_LENGTH || get_ip(self).is_ipv4())
+        {
+            return Err(Errno::MessageTooLong);
+        }
+        let state = self.network.udp.socket_mut(socket);
+        if let Some(error) = state.pending_error.take() {
+            return Err(error);
+        }
+        let (mode, owner, addressee) = (state.send_mode, state.owner, self.get_addressee(route.destination_host));
+        let header = PacketHeader { mode, ..self.record_send(Protocol::Udp, route, owner, addressee, payload) };
+        if route.destination_host == HostId::NONE && is_group_address(get_ip(self)) {
+            self.transmit_group_datagram(socket, header, payload);
+        } else {
+            self.transmit_packet(header, payload);
+        }
+        Ok(payload.len())
+    }
+
     #[inline(always)]
     fn route_datagram(
         &mut self,
