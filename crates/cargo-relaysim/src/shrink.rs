@@ -69,9 +69,10 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     let (original_count, elapsed) = (run.bundle.summary.schedule.faults.len(), start_time.elapsed());
     let mut lines =
         vec![format!("Kept {} of {original_count} faults, after {run_count} runs in {elapsed:.1?}", faults.len())];
-    lines.extend(
-        faults.iter().map(|fault| format!("  {} {}", format_virtual_time(fault.at.as_nanos() as u64), fault.fault)),
-    );
+    lines.extend(faults.iter().map(|fault| {
+        let trigger = fault.trigger.as_ref().map(|trigger| format!(", {trigger}")).unwrap_or_default();
+        format!("  {} {}{trigger}", format_virtual_time(fault.at.as_nanos() as u64), fault.fault)
+    }));
     if is_timed_out {
         lines.push(format!("note: --timeout {} passed; shrink the new bundle to continue", arguments.timeout));
     }

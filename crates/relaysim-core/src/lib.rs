@@ -18,6 +18,8 @@ mod event;
 mod fault;
 mod host;
 mod host_fault;
+mod invariant;
+mod marker;
 pub mod net;
 mod outcome;
 mod prefetch;
@@ -33,6 +35,7 @@ mod wheel;
 mod world;
 
 pub use fault::FaultProfile;
+pub use marker::reach_marker;
 pub use net::Link;
 pub use outcome::fail_run;
 pub use rng::Rng;

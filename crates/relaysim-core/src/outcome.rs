@@ -90,13 +90,15 @@ impl World {
             }
         }
         let prefix = if is_hang { self.trace.get_prefix_before_step() } else { self.trace.get_complete_prefix() };
+        let (schedule, unfired_fault_count) = self.summarize_faults();
         RunSummary {
             result,
             trace_hash: prefix.hash,
             end_time_ns: self.clock.now_ns(),
             counters: RunCounters { event_count: prefix.event_count, ..self.counters },
-            schedule: self.faults.schedule().clone(),
-            unfired_fault_count: self.faults.count_unfired(),
+            schedule,
+            unfired_fault_count,
+            markers: self.markers.reach_counts.clone(),
             names: TraceNames {
                 hosts: self.hosts.iter().map(|host| host.name.clone()).collect(),
                 addresses: self.network.addresses.list_addresses(),

@@ -2,8 +2,9 @@
 
 use crate::Sim;
 use crate::event::Event;
-use crate::fault::apply_due_faults;
+use crate::fault::{apply_due_faults, apply_triggered_faults};
 use crate::host::kill_process;
+use crate::invariant::{Invariant, check_invariants};
 use crate::outcome::{describe_panic, install_panic_hook, record_result};
 use crate::task::{HeapScanner, poll_runnable_tasks};
 use crate::time::to_nanoseconds;
@@ -52,8 +53,9 @@ pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
         let result = catch_unwind(AssertUnwindSafe(|| {
             let mut sim = Sim::new(parameters);
             set_up(&mut sim);
+            let mut invariants = std::mem::take(&mut sim.invariants);
             let timeout = sim.finish_set_up(schedule);
-            run_event_loop(timeout)
+            run_event_loop(timeout, &mut invariants)
         }));
         record_result(result.unwrap_or_else(|payload| describe_panic(&*payload).into()));
         let (summary, host_count) = with_world(|world| (world.summary.clone(), world.hosts.len() as u32));
@@ -62,14 +64,22 @@ pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
     })
 }
 
-fn run_event_loop(timeout: Duration) -> RunResult {
+/// Runs tasks, triggered faults and packet filters until none has work left at `tick`.
+fn run_until_idle(tick: u64) {
+    poll_runnable_tasks();
+    while apply_triggered_faults(tick) || crate::net::apply_packet_filters() {
+        poll_runnable_tasks();
+    }
+}
+
+fn run_event_loop(timeout: Duration, invariants: &mut [Invariant]) -> RunResult {
     let timeout_tick = with_world(|world| world.clock.round_up_to_tick(to_nanoseconds(timeout)));
     let mut tick = 0;
     loop {
         apply_due_faults(tick);
-        poll_runnable_tasks();
-        while crate::net::apply_packet_filters() {
-            poll_runnable_tasks();
+        run_until_idle(tick);
+        if check_invariants(invariants) {
+            run_until_idle(tick);
         }
         let result = with_world(|world| {
             let fault_tick = world.faults.get_next_tick();

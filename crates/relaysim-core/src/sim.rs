@@ -1,13 +1,14 @@
 //! The set-up interface of a test.
 
-use crate::fault::FaultInjector;
+use crate::fault::Burst;
 use crate::host::{Host, IncarnationId, MainFactory};
+use crate::invariant::Invariant;
 use crate::outcome::{end_run, reject_usage};
 use crate::task::BoxedFuture;
 use crate::time::to_nanoseconds;
-use crate::world::with_world;
+use crate::world::{World, with_world};
 use crate::{FaultProfile, Rng};
-use relaysim_format::{EventKind, Fault, FaultSchedule, HostId, RunResult, ScheduledFault};
+use relaysim_format::{EventKind, Fault, FaultSchedule, HostId, RunResult, ScheduledFault, Trigger};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Debug, Display};
@@ -23,6 +24,7 @@ pub struct Sim {
     timeout: Duration,
     faults: Vec<(&'static Location<'static>, ScheduledFault)>,
     profiles: Vec<(&'static Location<'static>, FaultProfile)>,
+    pub(crate) invariants: Vec<Invariant>,
 }
 
 impl Sim {
@@ -33,6 +35,7 @@ impl Sim {
             timeout: Duration::from_secs(600),
             faults: Vec::new(),
             profiles: Vec::new(),
+            invariants: Vec::new(),
         }
     }
 
@@ -111,7 +114,16 @@ impl Sim {
     /// Starts `fault` at virtual time `at`.
     #[track_caller]
     pub fn schedule_fault(&mut self, at: Duration, fault: Fault) {
-        self.faults.push((Location::caller(), ScheduledFault { at, fault }));
+        self.faults.push((Location::caller(), ScheduledFault { at, fault, trigger: None }));
+    }
+
+    /// Starts `fault` at `delay` after the event that `trigger` selects.
+    ///
+    /// With a `delay` of zero, it starts when the poll that caused the event returns, before any other task runs.
+    #[track_caller]
+    pub fn schedule_fault_after(&mut self, trigger: Trigger, delay: Duration, fault: Fault) {
+        let trigger = Some(Trigger { delay, ..trigger });
+        self.faults.push((Location::caller(), ScheduledFault { at: Duration::ZERO, fault, trigger }));
     }
 
     /// Adds faults that are drawn from the seed.
@@ -126,7 +138,7 @@ impl Sim {
             end_run(RunResult::UsageError(message));
         }
         crate::net::finish_network_set_up();
-        install_schedule(&self.collect_faults(), replacement_schedule);
+        self.install_faults(replacement_schedule);
         with_world(|world| (0..world.hosts.len() as u32).for_each(|host| world.start_process(HostId(host))));
         self.timeout
     }
@@ -145,35 +157,35 @@ impl Sim {
         Ok(())
     }
 
-    fn collect_faults(&self) -> FaultSchedule {
-        let mut faults = self.faults.clone();
-        for (index, (location, profile)) in self.profiles.iter().enumerate() {
-            let rng = Rng::from_name(self.seed(), &format!("faults/{index}"));
-            match with_world(|world| profile.generate_faults(world, self.timeout, rng)) {
-                Ok(generated) => faults.extend(generated.into_iter().map(|fault| (*location, fault))),
-                Err(message) => reject_usage(location, message),
+    /// Allocates only on the side heap, so a run with its own saved schedule has the same addresses.
+    fn install_faults(&self, replacement_schedule: Option<FaultSchedule>) {
+        for (location, scheduled) in &self.faults {
+            if let Err(message) = with_world(|world| world.with_side_heap(|world| world.check_fault(scheduled))) {
+                reject_usage(location, message);
             }
         }
-        for (location, scheduled) in &faults {
-            if let Err(message) = with_world(|world| world.resolve_fault(&scheduled.fault)) {
-                reject_usage(location, format!("{}: {message}", scheduled.fault));
+        let bursts = with_world(|world| world.with_side_heap(|world| self.plan_bursts(world)))
+            .unwrap_or_else(|(location, message)| reject_usage(location, message));
+        let install = |world: &mut World| match replacement_schedule {
+            Some(schedule) => world.install_faults(schedule, Vec::new()),
+            None => {
+                let mut faults: Vec<_> = self.faults.iter().map(|(_, fault)| fault.clone()).collect();
+                faults.sort_by_key(|fault| fault.at);
+                world.install_faults(FaultSchedule { faults }, bursts)
             }
+        };
+        if let Err(message) = with_world(|world| world.with_side_heap(install)) {
+            end_run(RunResult::UsageError(message));
         }
-        faults.sort_by_key(|(_, fault)| fault.at);
-        FaultSchedule { faults: faults.into_iter().map(|(_, fault)| fault).collect() }
     }
-}
 
-/// Both kinds of schedule are compiled on the side heap, so a run with its own saved schedule has the same addresses.
-fn install_schedule(set_up_schedule: &FaultSchedule, mut replacement_schedule: Option<FaultSchedule>) {
-    let with_side_heap = with_world(|world| world.hooks.with_side_heap).unwrap_or(|operation| operation());
-    let mut result = Ok(());
-    with_side_heap(&mut || {
-        let schedule = replacement_schedule.take().unwrap_or_else(|| set_up_schedule.clone());
-        result = with_world(|world| FaultInjector::new(world, schedule).map(|injector| world.faults = injector));
-    });
-    if let Err(message) = result {
-        end_run(RunResult::UsageError(message));
+    fn plan_bursts(&self, world: &World) -> Result<Vec<Burst>, (&'static Location<'static>, String)> {
+        let mut bursts = Vec::new();
+        for (index, (location, profile)) in self.profiles.iter().enumerate() {
+            let rng = Rng::from_name(world.seed, &format!("faults/{index}"));
+            bursts.extend(profile.plan_bursts(world, self.timeout, rng).map_err(|message| (*location, message))?);
+        }
+        Ok(bursts)
     }
 }
 

@@ -7,6 +7,7 @@
 use crate::event::EventQueue;
 use crate::fault::FaultInjector;
 use crate::host::{Host, Incarnation, IncarnationId};
+use crate::marker::Markers;
 use crate::net::Network;
 use crate::task::Executor;
 use crate::time::{Clock, ForeignTimer, HostClock};
@@ -32,6 +33,7 @@ pub(crate) struct World {
     pub(crate) running_client_count: usize,
     pub(crate) network: Network,
     pub(crate) faults: FaultInjector,
+    pub(crate) markers: Markers,
     pub(crate) trace: Trace,
     pub(crate) counters: RunCounters,
     pub(crate) has_virtual_std_clocks: bool,
@@ -55,11 +57,20 @@ impl World {
             running_client_count: 0,
             network: Network::new(seed),
             faults: FaultInjector::default(),
+            markers: Markers::default(),
             trace: Trace::new(hooks),
             counters: RunCounters::default(),
             has_virtual_std_clocks: false,
             summary: None,
         }
+    }
+
+    /// Calls `operation` with allocation redirected, so that the addresses of the code under test are unaffected.
+    pub(crate) fn with_side_heap<T>(&mut self, operation: impl FnOnce(&mut Self) -> T) -> T {
+        let Some(with_side_heap) = self.hooks.with_side_heap else { return operation(self) };
+        let (mut operation, mut result) = (Some(operation), None);
+        with_side_heap(&mut || result = operation.take().map(|operation| operation(self)));
+        result.expect("the hook calls its argument once")
     }
 
     /// Appends an event at the current time to the trace, and returns its index.

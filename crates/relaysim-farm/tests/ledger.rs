@@ -98,6 +98,7 @@ fn create_outcome(worker: &str) -> Outcome {
         counters: RunCounters::default(),
         fault_count: 0,
         unfired_fault_count: 0,
+        markers: Default::default(),
         wall_seconds: 0.5,
         missing_guard_layers: Vec::new(),
         worker: worker.into(),

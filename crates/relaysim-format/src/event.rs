@@ -270,6 +270,11 @@ define_event_kinds! {
         /// The peer.
         remote: Endpoint = 40,
     }
+    /// The run reached a coverage marker. The attachment is its name.
+    Marker = 30 {
+        /// XXH3-64 of the name.
+        name_hash: u64 = 64,
+    }
     /// A fault began on the host. The attachment is its text form.
     FaultStart = 12 {
         /// Index of the fault in the run's schedule.

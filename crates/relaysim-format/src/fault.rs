@@ -1,6 +1,6 @@
 //! Faults and their schedule.
 
-use crate::{ClockDirection, Signal};
+use crate::{ClockDirection, Signal, Trigger};
 use humantime::format_duration;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -20,7 +20,8 @@ pub struct Fault {
 }
 
 /// The effect of a [`Fault`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, strum::EnumDiscriminants)]
+#[strum_discriminants(name(FaultType), derive(strum::VariantArray), doc = "A [`FaultKind`] without its parameters.")]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum FaultKind {
     /// See [`Fault::restart`].
@@ -96,6 +97,11 @@ pub enum FaultKind {
     },
 }
 
+impl FaultType {
+    /// Every type.
+    pub const ALL: &[Self] = <Self as strum::VariantArray>::VARIANTS;
+}
+
 impl Fault {
     /// Kills the process of `host`, and starts a new incarnation on the same address after `downtime`.
     pub fn restart(host: impl Into<String>, downtime: Duration) -> Self {
@@ -156,12 +162,15 @@ impl fmt::Display for Fault {
 /// A fault and its start time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ScheduledFault {
-    /// Virtual time since the start of the run.
+    /// Virtual time since the start of the run. With a trigger, the time from which events count.
     #[serde(with = "humantime_serde")]
     pub at: Duration,
     /// The fault.
     #[serde(flatten)]
     pub fault: Fault,
+    /// The event that starts the fault.
+    #[serde(flatten)]
+    pub trigger: Option<Trigger>,
 }
 
 /// All faults of a run.

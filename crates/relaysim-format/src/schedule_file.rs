@@ -6,6 +6,8 @@ use std::collections::BTreeMap;
 use toml::{Spanned, Table, Value};
 
 const VERSION: u32 = 1;
+const DURATION_KEYS: &[&str] = &["at", "duration", "delay", "offset", "trigger_delay", "trigger_deadline"];
+const TRIGGER_OPTION_KEYS: &[&str] = &["trigger_host", "occurrence", "trigger_delay", "trigger_deadline"];
 
 /// An invalid schedule file.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -85,29 +87,34 @@ fn parse_fault(table: &FaultTable) -> Result<ScheduledFault, OffsetError> {
     // serde cannot deny unknown fields beside flattened ones, so the parsed fault supplies the known keys.
     let fields = serde_json::json!(fault);
     let fields = fields.as_object().expect("a fault serializes as a map");
-    match table.get_ref().keys().find(|key| !fields.contains_key(&key.get_ref().to_lowercase())) {
-        Some(key) => Err((
-            key.span().start,
-            format!("unknown key `{}`, expected one of {}", key.get_ref(), join_keys(fields.keys())),
-        )),
-        None => Ok(fault),
-    }
+    let Some(key) = table.get_ref().keys().find(|key| !fields.contains_key(&key.get_ref().to_lowercase())) else {
+        return Ok(fault);
+    };
+    let message = match key.get_ref().to_lowercase().as_str() {
+        "on_marker" | "on_log" => "a fault cannot have both `on_marker` and `on_log`".to_owned(),
+        name if TRIGGER_OPTION_KEYS.contains(&name) => format!("`{name}` requires `on_marker` or `on_log`"),
+        _ => format!("unknown key `{}`, expected one of {}", key.get_ref(), join_keys(fields.keys())),
+    };
+    Err((key.span().start, message))
 }
 
 /// Checks a value while its position is known; serde loses positions in flattened fields.
 fn normalize_value(key: &str, value: &Value) -> Result<Value, String> {
     match (key, value) {
         ("kind" | "signal" | "direction", Value::String(kind)) => Ok(kind.to_lowercase().into()),
-        ("at" | "duration" | "delay" | "offset", Value::String(text)) => {
+        (_, Value::String(text)) if DURATION_KEYS.contains(&key) => {
             let text = text.to_lowercase();
             humantime::parse_duration(&text).map_err(|error| error.to_string())?;
             Ok(text.into())
         }
-        ("at" | "duration" | "delay" | "offset", _) => {
+        _ if DURATION_KEYS.contains(&key) => {
             Err("expected a string with a unit, such as \"1.5s\" or \"1500 ms\"".into())
         }
         ("probability", Value::Float(0.0..=1.0) | Value::Integer(0..=1)) => Ok(value.clone()),
         ("probability", _) => Err("expected a number from 0 to 1".into()),
+        ("occurrence", Value::Integer(1..=0xffff_ffff)) => Ok(value.clone()),
+        ("occurrence", _) => Err(format!("expected an integer from 1 to {}", u32::MAX)),
+        ("on_marker" | "on_log" | "trigger_host", _) if !value.is_str() => Err("expected a string".into()),
         _ => Ok(value.clone()),
     }
 }

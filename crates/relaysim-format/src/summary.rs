@@ -2,6 +2,7 @@
 
 use crate::{Failure, FaultSchedule, TraceHash, TraceRecord};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 /// The deterministic result of one execution.
@@ -19,6 +20,9 @@ pub struct RunSummary {
     pub schedule: FaultSchedule,
     /// The number of faults in `schedule` that never started.
     pub unfired_fault_count: u32,
+    /// How often the run reached each coverage marker. A declared marker can have the count 0.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub markers: BTreeMap<String, u64>,
     /// The tables that identifiers in `trace` index.
     pub names: TraceNames,
     /// The retained part of the trace.
@@ -35,6 +39,7 @@ impl RunSummary {
             counters: RunCounters::default(),
             schedule: FaultSchedule::default(),
             unfired_fault_count: 0,
+            markers: BTreeMap::new(),
             names: TraceNames::default(),
             trace: TraceExcerpt::default(),
         }

@@ -2,6 +2,7 @@
 
 use crate::{FailureKind, RunCounters, RunResult, RunSummary, TraceHash};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// The part of a [`Failure`](crate::Failure) that a ledger keeps. The bundle has the rest.
@@ -35,6 +36,9 @@ pub struct Outcome {
     pub fault_count: u64,
     /// The number of those faults that never started.
     pub unfired_fault_count: u64,
+    /// How often the run reached each coverage marker. A declared marker can have the count 0.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub markers: BTreeMap<String, u64>,
     /// The wall time of this execution.
     pub wall_seconds: f64,
     /// The name of the worker that executed it.
@@ -63,6 +67,7 @@ impl Outcome {
             counters: summary.counters,
             fault_count: summary.schedule.faults.len() as u64,
             unfired_fault_count: summary.unfired_fault_count.into(),
+            markers: summary.markers.clone(),
             wall_seconds: wall_time.as_secs_f64(),
             worker: worker.to_owned(),
             missing_guard_layers: Vec::new(),

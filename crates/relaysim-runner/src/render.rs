@@ -6,7 +6,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-const MAX_FAULT_COUNT: usize = 3;
+const MAX_FAULT_COUNT: usize = 16;
+const MAX_ENDED_FAULT_COUNT: usize = 3;
 const MAX_WAITING_TASK_COUNT: usize = 8;
 
 /// Describes a failed run, without a final newline. `replay_target` is the path or URL of its bundle.
@@ -68,12 +69,17 @@ fn describe_last_faults(summary: &RunSummary) -> Vec<String> {
     }
     let mut intervals = Vec::from_iter(intervals);
     intervals.sort_by_key(|(_, interval)| Reverse((interval.end, interval.start)));
-    intervals.truncate(MAX_FAULT_COUNT);
+    let active_count = intervals.partition_point(|(_, interval)| interval.end == u64::MAX);
+    intervals.truncate(MAX_FAULT_COUNT.min(active_count + MAX_ENDED_FAULT_COUNT));
     intervals.sort_by_key(|(index, interval)| Reverse((interval.start, *index)));
     let describe_fault = |(index, interval): &(u32, Range<u64>)| {
-        Some(format!("{} {}", format_virtual_time(interval.start), summary.schedule.faults.get(*index as usize)?.fault))
+        let fault = &summary.schedule.faults.get(*index as usize)?.fault;
+        let state = if interval.end == u64::MAX { " [active]" } else { "" };
+        Some(format!("{} {fault}{state}", format_virtual_time(interval.start)))
     };
-    intervals.iter().filter_map(describe_fault).collect()
+    let omission =
+        (active_count > MAX_FAULT_COUNT).then(|| format!("{} more [active]", active_count - MAX_FAULT_COUNT));
+    intervals.iter().filter_map(describe_fault).chain(omission).collect()
 }
 
 /// Returns the shell command that replays the bundle at the path or URL `target`.

@@ -52,7 +52,6 @@ mod harness;
 pub mod __private;
 
 pub use relaysim_core::net::{FilterAction, FilteredPacket, Nat, NatType};
-pub use relaysim_core::{FaultProfile, Link, Rng, Sim};
-pub use relaysim_format::Signal;
-pub use relaysim_format::{Fault, Protocol};
+pub use relaysim_core::{FaultProfile, Link, Rng, Sim, reach_marker};
+pub use relaysim_format::{Fault, FaultType, Protocol, Signal, Trigger};
 pub use relaysim_macros::test;

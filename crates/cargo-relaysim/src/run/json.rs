@@ -3,6 +3,7 @@
 use relaysim_farm::AbandonedSeed;
 use relaysim_format::{BuildId, FailureCause, RunCounters, TraceHash};
 use serde::Serialize;
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 #[derive(Serialize)]
@@ -19,6 +20,8 @@ pub enum JsonLine<'a> {
         counters: &'a RunCounters,
         fault_count: u64,
         unfired_fault_count: u64,
+        #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+        markers: &'a BTreeMap<String, u64>,
         /// Whether two executions were compared.
         verified: bool,
         /// Whether an earlier command committed the verdict.

@@ -135,6 +135,7 @@ impl<'a> Reporter<'a> {
             counters: &outcome.counters,
             fault_count: outcome.fault_count,
             unfired_fault_count: outcome.unfired_fault_count,
+            markers: &outcome.markers,
             verified: verdict.compared_worker.is_some(),
             resumed: self.progress_bar.is_none(),
             build_id: self.request.spec.build_id,

@@ -1,7 +1,14 @@
 //! Generating faults and applying them.
+//!
+//! A profile plans bursts during set-up. A burst becomes faults of the schedule when it starts, because only then are
+//! its hosts known. All state here is on the side heap, so a run with its own saved schedule has the same addresses.
 
+mod burst;
 mod injector;
 mod profile;
+mod trigger;
 
+pub(crate) use burst::Burst;
 pub(crate) use injector::{FaultInjector, apply_due_faults};
 pub use profile::FaultProfile;
+pub(crate) use trigger::apply_triggered_faults;

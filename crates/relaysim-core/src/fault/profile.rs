@@ -1,52 +1,166 @@
-//! Faults drawn from the seed.
+//! Faults drawn from the seed. journal/fault-profile.md has the measurements behind each distribution.
 
+use super::burst::{Burst, FaultMix, choose_item};
 use crate::Rng;
+use crate::time::to_nanoseconds;
 use crate::world::World;
-use relaysim_format::{Fault, ScheduledFault};
+use relaysim_format::{FaultType, Trigger};
+use std::ops::RangeInclusive;
+use std::rc::Rc;
 use std::time::Duration;
 
-/// Generates clusters of overlapping faults on the hosts that match a pattern.
+const MAX_BURST_COUNT: u32 = 10_000;
+const MAX_FAULTS_PER_BURST: u64 = 5;
+const DEFAULT_MAX_DURATION_MS: u64 = 10_000;
+/// The probability that a burst waits for a trigger, if the profile has any.
+const TRIGGER_PROBABILITY: f64 = 0.5;
+
+/// Generates bursts of overlapping faults, each on one host and the peer of its latest packet.
 ///
-/// Faults start and end in the first half of the run's timeout, so that recovery can be checked.
+/// Each seed draws its own subset of fault types, their weights and the number of bursts.
+///
+/// ```
+/// # use relaysim_core::FaultProfile;
+/// # use relaysim_format::{FaultType, Trigger};
+/// # use std::time::Duration;
+/// let profile = FaultProfile::new("edge-*")
+///     .window(Duration::from_secs(5)..=Duration::from_secs(40))
+///     .except([FaultType::DnsFailure])
+///     .trigger(Trigger::log("reconnect started"));
+/// ```
 #[derive(Clone, Debug)]
+#[must_use = "pass the profile to Sim::generate_faults"]
 pub struct FaultProfile {
     hosts: String,
+    fault_types: Vec<FaultType>,
+    window: Option<RangeInclusive<Duration>>,
+    max_duration: Option<Duration>,
+    burst_count: RangeInclusive<u32>,
+    triggers: Vec<Trigger>,
+    is_independent: bool,
 }
 
 impl FaultProfile {
-    /// Creates a profile for the hosts that match `hosts`. Clients among them are not restarted.
+    /// Creates a profile with every fault type for the hosts that match `hosts`.
+    ///
+    /// A host gets only the types that apply to it: no client is restarted, for example.
     pub fn new(hosts: impl Into<String>) -> Self {
-        Self { hosts: hosts.into() }
+        Self {
+            hosts: hosts.into(),
+            fault_types: FaultType::ALL.to_vec(),
+            window: None,
+            max_duration: None,
+            burst_count: 1..=8,
+            triggers: Vec::new(),
+            is_independent: false,
+        }
     }
 
-    pub(crate) fn generate_faults(
-        &self,
-        world: &World,
-        timeout: Duration,
-        mut rng: Rng,
-    ) -> Result<Vec<ScheduledFault>, String> {
-        let hosts = world.match_hosts(&self.hosts)?;
-        let max_duration = (timeout / 8).min(Duration::from_secs(10));
-        let mut faults = Vec::new();
-        for _ in 0..rng.draw_between(1, 6) {
-            let host = world.host(hosts[rng.draw_below(hosts.len() as u64) as usize]);
-            let cluster_start = draw_milliseconds(&mut rng, timeout / 2 - 2 * max_duration);
-            for _ in 0..rng.draw_between(1, 3) {
-                let at = cluster_start + draw_milliseconds(&mut rng, max_duration / 4);
-                let duration = draw_milliseconds(&mut rng, max_duration);
-                let fault = match rng.draw_below(if host.is_client { 2 } else { 4 }) {
-                    0 => Fault::loss(&host.name, rng.draw_between(5, 50) as f64 / 100.0, duration),
-                    1 => Fault::isolate(&host.name, duration),
-                    _ => Fault::restart(&host.name, duration),
-                };
-                faults.push(ScheduledFault { at, fault });
-            }
+    /// Generates only `fault_types`.
+    pub fn only(self, fault_types: impl IntoIterator<Item = FaultType>) -> Self {
+        Self { fault_types: fault_types.into_iter().collect(), ..self }
+    }
+
+    /// Generates none of `fault_types`.
+    pub fn except(mut self, fault_types: impl IntoIterator<Item = FaultType>) -> Self {
+        for excluded_type in fault_types {
+            self.fault_types.retain(|&fault_type| fault_type != excluded_type);
         }
-        Ok(faults)
+        self
+    }
+
+    /// Sets the virtual times between which every fault starts and ends. The default is the first half of the timeout.
+    pub fn window(self, window: RangeInclusive<Duration>) -> Self {
+        Self { window: Some(window), ..self }
+    }
+
+    /// Sets the duration of the longest fault. The default is a quarter of the window, at most 10 s.
+    pub fn max_duration(self, max_duration: Duration) -> Self {
+        Self { max_duration: Some(max_duration), ..self }
+    }
+
+    /// Sets the range from which the number of bursts is drawn. The default is `1..=8`.
+    pub fn burst_count(self, burst_count: RangeInclusive<u32>) -> Self {
+        Self { burst_count, ..self }
+    }
+
+    /// Adds a trigger. Half of the bursts wait, from their drawn time, for one of the profile's triggers.
+    pub fn trigger(mut self, trigger: Trigger) -> Self {
+        self.triggers.push(trigger);
+        self
+    }
+
+    /// Draws the time, host and type of each fault independently and uniformly. The number of faults is unchanged.
+    ///
+    /// This spreads faults over more hosts, and serves as the control when a profile is tuned. It is off by default
+    /// because it finds overlap bugs later (journal/fault-profile.md).
+    pub fn independent(self) -> Self {
+        Self { is_independent: true, ..self }
+    }
+
+    pub(crate) fn plan_bursts(&self, world: &World, timeout: Duration, mut rng: Rng) -> Result<Vec<Burst>, String> {
+        let window = self.window.clone().unwrap_or(Duration::ZERO..=timeout / 2);
+        self.check_options(world, &window)?;
+        let start_ms = to_nanoseconds(*window.start()).div_ceil(1_000_000);
+        let end_ms = to_milliseconds(*window.end());
+        let max_duration_ms =
+            self.max_duration.map_or(DEFAULT_MAX_DURATION_MS.min((end_ms - start_ms) / 4), to_milliseconds);
+        // Leaves the last burst time to overlap its faults.
+        let last_start_ms = end_ms - (max_duration_ms / 2).min((end_ms - start_ms) / 2);
+
+        let burst_count = rng.draw_between((*self.burst_count.start()).into(), (*self.burst_count.end()).into());
+        let mut fault_counts: Vec<_> = (0..burst_count).map(|_| rng.draw_between(1, MAX_FAULTS_PER_BURST)).collect();
+        let hosts = world.match_hosts(&self.hosts)?;
+        let mut fault_types = self.fault_types.clone();
+        fault_types.retain(|&fault_type| hosts.iter().any(|&host| world.is_applicable(fault_type, host)));
+        if fault_types.is_empty() {
+            return Err(format!(
+                "none of the fault types {:?} applies to the hosts {:?}",
+                self.fault_types, self.hosts
+            ));
+        }
+        if self.is_independent {
+            fault_counts = vec![1; fault_counts.iter().sum::<u64>() as usize];
+        } else {
+            fault_types = draw_weighted_subset(&fault_types, &mut rng);
+        }
+
+        let mix = Rc::new(FaultMix::new(world, hosts, fault_types, max_duration_ms, end_ms));
+        let plan_burst = |fault_count| {
+            let has_trigger = !self.is_independent && !self.triggers.is_empty() && rng.draw_bool(TRIGGER_PROBABILITY);
+            let deadline = Some(Duration::from_millis(last_start_ms));
+            Burst {
+                at: Duration::from_millis(rng.draw_between(start_ms, last_start_ms)),
+                trigger: has_trigger.then(|| Trigger { deadline, ..choose_item(&self.triggers, &mut rng).clone() }),
+                fault_count,
+                mix: mix.clone(),
+                rng: rng.derive_stream(1),
+            }
+        };
+        Ok(fault_counts.into_iter().map(plan_burst).collect())
+    }
+
+    fn check_options(&self, world: &World, window: &RangeInclusive<Duration>) -> Result<(), String> {
+        if to_milliseconds(*window.end()) <= to_milliseconds(*window.start()) {
+            return Err(format!("the profile's window {window:?} is shorter than 1ms"));
+        }
+        if self.burst_count.is_empty() || *self.burst_count.end() > MAX_BURST_COUNT {
+            return Err(format!(
+                "the profile's burst_count {:?} is empty or exceeds {MAX_BURST_COUNT}",
+                self.burst_count
+            ));
+        }
+        self.triggers.iter().try_for_each(|trigger| world.resolve_trigger(trigger).map(drop))
     }
 }
 
+/// Samples with replacement, so the multiplicity of a type in the result is its weight.
+fn draw_weighted_subset(fault_types: &[FaultType], rng: &mut Rng) -> Vec<FaultType> {
+    let sample_count = rng.draw_between(2, 2 * fault_types.len() as u64);
+    (0..sample_count).map(|_| *choose_item(fault_types, rng)).collect()
+}
+
 /// Whole milliseconds keep a saved schedule readable.
-fn draw_milliseconds(rng: &mut Rng, maximum: Duration) -> Duration {
-    Duration::from_millis(rng.draw_duration(Duration::ZERO..=maximum).as_millis() as u64)
+fn to_milliseconds(duration: Duration) -> u64 {
+    to_nanoseconds(duration) / 1_000_000
 }

@@ -45,6 +45,7 @@ impl World {
         payload: &[u8],
     ) -> PacketHeader {
         let Route { source, destination, source_host, destination_host } = route;
+        self.faults.record_path(source_host, destination_host);
         let (length, payload_hash) = (payload.len() as u16, hash_payload(payload));
         let event = EventKind::Send { protocol, length, source, destination, payload_hash };
         PacketHeader {

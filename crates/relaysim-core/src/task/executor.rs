@@ -57,6 +57,8 @@ pub(crate) struct Executor {
     instant_poll_count: u64,
     pub(crate) livelock_poll_limit: u64,
     pub(super) budget: u32,
+    /// Set by a trigger, so that its fault starts before the next poll.
+    pub(crate) is_interrupted: bool,
     pub(crate) current_task: Option<TaskId>,
     /// The event that is being handled, and so the cause of any wake.
     pub(crate) cause_index: u64,
@@ -80,6 +82,7 @@ impl Executor {
             instant_poll_count: 0,
             livelock_poll_limit: 1_000_000,
             budget: POLL_BUDGET,
+            is_interrupted: false,
             current_task: None,
             cause_index: 0,
             site_names: Vec::new(),
@@ -173,7 +176,7 @@ impl World {
     #[inline(always)]
     fn start_next_step(&mut self) -> Step {
         let executor = &mut self.executor;
-        if self.summary.is_some() {
+        if self.summary.is_some() | executor.is_interrupted {
             return Step::Idle;
         }
         if let Some(call) = executor.deferred_calls.pop() {

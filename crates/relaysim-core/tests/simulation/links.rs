@@ -1,7 +1,7 @@
 use crate::scenario::*;
 use relaysim_core::time::get_monotonic_ns;
 use relaysim_core::{FaultProfile, Link, RunOptions, Sim, run};
-use relaysim_format::{DropReason, Fault, FaultSchedule, RunSummary};
+use relaysim_format::{DropReason, Fault, FaultSchedule, FaultType, RunSummary};
 use std::cell::RefCell;
 use std::future::pending;
 use std::rc::Rc;
@@ -90,7 +90,9 @@ fn saved_schedule_gives_the_same_hash() {
     for seed in 0..10 {
         let run_with = |schedule| {
             let options = RunOptions { seed, schedule, ..RunOptions::default() };
-            send_stream(options, |sim| sim.generate_faults(FaultProfile::new("*"))).0
+            // `send_stream` subtracts readings of two hosts' monotonic clocks, which these types desynchronize.
+            let profile = FaultProfile::new("*").except([FaultType::Suspend, FaultType::ClockDrift]);
+            send_stream(options, |sim| sim.generate_faults(profile)).0
         };
         let original = run_with(None);
         assert_eq!(run_with(Some(original.schedule.clone())), original);

@@ -1,8 +1,11 @@
 //! Behaviour of the core through its public API, in-process and without the guard.
 
 mod executor;
+mod invariants;
 mod links;
 mod network;
+mod profiles;
 mod restarts;
 mod scenario;
+mod triggers;
 mod usage;

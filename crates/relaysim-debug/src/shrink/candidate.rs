@@ -85,7 +85,10 @@ pub(super) fn list_weakenings(summary: &RunSummary, index: usize) -> Vec<Candida
     let mut candidates = Vec::new();
     let mut add_variant = |delay: Duration, duration: Duration, kind: FaultKind| {
         let mut faults = summary.schedule.faults.clone();
-        faults[index].at += delay;
+        match &mut faults[index].trigger {
+            Some(trigger) => trigger.delay += delay,
+            None => faults[index].at += delay,
+        }
         (faults[index].fault.duration, faults[index].fault.kind) = (duration, kind);
         candidates.push(Candidate::new(faults, Duration::from_nanos(summary.end_time_ns)));
     };

@@ -31,6 +31,9 @@ impl CampaignSummary {
         self.unfired_fault_count += outcome.unfired_fault_count;
         self.wall_seconds.push(outcome.wall_seconds);
         self.missing_guard_layers.extend(outcome.missing_guard_layers.iter().cloned());
+        for (name, &reach_count) in &outcome.markers {
+            *self.marker_seed_counts.entry(name.clone()).or_default() += u64::from(reach_count > 0);
+        }
         outcome.failure.as_ref().is_some_and(|failure| self.add_failure(verdict, failure))
     }
 

@@ -10,9 +10,25 @@ FAIL reconnect_after_restart seed 18446744073709551615 at 212.481s (event 47,113
   error[real_clock]: std::time::Instant::now() read the host clock
     --> src/pacer.rs:88, host edge-3 (incarnation 2), task spawned at src/relay.rs:141
   help: use tokio::time::Instant
-  last faults: 209.000s restart edge-3 (down 2s 100ms); 207.000s loss 20% on edge-3 for 10s
+  last faults: 209.000s restart edge-3 (down 2s 100ms) [active]; 207.000s loss 20% on edge-3 for 10s [active]
   replay: relaysim replay 'my failures/$1.bundle'";
     assert_eq!(render_failure(&bundle.spec, &bundle.summary, Some("my failures/$1.bundle")), expected);
+}
+
+#[test]
+fn an_active_fault_is_listed_after_later_faults_have_ended() {
+    let mut bundle = create_bundle();
+    let summary = &mut bundle.summary;
+    summary.trace.lifecycle_records.truncate(1);
+    for fault_index in 2..8 {
+        summary.schedule.faults.push(summary.schedule.faults[0].clone());
+        for kind in [EventKind::FaultStart { fault_index }, EventKind::FaultEnd { fault_index }] {
+            summary.trace.lifecycle_records.push((20, create_record(208_000 + u64::from(fault_index), kind)));
+        }
+    }
+    let report = render_failure(&bundle.spec, &bundle.summary, None);
+    let expected = "; 208.005s restart edge-3 (down 2s 100ms); 207.000s loss 20% on edge-3 for 10s [active]";
+    assert!(report.ends_with(expected), "{report}");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 use crate::sample::create_schedule;
 use proptest::prelude::*;
-use relaysim_format::{Fault, FaultSchedule, format_schedule, parse_schedule};
+use relaysim_format::{Fault, FaultSchedule, Trigger, format_schedule, parse_schedule};
 use std::time::Duration;
 
 const SAMPLE: &str = include_str!("samples/version-1.toml");
@@ -47,6 +47,24 @@ fn errors_name_the_line_and_the_cause() {
     ];
     for (original, replacement, expected) in cases {
         let message = parse_schedule(&SAMPLE.replace(original, replacement)).unwrap_err().to_string();
+        assert!(message.starts_with(expected), "{message:?} does not start with {expected:?}");
+    }
+}
+
+#[test]
+fn triggers_are_parsed_and_saved() {
+    let schedule =
+        parse_schedule(&format!("{SAMPLE}On_Log = \"Lost\"\noccurrence = 3\ntrigger_delay = \"5 MS\"")).unwrap();
+    let expected = Trigger { delay: Duration::from_millis(5), ..Trigger::log("Lost").occurrence(3) };
+    assert_eq!([&schedule.faults[0].trigger, &schedule.faults[1].trigger], [&None, &Some(expected)]);
+    assert_eq!(parse_schedule(&format_schedule(&schedule)), Ok(schedule));
+    for (keys, expected) in [
+        ("occurrence = 2", "15:1: `occurrence` requires `on_marker` or `on_log`"),
+        ("on_marker = 5", "15:1: invalid `on_marker` 5: expected a string"),
+        ("on_marker = \"a\"\noccurrence = 0", "16:1: invalid `occurrence` 0"),
+        ("on_marker = \"a\"\non_log = \"a\"", "15:1: a fault cannot have both"),
+    ] {
+        let message = parse_schedule(&format!("{SAMPLE}{keys}")).unwrap_err().to_string();
         assert!(message.starts_with(expected), "{message:?} does not start with {expected:?}");
     }
 }

@@ -1,0 +1,101 @@
+//! Coverage markers, and the log messages that reach markers and triggers.
+
+use crate::Sim;
+use crate::world::{World, try_with_world, with_world};
+use relaysim_format::{EventKind, HostId, TriggerEvent};
+use std::collections::BTreeMap;
+use std::panic::Location;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Every verdict lists the markers of its run, so their number and length are limited.
+const MAX_MARKER_COUNT: usize = 1024;
+const MAX_NAME_LENGTH: usize = 256;
+
+/// Allocated on the side heap.
+#[derive(Default)]
+pub(crate) struct Markers {
+    pub(crate) reach_counts: BTreeMap<String, u64>,
+    /// The markers that a log message reaches by containing their name.
+    log_markers: Vec<String>,
+}
+
+impl Sim {
+    /// Declares a marker, so that the campaign's report lists it even if no seed reaches it.
+    #[track_caller]
+    pub fn declare_marker(&mut self, name: &str) {
+        reject_error(with_world(|world| world.register_marker(name)));
+    }
+
+    /// Declares a marker named `text`, which each `tracing` event whose message contains `text` reaches.
+    #[track_caller]
+    pub fn declare_log_marker(&mut self, text: &str) {
+        self.declare_marker(text);
+        with_world(|world| {
+            if !world.markers.log_markers.iter().any(|name| name == text) {
+                world.with_side_heap(|world| world.markers.log_markers.push(text.to_owned()));
+            }
+        });
+    }
+}
+
+/// Records that the run reached the marker `name`. Outside a simulation it does nothing.
+///
+/// A campaign reports how many seeds reached each marker, and a marker can trigger a fault.
+#[track_caller]
+pub fn reach_marker(name: &str) {
+    let result = try_with_world(|world| world.register_marker(name).map(|()| world.record_marker(name)));
+    reject_error(result.unwrap_or(Ok(())));
+}
+
+/// Whether a marker or a trigger needs [`observe_log_message`]. The value is constant once set-up has finished.
+pub fn has_log_watchers() -> bool {
+    try_with_world(|world| world.faults.has_log_trigger || !world.markers.log_markers.is_empty()).unwrap_or(false)
+}
+
+/// Passes the message of a `tracing` event to markers and triggers. It does not allocate on the run's heap.
+pub fn observe_log_message(message: &str) {
+    try_with_world(|world| {
+        let log_markers = std::mem::take(&mut world.markers.log_markers);
+        log_markers.iter().filter(|name| message.contains(*name)).for_each(|name| world.record_marker(name));
+        world.markers.log_markers = log_markers;
+        if let Some(host) = world.get_live_host() {
+            world.count_trigger_event(host, |event| matches!(event, TriggerEvent::Log(text) if message.contains(text)));
+        }
+    });
+}
+
+#[track_caller]
+fn reject_error(result: Result<(), String>) {
+    if let Err(message) = result {
+        crate::outcome::reject_usage(Location::caller(), message);
+    }
+}
+
+impl World {
+    /// Returns `None` while the futures of a killed process are dropped: that code would not run in production.
+    fn get_live_host(&self) -> Option<HostId> {
+        let incarnation = self.incarnation(self.current);
+        incarnation.is_alive.then_some(incarnation.host)
+    }
+
+    fn register_marker(&mut self, name: &str) -> Result<(), String> {
+        if self.markers.reach_counts.contains_key(name) {
+            return Ok(());
+        }
+        if !(1..=MAX_NAME_LENGTH).contains(&name.len()) {
+            return Err(format!("a marker name has {} bytes, expected 1 to {MAX_NAME_LENGTH}", name.len()));
+        }
+        if self.markers.reach_counts.len() == MAX_MARKER_COUNT {
+            return Err(format!("marker {name:?} exceeds the limit of {MAX_MARKER_COUNT} distinct markers"));
+        }
+        self.with_side_heap(|world| world.markers.reach_counts.insert(name.to_owned(), 0));
+        Ok(())
+    }
+
+    fn record_marker(&mut self, name: &str) {
+        let Some(host) = self.get_live_host() else { return };
+        *self.markers.reach_counts.get_mut(name).expect("the marker is registered") += 1;
+        self.record_event(host, EventKind::Marker { name_hash: xxh3_64(name.as_bytes()) }, name.as_bytes());
+        self.count_trigger_event(host, |event| matches!(event, TriggerEvent::Marker(marker) if marker == name));
+    }
+}

@@ -1,0 +1,118 @@
+use crate::scenario::*;
+use relaysim_core::net::{Nat, NatType};
+use relaysim_core::{FaultProfile, RunOptions, reach_marker, run};
+use relaysim_format::{EventKind, FaultKind, FaultSchedule, FaultType, RunResult, RunSummary, Trigger};
+
+/// Three independent pairs, in which `client-N` sends to `server-N` for 10 s.
+fn run_pairs(seed: u64, profile: FaultProfile, schedule: Option<FaultSchedule>) -> RunSummary {
+    run(RunOptions { seed, schedule, ..RunOptions::default() }, |sim| {
+        for index in 0..3 {
+            sim.add_host(format!("server-{index}"), || async {
+                let socket = bind_socket();
+                while receive_datagram(&socket).await.is_ok() {
+                    reach_marker("received");
+                }
+                OK
+            });
+            sim.add_client(format!("client-{index}"), async move {
+                let socket = bind_socket();
+                for _ in 0..100 {
+                    socket.try_send(b"request", Some(get_address(2 * index)))?;
+                    sleep(ms(99)).await;
+                }
+                OK
+            });
+        }
+        sim.add_nat("client-0", Nat::new(NatType::Symmetric));
+        sim.generate_faults(profile);
+    })
+}
+
+fn create_profile(hosts: &str) -> FaultProfile {
+    FaultProfile::new(hosts).window(ms(1_000)..=ms(8_000)).trigger(Trigger::marker("received").occurrence(2))
+}
+
+#[test]
+fn saved_schedule_reproduces_triggered_and_unfired_bursts() {
+    let (mut triggered_count, mut unfired_count) = (0, 0);
+    for seed in 0..100 {
+        let profile = create_profile("*").window(ms(0)..=ms(15_000));
+        let original = run_pairs(seed, profile.clone(), None);
+        assert_passed(&original);
+        assert_eq!(run_pairs(seed, profile, Some(original.schedule.clone())), original, "seed {seed}");
+        triggered_count += original.schedule.faults.iter().filter(|fault| fault.trigger.is_some()).count();
+        unfired_count += original.unfired_fault_count as usize;
+    }
+    assert!(
+        triggered_count > unfired_count && unfired_count > 0,
+        "{triggered_count} triggered, {unfired_count} unfired"
+    );
+}
+
+#[test]
+fn faults_stay_in_the_window_and_on_the_selected_hosts() {
+    for seed in 0..100 {
+        let summary = run_pairs(seed, create_profile("client-*").except([FaultType::Loss]), None);
+        assert!(!summary.schedule.faults.is_empty());
+        for event in summary.trace.lifecycle_records.iter().map(|(_, record)| record.decode().unwrap()) {
+            if let EventKind::FaultStart { fault_index } | EventKind::FaultEnd { fault_index } = event.kind {
+                let fault = &summary.schedule.faults[fault_index as usize].fault;
+                assert!((1_000_000_000..=8_000_000_000).contains(&event.time_ns), "seed {seed}: {event:?}");
+                assert!(
+                    fault.host.starts_with("client-") && FaultType::from(&fault.kind) != FaultType::Loss,
+                    "{fault}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn seeds_cover_every_type_with_different_subsets() {
+    let list_types = |seed| {
+        let faults = run_pairs(seed, create_profile("*").burst_count(100..=100), None).schedule.faults;
+        let is_present =
+            |fault_type: &&FaultType| faults.iter().any(|entry| FaultType::from(&entry.fault.kind) == **fault_type);
+        FaultType::ALL.iter().filter(is_present).collect::<Vec<_>>()
+    };
+    let subsets: Vec<_> = (0..40).map(list_types).collect();
+    for fault_type in FaultType::ALL {
+        let seed_count = subsets.iter().filter(|subset| subset.contains(&fault_type)).count();
+        assert!((1..40).contains(&seed_count), "{fault_type:?} occurs in {seed_count} seeds");
+    }
+}
+
+#[test]
+fn burst_stays_on_one_path_that_carries_traffic() {
+    for seed in 0..100 {
+        let faults = run_pairs(seed, create_profile("*").burst_count(1..=1), None).schedule.faults;
+        let pair_suffix = faults[0].fault.host.chars().last().unwrap();
+        for entry in &faults {
+            assert!(entry.fault.host.ends_with(pair_suffix), "seed {seed}: {faults:?}");
+            if let FaultKind::Partition { peer, .. } | FaultKind::Hold { peer, .. } = &entry.fault.kind {
+                assert!(peer.ends_with(pair_suffix) && *peer != entry.fault.host, "seed {seed}: {faults:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn independent_profile_has_the_same_number_of_faults() {
+    for seed in 0..20 {
+        let count_faults = |profile| run_pairs(seed, profile, None).schedule.faults.len();
+        assert_eq!(count_faults(create_profile("*").independent()), count_faults(create_profile("*")));
+    }
+}
+
+#[test]
+fn invalid_profiles_are_usage_errors() {
+    for (profile, expected) in [
+        (create_profile("client-*").only([FaultType::Restart]), "none of the fault types [Restart] applies"),
+        (create_profile("*").window(ms(5)..=ms(4)), "window 5ms..=4ms"),
+        (create_profile("*").burst_count(0..=u32::MAX), "exceeds 10000"),
+        (create_profile("*").trigger(Trigger::log("lost").host("edge")), "no host matches \"edge\""),
+    ] {
+        let result = run_pairs(0, profile, None).result;
+        assert!(matches!(&result, RunResult::UsageError(message) if message.contains(expected)), "{result:?}");
+    }
+}
