@@ -12,6 +12,7 @@ mod fault;
 mod filter;
 mod host_fault;
 mod identifier;
+mod log_filter;
 mod network_fault;
 pub mod protocol;
 mod record;
@@ -32,6 +33,7 @@ pub use fault::{Fault, FaultKind, FaultSchedule, FaultType, ScheduledFault};
 pub use filter::{EventFilter, EventSelector};
 pub use host_fault::{ClockDirection, Signal};
 pub use identifier::{AddressId, Endpoint, HostId, SiteId, TaskId, TraceHash};
+pub use log_filter::{LogDirective, LogFilter, LogLevel};
 pub use record::TraceRecord;
 pub use request::{Capture, EventWindow, RunRequest, RunSpec};
 #[cfg(feature = "storage")]

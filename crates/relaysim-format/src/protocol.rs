@@ -32,6 +32,7 @@ pub(crate) enum Tag {
     Summary = 5,
     BundleHeader = 6,
     MissingLayers = 7,
+    LogStatement = 8,
 }
 
 /// A line that the code under test wrote to standard output or standard error.
@@ -69,6 +70,8 @@ pub enum Frame<'a> {
     Checkpoint(Checkpoint),
     /// The kernel-level escape detection that the machine or emulator refused. Absent if all layers are enabled.
     MissingLayers(Vec<String>),
+    /// The `file:line` of a log statement, before it first evaluates its arguments.
+    LogStatement(String),
     /// The last frame. Without it the attempt failed.
     Summary(Box<RunSummary>),
 }
@@ -85,6 +88,7 @@ impl<'a> Frame<'a> {
             ),
             Self::Checkpoint(checkpoint) => write_json(output, Tag::Checkpoint, checkpoint),
             Self::MissingLayers(names) => write_json(output, Tag::MissingLayers, names),
+            Self::LogStatement(location) => write_json(output, Tag::LogStatement, location),
             Self::Summary(summary) => write_summary(output, summary),
         }
     }
@@ -102,6 +106,7 @@ impl<'a> Frame<'a> {
             }
             Tag::Checkpoint => Self::Checkpoint(serde_json::from_slice(payload)?),
             Tag::MissingLayers => Self::MissingLayers(serde_json::from_slice(payload)?),
+            Tag::LogStatement => Self::LogStatement(serde_json::from_slice(payload)?),
             Tag::Summary => Self::Summary(Box::new(decode_summary(payload)?)),
             Tag::Request | Tag::BundleHeader => return Err(create_data_error(format!("unexpected {tag:?} frame"))),
         })

@@ -55,6 +55,9 @@ pub struct Capture {
     pub payloads: bool,
     /// Whether to stream the hash after every 128 events.
     pub checkpoints: bool,
+    /// The `tracing` events to print.
+    #[serde(default)]
+    pub log_filter: crate::LogFilter,
 }
 
 /// Selects the events that lie in both ranges. The default selects all events.

@@ -16,9 +16,12 @@ static mut RUN: Heap = Heap::new(RUN_HEAP);
 static mut SIDE: Heap = Heap::new(SIDE_HEAP);
 static SELECTED_HEAP: AtomicPtr<Heap> = AtomicPtr::new(&raw mut SIDE);
 
+/// One of the two heaps.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum HeapKind {
+    /// Serves the simulation.
     Run,
+    /// Serves what may differ between two executions of one seed.
     Side,
 }
 
@@ -27,6 +30,7 @@ pub fn get_selected_heap() -> HeapKind {
     if SELECTED_HEAP.load(Relaxed) == &raw mut RUN { HeapKind::Run } else { HeapKind::Side }
 }
 
+/// Directs new allocations to the heap `kind`.
 #[inline]
 pub fn select_heap(kind: HeapKind) {
     // The compiler assumes that an allocation reads no visible memory, and could move one across a plain store.

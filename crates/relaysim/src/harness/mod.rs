@@ -5,6 +5,7 @@ mod log;
 mod output;
 mod panic_backtrace;
 pub(crate) mod registry;
+mod subscriber;
 
 use relaysim_core::{Hooks, RunOptions, Sim, process};
 use relaysim_format::protocol::{self, Frame, LIST_ARGUMENT, RUN_ARGUMENT};
@@ -52,6 +53,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
         }),
         ..Hooks::default()
     };
+    let log_filter = capture.log_filter.clone();
     capture::install_hooks(capture, &mut hooks);
     let run_options = RunOptions { seed: spec.seed, parameters: spec.parameters, schedule: spec.schedule, hooks };
     let guard_options = GuardOptions {
@@ -70,6 +72,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
     };
     let set_up = |sim: &mut Sim| {
         panic_backtrace::install_hook();
+        subscriber::install_subscriber(log_filter);
         (test.set_up)(sim);
     };
     guard::enter(guard_options, move || finish_run(&relaysim_core::run(run_options, set_up)))
