@@ -3,9 +3,11 @@
 
 use crate::net::{Packet, TcpSocketId};
 use crate::prefetch::prefetch_lines;
+use crate::task::FlowKey;
 use crate::time::TimerTarget;
-use crate::wheel::{EntryHandle, TimerWheel};
+use crate::wheel::{EntryHandle, PeekCursor, TimerWheel};
 use relaysim_format::TaskId;
+use std::mem::ManuallyDrop;
 
 const TAG_MASK: u64 = 15 << 60;
 /// User-space addresses have no tag bit set.
@@ -25,11 +27,27 @@ pub(crate) struct EventQueue {
     /// The events of the current tick. Those before `next_due_index` have been returned.
     due_entries: Vec<u64>,
     next_due_index: usize,
+    /// Copies of the entries of the next tick that have been peeked at so far.
+    upcoming_entries: Vec<u64>,
+    peek_cursor: Option<PeekCursor>,
+}
+
+/// An event of the next tick, as far as prefetching needs it.
+pub(crate) enum UpcomingEvent {
+    Arrival(FlowKey),
+    Wake(TaskId),
+    Other,
 }
 
 impl EventQueue {
     pub(crate) fn new() -> Self {
-        Self { wheel: TimerWheel::new(), due_entries: Vec::new(), next_due_index: 0 }
+        Self {
+            wheel: TimerWheel::new(),
+            due_entries: Vec::new(),
+            next_due_index: 0,
+            upcoming_entries: Vec::new(),
+            peek_cursor: None,
+        }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -53,32 +71,51 @@ impl EventQueue {
         self.wheel.remove(handle);
     }
 
-    /// Advances to the next tick with events, or to `limit_tick` if that is earlier, and prefetches its packets.
+    /// Advances to the next tick with events, or to `limit_tick` if that is earlier.
     pub(crate) fn advance(&mut self, limit_tick: u64) -> u64 {
         assert_eq!(self.next_due_index, self.due_entries.len(), "time advanced past a due event");
+        self.upcoming_entries.clear();
+        self.peek_cursor = None;
         self.due_entries.clear();
         self.next_due_index = 0;
         let tick = self.wheel.advance(limit_tick);
         while let Some(entries) = self.wheel.pop_expired() {
-            for entry in entries {
-                if entry & TAG_MASK == PACKET_TAG {
-                    prefetch_lines(entry as *const u8, 2);
-                }
-                self.due_entries.push(entry);
-            }
+            self.due_entries.extend(entries);
         }
         tick
     }
 
-    /// Calls `visit` with each packet that `pop_due` has yet to return.
+    /// Starts looking at the events of the next tick.
+    pub(crate) fn start_peek(&mut self) {
+        self.peek_cursor = self.wheel.start_peek();
+    }
+
+    /// Peeks at more events and prefetches their packets, if fewer than `count` are known. Returns whether it did.
     #[inline(always)]
-    pub(crate) fn visit_due_packets(&self, mut visit: impl FnMut(&Packet)) {
-        for &entry in &self.due_entries[self.next_due_index..] {
+    pub(crate) fn extend_peek(&mut self, count: usize) -> bool {
+        let Some(cursor) = self.peek_cursor.filter(|_| self.upcoming_entries.len() < count) else { return false };
+        let entries;
+        (entries, self.peek_cursor) = self.wheel.peek(cursor);
+        for entry in entries {
             if entry & TAG_MASK == PACKET_TAG {
-                // SAFETY: `schedule` made this entry with `into_address`. The queue still owns the packet.
-                visit(&std::mem::ManuallyDrop::new(unsafe { Packet::from_address(entry as usize) }));
+                prefetch_lines(entry as *const u8, 2);
             }
+            self.upcoming_entries.push(entry);
         }
+        true
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_upcoming(&self, index: usize) -> Option<UpcomingEvent> {
+        let entry = *self.upcoming_entries.get(index)?;
+        Some(match entry & TAG_MASK {
+            PACKET_TAG => {
+                // SAFETY: the wheel owns this packet until `advance`, which clears the copies. No packet is cancelled.
+                UpcomingEvent::Arrival(ManuallyDrop::new(unsafe { Packet::from_address(entry as usize) }).flow)
+            }
+            TASK_TIMER_TAG => UpcomingEvent::Wake(TaskId(entry & !TAG_MASK)),
+            _ => UpcomingEvent::Other,
+        })
     }
 
     /// Returns the next event of the current tick, in the order of scheduling.

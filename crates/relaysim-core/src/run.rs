@@ -111,16 +111,15 @@ impl World {
         let tick = self.events.advance(limit_tick);
         self.clock.advance_to_tick(tick);
         self.executor.start_instant(self.clock.now_ns());
-        self.prefetch_arrivals();
         while let Some(event) = self.events.pop_due() {
-            self.prefetch_next_task();
+            self.continue_prefetching();
             match event {
                 Event::Arrival(packet) => self.receive_packet(packet),
                 Event::TcpTimer(socket) => self.expire_tcp_timer(socket),
                 Event::Timer(target) => self.expire_timer(target),
             }
         }
-        self.update_working_sets();
+        self.start_lookahead();
         tick
     }
 }

@@ -141,7 +141,7 @@ impl Executor {
 
     pub(crate) fn abort_task(&mut self, task: TaskId) {
         if task.index() < self.slots.len() {
-            self.prefetcher.push_slot(&self.slots, task.index());
+            self.prefetcher.push_woken_slot(&self.slots, task.index());
             self.enqueue_task(task, PendingWake::Abort);
         }
     }
@@ -149,7 +149,7 @@ impl Executor {
     /// Removes a uniformly chosen entry from the run queue. Returns `None` if its task has ended.
     #[inline(always)]
     fn choose_runnable(&mut self) -> Option<Runnable> {
-        self.prefetcher.start_poll(&mut self.slots);
+        self.prefetcher.start_poll();
         let position = self.instant_rng.draw_below(self.run_queue.len() as u64) as usize;
         let Runnable { task, cause_index, wake } = self.run_queue.swap_remove(position);
         self.queued_bitmap[task.index() / 64] &= !(1 << (task.index() % 64));
@@ -214,6 +214,7 @@ impl World {
         let event = EventKind::Poll { incarnation: owner.number, task, site, cause_index };
         self.executor.cause_index = self.record_event(owner.host, event, &[]);
         self.trace.start_step();
+        self.continue_prefetching();
         Step::Poll { task, future, is_aborted }
     }
 }

@@ -6,13 +6,14 @@ mod prefetcher;
 mod table;
 mod waiters;
 mod waker;
+mod working_set;
 
 pub(crate) use executor::{Executor, poll_runnable_tasks};
 pub use join::{AbortHandle, Cancelled, JoinHandle, spawn};
 pub(crate) use prefetcher::FlowKey;
-pub use prefetcher::HeapScanner;
 pub(crate) use waiters::WaiterList;
 pub(crate) use waker::get_waker_task;
+pub use working_set::HeapScanner;
 
 use crate::fail_run;
 use crate::world::{try_with_world, with_world};

@@ -25,6 +25,7 @@ use std::collections::VecDeque;
 
 /// Linux charges a receive buffer for a datagram's metadata too.
 const DATAGRAM_OVERHEAD: u32 = 768;
+const PREFETCHED_DATAGRAM_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct SocketId(u32);
@@ -56,6 +57,9 @@ impl SocketState {
     fn pop_datagram(&mut self) {
         if let Some(packet) = self.queue.pop_front() {
             self.queued_size = self.queued_size.wrapping_sub(get_charged_size(&packet));
+        }
+        if let Some(packet) = self.queue.get(PREFETCHED_DATAGRAM_COUNT - 1) {
+            packet.prefetch_payload();
         }
     }
 }
@@ -197,6 +201,9 @@ impl World {
         let is_draining = state.reader_wake_ns == self.clock.now_ns();
         if state.queued_size >= state.receive_buffer_size && !is_draining {
             return self.record_drop(&packet, DropReason::ReceiveBufferFull);
+        }
+        if state.queue.len() < PREFETCHED_DATAGRAM_COUNT {
+            packet.prefetch_payload();
         }
         self.record_delivery(&packet);
         let state = self.network.udp.socket_mut(socket);

@@ -142,7 +142,7 @@ impl UdpSocket {
         let state = world.network.udp.socket(self.id);
         let output = read(world, &state.queue[0], state.local.is_ipv6);
         if mode == ReceiveMode::Consume {
-            world.executor.prefetcher.record_received_flow(state.queue[0].flow);
+            world.record_received_flow(state.queue[0].flow);
             world.network.udp.socket_mut(self.id).pop_datagram();
         }
         Ok(output)
