@@ -23,8 +23,8 @@ pub(crate) fn add_profile(manifest: &mut Table, user_packages: &BTreeSet<&str>) 
         opt-level = 3
         // Fat LTO with one codegen unit ran 0 to 18% faster, within noise, and tripled the rebuild time. Turn it on if
         // it measurably shortens a long campaign. See journal/build-profile.md.
-        lto = false
-        codegen-units = 16
+        lto = "fat"
+        codegen-units = 1
         panic = "unwind"
         // A failure's backtrace is resolved from the archived executable alone.
         debug = "line-tables-only"

@@ -9,6 +9,7 @@ use crate::wheel::{EntryHandle, PeekCursor, TimerWheel};
 use relaysim_format::TaskId;
 use std::mem::ManuallyDrop;
 
+const PREFETCH_DISTANCE: usize = 8;
 const TAG_MASK: u64 = 15 << 60;
 /// User-space addresses have no tag bit set.
 const PACKET_TAG: u64 = 0;
@@ -123,6 +124,10 @@ impl EventQueue {
     pub(crate) fn pop_due(&mut self) -> Option<Event> {
         let entry = *self.due_entries.get(self.next_due_index)?;
         self.next_due_index += 1;
+        if let Some(&later_entry) = self.due_entries.get(self.next_due_index + PREFETCH_DISTANCE) {
+            // The entry of another kind of event is no valid address, so the processor ignores it.
+            prefetch_lines(later_entry as *const u8, 2);
+        }
         Some(match entry & TAG_MASK {
             // SAFETY: `schedule` made this entry with `into_address`, and each entry is returned once.
             PACKET_TAG => Event::Arrival(unsafe { Packet::from_address(entry as usize) }),

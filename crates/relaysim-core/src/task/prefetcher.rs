@@ -11,7 +11,7 @@
 
 use super::BoxedFuture;
 use super::table::TaskSlot;
-use super::working_set::{HeapScanner, WorkingSet};
+use super::working_set::{GROUP_LINE_COUNT, HeapScanner, WorkingSet};
 use crate::event::UpcomingEvent;
 use crate::prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 use crate::trace::PROGRESS;
@@ -20,6 +20,7 @@ use relaysim_format::{HostId, TaskId};
 use std::sync::atomic::Ordering;
 
 const MAX_FUTURE_LINE_COUNT: usize = 8;
+const STEP_LINE_COUNT: usize = 24;
 const QUEUE_CAPACITY: usize = 512;
 /// The events between two stages of the lookahead. Each stage reads only what the previous one requested.
 const STAGE_DISTANCE: usize = 3;
@@ -157,10 +158,11 @@ impl Prefetcher {
         self.woken_slots.push(slots, &self.working_sets, index);
     }
 
-    /// Prefetches one task, if any is ready. Runnable tasks come first.
+    /// Prefetches the tasks that are ready, up to the limit of a step. Runnable tasks come first.
     #[inline(always)]
-    fn prefetch_next_task(&mut self, slots: &mut [TaskSlot]) {
-        loop {
+    fn prefetch_ready_tasks(&mut self, slots: &mut [TaskSlot]) {
+        let mut line_count = 0;
+        while line_count < STEP_LINE_COUNT {
             let woken = self.woken_slots.pop_ready().map(|index| (index, self.instant_stamp));
             let next = woken.or_else(|| Some((self.upcoming_slots.pop_ready()?, self.next_instant_stamp)));
             let Some((index, stamp)) = next else { return };
@@ -171,11 +173,12 @@ impl Prefetcher {
             }
             if hint.size > 0 {
                 self.working_sets[index].prefetch_groups(hint.size as usize, self.heap_start);
+                line_count += hint.size as usize * GROUP_LINE_COUNT;
             } else if let Some(future) = future {
                 self.unserved_poll_count += usize::from(previous_stamp != 0);
                 prefetch_lines(&**future, hint.size.unsigned_abs().into());
+                line_count += usize::from(hint.size.unsigned_abs());
             }
-            return;
         }
     }
 
@@ -227,7 +230,7 @@ impl World {
     #[inline(never)]
     fn take_prefetch_step(&mut self) {
         let prefetcher = &mut self.executor.prefetcher;
-        prefetcher.prefetch_next_task(&mut self.executor.slots);
+        prefetcher.prefetch_ready_tasks(&mut self.executor.slots);
         prefetcher.woken_slots.ready_count = prefetcher.woken_slots.pushed_count;
         prefetcher.upcoming_slots.ready_count = prefetcher.upcoming_slots.pushed_count;
 

@@ -3,8 +3,9 @@
 use crate::prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 use std::ops::Range;
 
-const GROUP_LENGTH: usize = 4;
-const GROUP_COUNT: usize = 8;
+const GROUP_LENGTH: usize = 2;
+pub(super) const GROUP_LINE_COUNT: usize = 2 * GROUP_LENGTH;
+const GROUP_COUNT: usize = 16;
 
 /// Access to the heap of a run, for prefetching.
 #[derive(Clone, Copy)]

@@ -128,6 +128,14 @@ impl Heap {
         }
     }
 
+    /// Lists the addresses of the free small blocks that do not share a cache line.
+    pub fn list_free_blocks(&self) -> impl Iterator<Item = usize> {
+        // SAFETY: `block` is on a free list, which cannot change while `self` is borrowed.
+        let get_next = |block: &NonNull<u8>| NonNull::new(unsafe { block.cast().read() });
+        let lists = self.free_lists[2..].iter().map(move |&head| std::iter::successors(NonNull::new(head), get_next));
+        lists.flatten().map(|block| block.addr().get())
+    }
+
     pub fn lower_size_limit(&mut self, limit_bytes: usize) {
         let range = &mut self.talc.oom_handler.range;
         range.end = range.start + limit_bytes.min(range.len());

@@ -8,9 +8,10 @@ use std::ops::Range;
 
 const MAX_LINE_COUNT: usize = 56;
 const MAX_BLOCK_LINE_COUNT: u8 = 20;
-const MAX_DEPTH: u8 = 3;
-/// A block with more pointers to it is shared by many tasks.
-const MAX_PRIVATE_REFERENCE_COUNT: u8 = 8;
+const MAX_DEPTH: u8 = 4;
+/// A block to which more roots point is shared by many tasks.
+const MAX_PRIVATE_ROOT_COUNT: u8 = 4;
+const MAX_REFERRING_ELEMENT_COUNT: usize = 4;
 /// Shared blocks are added only to a working set that is smaller than this.
 const MAX_LINE_COUNT_WITH_SHARED: usize = 20;
 
@@ -21,8 +22,10 @@ struct LineInfo {
     offset: u8,
     /// The length of that block, or 0 in a large block, whose extent is unknown.
     line_count: u8,
-    /// Pointers to the node that starts here.
-    reference_count: u8,
+    /// The roots that point to the node that starts here.
+    root_count: u8,
+    /// The node is a free block or a root, so a pointer to it is stale.
+    is_excluded: bool,
 }
 
 impl LineInfo {
@@ -44,7 +47,7 @@ struct HeapGraph {
 
 /// Calls `visit` once per root, in order, with the addresses of the cache lines around the block at that address.
 pub fn find_working_sets(roots: &[usize], visit: &mut dyn FnMut(&mut [usize])) {
-    let graph = inspect_run_heap(HeapGraph::scan_heap);
+    let graph = inspect_run_heap(|heap| HeapGraph::scan_heap(heap, roots));
     let (mut nodes, mut addresses) = (Vec::new(), Vec::new());
     for &root in roots {
         graph.collect_nodes(root, &mut nodes);
@@ -56,7 +59,7 @@ pub fn find_working_sets(roots: &[usize], visit: &mut dyn FnMut(&mut [usize])) {
 }
 
 impl HeapGraph {
-    fn scan_heap(heap: &Heap) -> Self {
+    fn scan_heap(heap: &Heap, roots: &[usize]) -> Self {
         let range = heap.get_used_range();
         let mut lines = vec![LineInfo::default(); range.len() / CACHE_LINE_SIZE];
         heap.visit_small_blocks(|address, line_count| {
@@ -64,12 +67,27 @@ impl HeapGraph {
             (0..line_count).zip(block).for_each(|(offset, line)| *line = LineInfo { offset, line_count, ..*line });
         });
         let mut graph = Self { start: range.start, lines, array_references: Vec::new() };
-        for word in 0..graph.lines.len() * 8 {
-            let Some(target) = graph.follow_pointer(word) else { continue };
-            let reference_count = &mut graph.lines[target.start].reference_count;
-            *reference_count = reference_count.saturating_add(1);
-            if *reference_count <= MAX_PRIVATE_REFERENCE_COUNT && graph.lines[word / 8].is_in_array() {
-                graph.array_references.push((target.start as u32, word as u32));
+        for address in heap.list_free_blocks().chain(roots.iter().copied()) {
+            if let Some(node) = graph.find_node(address) {
+                graph.lines[node.start].is_excluded = true;
+            }
+        }
+        let mut targets = Vec::new();
+        for &root in roots {
+            targets.extend(graph.list_targets(graph.find_root_node(root)).map(|target| target.start));
+            targets.sort_unstable();
+            targets.dedup();
+            for line in targets.drain(..) {
+                graph.lines[line].root_count = graph.lines[line].root_count.saturating_add(1);
+            }
+        }
+        for line in (0..graph.lines.len()).filter(|&line| graph.lines[line].is_in_array()) {
+            for word in line * 8..line * 8 + 8 {
+                if let Some(target) = graph.follow_pointer(word)
+                    && (1..=MAX_PRIVATE_ROOT_COUNT).contains(&graph.lines[target.start].root_count)
+                {
+                    graph.array_references.push((target.start as u32, word as u32));
+                }
             }
         }
         graph.array_references.sort_unstable();
@@ -88,11 +106,18 @@ impl HeapGraph {
         })
     }
 
+    fn find_root_node(&self, root: usize) -> Node {
+        let Some(node) = self.find_node(root) else { return 0..0 };
+        let is_large = self.lines[node.start].is_in_array();
+        if is_large { node.start..self.lines.len().min(node.start + usize::from(MAX_BLOCK_LINE_COUNT)) } else { node }
+    }
+
     #[inline]
     fn follow_pointer(&self, word: usize) -> Option<Node> {
         assert!(word / 8 < self.lines.len());
         // SAFETY: the word is aligned and lies in the heap's mapped range, which is never unmapped.
-        self.find_node(unsafe { load_word(self.start + word * 8) })
+        let address = unsafe { load_word(self.start + word * 8) };
+        self.find_node(address).filter(|node| !self.lines[node.start].is_excluded)
     }
 
     fn list_targets(&self, node: Node) -> impl Iterator<Item = Node> {
@@ -101,26 +126,23 @@ impl HeapGraph {
 
     /// Appends the nodes around `root` with their distance from it, the most promising first.
     fn collect_nodes(&self, root: usize, nodes: &mut Vec<(Node, u8)>) {
-        let Some(mut root_node) = self.find_node(root) else { return };
-        if self.lines[root_node.start].is_in_array() {
-            root_node.end = self.lines.len().min(root_node.start + usize::from(MAX_BLOCK_LINE_COUNT));
-        }
+        let root_node = self.find_root_node(root);
         let mut line_count = root_node.len();
         nodes.push((root_node, 0));
-        for (max_reference_count, max_depth, max_line_count) in
-            [(MAX_PRIVATE_REFERENCE_COUNT, MAX_DEPTH, MAX_LINE_COUNT), (u8::MAX, 2, MAX_LINE_COUNT_WITH_SHARED)]
+        for (max_root_count, max_depth, max_line_count) in
+            [(MAX_PRIVATE_ROOT_COUNT, MAX_DEPTH, MAX_LINE_COUNT), (u8::MAX, 2, MAX_LINE_COUNT_WITH_SHARED)]
         {
             let mut next_index = 0;
             while let Some((node, depth)) = nodes.get(next_index).cloned().filter(|_| line_count < max_line_count) {
                 next_index += 1;
                 for target in self.list_targets(if depth < max_depth { node } else { 0..0 }) {
                     let is_known = || nodes.iter().any(|(node, _)| node.contains(&target.start));
-                    if self.lines[target.start].reference_count > max_reference_count || is_known() {
+                    if self.lines[target.start].root_count > max_root_count || is_known() {
                         continue;
                     }
                     line_count += target.len();
                     nodes.push((target.clone(), depth + 1));
-                    if depth == 0 && max_reference_count == MAX_PRIVATE_REFERENCE_COUNT {
+                    if depth == 0 && max_root_count == MAX_PRIVATE_ROOT_COUNT {
                         nodes.extend(self.list_referring_elements(target.start).map(|element| (element, MAX_DEPTH)));
                     }
                 }
@@ -134,7 +156,9 @@ impl HeapGraph {
         let references =
             self.array_references[start..].iter().take_while(move |&&(line, _)| line as usize == first_line);
         // An entry's key precedes the pointer.
-        references.map(|&(_, word)| word.saturating_sub(5) as usize / 8..word as usize / 8 + 1)
+        references
+            .take(MAX_REFERRING_ELEMENT_COUNT)
+            .map(|&(_, word)| word.saturating_sub(5) as usize / 8..word as usize / 8 + 1)
     }
 }
 
