@@ -22,6 +22,7 @@ mod mirror;
 mod options;
 mod profile;
 mod resolve;
+mod static_table;
 mod toolchain;
 mod workspace;
 
@@ -33,6 +34,7 @@ pub use options::BuildOptions;
 pub use workspace::read_workspace;
 
 use crate::cargo::Cargo;
+use crate::error::IoContext;
 use crate::mirror::Mirror;
 use crate::resolve::Resolver;
 use crate::toolchain::Toolchain;
@@ -89,5 +91,12 @@ pub fn build_tests(options: &BuildOptions) -> Result<Build, BuildError> {
     let user_packages = workspace::list_user_packages(&original_graph, &patches);
     mirror.edit_manifest(workspace_root, |manifest| profile::add_profile(manifest, &user_packages))?;
     let executables = compile::compile_tests(&cargo, &packages, &patch_config)?;
+    let user_crates = (original_graph.packages.iter())
+        .filter(|package| user_packages.contains(package.name.as_str()))
+        .flat_map(|package| package.targets.iter().map(|target| target.name.replace('-', "_")))
+        .collect();
+    for TestExecutable { path, .. } in &executables {
+        static_table::write_static_table(path, &user_crates).with_path("list the statics of", path)?;
+    }
     Ok(Build { workspace_root: workspace_root.to_owned(), executables, _lock: lock })
 }

@@ -5,7 +5,7 @@
 
 use crate::host_fault::ProcessState;
 use crate::net::{Interface, SocketId};
-use crate::task::BoxedFuture;
+use crate::task::{BoxedFuture, run_main};
 use crate::world::{World, with_world};
 use crate::{Rng, fail_run};
 use relaysim_format::{EventKind, Failure, FailureKind, HostId};
@@ -117,7 +117,10 @@ impl World {
             .push(Incarnation { is_paused: host.process.is_paused(), ..Incarnation::new(host_id, number, entropy) });
         self.record_lifecycle_event(host_id, EventKind::ProcessStart { incarnation: number }, &[]);
         let main = async move {
-            match create_main().await {
+            if let Some(failure) = with_world(|world| world.check_inherited_statics(host_id)) {
+                fail_run(failure);
+            }
+            match run_main(move || create_main()).await {
                 Ok(()) => kill_process(host_id),
                 Err(message) => fail_run(Failure::new(FailureKind::Error, message).with_location(location)),
             }
@@ -131,6 +134,7 @@ impl World {
         if self.current == IncarnationId::NONE {
             return Vec::new();
         }
+        self.load_statics();
         self.running_client_count -= usize::from(self.host(host).is_client);
         let incarnation = &mut self.incarnations[self.current.index()];
         incarnation.is_alive = false;
@@ -147,6 +151,24 @@ impl World {
         let incarnation = self.incarnation(incarnation);
         let state = if incarnation.is_alive { "" } else { ", which has ended" };
         format!("{} (incarnation {}{state})", self.host(incarnation.host).name, incarnation.number)
+    }
+}
+
+impl crate::Sim {
+    /// Adds a host whose entry point is a synchronous function, such as one with `#[tokio::main]`.
+    ///
+    /// `main` is called for each incarnation. When it returns `Ok`, the process exits. An error fails the run.
+    #[track_caller]
+    pub fn add_process<E: std::fmt::Debug>(
+        &mut self,
+        name: impl Into<String>,
+        main: impl Fn() -> Result<(), E> + 'static,
+    ) {
+        let main = Rc::new(main);
+        self.add_host(name, move || {
+            let main = main.clone();
+            async move { main() }
+        });
     }
 }
 

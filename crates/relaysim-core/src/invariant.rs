@@ -72,6 +72,7 @@ impl Invariant {
         with_world(|world| {
             self.next_check_ns = world.clock.now_ns() + self.interval_ns;
             world.current = IncarnationId::NONE;
+            world.load_statics();
             world.trace.start_step();
         });
         let result = catch_unwind(AssertUnwindSafe(&mut self.check));

@@ -41,6 +41,8 @@ pub struct Hooks {
     pub on_finish: Option<fn(&RunSummary)>,
     /// Calls its argument with allocation redirected, so that the addresses of the code under test are unaffected.
     pub with_side_heap: Option<ScopeHook>,
+    /// Lists the statics and thread-locals of the code under test. Without it, all are shared.
+    pub list_statics: Option<fn() -> Vec<crate::StaticVariable>>,
     /// Lets the executor prefetch what futures point to. It needs `with_side_heap`.
     pub heap_scanner: Option<HeapScanner>,
 }
@@ -54,6 +56,9 @@ pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
             let mut sim = Sim::new(parameters);
             set_up(&mut sim);
             let mut invariants = std::mem::take(&mut sim.invariants);
+            if let Some(variables) = hooks.list_statics.map(|list_statics| list_statics()) {
+                with_world(|world| world.statics.track_variables(variables));
+            }
             let timeout = sim.finish_set_up(schedule);
             run_event_loop(timeout, &mut invariants)
         }));

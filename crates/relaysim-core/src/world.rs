@@ -9,7 +9,8 @@ use crate::fault::FaultInjector;
 use crate::host::{Host, Incarnation, IncarnationId};
 use crate::marker::Markers;
 use crate::net::Network;
-use crate::task::Executor;
+use crate::statics::Statics;
+use crate::task::{BlockingState, Executor, TaskGroupTable};
 use crate::time::{Clock, ForeignTimer, HostClock};
 use crate::trace::Trace;
 use crate::{Hooks, Rng};
@@ -25,6 +26,9 @@ pub(crate) struct World {
     pub(crate) host_clocks: Vec<HostClock>,
     pub(crate) events: EventQueue,
     pub(crate) executor: Executor,
+    pub(crate) blocking: BlockingState,
+    pub(crate) task_groups: TaskGroupTable,
+    pub(crate) statics: Statics,
     pub(crate) foreign_timers: Slab<ForeignTimer>,
     pub(crate) hosts: Vec<Host>,
     pub(crate) incarnations: Vec<Incarnation>,
@@ -50,6 +54,9 @@ impl World {
             host_clocks: Vec::new(),
             events: EventQueue::new(),
             executor: Executor::new(Rng::from_name(seed, "scheduler")),
+            blocking: BlockingState::default(),
+            task_groups: TaskGroupTable::default(),
+            statics: Statics::default(),
             foreign_timers: Slab::new(),
             hosts: Vec::new(),
             incarnations: vec![Incarnation::new(HostId::NONE, 0, Rng::from_name(seed, "set-up"))],

@@ -12,6 +12,7 @@
 #[macro_use]
 mod unsupported;
 
+pub mod io;
 pub mod net;
 pub mod runtime;
 #[cfg(feature = "signal")]

@@ -51,6 +51,7 @@ mod harness;
 #[path = "expansion.rs"]
 pub mod __private;
 
+pub use relaysim_core::HostState;
 pub use relaysim_core::net::{FilterAction, FilteredPacket, Nat, NatType};
 pub use relaysim_core::{FaultProfile, Link, Rng, Sim, reach_marker};
 pub use relaysim_format::{Fault, FaultType, Protocol, Signal, Trigger};

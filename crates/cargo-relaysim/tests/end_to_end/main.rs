@@ -4,6 +4,7 @@ mod campaign;
 mod debugging;
 mod delegation;
 mod fixture;
+mod hosts;
 mod init;
 mod interface;
 mod shadow_build;

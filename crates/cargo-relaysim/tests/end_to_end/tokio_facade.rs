@@ -43,7 +43,11 @@ fn reexported_items_end_the_run_by_name_at_the_calling_line() {
         ("real_file", "_ = tokio::fs::read(\"absent.txt\").await"),
         ("real_process", "_ = tokio::process::Command::new(\"./absent\").status().await"),
         ("real_socket", "_ = tokio::net::UnixStream::pair()"),
-        ("unsupported", "let lock = tokio::sync::Mutex::new(()); _ = [lock.blocking_lock(), lock.blocking_lock()]"),
+        (
+            "unsupported",
+            "tokio::task::yield_now().await; \
+             let lock = tokio::sync::Mutex::new(()); _ = [lock.blocking_lock(), lock.blocking_lock()]",
+        ),
         (
             "livelock",
             "let (_, mut receiver) = tokio::sync::mpsc::channel::<()>(1); \

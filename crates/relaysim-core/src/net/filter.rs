@@ -108,6 +108,7 @@ fn filter_packet(packet: &Packet) {
     let (filters, view) = with_world(|world| {
         // A filter belongs to the test, not to a host or a task.
         (world.current, world.executor.current_task) = (IncarnationId::NONE, None);
+        world.load_statics();
         world.trace.start_step();
         let view = FilteredPacket {
             time: Duration::from_nanos(world.clock.now_ns()),

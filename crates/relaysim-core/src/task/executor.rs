@@ -17,7 +17,7 @@ use std::panic::Location;
 use std::task::{Context, Poll, Waker};
 
 /// Ready socket, timer and channel operations per poll, as in tokio.
-const POLL_BUDGET: u32 = 128;
+pub(super) const POLL_BUDGET: u32 = 128;
 /// Added to the livelock limit per task slot, so that the limit scales with the scenario.
 const LIVELOCK_POLLS_PER_TASK: u64 = 100;
 
@@ -209,6 +209,7 @@ impl World {
         let future = slot.future.take().expect("a runnable task has a future");
         let (site, is_aborted) = (slot.site, wake == PendingWake::Abort);
         self.current = slot.owner;
+        self.load_statics();
         self.counters.poll_count += 1;
         let owner = self.incarnation(self.current);
         let event = EventKind::Poll { incarnation: owner.number, task, site, cause_index };

@@ -99,7 +99,10 @@ fn spawn_boxed(future: super::BoxedFuture, location: &'static Location<'static>)
         return TaskId::new(u32::MAX, 0);
     }
     with_world(|world| {
-        let task = world.spawn_task(future, location);
+        let task = match world.get_current_group_index() {
+            None => world.spawn_task(future, location),
+            Some(group_index) => world.spawn_member(group_index, future, location),
+        };
         world.executor.slots[task.index()].join_interest = JoinInterest::Attached;
         task
     })
@@ -166,9 +169,13 @@ impl<T> std::fmt::Debug for JoinHandle<T> {
 pub struct AbortHandle(TaskId);
 
 impl AbortHandle {
-    /// Makes the scheduler drop the task's future instead of polling it again.
+    /// Makes the scheduler drop the task's future instead of polling it again. A started blocking call continues.
     pub fn abort(&self) {
-        try_with_world(|world| world.executor.abort_task(self.0));
+        try_with_world(|world| {
+            if !world.blocking.tasks.contains(&self.0) {
+                world.executor.abort_task(self.0);
+            }
+        });
     }
 
     /// Whether the task has completed or been cancelled.

@@ -1,6 +1,8 @@
 //! Tasks and their executor.
 
+mod blocking;
 mod executor;
+mod group;
 mod join;
 mod prefetcher;
 mod table;
@@ -8,18 +10,21 @@ mod waiters;
 mod waker;
 mod working_set;
 
+pub(crate) use blocking::{BlockingState, run_main};
+pub use blocking::{block_on, call_blocking, can_block};
 pub(crate) use executor::{Executor, poll_runnable_tasks};
+pub(crate) use group::TaskGroupTable;
+pub use group::{TaskGroup, TaskGroupGuard};
 pub use join::{AbortHandle, Cancelled, JoinHandle, spawn};
 pub(crate) use prefetcher::FlowKey;
 pub(crate) use waiters::WaiterList;
 pub(crate) use waker::get_waker_task;
 pub use working_set::HeapScanner;
 
-use crate::fail_run;
 use crate::world::{try_with_world, with_world};
-use relaysim_format::{Failure, FailureKind, TaskId};
-use std::pin::{Pin, pin};
-use std::task::{Context, Poll, Waker};
+use relaysim_format::TaskId;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 
 pub(crate) type BoxedFuture<T = ()> = Pin<Box<dyn Future<Output = T>>>;
 
@@ -52,16 +57,4 @@ pub fn with_unconstrained_budget<T>(operation: impl FnOnce() -> T) -> T {
     let output = operation();
     with_world(|world| world.executor.budget = budget);
     output
-}
-
-/// Returns the output of a future that is ready at once. Waiting ends the run as `unsupported`.
-#[track_caller]
-pub fn block_on<F: Future>(future: F) -> F::Output {
-    match with_unconstrained_budget(|| pin!(future).poll(&mut Context::from_waker(Waker::noop()))) {
-        Poll::Ready(output) => output,
-        Poll::Pending => fail_run(
-            Failure::new(FailureKind::Unsupported, "block_on would block the only thread of the simulation")
-                .with_help("await the future instead"),
-        ),
-    }
 }

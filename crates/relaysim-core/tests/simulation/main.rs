@@ -1,6 +1,8 @@
 //! Behaviour of the core through its public API, in-process and without the guard.
 
+mod clocks;
 mod executor;
+mod incarnations;
 mod invariants;
 mod links;
 mod network;

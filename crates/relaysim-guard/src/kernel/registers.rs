@@ -4,7 +4,7 @@ pub use architecture::*;
 
 #[cfg(target_arch = "x86_64")]
 mod architecture {
-    use libc::{REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, mcontext_t};
+    use libc::{REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, REG_RSP, mcontext_t};
 
     /// Returns the number and arguments of the system call that seccomp trapped.
     pub fn read_system_call(registers: &mcontext_t) -> (i64, [usize; 4]) {
@@ -14,6 +14,10 @@ mod architecture {
 
     pub fn set_system_call_result(registers: &mut mcontext_t, result: isize) {
         registers.gregs[REG_RAX as usize] = result as i64;
+    }
+
+    pub fn read_stack_pointer(registers: &mcontext_t) -> usize {
+        registers.gregs[REG_RSP as usize] as usize
     }
 
     /// Returns whether the instruction that raised a general protection fault is `rdtsc` or `rdtscp`.
@@ -40,6 +44,10 @@ mod architecture {
 
     pub fn set_system_call_result(registers: &mut mcontext_t, result: isize) {
         registers.regs[0] = result as u64;
+    }
+
+    pub fn read_stack_pointer(registers: &mcontext_t) -> usize {
+        registers.sp as usize
     }
 
     /// Returns whether the trapped instruction is `mrs` from `CNTVCT_EL0` or `CNTVCTSS_EL0`.

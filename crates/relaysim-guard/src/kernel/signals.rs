@@ -3,7 +3,7 @@
 use super::raw::call_kernel;
 use super::{layers, registers, watchdog};
 use crate::failure::fail_run;
-use crate::memory::address_space::{READ_WRITE, SIGNAL_STACK, STACK, STACK_GUARD, map_range};
+use crate::memory::address_space::{READ_WRITE, SIGNAL_STACK, STACK_GUARD, map_range};
 use crate::policy::escape::Escape;
 use crate::policy::system_call::emulate_trapped_call;
 use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP};
@@ -108,7 +108,8 @@ extern "C" fn handle_signal(signal: c_int, info: &libc::siginfo_t, context: &mut
 fn report_known_fault(info: &libc::siginfo_t, registers: &libc::mcontext_t) {
     // SAFETY: the kernel sets `si_addr` for `SIGSEGV`.
     let address = unsafe { info.si_addr() }.addr();
-    if STACK_GUARD.contains(&address) {
+    // The stack of a blocking call has its own guard page, which stack probes reach within one page.
+    if STACK_GUARD.contains(&address) || address.abs_diff(registers::read_stack_pointer(registers)) <= 4096 {
         report_stack_overflow();
     }
     if layers::find_vdso().contains(&address) {
@@ -122,7 +123,7 @@ fn report_known_fault(info: &libc::siginfo_t, registers: &libc::mcontext_t) {
 
 pub fn report_stack_overflow() -> ! {
     fail_run(|| {
-        Failure::new(FailureKind::Crash, format!("stack overflow: the stack exceeded {} MiB", STACK.len() >> 20))
+        Failure::new(FailureKind::Crash, "stack overflow")
             .with_help("look for unbounded recursion, or move large values to the heap")
     })
 }

@@ -29,7 +29,9 @@ pub fn create_mapping(size: usize, protection: c_int, flags: c_int) -> CallResul
     }
     let start = NEXT_ADDRESS.load(Relaxed);
     let limit_bytes = run::get_options().map_or(MAPPINGS.len(), |options| options.memory_limit_bytes as usize);
-    if size > MAPPINGS.end - start || MAPPED_BYTES.fetch_add(size, Relaxed) + size > limit_bytes {
+    // An inaccessible mapping only reserves addresses, as the stack of a blocking call does.
+    let charged_bytes = if protection == libc::PROT_NONE { 0 } else { size };
+    if size > MAPPINGS.end - start || MAPPED_BYTES.fetch_add(charged_bytes, Relaxed) + charged_bytes > limit_bytes {
         fail_allocation(size, limit_bytes);
     }
     map_range(start..start + size, protection).unwrap_or_else(|error| abandon_attempt("map memory", &error));

@@ -1,6 +1,8 @@
 //! Runtime configuration.
 
+use super::handle::Settings;
 use super::{Handle, Id, LocalOptions, LocalRuntime, Runtime};
+use relaysim_core::task::TaskGroup;
 use std::io;
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -41,14 +43,17 @@ impl Builder {
 
     /// Creates the runtime.
     pub fn build(&mut self) -> io::Result<Runtime> {
-        let handle =
-            Handle { id: Id::generate_unique(), is_multi_thread: self.is_multi_thread, name: self.name.clone() };
-        Ok(Runtime { handle })
+        let settings =
+            Settings { id: Id::generate_unique(), is_multi_thread: self.is_multi_thread, name: self.name.clone() };
+        Ok(Runtime {
+            handle: Handle { group: TaskGroup::new(settings.clone()), settings },
+            shutdown_timeout: Duration::MAX,
+        })
     }
 
     /// Creates a local runtime.
     pub fn build_local(&mut self, _options: LocalOptions) -> io::Result<LocalRuntime> {
-        Ok(LocalRuntime { handle: self.build()?.handle, not_send: PhantomData })
+        Ok(LocalRuntime { runtime: self.build()?, not_send: PhantomData })
     }
 
     define_ignored_settings! {

@@ -2,6 +2,7 @@
 
 use super::RuntimeFlavor;
 use crate::task::{self, JoinHandle};
+use relaysim_core::task::{TaskGroup, TaskGroupGuard};
 use std::cell::Cell;
 use std::fmt;
 use std::marker::PhantomData;
@@ -28,16 +29,22 @@ impl fmt::Display for Id {
     }
 }
 
-/// A reference to a runtime.
+/// A reference to a runtime. Only the incarnation that owns the runtime can use it.
 #[derive(Clone, Debug)]
 pub struct Handle {
+    pub(super) group: TaskGroup,
+    pub(super) settings: Settings,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Settings {
     pub(super) id: Id,
     pub(super) is_multi_thread: bool,
     pub(super) name: Option<std::sync::Arc<str>>,
 }
 
 impl Handle {
-    /// Returns the handle of the current host's runtime. Panics outside a host.
+    /// Returns the handle of the current runtime. Panics outside a host.
     #[track_caller]
     pub fn current() -> Self {
         match Self::try_current() {
@@ -46,52 +53,52 @@ impl Handle {
         }
     }
 
-    /// Returns the handle of the current host's runtime, or an error outside a host.
+    /// Returns the handle of the current runtime, or an error outside a host.
     pub fn try_current() -> Result<Self, TryCurrentError> {
-        match relaysim_core::process::get_context() {
-            Some(context) if context.host != relaysim_format::HostId::NONE => {
-                Ok(Self { id: Id::HOST, is_multi_thread: false, name: None })
-            }
-            _ => Err(TryCurrentError(())),
-        }
+        let group = TaskGroup::get_current().ok_or(TryCurrentError(()))?;
+        let host_settings = Settings { id: Id::HOST, is_multi_thread: false, name: None };
+        Ok(Self { group, settings: group.get_settings().map_or(host_settings, std::rc::Rc::unwrap_or_clone) })
     }
 
-    /// Has no effect: a host's code is always in the context of its incarnation.
+    /// Makes this runtime current until the guard is dropped.
     pub fn enter(&self) -> EnterGuard<'_> {
-        EnterGuard(PhantomData)
+        EnterGuard { _scope: self.group.enter_scope(), handle: PhantomData }
     }
 
-    /// Equals [`task::spawn`].
+    /// Calls [`task::spawn`] in this runtime.
     #[track_caller]
     pub fn spawn<F: Future<Output: Send + 'static> + Send + 'static>(&self, future: F) -> JoinHandle<F::Output> {
+        let _context = self.enter();
         task::spawn(future)
     }
 
-    /// Equals [`task::spawn_blocking`].
+    /// Calls [`task::spawn_blocking`] in this runtime.
     #[track_caller]
     pub fn spawn_blocking<F: FnOnce() -> R + Send + 'static, R: Send + 'static>(&self, function: F) -> JoinHandle<R> {
+        let _context = self.enter();
         task::spawn_blocking(function)
     }
 
-    /// Returns the output of `future` if its first poll is ready, and otherwise ends the run as `unsupported`.
+    /// Returns the output of `future`. Waiting inside an async task ends the run as `unsupported`.
     #[track_caller]
     pub fn block_on<F: Future>(&self, future: F) -> F::Output {
+        let _context = self.enter();
         relaysim_core::task::block_on(future)
     }
 
     /// Returns the flavor that the builder selected.
     pub fn runtime_flavor(&self) -> RuntimeFlavor {
-        if self.is_multi_thread { RuntimeFlavor::MultiThread } else { RuntimeFlavor::CurrentThread }
+        if self.settings.is_multi_thread { RuntimeFlavor::MultiThread } else { RuntimeFlavor::CurrentThread }
     }
 
     /// Returns the runtime's identifier.
     pub fn id(&self) -> Id {
-        self.id
+        self.settings.id
     }
 
     /// Returns the name that the builder set.
     pub fn name(&self) -> Option<&str> {
-        self.name.as_deref()
+        self.settings.name.as_deref()
     }
 
     /// Returns the scheduler's metrics.
@@ -103,7 +110,10 @@ impl Handle {
 /// The result of [`Handle::enter`].
 #[derive(Debug)]
 #[must_use]
-pub struct EnterGuard<'a>(PhantomData<&'a Handle>);
+pub struct EnterGuard<'a> {
+    _scope: TaskGroupGuard,
+    handle: PhantomData<&'a Handle>,
+}
 
 /// The error of [`Handle::try_current`].
 #[derive(Debug)]

@@ -5,6 +5,7 @@
 
 use super::{AbortHandle, JoinHandle};
 use crate::runtime::{self, Runtime};
+use relaysim_core::task::TaskGroup;
 use slab::Slab;
 use std::cell::{Cell, RefCell};
 use std::fmt;
@@ -20,7 +21,9 @@ thread_local! {
 /// Starts `future` in the current [`LocalSet`]. Outside one, the host acts as a `LocalRuntime`.
 #[track_caller]
 pub fn spawn_local<F: Future + 'static>(future: F) -> JoinHandle<F::Output> {
-    match CURRENT_SET.with_borrow(Clone::clone) {
+    // A host that blocks while it holds a `LocalEnterGuard` leaves its set current.
+    let is_usable = |state: &Rc<SetState>| state.creator.is_none_or(TaskGroup::is_in_current_process);
+    match CURRENT_SET.with_borrow(Clone::clone).filter(is_usable) {
         Some(state) => state.spawn_member(future),
         None => JoinHandle(relaysim_core::task::spawn(future)),
     }
@@ -36,6 +39,7 @@ pub struct LocalSet {
 
 #[derive(Default)]
 struct SetState {
+    creator: Option<TaskGroup>,
     /// An entry is `None` only while its task is being spawned.
     members: RefCell<Slab<Option<AbortHandle>>>,
     driver_count: Cell<usize>,
@@ -70,7 +74,11 @@ impl SetState {
 impl LocalSet {
     /// Creates an empty set.
     pub fn new() -> Self {
-        Self { id: runtime::Id::generate_unique(), state: Rc::default(), driver: None }
+        Self {
+            id: runtime::Id::generate_unique(),
+            state: Rc::new(SetState { creator: TaskGroup::get_current(), ..SetState::default() }),
+            driver: None,
+        }
     }
 
     /// Makes this set the target of [`spawn_local`] until the guard is dropped.

@@ -21,14 +21,14 @@ where
     JoinHandle(relaysim_core::task::spawn(future))
 }
 
-/// Calls `function` in a new task. It uses no thread and takes no virtual time.
+/// Calls `function` in a new task. It uses no thread, and takes virtual time only while it waits in a blocking call.
 #[track_caller]
 pub fn spawn_blocking<F, R>(function: F) -> JoinHandle<R>
 where
     F: FnOnce() -> R + Send + 'static,
     R: Send + 'static,
 {
-    spawn(async move { block_in_place(function) })
+    JoinHandle(relaysim_core::task::spawn(relaysim_core::task::call_blocking(|| block_in_place(function))))
 }
 
 /// Calls `function` in the current task, exempt from the cooperative budget.

@@ -52,6 +52,7 @@ macro_rules! test_in_simulator {
 
 mod ecosystem;
 mod overlay;
+mod runtime;
 mod signatures;
 mod task;
 mod tcp;

@@ -5,6 +5,7 @@ mod log;
 mod output;
 mod panic_backtrace;
 pub(crate) mod registry;
+mod statics;
 mod subscriber;
 
 use relaysim_core::{Hooks, RunOptions, Sim, process};
@@ -46,6 +47,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
     let Some(test) = registry::find_test(&spec.test) else { report_unknown_test(&spec.test) };
     let mut hooks = Hooks {
         on_finish: Some(|summary| finish_run(summary)),
+        list_statics: Some(statics::list_variables),
         with_side_heap: Some(|body| guard::with_side_heap(body)),
         heap_scanner: Some(relaysim_core::task::HeapScanner {
             get_heap_range: guard::get_heap_range,

@@ -1,0 +1,49 @@
+//! Statics, entropy and entry points, which need the symbol table and the guard of a real build.
+
+use std::collections::BTreeSet;
+
+use crate::fixture::Project;
+
+const SEED_COUNT: usize = 3;
+const DEPENDENCIES: &str = r#"hashbrown = "0.16"
+rand = "0.10"
+rustls = { version = "0.23", default-features = false, features = ["ring", "std"] }
+tracing = "0.1"
+tracing-subscriber = "0.3"
+"#;
+
+#[test]
+fn process_state_follows_the_seed_and_the_incarnation() {
+    let project = Project::new("hosts");
+    project.append_to_file("Cargo.toml", DEPENDENCIES);
+    project.write_file("src/lib.rs", include_str!("sources/hosts_library.rs"));
+    project.write_file("tests/sim.rs", include_str!("sources/hosts_test.rs"));
+    let output = project.run_campaign(&["--seeds", &format!("0..{SEED_COUNT}"), "--verify", "all"]);
+    let verdicts = output.assert_exit_code(1).parse_verdicts();
+    let list_field = |test: &str, field: &str| -> Vec<&str> {
+        let test_verdicts = verdicts.iter().filter(|verdict| verdict["test"] == test);
+        test_verdicts.map(|verdict| verdict[field].as_str().unwrap_or_default()).collect()
+    };
+
+    for test in ["isolated_statics", "static_of_a_host_that_never_restarts", "ordinary_crates"] {
+        assert_eq!(list_field(test, "status"), ["passed"; SEED_COUNT], "{test}: {:?}", list_field(test, "message"));
+    }
+    for (test, expected_kind, expected_text) in [
+        ("undeclared_statics", "shared_static", "changed: hosts::NEXT_ID, hosts::REQUEST_COUNT, hosts::SESSIONS"),
+        ("static_initialized_by_set_up", "shared_static", "changed: hosts::SESSIONS"),
+        ("shared_statics", "panic", "NEXT_ID is shared"),
+        ("stack_overflow_in_main", "crash", "stack overflow"),
+        ("random_draws", "error", ";"),
+    ] {
+        let messages = list_field(test, "message");
+        assert_eq!(list_field(test, "kind"), [expected_kind; SEED_COUNT], "{test}: {messages:?}");
+        assert!(messages.iter().all(|message| message.contains(expected_text)), "{test}: {messages:?}");
+    }
+    let draws = list_field("random_draws", "message");
+    for (index, source) in ["select!", "HashSet", "rand"].into_iter().enumerate() {
+        let values = BTreeSet::from_iter(draws.iter().map(|message| message.split(';').nth(index)));
+        assert_eq!(values.len(), SEED_COUNT, "{source} does not vary with the seed");
+    }
+    let repeated = project.run_campaign(&["random_draws", "--seeds", "2..3", "--fresh"]).parse_verdicts();
+    assert_eq!(repeated[0]["message"], draws[2]);
+}

@@ -1,0 +1,113 @@
+//! Statics and thread-locals. All hosts run in one address space, so each variable needs a policy.
+//!
+//! Invariant: memory holds the isolated variables of the `resident` incarnation, and every change since the last
+//! switch is that incarnation's.
+
+mod memory;
+mod policy;
+
+pub use memory::StaticVariable;
+
+use crate::host::IncarnationId;
+use crate::world::World;
+use relaysim_format::{Failure, FailureKind, HostId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A larger watched variable is compared only when a process ends, and any change is attributed to that process.
+const MAX_ATTRIBUTED_SIZE_BYTES: usize = 4096;
+
+struct TrackedVariable {
+    variable: StaticVariable,
+    /// The bytes at the last comparison.
+    snapshot: Box<[u8]>,
+}
+
+impl TrackedVariable {
+    #[inline]
+    fn has_changed(&mut self) -> bool {
+        *self.variable.access_bytes() != *self.snapshot
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Statics {
+    is_active: bool,
+    rules: Vec<policy::Rule>,
+    resident: Option<IncarnationId>,
+    watched: Vec<TrackedVariable>,
+    /// The names of the watched variables that each host has changed.
+    changed_names: BTreeMap<HostId, BTreeSet<String>>,
+    /// Isolated variables that no incarnation has changed. They need no copies.
+    unmodified: Vec<TrackedVariable>,
+    /// The other isolated variables. Their snapshots are their initial values.
+    swapped: Vec<TrackedVariable>,
+    /// Per incarnation, the concatenated values of a prefix of `swapped`. The remainder has its initial values.
+    images: Vec<Vec<u8>>,
+}
+
+impl Statics {
+    fn record_changes(&mut self, host: HostId, has_ended: bool) {
+        for tracked in &mut self.watched {
+            if (has_ended || tracked.snapshot.len() <= MAX_ATTRIBUTED_SIZE_BYTES) && tracked.has_changed() {
+                tracked.snapshot.copy_from_slice(tracked.variable.access_bytes());
+                let names = self.changed_names.entry(host).or_default();
+                if !names.contains(&tracked.variable.symbol.name) {
+                    names.insert(tracked.variable.symbol.name.clone());
+                }
+            }
+        }
+    }
+
+    fn swap_images(&mut self, outgoing_index: usize, incoming_index: usize) {
+        self.images.resize(self.images.len().max(outgoing_index.max(incoming_index) + 1), Vec::new());
+        let mut outgoing_image = std::mem::take(&mut self.images[outgoing_index]);
+        outgoing_image.clear();
+        let mut incoming_image = self.images[incoming_index].as_slice();
+        for TrackedVariable { variable, snapshot } in &mut self.swapped {
+            let bytes = variable.access_bytes();
+            outgoing_image.extend_from_slice(bytes);
+            bytes.copy_from_slice(incoming_image.split_off(..bytes.len()).unwrap_or(snapshot));
+        }
+        self.images[outgoing_index] = outgoing_image;
+    }
+}
+
+impl World {
+    /// Prepares the statics for code of the current incarnation.
+    #[inline(always)]
+    pub(crate) fn load_statics(&mut self) {
+        if self.statics.is_active && self.statics.resident != Some(self.current) {
+            self.switch_statics();
+        }
+    }
+
+    #[inline(never)]
+    fn switch_statics(&mut self) {
+        let statics = &mut self.statics;
+        let Some(outgoing) = statics.resident.replace(self.current) else { return };
+        if !statics.watched.is_empty() {
+            let incarnation = &self.incarnations[outgoing.index()];
+            statics.record_changes(incarnation.host, !incarnation.is_alive);
+        }
+        while let Some(index) = statics.unmodified.iter_mut().position(TrackedVariable::has_changed) {
+            statics.swapped.push(statics.unmodified.swap_remove(index));
+        }
+        if !statics.swapped.is_empty() {
+            statics.swap_images(outgoing.index(), self.current.index());
+        }
+    }
+
+    /// Returns the failure of a starting process, if an earlier incarnation of `host` changed a watched variable.
+    pub(crate) fn check_inherited_statics(&self, host: HostId) -> Option<Failure> {
+        let names = Vec::from_iter(self.statics.changed_names.get(&host)?.iter().map(String::as_str));
+        let host = self.host(host);
+        let message =
+            format!("{} restarted with statics that its dead incarnation changed: {}", host.name, names.join(", "));
+        let help = format!(
+            "call sim.isolate_statics({0:?}) to give each process its own copy, \
+             or sim.share_statics({0:?}) for test state or a constant cache",
+            names[0]
+        );
+        Some(Failure::new(FailureKind::SharedStatic, message).with_help(help).with_location(host.location))
+    }
+}
