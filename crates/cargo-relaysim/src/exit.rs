@@ -1,6 +1,7 @@
 //! Exit codes, and errors that carry one.
 
 use relaysim_debug::DebugError;
+use relaysim_farm::FarmError;
 
 pub(crate) const EXIT_CODE_HELP: &str = "Exit codes:
   0  every seed passed, or the replay matched its record
@@ -53,6 +54,12 @@ impl From<DebugError> for CommandError {
             _ => ExitStatus::Usage,
         };
         Self { status, cause: error.into() }
+    }
+}
+
+impl From<FarmError> for CommandError {
+    fn from(error: FarmError) -> Self {
+        if error.is_usage_error() { Self::from_usage(error) } else { Self::from_infrastructure(error) }
     }
 }
 

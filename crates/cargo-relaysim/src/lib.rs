@@ -4,6 +4,7 @@
 mod debugger;
 pub mod exit;
 mod explain;
+mod farm;
 mod init;
 mod output_file;
 mod recorded_run;
@@ -17,6 +18,9 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 use exit::CommandResult;
 use std::ffi::OsString;
 use std::process::ExitCode;
+use tracing::Level;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 /// Deterministic network simulation for unchanged tokio code.
 #[derive(Parser)]
@@ -34,10 +38,14 @@ enum Command {
     Explain(explain::Arguments),
     /// Regenerate the events, packets and log lines of a saved failure.
     Trace(Box<trace::Arguments>),
+    /// Run campaigns on many machines.
+    #[command(subcommand)]
+    Farm(farm::Command),
 }
 
 fn execute_command(command: Command) -> CommandResult {
     match command {
+        Command::Farm(command) => farm::execute_command(command),
         Command::Init(arguments) => init::execute_command(arguments),
         Command::Run(arguments) => run::execute_command(*arguments),
         Command::Replay(arguments) => replay::execute_command(arguments),
@@ -49,6 +57,10 @@ fn execute_command(command: Command) -> CommandResult {
 
 /// Parses `arguments`, which exclude the program's name, and executes the subcommand.
 pub fn run_command_line(program_name: &'static str, arguments: impl Iterator<Item = OsString>) -> ExitCode {
+    // A full disk must not turn a log line into a panic.
+    let log_layer = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).log_internal_errors(false);
+    let filter = Targets::new().with_targets([("relaysim_farm", Level::INFO), ("cargo_relaysim", Level::INFO)]);
+    tracing_subscriber::registry().with(log_layer.with_target(false).with_ansi(false)).with(filter).init();
     let matches = Command::command().bin_name(program_name).get_matches_from(arguments);
     let result = Command::from_arg_matches(&matches).map(execute_command).unwrap_or_else(|error| error.exit());
     let status = result.unwrap_or_else(|error| {

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 #[derive(clap::Args)]
 pub struct BundleArguments {
-    /// The bundle file. Its build is read from builds/ in the bundle's directory or one of its ancestors.
+    /// The bundle's file or URL. A file's build is read from builds/ in the bundle's directory or one of its ancestors.
     pub bundle: PathBuf,
     /// A command that wraps the run's process, such as "qemu-x86_64 -cpu Nehalem".
     #[arg(long, value_name = "COMMAND")]
@@ -23,8 +23,9 @@ pub struct RecordedRun {
 
 impl BundleArguments {
     pub fn load_run(&self) -> CommandResult<RecordedRun> {
-        let bundle = relaysim_runner::read_bundle(&self.bundle).map_err(CommandError::from_usage)?;
-        Ok(RecordedRun { bundle, path: self.bundle.clone(), runner: self.runner.clone() })
+        let path = crate::farm::download::resolve_bundle_path(&self.bundle)?;
+        let bundle = relaysim_runner::read_bundle(&path).map_err(CommandError::from_usage)?;
+        Ok(RecordedRun { bundle, path, runner: self.runner.clone() })
     }
 }
 

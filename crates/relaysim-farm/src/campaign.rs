@@ -4,6 +4,9 @@ use crate::{SeedRange, VerificationRate};
 use relaysim_format::{BuildId, FaultSchedule, RunSpec};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 /// A campaign's key in one ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -12,6 +15,13 @@ pub struct CampaignId(pub i64);
 /// A submission's key in one ledger.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SubmissionId(pub i64);
+
+impl SubmissionId {
+    /// Returns whether this is the canary of the submission with the negated key.
+    pub fn is_canary(self) -> bool {
+        self.0 < 0
+    }
+}
 
 /// Everything except the seed that determines a run. Verdicts are shared only between equal specs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,6 +59,15 @@ pub struct SubmissionRequest {
     pub verification_rate: VerificationRate,
     /// Whether to start a new campaign even if one has an equal spec.
     pub is_fresh: bool,
+    /// The CPU time within one poll that ends a seed's first execution.
+    pub hang_timeout: Duration,
+    /// The number of failed seeds at which the submission stops.
+    pub max_failure_count: Option<NonZeroU32>,
+}
+
+impl SubmissionRequest {
+    /// The valid values of `hang_timeout`.
+    pub const HANG_TIMEOUT_RANGE: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_hours(24);
 }
 
 /// An accepted [`SubmissionRequest`].

@@ -28,6 +28,29 @@ pub enum FarmError {
         /// The operating system's error.
         source: std::io::Error,
     },
+    /// A build cannot be written to or verified in a local directory.
+    #[error(transparent)]
+    Storage(#[from] relaysim_runner::StorageError),
+    /// A blocking task panicked or was cancelled.
+    #[error(transparent)]
+    Task(#[from] tokio::task::JoinError),
+    /// The named campaign, build or bundle does not exist.
+    #[error("{0} does not exist on this farm")]
+    NotFound(String),
+    /// A request or a setting is invalid.
+    #[error("{0}")]
+    InvalidInput(String),
+    /// A service cannot be reached. A retry can succeed.
+    #[error("{0}")]
+    Unavailable(String),
+    /// A coordinator answered with an error that no retry changes.
+    #[error("the coordinator answered {status}: {message}")]
+    Refused {
+        /// The HTTP status.
+        status: reqwest::StatusCode,
+        /// The body of the response.
+        message: String,
+    },
     /// The worker stopped, because it completes no attempt.
     #[error("worker {worker} stopped after {attempt_count} consecutive failed attempts; the last error: {last_error}")]
     WorkerUnhealthy {
@@ -38,6 +61,23 @@ pub enum FarmError {
         /// The error of the last attempt.
         last_error: String,
     },
+}
+
+impl FarmError {
+    /// Returns whether the cause is the caller's input and not the infrastructure.
+    pub fn is_usage_error(&self) -> bool {
+        matches!(self, Self::NotFound(_) | Self::InvalidInput(_) | Self::Refused { .. })
+    }
+
+    /// Returns whether the requested campaign, build or bundle does not exist.
+    pub fn is_not_found(&self) -> bool {
+        matches!(self, Self::NotFound(_) | Self::Refused { status: reqwest::StatusCode::NOT_FOUND, .. })
+    }
+}
+
+/// Formats `error` with its chain of sources.
+pub(crate) fn format_error(error: &(dyn std::error::Error + 'static)) -> String {
+    itertools::join(std::iter::successors(Some(error), |error| error.source()), ": ")
 }
 
 // The messages of these two errors include their sources, so `#[from]` would print each source twice.

@@ -1,25 +1,39 @@
 //! The ledger, store and worker of relaysim campaigns.
 //!
 //! A [`Ledger`] leases seeds to workers and keeps one verdict per seed. A [`Worker`] reaches it, and the [`Store`]
-//! of bundles, through a [`Coordinator`]. A [`LocalCampaign`] connects the three in one process.
+//! of bundles, through a [`Coordinator`]. A [`LocalCampaign`] connects the three in one process. On a farm,
+//! [`serve_farm`] serves the ledger and the store over HTTP to each [`FarmClient`].
 #![forbid(unsafe_code)]
 
+pub mod api;
 mod campaign;
+mod client;
 mod error;
 mod ledger;
 mod local;
 pub mod protocol;
+mod remote;
 mod seed_range;
+mod server;
 mod store;
+mod token;
 mod verification;
 mod worker;
 
 pub use campaign::{CampaignId, CampaignSpec, Submission, SubmissionId, SubmissionRequest};
+pub use client::FarmClient;
 pub use error::FarmError;
-pub use ledger::{AbandonedSeed, ExchangeCommit, LeasePolicy, Ledger, SubmissionStatus, VerdictCursor};
+pub use ledger::{
+    AbandonedSeed, ExchangeCommit, LeasePolicy, Ledger, QuarantinedWorker, Receipt, Removal, RetentionPolicy,
+    SubmissionProgress, SubmissionState, SubmissionStatus, VerdictCursor, WorkerStatus,
+};
 pub use local::{LocalCampaign, OutputDirectory};
 pub use protocol::Coordinator;
+pub use remote::RemoteCoordinator;
+pub use reqwest::Url;
 pub use seed_range::{SeedRange, SeedRangeError};
+pub use server::{LedgerLocation, Right, ServerOptions, bind_listener, serve_farm};
 pub use store::Store;
+pub use token::Token;
 pub use verification::{VerificationRate, VerificationRateError};
 pub use worker::{Worker, WorkerOptions};

@@ -119,7 +119,7 @@ impl LocalCampaign {
             worker.handle.await.expect("the worker neither panics nor is aborted")?;
         }
         let status = self.directory.ledger.read_status(self.submission.id).await?;
-        if !status.is_active && status.usage_error.is_none() && status.abandoned_seeds.is_empty() {
+        if status.progress.count_remaining_seeds() == 0 {
             self.directory.store.delete_provisional_bundles(self.submission.id).await?;
         }
         Ok(status)
@@ -146,6 +146,10 @@ impl Coordinator for LocalCoordinator {
 
     async fn fetch_build(&self, build_id: BuildId) -> Result<PathBuf, FarmError> {
         Ok(relaysim_runner::get_build_path(&self.directory.path, build_id))
+    }
+
+    fn format_failure_prefix(&self, _: CampaignId) -> String {
+        "failures".to_owned()
     }
 
     async fn save_bundle(&self, key: &str, bytes: Vec<u8>) -> Result<(), FarmError> {

@@ -6,6 +6,12 @@ use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
 use std::time::Duration;
 
+/// The limit on the leases that one request can name or acquire.
+pub const MAX_LEASES_PER_WORKER: usize = 4096;
+
+/// The expected run time of the leases that wait for each core. Longer runs are not prefetched.
+pub const PREFETCH_DURATION: Duration = Duration::from_millis(100);
+
 /// Identifies one lease of one seed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LeaseId {
@@ -13,11 +19,12 @@ pub struct LeaseId {
     pub submission_id: SubmissionId,
     /// The seed.
     pub seed: u64,
-    /// Greater than the token of every earlier lease of the seed. The ledger accepts only the latest.
+    /// Greater than the token of every earlier lease of the seed. The ledger accepts only the latest,
+    /// or for a straggler the first result of the latest two.
     pub fencing_token: i64,
 }
 
-/// The exclusive, expiring right to report one attempt of a seed.
+/// The expiring right to report one attempt of a seed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Lease {
     /// The identifier to renew and report with.
@@ -26,6 +33,8 @@ pub struct Lease {
     pub campaign_id: CampaignId,
     /// Whether the seed runs twice even if it passes.
     pub is_sampled: bool,
+    /// The CPU time within one poll that ends the seed's first execution.
+    pub hang_timeout: Duration,
     /// The earlier execution to compare with.
     pub provisional_outcome: Option<ProvisionalOutcome>,
 }
@@ -37,6 +46,9 @@ pub struct ProvisionalOutcome {
     pub outcome: Outcome,
     /// Its bundle, which cannot be regenerated if the other execution differs.
     pub bundle_key: String,
+    /// The wall time of the provisional executions that this one replaced.
+    #[serde(default)]
+    pub replaced_wall_seconds: f64,
 }
 
 /// How an attempt ended. Any bundle that it names is already durable.
@@ -66,6 +78,8 @@ pub struct ExchangeRequest {
     pub held_leases: Vec<LeaseId>,
     /// The maximum number of new leases.
     pub requested_lease_count: usize,
+    /// How many of those would wait for a core. The ledger grants them only for submissions with short runs.
+    pub prefetch_count: usize,
 }
 
 /// The answer to an [`ExchangeRequest`], sent after the commit.
@@ -77,6 +91,8 @@ pub struct ExchangeResponse {
     pub stale_leases: Vec<LeaseId>,
     /// The time after which a new or renewed lease expires.
     pub lease_duration: Duration,
+    /// The time until the next request of a worker that got fewer leases than it requested.
+    pub poll_interval: Duration,
     /// Whether any submission has a seed left to run, now or after a lease expires.
     pub has_active_submission: bool,
 }
@@ -94,6 +110,9 @@ pub trait Coordinator: Send + Sync + 'static {
 
     /// Returns the path of a local executable file whose digest is `build_id`.
     fn fetch_build(&self, build_id: BuildId) -> impl Future<Output = Result<PathBuf, FarmError>> + Send;
+
+    /// Returns the directory in the store for the bundles of a campaign's verdicts.
+    fn format_failure_prefix(&self, campaign_id: CampaignId) -> String;
 
     /// Returns after `bytes` is durable under `key`.
     fn save_bundle(&self, key: &str, bytes: Vec<u8>) -> impl Future<Output = Result<(), FarmError>> + Send;

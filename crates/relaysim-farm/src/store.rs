@@ -1,80 +1,214 @@
 //! Durable storage of builds and bundles.
 //!
-//! | Key | Object |
-//! | --- | --- |
-//! | `builds/BUILD_ID` | An executable |
-//! | `failures/TEST-SEED-DIGEST.bundle` | The bundle of a verdict |
-//! | `provisional/SUBMISSION/SEED-TOKEN` | The bundle of an execution that awaits its comparison |
+//! | Key in an output directory | Key on a farm | Object |
+//! | --- | --- | --- |
+//! | `builds/BUILD_ID` | `builds/BUILD_ID-UPLOAD/executable.zst` | An executable |
+//! | `failures/TEST-SEED-DIGEST.bundle` | `failures/CAMPAIGN/TEST-SEED-DIGEST.bundle` | The bundle of a verdict |
+//! | `provisional/SUBMISSION/SEED-TOKEN` | The same | The bundle of an execution that awaits its comparison |
 //!
 //! Different contents never share a key, so a worker with a stale lease cannot replace the bundle of a verdict.
 
 use crate::protocol::LeaseId;
-use crate::{FarmError, SubmissionId};
+use crate::{CampaignId, FarmError, SubmissionId};
+use bytes::Bytes;
+use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt};
+use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
+use reqwest::Url;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 /// Keeps a file name below the usual limit of 255 bytes.
 const MAX_TEST_NAME_LENGTH: usize = 120;
+const MAX_KEY_LENGTH: usize = 220;
+/// The time without a response after which an operation also starts at the next endpoint.
+const HEDGE_DELAY: Duration = Duration::from_secs(5);
 
 /// An object store whose writes are atomic and durable.
 #[derive(Clone, Debug)]
 pub struct Store {
-    objects: Arc<dyn ObjectStore>,
+    /// Equivalent ways to reach the same objects.
+    endpoints: Arc<[Arc<dyn ObjectStore>]>,
+    preferred_index: Arc<AtomicUsize>,
 }
 
 impl Store {
+    /// The number of keys that one request to S3 can delete.
+    pub(crate) const MAX_DELETION_COUNT: usize = 1000;
+
     /// Opens the existing `directory`. Each write syncs the file and its directory.
     pub fn open_directory(directory: &Path) -> Result<Self, FarmError> {
-        Ok(Self { objects: Arc::new(LocalFileSystem::new_with_prefix(directory)?.with_fsync(true)) })
+        let objects: Arc<dyn ObjectStore> = Arc::new(LocalFileSystem::new_with_prefix(directory)?.with_fsync(true));
+        Ok(Self { endpoints: [objects].into(), preferred_index: Arc::default() })
+    }
+
+    /// Opens an existing S3 bucket with the credentials of the `AWS_*` environment variables. Each of `urls` is
+    /// `s3://BUCKET[/PREFIX]` or `http[s]://HOST/BUCKET[/PREFIX]`, and all must name the same objects.
+    pub fn open_s3(urls: &[Url]) -> Result<Self, FarmError> {
+        assert!(!urls.is_empty(), "a store needs at least one URL");
+        Ok(Self {
+            endpoints: urls.iter().map(open_s3_endpoint).collect::<Result<_, _>>()?,
+            preferred_index: Arc::default(),
+        })
     }
 
     /// Returns after `bytes` is durable under `key`.
-    pub async fn save_object(&self, key: &str, bytes: Vec<u8>) -> Result<(), FarmError> {
-        self.objects.put(&key.into(), bytes.into()).await?;
-        Ok(())
+    pub async fn save_object(&self, key: &str, bytes: impl Into<Bytes>) -> Result<(), FarmError> {
+        let bytes = &bytes.into();
+        self.run_operation(
+            |Endpoint(objects)| async move { objects.put(&key.into(), bytes.clone().into()).await.map(drop) },
+        )
+        .await
     }
 
     /// Returns the object under `key`, or `None` if it does not exist.
     pub async fn load_object(&self, key: &str) -> Result<Option<Vec<u8>>, FarmError> {
-        match self.objects.get(&key.into()).await {
-            Ok(object) => Ok(Some(object.bytes().await?.into())),
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            Err(error) => Err(error.into()),
-        }
+        self.run_operation(|Endpoint(objects)| async move {
+            match objects.get(&key.into()).await {
+                Ok(object) => Ok(Some(object.bytes().await?.into())),
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                Err(error) => Err(error),
+            }
+        })
+        .await
+    }
+
+    /// Checks that the store accepts a write.
+    pub async fn check_access(&self) -> Result<(), FarmError> {
+        self.save_object("health", "ok").await
     }
 
     /// Deletes those of `keys` that exist.
     pub async fn delete_objects(&self, keys: Vec<String>) -> Result<(), FarmError> {
-        let keys = futures_util::stream::iter(keys).map(|key| Ok(key.into())).boxed();
-        let mut results = self.objects.delete_stream(keys);
-        while let Some(result) = results.next().await {
-            if !matches!(result, Err(object_store::Error::NotFound { .. })) {
-                result?;
+        let keys = &keys;
+        self.run_operation(|Endpoint(objects)| async move {
+            let mut results =
+                objects.delete_stream(futures_util::stream::iter(keys.clone()).map(|key| Ok(key.into())).boxed());
+            while let Some(result) = results.next().await {
+                if !matches!(result, Err(object_store::Error::NotFound { .. })) {
+                    result?;
+                }
             }
-        }
-        Ok(())
+            Ok(())
+        })
+        .await
+    }
+
+    /// Deletes a bounded number of the objects under the directory `prefix`. Returns whether none is left.
+    pub async fn delete_page(&self, prefix: &str) -> Result<bool, FarmError> {
+        let keys: Vec<String> = self
+            .run_operation(|Endpoint(objects)| {
+                let page = objects.list(Some(&prefix.into())).take(Self::MAX_DELETION_COUNT);
+                page.map_ok(|object| String::from(object.location)).try_collect()
+            })
+            .await?;
+        let is_last_page = keys.len() < Self::MAX_DELETION_COUNT;
+        self.delete_objects(keys).await?;
+        Ok(is_last_page)
     }
 
     /// Deletes the provisional bundles that killed workers left. Every seed of the submission must have a verdict.
     pub async fn delete_provisional_bundles(&self, submission_id: SubmissionId) -> Result<(), FarmError> {
-        let prefix = format_provisional_prefix(submission_id).into();
-        let keys =
-            self.objects.list(Some(&prefix)).map_ok(|object| String::from(object.location)).try_collect().await?;
-        self.delete_objects(keys).await
+        while !self.delete_page(&format_provisional_prefix(submission_id)).await? {}
+        Ok(())
+    }
+
+    /// Returns the first success of the idempotent `operation` at any endpoint, or else the last error.
+    async fn run_operation<T, F: Future<Output = object_store::Result<T>>>(
+        &self,
+        operation: impl Fn(Endpoint) -> F,
+    ) -> Result<T, FarmError> {
+        let first_index = self.preferred_index.load(Ordering::Relaxed);
+        let mut offsets = 0..self.endpoints.len();
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            if let Some(offset) = offsets.next() {
+                let index = (first_index + offset) % self.endpoints.len();
+                let attempt = operation(Endpoint(self.endpoints[index].clone()));
+                attempts.push(async move { (index, attempt.await) });
+            }
+            match tokio::time::timeout(HEDGE_DELAY, attempts.next()).await {
+                Ok(Some((index, Ok(value)))) => {
+                    self.preferred_index.store(index, Ordering::Relaxed);
+                    return Ok(value);
+                }
+                Ok(Some((_, Err(error)))) if attempts.is_empty() && offsets.is_empty() => return Err(error.into()),
+                _ => {}
+            }
+        }
     }
 }
 
-pub(crate) fn format_failure_key(test: &str, seed: u64, bundle_bytes: &[u8]) -> String {
+/// Hides the trait object's lifetime, with which rustc cannot prove that a closure's future is `Send`.
+struct Endpoint(Arc<dyn ObjectStore>);
+
+fn open_s3_endpoint(url: &Url) -> Result<Arc<dyn ObjectStore>, FarmError> {
+    // Workers and clients retry, at another coordinator if there is one.
+    let builder = AmazonS3Builder::from_env().with_retry(RetryConfig { max_retries: 1, ..RetryConfig::default() });
+    let path = url.path().trim_matches('/');
+    let (builder, prefix) = match (url.scheme(), url.host_str(), path.split_once('/').unwrap_or((path, ""))) {
+        ("s3", Some(bucket), _) => (builder.with_bucket_name(bucket), path),
+        ("http" | "https", _, (bucket, prefix)) if !bucket.is_empty() && !url.authority().contains('@') => {
+            let builder = builder.with_endpoint(url.origin().ascii_serialization());
+            (builder.with_allow_http(url.scheme() == "http").with_bucket_name(bucket), prefix)
+        }
+        _ => {
+            let message = "a store URL must be s3://BUCKET[/PREFIX] or http[s]://HOST/BUCKET[/PREFIX]";
+            return Err(FarmError::InvalidInput(message.into()));
+        }
+    };
+    // Without a key, the library would request credentials from the cloud's metadata address.
+    if builder.get_config_value(&object_store::aws::AmazonS3ConfigKey::AccessKeyId).is_none() {
+        return Err(FarmError::InvalidInput("an S3 store needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY".into()));
+    }
+    Ok(Arc::new(PrefixStore::new(builder.build()?, prefix)))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum BundleKind {
+    Failure,
+    Provisional,
+}
+
+/// Returns `None` unless `key` has the form of a bundle's key on a farm.
+pub(crate) fn classify_bundle_key(key: &str) -> Option<BundleKind> {
+    let (kind, id, name) = itertools::Itertools::collect_tuple(key.split('/'))?;
+    let (kind, stem) = match kind {
+        "failures" => (BundleKind::Failure, name.strip_suffix(".bundle")?),
+        "provisional" => (BundleKind::Provisional, name),
+        _ => return None,
+    };
+    let is_valid_stem =
+        !stem.is_empty() && stem.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+    (is_valid_stem && key.len() <= MAX_KEY_LENGTH && id.parse::<i64>().is_ok()).then_some(kind)
+}
+
+pub(crate) fn format_build_key(prefix: &str) -> String {
+    format!("{prefix}/executable.zst")
+}
+
+/// On a farm, campaigns share no bundle, so each can be deleted alone.
+pub(crate) fn format_failure_prefix(campaign_id: CampaignId) -> String {
+    format!("failures/{}", campaign_id.0)
+}
+
+pub(crate) fn format_digest_suffix(bundle_bytes: &[u8]) -> String {
+    format!("-{}.bundle", &blake3::hash(bundle_bytes).to_hex()[..12])
+}
+
+pub(crate) fn format_failure_key(prefix: &str, test: &str, seed: u64, bundle_bytes: &[u8]) -> String {
     let mut name =
         test.replace("::", "-").replace(|character: char| !character.is_ascii_alphanumeric() && character != '-', "_");
     name.truncate(MAX_TEST_NAME_LENGTH);
-    format!("failures/{name}-{seed}-{}.bundle", &blake3::hash(bundle_bytes).to_hex()[..12])
+    format!("{prefix}/{name}-{seed}{}", format_digest_suffix(bundle_bytes))
 }
 
-fn format_provisional_prefix(submission_id: SubmissionId) -> String {
+pub(crate) fn format_provisional_prefix(submission_id: SubmissionId) -> String {
     format!("provisional/{}", submission_id.0)
 }
 
@@ -88,8 +222,19 @@ mod tests {
 
     #[test]
     fn failure_key_is_one_short_file_name_per_content() {
-        assert!(format_failure_key("relay::../é x", 7, b"a").starts_with("failures/relay-_____x-7-"));
-        assert!(format_failure_key(&"n".repeat(1000), u64::MAX, b"a").len() < 200);
-        assert_ne!(format_failure_key("test", 7, b"a"), format_failure_key("test", 7, b"b"));
+        assert!(format_failure_key("failures", "relay::../é x", 7, b"a").starts_with("failures/relay-_____x-7-"));
+        let prefix = format_failure_prefix(CampaignId(i64::MIN));
+        let longest_key = format_failure_key(&prefix, &"n".repeat(1000), u64::MAX, b"a");
+        assert_eq!(classify_bundle_key(&longest_key), Some(BundleKind::Failure));
+        assert_ne!(format_failure_key("failures", "test", 7, b"a"), format_failure_key("failures", "test", 7, b"b"));
+    }
+
+    #[test]
+    fn other_objects_are_no_bundles() {
+        for key in
+            ["token", "ledger.sqlite", "failures/../token", "provisional/1/..", "builds/1/a", "failures/1/a/b.bundle"]
+        {
+            assert_eq!(classify_bundle_key(key), None, "{key}");
+        }
     }
 }

@@ -60,7 +60,7 @@ impl Fixture {
         let (mut seeds, mut results) = (Vec::new(), Vec::new());
         loop {
             let request =
-                ExchangeRequest { worker: worker.into(), results, held_leases: vec![], requested_lease_count: 70 };
+                ExchangeRequest { worker: worker.into(), results, requested_lease_count: 70, ..Default::default() };
             let leases = self.send_request(request).await.leases;
             if leases.is_empty() {
                 return seeds;
@@ -87,7 +87,14 @@ impl Fixture {
 fn create_request(seeds: &str) -> SubmissionRequest {
     let spec =
         CampaignSpec { build_id: BuildId([1; 32]), test: "echo".into(), parameters: BTreeMap::new(), schedule: None };
-    SubmissionRequest { spec, seeds: seeds.parse().unwrap(), verification_rate: "5%".parse().unwrap(), is_fresh: false }
+    SubmissionRequest {
+        spec,
+        seeds: seeds.parse().unwrap(),
+        verification_rate: "5%".parse().unwrap(),
+        is_fresh: false,
+        hang_timeout: Duration::from_secs(5),
+        max_failure_count: None,
+    }
 }
 
 fn create_outcome(worker: &str) -> Outcome {
@@ -106,7 +113,13 @@ fn create_outcome(worker: &str) -> Outcome {
 }
 
 fn create_pass(seed: u64, worker: &str) -> AttemptResult {
-    AttemptResult::Verdict(Verdict { seed, outcome: create_outcome(worker), compared_worker: None, bundle_key: None })
+    AttemptResult::Verdict(Verdict {
+        seed,
+        outcome: create_outcome(worker),
+        compared_worker: None,
+        total_wall_seconds: 0.5,
+        bundle_key: None,
+    })
 }
 
 #[tokio::test]
@@ -118,7 +131,7 @@ async fn concurrent_workers_lease_each_seed_once() {
     leased_seeds.sort();
     assert_eq!(leased_seeds, Vec::from_iter(0..3000));
     assert!(fixture.read_verdicts(&submission).await.into_iter().map(|(seed, _)| seed).eq(0..3000));
-    assert!(!fixture.ledger.read_status(submission.id).await.unwrap().is_active);
+    assert!(!fixture.ledger.read_status(submission.id).await.unwrap().progress.is_active());
 }
 
 #[tokio::test]
@@ -165,7 +178,8 @@ async fn renewal_extends_a_lease_and_revocation_ends_it() {
 async fn rerun_goes_to_another_worker_where_there_is_one() {
     let fixture = Fixture::new(LONG_LEASES).await;
     let submission = fixture.submit_seeds("7").await;
-    let provisional = ProvisionalOutcome { outcome: create_outcome("a"), bundle_key: "first".into() };
+    let provisional =
+        ProvisionalOutcome { outcome: create_outcome("a"), bundle_key: "first".into(), replaced_wall_seconds: 0.0 };
     let lease_id = fixture.acquire_leases("a", 1).await[0].id;
     assert!(fixture.send_result("a", lease_id, AttemptResult::Provisional(provisional.clone())).await);
     assert_eq!(fixture.read_verdicts(&submission).await, []);
@@ -194,7 +208,7 @@ async fn seed_is_abandoned_after_failed_attempts_and_runs_on_resubmission() {
     }
     assert_eq!(fixture.acquire_leases("a", 1).await, []);
     let status = fixture.ledger.read_status(submission.id).await.unwrap();
-    assert!(!status.is_active);
+    assert!(!status.progress.is_active());
     assert_eq!(
         status.abandoned_seeds,
         [AbandonedSeed { seed: 7, attempt_count: 3, last_error: "killed\u{fffd}".into() }]
@@ -212,7 +226,7 @@ async fn usage_error_stops_the_submission() {
     let lease_id = fixture.acquire_leases("a", 1).await[0].id;
     fixture.send_result("a", lease_id, AttemptResult::UsageError("no client".into())).await;
     assert_eq!(fixture.acquire_leases("a", 1).await, []);
-    assert_eq!(fixture.ledger.read_status(submission.id).await.unwrap().usage_error.unwrap(), "no client");
+    assert_eq!(fixture.ledger.read_status(submission.id).await.unwrap().progress.stop_reason.unwrap(), "no client");
 }
 
 #[tokio::test]

@@ -13,6 +13,8 @@ use std::io::{self, BufRead, Read, Write};
 pub const LIST_ARGUMENT: &str = "--relaysim-list";
 /// Makes a build execute the request on its standard input.
 pub const RUN_ARGUMENT: &str = "--relaysim-run";
+/// A test that every build contains, that is never listed, and that always panics.
+pub const CANARY_TEST_NAME: &str = "relaysim-canary";
 /// The first line in each direction. It ends with the protocol version.
 pub const PREAMBLE: &str = "relaysim-protocol 1\n";
 /// The largest payload of a frame.

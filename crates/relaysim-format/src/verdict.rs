@@ -89,6 +89,9 @@ pub struct Verdict {
     pub outcome: Outcome,
     /// The worker of the other execution, if two were compared.
     pub compared_worker: Option<String>,
+    /// The wall time of all executions that led to the verdict, reruns included.
+    #[serde(default)]
+    pub total_wall_seconds: f64,
     /// For a failure: the bundle's path relative to the root of the store.
     pub bundle_key: Option<String>,
 }

@@ -15,3 +15,6 @@ pub use cause::CauseKey;
 pub use entry::{EventEntry, PacketHeader, TraceEntry, get_host_name};
 pub use explanation::{DropTotal, Explanation, ExplanationRow};
 pub use page::{render_explanation_page, render_failure_page, render_report_page};
+
+/// The CSS of all pages.
+pub const STYLE_SHEET: &str = include_str!("../templates/style.css");

@@ -19,7 +19,13 @@ fn create_verdict(seed: u64) -> Verdict {
         _ => RunResult::Passed,
     };
     let outcome = Outcome::from_summary(&summary, Duration::from_secs(seed), "worker").unwrap();
-    Verdict { seed, outcome, compared_worker: None, bundle_key: Some(format!("{seed}.bundle")) }
+    Verdict {
+        seed,
+        outcome,
+        total_wall_seconds: 0.0,
+        compared_worker: None,
+        bundle_key: Some(format!("{seed}.bundle")),
+    }
 }
 
 fn create_report(seeds: impl Iterator<Item = u64>) -> CampaignReport {

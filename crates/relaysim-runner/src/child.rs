@@ -1,7 +1,7 @@
 //! A child process whose three pipes one thread serves.
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process_group, waitid};
 use std::io::{self, Read, Write};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStdout, Command, ExitStatus, Stdio};
@@ -10,6 +10,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 const CANCELLATION_POLL_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
+/// A child that is stopped for this many consecutive polls, which is 10 s, counts as lost.
+const MAX_STOPPED_POLL_COUNT: u32 = 200;
 const STDERR_TAIL_BYTES: usize = 4096;
 const SPAWN_RETRY_COUNT: u32 = 500;
 const SPAWN_RETRY_INTERVAL: Duration = Duration::from_millis(10);
@@ -73,6 +75,12 @@ impl<'a> SupervisedChild<'a> {
         let _ = kill_process_group(Pid::from_child(&self.child), Signal::KILL);
     }
 
+    /// A stopped child uses no CPU time, so its own watchdog never fires.
+    fn is_stopped(&self) -> io::Result<bool> {
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        Ok(waitid(WaitId::Pid(Pid::from_child(&self.child)), options)?.is_some_and(|status| status.stopped()))
+    }
+
     /// Returns the readiness of standard input, output and error.
     fn poll_pipes(&self) -> io::Result<[bool; 3]> {
         let pipes = [
@@ -115,12 +123,16 @@ impl<'a> SupervisedChild<'a> {
 
 impl Read for SupervisedChild<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut stopped_poll_count = 0;
         while !self.cancellation.is_cancelled() {
+            if stopped_poll_count == MAX_STOPPED_POLL_COUNT {
+                return Err(io::Error::other("a signal stopped the process, and it was not continued"));
+            }
             match self.poll_pipes()? {
                 [true, _, _] => self.write_input()?,
                 [_, _, true] => self.read_stderr()?,
                 [_, true, _] => return self.stdout.read(buffer),
-                _ => {}
+                _ => stopped_poll_count = if self.is_stopped()? { stopped_poll_count + 1 } else { 0 },
             }
         }
         Err(io::Error::other("the execution was cancelled"))

@@ -154,12 +154,24 @@ impl Executable {
             // A wrapper needs its own variables, such as PATH. The harness clears whatever reaches the run.
             command = Command::new(&runner.program);
             command.args(&runner.arguments).arg(&self.path);
+            remove_secret_variables(&mut command);
         } else {
             command = Command::new(&self.path);
             command.env_clear();
         }
         command.arg(argument);
         command
+    }
+}
+
+/// Keeps `command` from inheriting the credentials of a farm, its ledger or its store.
+pub fn remove_secret_variables(command: &mut Command) {
+    for (name, _) in std::env::vars_os() {
+        let text = name.to_string_lossy();
+        let is_farm_secret = text.starts_with("RELAYSIM_") && (text.ends_with("_TOKEN") || text.ends_with("_URL"));
+        if is_farm_secret || text.starts_with("AWS_") || text == "PGPASSWORD" {
+            command.env_remove(&name);
+        }
     }
 }
 

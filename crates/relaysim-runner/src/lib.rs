@@ -12,7 +12,7 @@ mod storage;
 pub use backtrace::{SourceFrame, resolve_backtrace};
 pub use child::Cancellation;
 pub use divergence::describe_divergence;
-pub use executable::{AttemptError, Executable, Execution, RunnerCommand};
+pub use executable::{AttemptError, Executable, Execution, RunnerCommand, remove_secret_variables};
 pub use relaysim_format::format_schedule;
 pub use render::{
     escape_control_characters, format_count, format_replay_command, format_virtual_time, render_failure,

@@ -4,13 +4,12 @@ use super::full_trace::TraceRetention;
 use super::report_file::ReportFile;
 use anyhow::{Context, bail, ensure};
 use relaysim_build::BuildOptions;
-use relaysim_farm::{SeedRange, VerificationRate, WorkerOptions};
+use relaysim_farm::{SeedRange, SubmissionRequest, Url, VerificationRate, WorkerOptions};
 use relaysim_format::RunRequest;
 use relaysim_runner::RunnerCommand;
 use std::collections::BTreeMap;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
-use std::time::Duration;
 
 const MAX_JOB_COUNT: usize = 512;
 
@@ -33,12 +32,15 @@ pub struct Arguments {
     /// The directory for the ledger, builds and bundles [default: .relaysim in the workspace root]
     #[arg(long, value_name = "DIRECTORY")]
     pub output_directory: Option<PathBuf>,
-    /// The format of standard output
-    #[arg(long, value_name = "FORMAT", default_value = "human", ignore_case = true)]
-    pub message_format: MessageFormat,
-    /// Write the report to a .json, .xml (JUnit) or .html file; can be repeated
-    #[arg(long = "report", value_name = "FILE")]
-    pub report_files: Vec<ReportFile>,
+    #[command(flatten)]
+    pub output: OutputArguments,
+    /// Run on the farm with these coordinators, separated by commas. The token is read from RELAYSIM_TOKEN
+    #[arg(long = "farm", value_name = "URL", value_delimiter = ',')]
+    #[arg(conflicts_with_all = ["job_count", "runner", "trace_retention"])]
+    pub farm_urls: Vec<Url>,
+    /// Stop the campaign when N seeds have failed
+    #[arg(long = "max-failures", value_name = "N")]
+    pub max_failure_count: Option<NonZeroU32>,
     /// How much of each failure's trace to save
     #[arg(long = "trace", value_name = "AMOUNT", default_value = "excerpt", ignore_case = true)]
     pub trace_retention: TraceRetention,
@@ -54,9 +56,19 @@ pub struct Arguments {
     /// The CPU time within one poll that ends a first attempt; `hang` needs a second attempt, six times as long
     #[arg(long, value_name = "DURATION", value_parser = parse_hang_timeout)]
     #[arg(default_value_t = RunRequest::DEFAULT_HANG_TIMEOUT.into())]
-    hang_timeout: humantime::Duration,
+    pub hang_timeout: humantime::Duration,
     #[command(flatten)]
     pub build_options: BuildOptions,
+}
+
+#[derive(clap::Args)]
+pub struct OutputArguments {
+    /// The format of standard output
+    #[arg(long, value_name = "FORMAT", default_value = "human", ignore_case = true)]
+    pub message_format: MessageFormat,
+    /// Write the report to a .json, .xml (JUnit) or .html file; can be repeated
+    #[arg(long = "report", value_name = "FILE")]
+    pub report_files: Vec<ReportFile>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -67,6 +79,10 @@ pub enum MessageFormat {
     Json,
 }
 
+pub fn count_cores() -> NonZeroUsize {
+    std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
+}
+
 pub fn parse_job_count(text: &str) -> anyhow::Result<NonZeroUsize> {
     let count = text.parse().ok().filter(|count: &NonZeroUsize| count.get() <= MAX_JOB_COUNT);
     count.with_context(|| format!("expected an integer from 1 to {MAX_JOB_COUNT}"))
@@ -74,8 +90,7 @@ pub fn parse_job_count(text: &str) -> anyhow::Result<NonZeroUsize> {
 
 fn parse_hang_timeout(text: &str) -> anyhow::Result<humantime::Duration> {
     let timeout = humantime::parse_duration(text)?;
-    let valid_range = Duration::from_millis(10)..=Duration::from_hours(24);
-    ensure!(valid_range.contains(&timeout), "expected a duration from 10ms to 24h");
+    ensure!(SubmissionRequest::HANG_TIMEOUT_RANGE.contains(&timeout), "expected a duration from 10ms to 24h");
     Ok(timeout.into())
 }
 
@@ -96,10 +111,9 @@ impl Arguments {
     pub fn to_worker_options(&self) -> WorkerOptions {
         WorkerOptions {
             name: "local".to_owned(),
-            job_count: self.job_count.or(std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN),
+            job_count: self.job_count.unwrap_or_else(count_cores),
             runner: self.runner.clone(),
-            hang_timeout: self.hang_timeout.into(),
-            exits_when_idle: true,
+            is_local: true,
         }
     }
 }

@@ -4,7 +4,6 @@ use relaysim_farm::AbandonedSeed;
 use relaysim_format::{BuildId, FailureCause, RunCounters, TraceHash};
 use serde::Serialize;
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 
 #[derive(Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
@@ -15,6 +14,10 @@ pub enum JsonLine<'a> {
         status: &'static str,
         trace_hash: TraceHash,
         wall_seconds: f64,
+        total_wall_seconds: f64,
+        worker: &'a str,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        compared_worker: Option<&'a str>,
         end_time_ns: u64,
         #[serde(flatten)]
         counters: &'a RunCounters,
@@ -32,7 +35,7 @@ pub enum JsonLine<'a> {
         #[serde(flatten)]
         failure: Option<&'a FailureCause>,
         #[serde(skip_serializing_if = "Option::is_none")]
-        bundle: Option<PathBuf>,
+        bundle: Option<String>,
     },
     NotRun {
         test: &'a str,

@@ -3,21 +3,23 @@
 mod arguments;
 mod full_trace;
 mod json;
+mod remote;
 mod report_file;
 mod reporter;
+mod results;
 mod selection;
 
-pub use arguments::{Arguments, parse_job_count};
+pub use arguments::{Arguments, MessageFormat, count_cores, parse_job_count};
+pub use remote::{AttachArguments, attach_campaign};
 
-use crate::exit::{CommandError, CommandResult, ExitStatus};
+use crate::exit::{CommandError, CommandResult};
+use crate::farm::connection::create_client;
 use anyhow::anyhow;
 use full_trace::{TraceRetention, save_full_traces};
 use relaysim_farm::{CampaignSpec, LocalCampaign, OutputDirectory, SubmissionRequest, SubmissionStatus};
-use relaysim_format::FailureKind;
-use relaysim_report::CampaignReport;
-use relaysim_runner::escape_control_characters;
-use reporter::Reporter;
-use std::path::{Path, PathBuf};
+use reporter::{BundleStore, Reporter};
+use results::CampaignResults;
+use std::path::Path;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
@@ -25,12 +27,13 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     let parameters = arguments.parse_parameters().map_err(CommandError::from_usage)?;
     let schedule = arguments.schedule.as_deref().map(relaysim_runner::read_schedule);
     let schedule = schedule.transpose().map_err(CommandError::from_usage)?;
+    let client = (!arguments.farm_urls.is_empty()).then(|| create_client(&arguments.farm_urls)).transpose()?;
 
     let build = relaysim_build::build_tests(&arguments.build_options).map_err(CommandError::from_usage)?;
-    let output_directory = match &arguments.output_directory {
-        Some(directory) => directory.clone(),
-        None => create_default_output_directory(&build.workspace_root)?,
-    };
+    let output_directory = arguments.output_directory.clone().unwrap_or_else(|| build.workspace_root.join(".relaysim"));
+    if arguments.output_directory.is_none() {
+        create_ignored_directory(&output_directory)?;
+    }
     let runner = arguments.to_worker_options().runner;
     let tests = selection::archive_tests(&build, arguments.test.as_deref(), runner.as_ref(), &output_directory)?;
     // Releases the lock on the build directory.
@@ -46,9 +49,14 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
         seeds: arguments.seeds,
         verification_rate: arguments.verification_rate,
         is_fresh: arguments.is_fresh,
+        hang_timeout: arguments.hang_timeout.into(),
+        max_failure_count: arguments.max_failure_count,
     });
     let runtime = tokio::runtime::Runtime::new().map_err(CommandError::from_infrastructure)?;
     runtime.block_on(async {
+        if let Some(client) = &client {
+            return remote::run_campaigns(&arguments, client, &output_directory, requests).await;
+        }
         let directory = OutputDirectory::open(&output_directory).await.map_err(|error| {
             CommandError::from_infrastructure(
                 anyhow!(error).context(format!("cannot open {}", output_directory.display())),
@@ -60,17 +68,17 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     })
 }
 
-fn create_default_output_directory(workspace_root: &Path) -> CommandResult<PathBuf> {
-    let directory = workspace_root.join(".relaysim");
+/// Durably creates `directory`, if it is missing, and makes git ignore it.
+pub fn create_ignored_directory(directory: &Path) -> CommandResult<()> {
     if !directory.exists() {
         relaysim_runner::write_durably(&directory.join(".gitignore"), b"*\n")
             .map_err(CommandError::from_infrastructure)?;
     }
-    Ok(directory)
+    Ok(())
 }
 
 /// Returns a token that `SIGINT` or `SIGTERM` cancels.
-fn listen_for_shutdown() -> std::io::Result<CancellationToken> {
+pub fn listen_for_shutdown() -> std::io::Result<CancellationToken> {
     let shutdown = CancellationToken::new();
     for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
         let (mut signals, shutdown) = (signal(kind)?, shutdown.clone());
@@ -89,47 +97,20 @@ async fn run_campaigns(
     requests: impl Iterator<Item = SubmissionRequest>,
 ) -> CommandResult {
     let shutdown = listen_for_shutdown().map_err(CommandError::from_infrastructure)?;
-    let mut exit_status = ExitStatus::Success;
-    let (mut reports, mut bundle_paths) = (Vec::new(), Vec::new());
+    let (mut results, mut bundle_paths) = (CampaignResults::default(), Vec::new());
     for request in requests {
-        let mut reporter = Reporter::new(&request, directory.path(), arguments.message_format);
+        let store = BundleStore::Directory(directory.path());
+        let mut reporter = Reporter::new(&request.spec, request.seeds, store, arguments.output.message_format);
         let result = run_campaign(arguments, directory, &request, &mut reporter, &shutdown).await;
-        if let Ok(SubmissionStatus { usage_error: Some(message), .. }) = &result {
-            drop(reporter);
-            eprintln!("error: test {}: {}", request.spec.test, escape_control_characters(message));
-            exit_status = exit_status.max(ExitStatus::Usage);
-            continue;
-        }
-        if result.as_ref().is_err_and(anyhow::Error::is::<std::io::Error>) {
-            // Standard output failed, so the reporter's totals lack committed verdicts.
-            return result.map(|_| exit_status).map_err(CommandError::from_infrastructure);
-        }
-        let abandoned_seeds = result.as_ref().map_or(&[][..], |status| &status.abandoned_seeds);
-        bundle_paths.append(&mut reporter.bundle_paths);
-        let report = reporter.report_summary(abandoned_seeds);
-        reports.push(result.and(report).map_err(CommandError::from_infrastructure)?);
+        bundle_paths.extend(reporter.bundle_keys.drain(..).map(|key| directory.path().join(key)));
+        results.add_campaign(reporter, result)?;
     }
-    for file in &arguments.report_files {
-        file.write_reports(&reports).map_err(CommandError::from_infrastructure)?;
-    }
+    let exit_status = results.write_reports(&arguments.output)?;
     if arguments.trace_retention == TraceRetention::Full {
         let options = arguments.to_worker_options();
         save_full_traces(bundle_paths, options.runner, options.job_count.get(), &shutdown).await?;
     }
-    Ok(reports.iter().map(get_exit_status).fold(exit_status, ExitStatus::max))
-}
-
-/// Returns the highest exit code that applies to the campaign.
-fn get_exit_status(report: &CampaignReport) -> ExitStatus {
-    if report.not_run_count > 0 {
-        ExitStatus::Incomplete
-    } else if report.failure_groups.iter().any(|group| group.cause.kind == FailureKind::Nondeterminism) {
-        ExitStatus::HashMismatch
-    } else if report.failed_count > 0 {
-        ExitStatus::SeedFailed
-    } else {
-        ExitStatus::Success
-    }
+    Ok(exit_status)
 }
 
 async fn run_campaign(
@@ -138,21 +119,21 @@ async fn run_campaign(
     request: &SubmissionRequest,
     reporter: &mut Reporter<'_>,
     shutdown: &CancellationToken,
-) -> anyhow::Result<SubmissionStatus> {
+) -> anyhow::Result<Option<SubmissionStatus>> {
     let on_contention = || eprintln!("Waiting for another process that runs the campaign of {}", request.spec.test);
     let Some(campaign) = shutdown.run_until_cancelled(LocalCampaign::open(directory, request, on_contention)).await
     else {
-        return Ok(SubmissionStatus::default());
+        return Ok(None);
     };
     let mut campaign = campaign?;
     while let Some(verdicts) = campaign.receive_verdicts().await? {
         reporter.report_verdicts(&verdicts)?;
     }
     let options = arguments.to_worker_options();
-    reporter.report_start(options.job_count.get());
+    reporter.report_start(&format!("--jobs {}", options.job_count), None);
     campaign.start_worker(options, shutdown.clone());
     while let Some(verdicts) = campaign.receive_verdicts().await? {
         reporter.report_verdicts(&verdicts)?;
     }
-    Ok(campaign.wait_for_status().await?)
+    Ok(Some(campaign.wait_for_status().await?))
 }

@@ -1,8 +1,9 @@
 //! The files of `--report`.
 
+use crate::farm::download::load_bundle;
 use anyhow::bail;
 use relaysim_report::{CampaignReport, render_junit_report, render_report_page};
-use relaysim_runner::{read_bundle, write_durably};
+use relaysim_runner::write_durably;
 use serde::Serialize;
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -46,7 +47,7 @@ impl ReportFile {
         let contents = match self.format {
             ReportFormat::Json => serde_json::to_string_pretty(&JsonDocument { campaigns })? + "\n",
             ReportFormat::Junit => render_junit_report(campaigns),
-            ReportFormat::Html => render_report_page(campaigns, |seed| read_bundle(seed.bundle.as_ref()).ok()),
+            ReportFormat::Html => render_report_page(campaigns, |seed| load_bundle(&seed.bundle).ok()),
         };
         Ok(write_durably(&self.path, contents.as_bytes())?)
     }

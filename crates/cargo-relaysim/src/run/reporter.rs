@@ -2,52 +2,67 @@
 
 use super::arguments::MessageFormat;
 use super::json::JsonLine;
+use crate::farm::download::load_bundle;
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
-use relaysim_farm::{AbandonedSeed, SubmissionRequest};
+use relaysim_farm::api::format_bundle_path;
+use relaysim_farm::{AbandonedSeed, CampaignSpec, FarmClient, QuarantinedWorker, SeedRange, SubmissionStatus};
 use relaysim_format::{FailureCause, FailureKind, Verdict};
 use relaysim_report::{CampaignReport, CampaignSummary, format_seed_count};
-use relaysim_runner::{escape_control_characters, format_count, read_bundle, render_failure};
+use relaysim_runner::{escape_control_characters, format_count, format_replay_command, render_failure};
 use std::fmt::Write as _;
 use std::io::Write as _;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 /// The limit on each list in the human-readable output. JSON output has no limit.
 const MAX_LIST_LENGTH: usize = 20;
 const PROGRESS_TEMPLATE: &str = "{elapsed_precise} [{wide_bar}] {human_pos}/{human_len} seeds, {msg} failed, ETA {eta}";
 
+/// Where the bundles of a campaign are.
+pub enum BundleStore<'a> {
+    Directory(&'a Path),
+    Farm(&'a FarmClient),
+}
+
+impl BundleStore<'_> {
+    /// Returns the absolute path or the URL of the bundle under `key`.
+    fn locate_bundle(&self, key: &str) -> String {
+        match self {
+            Self::Directory(path) => path.join(key).display().to_string(),
+            Self::Farm(client) => client.format_url(&format_bundle_path(key)),
+        }
+    }
+}
+
 pub struct Reporter<'a> {
-    request: &'a SubmissionRequest,
-    output_directory: &'a Path,
+    spec: &'a CampaignSpec,
+    seeds: SeedRange,
+    store: BundleStore<'a>,
     format: MessageFormat,
     summary: CampaignSummary,
     /// The bundle of each reported failure.
-    pub bundle_paths: Vec<PathBuf>,
+    pub bundle_keys: Vec<String>,
+    /// The number of verdicts, from the first, that earlier commands committed.
+    resumed_count: u64,
     start_time: Instant,
     /// `None` while the verdicts of earlier commands are reported. It is hidden unless standard error is a terminal.
     progress_bar: Option<ProgressBar>,
 }
 
 impl<'a> Reporter<'a> {
-    pub fn new(request: &'a SubmissionRequest, output_directory: &'a Path, format: MessageFormat) -> Self {
-        let (summary, bundle_paths) = Default::default();
-        Self {
-            request,
-            output_directory,
-            format,
-            summary,
-            bundle_paths,
-            start_time: Instant::now(),
-            progress_bar: None,
-        }
+    pub fn new(spec: &'a CampaignSpec, seeds: SeedRange, store: BundleStore<'a>, format: MessageFormat) -> Self {
+        let (summary, bundle_keys, progress_bar) = Default::default();
+        let (resumed_count, start_time) = (u64::MAX, Instant::now());
+        Self { spec, seeds, store, format, summary, bundle_keys, resumed_count, start_time, progress_bar }
     }
 
-    /// Announces the campaign and shows the progress bar.
-    pub fn report_start(&mut self, job_count: usize) {
-        let SubmissionRequest { spec, seeds, .. } = self.request;
-        eprintln!("Running {}: seeds {seeds}, --jobs {job_count}, build {:.12}", spec.test, spec.build_id.to_string());
-        let resumed_count = self.summary.count_verdicts();
+    /// Announces the campaign and shows the progress bar. `resumed_count` defaults to the verdicts reported so far.
+    pub fn report_start(&mut self, executor_description: &str, resumed_count: Option<u64>) {
+        let Self { spec, seeds, .. } = *self;
+        eprintln!("Running {}: seeds {seeds}, build {:.12}, {executor_description}", spec.test, spec.build_id);
+        let resumed_count = resumed_count.unwrap_or(self.summary.count_verdicts());
+        self.resumed_count = resumed_count;
         if resumed_count > 0 {
             let (resumed_count, seed_count) = (format_count(resumed_count), format_seed_count(seeds.count_seeds()));
             eprintln!("Resuming: {resumed_count} of {seed_count} already have a verdict (--fresh runs them again)");
@@ -68,20 +83,20 @@ impl<'a> Reporter<'a> {
         let mut text = String::new();
         for verdict in verdicts {
             let is_first_of_group = self.summary.add_verdict(verdict);
-            self.bundle_paths.extend(self.get_bundle_path(verdict));
+            self.bundle_keys.extend(verdict.bundle_key.clone());
             match (self.format, &verdict.outcome.failure) {
                 (MessageFormat::Json, _) => writeln!(text, "{}", serde_json::to_string(&self.to_json_line(verdict))?)?,
                 (_, Some(failure)) if is_first_of_group && self.summary.count_causes() <= MAX_LIST_LENGTH => {
                     writeln!(text, "{}", self.render_details(verdict, failure))?;
                 }
                 (_, Some(failure)) if self.summary.count_failures() <= MAX_LIST_LENGTH as u64 => {
-                    writeln!(text, "FAIL {} seed {}: {}", self.request.spec.test, verdict.seed, format_cause(failure))?;
+                    writeln!(text, "FAIL {} seed {}: {}", self.spec.test, verdict.seed, format_cause(failure))?;
                 }
                 _ => {}
             }
         }
         if let Some(progress_bar) = &self.progress_bar {
-            progress_bar.set_position(self.summary.count_verdicts());
+            progress_bar.set_position(self.summary.count_verdicts().max(self.resumed_count));
             progress_bar.set_message(format_count(self.summary.count_failures()));
         }
         match &self.progress_bar {
@@ -91,14 +106,22 @@ impl<'a> Reporter<'a> {
     }
 
     /// Prints and returns the campaign's report.
-    pub fn report_summary(mut self, abandoned_seeds: &[AbandonedSeed]) -> anyhow::Result<CampaignReport> {
+    pub fn report_summary(mut self, status: Option<&SubmissionStatus>) -> anyhow::Result<CampaignReport> {
         if let Some(progress_bar) = self.progress_bar.take() {
             progress_bar.finish_and_clear();
         }
-        let SubmissionRequest { spec, seeds, .. } = self.request;
-        let locate_bundle = |key: &str| self.output_directory.join(key).display().to_string();
+        let Self { spec, seeds, .. } = self;
+        let locate_bundle = |key: &str| self.store.locate_bundle(key);
         let report = self.summary.create_report(&spec.test, spec.build_id, seeds.count_seeds(), locate_bundle);
         let mut summary_text = String::new();
+        let (abandoned_seeds, quarantined_workers) =
+            status.map(|status| (&status.abandoned_seeds[..], &status.quarantined_workers[..])).unwrap_or_default();
+        for QuarantinedWorker { worker, last_error } in quarantined_workers.iter().take(MAX_LIST_LENGTH) {
+            writeln!(summary_text, "QUARANTINED worker {worker}: {}", escape_control_characters(last_error))?;
+        }
+        if let Some(reason) = status.and_then(|status| status.progress.stop_reason.as_ref()) {
+            writeln!(summary_text, "STOPPED: {}", escape_control_characters(reason))?;
+        }
         for AbandonedSeed { seed, attempt_count, last_error } in abandoned_seeds.iter().take(MAX_LIST_LENGTH) {
             writeln!(
                 summary_text,
@@ -111,7 +134,7 @@ impl<'a> Reporter<'a> {
             MessageFormat::Json => {
                 eprint!("{summary_text}");
                 for seed in abandoned_seeds {
-                    let line = JsonLine::NotRun { test: &self.request.spec.test, seed };
+                    let line = JsonLine::NotRun { test: &self.spec.test, seed };
                     write_stdout(&(serde_json::to_string(&line)? + "\n"))?;
                 }
             }
@@ -119,40 +142,45 @@ impl<'a> Reporter<'a> {
         Ok(report)
     }
 
-    fn get_bundle_path(&self, verdict: &Verdict) -> Option<PathBuf> {
-        verdict.bundle_key.as_ref().map(|key| self.output_directory.join(key))
+    fn locate_bundle(&self, verdict: &Verdict) -> Option<String> {
+        verdict.bundle_key.as_ref().map(|key| self.store.locate_bundle(key))
     }
 
     fn to_json_line<'b>(&'b self, verdict: &'b Verdict) -> JsonLine<'b> {
         let outcome = &verdict.outcome;
         JsonLine::Verdict {
-            test: &self.request.spec.test,
+            test: &self.spec.test,
             seed: verdict.seed,
             status: if outcome.failure.is_some() { "failed" } else { "passed" },
             trace_hash: outcome.trace_hash,
             wall_seconds: outcome.wall_seconds,
+            total_wall_seconds: verdict.total_wall_seconds,
+            worker: &outcome.worker,
+            compared_worker: verdict.compared_worker.as_deref(),
             end_time_ns: outcome.end_time_ns,
             counters: &outcome.counters,
             fault_count: outcome.fault_count,
             unfired_fault_count: outcome.unfired_fault_count,
             markers: &outcome.markers,
             verified: verdict.compared_worker.is_some(),
-            resumed: self.progress_bar.is_none(),
-            build_id: self.request.spec.build_id,
+            resumed: self.summary.count_verdicts() <= self.resumed_count,
+            build_id: self.spec.build_id,
             missing_guard_layers: &outcome.missing_guard_layers,
             failure: outcome.failure.as_ref(),
-            bundle: self.get_bundle_path(verdict),
+            bundle: self.locate_bundle(verdict),
         }
     }
 
     fn render_details(&self, verdict: &Verdict, failure: &FailureCause) -> String {
-        let path = self.get_bundle_path(verdict).unwrap_or_default();
-        let last_line = match read_bundle(&path) {
-            Ok(_) if failure.kind == FailureKind::Nondeterminism => format_replay_line(&path),
-            Ok(bundle) => return render_failure(&bundle.spec, &bundle.summary, Some(&path.to_string_lossy())),
+        let location = self.locate_bundle(verdict).unwrap_or_default();
+        let last_line = match load_bundle(&location).map_err(|error| error.cause) {
+            Ok(_) if failure.kind == FailureKind::Nondeterminism => {
+                format!("replay: {}", format_replay_command(&location))
+            }
+            Ok(bundle) => return render_failure(&bundle.spec, &bundle.summary, Some(&location)),
             Err(error) => format!("note: {error}; `--seeds {} --fresh` recreates the bundle", verdict.seed),
         };
-        let (test, message) = (&self.request.spec.test, escape_control_characters(&failure.message));
+        let (test, message) = (&self.spec.test, escape_control_characters(&failure.message));
         format!("FAIL {test} seed {}\n  error[{}]: {message}\n  {last_line}", verdict.seed, failure.kind)
     }
 }
@@ -164,8 +192,4 @@ fn write_stdout(text: &str) -> anyhow::Result<()> {
 fn format_cause(failure: &FailureCause) -> String {
     let first_line = escape_control_characters(failure.message.lines().next().unwrap_or_default());
     format!("error[{}]: {first_line:.200}", failure.kind)
-}
-
-fn format_replay_line(bundle_path: &Path) -> String {
-    format!("replay: {}", relaysim_runner::format_replay_command(&bundle_path.to_string_lossy()))
 }

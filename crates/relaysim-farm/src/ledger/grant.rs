@@ -1,105 +1,187 @@
-//! The assignment of seeds to workers: reruns and expired leases first, then new seeds in ascending order.
+//! The assignment of seeds to workers: reruns and expired leases first, then new seeds in ascending order, and
+//! duplicates of stragglers only if no submission has other work.
 
-use super::WriteTransaction;
 use super::job::Job;
 use super::sql::{decode_seed, encode_seed};
-use crate::protocol::{ExchangeRequest, ExchangeResponse, Lease, LeaseId};
+use super::{SubmissionState, WriteTransaction};
+use crate::protocol::{ExchangeRequest, ExchangeResponse, Lease, LeaseId, MAX_LEASES_PER_WORKER, PREFETCH_DURATION};
 use crate::{CampaignId, FarmError, SubmissionId, VerificationRate};
-use std::collections::VecDeque;
-use std::ops::RangeInclusive;
+use itertools::izip;
+use std::collections::{HashSet, VecDeque};
+use std::time::Duration;
 
-const MAX_LEASES_PER_REQUEST: usize = 4096;
 const PAGE_ROW_COUNT: usize = 512;
+/// A straggler's lease is older than this plus 1.5 times the mean wall time.
+const STRAGGLER_MARGIN_MS: i64 = 2000;
 
+#[derive(sqlx::FromRow)]
 struct ActiveSubmission {
-    id: SubmissionId,
-    campaign_id: CampaignId,
-    verification_rate: VerificationRate,
+    id: i64,
+    campaign_id: i64,
+    verification_ppm: i64,
+    next_seed: Option<String>,
+    last_seed: String,
+    hang_timeout_ms: i64,
+    mean_wall_us: Option<i64>,
+    #[sqlx(skip)]
+    lease_count: i64,
+    #[sqlx(skip)]
+    quarantined_workers: HashSet<String>,
+    /// Live workers that are not quarantined: all of them, or more than a job can have penalties for.
+    #[sqlx(skip)]
+    sampled_workers: Vec<String>,
 }
 
-/// The requests of a batch that can take more leases.
+/// A request that can take more leases.
+struct Candidate<'a> {
+    request: &'a ExchangeRequest,
+    response: &'a mut ExchangeResponse,
+    holds_suspect: bool,
+}
+
+impl Candidate<'_> {
+    fn accepts_submission(&self, submission: &ActiveSubmission) -> bool {
+        let idle_core_count = self.request.requested_lease_count.saturating_sub(self.request.prefetch_count);
+        let has_short_runs = submission.mean_wall_us.is_some_and(|mean| mean <= PREFETCH_DURATION.as_micros() as i64);
+        (has_short_runs || self.response.leases.len() < idle_core_count)
+            && !submission.quarantined_workers.contains(&self.request.worker)
+    }
+}
+
 struct Demand<'a> {
-    unsatisfied: VecDeque<(&'a ExchangeRequest, &'a mut ExchangeResponse)>,
-    has_several_workers: bool,
+    candidates: VecDeque<Candidate<'a>>,
+    /// One suspect per worker keeps a seed that kills workers from using up the attempts of other seeds.
+    isolates_suspects: bool,
     fencing_token: i64,
+    now_ms: i64,
     lease_expiry_ms: i64,
 }
 
-fn count_missing_leases(request: &ExchangeRequest, response: &ExchangeResponse) -> usize {
-    request.requested_lease_count.min(MAX_LEASES_PER_REQUEST) - response.leases.len()
-}
-
 impl Demand<'_> {
-    /// Leases `job` to the first eligible worker. Returns whether there is one.
+    fn has_candidate(&self, submission: &ActiveSubmission) -> bool {
+        self.candidates.iter().any(|candidate| candidate.accepts_submission(submission))
+    }
+
+    /// Leases `job` to the first eligible worker, as a duplicate if it has a lease. Returns whether there is one.
     fn assign_job(&mut self, job: &mut Job, submission: &ActiveSubmission) -> bool {
-        let excluded_worker = job.get_excluded_worker().filter(|_| self.has_several_workers);
-        let Some(index) = self.unsatisfied.iter().position(|(request, _)| Some(&*request.worker) != excluded_worker)
-        else {
-            return false;
+        let min_penalty = submission.sampled_workers.iter().map(|worker| job.compute_penalty(worker)).min();
+        let is_suspect = self.isolates_suspects && job.is_suspect();
+        let is_eligible = |candidate: &Candidate| {
+            let worker = &candidate.request.worker;
+            let is_excluded = !candidate.accepts_submission(submission)
+                || (is_suspect && candidate.holds_suspect)
+                || (job.fencing_token.is_some() && job.worker == *worker);
+            !is_excluded && min_penalty.is_none_or(|penalty| job.compute_penalty(worker) <= penalty)
         };
-        let (request, response) = &mut self.unsatisfied[index];
-        job.worker.clone_from(&request.worker);
-        job.fencing_token = Some(self.fencing_token);
+        let Some(index) = self.candidates.iter().position(is_eligible) else { return false };
+        let Candidate { request, response, holds_suspect } = &mut self.candidates[index];
+        *holds_suspect |= is_suspect;
+        if job.fencing_token.is_some() {
+            job.duplicate_lease = Some((self.fencing_token, request.worker.clone()));
+        } else {
+            job.worker.clone_from(&request.worker);
+            (job.fencing_token, job.leased_at_ms) = (Some(self.fencing_token), self.now_ms);
+        }
         job.available_at_ms = Some(self.lease_expiry_ms);
+        let verification_rate = VerificationRate { parts_per_million: submission.verification_ppm as u32 };
         response.leases.push(Lease {
-            id: LeaseId { submission_id: submission.id, seed: job.seed, fencing_token: self.fencing_token },
-            campaign_id: submission.campaign_id,
-            is_sampled: submission.verification_rate.includes_seed(job.seed),
+            id: LeaseId { submission_id: job.submission_id, seed: job.seed, fencing_token: self.fencing_token },
+            campaign_id: CampaignId(submission.campaign_id),
+            is_sampled: verification_rate.includes_seed(job.seed),
+            hang_timeout: Duration::from_millis(submission.hang_timeout_ms as u64),
             provisional_outcome: job.provisional_outcome.clone(),
         });
-        if count_missing_leases(request, response) == 0 {
-            self.unsatisfied.remove(index);
+        if response.leases.len() == request.requested_lease_count.min(MAX_LEASES_PER_WORKER) {
+            self.candidates.remove(index);
         }
         true
     }
 }
 
 impl WriteTransaction {
-    /// Adds leases to `responses`. The submission with the fewest leases goes first, so submissions share workers.
+    /// Adds leases to `responses`. `suspect_flags` tells for each request whether its worker holds a suspect job.
     pub(super) async fn grant_leases(
         &mut self,
         requests: &[ExchangeRequest],
+        suspect_flags: &[bool],
         responses: &mut [ExchangeResponse],
         scope: Option<SubmissionId>,
-        has_several_workers: bool,
     ) -> Result<(), FarmError> {
-        let rows: Vec<(i64, i64, i64, Option<String>, String)> = sqlx::query_as(
-            "SELECT submissions.id, campaign_id, verification_ppm, next_seed, last_seed
-             FROM submissions JOIN campaigns ON campaigns.id = campaign_id
-             WHERE state = 'active' AND submissions.id = COALESCE($1, submissions.id)
-             ORDER BY (SELECT COUNT(fencing_token) FROM jobs WHERE submission_id = submissions.id
-                       AND available_at_ms > $2), submissions.id",
-        )
-        .bind(scope.map(|id| id.0))
-        .bind(self.now_ms)
-        .fetch_all(&mut *self.connection)
-        .await?;
-
-        let mut unsatisfied: VecDeque<_> = requests.iter().zip(&mut *responses).collect();
-        unsatisfied.retain(|(request, _)| request.requested_lease_count > 0);
-        let lease_expiry_ms = self.get_lease_expiry_ms();
-        let mut demand = Demand { unsatisfied, has_several_workers, fencing_token: self.revision, lease_expiry_ms };
-        let mut has_active_submission = false;
-        for (id, campaign_id, verification_ppm, next_seed, last_seed) in rows {
-            let submission = ActiveSubmission {
-                id: SubmissionId(id),
-                campaign_id: CampaignId(campaign_id),
-                verification_rate: VerificationRate { parts_per_million: verification_ppm as u32 },
-            };
-            self.grant_existing_jobs(&submission, &mut demand).await?;
-            let has_new_seeds = match next_seed {
-                Some(next_seed) => {
-                    let seeds = decode_seed(&next_seed)?..=decode_seed(&last_seed)?;
-                    self.grant_new_seeds(&submission, seeds, &mut demand).await?
+        let mut demand = Demand {
+            candidates: izip!(requests, &mut *responses, suspect_flags)
+                .filter(|(request, ..)| request.requested_lease_count > 0)
+                .map(|(request, response, &holds_suspect)| Candidate { request, response, holds_suspect })
+                .collect(),
+            isolates_suspects: scope.is_none(),
+            fencing_token: self.revision,
+            now_ms: self.now_ms,
+            lease_expiry_ms: self.get_lease_expiry_ms(),
+        };
+        let mut unfinished_submissions = Vec::new();
+        for mut submission in self.load_active_submissions(scope).await? {
+            let id = SubmissionId(submission.id);
+            if scope.is_none() {
+                submission.quarantined_workers = self.load_quarantined_workers(id).await?;
+                submission.sampled_workers = self.sample_workers(id, requests, &submission.quarantined_workers).await?;
+                if submission.sampled_workers.is_empty() && !submission.quarantined_workers.is_empty() {
+                    self.resolve_total_quarantine(id).await?;
+                    continue;
                 }
-                None => false,
-            };
-            has_active_submission |= has_new_seeds || !self.try_finish_submission(submission.id).await?;
+            }
+            self.grant_existing_jobs(&submission, &mut demand).await?;
+            self.grant_new_seeds(&mut submission, &mut demand).await?;
+            if submission.next_seed.is_some() || self.has_pending_work(id).await? {
+                unfinished_submissions.push(submission);
+            } else {
+                self.stop_submission(id, SubmissionState::Finished, None).await?;
+            }
+        }
+        for submission in &unfinished_submissions {
+            self.duplicate_stragglers(submission, &mut demand).await?;
         }
         for response in responses {
-            response.has_active_submission = has_active_submission;
+            response.has_active_submission = !unfinished_submissions.is_empty();
         }
         Ok(())
+    }
+
+    /// The submission with the fewest leases is first, so submissions converge to equal shares of the workers.
+    async fn load_active_submissions(
+        &mut self,
+        scope: Option<SubmissionId>,
+    ) -> Result<Vec<ActiveSubmission>, FarmError> {
+        let mut submissions: Vec<ActiveSubmission> = sqlx::query_as(
+            "SELECT submissions.id, campaign_id, verification_ppm, next_seed, last_seed, hang_timeout_ms,
+                    timed_wall_us / NULLIF(timed_count, 0) AS mean_wall_us
+             FROM submissions JOIN campaigns ON campaigns.id = campaign_id
+             WHERE state = 'active' AND submissions.id = COALESCE($1, submissions.id)",
+        )
+        .bind(scope.map(|id| id.0))
+        .fetch_all(&mut *self.connection)
+        .await?;
+        if submissions.len() > 1 {
+            for submission in &mut submissions {
+                let sql = "SELECT COUNT(fencing_token) FROM jobs WHERE submission_id = $1 AND available_at_ms > $2";
+                let query = sqlx::query_scalar(sql).bind(submission.id).bind(self.now_ms);
+                submission.lease_count = query.fetch_one(&mut *self.connection).await?;
+            }
+            submissions.sort_by_key(|submission| (submission.lease_count, submission.id));
+            // Rotating the ties serves every submission even if there are fewer workers than submissions.
+            let tie_count = submissions.partition_point(|other| other.lease_count == submissions[0].lease_count);
+            let canary_count = submissions[..tie_count].partition_point(|other| SubmissionId(other.id).is_canary());
+            let ties = &mut submissions[canary_count..tie_count];
+            ties.rotate_left(self.revision as usize % ties.len().max(1));
+        }
+        Ok(submissions)
+    }
+
+    /// Returns whether the submission has an active canary, or a job that is not abandoned.
+    async fn has_pending_work(&mut self, id: SubmissionId) -> Result<bool, FarmError> {
+        let query = sqlx::query(
+            "SELECT 1 WHERE EXISTS (SELECT 1 FROM jobs WHERE submission_id = $1 AND available_at_ms IS NOT NULL)
+             OR EXISTS (SELECT 1 FROM submissions WHERE id = 0 - $1 AND id < 0 AND state = 'active')",
+        );
+        Ok(query.bind(id.0).fetch_optional(&mut *self.connection).await?.is_some())
     }
 
     async fn grant_existing_jobs(
@@ -109,14 +191,23 @@ impl WriteTransaction {
     ) -> Result<(), FarmError> {
         let mut changed_jobs = Vec::new();
         let mut offset = 0;
-        while !demand.unsatisfied.is_empty() {
-            let jobs = self.load_available_jobs(submission.id, offset, PAGE_ROW_COUNT).await?;
+        while demand.has_candidate(submission) {
+            let condition = "available_at_ms <= $2 ORDER BY available_at_ms, seed LIMIT $3 OFFSET $4";
+            let parameters = [self.now_ms, PAGE_ROW_COUNT as i64, offset];
+            let jobs = self.find_jobs(SubmissionId(submission.id), condition, &parameters).await?;
             let is_last_page = jobs.len() < PAGE_ROW_COUNT;
             for mut job in jobs {
                 let is_expired = job.fencing_token.is_some();
                 if is_expired {
+                    let worker = job.worker.clone();
+                    job.release_leases();
                     // The lease duration has passed, so the retry needs no further delay.
-                    job.record_failed_attempt(&format!("the lease of worker {} expired", job.worker), 0, &self.policy);
+                    job.record_failed_attempt(
+                        &worker,
+                        &format!("the lease of worker {worker} expired"),
+                        0,
+                        &self.policy,
+                    );
                 }
                 let is_assigned = job.available_at_ms.is_some() && demand.assign_job(&mut job, submission);
                 if is_assigned || is_expired {
@@ -126,41 +217,57 @@ impl WriteTransaction {
             if is_last_page {
                 break;
             }
-            offset += PAGE_ROW_COUNT;
+            offset += PAGE_ROW_COUNT as i64;
         }
         self.save_jobs(&changed_jobs).await
     }
 
-    /// Creates jobs for the first of `seeds` that have no verdict. Returns whether any of `seeds` remain.
+    /// Creates jobs for the next seeds that have no verdict, and advances `submission.next_seed`.
     async fn grant_new_seeds(
         &mut self,
-        submission: &ActiveSubmission,
-        mut seeds: RangeInclusive<u64>,
+        submission: &mut ActiveSubmission,
         demand: &mut Demand<'_>,
-    ) -> Result<bool, FarmError> {
-        if demand.unsatisfied.is_empty() {
-            return Ok(true);
-        }
+    ) -> Result<(), FarmError> {
+        let Some(next_seed) = submission.next_seed.as_ref().filter(|_| demand.has_candidate(submission)) else {
+            return Ok(());
+        };
+        let mut seeds = decode_seed(next_seed)?..=decode_seed(&submission.last_seed)?;
         let mut jobs = Vec::new();
-        while !demand.unsatisfied.is_empty() && !seeds.is_empty() {
-            let page_end = seeds.start().saturating_add(PAGE_ROW_COUNT as u64 - 1);
-            let decided_seeds = self.find_decided_seeds(submission.campaign_id, *seeds.start()..=page_end).await?;
+        while demand.has_candidate(submission) && !seeds.is_empty() {
+            let page = *seeds.start()..=seeds.start().saturating_add(PAGE_ROW_COUNT as u64 - 1);
+            let decided_seeds = self.find_decided_seeds(CampaignId(submission.campaign_id), page).await?;
             for seed in seeds.by_ref().take(PAGE_ROW_COUNT).filter(|seed| !decided_seeds.contains(seed)) {
-                let mut job = Job::new(submission.id, seed);
+                let mut job = Job::new(SubmissionId(submission.id), seed);
                 demand.assign_job(&mut job, submission);
                 jobs.push(job);
-                if demand.unsatisfied.is_empty() {
+                if !demand.has_candidate(submission) {
                     break;
                 }
             }
         }
         self.save_jobs(&jobs).await?;
-        let next_seed = seeds.next();
+        submission.next_seed = seeds.next().map(encode_seed);
         sqlx::query("UPDATE submissions SET next_seed = $1 WHERE id = $2")
-            .bind(next_seed.map(encode_seed))
-            .bind(submission.id.0)
+            .bind(submission.next_seed.clone())
+            .bind(submission.id)
             .execute(&mut *self.connection)
             .await?;
-        Ok(next_seed.is_some())
+        Ok(())
+    }
+
+    async fn duplicate_stragglers(
+        &mut self,
+        submission: &ActiveSubmission,
+        demand: &mut Demand<'_>,
+    ) -> Result<(), FarmError> {
+        let id = SubmissionId(submission.id);
+        let mean_wall_us = submission.mean_wall_us.or(id.is_canary().then_some(0));
+        let Some(mean_wall_us) = mean_wall_us.filter(|_| demand.has_candidate(submission)) else { return Ok(()) };
+        let condition = "fencing_token < $2 AND duplicate_token IS NULL AND leased_at_ms < $3
+                         ORDER BY leased_at_ms LIMIT $4";
+        let leased_before_ms = self.now_ms - mean_wall_us / 1000 * 3 / 2 - STRAGGLER_MARGIN_MS;
+        let mut jobs = self.find_jobs(id, condition, &[self.revision, leased_before_ms, PAGE_ROW_COUNT as i64]).await?;
+        jobs.retain_mut(|job| !job.is_suspect() && demand.assign_job(job, submission));
+        self.save_jobs(&jobs).await
     }
 }

@@ -7,26 +7,40 @@
 //! - A verdict is inserted only with the job's current fencing token, and is never updated.
 //! - Only the database's clock expires a lease.
 
+mod canary;
 mod exchange;
 mod grant;
 mod job;
+mod quarantine;
+mod retention;
 mod sql;
+mod status;
 mod submission;
 mod verdict;
+mod workers;
 
 pub use exchange::ExchangeCommit;
-pub use submission::{AbandonedSeed, SubmissionStatus};
+pub use quarantine::QuarantinedWorker;
+pub use retention::{Removal, RetentionPolicy};
+pub use status::{AbandonedSeed, SubmissionProgress, SubmissionState, SubmissionStatus};
+pub use submission::Receipt;
 pub use verdict::VerdictCursor;
+pub use workers::WorkerStatus;
 
 use crate::FarmError;
 use sqlx::any::AnyPoolOptions;
 use sqlx::migrate::{Migration, MigrationType, Migrator};
 use sqlx::{Any, AnyConnection, AnyPool, AssertSqlSafe, Connection, Executor, SqlSafeStr, Transaction};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 
 /// The schema's versions, from 1.
-const MIGRATIONS: [(&str, &str); 1] = [("create ledger", include_str!("../../migrations/0001_create_ledger.sql"))];
+const MIGRATIONS: [(&str, &str); 2] = [
+    ("create ledger", include_str!("../../migrations/0001_create_ledger.sql")),
+    ("add farm", include_str!("../../migrations/0002_add_farm.sql")),
+];
 
 /// All that differs between the databases.
 struct Dialect {
@@ -40,8 +54,11 @@ const SQLITE: Dialect = Dialect {
 };
 
 const POSTGRESQL: Dialect = Dialect {
-    // A paused or partitioned client must not keep the lock on the revision.
-    connection_settings: "SET idle_in_transaction_session_timeout = '10s'",
+    // A paused or partitioned client must not keep the lock on the revision. A standby can lack commits.
+    connection_settings: "SET idle_in_transaction_session_timeout = '5s'; SET tcp_user_timeout = '10s';
+        SET tcp_keepalives_idle = 5; SET tcp_keepalives_interval = 1; SET lock_timeout = '14s';
+        SET synchronous_commit = on; SET client_min_messages = warning;
+        DO $$ BEGIN IF pg_is_in_recovery() THEN RAISE 'the server is a standby'; END IF; END $$",
     clock_ms_expression: "CAST(EXTRACT(EPOCH FROM clock_timestamp()) * 1000 AS BIGINT)",
 };
 
@@ -56,6 +73,12 @@ pub struct LeasePolicy {
     pub retry_delay: Duration,
 }
 
+impl LeasePolicy {
+    fn get_lease_ms(&self) -> i64 {
+        self.lease_duration.as_millis() as i64
+    }
+}
+
 impl Default for LeasePolicy {
     fn default() -> Self {
         Self { lease_duration: Duration::from_secs(30), max_attempt_count: 5, retry_delay: Duration::from_millis(100) }
@@ -66,6 +89,8 @@ impl Default for LeasePolicy {
 #[derive(Clone, Debug)]
 pub struct Ledger {
     pool: AnyPool,
+    /// Queues this process's writers in order. SQLite's busy handler polls, so it can starve one.
+    write_lock: Arc<Mutex<()>>,
     clock_ms_expression: &'static str,
     policy: LeasePolicy,
 }
@@ -76,6 +101,7 @@ struct WriteTransaction {
     revision: i64,
     now_ms: i64,
     policy: LeasePolicy,
+    _write_guard: OwnedMutexGuard<()>,
 }
 
 impl Ledger {
@@ -83,11 +109,16 @@ impl Ledger {
     pub async fn open_sqlite(path: &Path) -> Result<Self, FarmError> {
         let path =
             percent_encoding::percent_encode(path.as_os_str().as_encoded_bytes(), percent_encoding::NON_ALPHANUMERIC);
-        Self::connect_database(&format!("sqlite:{path}?mode=rwc"), &SQLITE).await
+        Self::connect_database(&format!("sqlite:{path}?mode=rwc"), &SQLITE).await?.migrate_schema().await
     }
 
     /// Connects to the PostgreSQL database at `url`, and creates the ledger's tables if they are missing.
     pub async fn connect_postgresql(url: &str) -> Result<Self, FarmError> {
+        Self::connect_primary(url).await?.migrate_schema().await
+    }
+
+    /// Fails if the PostgreSQL server at `url` is a standby.
+    pub(crate) async fn connect_primary(url: &str) -> Result<Self, FarmError> {
         Self::connect_database(url, &POSTGRESQL).await
     }
 
@@ -103,11 +134,16 @@ impl Ledger {
             })
             .connect(url)
             .await?;
+        let (clock_ms_expression, policy) = (dialect.clock_ms_expression, LeasePolicy::default());
+        Ok(Self { pool, write_lock: Arc::default(), clock_ms_expression, policy })
+    }
+
+    pub(crate) async fn migrate_schema(self) -> Result<Self, FarmError> {
         let migrations = (1..).zip(MIGRATIONS).map(|(version, (description, sql))| {
             Migration::new(version, description.into(), MigrationType::Simple, sql.into_sql_str(), false)
         });
-        Migrator::with_migrations(migrations.collect()).run(&pool).await?;
-        Ok(Self { pool, clock_ms_expression: dialect.clock_ms_expression, policy: LeasePolicy::default() })
+        Migrator::with_migrations(migrations.collect()).run(&self.pool).await?;
+        Ok(self)
     }
 
     /// Replaces the default policy.
@@ -121,15 +157,16 @@ impl Ledger {
     }
 
     async fn begin_write(&self) -> Result<WriteTransaction, FarmError> {
+        let _write_guard = self.write_lock.clone().lock_owned().await;
         let mut connection = self.pool.begin().await?;
         let sql = format!("UPDATE ledger SET revision = revision + 1 RETURNING revision, {}", self.clock_ms_expression);
         let (revision, now_ms) = sqlx::query_as(AssertSqlSafe(sql)).fetch_one(&mut *connection).await?;
-        Ok(WriteTransaction { connection, revision, now_ms, policy: self.policy })
+        Ok(WriteTransaction { connection, revision, now_ms, policy: self.policy, _write_guard })
     }
 }
 
 impl WriteTransaction {
     fn get_lease_expiry_ms(&self) -> i64 {
-        self.now_ms + self.policy.lease_duration.as_millis() as i64
+        self.now_ms + self.policy.get_lease_ms()
     }
 }

@@ -3,7 +3,7 @@
 use super::WriteTransaction;
 use crate::FarmError;
 use itertools::Itertools;
-use sqlx::any::AnyArguments;
+use sqlx::any::{AnyArguments, AnyRow};
 use sqlx::{Any, AssertSqlSafe};
 
 /// SQLite resolves each `$N` by a linear search, so the time to prepare a statement is quadratic in its rows.
@@ -32,6 +32,7 @@ pub(super) fn encode_text(text: &str) -> String {
 
 impl WriteTransaction {
     /// Inserts `rows` into `table` with few round trips. `bind_row` binds one value for each of `columns`.
+    /// Returns the rows of a `RETURNING` clause at the end of `conflict_clause`.
     pub(super) async fn insert_rows<T>(
         &mut self,
         table: &'static str,
@@ -39,7 +40,8 @@ impl WriteTransaction {
         conflict_clause: &'static str,
         rows: &[T],
         bind_row: impl Fn(Query, &T) -> Result<Query, FarmError>,
-    ) -> Result<(), FarmError> {
+    ) -> Result<Vec<AnyRow>, FarmError> {
+        let mut returned_rows = Vec::new();
         let column_count = columns.split(',').count();
         for chunk in rows.chunks(MAX_ROWS_PER_INSERT) {
             let values = (0..chunk.len())
@@ -47,8 +49,8 @@ impl WriteTransaction {
                 .join("),(");
             let sql = format!("INSERT INTO {table} ({columns}) VALUES ({values}) ON CONFLICT {conflict_clause}");
             let query = chunk.iter().try_fold(sqlx::query(AssertSqlSafe(sql)), &bind_row)?;
-            query.execute(&mut *self.connection).await?;
+            returned_rows.extend(query.fetch_all(&mut *self.connection).await?);
         }
-        Ok(())
+        Ok(returned_rows)
     }
 }

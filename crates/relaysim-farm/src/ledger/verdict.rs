@@ -5,11 +5,13 @@ use super::{Ledger, WriteTransaction};
 use crate::{CampaignId, FarmError, Submission, SubmissionId};
 use relaysim_format::Verdict;
 use serde::{Deserialize, Serialize};
+use sqlx::Row;
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 /// A position in the commit order of a campaign's verdicts. The default precedes the first verdict.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct VerdictCursor {
     revision: i64,
     seed: u64,
@@ -60,15 +62,52 @@ impl WriteTransaction {
         let campaign_id: i64 = query.fetch_one(&mut *self.connection).await?;
         let revision = self.revision;
         let columns = "campaign_id, seed, revision, failure_kind, verdict";
-        self.insert_rows("verdicts", columns, "(campaign_id, seed) DO NOTHING", verdicts, |query, verdict| {
+        let conflict_clause = "(campaign_id, seed) DO NOTHING RETURNING seed";
+        let insertion = self.insert_rows("verdicts", columns, conflict_clause, verdicts, |query, verdict| {
             Ok(query
                 .bind(campaign_id)
                 .bind(encode_seed(verdict.seed))
                 .bind(revision)
                 .bind(verdict.outcome.get_failure_kind().map(|kind| kind.to_string()))
                 .bind(serde_json::to_string(verdict)?))
-        })
-        .await
+        });
+        let mut inserted_seeds = BTreeSet::new();
+        for row in insertion.await? {
+            inserted_seeds.insert(decode_seed(&row.try_get::<String, _>(0)?)?);
+        }
+        let inserted =
+            Vec::from_iter(verdicts.iter().copied().filter(|verdict| inserted_seeds.contains(&verdict.seed)));
+        self.add_to_totals(campaign_id, &inserted).await?;
+        if submission_id.is_canary() {
+            self.check_canary_verdict(submission_id, verdicts[0]).await?;
+        } else if inserted.iter().any(|verdict| verdict.outcome.failure.is_some()) {
+            self.apply_failure_limits(CampaignId(campaign_id)).await?;
+        }
+        Ok(())
+    }
+
+    /// Counts each of `verdicts` in every submission of the campaign whose range contains its seed.
+    async fn add_to_totals(&mut self, campaign_id: i64, verdicts: &[&Verdict]) -> Result<(), FarmError> {
+        let query = sqlx::query_as("SELECT id, first_seed, last_seed FROM submissions WHERE campaign_id = $1");
+        let rows: Vec<(i64, String, String)> = query.bind(campaign_id).fetch_all(&mut *self.connection).await?;
+        for (id, first_seed, last_seed) in rows {
+            let seeds = decode_seed(&first_seed)?..=decode_seed(&last_seed)?;
+            let (mut verdict_count, mut failed_count, mut wall_seconds) = (0_i64, 0, 0.0);
+            for verdict in verdicts.iter().filter(|verdict| seeds.contains(&verdict.seed)) {
+                verdict_count += 1;
+                failed_count += i64::from(verdict.outcome.failure.is_some());
+                wall_seconds += verdict.outcome.wall_seconds;
+            }
+            if verdict_count > 0 {
+                let query = sqlx::query(
+                    "UPDATE submissions SET passed_count = passed_count + $1 - $2, failed_count = failed_count + $2,
+                     timed_count = timed_count + $1, timed_wall_us = timed_wall_us + $3 WHERE id = $4",
+                );
+                let query = query.bind(verdict_count).bind(failed_count).bind((wall_seconds * 1e6) as i64);
+                query.bind(id).execute(&mut *self.connection).await?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn find_decided_seeds(

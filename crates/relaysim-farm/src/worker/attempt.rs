@@ -2,6 +2,7 @@
 
 use super::WorkerOptions;
 use super::decision::{Decision, decide_seed};
+use crate::error::format_error;
 use crate::protocol::{AttemptResult, Coordinator, Lease, ProvisionalOutcome};
 use crate::store::{format_failure_key, format_provisional_key};
 use crate::{CampaignSpec, FarmError};
@@ -10,12 +11,13 @@ use relaysim_runner::{AttemptError, Cancellation, Executable};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
+use tokio_util::sync::CancellationToken;
 
 /// The factor by which a rerun's hang timeout exceeds the first execution's.
 const RERUN_HANG_TIMEOUT_FACTOR: u32 = 6;
 
-/// A campaign's spec and build, fetched by the first attempt that needs them.
-pub(super) type CampaignCell = OnceCell<(CampaignSpec, Executable)>;
+/// A campaign's spec, fetched by the first attempt that needs it.
+pub(super) type CampaignCell = OnceCell<CampaignSpec>;
 
 /// What all attempts of a worker share.
 pub(super) struct AttemptContext<C> {
@@ -29,7 +31,7 @@ pub(super) struct Attempt<C> {
     pub context: Arc<AttemptContext<C>>,
     pub campaign: Arc<CampaignCell>,
     pub lease: Lease,
-    pub cancellation: Cancellation,
+    pub cancellation: CancellationToken,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -42,15 +44,29 @@ enum InfrastructureError {
     Bundle(#[from] BundleError),
     #[error(transparent)]
     Thread(#[from] tokio::task::JoinError),
+    #[error("this machine refuses layers of the guard, so an escape could pass: {}; `--runner env` accepts that", .0.join(", "))]
+    MissingGuardLayers(Vec<String>),
+}
+
+/// Kills an execution when the future that waits for it is dropped.
+struct ExecutionGuard(Cancellation);
+
+impl Drop for ExecutionGuard {
+    fn drop(&mut self) {
+        self.0.cancel();
+    }
 }
 
 impl<C: Coordinator> Attempt<C> {
     /// Releases `permit` when the execution ends, before any bundle is saved.
     pub async fn compute_result(&self, permit: SemaphorePermit<'_>) -> AttemptResult {
-        match self.try_compute_result(permit).await {
-            Ok(result) => result,
-            Err(_) if self.cancellation.is_cancelled() => AttemptResult::Released,
-            Err(error) => AttemptResult::Failed(error.to_string()),
+        if self.cancellation.is_cancelled() {
+            return AttemptResult::Released;
+        }
+        match self.cancellation.run_until_cancelled(self.try_compute_result(permit)).await {
+            Some(Ok(result)) => result,
+            Some(Err(error)) => AttemptResult::Failed(format_error(&error)),
+            None => AttemptResult::Released,
         }
     }
 
@@ -62,12 +78,19 @@ impl<C: Coordinator> Attempt<C> {
             Err(message) => return Ok(AttemptResult::UsageError(message)),
         };
         let earlier = self.lease.provisional_outcome.as_ref();
+        let total_wall_seconds = self.sum_earlier_wall_seconds() + outcome.wall_seconds;
+        let seed = self.lease.id.seed;
+        let create_verdict =
+            |outcome, compared_worker| Verdict { seed, outcome, compared_worker, total_wall_seconds, bundle_key: None };
         match (decide_seed(earlier.map(|earlier| &earlier.outcome), &outcome, self.lease.is_sampled), earlier) {
             (Decision::AcceptCurrent, _) => {
-                self.create_verdict(outcome, &bundle, earlier.map(|earlier| earlier.outcome.worker.clone())).await
+                let compared_worker = earlier.map(|earlier| earlier.outcome.worker.clone());
+                self.save_failure(create_verdict(outcome, compared_worker), &bundle).await
             }
             (Decision::AcceptEarlier, Some(earlier)) => match self.load_bundle(earlier).await? {
-                Some(earlier_bundle) => self.create_verdict(earlier.outcome.clone(), &earlier_bundle, None).await,
+                Some(earlier_bundle) => {
+                    self.save_failure(create_verdict(earlier.outcome.clone(), None), &earlier_bundle).await
+                }
                 None => self.request_rerun(outcome, &bundle).await,
             },
             (Decision::ReportNondeterminism, Some(earlier)) => {
@@ -76,29 +99,28 @@ impl<C: Coordinator> Attempt<C> {
                     Some(earlier_bundle) => Bundle { divergent_summary: Some(bundle.summary), ..earlier_bundle },
                     None => bundle,
                 };
-                self.create_verdict(Outcome { failure, ..earlier.outcome.clone() }, &bundle, Some(outcome.worker)).await
+                let verdict = create_verdict(Outcome { failure, ..earlier.outcome.clone() }, Some(outcome.worker));
+                self.save_failure(verdict, &bundle).await
             }
             (Decision::Rerun, _) | (_, None) => self.request_rerun(outcome, &bundle).await,
         }
     }
 
-    async fn fetch_campaign(&self) -> Result<(CampaignSpec, Executable), FarmError> {
-        let spec = self.context.coordinator.fetch_spec(self.lease.campaign_id).await?;
-        let path = self.context.coordinator.fetch_build(spec.build_id).await?;
-        Ok((spec, Executable::new(path).with_runner(self.context.options.runner.clone())))
-    }
-
     async fn execute_seed(&self) -> Result<(Bundle, Duration, Vec<String>), InfrastructureError> {
-        let (campaign_spec, executable) = self.campaign.get_or_try_init(|| self.fetch_campaign()).await?;
-        if self.cancellation.is_cancelled() {
-            return Err(AttemptError::Cancelled.into());
-        }
+        let AttemptContext { coordinator, options, .. } = &*self.context;
+        let campaign_spec = self.campaign.get_or_try_init(|| coordinator.fetch_spec(self.lease.campaign_id)).await?;
+        let build_path = coordinator.fetch_build(campaign_spec.build_id).await?;
+        let executable = Executable::new(build_path).with_runner(options.runner.clone());
         let spec = campaign_spec.to_run_spec(self.lease.id.seed);
         let factor = if self.lease.provisional_outcome.is_some() { RERUN_HANG_TIMEOUT_FACTOR } else { 1 };
-        let hang_timeout = self.context.options.hang_timeout.saturating_mul(factor);
+        let hang_timeout = self.lease.hang_timeout.saturating_mul(factor);
         let request = RunRequest { hang_timeout, ..RunRequest::new(spec.clone()) };
-        let (executable, cancellation) = (executable.clone(), self.cancellation.clone());
+        let cancellation = Cancellation::new();
+        let _guard = ExecutionGuard(cancellation.clone());
         let execution = tokio::task::spawn_blocking(move || executable.execute(&request, &cancellation)).await??;
+        if !execution.missing_layers.is_empty() && options.runner.is_none() {
+            return Err(InfrastructureError::MissingGuardLayers(execution.missing_layers));
+        }
         let bundle = Bundle {
             build_id: campaign_spec.build_id,
             spec,
@@ -118,24 +140,27 @@ impl<C: Coordinator> Attempt<C> {
     async fn request_rerun(&self, outcome: Outcome, bundle: &Bundle) -> Result<AttemptResult, InfrastructureError> {
         let bundle_key = format_provisional_key(self.lease.id);
         self.context.coordinator.save_bundle(&bundle_key, bundle.encode()?).await?;
-        Ok(AttemptResult::Provisional(ProvisionalOutcome { outcome, bundle_key }))
+        Ok(AttemptResult::Provisional(ProvisionalOutcome {
+            outcome,
+            bundle_key,
+            replaced_wall_seconds: self.sum_earlier_wall_seconds(),
+        }))
+    }
+
+    fn sum_earlier_wall_seconds(&self) -> f64 {
+        let earlier = self.lease.provisional_outcome.as_ref();
+        earlier.map_or(0.0, |earlier| earlier.replaced_wall_seconds + earlier.outcome.wall_seconds)
     }
 
     /// For a failure, returns only after `bundle` is durable.
-    async fn create_verdict(
-        &self,
-        outcome: Outcome,
-        bundle: &Bundle,
-        compared_worker: Option<String>,
-    ) -> Result<AttemptResult, InfrastructureError> {
-        let seed = self.lease.id.seed;
-        let mut bundle_key = None;
-        if outcome.failure.is_some() {
+    async fn save_failure(&self, mut verdict: Verdict, bundle: &Bundle) -> Result<AttemptResult, InfrastructureError> {
+        if verdict.outcome.failure.is_some() {
             let bytes = bundle.encode()?;
-            let key = bundle_key.insert(format_failure_key(&bundle.spec.test, seed, &bytes));
+            let prefix = self.context.coordinator.format_failure_prefix(self.lease.campaign_id);
+            let key = verdict.bundle_key.insert(format_failure_key(&prefix, &bundle.spec.test, verdict.seed, &bytes));
             self.context.coordinator.save_bundle(key, bytes).await?;
         }
-        Ok(AttemptResult::Verdict(Verdict { seed, outcome, compared_worker, bundle_key }))
+        Ok(AttemptResult::Verdict(verdict))
     }
 }
 

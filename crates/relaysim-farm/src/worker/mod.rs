@@ -6,10 +6,13 @@
 mod attempt;
 mod decision;
 
-use crate::protocol::{AttemptResult, Coordinator, ExchangeRequest, ExchangeResponse, Lease, LeaseId};
+use crate::protocol::{
+    AttemptResult, Coordinator, ExchangeRequest, ExchangeResponse, Lease, LeaseId, MAX_LEASES_PER_WORKER,
+    PREFETCH_DURATION,
+};
 use crate::{CampaignId, FarmError};
 use attempt::{Attempt, AttemptContext, CampaignCell};
-use relaysim_runner::{Cancellation, RunnerCommand};
+use relaysim_runner::RunnerCommand;
 use std::collections::{BTreeMap, HashMap};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -19,13 +22,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-/// The expected run time of the leases that wait for each core. Longer runs are not prefetched.
-const PREFETCH_SECONDS: f64 = 0.1;
 const MAX_PREFETCH_DEPTH: usize = 32;
 /// The longest time for which a result waits for others to share its commit.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(50);
-/// The time between exchanges while the coordinator has fewer seeds than requested.
-const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_CACHED_CAMPAIGN_COUNT: usize = 64;
 
 /// The settings of a [`Worker`]. None of them changes a trace hash.
@@ -37,17 +36,15 @@ pub struct WorkerOptions {
     pub job_count: NonZeroUsize,
     /// The command that wraps each execution.
     pub runner: Option<RunnerCommand>,
-    /// The CPU time within one poll that ends a seed's first execution.
-    pub hang_timeout: Duration,
-    /// Whether to return when no submission is active, instead of waiting for the next.
-    pub exits_when_idle: bool,
+    /// Whether it serves a local campaign. Then it returns when that stops or when too many attempts fail in a row.
+    pub is_local: bool,
 }
 
 /// Executes the seeds that a [`Coordinator`] leases to it. Dropping it kills its executions.
 pub struct Worker<C> {
     context: Arc<AttemptContext<C>>,
     campaigns: BTreeMap<CampaignId, Arc<CampaignCell>>,
-    held_leases: HashMap<LeaseId, Cancellation>,
+    held_leases: HashMap<LeaseId, CancellationToken>,
     attempts: JoinSet<(LeaseId, AttemptResult)>,
     /// Closes when the latest attempt has its execution permit.
     last_start_receiver: Option<oneshot::Receiver<()>>,
@@ -79,19 +76,19 @@ impl<C: Coordinator> Worker<C> {
     pub async fn run_seeds(mut self, shutdown: CancellationToken) -> Result<(), FarmError> {
         while !shutdown.is_cancelled() && self.check_health().is_ok() {
             let lease_limit = self.context.options.job_count.get() + self.compute_prefetch_count();
-            let requested_count = lease_limit.saturating_sub(self.held_leases.len());
+            let requested_count = lease_limit.min(MAX_LEASES_PER_WORKER / 4).saturating_sub(self.held_leases.len());
             let response = self.exchange_leases(requested_count).await?;
-            if self.context.options.exits_when_idle && !response.has_active_submission {
+            if self.context.options.is_local && !response.has_active_submission {
                 break;
             }
             let mut timeout = response.lease_duration / 3;
             if response.leases.len() < requested_count {
-                timeout = timeout.min(IDLE_POLL_INTERVAL);
+                timeout = timeout.min(response.poll_interval.mul_f64(0.5 + fastrand::f64()));
             }
             response.leases.into_iter().for_each(|lease| self.start_attempt(lease));
             shutdown.run_until_cancelled(self.collect_batch(timeout)).await;
         }
-        self.held_leases.values().for_each(Cancellation::cancel);
+        self.held_leases.values().for_each(CancellationToken::cancel);
         while !self.held_leases.is_empty() {
             self.collect_result().await;
         }
@@ -104,7 +101,7 @@ impl<C: Coordinator> Worker<C> {
     /// Fails if so many attempts failed in a row that the cause is the worker and not the seeds.
     fn check_health(&self) -> Result<(), FarmError> {
         let options = &self.context.options;
-        if self.consecutive_failure_count < 100 + 10 * options.job_count.get() {
+        if !options.is_local || self.consecutive_failure_count < 100 + 10 * options.job_count.get() {
             return Ok(());
         }
         Err(FarmError::WorkerUnhealthy {
@@ -115,19 +112,21 @@ impl<C: Coordinator> Worker<C> {
     }
 
     fn compute_prefetch_count(&self) -> usize {
-        let depth = self.mean_wall_seconds.map_or(0, |seconds| (PREFETCH_SECONDS / seconds) as usize);
+        let depth = self.mean_wall_seconds.map_or(0, |seconds| (PREFETCH_DURATION.as_secs_f64() / seconds) as usize);
         depth.min(MAX_PREFETCH_DEPTH) * self.context.options.job_count.get()
     }
 
     async fn exchange_leases(&mut self, requested_lease_count: usize) -> Result<ExchangeResponse, FarmError> {
+        let idle_core_count = self.context.options.job_count.get().saturating_sub(self.held_leases.len());
         let request = ExchangeRequest {
             worker: self.context.options.name.clone(),
             results: std::mem::take(&mut self.unsent_results),
             held_leases: self.held_leases.keys().copied().collect(),
             requested_lease_count,
+            prefetch_count: requested_lease_count.saturating_sub(idle_core_count),
         };
         let response = self.context.coordinator.exchange_leases(request).await?;
-        response.stale_leases.iter().filter_map(|id| self.held_leases.get(id)).for_each(Cancellation::cancel);
+        response.stale_leases.iter().filter_map(|id| self.held_leases.get(id)).for_each(CancellationToken::cancel);
         Ok(response)
     }
 
@@ -136,7 +135,7 @@ impl<C: Coordinator> Worker<C> {
         if self.campaigns.len() > MAX_CACHED_CAMPAIGN_COUNT {
             self.campaigns.pop_first();
         }
-        let cancellation = Cancellation::new();
+        let cancellation = CancellationToken::new();
         self.held_leases.insert(lease.id, cancellation.clone());
         let attempt = Attempt { context: self.context.clone(), campaign, lease, cancellation };
         // Tasks are first polled in any order, so each waits for its predecessor to keep the ledger's order.
@@ -195,6 +194,6 @@ impl<C: Coordinator> Worker<C> {
 
 impl<C> Drop for Worker<C> {
     fn drop(&mut self) {
-        self.held_leases.values().for_each(Cancellation::cancel);
+        self.held_leases.values().for_each(CancellationToken::cancel);
     }
 }

@@ -1,6 +1,7 @@
 //! The tests of the build, which constructors register.
 
 use relaysim_core::Sim;
+use relaysim_format::protocol::CANARY_TEST_NAME;
 
 /// A function with the attribute `#[relaysim::test]`.
 pub struct TestEntry {
@@ -12,7 +13,17 @@ pub struct TestEntry {
 
 inventory::collect!(TestEntry);
 
+static CANARY_TEST: TestEntry =
+    TestEntry { path: CANARY_TEST_NAME, set_up: |sim| _ = sim.add_client("canary", fail_canary()) };
+
+async fn fail_canary() -> std::io::Result<()> {
+    panic!("the canary fails on purpose, to prove that failures are reported")
+}
+
 pub(super) fn find_test(name: &str) -> Option<&'static TestEntry> {
+    if name == CANARY_TEST_NAME {
+        return Some(&CANARY_TEST);
+    }
     inventory::iter::<TestEntry>().find(|test| crate::__private::strip_crate_name(test.path) == name)
 }
 

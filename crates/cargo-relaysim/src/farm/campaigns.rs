@@ -1,0 +1,97 @@
+//! `farm list`, `farm cancel` and `farm prune`.
+
+use super::connection::{ConnectionArguments, create_client};
+use crate::exit::{CommandError, CommandResult, ExitStatus};
+use crate::run::MessageFormat;
+use relaysim_farm::{RetentionPolicy, SubmissionId, SubmissionProgress};
+use relaysim_runner::format_count;
+use std::io::Write;
+use std::time::Duration;
+
+const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct ListArguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// The maximum number of campaigns
+    #[arg(long, value_name = "N", default_value_t = 50)]
+    limit: u32,
+    /// A table, or one JSON object per campaign and line
+    #[arg(long, value_name = "human|json", default_value = "human", ignore_case = true, hide_possible_values = true)]
+    message_format: MessageFormat,
+}
+
+#[derive(clap::Args)]
+pub struct CancelArguments {
+    /// The campaign's ID, as `farm list` shows it
+    id: i64,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(clap::Args)]
+pub struct PruneArguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// The minimum time since a campaign stopped, such as `30d`
+    #[arg(long, value_name = "DURATION")]
+    older_than: humantime::Duration,
+    /// Also delete campaigns with failures, which can then no longer be replayed
+    #[arg(long = "include-failures")]
+    includes_failures: bool,
+}
+
+pub async fn list_campaigns(arguments: ListArguments) -> CommandResult {
+    let client = create_client(&arguments.connection.urls)?.with_retry_timeout(RETRY_TIMEOUT);
+    let campaigns = client.list_submissions(arguments.limit).await?;
+    print_campaigns(&campaigns, arguments.message_format).map_err(CommandError::from_infrastructure)?;
+    Ok(ExitStatus::Success)
+}
+
+pub async fn cancel_campaign(arguments: CancelArguments) -> CommandResult {
+    let client = create_client(&arguments.connection.urls)?.with_retry_timeout(RETRY_TIMEOUT);
+    let progress = client.cancel_submission(SubmissionId(arguments.id)).await?;
+    print_campaigns(&[progress], MessageFormat::Human).map_err(CommandError::from_infrastructure)?;
+    Ok(ExitStatus::Success)
+}
+
+pub async fn prune_campaigns(arguments: PruneArguments) -> CommandResult {
+    let client = create_client(&arguments.connection.urls)?.with_retry_timeout(RETRY_TIMEOUT);
+    let policy = RetentionPolicy { min_age: arguments.older_than.into(), keeps_failures: !arguments.includes_failures };
+    let (mut campaign_count, mut build_count) = (0, 0);
+    loop {
+        let removal = client.prune_campaigns(policy).await?;
+        campaign_count += removal.submission_ids.len();
+        build_count += removal.build_count;
+        if removal.is_complete {
+            println!("Deleted campaigns: {campaign_count}; deleted builds: {build_count}");
+            return Ok(ExitStatus::Success);
+        }
+    }
+}
+
+fn print_campaigns(campaigns: &[SubmissionProgress], format: MessageFormat) -> std::io::Result<()> {
+    let mut output = tabwriter::TabWriter::new(std::io::stdout());
+    if format == MessageFormat::Human {
+        writeln!(output, "ID\tTEST\tSEEDS\tSTATE\tPASSED\tFAILED\tDURATION\tSUBMITTED")?;
+    }
+    for progress in campaigns {
+        let line = match format {
+            MessageFormat::Json => serde_json::to_string(progress)?,
+            MessageFormat::Human => [
+                progress.submission.id.0.to_string(),
+                progress.test.escape_debug().to_string(),
+                progress.submission.seeds.to_string(),
+                progress.format_state(),
+                format_count(progress.passed_count),
+                format_count(progress.failed_count),
+                progress.format_elapsed_time(),
+                progress.format_submission_time(),
+            ]
+            .join("\t"),
+        };
+        writeln!(output, "{line}")?;
+    }
+    output.flush()
+}

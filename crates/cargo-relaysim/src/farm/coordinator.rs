@@ -1,0 +1,125 @@
+//! `farm coordinator`.
+
+use super::connection::{TOKEN_VARIABLE, read_token};
+use super::service::prepare_service;
+use crate::exit::{CommandError, CommandResult, ExitStatus};
+use anyhow::{Context, anyhow, ensure};
+use relaysim_farm::{LeasePolicy, LedgerLocation, Right, ServerOptions, Store, Token, Url, bind_listener, serve_farm};
+use std::fs;
+use std::io::Write;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// Starts the only line of standard output, which ends with the coordinator's URL.
+pub const READY_PREFIX: &str = "Listening on ";
+/// Carries the token that `farm up` generates for its own workers.
+pub const LOCAL_WORK_TOKEN_VARIABLE: &str = "RELAYSIM_LOCAL_WORK_TOKEN";
+pub const LEDGER_URL_VARIABLE: &str = "RELAYSIM_LEDGER_URL";
+const ALL_RIGHTS: &[Right] = &[Right::Read, Right::Work, Right::Submit];
+const TOKEN_VARIABLES: [(&str, &[Right]); 4] = [
+    (TOKEN_VARIABLE, ALL_RIGHTS),
+    ("RELAYSIM_READ_TOKEN", &[Right::Read]),
+    ("RELAYSIM_WORK_TOKEN", &[Right::Work]),
+    ("RELAYSIM_SUBMIT_TOKEN", &[Right::Submit]),
+];
+
+#[derive(clap::Args)]
+#[group(id = "coordinator")]
+#[command(after_help = "Tokens: RELAYSIM_TOKEN has every right; RELAYSIM_READ_TOKEN, RELAYSIM_WORK_TOKEN and \
+    RELAYSIM_SUBMIT_TOKEN have one each. If none is set, a token is generated and kept in DIRECTORY/token.")]
+pub struct Arguments {
+    /// The address and port to listen on
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7400")]
+    pub listen: SocketAddr,
+    /// The directory of the embedded ledger and store
+    #[arg(long, value_name = "DIRECTORY", default_value = ".relaysim-farm")]
+    pub data_directory: PathBuf,
+    /// Use PostgreSQL: postgres://USER@HOST[,HOST...]/DATABASE. The password can be in PGPASSWORD
+    #[arg(long, value_name = "URL", env = LEDGER_URL_VARIABLE, hide_env_values = true, requires = "store_urls")]
+    pub ledger_url: Option<String>,
+    /// Use S3: s3://BUCKET, or http[s]://HOST/BUCKET for each server, separated by commas. Credentials are in AWS_*
+    #[arg(long = "store-url", value_name = "URL", env = "RELAYSIM_STORE_URL", value_delimiter = ',')]
+    #[arg(requires = "ledger_url")]
+    pub store_urls: Vec<Url>,
+    /// Serve HTTPS with this PEM certificate chain
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    pub tls_certificate: Option<PathBuf>,
+    /// The PEM private key of the certificate
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    pub tls_key: Option<PathBuf>,
+    /// The time without a heartbeat after which a worker's seeds go to other workers
+    #[arg(long, value_name = "DURATION", value_parser = parse_lease_duration)]
+    #[arg(default_value_t = LeasePolicy::default().lease_duration.into())]
+    pub lease_duration: humantime::Duration,
+}
+
+fn parse_lease_duration(text: &str) -> anyhow::Result<humantime::Duration> {
+    let duration = humantime::parse_duration(text)?;
+    ensure!(
+        (Duration::from_secs(1)..=Duration::from_hours(1)).contains(&duration),
+        "expected a duration from 1s to 1h"
+    );
+    Ok(duration.into())
+}
+
+pub async fn execute_command(arguments: Arguments) -> CommandResult {
+    let shutdown = prepare_service()?;
+    let listener = bind_listener(arguments.listen)
+        .with_context(|| format!("cannot listen on {}", arguments.listen))
+        .map_err(CommandError::from_usage)?;
+    let address = listener.local_addr().map_err(CommandError::from_infrastructure)?;
+    let (ledger, store) = match &arguments.ledger_url {
+        Some(url) => (LedgerLocation::from_postgresql_url(url)?, Store::open_s3(&arguments.store_urls)?),
+        None => {
+            let store_directory = arguments.data_directory.join("store");
+            crate::run::create_ignored_directory(&arguments.data_directory)?;
+            crate::run::create_ignored_directory(&store_directory)?;
+            let ledger_path = arguments.data_directory.join("farm.sqlite");
+            (LedgerLocation::Sqlite(ledger_path), Store::open_directory(&store_directory)?)
+        }
+    };
+    let options = ServerOptions {
+        ledger,
+        store,
+        lease_policy: LeasePolicy { lease_duration: arguments.lease_duration.into(), ..LeasePolicy::default() },
+        grants: load_grants(&arguments)?,
+        tls_files: arguments.tls_certificate.zip(arguments.tls_key),
+    };
+    let scheme = if options.tls_files.is_some() { "https" } else { "http" };
+    let server = serve_farm(listener, options, || println!("{READY_PREFIX}{scheme}://{address}"));
+    shutdown.run_until_cancelled(server).await.transpose()?;
+    Ok(ExitStatus::Success)
+}
+
+fn load_grants(arguments: &Arguments) -> CommandResult<Vec<(Token, Right)>> {
+    let mut tokens = Vec::new();
+    for (name, rights) in TOKEN_VARIABLES {
+        tokens.extend(read_token(name)?.map(|token| (token, rights)));
+    }
+    if tokens.is_empty() {
+        if arguments.ledger_url.is_some() {
+            return Err(CommandError::from_usage(anyhow!(
+                "set {TOKEN_VARIABLE} to the same value on all coordinators"
+            )));
+        }
+        let path = arguments.data_directory.join("token");
+        let token = load_or_generate_token(&path).with_context(|| format!("cannot use {}", path.display()));
+        tokens.push((token.map_err(CommandError::from_infrastructure)?, ALL_RIGHTS));
+        tracing::info!("clients must set {TOKEN_VARIABLE} to the contents of {}", path.display());
+    }
+    tokens.extend(read_token(LOCAL_WORK_TOKEN_VARIABLE)?.map(|token| (token, &[Right::Work][..])));
+    Ok(tokens.into_iter().flat_map(|(token, rights)| rights.iter().map(move |right| (token.clone(), *right))).collect())
+}
+
+fn load_or_generate_token(path: &Path) -> anyhow::Result<Token> {
+    if !path.exists() {
+        // Only its owner can read a temporary file.
+        let mut file = tempfile::NamedTempFile::new_in(path.with_file_name(""))?;
+        writeln!(file, "{}", Token::generate_random().expose_secret())?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(path)?;
+        fs::File::open(path.with_file_name("."))?.sync_all()?;
+    }
+    Ok(fs::read_to_string(path)?.parse()?)
+}

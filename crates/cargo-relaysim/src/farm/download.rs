@@ -1,0 +1,79 @@
+//! Bundles that are named by a URL. Downloads go to the user's cache directory, which has an output directory's layout.
+
+use super::connection::create_client;
+use crate::exit::{CommandError, CommandResult};
+use anyhow::Context;
+use relaysim_farm::api::BUNDLE_PATH_PREFIX;
+use relaysim_farm::{FarmClient, FarmError, Url};
+use relaysim_format::Bundle;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+const RETRY_TIMEOUT: Duration = Duration::from_secs(3);
+
+struct RemoteBundle {
+    coordinator_url: Url,
+    key: String,
+}
+
+impl RemoteBundle {
+    /// Returns `None` if `location` is a path.
+    fn from_location(location: &Path) -> CommandResult<Option<Self>> {
+        let url = location.to_str().and_then(|text| Url::parse(text).ok());
+        let Some(url) = url.filter(|url| ["http", "https"].contains(&url.scheme())) else { return Ok(None) };
+        let parts = url.path().rsplit_once(BUNDLE_PATH_PREFIX).filter(|(_, key)| key.starts_with("failures/"));
+        let (base_path, key) = parts
+            .context("the URL names no bundle; expected COORDINATOR_URL/bundles/failures/CAMPAIGN/NAME.bundle")
+            .map_err(CommandError::from_usage)?;
+        let mut coordinator_url = url.clone();
+        coordinator_url.set_path(base_path);
+        coordinator_url.set_query(None);
+        coordinator_url.set_fragment(None);
+        Ok(Some(Self { coordinator_url, key: key.to_owned() }))
+    }
+
+    /// Runs `request` on a new thread, so the caller can be inside or outside a runtime.
+    fn run_request<T: Send>(
+        &self,
+        request: impl AsyncFnOnce(FarmClient) -> Result<T, FarmError> + Send,
+    ) -> CommandResult<T> {
+        // The coordinator in a saved URL can be gone, and every other one has the same bundles.
+        let other_urls = std::env::var("RELAYSIM_FARM").unwrap_or_default();
+        let other_urls = other_urls.split(',').filter_map(|text| text.parse().ok());
+        let urls = Vec::from_iter(std::iter::once(self.coordinator_url.clone()).chain(other_urls));
+        let client = create_client(&urls)?.with_retry_timeout(RETRY_TIMEOUT);
+        let run = || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            Ok(runtime.map_err(CommandError::from_infrastructure)?.block_on(request(client))?)
+        };
+        std::thread::scope(|scope| scope.spawn(run).join().expect("a request does not panic"))
+    }
+
+    fn download_bundle(&self) -> CommandResult<(Bundle, Vec<u8>)> {
+        let bytes = self.run_request(async |client| client.load_bundle(&self.key).await)?;
+        Ok((Bundle::decode(&bytes).map_err(CommandError::from_usage)?, bytes))
+    }
+}
+
+/// Reads the bundle at a path or URL.
+pub fn load_bundle(location: &str) -> CommandResult<Bundle> {
+    match RemoteBundle::from_location(location.as_ref())? {
+        Some(remote) => Ok(remote.download_bundle()?.0),
+        None => relaysim_runner::read_bundle(location.as_ref()).map_err(CommandError::from_usage),
+    }
+}
+
+/// Returns a path unchanged. For a URL, caches the bundle and its build, and returns the bundle's path.
+pub fn resolve_bundle_path(location: &Path) -> CommandResult<PathBuf> {
+    let Some(remote) = RemoteBundle::from_location(location)? else { return Ok(location.to_owned()) };
+    let directory = dirs::cache_dir().context("cannot find a cache directory; set XDG_CACHE_HOME");
+    let directory = directory.map_err(CommandError::from_usage)?.join("relaysim");
+    // The key contains the bundle's digest, so a cached copy is never stale.
+    let path = directory.join(&remote.key);
+    let bundle = relaysim_runner::read_bundle(&path).or_else(|_| {
+        let (bundle, bytes) = remote.download_bundle()?;
+        relaysim_runner::write_durably(&path, &bytes).map(|()| bundle).map_err(CommandError::from_infrastructure)
+    })?;
+    remote.run_request(async |client| client.download_build(bundle.build_id, &directory).await)?;
+    Ok(path)
+}

@@ -1,0 +1,44 @@
+//! `farm`: the processes of a farm, and the commands that manage its campaigns.
+
+mod campaigns;
+pub mod connection;
+mod coordinator;
+pub mod download;
+mod service;
+mod up;
+mod worker;
+
+use crate::exit::{CommandError, CommandResult};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a coordinator and workers on this machine, and restart any that exit.
+    Up(up::Arguments),
+    /// Serve campaigns to workers and clients.
+    Coordinator(coordinator::Arguments),
+    /// Run the seeds that coordinators lease to this process.
+    Worker(worker::Arguments),
+    /// List the active and the most recent campaigns.
+    List(campaigns::ListArguments),
+    /// Report the verdicts of a campaign, and follow it until it stops.
+    Attach(crate::run::AttachArguments),
+    /// Stop a campaign. Its verdicts remain, and submitting it again resumes it.
+    Cancel(campaigns::CancelArguments),
+    /// Delete old campaigns, their bundles, and the builds that no remaining campaign needs.
+    Prune(campaigns::PruneArguments),
+}
+
+pub fn execute_command(command: Command) -> CommandResult {
+    let runtime = tokio::runtime::Runtime::new().map_err(CommandError::from_infrastructure)?;
+    runtime.block_on(async {
+        match command {
+            Command::Up(arguments) => up::execute_command(arguments).await,
+            Command::Coordinator(arguments) => coordinator::execute_command(arguments).await,
+            Command::Worker(arguments) => worker::execute_command(arguments).await,
+            Command::List(arguments) => campaigns::list_campaigns(arguments).await,
+            Command::Attach(arguments) => crate::run::attach_campaign(arguments).await,
+            Command::Cancel(arguments) => campaigns::cancel_campaign(arguments).await,
+            Command::Prune(arguments) => campaigns::prune_campaigns(arguments).await,
+        }
+    })
+}

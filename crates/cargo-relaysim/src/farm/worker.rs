@@ -1,0 +1,54 @@
+//! `farm worker`.
+
+use super::connection::{ConnectionArguments, create_client};
+use super::service::{format_process_name, prepare_service};
+use crate::exit::{CommandError, CommandResult, ExitStatus};
+use crate::run::{count_cores, parse_job_count};
+use anyhow::Context;
+use relaysim_farm::{RemoteCoordinator, Worker, WorkerOptions};
+use relaysim_runner::RunnerCommand;
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+/// The time for which a shutdown tries to report results and release leases.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// The name in verdicts and pages, unique in the farm [default: the host name and a random suffix]
+    #[arg(long)]
+    name: Option<String>,
+    /// The number of concurrent runs [default: the number of cores]
+    #[arg(short = 'j', long = "jobs", value_name = "N", value_parser = parse_job_count)]
+    job_count: Option<NonZeroUsize>,
+    /// A command that wraps each run, such as `qemu-x86_64`
+    #[arg(long, value_name = "COMMAND")]
+    runner: Option<RunnerCommand>,
+}
+
+pub async fn execute_command(arguments: Arguments) -> CommandResult {
+    let client = create_client(&arguments.connection.urls)?;
+    let shutdown = prepare_service()?;
+    let cache_directory = tempfile::TempDir::with_prefix("relaysim-worker-")
+        .context("cannot create a directory for builds; set TMPDIR")
+        .map_err(CommandError::from_infrastructure)?;
+    let options = WorkerOptions {
+        name: arguments.name.unwrap_or_else(format_process_name),
+        job_count: arguments.job_count.unwrap_or_else(count_cores),
+        runner: arguments.runner,
+        is_local: false,
+    };
+    tracing::info!("worker {} started with --jobs {}", options.name, options.job_count);
+    let worker = Worker::new(RemoteCoordinator::new(client, cache_directory.path().into()), options);
+    let wait_for_timeout = async {
+        shutdown.cancelled().await;
+        tokio::time::sleep(SHUTDOWN_TIMEOUT).await;
+    };
+    tokio::select! {
+        result = worker.run_seeds(shutdown.clone()) => result?,
+        () = wait_for_timeout => tracing::warn!("no coordinator answered during the shutdown; the leases will expire"),
+    }
+    Ok(ExitStatus::Success)
+}

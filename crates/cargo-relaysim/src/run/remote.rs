@@ -1,0 +1,128 @@
+//! `run --farm` and `farm attach`. The campaign continues on the farm when the command ends.
+
+use super::arguments::{Arguments, OutputArguments};
+use super::reporter::{BundleStore, Reporter};
+use super::results::CampaignResults;
+use crate::exit::{CommandError, CommandResult};
+use crate::farm::connection::{ConnectionArguments, create_client};
+use anyhow::{Context, ensure};
+use relaysim_farm::{FarmClient, Receipt, SubmissionId, SubmissionRequest, SubmissionStatus, VerdictCursor};
+use relaysim_format::{BuildId, Bundle, RunResult};
+use std::path::Path;
+use std::time::Duration;
+use tokio_util::sync::CancellationToken;
+
+/// Outlasts a failover of the ledger. Once the farm has answered, a command retries without limit.
+const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub struct AttachArguments {
+    /// The campaign's ID, as `farm list` shows it
+    id: i64,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+pub async fn attach_campaign(arguments: AttachArguments) -> CommandResult {
+    let client = create_client(&arguments.connection.urls)?;
+    let first_client = client.clone().with_retry_timeout(FIRST_CONTACT_TIMEOUT);
+    let progress = first_client.read_status(SubmissionId(arguments.id)).await?.progress;
+    let spec = client.read_spec(progress.submission.campaign_id).await?;
+    let receipt =
+        Receipt { submission: progress.submission, resumed_count: progress.passed_count + progress.failed_count };
+    let shutdown = super::listen_for_shutdown().map_err(CommandError::from_infrastructure)?;
+    let store = BundleStore::Farm(&client);
+    let mut reporter = Reporter::new(&spec, progress.submission.seeds, store, arguments.output.message_format);
+    let result = follow_campaign(&client, receipt, spec.build_id, &mut reporter, &shutdown).await;
+    let mut results = CampaignResults::default();
+    results.add_campaign(reporter, result)?;
+    results.write_reports(&arguments.output)
+}
+
+/// Submits all campaigns, so that they run concurrently, and reports them in sequence.
+pub async fn run_campaigns(
+    arguments: &Arguments,
+    client: &FarmClient,
+    output_directory: &Path,
+    requests: impl Iterator<Item = SubmissionRequest>,
+) -> CommandResult {
+    let workers = client.clone().with_retry_timeout(FIRST_CONTACT_TIMEOUT).list_workers().await?;
+    if !workers.iter().any(|worker| worker.is_live) {
+        eprintln!("The farm has no live worker; seeds will run when one connects");
+    }
+    let mut submissions = Vec::new();
+    for request in requests {
+        submissions.push((submit_campaign(client, output_directory, &request).await?, request));
+    }
+    let shutdown = super::listen_for_shutdown().map_err(CommandError::from_infrastructure)?;
+    let mut results = CampaignResults::default();
+    for (receipt, SubmissionRequest { spec, seeds, .. }) in submissions {
+        let mut reporter = Reporter::new(&spec, seeds, BundleStore::Farm(client), arguments.output.message_format);
+        let result = follow_campaign(client, receipt, spec.build_id, &mut reporter, &shutdown).await;
+        results.add_campaign(reporter, result)?;
+    }
+    results.write_reports(&arguments.output)
+}
+
+async fn submit_campaign(
+    client: &FarmClient,
+    output_directory: &Path,
+    request: &SubmissionRequest,
+) -> CommandResult<Receipt> {
+    let build_id = request.spec.build_id;
+    loop {
+        if client.upload_build(build_id, &relaysim_runner::get_build_path(output_directory, build_id)).await? {
+            eprintln!("Uploaded build {build_id:.12}");
+        }
+        match client.submit_campaign(request).await {
+            // `farm prune` deleted the build between the two requests.
+            Err(error) if error.is_not_found() => {}
+            result => return Ok(result?),
+        }
+    }
+}
+
+/// Returns `None` if `shutdown` ends the command before the campaign stops.
+async fn follow_campaign(
+    client: &FarmClient,
+    receipt: Receipt,
+    build_id: BuildId,
+    reporter: &mut Reporter<'_>,
+    shutdown: &CancellationToken,
+) -> anyhow::Result<Option<SubmissionStatus>> {
+    let id = receipt.submission.id;
+    reporter.report_start(&client.format_url(&format!("/campaigns/{}", id.0)), Some(receipt.resumed_count));
+    let receive_verdicts = async {
+        let mut cursor = VerdictCursor::default();
+        loop {
+            let page = client.read_verdicts(id, cursor).await?;
+            reporter.report_verdicts(&page.verdicts)?;
+            cursor = page.cursor;
+            if page.is_last {
+                let status = client.read_status(id).await?;
+                // Another command can have resumed the campaign.
+                if !status.progress.is_active() {
+                    if let Some(key) = &status.progress.canary_bundle_key {
+                        verify_canary_bundle(client, key, build_id).await.context("the canary's bundle is unusable")?;
+                    }
+                    return Ok(status);
+                }
+            }
+        }
+    };
+    let result = shutdown.run_until_cancelled(receive_verdicts).await;
+    if result.is_none() {
+        let operands = format!("{} --farm {}", id.0, client.format_url(""));
+        eprintln!("\nThe campaign continues. Follow it with `relaysim farm attach {operands}`, or use `farm cancel`.");
+    }
+    result.transpose()
+}
+
+async fn verify_canary_bundle(client: &FarmClient, key: &str, build_id: BuildId) -> anyhow::Result<()> {
+    let bundle = Bundle::decode(&client.load_bundle(key).await?)?;
+    let is_failure = matches!(bundle.summary.result, RunResult::Failed(_));
+    ensure!(is_failure && bundle.build_id == build_id, "{key} is not a failure of build {build_id}");
+    Ok(())
+}

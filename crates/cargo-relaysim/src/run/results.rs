@@ -1,0 +1,71 @@
+//! The reports and the exit code of a command's campaigns.
+
+use super::arguments::OutputArguments;
+use super::reporter::Reporter;
+use crate::exit::{CommandError, CommandResult, ExitStatus};
+use relaysim_farm::{SubmissionProgress, SubmissionState, SubmissionStatus};
+use relaysim_format::FailureKind;
+use relaysim_report::CampaignReport;
+use relaysim_runner::escape_control_characters;
+
+#[derive(Default)]
+pub struct CampaignResults {
+    reports: Vec<CampaignReport>,
+    exit_statuses: Vec<ExitStatus>,
+}
+
+impl CampaignResults {
+    /// Prints the end of a campaign. `result` is `Ok(None)` if the command was interrupted without a status.
+    pub fn add_campaign(
+        &mut self,
+        reporter: Reporter<'_>,
+        result: anyhow::Result<Option<SubmissionStatus>>,
+    ) -> CommandResult<()> {
+        let status = result.as_ref().ok().and_then(Option::as_ref);
+        let progress = status.map(|status| &status.progress);
+        if let Some(SubmissionProgress { state: SubmissionState::Rejected, test, stop_reason: Some(message), .. }) =
+            progress
+        {
+            drop(reporter);
+            eprintln!("error: {}", escape_control_characters(&format!("test {test}: {message}")));
+            self.exit_statuses.push(ExitStatus::Usage);
+            return Ok(());
+        }
+        if result.as_ref().is_err_and(anyhow::Error::is::<std::io::Error>) {
+            // Standard output failed, so the reporter's totals lack committed verdicts.
+            return result.map(drop).map_err(CommandError::from_infrastructure);
+        }
+        let state = progress.map(|progress| progress.state);
+        let report = reporter.report_summary(status);
+        let report = result.and(report).map_err(CommandError::from_infrastructure)?;
+        self.exit_statuses.push(get_exit_status(&report, state));
+        self.reports.push(report);
+        Ok(())
+    }
+
+    /// Writes the files of `--report`, and returns the highest exit code.
+    pub fn write_reports(self, output: &OutputArguments) -> CommandResult {
+        for file in &output.report_files {
+            file.write_reports(&self.reports).map_err(CommandError::from_infrastructure)?;
+        }
+        Ok(self.exit_statuses.into_iter().fold(ExitStatus::Success, ExitStatus::max))
+    }
+}
+
+/// Returns the highest exit code that applies. Seeds that `--max-failures` skipped do not make a campaign incomplete.
+fn get_exit_status(report: &CampaignReport, state: Option<SubmissionState>) -> ExitStatus {
+    let is_incomplete = match state {
+        None | Some(SubmissionState::Aborted | SubmissionState::Cancelled) => true,
+        Some(SubmissionState::Stopped) if report.failed_count > 0 => false,
+        _ => report.not_run_count > 0,
+    };
+    if is_incomplete {
+        ExitStatus::Incomplete
+    } else if report.failure_groups.iter().any(|group| group.cause.kind == FailureKind::Nondeterminism) {
+        ExitStatus::HashMismatch
+    } else if report.failed_count > 0 {
+        ExitStatus::SeedFailed
+    } else {
+        ExitStatus::Success
+    }
+}

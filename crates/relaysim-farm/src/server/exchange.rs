@@ -1,0 +1,121 @@
+//! Group commit: the requests that arrive during one transaction share the next.
+
+use super::ledger_pool::LedgerPool;
+use super::metrics::ExchangeMetrics;
+use super::{State, require_input};
+use crate::error::format_error;
+use crate::protocol::{AttemptResult, ExchangeRequest, ExchangeResponse, MAX_LEASES_PER_WORKER};
+use crate::store::{BundleKind, classify_bundle_key, format_provisional_key};
+use crate::{FarmError, Store};
+use axum::Json;
+use std::sync::Arc;
+use std::time::Instant;
+use tokio::sync::{mpsc, oneshot};
+
+const QUEUE_CAPACITY: usize = 16_384;
+/// Bounds the duration of a transaction. A request counts one row for its worker and one for each lease.
+const MAX_BATCH_ROW_COUNT: usize = 8192;
+const MAX_WORKER_NAME_BYTES: usize = 200;
+const MAX_WALL_SECONDS: f64 = 1e7;
+
+type PendingExchange = (ExchangeRequest, oneshot::Sender<Result<ExchangeResponse, FarmError>>);
+
+pub(super) struct ExchangeQueue(mpsc::Sender<PendingExchange>);
+
+impl ExchangeQueue {
+    /// Starts the tasks that serve the queue until it is dropped.
+    pub fn start(ledger: Arc<LedgerPool>, store: Store, metrics: ExchangeMetrics) -> Self {
+        let (sender, receiver) = mpsc::channel(QUEUE_CAPACITY);
+        let (key_sender, key_receiver) = mpsc::channel(QUEUE_CAPACITY);
+        tokio::spawn(commit_batches(receiver, ledger, key_sender, metrics));
+        tokio::spawn(delete_obsolete_bundles(key_receiver, store));
+        Self(sender)
+    }
+}
+
+pub(super) async fn exchange_leases(
+    state: State,
+    Json(request): Json<ExchangeRequest>,
+) -> Result<Json<ExchangeResponse>, FarmError> {
+    validate_request(&request)?;
+    let (sender, receiver) = oneshot::channel();
+    let create_error = || FarmError::Unavailable("the coordinator's exchange queue is full or closed".into());
+    state.exchange_queue.0.try_send((request, sender)).map_err(|_| create_error())?;
+    receiver.await.map_err(|_| create_error())?.map(Json)
+}
+
+/// Rejects what would fail the whole batch, or make the ledger refer to an object of another kind.
+fn validate_request(request: &ExchangeRequest) -> Result<(), FarmError> {
+    let worker = &request.worker;
+    require_input((1..=MAX_WORKER_NAME_BYTES).contains(&worker.len()) && !worker.contains(char::is_control), || {
+        format!("a worker name must have 1 to {MAX_WORKER_NAME_BYTES} bytes and no control character")
+    })?;
+    require_input(request.results.len() + request.held_leases.len() <= MAX_LEASES_PER_WORKER, || {
+        format!("a request can name at most {MAX_LEASES_PER_WORKER} leases")
+    })?;
+    for (lease_id, result) in &request.results {
+        let is_valid = match result {
+            AttemptResult::Verdict(verdict) => {
+                let expected_kind = verdict.outcome.failure.as_ref().map(|_| Some(BundleKind::Failure));
+                verdict.bundle_key.as_deref().map(classify_bundle_key) == expected_kind
+                    && (0.0..MAX_WALL_SECONDS).contains(&verdict.outcome.wall_seconds)
+            }
+            AttemptResult::Provisional(outcome) => outcome.bundle_key == format_provisional_key(*lease_id),
+            _ => true,
+        };
+        require_input(is_valid, || {
+            format!("the result of seed {} has an invalid bundle_key or wall_seconds", lease_id.seed)
+        })?;
+    }
+    Ok(())
+}
+
+async fn commit_batches(
+    mut receiver: mpsc::Receiver<PendingExchange>,
+    ledger: Arc<LedgerPool>,
+    key_sender: mpsc::Sender<String>,
+    metrics: ExchangeMetrics,
+) {
+    while let Some(first_exchange) = receiver.recv().await {
+        let (mut requests, mut senders, mut row_count) = (Vec::new(), Vec::new(), 0);
+        let pending = std::iter::once(first_exchange).chain(std::iter::from_fn(|| receiver.try_recv().ok()));
+        // Leases for a worker that has disconnected would only expire.
+        for (request, sender) in pending.filter(|(_, sender)| !sender.is_closed()) {
+            let requested_count = request.requested_lease_count.min(MAX_LEASES_PER_WORKER);
+            row_count += 1 + request.results.len() + request.held_leases.len() + requested_count;
+            requests.push(request);
+            senders.push(sender);
+            if row_count >= MAX_BATCH_ROW_COUNT {
+                break;
+            }
+        }
+        if requests.is_empty() {
+            continue;
+        }
+        let start_time = Instant::now();
+        let result = ledger.run_operation(|ledger| async move { ledger.exchange_leases(&requests, None).await }).await;
+        metrics.commit_seconds.observe(start_time.elapsed().as_secs_f64());
+        match result {
+            Ok(commit) => {
+                metrics.request_count.inc_by(senders.len() as u64);
+                senders.into_iter().zip(commit.responses).for_each(|(sender, response)| _ = sender.send(Ok(response)));
+                // Retention deletes the bundles that do not fit in the queue.
+                commit.obsolete_bundle_keys.into_iter().for_each(|key| _ = key_sender.try_send(key));
+            }
+            Err(error) => {
+                let message = format_error(&error);
+                tracing::warn!("cannot commit {} exchanges: {message}", senders.len());
+                senders.into_iter().for_each(|sender| _ = sender.send(Err(FarmError::Unavailable(message.clone()))));
+            }
+        }
+    }
+}
+
+async fn delete_obsolete_bundles(mut receiver: mpsc::Receiver<String>, store: Store) {
+    let mut keys = Vec::new();
+    while receiver.recv_many(&mut keys, Store::MAX_DELETION_COUNT).await > 0 {
+        if let Err(error) = store.delete_objects(std::mem::take(&mut keys)).await {
+            tracing::warn!("cannot delete provisional bundles, which remain until their campaign is pruned: {error}");
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! The coordinator: a stateless HTTP server in front of the ledger and the store.
+
+mod authorization;
+mod campaigns;
+mod exchange;
+mod ledger_pool;
+mod metrics;
+mod objects;
+mod pages;
+
+pub use authorization::Right;
+pub use ledger_pool::LedgerLocation;
+
+use crate::error::format_error;
+use crate::{FarmError, LeasePolicy, Store, Token, api};
+use axum::Router;
+use axum::extract::DefaultBodyLimit;
+use axum::http::StatusCode;
+use axum::middleware::from_fn_with_state;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post, put};
+use axum_server::accept::NoDelayAcceptor;
+use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use ledger_pool::LedgerPool;
+use relaysim_format::MAX_BUNDLE_BYTES;
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::sync::Arc;
+use tokio::net::TcpSocket;
+
+const MAX_JSON_BYTES: usize = 64 << 20;
+/// All workers of a failed coordinator connect to the next one at once.
+const LISTEN_BACKLOG: u32 = 16_384;
+
+/// The settings of a coordinator.
+pub struct ServerOptions {
+    /// The ledger that all coordinators of the farm share.
+    pub ledger: LedgerLocation,
+    /// The store that all coordinators of the farm share.
+    pub store: Store,
+    /// The limits on leases, which should be equal on all coordinators.
+    pub lease_policy: LeasePolicy,
+    /// The accepted tokens. A token can occur with several rights.
+    pub grants: Vec<(Token, Right)>,
+    /// The PEM files of the certificate chain and the private key. Without them the server speaks plain HTTP.
+    pub tls_files: Option<(PathBuf, PathBuf)>,
+}
+
+struct ServerState {
+    ledger: Arc<LedgerPool>,
+    store: Store,
+    exchange_queue: exchange::ExchangeQueue,
+    build_cache: objects::BuildCache,
+    summary_cache: pages::SummaryCache,
+    exchange_metrics: metrics::ExchangeMetrics,
+    has_tls: bool,
+}
+
+type State = axum::extract::State<Arc<ServerState>>;
+
+/// Binds the socket for [`serve_farm`]. It must be called within a tokio runtime.
+pub fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)?.into_std()
+}
+
+/// Connects to the ledger, calls `on_ready` and serves requests. The process can be killed at any time.
+pub async fn serve_farm(
+    listener: TcpListener,
+    options: ServerOptions,
+    on_ready: impl FnOnce(),
+) -> Result<(), FarmError> {
+    let mut tls_config = None;
+    if let Some((certificate, key)) = &options.tls_files {
+        tls_config = Some(RustlsConfig::from_pem_file(certificate, key).await.map_err(|error| {
+            FarmError::InvalidInput(format!("cannot load {} and {}: {error}", certificate.display(), key.display()))
+        })?);
+    }
+    let ledger = Arc::new(LedgerPool::connect(options.ledger, options.lease_policy).await?);
+    let exchange_metrics = metrics::ExchangeMetrics::default();
+    let state = ServerState {
+        exchange_queue: exchange::ExchangeQueue::start(ledger.clone(), options.store.clone(), exchange_metrics.clone()),
+        ledger,
+        store: options.store,
+        build_cache: objects::create_build_cache(),
+        summary_cache: pages::create_summary_cache(),
+        exchange_metrics,
+        has_tls: tls_config.is_some(),
+    };
+    let service = create_router(&options.grants).with_state(Arc::new(state)).into_make_service();
+    let convert_error = |error| FarmError::Unavailable(format!("the HTTP server failed: {error}"));
+    let server = axum_server::from_tcp(listener).map_err(convert_error)?;
+    on_ready();
+    match tls_config {
+        Some(config) => server.acceptor(RustlsAcceptor::new(config).acceptor(NoDelayAcceptor)).serve(service).await,
+        None => server.acceptor(NoDelayAcceptor).serve(service).await,
+    }
+    .map_err(convert_error)
+}
+
+fn create_router(grants: &[(Token, Right)]) -> Router<Arc<ServerState>> {
+    let require_any =
+        |rights: &'static [Right]| from_fn_with_state((grants.into(), rights), authorization::check_token);
+    let shared_routes = Router::new()
+        .route("/health", get(campaigns::check_health))
+        .route("/api/specs/{id}", get(campaigns::read_spec))
+        .route("/api/builds/{id}", get(objects::download_build))
+        .route("/bundles/{*key}", get(objects::download_bundle))
+        .route_layer(require_any(&[Right::Read, Right::Work, Right::Submit]));
+    let read_routes = Router::new()
+        .route("/", get(pages::render_campaigns))
+        .route("/campaigns/{id}", get(pages::render_campaign))
+        .route("/failures/{*name}", get(pages::render_failure))
+        .route("/workers", get(pages::render_workers))
+        .route("/metrics", get(metrics::render_metrics))
+        .route("/api/campaigns", get(campaigns::list_submissions))
+        .route("/api/campaigns/{id}", get(campaigns::read_status))
+        .route("/api/campaigns/{id}/verdicts", get(campaigns::read_verdicts))
+        .route("/api/workers", get(campaigns::list_workers))
+        .route_layer(require_any(&[Right::Read, Right::Submit]));
+    let work_routes = Router::new()
+        .route("/api/exchange", post(exchange::exchange_leases))
+        .route("/bundles/{*key}", put(objects::upload_bundle).layer(DefaultBodyLimit::max(MAX_BUNDLE_BYTES)))
+        .route_layer(require_any(&[Right::Work]));
+    let build_limit = DefaultBodyLimit::max(api::MAX_COMPRESSED_BUILD_BYTES);
+    let submit_routes = Router::new()
+        .route("/api/builds/{id}", put(objects::upload_build).layer(build_limit))
+        .route("/api/builds/{id}/status", get(objects::read_build_status))
+        .route("/api/campaigns", post(campaigns::submit_campaign))
+        .route("/api/campaigns/{id}/cancel", post(campaigns::cancel_submission))
+        .route("/api/prune", post(campaigns::prune_campaigns))
+        .route_layer(require_any(&[Right::Submit]));
+    shared_routes
+        .merge(read_routes)
+        .merge(work_routes)
+        .merge(submit_routes)
+        .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
+}
+
+impl IntoResponse for FarmError {
+    fn into_response(self) -> Response {
+        (&self).into_response()
+    }
+}
+
+impl IntoResponse for &FarmError {
+    fn into_response(self) -> Response {
+        let status = match self {
+            FarmError::NotFound(_) => StatusCode::NOT_FOUND,
+            FarmError::InvalidInput(_) => StatusCode::BAD_REQUEST,
+            _ => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        (status, format_error(self)).into_response()
+    }
+}
+
+fn require_input(is_valid: bool, describe_error: impl FnOnce() -> String) -> Result<(), FarmError> {
+    if is_valid { Ok(()) } else { Err(FarmError::InvalidInput(describe_error())) }
+}

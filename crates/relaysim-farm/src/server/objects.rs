@@ -1,0 +1,81 @@
+//! The transfer of builds and bundles. An upload is verified, and acknowledged only when it is durable.
+
+use super::{ServerState, State, require_input};
+use crate::FarmError;
+use crate::api::{self, BuildStatus};
+use crate::store::{BundleKind, classify_bundle_key, format_build_key, format_digest_suffix};
+use axum::Json;
+use axum::extract::Path;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use relaysim_format::{BuildId, Bundle};
+use std::time::Duration;
+use tokio::task::spawn_blocking;
+
+/// Concurrent downloads of a build share one read of the store and one copy in memory.
+pub(super) type BuildCache = moka::future::Cache<BuildId, Bytes>;
+
+pub(super) fn create_build_cache() -> BuildCache {
+    BuildCache::builder()
+        .weigher(|_, bytes| bytes.len().try_into().unwrap_or(u32::MAX))
+        .max_capacity(api::MAX_COMPRESSED_BUILD_BYTES as u64)
+        .eviction_policy(moka::policy::EvictionPolicy::lru())
+        .time_to_idle(Duration::from_mins(5))
+        .build()
+}
+
+async fn verify_build(id: BuildId, compressed: Bytes) -> Result<(), FarmError> {
+    spawn_blocking(move || {
+        let mut hasher = blake3::Hasher::new();
+        api::decompress_build(&compressed, &mut hasher)?;
+        let actual = BuildId(hasher.finalize().into());
+        require_input(actual == id, || format!("the build's digest is {actual}, expected {id}"))
+    })
+    .await?
+}
+
+async fn load_build(state: &ServerState, id: BuildId) -> Result<Bytes, FarmError> {
+    let prefix = state.ledger.run_operation(|ledger| async move { ledger.read_build_prefix(id).await }).await?;
+    let bytes = state.store.load_object(&format_build_key(&prefix)).await?;
+    let bytes = Bytes::from(bytes.ok_or_else(|| FarmError::NotFound(format!("build {id}")))?);
+    verify_build(id, bytes.clone()).await?;
+    Ok(bytes)
+}
+
+/// A damaged build counts as missing, so the next submission replaces it.
+pub(super) async fn read_build_status(state: State, Path(id): Path<BuildId>) -> Result<Json<BuildStatus>, FarmError> {
+    match load_build(&state, id).await {
+        Err(FarmError::NotFound(_) | FarmError::InvalidInput(_)) => Ok(Json(BuildStatus { is_stored: false })),
+        result => result.map(|_| Json(BuildStatus { is_stored: true })),
+    }
+}
+
+pub(super) async fn download_build(state: State, Path(id): Path<BuildId>) -> Result<Bytes, Response> {
+    state.build_cache.try_get_with(id, load_build(&state, id)).await.map_err(|error| error.as_ref().into_response())
+}
+
+pub(super) async fn upload_build(state: State, Path(id): Path<BuildId>, body: Bytes) -> Result<(), FarmError> {
+    verify_build(id, body.clone()).await?;
+    let prefix = format!("builds/{id}-{}", uuid::Uuid::new_v4().simple());
+    state.store.save_object(&format_build_key(&prefix), body).await?;
+    state.ledger.run_operation(|ledger| async move { ledger.register_build(id, &prefix).await }).await
+}
+
+pub(super) async fn download_bundle(state: State, Path(key): Path<String>) -> Result<Vec<u8>, FarmError> {
+    let bytes = match classify_bundle_key(&key) {
+        Some(_) => state.store.load_object(&key).await?,
+        None => None,
+    };
+    bytes.ok_or_else(|| FarmError::NotFound(format!("bundle {key:?}")))
+}
+
+pub(super) async fn upload_bundle(state: State, Path(key): Path<String>, body: Bytes) -> Result<(), FarmError> {
+    let kind = classify_bundle_key(&key).ok_or_else(|| FarmError::InvalidInput(format!("{key:?} is no bundle key")))?;
+    let bytes = body.clone();
+    let suffix = spawn_blocking(move || Bundle::decode(&bytes).map(|_| format_digest_suffix(&bytes))).await?;
+    let suffix = suffix.map_err(|error| FarmError::InvalidInput(error.to_string()))?;
+    require_input(kind == BundleKind::Provisional || key.ends_with(&suffix), || {
+        format!("the key {key:?} does not end with the bundle's digest, {suffix:?}")
+    })?;
+    state.store.save_object(&key, body).await.inspect_err(|error| tracing::warn!("cannot save {key}: {error}"))
+}

@@ -1,0 +1,44 @@
+//! The secret that authorizes requests to a farm.
+
+use crate::FarmError;
+use std::fmt;
+use std::str::FromStr;
+
+/// A bearer token. Its `Debug` output omits the value.
+#[derive(Clone)]
+pub struct Token(String);
+
+impl Token {
+    /// Creates a token with 122 bits of the operating system's entropy.
+    pub fn generate_random() -> Self {
+        Self(uuid::Uuid::new_v4().simple().to_string())
+    }
+
+    /// Returns the value, which must not be logged.
+    pub fn expose_secret(&self) -> &str {
+        &self.0
+    }
+
+    /// Compares digests, which takes constant time.
+    pub(crate) fn matches_secret(&self, secret: &str) -> bool {
+        blake3::hash(self.0.as_bytes()) == blake3::hash(secret.as_bytes())
+    }
+}
+
+impl FromStr for Token {
+    type Err = FarmError;
+
+    fn from_str(text: &str) -> Result<Self, FarmError> {
+        let text = text.trim();
+        if !(1..=1024).contains(&text.len()) || !text.bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Err(FarmError::InvalidInput("a token must have 1 to 1024 visible ASCII characters".into()));
+        }
+        Ok(Self(text.to_owned()))
+    }
+}
+
+impl fmt::Debug for Token {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Token(..)")
+    }
+}
