@@ -1,0 +1,230 @@
+#!/usr/bin/env bash
+# Runs one member of a farm's replicated ledger and store. See docs/deployment.md.
+set -euo pipefail
+
+print_usage() {
+    cat <<'USAGE'
+Usage: replicated-stack.sh run|wait|environment --members HOST[:PORT],... [OPTION]...
+
+  run          Run etcd, Patroni with PostgreSQL, and MinIO in the foreground, and restart any that exits
+  wait         Wait for a synchronous standby, and create the bucket
+  environment  Print the variables that a coordinator needs
+
+  --members LIST              Three or more members, in the same order everywhere. Each uses five ports,
+                              starting at PORT [default: 7410]
+  --index N                   run: this member's index in LIST, from 0
+  --data-directory DIRECTORY  run: the same absolute path on every member, which uses DIRECTORY/member-N
+  --bind-address IP           run: the address to listen on [default: the address of this member's HOST]
+  --program-path DIRECTORIES  Searched before PATH for etcd, etcdctl, patroni, postgres and minio
+  --user NAME                 run: the account for PostgreSQL when started as root [default: postgres]
+
+RELAYSIM_STACK_PASSWORD must have the same 16 or more letters and digits everywhere.
+USAGE
+}
+
+exit_with_error() {
+    echo "error: $1" >&2
+    exit 2
+}
+
+readonly ETCD_CLIENT_OFFSET=0 ETCD_PEER_OFFSET=1 POSTGRESQL_OFFSET=2 PATRONI_OFFSET=3 S3_OFFSET=4
+
+# Prints HOST:PORT for member index $1 and port offset $2.
+format_address() {
+    echo "${hosts[$1]}:$((ports[$1] + $2))"
+}
+
+format_bind_address() {
+    echo "$bind_address:$((ports[index] + $1))"
+}
+
+# Prints template $2 for each member, with INDEX and ADDRESS (port offset $1) replaced, separated by commas.
+format_member_list() {
+    local member_index text
+    for member_index in "${!hosts[@]}"; do
+        text=${2//INDEX/$member_index}
+        echo "${text//ADDRESS/$(format_address "$member_index" "$1")}"
+    done | paste --serial --delimiters ,
+}
+
+call_etcd() {
+    etcdctl --endpoints "$(format_member_list $ETCD_CLIENT_OFFSET http://ADDRESS)" --command-timeout 3s "$@"
+}
+
+run_etcd() {
+    local peer_url cluster_state=new member_list member_id
+    peer_url=http://$(format_address "$index" $ETCD_PEER_OFFSET)
+    # A member that lost its disk has forgotten its votes, so it must join under a new ID. Patroni's key proves that
+    # the cluster is past its first start.
+    if [[ ! -d $directory/etcd/member/wal && -n $(call_etcd get /service/relaysim/initialize --consistency s 2>/dev/null) ]]; then
+        member_list=$(call_etcd member list)
+        member_id=$(awk -F ', ' -v url="$peer_url" '$4 == url { print $1 }' <<<"$member_list")
+        [[ -z $member_id ]] || call_etcd member remove "$member_id"
+        call_etcd member add "member-$index" --peer-urls "$peer_url"
+        cluster_state=existing
+    fi
+    exec etcd --name "member-$index" --data-dir "$directory/etcd" --log-level warn --auto-compaction-retention 1h \
+        --listen-client-urls "http://$(format_bind_address $ETCD_CLIENT_OFFSET)" \
+        --advertise-client-urls "http://$(format_address "$index" $ETCD_CLIENT_OFFSET)" \
+        --listen-peer-urls "http://$(format_bind_address $ETCD_PEER_OFFSET)" --initial-advertise-peer-urls "$peer_url" \
+        --initial-cluster "$(format_member_list $ETCD_PEER_OFFSET member-INDEX=http://ADDRESS)" \
+        --initial-cluster-state "$cluster_state"
+}
+
+run_patroni() {
+    local user_command=()
+    install --directory --mode 700 "$directory/postgresql"
+    if ((EUID == 0)); then
+        chown "$user" "$directory/postgresql"
+        user_command=(setpriv --reuid "$user" --regid "$(id --group "$user")" --init-groups)
+    fi
+    cd "$directory/postgresql"
+    # In strict synchronous mode no commit is acknowledged before a standby has it, and only that standby is promoted.
+    PATRONI_CONFIGURATION="
+scope: relaysim
+name: member-$index
+log: {level: WARNING}
+watchdog: {mode: 'off'}
+etcd3: {hosts: '$(format_member_list $ETCD_CLIENT_OFFSET ADDRESS)'}
+restapi:
+  listen: $(format_bind_address $PATRONI_OFFSET)
+  connect_address: $(format_address "$index" $PATRONI_OFFSET)
+  authentication: {username: relaysim, password: '$password'}
+bootstrap:
+  initdb: [data-checksums, encoding: UTF8, locale: C]
+  dcs:
+    ttl: 20
+    loop_wait: 2
+    retry_timeout: 8
+    primary_start_timeout: 30
+    synchronous_mode: true
+    synchronous_mode_strict: true
+    postgresql:
+      use_pg_rewind: true
+      parameters: {max_connections: 300, max_slot_wal_keep_size: 2GB, wal_sender_timeout: 10s}
+postgresql:
+  listen: $(format_bind_address $POSTGRESQL_OFFSET)
+  connect_address: $(format_address "$index" $POSTGRESQL_OFFSET)
+  data_dir: '$PWD/data'
+  pgpass: '$PWD/pgpass'
+  remove_data_directory_on_rewind_failure: true
+  basebackup: {checkpoint: fast}
+  parameters: {unix_socket_directories: ''}
+  pg_hba: [host all all all scram-sha-256, host replication all all scram-sha-256]
+  authentication:
+    superuser: {username: relaysim, password: '$password'}
+    replication: {username: replicator, password: '$password'}
+" HOME=$PWD exec "${user_command[@]}" patroni
+}
+
+run_minio() {
+    local member_index drives=()
+    for member_index in "${!hosts[@]}"; do
+        drives+=("http://$(format_address "$member_index" $S3_OFFSET)$data_directory/member-$member_index/minio-"{0,1})
+    done
+    mkdir --parents "$directory"/minio-{0,1}
+    # Without a threshold, MinIO refuses directories on the root file system.
+    MINIO_ROOT_USER=relaysim MINIO_ROOT_PASSWORD=$password MINIO_ROOTDRIVE_THRESHOLD_SIZE=1MiB MINIO_UPDATE=off \
+        MINIO_BROWSER=off exec minio server --quiet --certs-dir "$directory/minio-certificates" \
+        --address "$(format_bind_address $S3_OFFSET)" "${drives[@]}"
+}
+
+stop_jobs() {
+    trap '' TERM INT
+    jobs -pr | xargs --no-run-if-empty kill || true
+    wait
+    exit 0
+}
+
+supervise_program() {
+    trap stop_jobs TERM INT
+    while true; do
+        "run_$1" &
+        wait $! || echo "$1 exited with status $?; restarting it" >&2 || true
+        sleep 2
+    done
+}
+
+run_member() {
+    local program
+    [[ $index =~ ^(0|[1-9][0-9]*)$ && $index -lt ${#hosts[@]} ]] || exit_with_error "--index must be below ${#hosts[@]}"
+    [[ $data_directory =~ ^/[[:alnum:]/._-]+$ ]] ||
+        exit_with_error "--data-directory must be an absolute path of letters, digits and /._-"
+    for program in etcd etcdctl patroni postgres minio; do
+        command -v "$program" >/dev/null || exit_with_error "$program is not in --program-path or PATH"
+    done
+    [[ -n $bind_address ]] || bind_address=$(getent ahostsv4 "${hosts[index]}" | awk 'NR == 1 { print $1 }') ||
+        exit_with_error "cannot resolve ${hosts[index]}; pass --bind-address"
+    directory=$data_directory/member-$index
+    mkdir --parents "$directory"
+    trap stop_jobs TERM INT
+    for program in etcd patroni minio; do
+        supervise_program "$program" &
+    done
+    wait
+}
+
+has_synchronous_standby() {
+    curl --silent --fail --max-time 2 --output /dev/null "http://$(format_address "$1" $PATRONI_OFFSET)/synchronous"
+}
+
+create_bucket() {
+    local status
+    status=$(curl --silent --max-time 10 --output /dev/null --write-out '%{http_code}' --request PUT \
+        --aws-sigv4 aws:amz:us-east-1:s3 --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' --config - \
+        "http://$(format_address "$1" $S3_OFFSET)/relaysim" <<<"user = relaysim:$password")
+    [[ $status == 200 || $status == 409 ]]
+}
+
+wait_until_ready() {
+    local member_index
+    while ((SECONDS < 300)); do
+        for member_index in "${!hosts[@]}"; do
+            if has_synchronous_standby "$member_index" && create_bucket "$member_index"; then
+                return
+            fi
+        done
+        sleep 1
+    done
+    exit_with_error "after 300 s, the stack has no synchronous standby or no writable bucket"
+}
+
+print_environment() {
+    echo "RELAYSIM_LEDGER_URL=postgres://relaysim@$(format_member_list $POSTGRESQL_OFFSET ADDRESS)/postgres"
+    echo "RELAYSIM_STORE_URL=$(format_member_list $S3_OFFSET http://ADDRESS/relaysim)"
+    echo "PGPASSWORD=$password"
+    echo "AWS_ACCESS_KEY_ID=relaysim"
+    echo "AWS_SECRET_ACCESS_KEY=$password"
+}
+
+case ${1:-} in
+    run) action=run_member ;;
+    wait) action=wait_until_ready ;;
+    environment) action=print_environment ;;
+    -h | --help) print_usage && exit ;;
+    *) print_usage >&2 && exit 2 ;;
+esac
+shift
+members=() hosts=() ports=() index='' data_directory='' bind_address='' user=postgres
+while (($# > 0)); do
+    (($# > 1)) || exit_with_error "$1 needs a value"
+    case $1 in
+        --members) IFS=, read -ra members <<<"$2" ;;
+        --index) index=$2 ;;
+        --data-directory) data_directory=${2%/} ;;
+        --bind-address) bind_address=$2 ;;
+        --program-path) PATH=$2:$PATH ;;
+        --user) user=$2 ;;
+        *) exit_with_error "unknown option $1" ;;
+    esac
+    shift 2
+done
+((${#members[@]} >= 3)) || exit_with_error "--members must list at least three members"
+for member in "${members[@]}"; do
+    [[ $member =~ ^([[:alnum:]._-]+)(:([1-9][0-9]*))?$ ]] || exit_with_error "member '$member' is not HOST[:PORT]"
+    hosts+=("${BASH_REMATCH[1]}")
+    ports+=("${BASH_REMATCH[3]:-7410}")
+done
+password=${RELAYSIM_STACK_PASSWORD:-}
+[[ $password =~ ^[[:alnum:]]{16,}$ ]] || exit_with_error "RELAYSIM_STACK_PASSWORD must have 16 or more letters and digits"
+"$action"
