@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 #[derive(Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
+#[expect(clippy::large_enum_variant, reason = "a line is serialized at once and never stored")]
 pub enum JsonLine<'a> {
     Verdict {
         test: &'a str,
