@@ -32,8 +32,7 @@ impl Workload {
 
     pub fn is_supported_by(self, backend: Backend) -> bool {
         match backend {
-            Backend::Relaysim => !self.uses_tcp(),
-            Backend::TurmoilNet => true,
+            Backend::Relaysim | Backend::TurmoilNet => true,
             Backend::Madsim | Backend::Turmoil => matches!(self, Nightly | Media | Timers | Idle | Tcp | TcpBulk),
             Backend::Bach => matches!(self, Nightly | Media | Timers | Idle),
         }

@@ -56,6 +56,7 @@ mod runtime;
 mod signatures;
 mod task;
 mod tcp;
+mod tcp_network;
 mod time;
 mod udp;
 

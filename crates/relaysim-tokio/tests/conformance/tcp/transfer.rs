@@ -103,6 +103,11 @@ test_on_both! {
         client.writable().await.unwrap();
     }
 
+    async fn write_that_exactly_fills_the_buffer_blocks_the_next() {
+        let (mut client, _server) = connect_pair!(set_send_buffer_size(8192), set_recv_buffer_size(8192));
+        assert_blocks!(async { while client.write(&[0; 4096]).await.is_ok() {} });
+    }
+
     async fn peers_that_only_write_block_each_other() {
         let (mut client, mut server) = connect_pair!(set_send_buffer_size(8192), set_recv_buffer_size(8192));
         let data = vec![0; 1 << 20];
