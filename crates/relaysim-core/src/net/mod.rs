@@ -14,6 +14,7 @@ mod link;
 mod link_table;
 mod nat;
 mod packet;
+mod payload_hash;
 mod resolver;
 mod route;
 mod set_up;

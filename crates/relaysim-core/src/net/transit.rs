@@ -2,17 +2,12 @@
 
 use super::link::Transit;
 use super::packet::{Packet, PacketHeader, PacketMode};
+use super::payload_hash::hash_payload;
 use super::route::Route;
 use crate::event::Event;
 use crate::host::IncarnationId;
 use crate::world::World;
 use relaysim_format::{DropReason, EventKind, HostId, Protocol};
-
-/// rapidhashMicro V3, whose output is specified. It needs fewer instructions than XXH3 with SSE2.
-#[inline(always)]
-fn hash_payload(payload: &[u8]) -> u64 {
-    rapidhash::v3::rapidhash_v3_micro_inline::<true, false>(payload, &rapidhash::v3::DEFAULT_RAPID_SECRETS)
-}
 
 impl World {
     /// The live incarnation of `host`, to which a packet sent now is addressed.

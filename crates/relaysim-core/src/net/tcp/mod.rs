@@ -22,6 +22,7 @@ use super::packet::Packet;
 use super::route::Route;
 use crate::event::Event;
 use crate::host::IncarnationId;
+use crate::prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 use crate::task::WaiterList;
 use crate::wheel::EntryHandle;
 use crate::world::World;
@@ -31,9 +32,13 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 use std::collections::BTreeSet;
 
+/// Fewer sockets stay in the cache.
+const MIN_PREFETCHED_SOCKET_COUNT: usize = 256;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct TcpSocketId(pub(crate) u32);
 
+#[repr(align(64))]
 struct SocketState {
     connection: Connection,
     /// Until the socket connects, only the source host and port are valid.
@@ -70,6 +75,8 @@ pub(super) struct TcpTable {
     connections: FxHashMap<ConnectionKey, TcpSocketId>,
     /// Reused by every operation, and empty between operations.
     effects: Effects,
+    /// The sockets that deferred an acknowledgment to the end of this instant.
+    deferring_sockets: Vec<TcpSocketId>,
     bindings: ports::BindingTable,
     host_sockets: BTreeSet<(HostId, TcpSocketId)>,
     /// When each suspended host was suspended.
@@ -85,6 +92,13 @@ impl TcpTable {
     #[inline]
     fn socket_mut(&mut self, id: TcpSocketId) -> &mut SocketState {
         &mut self.sockets[id.0 as usize]
+    }
+
+    #[inline]
+    fn prefetch_socket(&self, id: TcpSocketId) {
+        if self.sockets.len() >= MIN_PREFETCHED_SOCKET_COUNT {
+            prefetch_lines(self.socket(id), size_of::<SocketState>().div_ceil(CACHE_LINE_SIZE));
+        }
     }
 }
 
@@ -176,6 +190,21 @@ impl World {
         }
     }
 
+    /// Starts loading the sockets of this tick's segments, so that their cache misses overlap.
+    #[inline]
+    pub(crate) fn prefetch_tcp_sockets(&self) {
+        let tcp = &self.network.tcp;
+        if tcp.sockets.len() >= MIN_PREFETCHED_SOCKET_COUNT {
+            self.events.visit_due_packets(|packet| {
+                if packet.protocol == Protocol::Tcp
+                    && let Some(&id) = tcp.connections.get(&ConnectionKey::new(packet.reverse_route()))
+                {
+                    tcp.prefetch_socket(id);
+                }
+            });
+        }
+    }
+
     #[inline(never)]
     pub(super) fn receive_segment(&mut self, packet: Packet) {
         let Some(&id) = self.network.tcp.connections.get(&ConnectionKey::new(packet.reverse_route())) else {
@@ -194,6 +223,19 @@ impl World {
         self.record_delivery(&packet);
         self.enable_aggregation(id, 0);
         self.update_connection(id, |connection, effects| connection.receive_segment(packet, effects));
+        if std::mem::take(&mut self.network.tcp.effects.defers_acknowledgment) {
+            self.network.tcp.deferring_sockets.push(id);
+        }
+    }
+
+    /// Called when the tasks of an instant have run.
+    #[inline]
+    pub(crate) fn send_deferred_acknowledgments(&mut self) {
+        while let Some(id) = self.network.tcp.deferring_sockets.pop() {
+            if self.network.tcp.sockets.contains(id.0 as usize) && self.summary.is_none() {
+                self.update_connection(id, Connection::send_deferred_acknowledgment);
+            }
+        }
     }
 
     #[inline(never)]

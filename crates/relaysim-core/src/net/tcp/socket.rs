@@ -209,6 +209,7 @@ impl TcpSocket {
     /// As [`Self::try_write`], but waits for room in the send buffer or an error.
     pub fn poll_write(&self, context: &mut Context<'_>, buffers: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
         with_live_owner(self.owner, |world| {
+            world.network.tcp.prefetch_socket(self.id);
             if world.network.tcp.socket(self.id).connection.get_readiness().is_writable {
                 ready!(world.executor.poll_budget(context.waker()));
                 match world.write_tcp_socket(self.id, buffers) {
@@ -252,7 +253,12 @@ impl World {
         max_length: usize,
         copy: impl FnMut(&[u8]),
     ) -> Result<usize, Errno> {
-        self.update_connection(id, |connection, effects| connection.read(mode, max_length, copy, effects))
+        let connection = &mut self.network.tcp.socket_mut(id).connection;
+        let length = connection.read(mode, max_length, copy, self.clock.now_ns())?;
+        if connection.needs_window_update() {
+            self.update_connection(id, Connection::update_window);
+        }
+        Ok(length)
     }
 
     #[inline]

@@ -48,6 +48,8 @@ pub(super) struct Effects {
     /// Whether consecutive segments would all arrive together, so that one packet can represent them.
     pub(super) can_aggregate: bool,
     pub(super) packets: Vec<Packet>,
+    /// An acknowledgment is due at this instant, and a reply of the process will probably carry it.
+    pub(super) defers_acknowledgment: bool,
     pub(super) wakes_readers: bool,
     pub(super) wakes_writers: bool,
 }

@@ -139,7 +139,9 @@ impl Receiver {
         }
         self.append_segment(range.end, packet, effects);
         self.unacknowledged_length += length as u32;
-        self.unacknowledged_length > segment_size || !self.is_interactive && length < segment_size.into()
+        let is_due = self.unacknowledged_length > segment_size;
+        effects.defers_acknowledgment = is_due && self.is_interactive;
+        !self.is_interactive && (is_due || length < segment_size.into())
     }
 
     #[inline]
@@ -212,6 +214,13 @@ impl Connection {
         std::mem::take(&mut self.receiver.is_split)
     }
 
+    /// Sends an acknowledgment that [`Effects::defers_acknowledgment`] announced, unless a reply has carried it.
+    pub(in crate::net::tcp) fn send_deferred_acknowledgment(&mut self, effects: &mut Effects) {
+        if self.receiver.unacknowledged_length > self.sender.segment_size && self.state != State::Closed {
+            self.send_acknowledgment(effects);
+        }
+    }
+
     /// The `recv` system call. It passes at most `max_length` bytes to `copy`, in parts.
     #[inline]
     pub(in crate::net::tcp) fn read(
@@ -219,28 +228,29 @@ impl Connection {
         mode: ReceiveMode,
         max_length: usize,
         copy: impl FnMut(&[u8]),
-        effects: &mut Effects,
+        now_ns: u64,
     ) -> Result<usize, Errno> {
         let receiver = &mut self.receiver;
         if receiver.queue.is_empty() {
             return self.read_empty_queue();
         }
         receiver.is_peeked |= mode == ReceiveMode::Peek;
-        let length = receiver.draw_readable_length(max_length, effects.now_ns);
+        let length = receiver.draw_readable_length(max_length, now_ns);
         let packet_count = receiver.copy_data(length, copy);
         if mode == ReceiveMode::Consume {
             (0..packet_count).for_each(|_| drop(receiver.queue.pop_front()));
             receiver.is_peeked &= !receiver.queue.is_empty();
             receiver.read_sequence += length as u64;
             receiver.measured_length += length as u32;
-            let half_capacity = receiver.capacity / 2;
-            if receiver.measured_length > half_capacity
-                || receiver.window_end <= receiver.next + u64::from(half_capacity)
-            {
-                self.update_window(effects);
-            }
         }
         Ok(length)
+    }
+
+    /// Whether [`Self::update_window`] must follow a read.
+    #[inline]
+    pub(in crate::net::tcp) fn needs_window_update(&self) -> bool {
+        let (receiver, half_capacity) = (&self.receiver, self.receiver.capacity / 2);
+        receiver.measured_length > half_capacity || receiver.window_end <= receiver.next + u64::from(half_capacity)
     }
 
     fn read_empty_queue(&mut self) -> Result<usize, Errno> {
@@ -256,7 +266,7 @@ impl Connection {
     }
 
     /// Doubles a buffer of which half is read within two round trips, and announces a window that has doubled.
-    fn update_window(&mut self, effects: &mut Effects) {
+    pub(in crate::net::tcp) fn update_window(&mut self, effects: &mut Effects) {
         let receiver = &mut self.receiver;
         if receiver.measured_length > receiver.capacity / 2 {
             let elapsed_ns = u64::from(effects.get_timestamp().wrapping_sub(receiver.measurement_timestamp)) * 1000;
