@@ -1,12 +1,13 @@
 //! A packet is one allocation, its header followed by its payload, so one address is enough to prefetch it.
 #![allow(unsafe_code)]
 
+use super::hashing_copy::copy_and_hash;
 use crate::host::IncarnationId;
 use crate::prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 use crate::task::FlowKey;
 use relaysim_format::{AddressId, Endpoint, HostId, Protocol, SegmentHeader};
 use std::alloc::{self, Layout};
-use std::mem::ManuallyDrop;
+use std::mem::{ManuallyDrop, MaybeUninit};
 use std::ops::Deref;
 use std::ptr::NonNull;
 
@@ -61,6 +62,12 @@ impl PacketHeader {
 /// The payload of a TCP packet is followed by one byte, which counts the packet and its [`SharedPayload`].
 pub(crate) struct Packet(NonNull<PacketHeader>);
 
+/// A TCP packet whose addresses [`Packet::with_header`] sets when it is sent.
+pub(super) struct OutgoingSegment {
+    pub(super) packet: Packet,
+    pub(super) payload_hash: u64,
+}
+
 /// A reference to the payload of a TCP packet, which its sender keeps for retransmission. It never reads the header.
 pub(super) struct SharedPayload {
     allocation: NonNull<PacketHeader>,
@@ -100,13 +107,14 @@ unsafe fn release_allocation(allocation: NonNull<PacketHeader>, payload_length: 
 impl Packet {
     #[inline]
     pub(super) fn new(header: PacketHeader, payload: &[u8]) -> Self {
-        Self::from_parts(header, [payload])
+        // SAFETY: the copy initializes the whole payload, or panics if the lengths differ.
+        unsafe { Self::allocate(header, |target| _ = target.write_copy_of_slice(payload)) }
     }
 
+    /// # Safety
+    /// `initialize_payload` must initialize all of its argument.
     #[inline(always)]
-    fn from_parts<const PART_COUNT: usize>(header: PacketHeader, parts: [&[u8]; PART_COUNT]) -> Self {
-        let length: usize = parts.iter().map(|part| part.len()).sum();
-        assert!(usize::from(header.length) == length, "the header's length differs from the payload's");
+    unsafe fn allocate(header: PacketHeader, initialize_payload: impl FnOnce(&mut [MaybeUninit<u8>])) -> Self {
         let layout = get_layout(header.length, header.protocol);
         // SAFETY: the layout is not empty, and has room for the header, the payload and a TCP packet's count.
         unsafe {
@@ -114,23 +122,17 @@ impl Packet {
                 alloc::handle_alloc_error(layout)
             };
             pointer.write(header);
-            let mut target = pointer.add(1).cast::<u8>().as_ptr();
-            for part in parts {
-                if PART_COUNT == 1 || !part.is_empty() {
-                    target.copy_from_nonoverlapping(part.as_ptr(), part.len());
-                    target = target.add(part.len());
-                }
-            }
+            initialize_payload(std::slice::from_raw_parts_mut(pointer.add(1).cast().as_ptr(), header.length.into()));
             if header.protocol == Protocol::Tcp {
-                target.write(1);
+                get_reference_count(pointer, header.length).write(1);
             }
             Self(pointer)
         }
     }
 
-    /// Creates a TCP packet, whose addresses [`Self::with_header`] sets when it is sent.
+    /// Creates a TCP packet whose data is the concatenation of `parts`.
     #[inline(always)]
-    pub(super) fn new_segment(segment_header: &SegmentHeader, [first_part, second_part]: [&[u8]; 2]) -> Self {
+    pub(super) fn create_segment(segment_header: &SegmentHeader, parts: [&[u8]; 2]) -> OutgoingSegment {
         let header = PacketHeader {
             send_index: 0,
             scheduled_ns: 0,
@@ -143,11 +145,25 @@ impl Packet {
             sender: IncarnationId::NONE,
             addressee: IncarnationId::NONE,
             flow: FlowKey::default(),
-            length: (SegmentHeader::LENGTH + first_part.len() + second_part.len()) as u16,
+            length: (SegmentHeader::LENGTH + parts[0].len() + parts[1].len()) as u16,
             protocol: Protocol::Tcp,
             mode: PacketMode::Unicast,
         };
-        Self::from_parts(header, [&segment_header.encode(), first_part, second_part])
+        let mut payload_hash = 0;
+        let initialize_payload = |target: &mut [MaybeUninit<u8>]| {
+            let (header_target, data_target) = target.split_at_mut(SegmentHeader::LENGTH);
+            let (first_target, second_target) = data_target.split_at_mut(parts[0].len());
+            payload_hash = copy_and_hash(&segment_header.encode(), header_target);
+            if !first_target.is_empty() {
+                payload_hash = payload_hash.rotate_left(21) ^ copy_and_hash(parts[0], first_target);
+            }
+            if !parts[1].is_empty() {
+                payload_hash = payload_hash.rotate_left(21) ^ copy_and_hash(parts[1], second_target);
+            }
+        };
+        // SAFETY: the three targets cover the payload, and each copy initializes all of its target.
+        let packet = unsafe { Self::allocate(header, initialize_payload) };
+        OutgoingSegment { packet, payload_hash }
     }
 
     #[inline]
@@ -167,7 +183,7 @@ impl Packet {
     pub(super) fn share_payload(&self) -> SharedPayload {
         assert!(self.protocol == Protocol::Tcp, "only a TCP packet has a reference count");
         let count = get_reference_count(self.0, self.length);
-        // SAFETY: `from_parts` initialized the count, and no Rust reference covers it.
+        // SAFETY: `allocate` initialized the count, and no Rust reference covers it.
         unsafe { *count = (*count).strict_add(1) };
         SharedPayload { allocation: self.0, length: self.length }
     }

@@ -2,12 +2,17 @@
 
 use super::link::Transit;
 use super::packet::{Packet, PacketHeader, PacketMode};
-use super::payload_hash::hash_payload;
 use super::route::Route;
 use crate::event::Event;
 use crate::host::IncarnationId;
 use crate::world::World;
 use relaysim_format::{DropReason, EventKind, HostId, Protocol};
+
+/// rapidhashMicro V3, whose output is specified. It needs fewer instructions than XXH3 with SSE2.
+#[inline(always)]
+pub(super) fn hash_payload(payload: &[u8]) -> u64 {
+    rapidhash::v3::rapidhash_v3_micro_inline::<true, false>(payload, &rapidhash::v3::DEFAULT_RAPID_SECRETS)
+}
 
 impl World {
     /// The live incarnation of `host`, to which a packet sent now is addressed.
@@ -39,9 +44,22 @@ impl World {
         addressee: IncarnationId,
         payload: &[u8],
     ) -> PacketHeader {
+        self.record_hashed_send(protocol, route, sender, addressee, payload, hash_payload(payload))
+    }
+
+    #[inline(always)]
+    pub(super) fn record_hashed_send(
+        &mut self,
+        protocol: Protocol,
+        route: Route,
+        sender: IncarnationId,
+        addressee: IncarnationId,
+        payload: &[u8],
+        payload_hash: u64,
+    ) -> PacketHeader {
         let Route { source, destination, source_host, destination_host } = route;
         self.faults.record_path(source_host, destination_host);
-        let (length, payload_hash) = (payload.len() as u16, hash_payload(payload));
+        let length = payload.len() as u16;
         let event = EventKind::Send { protocol, length, source, destination, payload_hash };
         PacketHeader {
             send_index: self.record_event(source_host, event, payload),

@@ -18,7 +18,7 @@ pub use options::TcpOption;
 pub use socket::TcpSocket;
 
 use super::binding::LocalAddress;
-use super::packet::Packet;
+use super::packet::{OutgoingSegment, Packet};
 use super::route::Route;
 use crate::event::Event;
 use crate::host::IncarnationId;
@@ -175,8 +175,15 @@ impl World {
     }
 
     #[inline]
-    fn send_segment(&mut self, route: Route, sender: IncarnationId, addressee: IncarnationId, packet: Packet) {
-        let header = self.record_send(Protocol::Tcp, route, sender, addressee, packet.payload());
+    fn send_segment(
+        &mut self,
+        route: Route,
+        sender: IncarnationId,
+        addressee: IncarnationId,
+        segment: OutgoingSegment,
+    ) {
+        let OutgoingSegment { packet, payload_hash } = segment;
+        let header = self.record_hashed_send(Protocol::Tcp, route, sender, addressee, packet.payload(), payload_hash);
         self.transmit_owned_packet(header, packet);
     }
 

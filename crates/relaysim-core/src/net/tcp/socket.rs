@@ -165,7 +165,10 @@ impl TcpSocket {
             if is_expected(readiness) {
                 return world.executor.poll_budget(context.waker()).map(|()| Ok(readiness));
             }
-            socket.readers.register(&mut world.executor, context.waker());
+            // Every end of a handshake wakes the writers.
+            if !socket.connection.is_connecting() {
+                socket.readers.register(&mut world.executor, context.waker());
+            }
             socket.writers.register(&mut world.executor, context.waker());
             Poll::Pending
         })?

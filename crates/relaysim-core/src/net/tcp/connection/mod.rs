@@ -14,7 +14,7 @@ pub(super) use sender::MAX_SEGMENT_LENGTH;
 
 use super::options::{TcpOption, TcpOptions};
 use crate::net::errno::Errno;
-use crate::net::packet::Packet;
+use crate::net::packet::{OutgoingSegment, Packet};
 use receiver::Receiver;
 use relaysim_format::SegmentHeader;
 use sender::Sender;
@@ -47,7 +47,7 @@ pub(super) struct Effects {
     pub(super) now_ns: u64,
     /// Whether consecutive segments would all arrive together, so that one packet can represent them.
     pub(super) can_aggregate: bool,
-    pub(super) packets: Vec<Packet>,
+    pub(super) packets: Vec<OutgoingSegment>,
     /// An acknowledgment is due at this instant, and a reply of the process will probably carry it.
     pub(super) defers_acknowledgment: bool,
     pub(super) wakes_readers: bool,
@@ -144,7 +144,7 @@ impl Connection {
 
     fn send_control(&mut self, sequence: u64, flags: u8, effects: &mut Effects) {
         let header = self.receiver.create_header(sequence, flags, effects);
-        effects.packets.push(Packet::new_segment(&header, [&[], &[]]));
+        effects.packets.push(Packet::create_segment(&header, [&[], &[]]));
     }
 
     #[inline]
@@ -270,12 +270,12 @@ impl Connection {
 }
 
 /// Returns the reset that answers a segment of no connection. A reset is never answered.
-pub(super) fn create_reset(header: &SegmentHeader) -> Option<Packet> {
+pub(super) fn create_reset(header: &SegmentHeader) -> Option<OutgoingSegment> {
     let reset = if header.has_flag(SegmentHeader::ACK) {
         SegmentHeader { sequence: header.acknowledgment, flags: SegmentHeader::RST, ..SegmentHeader::default() }
     } else {
         let flags = SegmentHeader::RST | SegmentHeader::ACK;
         SegmentHeader { acknowledgment: header.sequence + 1, flags, ..SegmentHeader::default() }
     };
-    (!header.has_flag(SegmentHeader::RST)).then(|| Packet::new_segment(&reset, [&[], &[]]))
+    (!header.has_flag(SegmentHeader::RST)).then(|| Packet::create_segment(&reset, [&[], &[]]))
 }

@@ -164,7 +164,7 @@ impl Sender {
         let mut end = aggregate.get_start() + acknowledged_length;
         for data in aggregate.get_data()[acknowledged_length as usize..].chunks(self.segment_size as usize) {
             end += data.len() as u64;
-            let payload = Packet::new_segment(&SegmentHeader::default(), [data, &[]]).share_payload();
+            let payload = Packet::create_segment(&SegmentHeader::default(), [data, &[]]).packet.share_payload();
             self.sent.push_back(SentSegment { payload, end, ..aggregate });
         }
         self.sent.append(&mut following);

@@ -7,7 +7,7 @@ use super::recovery::{Recovery, SegmentState, SentSegment};
 use super::timers::SenderTimer;
 use super::{Connection, Effects, NEVER};
 use crate::net::errno::Errno;
-use crate::net::packet::Packet;
+use crate::net::packet::{OutgoingSegment, Packet};
 use crate::net::tcp::TcpOption;
 use relaysim_format::SegmentHeader;
 use std::collections::VecDeque;
@@ -178,20 +178,20 @@ impl Connection {
     #[inline(always)]
     fn send_new_segment(&mut self, parts: [&[u8]; 2], effects: &mut Effects) {
         let data_length = (parts[0].len() + parts[1].len()) as u32;
-        let packet = self.create_data_packet(self.sender.next, parts, effects);
+        let outgoing = self.create_data_packet(self.sender.next, parts, effects);
         let sender = &mut self.sender;
         sender.next += u64::from(data_length.max(1));
         if data_length < sender.segment_size || !data_length.is_multiple_of(sender.segment_size) {
             sender.short_segment_end = sender.next;
         }
         sender.sent.push_back(SentSegment {
-            payload: packet.share_payload(),
+            payload: outgoing.packet.share_payload(),
             end: sender.next,
             sent_ns: effects.now_ns,
             state: SegmentState::InFlight,
             is_retransmitted: false,
         });
-        effects.packets.push(packet);
+        effects.packets.push(outgoing);
         if sender.sent.len() == 1 {
             (sender.wait_start_ns, sender.backoff_count) = (effects.now_ns, 0);
             sender.restart_timer(effects.now_ns);
@@ -202,10 +202,15 @@ impl Connection {
     }
 
     #[inline(always)]
-    pub(super) fn create_data_packet(&mut self, sequence: u64, parts: [&[u8]; 2], effects: &Effects) -> Packet {
+    pub(super) fn create_data_packet(
+        &mut self,
+        sequence: u64,
+        parts: [&[u8]; 2],
+        effects: &Effects,
+    ) -> OutgoingSegment {
         let is_fin = parts[0].is_empty() && parts[1].is_empty();
         let flags = SegmentHeader::ACK | if is_fin { SegmentHeader::FIN } else { 0 };
-        Packet::new_segment(&self.receiver.create_header(sequence, flags, effects), parts)
+        Packet::create_segment(&self.receiver.create_header(sequence, flags, effects), parts)
     }
 
     /// Sends the retransmissions, buffered data and FIN that the windows allow.

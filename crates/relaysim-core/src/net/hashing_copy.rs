@@ -1,0 +1,143 @@
+//! Copies data and hashes it in the same pass. The hash is the same on every CPU.
+//!
+//! A long copy waits for the cache, so the hash adds almost nothing to it (journal/tcp-speed.md).
+#![allow(unsafe_code)]
+
+use super::transit::hash_payload;
+use std::mem::MaybeUninit;
+
+/// Data of at least this length is first reduced to 128 bytes with vector instructions.
+const MIN_REDUCED_LENGTH: usize = 1024;
+const LANE_COUNT: usize = 8;
+const STRIPE_LENGTH: usize = 8 * LANE_COUNT;
+const KEY_INCREMENT: u64 = 0x9e37_79b9_7f4a_7c15;
+
+type LaneSums = [[u64; LANE_COUNT]; 2];
+
+type TargetStripe = [MaybeUninit<u8>; STRIPE_LENGTH];
+
+/// Initializes all of `target` from `source`, and returns a hash of every byte. Panics if their lengths differ.
+#[inline(always)]
+pub(super) fn copy_and_hash(source: &[u8], target: &mut [MaybeUninit<u8>]) -> u64 {
+    if source.len() >= MIN_REDUCED_LENGTH {
+        return copy_and_hash_stripes(source, target);
+    }
+    target.write_copy_of_slice(source);
+    hash_payload(source)
+}
+
+#[inline(never)]
+fn copy_and_hash_stripes(source: &[u8], target: &mut [MaybeUninit<u8>]) -> u64 {
+    assert_eq!(source.len(), target.len());
+    let ((stripes, remainder), (target_stripes, target_remainder)) = (source.as_chunks(), target.as_chunks_mut());
+    let sums_hash = hash_payload(bytemuck::bytes_of(&reduce_with_widest_vectors(stripes, target_stripes)));
+    hash_payload(bytemuck::bytes_of(&[sums_hash, copy_and_hash(remainder, target_remainder)]))
+}
+
+/// Copies `stripes`. Returns, per lane, the sum of its words and their NH hash, whose key differs for each position.
+///
+/// The sum changes with any one word, and NH detects words that move or whose changes cancel.
+#[inline(always)]
+fn reduce_stripes(stripes: &[[u8; STRIPE_LENGTH]], targets: &mut [TargetStripe]) -> LaneSums {
+    let [mut word_sums, mut product_sums] = LaneSums::default();
+    let mut key = 0u64;
+    for (stripe, target) in stripes.iter().zip(targets) {
+        target.write_copy_of_slice(stripe);
+        key = key.wrapping_add(KEY_INCREMENT);
+        for (lane, bytes) in stripe.as_chunks().0.iter().enumerate() {
+            let word = u64::from_le_bytes(*bytes);
+            word_sums[lane] = word_sums[lane].wrapping_add(word);
+            product_sums[lane] = product_sums[lane].wrapping_add(((word ^ key) & 0xffff_ffff) * ((word ^ key) >> 32));
+        }
+    }
+    [word_sums, product_sums]
+}
+
+/// The guard pins std's feature detection to the baseline, so this reads CPUID itself.
+#[cfg(target_arch = "x86_64")]
+fn reduce_with_widest_vectors(stripes: &[[u8; STRIPE_LENGTH]], targets: &mut [TargetStripe]) -> LaneSums {
+    cpufeatures::new!(avx512, "avx512f");
+    cpufeatures::new!(avx2, "avx2");
+
+    /// Defines `reduce_stripes` for one vector type. The compiler would vectorize it across stripes, with gathers.
+    macro_rules! define_reduction {
+        ($name:ident, $feature:literal, $vector:ty, $splat:ident, $add:ident, $xor:ident, $shift:ident, $multiply:ident) => {
+            #[target_feature(enable = $feature)]
+            fn $name(stripes: &[[u8; STRIPE_LENGTH]], targets: &mut [TargetStripe]) -> LaneSums {
+                use std::arch::x86_64::*;
+                type Stripe = [$vector; STRIPE_LENGTH / size_of::<$vector>()];
+                let [mut word_sums, mut product_sums]: [Stripe; 2] = bytemuck::Zeroable::zeroed();
+                let mut key = $splat(0);
+                for (&stripe, target) in stripes.iter().zip(targets) {
+                    target.write_copy_of_slice(&stripe);
+                    // Without the fence, the compiler moves the copy to a separate pass.
+                    std::sync::atomic::compiler_fence(std::sync::atomic::Ordering::SeqCst);
+                    key = $add(key, $splat(KEY_INCREMENT.cast_signed()));
+                    for (index, words) in bytemuck::cast::<_, Stripe>(stripe).into_iter().enumerate() {
+                        let keyed = $xor(words, key);
+                        word_sums[index] = $add(word_sums[index], words);
+                        product_sums[index] = $add(product_sums[index], $multiply(keyed, $shift::<32>(keyed)));
+                    }
+                }
+                bytemuck::cast([word_sums, product_sums])
+            }
+        };
+    }
+    define_reduction! {
+        reduce_with_avx512, "avx512f", __m512i,
+        _mm512_set1_epi64, _mm512_add_epi64, _mm512_xor_si512, _mm512_srli_epi64, _mm512_mul_epu32
+    }
+    define_reduction! {
+        reduce_with_avx2, "avx2", __m256i,
+        _mm256_set1_epi64x, _mm256_add_epi64, _mm256_xor_si256, _mm256_srli_epi64, _mm256_mul_epu32
+    }
+
+    if avx512::get() {
+        // SAFETY: the CPU and the kernel support AVX-512F.
+        unsafe { reduce_with_avx512(stripes, targets) }
+    } else if avx2::get() {
+        // SAFETY: the CPU and the kernel support AVX2.
+        unsafe { reduce_with_avx2(stripes, targets) }
+    } else {
+        reduce_stripes(stripes, targets)
+    }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+use reduce_stripes as reduce_with_widest_vectors;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeSet;
+
+    fn hash_and_verify_copy(source: &[u8]) -> u64 {
+        let mut target = vec![MaybeUninit::new(0xff); source.len()];
+        let hash = copy_and_hash(source, &mut target);
+        // SAFETY: `target` was created initialized.
+        assert!(unsafe { target.assume_init_ref() } == source);
+        hash
+    }
+
+    #[test]
+    fn vector_width_does_not_change_the_result() {
+        let (mut data, mut target) = ([0; 4099], [[MaybeUninit::uninit(); STRIPE_LENGTH]; 64]);
+        crate::Rng::from_name(1, "data").fill_bytes(&mut data);
+        let source = data[3..].as_chunks().0;
+        assert_eq!(reduce_with_widest_vectors(source, &mut target), reduce_stripes(source, &mut target));
+    }
+
+    #[test]
+    fn every_bit_and_the_length_change_the_hash() {
+        let mut hashes = BTreeSet::new();
+        for length in [MIN_REDUCED_LENGTH - 1, MIN_REDUCED_LENGTH, MIN_REDUCED_LENGTH + 64, MIN_REDUCED_LENGTH + 70] {
+            let mut data = vec![0; length];
+            assert!(hashes.insert(hash_and_verify_copy(&data)));
+            for bit_index in 0..8 * length {
+                data[bit_index / 8] = 1 << (bit_index % 8);
+                assert!(hashes.insert(hash_and_verify_copy(&data)), "bit {bit_index} of {length} bytes");
+                data[bit_index / 8] = 0;
+            }
+        }
+    }
+}
