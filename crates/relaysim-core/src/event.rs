@@ -86,6 +86,15 @@ impl EventQueue {
         tick
     }
 
+    /// Calls `visit` with each packet of the current tick that has not been returned.
+    #[inline]
+    pub(crate) fn visit_due_packets(&self, mut visit: impl FnMut(&Packet)) {
+        for &entry in self.due_entries[self.next_due_index..].iter().filter(|&entry| entry & TAG_MASK == PACKET_TAG) {
+            // SAFETY: the queue still owns the packet, and this copy is only borrowed, never dropped.
+            visit(&std::mem::ManuallyDrop::new(unsafe { Packet::from_address(entry as usize) }));
+        }
+    }
+
     /// Starts looking at the events of the next tick.
     pub(crate) fn start_peek(&mut self) {
         self.peek_cursor = self.wheel.start_peek();

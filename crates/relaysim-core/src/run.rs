@@ -72,6 +72,7 @@ pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
 /// Runs tasks, triggered faults and packet filters until none has work left at `tick`.
 fn run_until_idle(tick: u64) {
     poll_runnable_tasks();
+    with_world(World::send_deferred_acknowledgments);
     while apply_triggered_faults(tick) || crate::net::apply_packet_filters() {
         poll_runnable_tasks();
     }
@@ -116,6 +117,7 @@ impl World {
         let tick = self.events.advance(limit_tick);
         self.clock.advance_to_tick(tick);
         self.executor.start_instant(self.clock.now_ns());
+        self.prefetch_tcp_sockets();
         while let Some(event) = self.events.pop_due() {
             self.continue_prefetching();
             match event {

@@ -207,6 +207,27 @@ fn request_and_reply_carry_their_acknowledgments() {
 }
 
 #[test]
+fn upload_after_a_request_and_reply_is_acknowledged_without_delay() {
+    assert_seeds_pass(|sim| {
+        add_server(sim, async |mut stream: TcpStream| {
+            let request = stream.read_u8().await.unwrap();
+            stream.write_u8(request).await.unwrap();
+            count_bytes(stream).await;
+        });
+        add_infallible_client(sim, "client", async {
+            let mut stream = connect_to_server().await;
+            stream.write_u8(1).await.unwrap();
+            stream.read_u8().await.unwrap();
+            let start = Instant::now();
+            stream.write_all(&[0; 30 * 1448]).await.unwrap();
+            stream.shutdown().await.unwrap();
+            stream.read_u64().await.unwrap();
+            assert_elapsed_ms(start, 40..41);
+        });
+    });
+}
+
+#[test]
 fn nat_rebinding_resets_a_connection() {
     assert_seeds_pass(|sim| {
         add_server(sim, echo_stream);
