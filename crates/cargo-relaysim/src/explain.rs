@@ -1,12 +1,12 @@
 //! `relaysim explain`: shows the wakes, timers and packets that led to a failure.
 
 use crate::exit::{CommandError, CommandResult, ExitStatus};
+use crate::log_selection::LogSelection;
 use crate::output_file::check_output_path;
 use crate::recorded_run::BundleArguments;
 use crate::trace_selection::parse_nanoseconds;
 use clap::ValueEnum;
 use relaysim_debug::DebugError;
-use relaysim_format::Capture;
 use relaysim_report::{Explanation, render_explanation_page};
 use relaysim_runner::{render_failure, write_durably};
 use std::io::{self, Write};
@@ -22,6 +22,8 @@ pub struct Arguments {
     /// The virtual time before the failure to examine [default: the last 16 million events]
     #[arg(long = "last", value_name = "DURATION", value_parser = parse_nanoseconds)]
     last_ns: Option<u64>,
+    #[command(flatten)]
+    log: LogSelection,
     /// The output format [default: by the extension of --output, or text]
     #[arg(long, ignore_case = true)]
     format: Option<Format>,
@@ -45,9 +47,15 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     let (bundle, summary, output_path) = (&run.bundle, &run.bundle.summary, arguments.output.as_deref());
     output_path.map(check_output_path).transpose().map_err(CommandError::from_usage)?;
     let start_time_ns = arguments.last_ns.map(|last_ns| summary.end_time_ns.saturating_sub(last_ns));
-    let source = run.open_trace_source(false)?;
-    let explanation =
-        relaysim_debug::explain_failure(&source, bundle, start_time_ns, arguments.step_count, Capture::default())?;
+    let source = run.open_trace_source(arguments.log.is_enabled())?;
+    let explanation = relaysim_debug::explain_failure(
+        &source,
+        bundle,
+        start_time_ns,
+        arguments.step_count,
+        arguments.log.to_capture(),
+    )
+    .map_err(|error| arguments.log.convert_error(error))?;
 
     let extension_format = output_path.and_then(|path| Format::from_str(path.extension()?.to_str()?, true).ok());
     let text = match arguments.format.or(extension_format).unwrap_or(Format::Text) {

@@ -6,6 +6,7 @@ pub mod exit;
 mod explain;
 mod farm;
 mod init;
+mod log_selection;
 mod output_file;
 mod recorded_run;
 mod replay;

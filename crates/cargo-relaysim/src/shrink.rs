@@ -31,7 +31,7 @@ pub struct Arguments {
     /// The number of seeds to try with each schedule; one whose run is shorter gets up to four times as many
     #[arg(long, value_name = "N", default_value = "8", value_parser = parse_seed_count)]
     seeds_per_candidate: NonZeroU32,
-    /// Only remove faults. The schedule then fails with more seeds, which suits a regression test
+    /// Only remove faults, and keep the duration and strength of the others
     #[arg(long = "no-weaken")]
     keeps_strength: bool,
     /// The wall time after which the smallest failure so far is the result

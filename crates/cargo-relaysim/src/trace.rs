@@ -1,6 +1,7 @@
 //! `relaysim trace`: regenerates a part of a recorded run.
 
 use crate::exit::{CommandError, CommandResult, ExitStatus};
+use crate::log_selection::LogSelection;
 use crate::output_file::check_output_path;
 use crate::recorded_run::BundleArguments;
 use crate::trace_selection::SelectionArguments;
@@ -8,7 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::builder::PossibleValuesParser;
 use regex::Regex;
 use relaysim_debug::{DebugError, TraceFormat, TraceQuery, write_trace};
-use relaysim_format::{AddressId, Capture, EventFilter, EventKind, RunSummary, TaskId};
+use relaysim_format::{AddressId, EventFilter, EventKind, RunSummary, TaskId};
 use relaysim_report::TraceEntry;
 use std::fs::File;
 use std::io::{self, BufWriter, IsTerminal, Write};
@@ -35,6 +36,8 @@ pub struct Arguments {
     #[arg(long = "type", value_name = "TYPE,...", value_delimiter = ',', ignore_case = true)]
     #[arg(value_parser = PossibleValuesParser::new(EventKind::VARIANTS.iter().chain([&TraceEntry::LOG_TYPE])))]
     types: Vec<String>,
+    #[command(flatten)]
+    log: LogSelection,
     /// Only log lines that match this regular expression
     #[arg(long = "log-matches", value_name = "REGEX")]
     log_pattern: Option<Regex>,
@@ -119,14 +122,14 @@ impl Arguments {
 pub fn execute_command(arguments: Arguments) -> CommandResult {
     let run = arguments.bundle.load_run()?;
     let query = arguments.create_query(&run.bundle.summary).map_err(CommandError::from_usage)?;
-    let source = run.open_trace_source(false)?;
+    let source = run.open_trace_source(arguments.log.is_enabled())?;
     let mut output = BufWriter::with_capacity(1 << 16, arguments.open_output().map_err(CommandError::from_usage)?);
-    match write_trace(&source, &run.bundle, &query, Capture::default(), &mut output) {
+    match write_trace(&source, &run.bundle, &query, arguments.log.to_capture(), &mut output) {
         Ok(0) => eprintln!("note: no entry matches the selection"),
         Ok(_) => {}
         // A reader such as `head` has all that it needs.
         Err(DebugError::Output(error)) if error.kind() == io::ErrorKind::BrokenPipe => {}
-        Err(error) => return Err(error.into()),
+        Err(error) => return Err(arguments.log.convert_error(error)),
     }
     Ok(ExitStatus::Success)
 }

@@ -11,6 +11,9 @@ use std::ops::Range;
 /// How long a packet is assumed to be in flight unless a fault holds it. A slower packet appears without its fields.
 const MAX_TRANSIT_NS: u64 = 5_000_000_000;
 
+const PACKET_TRACE_TYPES: &[&str] =
+    &["send", "delivery", "drop", "stale_delivery", "corruption", "nat_mapping", "fault_start", "fault_end", "log"];
+
 /// The selection and format of a trace.
 #[derive(Clone, Debug)]
 pub struct TraceQuery {
@@ -20,7 +23,7 @@ pub struct TraceQuery {
     pub times_ns: Range<u64>,
     /// The hosts, tasks and packets. `omits_scheduling` is derived from the other fields.
     pub filter: EventFilter,
-    /// The type names of the entries. If empty: all types, but no polls, timers or spawns beside a packet filter.
+    /// The type names of the entries. If empty: all, or only packets, faults and logs beside a packet filter.
     pub types: Vec<String>,
     /// A pattern that log lines must contain.
     pub log_pattern: Option<Regex>,
@@ -29,11 +32,17 @@ pub struct TraceQuery {
 }
 
 impl TraceQuery {
-    pub(super) fn create_capture(&self, summary: &RunSummary, base: Capture) -> Capture {
+    pub(super) fn create_capture(&self, summary: &RunSummary, mut base: Capture) -> Capture {
+        let host_names: Vec<_> =
+            self.filter.hosts.iter().map(|&host| get_host_name(&summary.names, host).into()).collect();
+        for directive in &mut base.log_filter.directives {
+            directive.hosts = (!host_names.is_empty()).then(|| host_names.clone());
+            directive.times_ns = self.times_ns.clone();
+        }
         let start_ns = find_earliest_send_time(summary, self.times_ns.start);
         // The polls of a selected task identify its log lines.
-        let omits_scheduling = self.filter.tasks.is_empty()
-            && !["poll", "timer", "spawn"].iter().any(|name| self.includes_type(name, true));
+        let omits_scheduling =
+            self.filter.tasks.is_empty() && !["poll", "timer", "spawn"].iter().any(|name| self.includes_type(name));
         Capture {
             events: Some(EventWindow {
                 indices: 0..summary.counters.event_count,
@@ -46,10 +55,10 @@ impl TraceQuery {
         }
     }
 
-    fn includes_type(&self, name: &str, is_scheduling: bool) -> bool {
+    fn includes_type(&self, name: &str) -> bool {
         let filters_packets = !self.filter.endpoints.is_empty() || !self.filter.payload.is_empty();
         if self.types.is_empty() {
-            !(is_scheduling && (filters_packets || self.format == TraceFormat::Pcapng))
+            !(filters_packets || self.format == TraceFormat::Pcapng) || PACKET_TRACE_TYPES.contains(&name)
         } else {
             self.types.iter().any(|selected| selected == name)
         }
@@ -64,15 +73,13 @@ impl TraceQuery {
             // A timer has no host, and the run has selected it by its task.
             kind => matches!(kind, EventKind::Timer { .. }),
         };
-        matches_host
-            && self.times_ns.contains(&event.time_ns)
-            && self.includes_type(event.kind.into(), event.kind.get_task().is_some())
+        matches_host && self.times_ns.contains(&event.time_ns) && self.includes_type(event.kind.into())
     }
 
     pub(super) fn includes_log_line(&self, line: &LogLine, names: &TraceNames, is_in_streamed_poll: bool) -> bool {
         let EventFilter { hosts, tasks, .. } = &self.filter;
         self.times_ns.contains(&line.time_ns)
-            && self.includes_type(TraceEntry::LOG_TYPE, false)
+            && self.includes_type(TraceEntry::LOG_TYPE)
             && (hosts.is_empty() || hosts.iter().any(|&host| get_host_name(names, host) == line.host))
             && (tasks.is_empty() || is_in_streamed_poll)
             && self.log_pattern.as_ref().is_none_or(|pattern| pattern.is_match(&line.text))

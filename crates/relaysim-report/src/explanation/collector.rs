@@ -190,6 +190,18 @@ impl<'a> Collector<'a> {
         }
     }
 
+    /// Adds the destinations of the shown drops, because their faults can explain those drops.
+    pub(super) fn add_drop_destinations(&mut self) {
+        for row in self.rows.values() {
+            if let TraceEntry::Event(EventEntry { event, .. }) = &row.entry
+                && event.host != HostId::NONE
+                && !self.hosts.contains(&event.host)
+            {
+                self.hosts.push(event.host);
+            }
+        }
+    }
+
     /// Adds the faults and restarts of the path's hosts over the whole run.
     pub(super) fn add_lifecycle_events(&mut self, summary: &RunSummary) {
         for &(index, record) in &summary.trace.lifecycle_records {

@@ -20,7 +20,7 @@ const MIN_CONTEXT_NS: u64 = 5_000_000_000;
 pub struct Explanation {
     /// The rows in trace order.
     pub rows: Vec<ExplanationRow>,
-    /// The hosts of the path, by their distance from the failure.
+    /// The hosts of the path, by their distance from the failure, and then the destinations of shown drops.
     pub hosts: Vec<HostId>,
     /// All drops between adjacent hosts of the path since `start_time_ns`.
     pub drop_totals: Vec<DropTotal>,
@@ -86,6 +86,7 @@ impl Explanation {
             collector.add_context(index, event);
         }
         collector.finish_step();
+        collector.add_drop_destinations();
         collector.add_lifecycle_events(summary);
         Self {
             drop_totals: collector.list_drop_totals(&summary.names),

@@ -1,8 +1,8 @@
 use super::{PROXY_NAME, RECORDING, read_trace, run_subcommand};
 use serde_json::Value;
 
-fn is_scheduling(entry: &Value) -> bool {
-    entry.get("task").is_some()
+fn is_context(entry: &Value) -> bool {
+    ["log", "fault_start", "fault_end"].iter().any(|name| entry["type"] == *name)
 }
 
 fn is_packet(entry: &Value) -> bool {
@@ -33,7 +33,7 @@ fn each_filter_selects_its_part_of_the_whole_trace() {
     check_filter(&["--type", "Drop,log"], &|entry| entry["type"] == "drop" || entry["type"] == "log");
     check_filter(&["--type=log", "--log-matches", "request 7$"], &|entry| entry["text"] == "request 7");
     check_filter(&["--payload-contains", "0x0000002A"], &|entry| {
-        if is_packet(entry) { entry["payload"] == "0000002a" } else { !is_scheduling(entry) }
+        if is_packet(entry) { entry["payload"] == "0000002a" } else { is_context(entry) }
     });
     check_filter(&["--host", "*proxy"], &|entry| {
         entry["host"] == PROXY_NAME || (entry["type"] == "drop" && entry["source_host"] == PROXY_NAME)
@@ -44,17 +44,27 @@ fn each_filter_selects_its_part_of_the_whole_trace() {
     };
     let (address, task) = (get_client_field("source"), get_client_field("task"));
     check_filter(&["--address", address], &|entry| {
-        if is_packet(entry) {
-            entry["source"] == address || entry["destination"] == address
-        } else {
-            !is_scheduling(entry)
-        }
+        if is_packet(entry) { entry["source"] == address || entry["destination"] == address } else { is_context(entry) }
     });
     check_filter(&["--host=client", "--type=timer"], &|entry| entry["type"] == "timer" && entry["task"] == task);
     check_filter(&["--task", task], &|entry| {
         let is_poll_effect = entry["host"] == "client" && (entry["type"] == "log" || entry["type"] == "lookup");
         is_poll_effect || entry["task"] == task || entry["source"] == address
     });
+}
+
+#[test]
+fn log_level_rises_for_one_host_and_window_with_an_unchanged_hash() {
+    let read_replies = |filter| {
+        let lines = read_trace(&RECORDING.counter_bundle, &["--type=log", "--host=client", "--last=5s", filter]);
+        lines.iter().filter(|line| line["text"].as_str().unwrap().contains("reply received")).count()
+    };
+    let deliveries = read_trace(&RECORDING.counter_bundle, &["--type=delivery", "--host=client", "--last=5s"]);
+    assert!(deliveries.len() > 1);
+    assert_eq!((read_replies("--log=info"), read_replies("--log=sim=DEBUG")), (0, deliveries.len()));
+    run_subcommand("explain", &RECORDING.counter_bundle, &["--log=debug"])
+        .assert_exit_code(0)
+        .assert_contains("reply received");
 }
 
 #[test]
