@@ -57,6 +57,9 @@ pub struct Arguments {
     #[arg(long, value_name = "DURATION", value_parser = parse_hang_timeout)]
     #[arg(default_value_t = RunRequest::DEFAULT_HANG_TIMEOUT.into())]
     pub hang_timeout: humantime::Duration,
+    /// Run this archived build, such as .relaysim/builds/BUILD_ID, which needs neither the source nor cargo
+    #[arg(long, value_name = "FILE", conflicts_with = "BuildOptions")]
+    pub executable: Option<PathBuf>,
     #[command(flatten)]
     pub build_options: BuildOptions,
 }

@@ -29,13 +29,22 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     let schedule = schedule.transpose().map_err(CommandError::from_usage)?;
     let client = (!arguments.farm_urls.is_empty()).then(|| create_client(&arguments.farm_urls)).transpose()?;
 
-    let build = relaysim_build::build_tests(&arguments.build_options).map_err(CommandError::from_usage)?;
-    let output_directory = arguments.output_directory.clone().unwrap_or_else(|| build.workspace_root.join(".relaysim"));
+    let runner = arguments.to_worker_options().runner;
+    let mut build = None;
+    let (root, executables) = match &arguments.executable {
+        Some(path) => (Path::new("."), vec![(path.as_path(), selection::list_tests(path, runner.as_ref())?)]),
+        None => {
+            let build =
+                build.insert(relaysim_build::build_tests(&arguments.build_options).map_err(CommandError::from_usage)?);
+            let executables = build.executables.iter().map(|file| (file.path.as_path(), file.test_names.clone()));
+            (build.workspace_root.as_path(), executables.collect())
+        }
+    };
+    let output_directory = arguments.output_directory.clone().unwrap_or_else(|| root.join(".relaysim"));
     if arguments.output_directory.is_none() {
         create_ignored_directory(&output_directory)?;
     }
-    let runner = arguments.to_worker_options().runner;
-    let tests = selection::archive_tests(&build, arguments.test.as_deref(), runner.as_ref(), &output_directory)?;
+    let tests = selection::archive_tests(&executables, arguments.test.as_deref(), runner.as_ref(), &output_directory)?;
     // Releases the lock on the build directory.
     drop(build);
 

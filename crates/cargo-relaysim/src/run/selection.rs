@@ -2,7 +2,6 @@
 
 use crate::exit::{CommandError, CommandResult};
 use anyhow::{Context, anyhow};
-use relaysim_build::Build;
 use relaysim_format::BuildId;
 use relaysim_runner::{AttemptError, Executable, RunnerCommand};
 use std::path::Path;
@@ -14,24 +13,24 @@ pub struct SelectedTest {
 }
 
 /// Durably archives the builds that contain the test `filter`, or all builds. The filter can omit the module path.
+/// Each of `executables` is a path with the names of its tests.
 pub fn archive_tests(
-    build: &Build,
+    executables: &[(&Path, Vec<String>)],
     filter: Option<&str>,
     runner: Option<&RunnerCommand>,
     output_directory: &Path,
 ) -> CommandResult<Vec<SelectedTest>> {
-    let all_names: Vec<&str> =
-        build.executables.iter().flat_map(|executable| &executable.test_names).map(String::as_str).collect();
+    let all_names: Vec<&str> = executables.iter().flat_map(|(_, test_names)| test_names).map(String::as_str).collect();
     let is_selected = |name: &&String| match filter {
         None => true,
         Some(filter) if all_names.contains(&filter) => *name == filter,
         Some(filter) => name.ends_with(&format!("::{filter}")),
     };
     let mut tests = Vec::new();
-    for executable in &build.executables {
-        let mut names = executable.test_names.iter().filter(is_selected).cloned().peekable();
+    for (executable_path, test_names) in executables {
+        let mut names = test_names.iter().filter(is_selected).cloned().peekable();
         if names.peek().is_some() {
-            let (build_id, path) = relaysim_runner::archive_build(&executable.path, output_directory)
+            let (build_id, path) = relaysim_runner::archive_build(executable_path, output_directory)
                 .context("cannot archive the build")
                 .map_err(CommandError::from_infrastructure)?;
             check_runner(&path, runner)?;
@@ -43,6 +42,14 @@ pub fn archive_tests(
         return Err(CommandError::from_usage(anyhow!("there is no test named {filter:?}; the tests are: {names}")));
     }
     Ok(tests)
+}
+
+/// Returns the names of the tests in the file of `--executable`.
+pub fn list_tests(path: &Path, runner: Option<&RunnerCommand>) -> CommandResult<Vec<String>> {
+    let names = Executable::new(path).with_runner(runner.cloned()).list_tests();
+    names
+        .with_context(|| format!("--executable {} is not a relaysim build", path.display()))
+        .map_err(CommandError::from_usage)
 }
 
 /// Reports a runner that cannot be started as a usage error. The campaign retries any other failure.
