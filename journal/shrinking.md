@@ -1,0 +1,59 @@
+# Shrinking a schedule
+
+## Problem
+
+A full-size `relay-chain` failure has 40 faults, and a late one replays in 84 s. Fifteen minutes on 8 cores are about 85
+such runs. One pass of delta debugging over 31 started faults has more than 60 candidates, and a candidate that keeps
+the right faults can still pass, because removing an earlier restart changes connection identifiers and timer phases.
+The budget therefore has to come from shorter runs.
+
+## Design
+
+- A candidate is also tried with all its faults moved earlier: the first start is divided by 32 or 4, to no less than
+  5 s. Shifts are whole seconds, which keeps the phase against one-second timers.
+- A trial is killed at the first hash checkpoint past its expected failure time plus 10% (at least 5 s).
+- Trials are ordered so that each candidate gets an equal share of simulated time. Short ones come first and get more
+  seeds. Singles and pairs of the last four faults, and suffixes, are listed besides delta debugging's complements.
+- The first success *in list order* wins, not the first to finish, so the result is independent of jobs and load. The
+  cost is waiting for earlier trials.
+- Weakening divides the quantities in a fault's serialized form. Fault kinds added later needed no code.
+
+## Each part alone
+
+The 11 failures among small seeds 0..400, 8 faults each, removal only, 4 jobs, one measurement on a busy machine:
+
+| Variant | Results with 2 / 3 / 5 faults | Runs, median | Seconds, total |
+| --- | --- | --- | --- |
+| As built | 10 / 1 / 0 | 86 | 16.3 |
+| `--seeds-per-candidate 1` | 8 / 3 / 0 | 41 | 7.9 |
+| No time shift (both divisors 1) | 8 / 2 / 1 | 39 | 15.8 |
+
+With weakening, all 11 end at 2 faults, in 2.6 to 9.4 s. At this size the shift saves no time; it only adds variants.
+
+Full size, seed 8, the latest of the four failures among the 56 seeds that ran (470 s, 31 faults started), 8 jobs, load average
+30 to 70 on 32 cores:
+
+| Wall time | Faults | Fails at |
+| --- | --- | --- |
+| 0 s | 40 | 470.1 s |
+| 104 s | 4 | 138.0 s |
+| 108 s | 2 | 13.7 s |
+| 452 s (659 runs, 2,339 CPU seconds) | 2, weakened | 10.6 s |
+
+Three quarters of the time came after two faults were reached, mostly in candidates that fail with no seed. The variant
+without the shift was not run at full size.
+
+## A wrong guess
+
+The first small result was "restart for 1 ms, 50% loss for 3 ms", and the guess was that weakening always overfits the
+seed and ruins the regression test. Failures among 100 seeds with the shrunk schedule:
+
+| Original seed | Removal only | Weakened |
+| --- | --- | --- |
+| 11 | 29 | 1 |
+| 16 | 15 | 44 |
+| 35 | 21 | 44 |
+| 76 | 19 | 27 |
+
+It overfits sometimes, and more often it helps (the unshrunk rate is 11 of 400). Weakening stays the default, and
+`--no-weaken` exists for the other case.
