@@ -24,6 +24,11 @@ const RUNTIME_CRATES: [&str; 10] = [
     "tokio",
     "tokio_real",
 ];
+/// A variable prefix, and the only function that sets those variables. Its name occurs in the symbols or, if it was
+/// inlined, in the debug information. Without it the variables are omitted, so that the run does not compare them.
+const SINGLETON_SETTERS: [(&str, &str); 2] = [("log::", "set_logger"), ("tracing_core::", "set_global_default")];
+/// Macros of `tracing` and `inventory` define these in the calling crate. They are nodes of process-wide lists.
+const MACRO_VARIABLE_SUFFIXES: [&str; 3] = ["::__CALLSITE", "::CALLSITE", "::__INVENTORY"];
 
 /// Writes the table into the executable at `path`, unless it is already there.
 pub(crate) fn write_static_table(path: &Path, user_crates: &BTreeSet<String>) -> io::Result<()> {
@@ -33,8 +38,13 @@ pub(crate) fn write_static_table(path: &Path, user_crates: &BTreeSet<String>) ->
         .section_by_name(SECTION_NAME)
         .and_then(|section| section.file_range())
         .ok_or_else(|| io::Error::other(format!("the executable has no section {SECTION_NAME}")))?;
-    let symbols = list_symbols(&file, user_crates)
+    let mut symbols = list_symbols(&file, user_crates)
         .ok_or_else(|| io::Error::other("the executable has no symbol table; do not strip it"))?;
+    for (prefix, setter_name) in SINGLETON_SETTERS {
+        if memchr::memmem::find(&bytes, setter_name.as_bytes()).is_none() {
+            symbols.retain(|symbol| !symbol.name.starts_with(prefix));
+        }
+    }
     let mut table = serde_json::to_vec(&symbols)?;
     if table.len() as u64 >= capacity {
         return Err(io::Error::other(format!("the list of {} statics exceeds {capacity} bytes", symbols.len())));
@@ -103,9 +113,12 @@ fn get_crate_name(name: &str) -> &str {
     name.split("::").next().unwrap_or_default()
 }
 
-/// The call sites that `tracing`'s macros define form one linked list, and cache only whether they are enabled.
 fn is_always_shared(name: &str) -> bool {
-    RUNTIME_CRATES.contains(&get_crate_name(name)) || name.ends_with("::__CALLSITE") || name.ends_with("::CALLSITE")
+    // The harness's subscriber depends on the variables of `tracing_core`, except for the global default.
+    let is_subscriber_state = get_crate_name(name) == "tracing_core" && !name.contains("::dispatcher::GLOBAL_");
+    is_subscriber_state
+        || RUNTIME_CRATES.contains(&get_crate_name(name))
+        || MACRO_VARIABLE_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
 }
 
 #[cfg(test)]

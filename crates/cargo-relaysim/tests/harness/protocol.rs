@@ -75,6 +75,7 @@ fn a_hang_while_printing_gives_one_outcome_for_any_timeout() {
     });
     for execution in &executions {
         assert_eq!(get_failure(execution).kind, FailureKind::Hang);
+        assert!(get_failure(execution).task.is_some());
         assert_eq!(describe_divergence(&executions[0].summary, &execution.summary), None);
     }
 }
