@@ -2,7 +2,7 @@
 #![allow(unsafe_code)]
 
 use relaysim_core::StaticVariable;
-use relaysim_format::StaticSymbol;
+use relaysim_format::{RunSummary, StaticSymbol};
 use std::cell::Cell;
 use std::ffi::CStr;
 use std::hint::black_box;
@@ -19,8 +19,11 @@ thread_local! {
 pub(super) fn list_variables() -> Vec<StaticVariable> {
     // `black_box` keeps the compiler from assuming that the table still holds zeros.
     let json = CStr::from_bytes_until_nul(black_box(&TABLE)).expect("the table ends with a zero byte");
-    let symbols: Vec<StaticSymbol> =
-        serde_json::from_slice(json.to_bytes()).expect("`cargo relaysim` writes the table of statics after linking");
+    let Ok(symbols) = serde_json::from_slice::<Vec<StaticSymbol>>(json.to_bytes()) else {
+        let message =
+            "the build has no valid table of statics; install the cargo-relaysim of the relaysim crate's version";
+        super::finish_run(&RunSummary::from_usage_error(message.to_owned()))
+    };
     let anchor = THREAD_LOCAL_ANCHOR.with(|anchor| black_box(anchor).as_ptr().addr());
     // SAFETY: the build read the symbols from this executable, and omitted those of std and the simulator. Code under
     // test runs only on this thread.

@@ -1,0 +1,39 @@
+# Statics across hosts and restarts
+
+## Problem
+
+A session table in a `static` survives a restart, which production cannot do. In the other direction,
+`tracing_subscriber::fmt::init()` and rustls's `install_default()` fail on a second start although the program is correct.
+
+## Options
+
+Only the last was built; the others were rejected by analysis.
+
+| Option | Drawback |
+| --- | --- |
+| Isolate everything | Copies all statics whenever the polled host changes. A reference into a static that crosses hosts becomes undefined behaviour, silently. |
+| Isolate the user's crates | A per-process `LazyLock` that registers with a dependency's shared registry registers twice. A test's counter silently counts per host. |
+| Report every changed static | False alarms. relay-chain defines no static, yet its build has 26 outside std, tokio and the simulator: CPU feature caches, hasher seeds, rand's thread RNG. |
+| Report the user's; isolate known singletons, and more on request; share the rest | State in an unknown dependency goes unreported |
+
+rand's thread RNG stays shared. A new incarnation continues the stream, so its epoch differs: 300 incarnations drew 300
+distinct epochs in the end-to-end test.
+
+## Mechanism
+
+Variables are compared with a snapshot when the running incarnation changes, which attributes each change to a host. A
+counter that only a client changes is thus not reported when a server restarts. An isolated variable gets copies only after
+its first change. A variable that the set-up function changed may own heap memory, so copying it would free that twice; the
+table holds a hash of the initial bytes to recognize this.
+
+The build writes the table into a reserved section after linking. It knows which crates are the user's, and no run has to
+parse and demangle a symbol table.
+
+## Wrong guesses
+
+- The comparison was meant to be inactive for a program without statics. It was active in every run: `#[relaysim::test]`
+  defines an `inventory` node in the user's crate, and `tracing_core`'s global dispatcher survives fat LTO although nothing sets
+  it. The build now omits the node, and omits the logging variables unless the name of their setter occurs in the executable.
+  relay-chain then tracks no variable. The time that this saves was not measured: five timings of one build ranged from 1.3 to
+  2.4 s on the loaded machine.
+- A missing table was first a panic, so an outdated CLI gave every seed a failed verdict. It is now a usage error.
