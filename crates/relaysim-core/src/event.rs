@@ -28,16 +28,9 @@ pub(crate) struct EventQueue {
     /// The events of the current tick. Those before `next_due_index` have been returned.
     due_entries: Vec<u64>,
     next_due_index: usize,
-    /// Copies of the entries of the next tick that have been peeked at so far.
+    /// Copies of the packet entries of the next tick that have been peeked at so far.
     upcoming_entries: Vec<u64>,
     peek_cursor: Option<PeekCursor>,
-}
-
-/// An event of the next tick, as far as prefetching needs it.
-pub(crate) enum UpcomingEvent {
-    Arrival(FlowKey),
-    Wake(TaskId),
-    Other,
 }
 
 impl EventQueue {
@@ -100,32 +93,28 @@ impl EventQueue {
         self.peek_cursor = self.wheel.start_peek();
     }
 
-    /// Peeks at more events and prefetches their packets, if fewer than `count` are known. Returns whether it did.
+    /// Peeks at more events and prefetches their packets, if fewer than `count` are known.
+    /// Returns whether that many are now known, or there are no more.
     #[inline(always)]
     pub(crate) fn extend_peek(&mut self, count: usize) -> bool {
-        let Some(cursor) = self.peek_cursor.filter(|_| self.upcoming_entries.len() < count) else { return false };
+        let Some(cursor) = self.peek_cursor.filter(|_| self.upcoming_entries.len() < count) else { return true };
         let entries;
         (entries, self.peek_cursor) = self.wheel.peek(cursor);
         for entry in entries {
             if entry & TAG_MASK == PACKET_TAG {
                 prefetch_lines(entry as *const u8, 2);
+                self.upcoming_entries.push(entry);
             }
-            self.upcoming_entries.push(entry);
         }
-        true
+        self.peek_cursor.is_none() || self.upcoming_entries.len() >= count
     }
 
+    /// Returns the flow of a packet of the next tick.
     #[inline(always)]
-    pub(crate) fn get_upcoming(&self, index: usize) -> Option<UpcomingEvent> {
-        let entry = *self.upcoming_entries.get(index)?;
-        Some(match entry & TAG_MASK {
-            PACKET_TAG => {
-                // SAFETY: the wheel owns this packet until `advance`, which clears the copies. No packet is cancelled.
-                UpcomingEvent::Arrival(ManuallyDrop::new(unsafe { Packet::from_address(entry as usize) }).flow)
-            }
-            TASK_TIMER_TAG => UpcomingEvent::Wake(TaskId(entry & !TAG_MASK)),
-            _ => UpcomingEvent::Other,
-        })
+    pub(crate) fn get_upcoming_flow(&self, index: usize) -> Option<FlowKey> {
+        let address = *self.upcoming_entries.get(index)? as usize;
+        // SAFETY: the wheel owns this packet until `advance`, which clears the copies. No packet is cancelled.
+        Some(ManuallyDrop::new(unsafe { Packet::from_address(address) }).flow)
     }
 
     /// Returns the next event of the current tick, in the order of scheduling.

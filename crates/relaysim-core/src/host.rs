@@ -45,6 +45,7 @@ impl IncarnationId {
     }
 }
 
+#[repr(align(64))]
 pub(crate) struct Incarnation {
     pub(crate) host: HostId,
     /// From 1, per host.

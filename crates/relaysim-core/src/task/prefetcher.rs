@@ -12,7 +12,7 @@
 use super::BoxedFuture;
 use super::table::TaskSlot;
 use super::working_set::{GROUP_LINE_COUNT, HeapScanner, WorkingSet};
-use crate::event::UpcomingEvent;
+use crate::host::Incarnation;
 use crate::prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 use crate::trace::PROGRESS;
 use crate::world::World;
@@ -28,6 +28,9 @@ const STAGE_DISTANCE: usize = 3;
 const MIN_HEAP_SIZE: usize = 2 << 20;
 /// Scanning this many bytes takes about as long as a poll without a working set loses.
 const SCANNED_BYTES_PER_POLL: usize = 128;
+/// Working sets go out of date, so this many polls with one count as one without.
+const UNSERVED_POLL_WEIGHT: usize = 16;
+const MAX_PACKETS_PER_WAKE: i64 = 8;
 const FLOWS_PER_TASK: usize = 16;
 
 /// What to prefetch for a task.
@@ -100,10 +103,13 @@ pub(crate) struct Prefetcher {
     working_sets: Vec<WorkingSet>,
     /// The length is a power of two.
     flows: Vec<FlowHandlers>,
+    /// Positive if readers have recently passed enough of their packets to other tasks for prediction to pay.
+    prediction_credit: i64,
+    is_predicting: bool,
     /// The flow of the packet that the current poll received last.
     received_flow: Option<FlowKey>,
-    /// Polls since the last scan that a working set would have served.
-    unserved_poll_count: usize,
+    /// The weighted number of polls since the last scan.
+    weighted_poll_count: usize,
     scan_threshold: usize,
 }
 
@@ -118,9 +124,11 @@ impl Prefetcher {
             heap_start: 0,
             working_sets: Vec::new(),
             flows: Vec::new(),
+            prediction_credit: 0,
+            is_predicting: false,
             received_flow: None,
-            unserved_poll_count: 0,
-            scan_threshold: MIN_HEAP_SIZE / SCANNED_BYTES_PER_POLL,
+            weighted_poll_count: 0,
+            scan_threshold: MIN_HEAP_SIZE / SCANNED_BYTES_PER_POLL * UNSERVED_POLL_WEIGHT,
         }
     }
 
@@ -139,11 +147,12 @@ impl Prefetcher {
     #[inline(always)]
     fn get_handlers(&mut self, flow: FlowKey) -> Option<&mut FlowHandlers> {
         let index = flow.0 as usize & self.flows.len().wrapping_sub(1);
-        self.flows.get_mut(index)
+        self.flows.get_mut(index).filter(|_| self.is_predicting)
     }
 
     #[inline(always)]
     pub(super) fn record_wake(&mut self, slots: &[TaskSlot], task: TaskId) {
+        self.prediction_credit += i64::from(self.received_flow.is_some()) * MAX_PACKETS_PER_WAKE;
         if let Some(handlers) = self.received_flow.and_then(|flow| self.get_handlers(flow)) {
             let predicted_index = std::mem::replace(&mut handlers.woken, task.index() as u32);
             if predicted_index == handlers.woken {
@@ -160,22 +169,24 @@ impl Prefetcher {
 
     /// Prefetches the tasks that are ready, up to the limit of a step. Runnable tasks come first.
     #[inline(always)]
-    fn prefetch_ready_tasks(&mut self, slots: &mut [TaskSlot]) {
+    fn prefetch_ready_tasks(&mut self, slots: &mut [TaskSlot], incarnations: &[Incarnation]) {
         let mut line_count = 0;
         while line_count < STEP_LINE_COUNT {
             let woken = self.woken_slots.pop_ready().map(|index| (index, self.instant_stamp));
             let next = woken.or_else(|| Some((self.upcoming_slots.pop_ready()?, self.next_instant_stamp)));
             let Some((index, stamp)) = next else { return };
-            let TaskSlot { future, hint, .. } = &mut slots[index];
+            let TaskSlot { future, hint, owner, .. } = &mut slots[index];
             let previous_stamp = std::mem::replace(&mut hint.instant_stamp, stamp);
             if previous_stamp == self.instant_stamp || previous_stamp == self.next_instant_stamp {
                 continue;
             }
+            prefetch_lines(incarnations.as_ptr().wrapping_add(owner.index()), 1);
             if hint.size > 0 {
+                self.weighted_poll_count += 1;
                 self.working_sets[index].prefetch_groups(hint.size as usize, self.heap_start);
                 line_count += hint.size as usize * GROUP_LINE_COUNT;
             } else if let Some(future) = future {
-                self.unserved_poll_count += usize::from(previous_stamp != 0);
+                self.weighted_poll_count += usize::from(previous_stamp != 0) * UNSERVED_POLL_WEIGHT;
                 prefetch_lines(&**future, hint.size.unsigned_abs().into());
                 line_count += usize::from(hint.size.unsigned_abs());
             }
@@ -208,10 +219,12 @@ impl World {
 
     #[inline(always)]
     pub(crate) fn record_received_flow(&mut self, flow: FlowKey) {
-        let executor = &mut self.executor;
-        executor.prefetcher.received_flow = Some(flow);
-        if let (Some(handlers), Some(task)) = (executor.prefetcher.get_handlers(flow), executor.current_task) {
-            handlers.reader = task.index() as u32;
+        let prefetcher = &mut self.executor.prefetcher;
+        let is_first_of_poll = prefetcher.received_flow.replace(flow).is_none();
+        prefetcher.prediction_credit -= 1;
+        if let (Some(handlers), Some(task)) = (prefetcher.get_handlers(flow), self.executor.current_task) {
+            // A reader that gets several packets per tick stays in the cache.
+            handlers.reader = if is_first_of_poll { task.index() as u32 } else { 0 };
         }
         self.continue_prefetching();
     }
@@ -230,27 +243,23 @@ impl World {
     #[inline(never)]
     fn take_prefetch_step(&mut self) {
         let prefetcher = &mut self.executor.prefetcher;
-        prefetcher.prefetch_ready_tasks(&mut self.executor.slots);
+        prefetcher.prefetch_ready_tasks(&mut self.executor.slots, &self.incarnations);
         prefetcher.woken_slots.ready_count = prefetcher.woken_slots.pushed_count;
         prefetcher.upcoming_slots.ready_count = prefetcher.upcoming_slots.pushed_count;
 
         let Some(index) = prefetcher.lookahead_index else { return };
-        if self.events.extend_peek(index + 2 * STAGE_DISTANCE) && index == 0 {
+        if !self.events.extend_peek(index + STAGE_DISTANCE) {
             return;
         }
         prefetcher.lookahead_index = Some(index + 1);
-        if let Some(UpcomingEvent::Arrival(flow)) = self.events.get_upcoming(index)
+        if let Some(flow) = self.events.get_upcoming_flow(index)
             && let Some(handlers) = prefetcher.get_handlers(flow)
         {
             prefetch_lines(handlers, 1);
         }
         let Some(earlier_index) = index.checked_sub(STAGE_DISTANCE) else { return };
-        let handlers = match self.events.get_upcoming(earlier_index) {
-            Some(UpcomingEvent::Arrival(flow)) => prefetcher.get_handlers(flow).copied().unwrap_or_default(),
-            Some(UpcomingEvent::Wake(task)) => FlowHandlers { reader: 0, woken: task.index() as u32 },
-            Some(UpcomingEvent::Other) => return,
-            None => return prefetcher.lookahead_index = None,
-        };
+        let Some(flow) = self.events.get_upcoming_flow(earlier_index) else { return prefetcher.lookahead_index = None };
+        let handlers = prefetcher.get_handlers(flow).copied().unwrap_or_default();
         for slot_index in [handlers.reader, handlers.woken] {
             if slot_index != 0 {
                 prefetcher.upcoming_slots.push(&self.executor.slots, &prefetcher.working_sets, slot_index as usize);
@@ -263,20 +272,22 @@ impl World {
     pub(crate) fn start_lookahead(&mut self) {
         let prefetcher = &mut self.executor.prefetcher;
         prefetcher.upcoming_slots.popped_count = prefetcher.upcoming_slots.pushed_count;
-        if !prefetcher.working_sets.is_empty() {
+        prefetcher.prediction_credit = prefetcher.prediction_credit.clamp(-1000, 1000);
+        prefetcher.is_predicting = prefetcher.prediction_credit > 0 && !prefetcher.flows.is_empty();
+        if prefetcher.is_predicting {
             prefetcher.lookahead_index = Some(0);
             self.events.start_peek();
         }
-        if prefetcher.unserved_poll_count < prefetcher.scan_threshold {
+        if prefetcher.weighted_poll_count < prefetcher.scan_threshold {
             return;
         }
         let (Some(scanner), Some(with_side_heap)) = (self.hooks.heap_scanner, self.hooks.with_side_heap) else {
             return;
         };
         let heap = (scanner.get_heap_range)();
-        prefetcher.scan_threshold = heap.len().max(MIN_HEAP_SIZE) / SCANNED_BYTES_PER_POLL;
-        if prefetcher.unserved_poll_count >= prefetcher.scan_threshold {
-            prefetcher.unserved_poll_count = 0;
+        prefetcher.scan_threshold = heap.len().max(MIN_HEAP_SIZE) / SCANNED_BYTES_PER_POLL * UNSERVED_POLL_WEIGHT;
+        if prefetcher.weighted_poll_count >= prefetcher.scan_threshold {
+            prefetcher.weighted_poll_count = 0;
             prefetcher.heap_start = heap.start;
             if heap.len() >= MIN_HEAP_SIZE {
                 with_side_heap(&mut || prefetcher.learn_working_sets(&mut self.executor.slots, scanner));

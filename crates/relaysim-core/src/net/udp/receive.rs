@@ -63,17 +63,20 @@ impl UdpSocket {
     }
 
     /// As [`try_receive`](Self::try_receive), but waits for a datagram or an error.
-    #[inline]
+    #[inline(always)]
     pub fn poll_receive<T>(
         &self,
         context: &mut Context<'_>,
         mode: ReceiveMode,
         copy: impl FnOnce(&[u8], SocketAddr) -> T,
     ) -> Poll<io::Result<T>> {
-        self.with_open_socket(|world| {
-            ready!(self.poll_condition(world, context.waker(), SocketState::has_datagram_or_error));
-            Poll::Ready(self.receive_payload(world, mode, copy))
-        })?
+        self.with_open_socket(
+            #[inline(always)]
+            |world| {
+                ready!(self.poll_condition(world, context.waker(), SocketState::has_datagram_or_error));
+                Poll::Ready(self.receive_payload(world, mode, copy))
+            },
+        )?
     }
 
     /// Whether tokio would attempt a read. A pending error alone does not make a socket readable.
