@@ -3,13 +3,11 @@
 
 use crate::net::{Packet, TcpSocketId};
 use crate::prefetch::prefetch_lines;
-use crate::task::FlowKey;
 use crate::time::TimerTarget;
-use crate::wheel::{EntryHandle, PeekCursor, TimerWheel};
+use crate::wheel::{EntryHandle, TimerWheel};
 use relaysim_format::TaskId;
-use std::mem::ManuallyDrop;
 
-const PREFETCH_DISTANCE: usize = 8;
+const PREFETCH_DISTANCE: usize = 16;
 const TAG_MASK: u64 = 15 << 60;
 /// User-space addresses have no tag bit set.
 const PACKET_TAG: u64 = 0;
@@ -28,20 +26,11 @@ pub(crate) struct EventQueue {
     /// The events of the current tick. Those before `next_due_index` have been returned.
     due_entries: Vec<u64>,
     next_due_index: usize,
-    /// Copies of the packet entries of the next tick that have been peeked at so far.
-    upcoming_entries: Vec<u64>,
-    peek_cursor: Option<PeekCursor>,
 }
 
 impl EventQueue {
     pub(crate) fn new() -> Self {
-        Self {
-            wheel: TimerWheel::new(),
-            due_entries: Vec::new(),
-            next_due_index: 0,
-            upcoming_entries: Vec::new(),
-            peek_cursor: None,
-        }
+        Self { wheel: TimerWheel::new(), due_entries: Vec::new(), next_due_index: 0 }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -68,14 +57,13 @@ impl EventQueue {
     /// Advances to the next tick with events, or to `limit_tick` if that is earlier.
     pub(crate) fn advance(&mut self, limit_tick: u64) -> u64 {
         assert_eq!(self.next_due_index, self.due_entries.len(), "time advanced past a due event");
-        self.upcoming_entries.clear();
-        self.peek_cursor = None;
         self.due_entries.clear();
         self.next_due_index = 0;
         let tick = self.wheel.advance(limit_tick);
         while let Some(entries) = self.wheel.pop_expired() {
             self.due_entries.extend(entries);
         }
+        self.due_entries.iter().take(PREFETCH_DISTANCE + 1).for_each(prefetch_packet);
         tick
     }
 
@@ -88,44 +76,12 @@ impl EventQueue {
         }
     }
 
-    /// Starts looking at the events of the next tick.
-    pub(crate) fn start_peek(&mut self) {
-        self.peek_cursor = self.wheel.start_peek();
-    }
-
-    /// Peeks at more events and prefetches their packets, if fewer than `count` are known.
-    /// Returns whether that many are now known, or there are no more.
-    #[inline(always)]
-    pub(crate) fn extend_peek(&mut self, count: usize) -> bool {
-        let Some(cursor) = self.peek_cursor.filter(|_| self.upcoming_entries.len() < count) else { return true };
-        let entries;
-        (entries, self.peek_cursor) = self.wheel.peek(cursor);
-        for entry in entries {
-            if entry & TAG_MASK == PACKET_TAG {
-                prefetch_lines(entry as *const u8, 2);
-                self.upcoming_entries.push(entry);
-            }
-        }
-        self.peek_cursor.is_none() || self.upcoming_entries.len() >= count
-    }
-
-    /// Returns the flow of a packet of the next tick.
-    #[inline(always)]
-    pub(crate) fn get_upcoming_flow(&self, index: usize) -> Option<FlowKey> {
-        let address = *self.upcoming_entries.get(index)? as usize;
-        // SAFETY: the wheel owns this packet until `advance`, which clears the copies. No packet is cancelled.
-        Some(ManuallyDrop::new(unsafe { Packet::from_address(address) }).flow)
-    }
-
     /// Returns the next event of the current tick, in the order of scheduling.
     #[inline]
     pub(crate) fn pop_due(&mut self) -> Option<Event> {
         let entry = *self.due_entries.get(self.next_due_index)?;
         self.next_due_index += 1;
-        if let Some(&later_entry) = self.due_entries.get(self.next_due_index + PREFETCH_DISTANCE) {
-            // The entry of another kind of event is no valid address, so the processor ignores it.
-            prefetch_lines(later_entry as *const u8, 2);
-        }
+        self.due_entries.get(self.next_due_index + PREFETCH_DISTANCE).inspect(|entry| prefetch_packet(entry));
         Some(match entry & TAG_MASK {
             // SAFETY: `schedule` made this entry with `into_address`, and each entry is returned once.
             PACKET_TAG => Event::Arrival(unsafe { Packet::from_address(entry as usize) }),
@@ -134,6 +90,13 @@ impl EventQueue {
             TCP_TIMER_TAG => Event::TcpTimer(TcpSocketId(entry as u32)),
             _ => unreachable!("event entry has an unknown tag"),
         })
+    }
+}
+
+#[inline(always)]
+fn prefetch_packet(entry: &u64) {
+    if entry & TAG_MASK == PACKET_TAG {
+        prefetch_lines(*entry as *const u8, 1);
     }
 }
 

@@ -119,14 +119,14 @@ impl World {
         self.executor.start_instant(self.clock.now_ns());
         self.prefetch_tcp_sockets();
         while let Some(event) = self.events.pop_due() {
-            self.continue_prefetching();
             match event {
                 Event::Arrival(packet) => self.receive_packet(packet),
                 Event::TcpTimer(socket) => self.expire_tcp_timer(socket),
                 Event::Timer(target) => self.expire_timer(target),
             }
         }
-        self.start_lookahead();
+        self.update_working_sets();
+        self.executor.shuffle_woken_tasks();
         tick
     }
 }

@@ -38,12 +38,6 @@ struct OpenChunk {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct EntryHandle(u32);
 
-#[derive(Clone, Copy)]
-pub(crate) struct PeekCursor {
-    tick: u64,
-    chunk_index: u32,
-}
-
 /// The entries of a chunk, in insertion order.
 #[derive(Clone)]
 pub(crate) struct ChunkEntries {
@@ -152,27 +146,6 @@ impl TimerWheel {
             ChunkEntries { entries: chunk.entries, mask: std::mem::take(&mut self.masks[chunk_index as usize]) };
         self.free_chunk(chunk_index);
         Some(entries)
-    }
-
-    /// Starts reading the entries of the next tick that has any, unless they have yet to be cascaded.
-    pub(crate) fn start_peek(&self) -> Option<PeekCursor> {
-        let slot = self.find_first_slot().filter(|&slot| slot < SLOTS_PER_LEVEL)?;
-        let chunk_index = self.heads[slot];
-        prefetch_lines(&self.chunks[chunk_index as usize], 2);
-        Some(PeekCursor { tick: self.tick >> LEVEL_BITS << LEVEL_BITS | slot as u64, chunk_index })
-    }
-
-    /// Returns some pending entries and the cursor of the rest. Removals since the last call can end the peek early.
-    pub(crate) fn peek(&self, cursor: PeekCursor) -> (ChunkEntries, Option<PeekCursor>) {
-        let chunk = &self.chunks[cursor.chunk_index as usize];
-        let mask = if chunk.tick == cursor.tick { self.masks[cursor.chunk_index as usize] } else { 0 };
-        prefetch_lines(&self.chunks[chunk.next as usize], 2);
-        prefetch_lines(&self.masks[chunk.next as usize], 1);
-        let has_next = mask != 0 && chunk.next != self.heads[cursor.tick as usize % SLOTS_PER_LEVEL];
-        (
-            ChunkEntries { entries: chunk.entries, mask },
-            has_next.then_some(PeekCursor { chunk_index: chunk.next, ..cursor }),
-        )
     }
 
     /// The level is that of the most significant digit in which `tick` differs from the current tick.

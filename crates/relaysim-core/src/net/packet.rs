@@ -196,11 +196,11 @@ impl Packet {
 
     #[inline]
     pub(crate) fn prefetch_payload(&self) {
-        // The event queue has requested the first two lines.
-        let mut offset = 2 * CACHE_LINE_SIZE;
+        // The event queue has requested the first line.
+        let mut offset = CACHE_LINE_SIZE;
         while offset < size_of::<PacketHeader>() + usize::from(self.length).min(MAX_PREFETCH_LENGTH) {
-            prefetch_lines(self.0.as_ptr().wrapping_byte_add(offset), 3);
-            offset += 3 * CACHE_LINE_SIZE;
+            prefetch_lines(self.0.as_ptr().wrapping_byte_add(offset), 2);
+            offset += 2 * CACHE_LINE_SIZE;
         }
     }
 

@@ -1,12 +1,13 @@
 //! The seeded scheduler.
 //!
 //! Invariants:
-//! - A slot has at most one entry in the run queue, exactly when its bit in `queued_bitmap` is set.
-//! - Each runnable task is equally likely to be polled next.
+//! - A slot has at most one entry in the two queues, exactly when its bit in `queued_bitmap` is set.
+//! - Any runnable task can be polled next. The tasks that a tick's events woke are shuffled in advance, so that their
+//!   memory can be prefetched; each step draws between the next of those and the tasks that have been woken since.
 
 use super::BoxedFuture;
 use super::join::JoinEntry;
-use super::prefetcher::Prefetcher;
+use super::prefetcher::{ArrivalList, FlowKey, Prefetcher};
 use super::table::TaskSlot;
 use super::waker::{create_waker, get_waker_task};
 use crate::world::{World, with_world};
@@ -18,6 +19,10 @@ use std::task::{Context, Poll, Waker};
 
 /// Ready socket, timer and channel operations per poll, as in tokio.
 pub(super) const POLL_BUDGET: u32 = 128;
+/// The most tasks as which the shuffled queue counts in a draw. Up to this length, the draw is uniform over all tasks.
+const MAX_SHUFFLED_WEIGHT: usize = 8;
+/// How many shuffled tasks are prefetched in advance.
+const PREFETCH_DISTANCE: usize = 6;
 /// Added to the livelock limit per task slot, so that the limit scales with the scenario.
 const LIVELOCK_POLLS_PER_TASK: u64 = 100;
 
@@ -35,6 +40,7 @@ struct Runnable {
     task: TaskId,
     cause_index: u64,
     wake: PendingWake,
+    arrivals: ArrivalList,
 }
 
 /// An operation on a foreign waker, which can run arbitrary code and so waits until the world is not borrowed.
@@ -48,6 +54,8 @@ pub(crate) struct Executor {
     pub(super) free_slots: Vec<u32>,
     pub(super) joins: FxHashMap<TaskId, JoinEntry>,
     pub(crate) prefetcher: Prefetcher,
+    /// The tasks that were runnable at the start of the instant. The next is last.
+    shuffled_queue: Vec<Runnable>,
     run_queue: Vec<Runnable>,
     pub(super) queued_bitmap: Vec<u64>,
     deferred_calls: Vec<DeferredCall>,
@@ -72,6 +80,7 @@ impl Executor {
             slots: Vec::new(),
             joins: FxHashMap::default(),
             free_slots: Vec::new(),
+            shuffled_queue: Vec::new(),
             run_queue: Vec::new(),
             prefetcher: Prefetcher::new(),
             queued_bitmap: Vec::new(),
@@ -92,7 +101,7 @@ impl Executor {
 
     /// Each instant has its own stream, so that one more poll does not change the order at later instants.
     pub(crate) fn start_instant(&mut self, time_ns: u64) {
-        assert!(self.run_queue.is_empty() && self.deferred_calls.is_empty(), "time advanced while a task was runnable");
+        assert!(!self.has_runnable_task() && self.deferred_calls.is_empty(), "time advanced while a task was runnable");
         self.instant_rng = self.root_rng.derive_stream(time_ns);
         self.instant_ns = time_ns;
         self.instant_poll_count = 0;
@@ -111,7 +120,12 @@ impl Executor {
         let (word, bit) = (&mut self.queued_bitmap[task.index() / 64], 1 << (task.index() % 64));
         if *word & bit == 0 {
             *word |= bit;
-            self.run_queue.push(Runnable { task, cause_index: self.cause_index, wake });
+            self.run_queue.push(Runnable {
+                task,
+                cause_index: self.cause_index,
+                wake,
+                arrivals: ArrivalList::default(),
+            });
         } else if let Some(slot) = self.get_live_slot(task) {
             slot.pending_wake = slot.pending_wake.max(wake);
         }
@@ -141,26 +155,65 @@ impl Executor {
 
     pub(crate) fn abort_task(&mut self, task: TaskId) {
         if task.index() < self.slots.len() {
-            self.prefetcher.push_woken_slot(&self.slots, task.index());
+            self.prefetcher.push_slot(&self.slots, task.index());
             self.enqueue_task(task, PendingWake::Abort);
         }
     }
 
-    /// Removes a uniformly chosen entry from the run queue. Returns `None` if its task has ended.
+    #[inline(always)]
+    fn has_runnable_task(&self) -> bool {
+        self.run_queue.len() + self.shuffled_queue.len() > 0
+    }
+
+    /// Associates a packet's flow with the reader of its socket, which is the last woken task if `woke_reader` is set.
+    #[inline(always)]
+    pub(crate) fn record_arrival(&mut self, socket_index: u32, flow: FlowKey, woke_reader: bool) {
+        let new_position = woke_reader.then(|| self.run_queue.len().wrapping_sub(1));
+        if let Some(position) = self.prefetcher.track_reader(socket_index, new_position)
+            && let Some(reader) = self.run_queue.get_mut(position)
+        {
+            self.prefetcher.append_arrival(&mut reader.arrivals, flow);
+        }
+    }
+
+    pub(crate) fn shuffle_woken_tasks(&mut self) {
+        std::mem::swap(&mut self.run_queue, &mut self.shuffled_queue);
+        for position in 1..self.shuffled_queue.len() {
+            self.shuffled_queue.swap(position, self.instant_rng.draw_below(position as u64 + 1) as usize);
+        }
+        self.prefetcher.discard_queue();
+        (0..PREFETCH_DISTANCE.min(self.shuffled_queue.len()))
+            .for_each(|distance| self.prefetch_shuffled_task(distance));
+    }
+
+    #[inline(always)]
+    fn prefetch_shuffled_task(&mut self, distance: usize) {
+        if let Some(runnable) = self.shuffled_queue.iter().nth_back(distance) {
+            self.prefetcher.push_reader(&self.slots, runnable.task, runnable.arrivals);
+        }
+    }
+
+    /// Removes the next entry from the queues. Returns `None` if its task has ended.
     #[inline(always)]
     fn choose_runnable(&mut self) -> Option<Runnable> {
         self.prefetcher.start_poll();
-        let position = self.instant_rng.draw_below(self.run_queue.len() as u64) as usize;
-        let Runnable { task, cause_index, wake } = self.run_queue.swap_remove(position);
+        let total_weight = self.run_queue.len() + self.shuffled_queue.len().min(MAX_SHUFFLED_WEIGHT);
+        let position = self.instant_rng.draw_below(total_weight as u64) as usize;
+        let runnable @ Runnable { task, wake, .. } = if position < self.run_queue.len() {
+            self.run_queue.swap_remove(position)
+        } else {
+            self.prefetch_shuffled_task(PREFETCH_DISTANCE);
+            self.shuffled_queue.pop()?
+        };
         self.queued_bitmap[task.index() / 64] &= !(1 << (task.index() % 64));
         let slot = &mut self.slots[task.index()];
         let later_wake = std::mem::replace(&mut slot.pending_wake, PendingWake::None);
         if slot.generation == task.generation() {
-            return Some(Runnable { task, cause_index, wake: wake.max(later_wake) });
+            return Some(Runnable { wake: wake.max(later_wake), ..runnable });
         }
         std::hint::cold_path();
         let task = TaskId::new(task.index() as u32, slot.generation);
-        (later_wake != PendingWake::None).then_some(Runnable { task, cause_index, wake: later_wake })
+        (later_wake != PendingWake::None).then_some(Runnable { task, wake: later_wake, ..runnable })
     }
 }
 
@@ -182,9 +235,9 @@ impl World {
         if let Some(call) = executor.deferred_calls.pop() {
             return Step::Call(call);
         }
-        let Runnable { task, cause_index, wake } = loop {
+        let Runnable { task, cause_index, wake, .. } = loop {
             let executor = &mut self.executor;
-            if executor.run_queue.is_empty() {
+            if !executor.has_runnable_task() {
                 executor.current_task = None;
                 return Step::Idle;
             }

@@ -5,7 +5,7 @@
 //! one too, so its working set is loaded before the socket's reader looks it up.
 //!
 //! The processor drops prefetches that are issued faster than memory serves them. The work is therefore split into small
-//! steps, one per poll or received packet, and the events of the next tick are prepared during the current one.
+//! steps, one per poll or received packet.
 //!
 //! Invariant: nothing here affects a result. What depends on the contents of the heap is allocated on the side heap.
 
@@ -22,8 +22,7 @@ use std::sync::atomic::Ordering;
 const MAX_FUTURE_LINE_COUNT: usize = 8;
 const STEP_LINE_COUNT: usize = 24;
 const QUEUE_CAPACITY: usize = 512;
-/// The events between two stages of the lookahead. Each stage reads only what the previous one requested.
-const STAGE_DISTANCE: usize = 3;
+const READER_TABLE_LENGTH: usize = 512;
 /// A smaller heap stays in the L2 cache.
 const MIN_HEAP_SIZE: usize = 2 << 20;
 /// Scanning this many bytes takes about as long as a poll without a working set loses.
@@ -54,55 +53,25 @@ impl SlotHint {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct FlowKey(u32);
 
-/// Slots that are being loaded, with their working sets. Overflow only loses hints.
-struct SlotQueue {
-    indices: [u32; QUEUE_CAPACITY],
+/// The flows of the packets that wait for one reader: 1 plus an index into `Prefetcher::arrivals`, or 0 if none does.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ArrivalList(u32);
+
+pub(crate) struct Prefetcher {
+    /// A ring of the slots that are being loaded, with their working sets. Overflow only loses hints.
+    queue: [u32; QUEUE_CAPACITY],
     pushed_count: usize,
     popped_count: usize,
     /// `pushed_count` one step ago. Those slots have had time to arrive.
     ready_count: usize,
-}
-
-impl SlotQueue {
-    const EMPTY: Self = Self { indices: [0; _], pushed_count: 0, popped_count: 0, ready_count: 0 };
-
-    #[inline(always)]
-    fn push(&mut self, slots: &[TaskSlot], working_sets: &[WorkingSet], index: usize) {
-        prefetch_lines(slots.as_ptr().wrapping_add(index), 1);
-        prefetch_lines(working_sets.as_ptr().wrapping_add(index), 2);
-        self.indices[self.pushed_count % QUEUE_CAPACITY] = index as u32;
-        self.pushed_count += 1;
-    }
-
-    #[inline(always)]
-    fn pop_ready(&mut self) -> Option<usize> {
-        let index = self.indices[self.popped_count % QUEUE_CAPACITY] as usize;
-        (self.popped_count < self.ready_count).then(|| {
-            self.popped_count += 1;
-            index
-        })
-    }
-}
-
-/// The slots of the tasks that handled a flow's last packet. 0 also stands for none.
-#[derive(Clone, Copy, Default)]
-struct FlowHandlers {
-    reader: u32,
-    woken: u32,
-}
-
-pub(crate) struct Prefetcher {
-    woken_slots: SlotQueue,
-    /// The slots that the next tick is predicted to wake.
-    upcoming_slots: SlotQueue,
-    /// The position in the events of the next tick, or `None` if the lookahead has finished.
-    lookahead_index: Option<usize>,
+    /// By a hash of the socket, the position of its reader in the run queue.
+    reader_positions: [u16; READER_TABLE_LENGTH],
+    arrivals: Vec<(FlowKey, ArrivalList)>,
     instant_stamp: u8,
-    next_instant_stamp: u8,
     heap_start: usize,
     working_sets: Vec<WorkingSet>,
-    /// The length is a power of two.
-    flows: Vec<FlowHandlers>,
+    /// By flow, the slot of the task that its last packet woke, or 0. The length is a power of two.
+    flows: Vec<u32>,
     /// Positive if readers have recently passed enough of their packets to other tasks for prediction to pay.
     prediction_credit: i64,
     is_predicting: bool,
@@ -116,11 +85,13 @@ pub(crate) struct Prefetcher {
 impl Prefetcher {
     pub(super) fn new() -> Self {
         Self {
-            woken_slots: SlotQueue::EMPTY,
-            upcoming_slots: SlotQueue::EMPTY,
-            lookahead_index: None,
+            queue: [0; _],
+            pushed_count: 0,
+            popped_count: 0,
+            ready_count: 0,
+            reader_positions: [0; _],
+            arrivals: Vec::new(),
             instant_stamp: 1,
-            next_instant_stamp: 2,
             heap_start: 0,
             working_sets: Vec::new(),
             flows: Vec::new(),
@@ -133,10 +104,14 @@ impl Prefetcher {
     }
 
     pub(super) fn start_instant(&mut self) {
-        self.instant_stamp = self.next_instant_stamp;
-        self.next_instant_stamp = self.instant_stamp.wrapping_add(1).max(1);
-        self.woken_slots.popped_count = self.woken_slots.pushed_count;
-        (self.received_flow, self.lookahead_index) = (None, None);
+        self.instant_stamp = self.instant_stamp.wrapping_add(1).max(1);
+        self.received_flow = None;
+        self.arrivals.clear();
+    }
+
+    /// The slots of the tasks that a tick has woken are loading, but their memory must wait for their turn.
+    pub(super) fn discard_queue(&mut self) {
+        self.popped_count = self.pushed_count;
     }
 
     #[inline(always)]
@@ -145,7 +120,7 @@ impl Prefetcher {
     }
 
     #[inline(always)]
-    fn get_handlers(&mut self, flow: FlowKey) -> Option<&mut FlowHandlers> {
+    fn get_successor(&mut self, flow: FlowKey) -> Option<&mut u32> {
         let index = flow.0 as usize & self.flows.len().wrapping_sub(1);
         self.flows.get_mut(index).filter(|_| self.is_predicting)
     }
@@ -153,31 +128,61 @@ impl Prefetcher {
     #[inline(always)]
     pub(super) fn record_wake(&mut self, slots: &[TaskSlot], task: TaskId) {
         self.prediction_credit += i64::from(self.received_flow.is_some()) * MAX_PACKETS_PER_WAKE;
-        if let Some(handlers) = self.received_flow.and_then(|flow| self.get_handlers(flow)) {
-            let predicted_index = std::mem::replace(&mut handlers.woken, task.index() as u32);
-            if predicted_index == handlers.woken {
-                return;
-            }
+        if let Some(successor) = self.received_flow.and_then(|flow| self.get_successor(flow))
+            && std::mem::replace(successor, task.index() as u32) == task.index() as u32
+        {
+            return;
         }
-        self.push_woken_slot(slots, task.index());
+        self.push_slot(slots, task.index());
+    }
+
+    /// Returns the position of the socket's reader, if flows are being predicted.
+    #[inline(always)]
+    pub(super) fn track_reader(&mut self, socket_index: u32, new_position: Option<usize>) -> Option<usize> {
+        self.is_predicting.then(|| {
+            let position = &mut self.reader_positions[socket_index as usize % READER_TABLE_LENGTH];
+            *position = new_position.map_or(*position, |position| position as u16);
+            usize::from(*position)
+        })
     }
 
     #[inline(always)]
-    pub(super) fn push_woken_slot(&mut self, slots: &[TaskSlot], index: usize) {
-        self.woken_slots.push(slots, &self.working_sets, index);
+    pub(super) fn append_arrival(&mut self, list: &mut ArrivalList, flow: FlowKey) {
+        self.get_successor(flow).inspect(|successor| prefetch_lines(&**successor, 1));
+        self.arrivals.push((flow, *list));
+        *list = ArrivalList(self.arrivals.len() as u32);
     }
 
-    /// Prefetches the tasks that are ready, up to the limit of a step. Runnable tasks come first.
+    /// Queues a task and those that its packets are predicted to wake.
     #[inline(always)]
+    pub(super) fn push_reader(&mut self, slots: &[TaskSlot], task: TaskId, mut list: ArrivalList) {
+        self.push_slot(slots, task.index());
+        while let Some(&(flow, rest)) = self.arrivals.get((list.0 as usize).wrapping_sub(1)) {
+            if let Some(&mut successor @ 1..) = self.get_successor(flow) {
+                self.push_slot(slots, successor as usize);
+            }
+            list = rest;
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn push_slot(&mut self, slots: &[TaskSlot], index: usize) {
+        prefetch_lines(slots.as_ptr().wrapping_add(index), 1);
+        prefetch_lines(self.working_sets.as_ptr().wrapping_add(index), 2);
+        self.queue[self.pushed_count % QUEUE_CAPACITY] = index as u32;
+        self.pushed_count += 1;
+    }
+
+    /// Prefetches the tasks whose slots have arrived, up to the limit of a step.
+    #[inline(never)]
     fn prefetch_ready_tasks(&mut self, slots: &mut [TaskSlot], incarnations: &[Incarnation]) {
         let mut line_count = 0;
-        while line_count < STEP_LINE_COUNT {
-            let woken = self.woken_slots.pop_ready().map(|index| (index, self.instant_stamp));
-            let next = woken.or_else(|| Some((self.upcoming_slots.pop_ready()?, self.next_instant_stamp)));
-            let Some((index, stamp)) = next else { return };
+        while line_count < STEP_LINE_COUNT && self.popped_count < self.ready_count {
+            let index = self.queue[self.popped_count % QUEUE_CAPACITY] as usize;
+            self.popped_count += 1;
             let TaskSlot { future, hint, owner, .. } = &mut slots[index];
-            let previous_stamp = std::mem::replace(&mut hint.instant_stamp, stamp);
-            if previous_stamp == self.instant_stamp || previous_stamp == self.next_instant_stamp {
+            let previous_stamp = std::mem::replace(&mut hint.instant_stamp, self.instant_stamp);
+            if previous_stamp == self.instant_stamp {
                 continue;
             }
             prefetch_lines(incarnations.as_ptr().wrapping_add(owner.index()), 1);
@@ -197,7 +202,7 @@ impl Prefetcher {
         let get_root = |slot: &TaskSlot| slot.future.as_ref().map_or(0, |future| (&raw const **future).addr());
         let roots: Vec<usize> = slots.iter().map(get_root).collect();
         self.working_sets.resize(slots.len(), WorkingSet::default());
-        self.flows.resize((slots.len() * FLOWS_PER_TASK).next_power_of_two(), FlowHandlers::default());
+        self.flows.resize((slots.len() * FLOWS_PER_TASK).next_power_of_two(), 0);
         let mut entries = slots.iter_mut().zip(&mut self.working_sets);
         (scanner.find_working_sets)(&roots, &mut |lines| {
             let Some((slot, working_set)) = entries.next() else { return };
@@ -220,64 +225,26 @@ impl World {
     #[inline(always)]
     pub(crate) fn record_received_flow(&mut self, flow: FlowKey) {
         let prefetcher = &mut self.executor.prefetcher;
-        let is_first_of_poll = prefetcher.received_flow.replace(flow).is_none();
+        prefetcher.received_flow = Some(flow);
         prefetcher.prediction_credit -= 1;
-        if let (Some(handlers), Some(task)) = (prefetcher.get_handlers(flow), self.executor.current_task) {
-            // A reader that gets several packets per tick stays in the cache.
-            handlers.reader = if is_first_of_poll { task.index() as u32 } else { 0 };
-        }
         self.continue_prefetching();
     }
 
     /// Takes one step, if there is work.
     #[inline(always)]
     pub(crate) fn continue_prefetching(&mut self) {
-        let Prefetcher { woken_slots, upcoming_slots, lookahead_index, .. } = &self.executor.prefetcher;
-        if lookahead_index.is_some()
-            || [woken_slots, upcoming_slots].iter().any(|queue| queue.popped_count != queue.pushed_count)
-        {
-            self.take_prefetch_step();
+        let prefetcher = &mut self.executor.prefetcher;
+        if prefetcher.popped_count < prefetcher.ready_count {
+            prefetcher.prefetch_ready_tasks(&mut self.executor.slots, &self.incarnations);
         }
+        prefetcher.ready_count = prefetcher.pushed_count;
     }
 
-    #[inline(never)]
-    fn take_prefetch_step(&mut self) {
+    /// Scans the heap once the polls without a current working set have lost as much time as the scan takes.
+    pub(crate) fn update_working_sets(&mut self) {
         let prefetcher = &mut self.executor.prefetcher;
-        prefetcher.prefetch_ready_tasks(&mut self.executor.slots, &self.incarnations);
-        prefetcher.woken_slots.ready_count = prefetcher.woken_slots.pushed_count;
-        prefetcher.upcoming_slots.ready_count = prefetcher.upcoming_slots.pushed_count;
-
-        let Some(index) = prefetcher.lookahead_index else { return };
-        if !self.events.extend_peek(index + STAGE_DISTANCE) {
-            return;
-        }
-        prefetcher.lookahead_index = Some(index + 1);
-        if let Some(flow) = self.events.get_upcoming_flow(index)
-            && let Some(handlers) = prefetcher.get_handlers(flow)
-        {
-            prefetch_lines(handlers, 1);
-        }
-        let Some(earlier_index) = index.checked_sub(STAGE_DISTANCE) else { return };
-        let Some(flow) = self.events.get_upcoming_flow(earlier_index) else { return prefetcher.lookahead_index = None };
-        let handlers = prefetcher.get_handlers(flow).copied().unwrap_or_default();
-        for slot_index in [handlers.reader, handlers.woken] {
-            if slot_index != 0 {
-                prefetcher.upcoming_slots.push(&self.executor.slots, &prefetcher.working_sets, slot_index as usize);
-            }
-        }
-    }
-
-    /// Starts preparing the next tick. Scans the heap first if the polls without a working set have lost as much time
-    /// as the scan takes.
-    pub(crate) fn start_lookahead(&mut self) {
-        let prefetcher = &mut self.executor.prefetcher;
-        prefetcher.upcoming_slots.popped_count = prefetcher.upcoming_slots.pushed_count;
         prefetcher.prediction_credit = prefetcher.prediction_credit.clamp(-1000, 1000);
         prefetcher.is_predicting = prefetcher.prediction_credit > 0 && !prefetcher.flows.is_empty();
-        if prefetcher.is_predicting {
-            prefetcher.lookahead_index = Some(0);
-            self.events.start_peek();
-        }
         if prefetcher.weighted_poll_count < prefetcher.scan_threshold {
             return;
         }

@@ -209,9 +209,12 @@ impl World {
         let state = self.network.udp.socket_mut(socket);
         state.queued_size = state.queued_size.wrapping_add(get_charged_size(&packet));
         state.has_read_readiness = true;
+        let flow = packet.flow;
         state.queue.push_back(packet);
-        if state.readers.wake_all(&mut self.executor) {
+        let had_reader = state.readers.wake_all(&mut self.executor);
+        if had_reader {
             state.reader_wake_ns = self.clock.now_ns();
         }
+        self.executor.record_arrival(socket.0, flow, had_reader);
     }
 }
