@@ -9,7 +9,7 @@ use cargo_config2::{Color, Config, PathAndArgs};
 use crate::BuildError;
 
 /// These follow the user's flags, so they take precedence.
-const SIMULATION_RUSTFLAGS: [&str; 7] = [
+const SIMULATION_RUSTFLAGS: [&str; 9] = [
     "--cfg=relaysim",
     "--check-cfg=cfg(relaysim)",
     // The default backend finds `getrandom` with `dlsym`, which fails in a static executable.
@@ -20,6 +20,9 @@ const SIMULATION_RUSTFLAGS: [&str; 7] = [
     "-Clink-arg=-Wl,--allow-multiple-definition",
     // The guard forbids threads, so atomic operations can be plain ones.
     "-Cpasses=lower-atomic",
+    // Inlines SipHash and channel operations, which gains 5-8% (journal/speed.md).
+    "-Cllvm-args=-inlinehint-threshold=2000",
+    "-Cllvm-args=-inline-threshold=600",
 ];
 
 pub(crate) struct Toolchain {

@@ -28,7 +28,7 @@ const MIN_HEAP_SIZE: usize = 2 << 20;
 /// Scanning this many bytes takes about as long as a poll without a working set loses.
 const SCANNED_BYTES_PER_POLL: usize = 128;
 /// Working sets go out of date, so this many polls with one count as one without.
-const UNSERVED_POLL_WEIGHT: usize = 16;
+const UNSERVED_POLL_WEIGHT: usize = 48;
 const MAX_PACKETS_PER_WAKE: i64 = 8;
 const FLOWS_PER_TASK: usize = 16;
 
