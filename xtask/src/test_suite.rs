@@ -16,6 +16,8 @@ const PREREQUISITES: &[(&str, &str)] = &[
     ("chromium", "chromium"),
     ("gdb", "gdb"),
     ("lldb", "lldb"),
+    // The version must equal the LLVM version of rustc.
+    ("llvm-profdata-22", "llvm-22"),
     ("tshark", "tshark"),
     ("qemu-x86_64", "qemu-user"),
 ];

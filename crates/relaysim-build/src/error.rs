@@ -48,6 +48,11 @@ pub enum BuildError {
     IneffectivePatch { name: &'static str, package: String },
     #[error("cannot list the tests of {path}: {reason}")]
     ListTests { path: PathBuf, reason: String },
+    #[error(
+        "{path} failed: {reason}\n--pgo needs the llvm-profdata of rustc's LLVM version: run `rustup component add \
+         llvm-tools`, or set LLVM_PROFDATA to the program's path"
+    )]
+    LlvmProfdata { path: PathBuf, reason: String },
 }
 
 /// Adds the operation and the path to an I/O error.

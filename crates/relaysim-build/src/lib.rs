@@ -9,6 +9,7 @@
 //! | `facades/` | The generated packages that replace tokio |
 //! | `state/` | Resolved lock files and the patch configuration, per workspace |
 //! | `output/` | Cargo's target directory |
+//! | `instrumented/`, `optimized/`, `profiles/` | The target directories and profiles of profile-guided builds |
 #![forbid(unsafe_code)]
 
 mod cargo;
@@ -20,6 +21,7 @@ mod generated_package;
 mod manifest;
 mod mirror;
 mod options;
+mod pgo;
 mod profile;
 mod resolve;
 mod static_table;
@@ -31,6 +33,7 @@ use std::path::PathBuf;
 
 pub use error::BuildError;
 pub use options::BuildOptions;
+pub use pgo::InstrumentedBuild;
 pub use workspace::read_workspace;
 
 use crate::cargo::Cargo;
@@ -46,6 +49,7 @@ pub struct Build {
     pub workspace_root: PathBuf,
     /// The executables that contain at least one `#[relaysim::test]`. Never empty.
     pub executables: Vec<TestExecutable>,
+    build_directory: PathBuf,
     _lock: File,
 }
 
@@ -66,9 +70,15 @@ pub struct TestExecutable {
 ///
 /// Blocks while another [`Build`] of the same target directory exists, in any process.
 pub fn build_tests(options: &BuildOptions) -> Result<Build, BuildError> {
+    build_variant(options, "output", &[])
+}
+
+/// Builds with `extra_rustflags`. Cargo's target directory is `output_name`, below `target/relaysim`.
+fn build_variant(options: &BuildOptions, output_name: &str, extra_rustflags: &[&str]) -> Result<Build, BuildError> {
     let workspace = read_workspace(options.manifest_path.as_deref())?;
     let packages = workspace::select_packages(&workspace, options)?;
-    let toolchain = Toolchain::load(options.target.as_deref())?;
+    let mut toolchain = Toolchain::load(options.target.as_deref())?;
+    toolchain.rustflags.extend(extra_rustflags.iter().map(|&flag| flag.to_owned()));
     let workspace_root = workspace.workspace_root.as_std_path();
 
     let target_directory = options.target_directory.as_deref().unwrap_or(workspace.target_directory.as_std_path());
@@ -77,7 +87,7 @@ pub fn build_tests(options: &BuildOptions) -> Result<Build, BuildError> {
     let lock = filesystem::lock_directory(&build_directory)?;
 
     let mirror = Mirror::create(build_directory.join("mirror"), &workspace, &target_directory)?;
-    let output_directory = build_directory.join("output");
+    let output_directory = build_directory.join(output_name);
     let cargo = Cargo { options, toolchain: &toolchain, mirror: &mirror, output_directory: &output_directory };
     let state_directory = build_directory.join("state").join(filesystem::hash_to_file_name(workspace_root));
     let resolver = Resolver { cargo: &cargo, workspace_root, state_directory: &state_directory };
@@ -98,5 +108,5 @@ pub fn build_tests(options: &BuildOptions) -> Result<Build, BuildError> {
     for TestExecutable { path, .. } in &executables {
         static_table::write_static_table(path, &user_crates).with_path("list the statics of", path)?;
     }
-    Ok(Build { workspace_root: workspace_root.to_owned(), executables, _lock: lock })
+    Ok(Build { workspace_root: workspace_root.to_owned(), executables, build_directory, _lock: lock })
 }

@@ -35,6 +35,7 @@ pub(crate) enum Tag {
     BundleHeader = 6,
     MissingLayers = 7,
     LogStatement = 8,
+    Profile = 16,
 }
 
 /// A line that the code under test wrote to standard output or standard error.
@@ -74,6 +75,8 @@ pub enum Frame<'a> {
     MissingLayers(Vec<String>),
     /// The `file:line` of a log statement, before it first evaluates its arguments.
     LogStatement(String),
+    /// The next chunk of an instrumented build's raw LLVM profile.
+    Profile(&'a [u8]),
     /// The last frame. Without it the attempt failed.
     Summary(Box<RunSummary>),
 }
@@ -91,6 +94,7 @@ impl<'a> Frame<'a> {
             Self::Checkpoint(checkpoint) => write_json(output, Tag::Checkpoint, checkpoint),
             Self::MissingLayers(names) => write_json(output, Tag::MissingLayers, names),
             Self::LogStatement(location) => write_json(output, Tag::LogStatement, location),
+            Self::Profile(chunk) => write_payload(output, Tag::Profile, &[chunk]),
             Self::Summary(summary) => write_summary(output, summary),
         }
     }
@@ -109,6 +113,7 @@ impl<'a> Frame<'a> {
             Tag::Checkpoint => Self::Checkpoint(serde_json::from_slice(payload)?),
             Tag::MissingLayers => Self::MissingLayers(serde_json::from_slice(payload)?),
             Tag::LogStatement => Self::LogStatement(serde_json::from_slice(payload)?),
+            Tag::Profile => Self::Profile(payload),
             Tag::Summary => Self::Summary(Box::new(decode_summary(payload)?)),
             Tag::Request | Tag::BundleHeader => return Err(create_data_error(format!("unexpected {tag:?} frame"))),
         })

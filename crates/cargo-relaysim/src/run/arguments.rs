@@ -53,6 +53,11 @@ pub struct Arguments {
     /// Run every seed again, instead of resuming the campaign with the same build, test, parameters and schedule
     #[arg(long = "fresh")]
     pub is_fresh: bool,
+    /// Optimize the build with a profile of the first seed; compiles twice, so use it for long campaigns
+    // Off by default, because it needs llvm-tools and each edit recompiles every dependency. For the gain, see
+    // journal/profile-guided-builds.md.
+    #[arg(long = "pgo", conflicts_with = "executable")]
+    pub uses_pgo: bool,
     /// The CPU time within one poll that ends a first attempt; `hang` needs a second attempt, six times as long
     #[arg(long, value_name = "DURATION", value_parser = parse_hang_timeout)]
     #[arg(default_value_t = RunRequest::DEFAULT_HANG_TIMEOUT.into())]

@@ -3,6 +3,7 @@
 mod arguments;
 mod full_trace;
 mod json;
+mod pgo;
 mod remote;
 mod report_file;
 mod reporter;
@@ -34,10 +35,8 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     let (root, executables) = match &arguments.executable {
         Some(path) => (Path::new("."), vec![(path.as_path(), selection::list_tests(path, runner.as_ref())?)]),
         None => {
-            let build =
-                build.insert(relaysim_build::build_tests(&arguments.build_options).map_err(CommandError::from_usage)?);
-            let executables = build.executables.iter().map(|file| (file.path.as_path(), file.test_names.clone()));
-            (build.workspace_root.as_path(), executables.collect())
+            let build = build.insert(pgo::build_campaign_tests(&arguments, &parameters, schedule.as_ref())?);
+            (build.workspace_root.as_path(), selection::list_executables(build))
         }
     };
     let output_directory = arguments.output_directory.clone().unwrap_or_else(|| root.join(".relaysim"));

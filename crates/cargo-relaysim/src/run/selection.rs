@@ -2,6 +2,7 @@
 
 use crate::exit::{CommandError, CommandResult};
 use anyhow::{Context, anyhow};
+use relaysim_build::Build;
 use relaysim_format::BuildId;
 use relaysim_runner::{AttemptError, Executable, RunnerCommand};
 use std::path::Path;
@@ -10,6 +11,11 @@ use std::path::Path;
 pub struct SelectedTest {
     pub build_id: BuildId,
     pub name: String,
+}
+
+/// Returns the path and the test names of each executable in `build`.
+pub fn list_executables(build: &Build) -> Vec<(&Path, Vec<String>)> {
+    build.executables.iter().map(|file| (file.path.as_path(), file.test_names.clone())).collect()
 }
 
 /// Durably archives the builds that contain the test `filter`, or all builds. The filter can omit the module path.

@@ -7,6 +7,7 @@ mod fixture;
 mod hosts;
 mod init;
 mod interface;
+mod pgo;
 mod shadow_build;
 mod tokio_facade;
 mod workspace_layouts;

@@ -7,6 +7,8 @@ mod panic_backtrace;
 pub(crate) mod registry;
 mod statics;
 mod subscriber;
+#[cfg(relaysim_instrumented)]
+mod training;
 
 use relaysim_core::{Hooks, RunOptions, Sim, process};
 use relaysim_format::protocol::{self, Frame, LIST_ARGUMENT, RUN_ARGUMENT};
@@ -57,6 +59,8 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
     };
     let log_filter = capture.log_filter.clone();
     capture::install_hooks(capture, &mut hooks);
+    #[cfg(relaysim_instrumented)]
+    hooks.on_checkpoint.replace(training::enforce_event_limit);
     let run_options = RunOptions { seed: spec.seed, parameters: spec.parameters, schedule: spec.schedule, hooks };
     let guard_options = GuardOptions {
         seed: spec.seed,
@@ -112,6 +116,8 @@ fn exit_with_summary(summary: &RunSummary) -> ! {
     if let names @ [_, ..] = guard::get_missing_layers() {
         output::write_frame(&Frame::MissingLayers(names.iter().map(|&name| name.into()).collect()));
     }
+    #[cfg(relaysim_instrumented)]
+    training::write_profile();
     output::write_summary(summary);
     guard::exit(0)
 }

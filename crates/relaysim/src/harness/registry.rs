@@ -14,7 +14,7 @@ pub struct TestEntry {
 inventory::collect!(TestEntry);
 
 static CANARY_TEST: TestEntry =
-    TestEntry { path: CANARY_TEST_NAME, set_up: |sim| _ = sim.add_client("canary", fail_canary()) };
+    TestEntry { path: CANARY_TEST_NAME, set_up: |sim| sim.add_client("canary", fail_canary()) };
 
 async fn fail_canary() -> std::io::Result<()> {
     panic!("the canary fails on purpose, to prove that failures are reported")

@@ -1,0 +1,60 @@
+//! `run --pgo`: trains an instrumented build on the first seed of each selected test.
+
+use super::{Arguments, selection};
+use crate::exit::{CommandError, CommandResult};
+use anyhow::Context;
+use relaysim_build::{Build, InstrumentedBuild};
+use relaysim_format::protocol::Frame;
+use relaysim_format::{FaultSchedule, RunRequest, RunSpec};
+use relaysim_runner::{Cancellation, Executable, escape_control_characters, get_build_path, write_durably};
+use std::collections::BTreeMap;
+
+/// Returns the build for the campaigns: profile-guided with `--pgo`, and otherwise the default build.
+pub fn build_campaign_tests(
+    arguments: &Arguments,
+    parameters: &BTreeMap<String, String>,
+    schedule: Option<&FaultSchedule>,
+) -> CommandResult<Build> {
+    if !arguments.uses_pgo {
+        return relaysim_build::build_tests(&arguments.build_options).map_err(CommandError::from_usage);
+    }
+    let mut instrumented = InstrumentedBuild::create(&arguments.build_options).map_err(CommandError::from_usage)?;
+    let archive_directory = tempfile::tempdir_in(&instrumented.profile_directory)
+        .context("cannot create a directory for the instrumented build")
+        .map_err(CommandError::from_infrastructure)?;
+    let (filter, runner) = (arguments.test.as_deref(), arguments.to_worker_options().runner);
+    let executables = selection::list_executables(&instrumented.build);
+    for test in selection::archive_tests(&executables, filter, runner.as_ref(), archive_directory.path())? {
+        let (name, seed) = (escape_control_characters(&test.name).to_string(), arguments.seeds.first());
+        let spec = RunSpec { test: test.name, seed, parameters: parameters.clone(), schedule: schedule.cloned() };
+        let profile_path = instrumented.add_training_run(test.build_id, &spec);
+        if !profile_path.exists() {
+            eprintln!("    Training {name} on seed {seed}");
+            let executable = Executable::new(get_build_path(archive_directory.path(), test.build_id));
+            let request = RunRequest { hang_timeout: arguments.hang_timeout.into(), ..RunRequest::new(spec) };
+            let profile = collect_profile(&executable.with_runner(runner.clone()), &request);
+            // An empty profile is cached too: a later success would change the build ID, and restart the campaign.
+            write_durably(&profile_path, &profile).map_err(CommandError::from_infrastructure)?;
+        }
+        if profile_path.metadata().is_ok_and(|metadata| metadata.len() == 0) {
+            eprintln!("warning: test {name} has no profile; delete {} to train again", profile_path.display());
+        }
+    }
+    drop(archive_directory);
+    instrumented.build_optimized_tests().map_err(CommandError::from_usage)
+}
+
+/// Returns the raw profile of a run with any result, or no bytes if the process ended without a summary.
+fn collect_profile(executable: &Executable, request: &RunRequest) -> Vec<u8> {
+    let mut profile = Vec::new();
+    let result = executable.execute_streaming(request, &Cancellation::default(), |frame| {
+        if let Frame::Profile(chunk) = frame {
+            profile.extend_from_slice(chunk);
+        }
+    });
+    if let Err(error) = result {
+        eprintln!("warning: the training run failed: {error}");
+        profile.clear();
+    }
+    profile
+}
