@@ -30,5 +30,9 @@ fn relay_chain(sim: &mut Sim) {
     }
 
     faults::configure_links(sim, &parameters);
-    faults::schedule_faults(sim, &parameters, &topology);
+    if parameters.all_faults {
+        faults::generate_all_faults(sim, &parameters);
+    } else {
+        faults::schedule_faults(sim, &parameters, &topology);
+    }
 }

@@ -3,7 +3,7 @@
 use super::parameters::Parameters;
 use super::topology::Topology;
 use super::{FIRST_FAULT_TIME, RECOVERY_CHECK_DURATION, RECOVERY_TIMEOUT};
-use relaysim::{Fault, Link, Sim};
+use relaysim::{Fault, FaultProfile, Link, Nat, NatType, Sim, Trigger};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -48,6 +48,22 @@ pub fn schedule_faults(sim: &mut Sim, parameters: &Parameters, topology: &Topolo
             Fault::isolate(host, duration)
         });
     }
+}
+
+/// Generates bursts of every fault type on every host, and puts half of the clients behind NAT gateways.
+pub fn generate_all_faults(sim: &mut Sim, parameters: &Parameters) {
+    let end_time = parameters.duration - RECOVERY_CHECK_DURATION - RECOVERY_TIMEOUT;
+    // A client finishes later by the time for which it was suspended.
+    sim.set_timeout(2 * parameters.duration);
+    for index in (0..parameters.client_count).step_by(2) {
+        sim.add_nat(format!("client-{index}"), Nat::new(NatType::Symmetric));
+    }
+    let mut profile = FaultProfile::new("*").window(FIRST_FAULT_TIME..=end_time);
+    for text in ["reconnect started", "session closed", "duplicate subscription"] {
+        sim.declare_log_marker(text);
+        profile = profile.trigger(Trigger::log(text));
+    }
+    sim.generate_faults(profile);
 }
 
 /// Keeps saved schedules readable.
