@@ -10,9 +10,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 const MAX_BURST_COUNT: u32 = 10_000;
-const MAX_FAULTS_PER_BURST: u64 = 5;
+const MAX_FAULTS_PER_BURST: u64 = 10;
 const DEFAULT_MAX_DURATION_MS: u64 = 10_000;
-/// The probability that a burst waits for a trigger, if the profile has any.
+/// The probability that a burst after the first waits for a trigger, if the profile has any.
 const TRIGGER_PROBABILITY: f64 = 0.5;
 
 /// Generates bursts of overlapping faults, each on one host and the peer of its latest packet.
@@ -50,7 +50,7 @@ impl FaultProfile {
             fault_types: FaultType::ALL.to_vec(),
             window: None,
             max_duration: None,
-            burst_count: 1..=8,
+            burst_count: 1..=4,
             triggers: Vec::new(),
             is_independent: false,
         }
@@ -79,12 +79,12 @@ impl FaultProfile {
         Self { max_duration: Some(max_duration), ..self }
     }
 
-    /// Sets the range from which the number of bursts is drawn. The default is `1..=8`.
+    /// Sets the range from which the number of bursts is drawn. The default is `1..=4`.
     pub fn burst_count(self, burst_count: RangeInclusive<u32>) -> Self {
         Self { burst_count, ..self }
     }
 
-    /// Adds a trigger. Half of the bursts wait, from their drawn time, for one of the profile's triggers.
+    /// Adds a trigger. Half of the bursts after the first wait for one of the profile's triggers.
     pub fn trigger(mut self, trigger: Trigger) -> Self {
         self.triggers.push(trigger);
         self
@@ -126,18 +126,20 @@ impl FaultProfile {
         }
 
         let mix = Rc::new(FaultMix::new(world, hosts, fault_types, max_duration_ms, end_ms));
-        let plan_burst = |fault_count| {
-            let has_trigger = !self.is_independent && !self.triggers.is_empty() && rng.draw_bool(TRIGGER_PROBABILITY);
-            let deadline = Some(Duration::from_millis(last_start_ms));
-            Burst {
-                at: Duration::from_millis(rng.draw_between(start_ms, last_start_ms)),
-                trigger: has_trigger.then(|| Trigger { deadline, ..choose_item(&self.triggers, &mut rng).clone() }),
-                fault_count,
-                mix: mix.clone(),
-                rng: rng.derive_stream(1),
-            }
-        };
-        Ok(fault_counts.into_iter().map(plan_burst).collect())
+        let deadline = Some(Duration::from_millis(last_start_ms));
+        let mut bursts: Vec<Burst> = Vec::new();
+        for fault_count in fault_counts {
+            let can_trigger = !self.is_independent && !self.triggers.is_empty() && !bursts.is_empty();
+            // Most triggers are consequences of a fault, so they count events from the time of another burst.
+            let (at, trigger) = if can_trigger && rng.draw_bool(TRIGGER_PROBABILITY) {
+                let trigger = Trigger { deadline, ..choose_item(&self.triggers, &mut rng).clone() };
+                (choose_item(&bursts, &mut rng).at, Some(trigger))
+            } else {
+                (Duration::from_millis(rng.draw_between(start_ms, last_start_ms)), None)
+            };
+            bursts.push(Burst { at, trigger, fault_count, mix: mix.clone(), rng: rng.derive_stream(1) });
+        }
+        Ok(bursts)
     }
 
     fn check_options(&self, world: &World, window: &RangeInclusive<Duration>) -> Result<(), String> {
