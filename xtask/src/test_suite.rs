@@ -23,7 +23,7 @@ const PREREQUISITES: &[(&str, &str)] = &[
 ];
 
 /// Workspaces that use relaysim as a user's project does. Their tests find the CLI on `PATH`.
-const USER_WORKSPACES: &[&str] = &["examples/relay-chain", "examples/tcp-relay", "benchmarks"];
+const USER_WORKSPACES: &[&str] = &["examples/overlap-bugs", "examples/relay-chain", "examples/tcp-relay", "benchmarks"];
 
 const TEST_ARGUMENTS: [&str; 3] = ["test", "--workspace", "--no-fail-fast"];
 

@@ -3,6 +3,7 @@
 mod campaign;
 mod debugging;
 mod delegation;
+mod faults;
 mod fixture;
 mod hosts;
 mod init;

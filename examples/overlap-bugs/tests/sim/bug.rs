@@ -14,4 +14,8 @@ pub enum Bug {
     SingleChallenge,
     /// Recovery is timed with the wall clock. Needs a backward step of the clock during the recovery from a crash.
     WallClockRecovery,
+    /// A response with an older epoch is fatal. Needs a restart while a response to a reconnect is delayed.
+    StaleEpoch,
+    /// An address confirmation assumes a connection. Needs a NAT rebinding, a restart and a delayed confirmation.
+    OrphanConfirmation,
 }

@@ -85,6 +85,9 @@ impl Client {
         loop {
             match receive_message(&self.socket).await?.0 {
                 Response::Success { request, value } if request == sent_request => return Ok(value),
+                Response::Success { request: Request::Connect, value } if self.bug == Bug::StaleEpoch => {
+                    assert!(Some(value) >= self.server_epoch, "the server's epoch decreased to {value}");
+                }
                 Response::Success { .. } => {}
                 Response::Challenge => {
                     send_message(&self.socket, (self.index, Request::ConfirmAddress), server).await?

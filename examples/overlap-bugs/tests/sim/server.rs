@@ -64,6 +64,9 @@ impl Server {
         if request == Request::Connect {
             self.connections.entry(client_index).or_insert(Connection { address: source, challenged_address: None });
         }
+        if request == Request::ConfirmAddress && self.bug == Bug::OrphanConfirmation {
+            assert!(self.connections.contains_key(&client_index), "client {client_index} was never challenged");
+        }
         let Some(connection) = self.connections.get_mut(&client_index) else { return Some(Response::NotConnected) };
         if request == Request::ConfirmAddress {
             connection.address = source;

@@ -1,0 +1,28 @@
+//! Markers, triggers and saved schedules through a campaign.
+
+use relaysim_format::format_schedule;
+use relaysim_runner::read_bundle;
+
+use crate::fixture::Project;
+
+#[test]
+fn campaign_counts_markers_and_its_schedules_give_the_same_hashes() {
+    let project = Project::new("triggered-faults");
+    project.write_file("tests/sim.rs", include_str!("sources/faults_test.rs"));
+    let output = project.run_relaysim(&["run", "--seeds", "0..6"]).assert_exit_code(1);
+    output.assert_contains("unreachable: never reached\n  even seed: 3 seeds\n  received: 6 seeds\n");
+
+    let mut schedules = String::new();
+    for verdict in project.run_campaign(&["--seeds", "0..6"]).parse_verdicts() {
+        let bundle = read_bundle(verdict["bundle"].as_str().unwrap().as_ref()).unwrap();
+        let schedule = format_schedule(&bundle.summary.schedule);
+        project.write_file("schedule.toml", &schedule);
+        let seeds = format!("{}..{}", bundle.spec.seed, bundle.spec.seed + 1);
+        let repeated = project.run_campaign(&["--seeds", &seeds, "--schedule", "schedule.toml"]).parse_verdicts();
+        for field in ["trace_hash", "markers", "fault_count", "unfired_fault_count"] {
+            assert_eq!(repeated[0][field], verdict[field], "{field} with\n{schedule}");
+        }
+        schedules += &schedule;
+    }
+    assert!(schedules.contains("on_marker = \"received\""), "{schedules}");
+}
