@@ -26,6 +26,8 @@ struct ActiveSubmission {
     #[sqlx(skip)]
     lease_count: i64,
     #[sqlx(skip)]
+    allows_prefetch: bool,
+    #[sqlx(skip)]
     quarantined_workers: HashSet<String>,
     /// Live workers that are not quarantined: all of them, or more than a job can have penalties for.
     #[sqlx(skip)]
@@ -42,8 +44,7 @@ struct Candidate<'a> {
 impl Candidate<'_> {
     fn accepts_submission(&self, submission: &ActiveSubmission) -> bool {
         let idle_core_count = self.request.requested_lease_count.saturating_sub(self.request.prefetch_count);
-        let has_short_runs = submission.mean_wall_us.is_some_and(|mean| mean <= PREFETCH_DURATION.as_micros() as i64);
-        (has_short_runs || self.response.leases.len() < idle_core_count)
+        (submission.allows_prefetch || self.response.leases.len() < idle_core_count)
             && !submission.quarantined_workers.contains(&self.request.worker)
     }
 }
@@ -117,7 +118,7 @@ impl WriteTransaction {
             now_ms: self.now_ms,
             lease_expiry_ms: self.get_lease_expiry_ms(),
         };
-        let mut unfinished_submissions = Vec::new();
+        let (mut unfinished_submissions, mut allows_prefetch) = (Vec::new(), true);
         for mut submission in self.load_active_submissions(scope).await? {
             let id = SubmissionId(submission.id);
             if scope.is_none() {
@@ -128,6 +129,9 @@ impl WriteTransaction {
                     continue;
                 }
             }
+            // Prefetching keeps every core occupied, which would starve an earlier submission that needs an idle one.
+            allows_prefetch &= submission.mean_wall_us.is_some_and(|mean| mean <= PREFETCH_DURATION.as_micros() as i64);
+            submission.allows_prefetch = allows_prefetch;
             self.grant_existing_jobs(&submission, &mut demand).await?;
             self.grant_new_seeds(&mut submission, &mut demand).await?;
             if submission.next_seed.is_some() || self.has_pending_work(id).await? {
@@ -165,12 +169,9 @@ impl WriteTransaction {
                 let query = sqlx::query_scalar(sql).bind(submission.id).bind(self.now_ms);
                 submission.lease_count = query.fetch_one(&mut *self.connection).await?;
             }
-            submissions.sort_by_key(|submission| (submission.lease_count, submission.id));
-            // Rotating the ties serves every submission even if there are fewer workers than submissions.
-            let tie_count = submissions.partition_point(|other| other.lease_count == submissions[0].lease_count);
-            let canary_count = submissions[..tie_count].partition_point(|other| SubmissionId(other.id).is_canary());
-            let ties = &mut submissions[canary_count..tie_count];
-            ties.rotate_left(self.revision as usize % ties.len().max(1));
+            // Breaking ties at random serves every submission even if there are fewer workers than submissions.
+            fastrand::shuffle(&mut submissions);
+            submissions.sort_by_key(|submission| (submission.lease_count, !SubmissionId(submission.id).is_canary()));
         }
         Ok(submissions)
     }
