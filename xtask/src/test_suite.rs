@@ -2,6 +2,7 @@
 
 use std::env;
 use std::ffi::OsString;
+use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result};
@@ -14,6 +15,9 @@ const PREREQUISITES: &[(&str, &str)] = &[
     ("cc", "build-essential"),
     ("addr2line", "binutils"),
     ("chromium", "chromium"),
+    ("curl", "curl"),
+    ("openssl", "openssl"),
+    ("pg_ctlcluster", "postgresql"),
     ("gdb", "gdb"),
     ("lldb", "lldb"),
     // The version must equal the LLVM version of rustc.
@@ -29,6 +33,7 @@ const TEST_ARGUMENTS: [&str; 3] = ["test", "--workspace", "--no-fail-fast"];
 
 pub fn run_tests() -> Result<()> {
     install_prerequisites()?;
+    install_minio()?;
     run_command(cargo::create_command(".").args(TEST_ARGUMENTS))?;
     let search_path = build_cli_search_path()?;
     for workspace in USER_WORKSPACES {
@@ -59,6 +64,17 @@ fn install_prerequisites() -> Result<()> {
     run_command(create_apt_command().arg("update"))
         .and_then(|()| run_command(create_apt_command().args(["install", "--yes"]).args(&packages)))
         .with_context(|| format!("install these Debian packages or their equivalents, then retry: {package_list}"))
+}
+
+/// Debian has no S3 server, so the farm's tests use conda-forge's MinIO.
+fn install_minio() -> Result<()> {
+    let prefix = Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("target").join("test-tools");
+    if which::which("minio").is_ok() || prefix.join("bin/minio").exists() {
+        return Ok(());
+    }
+    let mut command = Command::new("micromamba");
+    command.args(["create", "--yes", "--channel", "conda-forge", "minio-server", "--prefix"]).arg(prefix);
+    run_command(&mut command).context("put `minio` or `micromamba` on PATH, then retry")
 }
 
 /// Containers usually run as root and have no `sudo`.

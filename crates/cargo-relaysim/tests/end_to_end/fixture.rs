@@ -148,3 +148,19 @@ impl CommandOutput {
         output
     }
 }
+
+/// Returns the document that headless Chromium builds from the file or URL `page`.
+pub fn load_page(page: impl AsRef<std::ffi::OsStr>) -> String {
+    let profile_directory = tempfile::tempdir().unwrap();
+    let mut command = Command::new("chromium");
+    command.args(["--headless", "--dump-dom", "--disable-gpu", "--no-first-run", "--disable-background-networking"]);
+    command.args([
+        "--disable-component-update",
+        "--disable-sync",
+        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+    ]);
+    // Chromium refuses to start as root with its sandbox.
+    command.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
+    command.arg(format!("--user-data-dir={}", profile_directory.path().display())).arg(page);
+    run_command(&mut command).assert_exit_code(0).stdout
+}

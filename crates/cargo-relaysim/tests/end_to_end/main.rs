@@ -3,6 +3,7 @@
 mod campaign;
 mod debugging;
 mod delegation;
+mod farm;
 mod faults;
 mod fixture;
 mod hosts;

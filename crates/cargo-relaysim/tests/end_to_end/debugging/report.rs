@@ -1,22 +1,9 @@
 //! Report files, and pages as Chromium parses them.
 
 use super::{RECORDING, run_subcommand};
-use crate::fixture::run_command;
+use crate::fixture::load_page;
 use serde_json::Value;
 use std::fs;
-use std::path::Path;
-use std::process::Command;
-
-fn dump_dom(page: &Path) -> String {
-    let profile_directory = tempfile::tempdir().unwrap();
-    let mut command = Command::new("chromium");
-    command.args(["--headless", "--dump-dom", "--disable-gpu", "--no-first-run", "--disable-background-networking"]);
-    command.args(["--disable-component-update", "--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND"]);
-    // Chromium refuses to start as root with its sandbox.
-    command.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
-    command.arg(format!("--user-data-dir={}", profile_directory.path().display())).arg(page);
-    run_command(&mut command).assert_exit_code(0).stdout
-}
 
 #[test]
 fn markup_in_host_names_messages_and_logs_stays_text() {
@@ -24,7 +11,7 @@ fn markup_in_host_names_messages_and_logs_stays_text() {
     run_subcommand("explain", &RECORDING.counter_bundle, &["--output", failure_page.to_str().unwrap()])
         .assert_exit_code(0);
     for page in [failure_page, RECORDING.directory.join("counter.HTML")] {
-        let dom = dump_dom(&page);
+        let dom = load_page(&page);
         for element in ["<img", "<script", "<b>", "<link"] {
             assert!(!dom.contains(element), "{page:?} has the element {element}");
         }

@@ -1,5 +1,8 @@
 //! The ledger's guarantees. The tests use SQLite, or PostgreSQL if `RELAYSIM_TEST_POSTGRESQL_URL` names a database.
 
+mod farm;
+mod postgresql;
+
 use relaysim_farm::protocol::{AttemptResult, ExchangeRequest, ExchangeResponse, Lease, LeaseId, ProvisionalOutcome};
 use relaysim_farm::{
     AbandonedSeed, CampaignSpec, FarmError, LeasePolicy, Ledger, Submission, SubmissionRequest, VerdictCursor,
@@ -15,23 +18,30 @@ const EXPIRED_LEASES: LeasePolicy = LeasePolicy { lease_duration: Duration::ZERO
 
 struct Fixture {
     ledger: Ledger,
+    url: String,
     _directory: TempDir,
 }
 
 impl Fixture {
     async fn new(policy: LeasePolicy) -> Self {
         let directory = tempfile::Builder::new().prefix("ledger ?#%é").tempdir().unwrap();
-        let ledger = match std::env::var("RELAYSIM_TEST_POSTGRESQL_URL") {
+        let (ledger, url) = match std::env::var("RELAYSIM_TEST_POSTGRESQL_URL") {
             Ok(url) => {
                 let schema =
                     format!("test_{:.16}", blake3::hash(directory.path().as_os_str().as_encoded_bytes()).to_string());
                 let pool = sqlx::PgPool::connect(&url).await.unwrap();
                 sqlx::query(sqlx::AssertSqlSafe(format!("CREATE SCHEMA {schema}"))).execute(&pool).await.unwrap();
-                Ledger::connect_postgresql(&format!("{url}?options[search_path]={schema}")).await
+                let url = format!("{url}?options[search_path]={schema}");
+                (Ledger::connect_postgresql(&url).await, url)
             }
-            Err(_) => Ledger::open_sqlite(&directory.path().join("ledger.sqlite")).await,
+            Err(_) => {
+                let path = directory.path().join("ledger.sqlite");
+                let encoded_path =
+                    percent_encoding::utf8_percent_encode(path.to_str().unwrap(), percent_encoding::NON_ALPHANUMERIC);
+                (Ledger::open_sqlite(&path).await, format!("sqlite:{encoded_path}"))
+            }
         };
-        Self { ledger: ledger.unwrap().with_policy(policy), _directory: directory }
+        Self { ledger: ledger.unwrap().with_policy(policy), url, _directory: directory }
     }
 
     async fn submit_seeds(&self, seeds: &str) -> Submission {
@@ -106,7 +116,8 @@ fn create_outcome(worker: &str) -> Outcome {
         fault_count: 0,
         unfired_fault_count: 0,
         markers: Default::default(),
-        wall_seconds: 0.5,
+        // Long enough that no delay of the test machine creates a straggler.
+        wall_seconds: 600.0,
         missing_guard_layers: Vec::new(),
         worker: worker.into(),
     }
@@ -120,6 +131,17 @@ fn create_pass(seed: u64, worker: &str) -> AttemptResult {
         total_wall_seconds: 0.5,
         bundle_key: None,
     })
+}
+
+#[test]
+fn all_tests_pass_on_postgresql() {
+    let server = postgresql::PostgresqlServer::new();
+    let output = std::process::Command::new(std::env::current_exe().unwrap())
+        .args(["--skip", "all_tests_pass_on_postgresql"])
+        .env("RELAYSIM_TEST_POSTGRESQL_URL", format!("postgres://test@127.0.0.1:{}/postgres", server.port))
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
 }
 
 #[tokio::test]

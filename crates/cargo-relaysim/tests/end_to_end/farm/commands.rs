@@ -1,0 +1,69 @@
+//! Submitting, following, cancelling and deleting campaigns.
+
+use super::fixture::{Farm, Process, REFERENCE_OPTIONS, TOKEN, assert_reference_verdicts};
+use rustix::process::Signal;
+
+#[test]
+fn campaign_matches_a_local_one_and_replays_until_it_is_pruned() {
+    let farm = Farm::new(1);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let workers = ["a", "b"].map(|name| farm.start_worker(name, ""));
+    let verdicts = assert_reference_verdicts(farm.run_campaign(&REFERENCE_OPTIONS).assert_contains("Uploaded build"));
+    for verdict in verdicts.iter().filter(|verdict| verdict["status"] == "failed") {
+        assert_ne!(verdict["worker"].as_str().unwrap(), verdict["compared_worker"].as_str().unwrap());
+        assert!(verdict["total_wall_seconds"].as_f64() > verdict["wall_seconds"].as_f64());
+    }
+    assert!(verdicts.iter().all(|verdict| verdict["resumed"] == false));
+    assert!(!farm.run_campaign(&["--seeds=0..3"]).assert_passed(3).stderr.contains("Uploaded build"));
+    farm.run_campaign(&["--parameter=failure_period=x"]).assert_exit_code(2).assert_contains("failure_period");
+
+    drop(workers);
+    assert!(
+        assert_reference_verdicts(farm.run_campaign(&REFERENCE_OPTIONS))
+            .iter()
+            .all(|verdict| verdict["resumed"] == true)
+    );
+    assert_eq!(farm.list_campaigns().len(), 3);
+    farm.run_relaysim(&["farm", "prune", "--older-than=0s"]).assert_contains("campaigns: 2; deleted builds: 0");
+    farm.assert_failures_replay(&verdicts);
+
+    let output = farm.run_relaysim(&["farm", "prune", "--older-than=0s", "--include-failures"]);
+    output.assert_contains("campaigns: 1; deleted builds: 1");
+    std::fs::remove_dir_all(farm.get_path("relaysim")).unwrap();
+    let output = farm.run_relaysim(&["replay", verdicts[0]["bundle"].as_str().unwrap()]);
+    output.assert_exit_code(2).assert_contains("does not exist on this farm");
+}
+
+#[test]
+fn detached_campaign_continues_and_shares_workers_until_it_is_cancelled() {
+    let farm = Farm::new(1);
+    let _supervisor = farm.start_server(0, &["up", "--workers=1"]);
+    let client = farm.start_campaign(&["--seeds=0..1000000000000"]);
+    client.wait_for_text("trace_hash");
+    client.send_signal(Signal::INT);
+    client.wait_for_exit().assert_exit_code(4).assert_contains("relaysim farm attach");
+    assert_reference_verdicts(farm.run_campaign(&REFERENCE_OPTIONS));
+
+    let campaign = farm.list_campaigns().remove(0);
+    assert_eq!(campaign["state"], "active");
+    let client = Process::spawn(&mut farm.create_command(&["farm", "attach", &campaign["id"].to_string()]));
+    client.wait_for_text("Resuming");
+    farm.run_relaysim(&["farm", "cancel", &campaign["id"].to_string()])
+        .assert_exit_code(0)
+        .assert_contains("cancelled");
+    client.wait_for_exit().assert_exit_code(4).assert_contains("the campaign was cancelled");
+    farm.run_relaysim(&["farm", "cancel", "999999999"]).assert_exit_code(2).assert_contains("campaign 999999999");
+}
+
+#[test]
+fn campaign_stops_at_the_failure_limit() {
+    let farm = Farm::new(1);
+    let _supervisor = farm.start_server(0, &["up", "--workers=2"]);
+    let output = farm.run_campaign(&["--seeds=0..1000000000000", REFERENCE_OPTIONS[1], "--max-failures=3"]);
+    let verdicts = output.assert_exit_code(1).assert_contains("reached --max-failures 3").parse_verdicts();
+    let failed_count = verdicts.iter().filter(|verdict| verdict["status"] == "failed").count();
+    assert!(failed_count >= 3);
+    let (id, metrics) = (&farm.list_campaigns()[0]["id"], farm.send_request(TOKEN, "GET /metrics", &[]).1);
+    let expected = format!("relaysim_campaign_seeds{{campaign=\"{id}\",status=\"failed\"}} {failed_count}\n");
+    assert!(metrics.contains(&expected), "{metrics}");
+}

@@ -1,0 +1,84 @@
+//! Processes that die or pause, and a store that fails.
+
+use super::fixture::{Farm, REFERENCE_OPTIONS, TOKEN, assert_reference_verdicts, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
+use std::fs;
+
+#[test]
+fn supervisor_restarts_killed_processes_and_none_outlives_it() {
+    let farm = Farm::new(1);
+    let supervisor = farm.start_server(0, &["up", "--workers=2", "--lease-duration=3s"]);
+    // A file in place of the directory keeps every failure from getting its verdict.
+    let blocking_file = farm.get_path(".relaysim-farm/store/failures");
+    fs::write(&blocking_file, "").unwrap();
+    let client = farm.start_campaign(&REFERENCE_OPTIONS);
+    supervisor.wait_for_text("cannot save failures/");
+    let campaign = farm.list_campaigns().remove(0);
+    assert!(campaign["failed_count"] == 0 && campaign["canary_bundle_key"].is_null(), "{campaign}");
+
+    let log = supervisor.read_output().concat();
+    let process_ids = Vec::from_iter(log.lines().filter_map(|line| line.split_once("has process ID ")?.1.parse().ok()));
+    assert_eq!(process_ids.len(), 3);
+    process_ids.into_iter().for_each(|id| kill_process(Pid::from_raw(id).unwrap(), Signal::KILL).unwrap());
+    fs::remove_file(blocking_file).unwrap();
+    farm.assert_failures_replay(&assert_reference_verdicts(client.wait_for_exit()));
+
+    drop(supervisor);
+    wait_until(|| farm.send_request(TOKEN, "GET /health", &[]).0 == 0);
+}
+
+#[test]
+fn late_result_of_a_paused_worker_changes_no_verdict() {
+    let farm = Farm::new(1);
+    let _coordinator = farm.start_server(0, &["coordinator", "--lease-duration=3s"]);
+    let paused_worker = farm.start_worker("paused", "[ $seed != 7 ] || { kill -STOP $PPID; touch is-paused; }");
+    let client = farm.start_campaign(&REFERENCE_OPTIONS);
+    wait_until(|| farm.get_path("is-paused").exists());
+    let _other_worker = farm.start_worker("other", "");
+    assert_eq!(assert_reference_verdicts(client.wait_for_exit())[7]["worker"], "other");
+    paused_worker.send_signal(Signal::CONT);
+    wait_until(|| farm.send_request(TOKEN, "GET /metrics", &[]).1.contains("relaysim_workers{state=\"idle\"} 2"));
+    assert_eq!(assert_reference_verdicts(farm.run_campaign(&REFERENCE_OPTIONS))[7]["worker"], "other");
+}
+
+#[test]
+fn stopped_run_is_a_failed_attempt() {
+    let farm = Farm::new(1);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let _worker = farm.start_worker("a", "[ $seed = 7 ] && mkdir was-stopped && kill -STOP $$");
+    farm.run_campaign(&["--seeds=7"]).assert_passed(1);
+    assert!(farm.send_request(TOKEN, "GET /api/workers", &[]).1.contains("a signal stopped the process"));
+}
+
+#[test]
+fn seed_that_kills_workers_is_named_and_resumable() {
+    let farm = Farm::new(1);
+    let _coordinator = farm.start_server(0, &["coordinator", "--lease-duration=2s"]);
+    let client = farm.start_campaign(&["--seeds=1..20"]);
+    wait_until(|| !farm.list_campaigns().is_empty());
+    let is_active = || farm.list_campaigns()[0]["state"] == "active";
+    for index in (0..).take_while(|_| is_active()) {
+        let statement = format!("[ $seed != 7 ] || {{ kill -KILL $PPID; touch killed-{index}; }}");
+        let _worker = farm.start_worker(&format!("worker-{index}"), &statement);
+        wait_until(|| farm.get_path(&format!("killed-{index}")).exists() || !is_active());
+    }
+    let output = client.wait_for_exit().assert_exit_code(4).assert_contains("NOT RUN seed 7: 5 attempts failed");
+    assert_eq!(output.parse_verdicts().len(), 18);
+    let _worker = farm.start_worker("healthy", "");
+    farm.run_campaign(&["--seeds=1..20"]).assert_passed(19);
+}
+
+#[test]
+fn worker_that_fails_every_seed_is_named_and_loses_none() {
+    let farm = Farm::new(1);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let _healthy_worker = farm.start_worker("healthy", "while [ $seed != 0 ] && [ -e barrier ]; do sleep 0.1; done");
+    let _broken_worker = farm.start_worker("broken", "echo disk error >&2; exit 1");
+    fs::write(farm.get_path("barrier"), "").unwrap();
+    let client = farm.start_campaign(&REFERENCE_OPTIONS);
+    wait_until(|| farm.send_request(TOKEN, "GET /metrics", &[]).1.contains("{state=\"quarantined\"} 1"));
+    fs::remove_file(farm.get_path("barrier")).unwrap();
+    assert_reference_verdicts(
+        client.wait_for_exit().assert_contains("QUARANTINED worker broken").assert_contains("disk error"),
+    );
+}

@@ -1,0 +1,10 @@
+//! Farms of separate processes on loopback.
+
+mod access;
+mod commands;
+mod faults;
+mod fixture;
+mod pages;
+#[path = "../../../../relaysim-farm/tests/ledger/postgresql.rs"]
+mod postgresql;
+mod replicated;

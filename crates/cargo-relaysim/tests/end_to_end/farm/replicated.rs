@@ -1,0 +1,69 @@
+//! Several coordinators on PostgreSQL and MinIO.
+
+use super::fixture::{Farm, Process, REFERENCE_OPTIONS, TOKEN, assert_reference_verdicts, wait_until};
+use super::postgresql::{PostgresqlServer, find_free_port};
+use crate::fixture::get_repository_root;
+use rustix::process::Signal;
+use std::fs;
+use std::process::Command;
+
+fn start_minio(farm: &Farm, address: &str) -> Process {
+    // `cargo xtask test` installs MinIO in this directory if PATH lacks it.
+    let tool_directory = get_repository_root().join("target/test-tools/bin");
+    let mut command = Command::new("minio");
+    command.env("PATH", format!("{}:{}", std::env::var("PATH").unwrap(), tool_directory.display()));
+    command.args(["server", "--certs-dir=certificates", "--address", address, "objects"]).current_dir(&farm.directory);
+    command.envs([("MINIO_ROOT_USER", "test"), ("MINIO_ROOT_PASSWORD", TOKEN)]);
+    Process::spawn(command.envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off")]))
+}
+
+#[test]
+fn campaign_survives_the_loss_of_coordinators_and_outages_of_ledger_and_store() {
+    let mut farm = Farm::new(3);
+    let (postgresql, minio_address) = (PostgresqlServer::new(), format!("127.0.0.1:{}", find_free_port()));
+    // This socket accepts connections and never answers, like a paused server.
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let silent_address = silent_listener.local_addr().unwrap();
+    farm.variables.extend([
+        ("RELAYSIM_LEDGER_URL", format!("postgres://test@{silent_address},127.0.0.1:{}/postgres", postgresql.port)),
+        ("RELAYSIM_STORE_URL", format!("http://{silent_address}/bucket/farm,http://{minio_address}/bucket/farm")),
+        ("AWS_ACCESS_KEY_ID", "test".into()),
+        ("AWS_SECRET_ACCESS_KEY", TOKEN.into()),
+    ]);
+    fs::create_dir_all(farm.get_path("objects/bucket")).unwrap();
+    let minio = start_minio(&farm, &minio_address);
+    let coordinators = [0, 1, 2].map(|index| farm.start_server(index, &["coordinator", "--lease-duration=10s"]));
+    wait_until(|| farm.send_request(TOKEN, "GET /health", &[]).0 == 200);
+    let statement = "while [ -e barrier-$seed ]; do touch reached-$seed; sleep 0.1; done";
+    let _workers = ["a", "b", "c", "d"].map(|name| farm.start_worker(name, statement));
+    for seed in [50, 100, 150] {
+        fs::write(farm.get_path(&format!("barrier-{seed}")), "").unwrap();
+    }
+    let release_seed = |seed: u64| fs::remove_file(farm.get_path(&format!("barrier-{seed}"))).unwrap();
+    let client = farm.start_campaign(&REFERENCE_OPTIONS);
+
+    wait_until(|| farm.get_path("reached-50").exists());
+    coordinators[..2].iter().for_each(|coordinator| coordinator.send_signal(Signal::KILL));
+    release_seed(50);
+    client.wait_for_text("50 is unlucky");
+
+    postgresql.abort_server();
+    release_seed(100);
+    coordinators[2].wait_for_text("cannot commit");
+    postgresql.start_server();
+    client.wait_for_text("100 is unlucky");
+
+    drop((minio, silent_listener));
+    release_seed(150);
+    coordinators[2].wait_for_text("cannot save");
+    assert_eq!(farm.send_request(TOKEN, "GET /health", &[]).0, 503);
+    assert!(!client.read_output()[0].contains("150 is unlucky"));
+    let _minio = start_minio(&farm, &minio_address);
+    farm.assert_failures_replay(&assert_reference_verdicts(client.wait_for_exit()));
+
+    assert!(farm.get_path("objects/bucket/farm/failures").exists());
+    farm.run_relaysim(&["farm", "prune", "--older-than=0s", "--include-failures"]).assert_exit_code(0);
+    for directory in ["failures", "builds"] {
+        assert!(!farm.get_path("objects/bucket/farm").join(directory).exists(), "{directory}");
+    }
+}

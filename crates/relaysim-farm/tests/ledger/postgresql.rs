@@ -1,0 +1,70 @@
+//! A PostgreSQL server on loopback, for one test.
+
+use std::net::TcpListener;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use tempfile::TempDir;
+
+/// PostgreSQL refuses to run as root.
+const NOBODY_ID: u32 = 65534;
+
+pub struct PostgresqlServer {
+    directory: TempDir,
+    pub port: u16,
+}
+
+/// Returns an unused port below the ephemeral range, so that no outgoing connection takes it during a restart.
+pub fn find_free_port() -> u16 {
+    let mut ports = std::iter::repeat_with(|| fastrand::u16(20_000..28_000));
+    ports.find(|port| TcpListener::bind(("127.0.0.1", *port)).is_ok()).unwrap()
+}
+
+impl PostgresqlServer {
+    pub fn new() -> Self {
+        let server = Self { directory: TempDir::new().unwrap(), port: find_free_port() };
+        if rustix::process::geteuid().is_root() {
+            std::os::unix::fs::chown(&server.directory, Some(NOBODY_ID), None).unwrap();
+        }
+        server.run_control_command(&[
+            "init",
+            "-o",
+            "--username=test --auth=trust --no-sync --encoding=UTF8 --locale=C",
+        ]);
+        server.start_server();
+        server
+    }
+
+    pub fn start_server(&self) {
+        let options = format!("-h 127.0.0.1 -p {} -k '' -N 500", self.port);
+        self.run_control_command(&["start", "--log=server.log", "--timeout=600", "-o", &options]);
+    }
+
+    /// Stops the server without a checkpoint, as in a crash.
+    pub fn abort_server(&self) {
+        self.create_control_command().args(["stop", "--mode=immediate"]).output().ok();
+    }
+
+    fn create_control_command(&self) -> Command {
+        // Debian keeps the server's programs outside PATH.
+        let versions = std::fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten();
+        let program = versions.map(|entry| entry.path().join("bin/pg_ctl")).find(|path| path.exists());
+        let mut command = Command::new(program.unwrap_or("pg_ctl".into()));
+        command.current_dir(&self.directory).env("PGDATA", "data");
+        if rustix::process::geteuid().is_root() {
+            command.uid(NOBODY_ID).gid(NOBODY_ID);
+        }
+        command
+    }
+
+    fn run_control_command(&self, arguments: &[&str]) {
+        let output =
+            self.create_control_command().args(arguments).output().expect("`cargo xtask test` installs PostgreSQL");
+        assert!(output.status.success(), "pg_ctl {arguments:?} failed: {output:?}");
+    }
+}
+
+impl Drop for PostgresqlServer {
+    fn drop(&mut self) {
+        self.abort_server();
+    }
+}
