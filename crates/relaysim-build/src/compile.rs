@@ -57,6 +57,7 @@ fn list_tests(cargo: &Cargo, path: &Path) -> Result<Vec<String>, BuildError> {
     if memchr::memmem::find(&fs::read(path).with_path("read", path)?, LIST_ARGUMENT.as_bytes()).is_none() {
         return Ok(Vec::new());
     }
+    crate::record_instruction_sites(path)?;
     let output = cargo.toolchain.create_command(path).arg(LIST_ARGUMENT).output().with_path("run", path)?;
     let create_error = |reason| BuildError::ListTests { path: path.to_owned(), reason };
     if !output.status.success() {

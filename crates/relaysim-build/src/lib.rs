@@ -18,6 +18,8 @@ mod error;
 mod facade;
 mod filesystem;
 mod generated_package;
+mod global_allocator;
+mod instruction_sites;
 mod manifest;
 mod mirror;
 mod options;
@@ -32,6 +34,7 @@ use std::fs::File;
 use std::path::PathBuf;
 
 pub use error::BuildError;
+pub use instruction_sites::record_instruction_sites;
 pub use options::BuildOptions;
 pub use pgo::InstrumentedBuild;
 pub use workspace::read_workspace;
@@ -87,6 +90,7 @@ fn build_variant(options: &BuildOptions, output_name: &str, extra_rustflags: &[&
     let lock = filesystem::lock_directory(&build_directory)?;
 
     let mirror = Mirror::create(build_directory.join("mirror"), &workspace, &target_directory)?;
+    global_allocator::disable_global_allocators(&mirror, &workspace)?;
     let output_directory = build_directory.join(output_name);
     let cargo = Cargo { options, toolchain: &toolchain, mirror: &mirror, output_directory: &output_directory };
     let state_directory = build_directory.join("state").join(filesystem::hash_to_file_name(workspace_root));

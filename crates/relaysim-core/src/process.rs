@@ -48,6 +48,12 @@ pub fn with_host_name<T>(read: impl FnOnce(&str) -> T) -> Option<T> {
     try_with_world(|world| Some(read(&world.hosts.get(world.incarnation(world.current).host.0 as usize)?.name)))?
 }
 
+/// Returns the current host's IP addresses, without loopback.
+pub fn list_host_addresses() -> Vec<std::net::IpAddr> {
+    try_with_world(|world| world.network.addresses.list_host_addresses(world.incarnation(world.current).host))
+        .unwrap_or_default()
+}
+
 /// Returns a value that changes whenever a poll starts. It is async-signal-safe.
 pub fn get_progress() -> u64 {
     PROGRESS.load(Ordering::Relaxed)

@@ -58,7 +58,7 @@ impl Debugger {
         Ok(read_summary(&output_path).ok())
     }
 
-    /// The guard handles `SIGSYS` and `SIGPROF` in every run, so the debugger passes them on silently.
+    /// The guard handles `SIGILL`, `SIGSYS` and `SIGPROF` in every run, so the debugger passes them on silently.
     fn create_command(&self, input_path: &Path, output_path: &Path) -> Command {
         let quote_path =
             |path: &Path| shlex::try_quote(&path.to_string_lossy()).expect("a path has no NUL").into_owned();
@@ -68,13 +68,13 @@ impl Debugger {
             let script = vec![
                 format!("breakpoint set --name {BREAKPOINT_FUNCTION}"),
                 format!("process launch --stop-at-entry --disable-aslr false -i {input} -o {output} -- {argument}"),
-                "process handle --stop false --notify false --pass true SIGSYS SIGPROF".into(),
+                "process handle --stop false --notify false --pass true SIGILL SIGSYS SIGPROF".into(),
                 "continue".into(),
             ];
             ("--one-line", script)
         } else {
             let script = vec![
-                "handle SIGSYS SIGPROF nostop noprint pass".into(),
+                "handle SIGILL SIGSYS SIGPROF nostop noprint pass".into(),
                 format!("tbreak {BREAKPOINT_FUNCTION}"),
                 format!("run {argument} < {input} > {output}"),
             ];

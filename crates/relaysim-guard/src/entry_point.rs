@@ -1,6 +1,5 @@
-//! Takes over a test executable before libtest's `main`.
+//! Takes over a test executable before its other constructors and libtest's `main`.
 
-use crate::memory::allocator::{self, HeapKind};
 use std::ffi::{CStr, c_char, c_int};
 use std::sync::OnceLock;
 
@@ -10,15 +9,15 @@ pub type Constructor = unsafe extern "C" fn(c_int, *const *const c_char, *const 
 unsafe extern "C" {
     static __init_array_start: Constructor;
     static __init_array_end: Constructor;
+    pub(crate) static mut environ: *const *const c_char;
 }
 
-type EntryPoint = fn(&str) -> !;
-
-static SELECTED_ENTRY_POINT: OnceLock<(EntryPoint, String)> = OnceLock::new();
+/// The address of the `.init_array` entry that called the entry point.
+static OWN_ENTRY_ADDRESS: OnceLock<usize> = OnceLock::new();
 
 /// Registers a `fn(argument: &str) -> !` that replaces `main` if the first argument starts with `--relaysim-`.
 ///
-/// Every other constructor of the executable runs before it.
+/// The other constructors of the executable are code under test, so [`enter`](crate::enter) runs them.
 #[macro_export]
 macro_rules! register_entry_point {
     ($entry_point:path) => {
@@ -26,12 +25,10 @@ macro_rules! register_entry_point {
             unsafe extern "C" fn run_constructor(
                 argument_count: ::core::ffi::c_int,
                 arguments: *const *const ::core::ffi::c_char,
-                environment: *const *const ::core::ffi::c_char,
+                _environment: *const *const ::core::ffi::c_char,
             ) {
                 // SAFETY: glibc supplies the arguments, and `ENTRY` is this constructor's `.init_array` entry.
-                unsafe {
-                    $crate::dispatch_entry_point(&raw const ENTRY, argument_count, arguments, environment, $entry_point)
-                }
+                unsafe { $crate::dispatch_entry_point(&raw const ENTRY, argument_count, arguments, $entry_point) }
             }
             // Priority 100 precedes every constructor that is not part of a language runtime.
             #[used]
@@ -41,7 +38,7 @@ macro_rules! register_entry_point {
     };
 }
 
-/// Runs the constructors after `own_entry` and then `entry_point`, if the first argument selects it.
+/// Calls `entry_point` if the first argument selects it.
 ///
 /// # Safety
 /// `own_entry` must be the running `.init_array` entry, and the arguments must be those that glibc passed to it.
@@ -49,8 +46,7 @@ pub unsafe fn dispatch_entry_point(
     own_entry: *const Constructor,
     argument_count: c_int,
     arguments: *const *const c_char,
-    environment: *const *const c_char,
-    entry_point: EntryPoint,
+    entry_point: fn(&str) -> !,
 ) {
     if argument_count < 2 {
         return;
@@ -60,29 +56,24 @@ pub unsafe fn dispatch_entry_point(
     if !argument.starts_with("--relaysim-") {
         return;
     }
-    SELECTED_ENTRY_POINT.get_or_init(|| (entry_point, argument.into_owned()));
+    OWN_ENTRY_ADDRESS.get_or_init(|| own_entry.addr());
     #[cfg(relaysim)]
     {
         // SAFETY: `argv` is writable. The executable's path must not reach `std::env::args`.
         unsafe { arguments.cast_mut().write(c"relaysim".as_ptr()) };
         crate::symbols::initialize_runtime();
     }
-
-    // Constructors are code under test, so the addresses that they allocate must be reproducible.
-    allocator::select_heap(HeapKind::Run);
-    let mut entry = (&raw const __init_array_start).with_addr(own_entry.addr()).wrapping_add(1);
-    while entry < &raw const __init_array_end {
-        // SAFETY: `entry` is inside `.init_array`. glibc never calls it, because `entry_point` does not return.
-        unsafe { entry.read_volatile()(argument_count, arguments, environment) };
-        entry = entry.wrapping_add(1);
-    }
-    call_entry_point();
+    entry_point(&argument)
 }
 
-/// Calls the entry point, skipping any remaining constructors. Returns if the first argument selected none.
-pub(crate) fn call_entry_point() {
-    if let Some((entry_point, argument)) = SELECTED_ENTRY_POINT.get() {
-        allocator::select_heap(HeapKind::Side);
-        entry_point(argument)
+/// Runs the constructors that follow the entry point's.
+pub(crate) fn run_constructors() {
+    static mut ARGUMENTS: [*const c_char; 2] = [c"relaysim".as_ptr(), std::ptr::null()];
+    let Some(&own_address) = OWN_ENTRY_ADDRESS.get() else { return };
+    let mut entry = (&raw const __init_array_start).with_addr(own_address).wrapping_add(1);
+    while entry < &raw const __init_array_end {
+        // SAFETY: `entry` is inside `.init_array`. glibc never calls it, because the entry point does not return.
+        unsafe { entry.read_volatile()(1, (&raw const ARGUMENTS).cast(), environ) };
+        entry = entry.wrapping_add(1);
     }
 }

@@ -1,8 +1,8 @@
 //! Ends a run without unwinding, so that `catch_unwind` cannot hide the failure.
 
 use crate::kernel::raw;
+use crate::run;
 use crate::stdio::RealStream;
-use crate::{entry_point, run};
 use relaysim_format::Failure;
 use std::ffi::{c_int, c_void};
 use std::io::{self, Write};
@@ -34,25 +34,30 @@ pub(crate) fn fail_run(describe: impl FnOnce() -> Failure) -> ! {
             *pending_failure = Some(describe());
         }
         record_frames();
-        if run::get_options().is_none() {
-            // A constructor failed. The harness reads its request and calls `enter`, which reports the failure.
-            entry_point::call_entry_point();
+        if let Ok(Some(failure)) = PENDING_FAILURE.try_lock().as_deref_mut() {
+            failure.backtrace = copy_frames();
         }
+        flush_interrupted_output();
     }
     report_pending_failure()
 }
 
-/// Reports the failure of a constructor, if there was one.
-pub(crate) fn report_constructor_failure() {
-    if HAS_FAILED.load(Relaxed) {
-        report_pending_failure()
+/// Passes an unterminated line in std's buffer to the harness.
+fn flush_interrupted_output() {
+    // `flush` panics if the failure interrupted a write. A panic during another panic can abort, which also reports the
+    // pending failure.
+    if !std::thread::panicking() {
+        std::mem::forget(std::panic::take_hook());
+        std::panic::set_hook(Box::new(|_| {}));
     }
+    let _ = std::panic::catch_unwind(|| io::stdout().flush());
 }
 
 fn report_pending_failure() -> ! {
     let failure = PENDING_FAILURE.try_lock().ok().and_then(|mut failure| failure.take());
     let mut stderr = RealStream(libc::STDERR_FILENO);
     let _ = match (failure, run::get_options()) {
+        (Some(failure), Some(options)) if !failure.backtrace.is_empty() => (options.hooks.on_failure)(failure),
         (Some(failure), Some(options)) => (options.hooks.on_failure)(Failure { backtrace: copy_frames(), ..failure }),
         (Some(failure), None) => writeln!(stderr, "relaysim: {}", failure.message),
         (None, _) => writeln!(stderr, "relaysim: a second fatal error occurred while reporting the run's failure"),

@@ -14,6 +14,8 @@ pub struct GuardOptions {
     pub hang_cpu_timeout: Duration,
     /// The only environment variables that the run can read.
     pub environment: Vec<(String, String)>,
+    /// The path and contents of the only regular files that the run can read.
+    pub files: Vec<(String, &'static [u8])>,
     /// Callbacks into the simulator.
     pub hooks: Hooks,
 }
@@ -23,6 +25,8 @@ pub struct GuardOptions {
 pub struct Hooks {
     /// Fills the buffer from the current random stream. On `false` the guard uses its own seeded stream.
     pub fill_entropy: fn(&mut [u8]) -> bool,
+    /// Returns the current host's IP addresses, without loopback.
+    pub list_addresses: fn() -> Vec<std::net::IpAddr>,
     /// Reads the virtual clocks. On `None` the run fails with `real_clock`.
     pub read_clocks: fn() -> Option<ClockReading>,
     /// Passes the current host's name to the callback. Outside a host it does not call the callback.

@@ -1,6 +1,6 @@
 //! Arms the guard and starts the run's thread.
 
-use crate::failure::{self, abandon_attempt};
+use crate::failure::abandon_attempt;
 use crate::kernel::{layers, raw, signals, watchdog};
 use crate::memory::allocator::{self, HeapKind};
 use crate::memory::stack;
@@ -33,7 +33,6 @@ pub fn enter(options: GuardOptions, body: impl FnOnce() + Send) -> ! {
     }
     assert!(get_options().is_none(), "a process can enter the guard only once");
     let options = OPTIONS.get_or_init(|| options);
-    failure::report_constructor_failure();
     replace_environment(&options.environment);
     allocator::set_memory_limit(options.memory_limit_bytes as usize);
     // Allocates the line buffer now, so that the first `println!` leaves the run heap unchanged.
@@ -43,10 +42,13 @@ pub fn enter(options: GuardOptions, body: impl FnOnce() + Send) -> ! {
     stack::run_on_fixed_stack(|| {
         signals::install_handlers().unwrap_or_else(|error| abandon_attempt("install signal handlers", &error));
         watchdog::start_timer(options.hang_cpu_timeout);
+        #[cfg(target_arch = "x86_64")]
+        crate::kernel::instructions::arm_traps().unwrap_or_else(|error| abandon_attempt("modify its code", &error));
         layers::enable_layers();
         allocator::select_heap(HeapKind::Run);
         entropy::seed_process(options.seed);
         IS_RUNNING.store(true, Relaxed);
+        crate::entry_point::run_constructors();
         body();
         finish_run();
         raw::exit(0)
@@ -69,7 +71,9 @@ pub(crate) fn stop_run() {
 fn replace_environment(variables: &[(String, String)]) {
     // SAFETY: no other thread exists.
     unsafe {
-        libc::clearenv();
+        // Unlike `clearenv`, this leaves the empty array that a constructor expects.
+        static mut EMPTY_ENVIRONMENT: *const std::ffi::c_char = std::ptr::null();
+        crate::entry_point::environ = &raw const EMPTY_ENVIRONMENT;
         for (name, value) in variables {
             std::env::set_var(name, value);
         }

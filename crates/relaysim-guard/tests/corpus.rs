@@ -8,9 +8,13 @@ use std::sync::LazyLock;
 
 const TARGET: &str = "x86_64-unknown-linux-gnu";
 const GUARD_FLAGS: &str = "--cfg relaysim --cfg getrandom_backend=\"linux_getrandom\" -Ctarget-feature=+crt-static \
-    -Crelocation-model=static -Clink-arg=-Wl,--allow-multiple-definition";
+    -Crelocation-model=static -Clink-arg=-Wl,--allow-multiple-definition -Cpasses=lower-atomic";
 
-static GUARDED: LazyLock<PathBuf> = LazyLock::new(|| build_probes("guarded", GUARD_FLAGS));
+static GUARDED: LazyLock<PathBuf> = LazyLock::new(|| {
+    let path = build_probes("guarded", GUARD_FLAGS);
+    relaysim_build::record_instruction_sites(&path).unwrap();
+    path
+});
 static UNGUARDED: LazyLock<PathBuf> = LazyLock::new(|| build_probes("unguarded", ""));
 
 fn build_probes(variant: &str, flags: &str) -> PathBuf {
@@ -73,7 +77,17 @@ fn read_failure(cpu_model: Option<&str>, probe: &str) -> Failure {
 fn entropy_depends_only_on_the_seed() {
     let hashers = ["std_hash_set", "hashbrown", "ahash", "foldhash", "pointer_keys"];
     let generators = ["fastrand", "rand", "uuid", "ring"];
-    let sources = ["getrandom", "getrandom_v2", "getentropy", "libc_syscall", "urandom"];
+    let sources = [
+        "getrandom",
+        "getrandom_v2",
+        "getentropy",
+        "libc_syscall",
+        "urandom",
+        "native_entropy",
+        "rustix_getrandom",
+        "auxiliary_random",
+        "constructor_values",
+    ];
     for probe in [&hashers[..], &generators, &sources].concat() {
         assert_reproducible(probe);
         assert_follows_seed(probe);
@@ -84,24 +98,34 @@ fn entropy_depends_only_on_the_seed() {
 fn addresses_are_reproducible() {
     let regions = ["heap", "malloc", "mmap", "stack", "thread_local", "code"];
     regions.iter().for_each(|region| assert_reproducible(&format!("{region}_address")));
-    assert_reproducible("constructor_values");
 }
 
 #[test]
 fn process_identity_is_reproducible() {
-    let probes = ["process_id", "thread_id", "arguments", "executable_path", "working_directory", "environment"];
+    let probes = [
+        "process_id",
+        "thread_id",
+        "arguments",
+        "executable_path",
+        "working_directory",
+        "environment",
+        "rustix_process_id",
+        "auxiliary_path",
+    ];
     probes.into_iter().for_each(assert_reproducible);
 }
 
 #[test]
 fn results_do_not_depend_on_the_cpu_model() {
-    ["floats", "cpu_features", "regex"].into_iter().for_each(assert_reproducible);
+    ["floats", "cpu_features", "regex", "cpuid", "native_cpuid"].into_iter().for_each(assert_reproducible);
 }
 
 #[test]
 fn served_calls_return_the_specified_values() {
     for (probe, expected) in [
         ("cpu_count", "(1, 1)"),
+        ("interfaces", r#"[(127.0.0.1, 1, "lo"), (::1, 1, "lo"), (10.0.0.4, 2, "eth0")]"#),
+        ("declared_file", r#"("red", 8, 'd')"#),
         ("user_id", "1000"),
         ("terminal", "false"),
         ("host_name", "\"edge-3\""),
@@ -128,7 +152,7 @@ fn missing_kernel_layers_are_reported() {
     assert!(read_output(&mut create_command(&GUARDED, Some("Nehalem"), "missing_layers"), 0).contains("seccomp"));
 }
 
-/// Each probe with its failure kind and a part of its message. Only the kernel layers catch the `inline_` probes.
+/// Each probe with its failure kind and a part of its message.
 const ESCAPES: &[(&str, FailureKind, &str)] = {
     use FailureKind::*;
     &[
@@ -147,7 +171,17 @@ const ESCAPES: &[(&str, FailureKind, &str)] = {
         ("inline_rdtsc", RealClock, "timestamp counter"),
         ("name_lookup", RealNameLookup, "getaddrinfo()"),
         ("thread_spawn", UnmanagedThread, "pthread_create()"),
-        ("constructor_thread", UnmanagedThread, "pthread_create()"),
+        ("thread_spawn_in_constructor", UnmanagedThread, "pthread_create()"),
+        ("inline_socket_in_constructor", RealSocket, "system call 41"),
+        ("instant_in_constructor", RealClock, "Instant::now()"),
+        ("invalid_write_in_constructor", Crash, "SIGSEGV"),
+        ("loop_empty_in_constructor", Hang, "CPU timeout"),
+        ("native_socket", RealSocket, "socket()"),
+        ("native_clock", RealClock, "CLOCK_REALTIME"),
+        ("native_lookup", RealNameLookup, "getaddrinfo()"),
+        ("native_thread", UnmanagedThread, "pthread_create()"),
+        ("native_file", RealFile, "missing/file"),
+        ("input_write", RealFile, "for writing"),
         ("file_read", RealFile, "missing/file"),
         ("file_metadata", RealFile, "missing/file"),
         ("directory_read", RealFile, "missing/file"),
@@ -157,7 +191,7 @@ const ESCAPES: &[(&str, FailureKind, &str)] = {
         ("command_output", RealProcess, "pipe"),
         ("epoll", RealSyscall, "epoll_create1()"),
         ("inline_unknown_call", RealSyscall, "system call 140"),
-        ("inline_getrandom", RealSyscall, "system call 318"),
+        ("inline_clock", RealClock, "CLOCK_MONOTONIC"),
         ("exit", ProcessExit, "exit(0)"),
         ("abort", Crash, "abort()"),
         ("invalid_write", Crash, "SIGSEGV"),
@@ -184,11 +218,17 @@ fn escapes_end_the_run_with_their_kind_and_call_site() {
 }
 
 #[test]
-fn escapes_through_libc_are_equal_without_the_kernel_layers() {
-    for &(probe, kind, _) in ESCAPES.iter().filter(|(probe, ..)| !probe.starts_with("inline_")) {
+fn escapes_are_equal_without_the_kernel_layers() {
+    for &(probe, kind, _) in ESCAPES.iter().filter(|(probe, ..)| *probe != "inline_vdso") {
         let failure = read_failure(Some("Nehalem"), probe);
         assert_eq!((failure.kind, failure.message), (kind, read_failure(None, probe).message), "{probe}");
     }
+}
+
+#[test]
+fn kernel_layers_end_an_escape_in_generated_code() {
+    assert_eq!(read_failure(None, "generated_getpid").kind, FailureKind::RealSyscall);
+    assert_eq!(read_failure(None, "generated_rdtsc").kind, FailureKind::RealClock);
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! The test attribute of relaysim. Use it through the `relaysim` crate.
 #![forbid(unsafe_code)]
 
+mod arguments;
+
 use proc_macro2::TokenStream;
 use quote::{ToTokens, quote};
 use syn::{Error, ItemFn, ReturnType};
@@ -9,6 +11,12 @@ use syn::{Error, ItemFn, ReturnType};
 ///
 /// `cargo relaysim run` executes it once per seed, each time in a fresh process. Under `cargo test` it delegates to
 /// the same simulation build. `#[ignore]` applies to `cargo test` only.
+///
+/// | Argument | Meaning |
+/// | --- | --- |
+/// | `files = ["config/relay.toml"]` | Files that the run can read, relative to the package. The build contains them. |
+/// | `environment = ["RELAY_MODE"]` | Variables that the run can read, with their values during the build. |
+/// | `memory_limit_mib = 2048` | The heap size at which the run fails. |
 #[proc_macro_attribute]
 pub fn test(arguments: proc_macro::TokenStream, item: proc_macro::TokenStream) -> proc_macro::TokenStream {
     expand_test(arguments.into(), item.into()).unwrap_or_else(Error::into_compile_error).into()
@@ -26,7 +34,8 @@ pub fn list_enabled_features(_: proc_macro::TokenStream) -> proc_macro::TokenStr
 
 fn expand_test(arguments: TokenStream, item: TokenStream) -> syn::Result<TokenStream> {
     let mut function: ItemFn = syn::parse2(item)?;
-    validate_test(&arguments, &function)?;
+    let arguments::TestArguments { files, environment, memory_limit_mib } = arguments::parse_arguments(arguments)?;
+    validate_test(&function)?;
     let attributes = std::mem::take(&mut function.attrs).into_iter().map(|attribute| attribute.meta);
     let name = &function.sig.ident;
     Ok(quote! {
@@ -34,17 +43,14 @@ fn expand_test(arguments: TokenStream, item: TokenStream) -> syn::Result<TokenSt
         #[::core::prelude::v1::test]
         fn #name() {
             #function
-            ::relaysim::__define_test!(#name);
+            ::relaysim::__define_test!(#name, [#(#files),*], [#(#environment),*], #memory_limit_mib);
         }
     })
 }
 
-fn validate_test(arguments: &TokenStream, function: &ItemFn) -> syn::Result<()> {
+fn validate_test(function: &ItemFn) -> syn::Result<()> {
     let reject = |tokens: &dyn ToTokens, message: &str| Err(Error::new_spanned(tokens, message));
     let signature = &function.sig;
-    if !arguments.is_empty() {
-        return reject(arguments, "#[relaysim::test] takes no arguments; pass --seeds to `cargo relaysim run`");
-    }
     if let Some(keyword) = &signature.asyncness {
         return reject(keyword, "the set-up function cannot be async; pass futures to `sim.add_client`");
     }
@@ -68,7 +74,10 @@ mod tests {
     #[test]
     fn invalid_declarations_name_their_cause() {
         let cases = [
-            (quote! { seeds = 3 }, quote! { fn example(sim: &mut Sim) {} }, "takes no arguments"),
+            (quote! { seeds = 3 }, quote! { fn example(sim: &mut Sim) {} }, "pass --seeds"),
+            (quote! { files = ["/etc/hosts"] }, quote! { fn example(sim: &mut Sim) {} }, "relative to the package"),
+            (quote! { environment = ["A=1"] }, quote! { fn example(sim: &mut Sim) {} }, "name of a variable"),
+            (quote! { memory_limit_mib = 0 }, quote! { fn example(sim: &mut Sim) {} }, "from 16 to"),
             (quote! {}, quote! { async fn example(sim: &mut Sim) {} }, "cannot be async"),
             (quote! {}, quote! { fn example() {} }, "expected the signature"),
             (quote! {}, quote! { fn example<T>(sim: &mut Sim) {} }, "expected the signature"),

@@ -6,7 +6,10 @@ pub use {
     relaysim_macros::list_enabled_features,
 };
 #[cfg(relaysim)]
-pub use {crate::harness::registry::TestEntry, inventory};
+pub use {
+    crate::harness::registry::{RELAYSIM_TESTS, TestEntry},
+    linkme,
+};
 
 /// Converts a function's path to the name that libtest gives it.
 pub fn strip_crate_name(path: &str) -> &str {
@@ -17,11 +20,19 @@ pub fn strip_crate_name(path: &str) -> &str {
 #[doc(hidden)]
 #[macro_export]
 macro_rules! __define_test {
-    ($set_up:ident) => {
-        $crate::__private::inventory::submit!($crate::__private::TestEntry {
+    ($set_up:ident, [$($file:literal),*], [$($variable:literal),*], $memory_limit_mib:literal) => {
+        #[$crate::__private::linkme::distributed_slice($crate::__private::RELAYSIM_TESTS)]
+        #[linkme(crate = $crate::__private::linkme)]
+        static RELAYSIM_TEST_ENTRY: $crate::__private::TestEntry = $crate::__private::TestEntry {
             path: concat!(module_path!(), "::", stringify!($set_up)),
             set_up: $set_up,
-        });
+            files: &[$((
+                [$file, concat!(env!("CARGO_MANIFEST_DIR"), "/", $file)],
+                include_bytes!(concat!(env!("CARGO_MANIFEST_DIR"), "/", $file)),
+            )),*],
+            environment: &[$(($variable, option_env!($variable))),*],
+            memory_limit_mib: $memory_limit_mib,
+        };
         panic!("a simulation build cannot run under libtest; use `cargo relaysim run`");
     };
 }
@@ -30,7 +41,7 @@ macro_rules! __define_test {
 #[doc(hidden)]
 #[macro_export]
 macro_rules! __define_test {
-    ($set_up:ident) => {
+    ($set_up:ident, $($declarations:tt)*) => {
         let _: fn(&mut $crate::Sim) = $set_up;
         $crate::__private::delegate_test($crate::__private::TestLocation {
             manifest_directory: env!("CARGO_MANIFEST_DIR"),

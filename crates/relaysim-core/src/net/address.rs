@@ -61,6 +61,12 @@ impl AddressTable {
         }
     }
 
+    pub(crate) fn list_host_addresses(&self, host: HostId) -> Vec<IpAddr> {
+        let is_owned =
+            |ip: &IpAddr| host != HostId::NONE && self.find_entry(*ip).is_some_and(|entry| entry.owner == host);
+        self.addresses.iter().copied().filter(is_owned).collect()
+    }
+
     pub(crate) fn list_addresses(&self) -> Vec<IpAddr> {
         self.addresses.clone()
     }

@@ -1,6 +1,6 @@
 //! Traps for code that bypasses libc. An emulator or an old kernel can lack them.
 
-use super::raw::{call_kernel, get_allowed_address};
+use super::raw::{__getauxval, call_kernel, get_allowed_address};
 use std::io;
 use std::mem::offset_of;
 use std::ops::Range;
@@ -24,11 +24,11 @@ pub fn get_missing_layers() -> &'static [&'static str] {
 pub fn find_vdso() -> Range<usize> {
     // SAFETY: `AT_SYSINFO_EHDR` is null or points to the vDSO's ELF header.
     unsafe {
-        let start = libc::getauxval(libc::AT_SYSINFO_EHDR) as usize;
+        let start = __getauxval(libc::AT_SYSINFO_EHDR) as usize;
         let Some(header) = (start as *const libc::Elf64_Ehdr).as_ref() else { return 0..0 };
         // The section header table ends the image.
         let size = header.e_shoff as usize + usize::from(header.e_shnum) * usize::from(header.e_shentsize);
-        start..start + size.next_multiple_of(libc::getauxval(libc::AT_PAGESZ) as usize)
+        start..start + size.next_multiple_of(__getauxval(libc::AT_PAGESZ) as usize)
     }
 }
 

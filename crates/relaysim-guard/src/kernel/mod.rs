@@ -1,5 +1,7 @@
 //! The guard's use of the real kernel.
 
+#[cfg(target_arch = "x86_64")]
+pub mod instructions;
 pub mod layers;
 pub mod raw;
 mod registers;

@@ -7,6 +7,11 @@ use std::io;
 /// The offset in [`execute_system_call`] of the instruction after the system call, which is what seccomp sees.
 const RETURN_OFFSET: usize = if cfg!(target_arch = "x86_64") { 10 } else { 8 };
 
+unsafe extern "C" {
+    /// glibc's `getauxval`, which the guard's symbol of that name hides.
+    pub safe fn __getauxval(key: u64) -> u64;
+}
+
 /// The number comes last, so that the arguments are already in the kernel's registers.
 #[unsafe(naked)]
 unsafe extern "C" fn execute_system_call(

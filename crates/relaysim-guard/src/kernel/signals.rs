@@ -94,14 +94,23 @@ extern "C" fn handle_signal(signal: c_int, info: &libc::siginfo_t, context: &mut
         let (number, arguments) = registers::read_system_call(registers);
         // SAFETY: the interrupted code passed these arguments to the kernel.
         let result = unsafe { emulate_trapped_call(number, arguments) };
-        registers::set_system_call_result(registers, result.map_or_else(|code| -code as isize, |value| value as isize));
+        registers::set_system_call_result(registers, encode_result(result));
     } else {
+        #[cfg(target_arch = "x86_64")]
+        if signal == SIGILL && super::instructions::emulate_instruction(registers) {
+            return;
+        }
         if signal == SIGSEGV {
             report_known_fault(info, registers);
         }
         let entry = FATAL_SIGNALS.iter().find(|(fatal_signal, _)| *fatal_signal == signal);
         fail_run(|| Failure::new(FailureKind::Crash, entry.map_or("fatal signal", |(_, description)| description)));
     }
+}
+
+/// Converts to the kernel's convention of a negative `errno`.
+pub fn encode_result(result: crate::policy::CallResult) -> isize {
+    result.map_or_else(|code| -code as isize, |value| value as isize)
 }
 
 /// Ends the run if a segmentation fault is a stack overflow or a trapped clock read.

@@ -12,6 +12,8 @@ use std::time::Duration;
 /// The signal of `ITIMER_PROF`, which counts user and system time. Debuggers pass it on without stopping.
 pub const SIGNAL: c_int = libc::SIGPROF;
 const CHECKS_PER_TIMEOUT: u32 = 8;
+/// The side heap stays selected this long only if a log statement's argument never returns.
+const MAX_DEFERRED_CHECK_COUNT: u32 = 2000;
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
 
 static LAST_PROGRESS: AtomicU64 = AtomicU64::new(0);
@@ -41,7 +43,7 @@ pub fn check_progress() {
             start_timer(options.hang_cpu_timeout);
         }
     } else if STALLED_CHECK_COUNT.fetch_add(1, Relaxed) + 1 >= CHECKS_PER_TIMEOUT {
-        if get_selected_heap() == HeapKind::Side {
+        if get_selected_heap() == HeapKind::Side && STALLED_CHECK_COUNT.load(Relaxed) < MAX_DEFERRED_CHECK_COUNT {
             // A hook is running, and the failure report needs its state and its heap. Check again shortly.
             return set_interval(MIN_INTERVAL);
         }

@@ -2,10 +2,14 @@
 
 use super::address_space::{READ_WRITE, STACK, map_range};
 use crate::failure::abandon_attempt;
+use crate::kernel::raw::call_kernel;
 use crate::stdio::exit_with_runner;
 use std::ffi::{c_int, c_void};
 use std::mem::MaybeUninit;
 use std::{io, ptr};
+
+/// Set when the main thread has left glibc, whose system call instructions the run's thread replaces with traps.
+static mut IS_MAIN_THREAD_IDLE: bool = false;
 
 type StartRoutine = extern "C" fn(*mut c_void) -> *mut c_void;
 type CreateThread =
@@ -34,6 +38,12 @@ fn find_real_pthread_create() -> CreateThread {
 /// Runs `body`, which must end the process, on a thread whose stack is [`STACK`].
 pub fn run_on_fixed_stack<F: FnOnce() + Send>(body: F) -> ! {
     extern "C" fn start_thread<F: FnOnce()>(body: *mut c_void) -> *mut c_void {
+        // SAFETY: a byte is read in one access, and `sched_yield` takes no argument. The build lowers atomic operations.
+        unsafe {
+            while !(&raw const IS_MAIN_THREAD_IDLE).read_volatile() {
+                let _ = call_kernel(libc::SYS_sched_yield, []);
+            }
+        }
         // SAFETY: `body` is the box that the main thread released below.
         let body = unsafe { Box::from_raw(body.cast::<F>()) };
         body();
@@ -49,7 +59,10 @@ pub fn run_on_fixed_stack<F: FnOnce() + Send>(body: F) -> ! {
         libc::pthread_attr_init(attributes.as_mut_ptr());
         libc::pthread_attr_setstack(attributes.as_mut_ptr(), STACK.start as *mut c_void, STACK.len());
         match find_real_pthread_create()(&mut thread, attributes.as_ptr(), start_thread::<F>, body.cast()) {
-            0 => exit_with_runner(),
+            0 => {
+                (&raw mut IS_MAIN_THREAD_IDLE).write_volatile(true);
+                exit_with_runner()
+            }
             code => abandon_attempt("start the run's thread", &io::Error::from_raw_os_error(code)),
         }
     }

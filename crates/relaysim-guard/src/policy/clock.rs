@@ -7,7 +7,7 @@ use std::time::Duration;
 /// Returns the virtual value of `clock`, or ends the run.
 pub fn read_clock(clock: libc::clockid_t) -> Duration {
     let Some(hooks) = run::get_active_hooks() else {
-        // Constructors, and the hashers that `seed_process` initializes, see a constant.
+        // The hashers that `seed_process` initializes see a constant.
         return Duration::from_secs(1);
     };
     let read_clocks = |operation| (hooks.read_clocks)().unwrap_or_else(|| Escape::Clock.report(operation));

@@ -1,18 +1,28 @@
 //! Seeded entropy.
 
+use crate::memory::allocator::{HeapKind, get_selected_heap};
 use crate::run;
 use std::hint::black_box;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-/// The state of the stream that serves requests outside any host. Constructors run before the seed is known.
+/// The state of the stream that serves requests outside any host.
 static PROCESS_STREAM: AtomicU64 = AtomicU64::new(0);
 
+/// Serves the arguments of log statements, so that a random identifier in a span does not change the run.
+static SIDE_STREAM: AtomicU64 = AtomicU64::new(0);
+
 pub fn fill_entropy(buffer: &mut [u8]) {
-    if !run::get_active_hooks().is_some_and(|hooks| (hooks.fill_entropy)(buffer)) {
-        let mut stream = fastrand::Rng::with_seed(PROCESS_STREAM.load(Relaxed));
-        stream.fill(buffer);
-        PROCESS_STREAM.store(stream.get_seed(), Relaxed);
+    if get_selected_heap() == HeapKind::Side {
+        draw_bytes(&SIDE_STREAM, buffer);
+    } else if !run::get_active_hooks().is_some_and(|hooks| (hooks.fill_entropy)(buffer)) {
+        draw_bytes(&PROCESS_STREAM, buffer);
     }
+}
+
+fn draw_bytes(state: &AtomicU64, buffer: &mut [u8]) {
+    let mut stream = fastrand::Rng::with_seed(state.load(Relaxed));
+    stream.fill(buffer);
+    state.store(stream.get_seed(), Relaxed);
 }
 
 /// Seeds the process-wide and thread-local generators. Call it on the run's thread, before the hooks are active.

@@ -15,6 +15,7 @@ pub enum Escape {
     NameLookup,
     Thread,
     File,
+    InputWrite,
     Process,
     Pipe,
     Exit,
@@ -56,8 +57,9 @@ impl Escape {
             ),
             Self::Thread => (UnmanagedThread, "started a thread", "use tokio::spawn or tokio::task::spawn_blocking"),
             Self::File => {
-                (RealFile, "used a real file", "embed the data with include_bytes!, or pass it as a parameter")
+                (RealFile, "used a real file", "declare an input file with #[relaysim::test(files = [\"PATH\"])]")
             }
+            Self::InputWrite => (RealFile, "would change a declared input file", "keep modified data in memory"),
             Self::Process => {
                 (RealProcess, "started or signalled a real process", "model the program with sim.add_host")
             }

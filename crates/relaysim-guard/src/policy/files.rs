@@ -1,7 +1,7 @@
-//! The files of a run: standard output, standard error, `/dev/null` and the random devices.
+//! The files of a run: standard output, standard error, `/dev/null`, the random devices and declared inputs.
 
 use super::escape::Escape;
-use super::{CallResult, entropy};
+use super::{CallResult, entropy, inputs};
 use crate::kernel::signals::report_stack_overflow;
 use crate::memory::address_space::STACK;
 use crate::stdio::RealStream;
@@ -30,11 +30,11 @@ const ABSENT_PATH_PREFIXES: &[&str] = &[
     "/etc/config/system",
 ];
 
-pub fn open_file(path: &CStr) -> CallResult {
+pub fn open_file(path: &CStr, flags: c_int) -> CallResult {
     match path.to_bytes() {
         b"/dev/urandom" | b"/dev/random" => Ok(RANDOM_DESCRIPTOR as usize),
         b"/dev/null" => Ok(NULL_DESCRIPTOR as usize),
-        _ => deny_path("open", path),
+        _ => inputs::open_input(path, flags).map_or_else(|| deny_path("open", path), Ok),
     }
 }
 
@@ -49,6 +49,9 @@ pub fn deny_path(function: &str, path: &CStr) -> CallResult {
 pub fn read_descriptor(descriptor: c_int, buffer: &mut [u8]) -> CallResult {
     if descriptor == NULL_DESCRIPTOR {
         return Ok(0);
+    }
+    if let Some(length) = inputs::with_open_file(descriptor, |file| file.read_next(buffer)) {
+        return Ok(length);
     }
     if descriptor != RANDOM_DESCRIPTOR {
         Escape::File.report(format_args!("read() from file descriptor {descriptor}"));
@@ -78,5 +81,11 @@ pub fn write_descriptor(descriptor: c_int, bytes: &[u8]) -> CallResult {
 
 /// Serves `close` and `fcntl`, which have no effect on the run's files.
 pub fn check_descriptor(descriptor: c_int) -> CallResult {
-    if matches!(descriptor, 0..=2 | NULL_DESCRIPTOR | RANDOM_DESCRIPTOR) { Ok(0) } else { Err(libc::EBADF) }
+    if matches!(descriptor, 0..=2 | NULL_DESCRIPTOR | RANDOM_DESCRIPTOR)
+        || inputs::with_open_file(descriptor, |_| ()).is_some()
+    {
+        Ok(0)
+    } else {
+        Err(libc::EBADF)
+    }
 }

@@ -29,3 +29,16 @@ fn encode_field(text: &str) -> [c_char; 65] {
     field[..64].iter_mut().zip(text.bytes()).for_each(|(character, byte)| *character = byte as c_char);
     field
 }
+
+/// The entries of the auxiliary vector that describe the machine. There is no vDSO, so clocks are read by system call.
+pub const AUXILIARY_VECTOR: [[u64; 2]; 8] = [
+    [libc::AT_PAGESZ, if cfg!(target_arch = "aarch64") { 64 << 10 } else { 4 << 10 }],
+    [libc::AT_CLKTCK, 100],
+    // FP and ASIMD on AArch64; glibc's bit for x86-64 otherwise.
+    [libc::AT_HWCAP, if cfg!(target_arch = "aarch64") { 0b11 } else { 0b10 }],
+    [libc::AT_UID, USER_ID as u64],
+    [libc::AT_EUID, USER_ID as u64],
+    [libc::AT_GID, USER_ID as u64],
+    [libc::AT_EGID, USER_ID as u64],
+    [libc::AT_NULL, 0],
+];

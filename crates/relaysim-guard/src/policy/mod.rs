@@ -5,6 +5,7 @@ pub mod entropy;
 pub mod escape;
 pub mod files;
 pub mod identity;
+pub mod inputs;
 mod mappings;
 pub mod system_call;
 

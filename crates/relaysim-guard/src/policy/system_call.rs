@@ -3,13 +3,15 @@
 
 use super::clock::read_clock;
 use super::escape::Escape;
-use super::{CallResult, entropy, files, identity, mappings};
+use super::{CallResult, entropy, files, identity, inputs, mappings};
 use libc::*;
 use std::ffi::CStr;
 use std::slice;
 
 /// The size of the kernel's `struct sigaction`.
 const KERNEL_SIGACTION_SIZE: usize = 32;
+
+const PR_GET_AUXV: c_int = 0x4155_5856;
 
 /// Returns a reproducible result for the system call `number`, or ends the run.
 ///
@@ -37,9 +39,25 @@ pub unsafe fn emulate_system_call(number: c_long, arguments: [usize; 4]) -> Call
             SYS_clock_getres => write_result(second, timespec { tv_sec: 0, tv_nsec: 1 }),
 
             #[cfg(target_arch = "x86_64")]
-            SYS_open => files::open_file(borrow_path(first)?),
-            SYS_openat => files::open_file(borrow_path(second)?),
-            SYS_statx | SYS_newfstatat => files::deny_path("stat", borrow_path(second)?),
+            SYS_open => files::open_file(borrow_path(first)?, second as c_int),
+            SYS_openat => files::open_file(borrow_path(second)?, third as c_int),
+            // Callers then use `fstatat`.
+            SYS_statx => Err(ENOSYS),
+            SYS_newfstatat => match inputs::find_input(borrow_path(second)?) {
+                Some(contents) => write_result(third, inputs::describe_input(contents)),
+                None => files::deny_path("stat", borrow_path(second)?),
+            },
+            SYS_fstat => match inputs::with_open_file(first as c_int, |file| file.contents) {
+                Some(contents) => write_result(second, inputs::describe_input(contents)),
+                None => Escape::File.report(format_args!("fstat() of file descriptor {}", first as c_int)),
+            },
+            SYS_lseek => inputs::with_open_file(first as c_int, |file| file.seek_to(second as isize, third as c_int))
+                .unwrap_or(Err(ESPIPE)),
+            SYS_pread64 => {
+                inputs::with_open_file(first as c_int, |file| file.read_at(fourth, borrow_output(second, third)))
+                    .ok_or(ESPIPE)
+            }
+            SYS_close if inputs::close_input(first as c_int) => Ok(0),
             SYS_readlinkat => files::deny_path("readlink", borrow_path(second)?),
             SYS_read => files::read_descriptor(first as c_int, borrow_output(second, third)),
             SYS_write => files::write_descriptor(first as c_int, borrow_input(second, third)),
@@ -54,6 +72,11 @@ pub unsafe fn emulate_system_call(number: c_long, arguments: [usize; 4]) -> Call
             SYS_getppid => Ok(identity::PARENT_PROCESS_ID),
             SYS_getuid | SYS_geteuid | SYS_getgid | SYS_getegid => Ok(identity::USER_ID),
             SYS_uname => write_result(first, identity::describe_system()),
+            SYS_prctl if first as c_int == PR_GET_AUXV => {
+                let size = size_of_val(&identity::AUXILIARY_VECTOR);
+                (second as *mut u8).copy_from(identity::AUXILIARY_VECTOR.as_ptr().cast(), size.min(third));
+                Ok(size)
+            }
             SYS_getcpu => write_result(first, 0u32).and(write_result(second, 0u32)),
             SYS_sched_getaffinity if second < size_of::<u64>() => Err(EINVAL),
             SYS_sched_getaffinity => write_result(third, 1u64).and(Ok(size_of::<u64>())),
@@ -79,7 +102,7 @@ pub unsafe fn emulate_system_call(number: c_long, arguments: [usize; 4]) -> Call
     }
 }
 
-/// Handles a system call instruction that seccomp trapped.
+/// Handles a system call instruction that seccomp trapped, such as one in a shared library or in generated code.
 ///
 /// Without seccomp, as under an emulator, the instruction reaches the kernel. So a run may continue only if the kernel's
 /// result is as reproducible as the emulated one.

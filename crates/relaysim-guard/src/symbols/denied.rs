@@ -13,7 +13,7 @@ macro_rules! deny_functions {
 
 deny_functions! {
     Socket: socket, socketpair, bind, connect, listen, accept, accept4, send, sendto, sendmsg, sendmmsg, recv, recvfrom,
-        recvmsg, recvmmsg, getifaddrs, if_nametoindex, if_nameindex;
+        recvmsg, recvmmsg, if_nameindex;
     NameLookup: getaddrinfo, getnameinfo, gethostbyname, gethostbyname_r, gethostbyname2, gethostbyname2_r,
         gethostbyaddr, gethostbyaddr_r, res_query, res_nquery, res_search, res_nsearch;
     Sleep: sleep, usleep, nanosleep, clock_nanosleep, alarm, setitimer, timer_create, timerfd_create;

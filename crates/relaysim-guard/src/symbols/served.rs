@@ -4,7 +4,7 @@
 //! is variadic, and a callee may declare more of them than the caller passes.
 
 use crate::policy::system_call::emulate_system_call;
-use crate::policy::{CallResult, entropy, files, identity};
+use crate::policy::{CallResult, entropy, files, identity, inputs};
 use std::ffi::{CStr, c_char, c_int, c_long};
 
 /// The result of `sysconf(_SC_PHYS_PAGES)`: 16 GiB in pages of 4 KiB.
@@ -39,6 +39,10 @@ forward_functions! {
     SYS_openat: openat, openat64;
     SYS_statx: statx;
     SYS_read: read;
+    SYS_pread64: pread, pread64;
+    SYS_lseek: lseek, lseek64;
+    SYS_fstat: fstat, fstat64;
+    SYS_newfstatat: fstatat, fstatat64;
     SYS_write: write;
     SYS_writev: writev;
     SYS_close: close;
@@ -73,26 +77,72 @@ macro_rules! deny_path_functions {
 }
 
 deny_path_functions! {
-    -1: stat, stat64, lstat, lstat64, access, readlink;
-    0: fopen, fopen64, opendir, realpath;
+    -1: readlink;
+    0: opendir, realpath;
+}
+
+/// Defines functions whose first argument is a path that may name a declared input.
+macro_rules! serve_path_functions {
+    ($($function:ident: $($name:ident),+;)+) => {$($(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(path: *const c_char, second: usize) -> isize {
+            // SAFETY: `path` is a C string, and `second` is the C function's second argument.
+            unsafe { $function(CStr::from_ptr(path), second) }
+        }
+    )+)+};
+}
+
+serve_path_functions! {
+    open_descriptor: open, open64;
+    open_stream: fopen, fopen64;
+    read_metadata: stat, stat64, lstat, lstat64;
+    check_access: access;
+}
+
+fn open_descriptor(path: &CStr, flags: usize) -> isize {
+    convert_result(files::open_file(path, flags as c_int))
+}
+
+unsafe fn open_stream(path: &CStr, mode: usize) -> isize {
+    // SAFETY: `mode` is a C string, and a stream in mode "r" never writes to its buffer.
+    unsafe {
+        let is_read_only = matches!(CStr::from_ptr(mode as _).to_bytes(), [b'r', rest @ ..] if !rest.contains(&b'+'));
+        match inputs::find_input(path).filter(|_| is_read_only) {
+            Some(contents) => libc::fmemopen(contents.as_ptr() as _, contents.len(), c"r".as_ptr()) as isize,
+            None => convert_result(files::deny_path("fopen", path)).max(0),
+        }
+    }
+}
+
+unsafe fn read_metadata(path: &CStr, output: usize) -> isize {
+    // SAFETY: `output` points to a `stat`.
+    unsafe { libc::fstatat(libc::AT_FDCWD, path.as_ptr(), output as _, 0) as isize }
+}
+
+fn check_access(path: &CStr, mode: usize) -> isize {
+    convert_result(match inputs::find_input(path) {
+        Some(_) if mode as c_int & !libc::R_OK != 0 => Err(libc::EACCES),
+        Some(_) => Ok(0),
+        None => files::deny_path("access", path),
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn getauxval(key: u64) -> u64 {
+    static RANDOM_BYTES: std::sync::OnceLock<[u32; 4]> = std::sync::OnceLock::new();
+    match key {
+        // These describe the executable.
+        libc::AT_PHDR | libc::AT_PHENT | libc::AT_PHNUM | libc::AT_ENTRY => crate::kernel::raw::__getauxval(key),
+        libc::AT_RANDOM => RANDOM_BYTES.get_or_init(|| [(); 4].map(|()| arc4random())).as_ptr() as u64,
+        libc::AT_EXECFN => c"relaysim".as_ptr() as u64,
+        _ => identity::AUXILIARY_VECTOR.iter().find(|entry| entry[0] == key).map_or(0, |entry| entry[1]),
+    }
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn syscall(number: c_long, first: usize, second: usize, third: usize, fourth: usize) -> isize {
     // SAFETY: the arguments are valid for `number`. The policy reads at most four of them.
     convert_result(unsafe { emulate_system_call(number, [first, second, third, fourth]) })
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn open(path: *const c_char) -> isize {
-    // SAFETY: `path` is a C string.
-    convert_result(files::open_file(unsafe { CStr::from_ptr(path) }))
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn open64(path: *const c_char) -> isize {
-    // SAFETY: both functions have the same contract.
-    unsafe { open(path) }
 }
 
 /// std calls this to format a backtrace, so it returns an error instead of ending the run.

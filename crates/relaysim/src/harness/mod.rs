@@ -21,7 +21,6 @@ use tokio::__relaysim as _;
 #[cfg(relaysim_facade_sources)]
 use relaysim_tokio as tokio;
 
-const MEMORY_LIMIT_BYTES: u64 = 2 << 30;
 const USAGE_EXIT_CODE: i32 = 2;
 
 guard::register_entry_point!(dispatch_command);
@@ -64,10 +63,12 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
     let run_options = RunOptions { seed: spec.seed, parameters: spec.parameters, schedule: spec.schedule, hooks };
     let guard_options = GuardOptions {
         seed: spec.seed,
-        memory_limit_bytes: MEMORY_LIMIT_BYTES,
+        memory_limit_bytes: test.memory_limit_mib << 20,
         hang_cpu_timeout: hang_timeout,
-        environment: Vec::new(),
+        environment: test.list_variables(),
+        files: test.list_files(),
         hooks: guard::Hooks {
+            list_addresses: process::list_host_addresses,
             fill_entropy: process::fill_entropy,
             read_clocks,
             with_host_name: |callback| _ = process::with_host_name(callback),

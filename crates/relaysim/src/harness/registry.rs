@@ -1,5 +1,6 @@
-//! The tests of the build, which constructors register.
+//! The tests of the build. The linker collects them, so listing them runs no constructor.
 
+use crate::__private::strip_crate_name;
 use relaysim_core::Sim;
 use relaysim_format::protocol::CANARY_TEST_NAME;
 
@@ -9,12 +10,31 @@ pub struct TestEntry {
     pub path: &'static str,
     /// The function.
     pub set_up: fn(&mut Sim),
+    /// The relative and absolute path, and the contents, of each declared file.
+    pub files: &'static [([&'static str; 2], &'static [u8])],
+    /// The name of each declared environment variable, and its value during the build.
+    pub environment: &'static [(&'static str, Option<&'static str>)],
+    /// The heap size at which a run fails.
+    pub memory_limit_mib: u64,
 }
 
-inventory::collect!(TestEntry);
+impl TestEntry {
+    /// Returns each declared file under its relative and its absolute path.
+    pub(super) fn list_files(&self) -> Vec<(String, &'static [u8])> {
+        self.files.iter().flat_map(|&(paths, contents)| paths.map(|path| (path.into(), contents))).collect()
+    }
+
+    pub(super) fn list_variables(&self) -> Vec<(String, String)> {
+        self.environment.iter().filter_map(|&(name, value)| Some((name.into(), value?.into()))).collect()
+    }
+}
+
+/// Every test of the executable.
+#[linkme::distributed_slice]
+pub static RELAYSIM_TESTS: [TestEntry];
 
 static CANARY_TEST: TestEntry =
-    TestEntry { path: CANARY_TEST_NAME, set_up: |sim| sim.add_client("canary", fail_canary()) };
+    TestEntry { path: CANARY_TEST_NAME, set_up: |sim| _ = sim.add_client("canary", fail_canary()), files: &[], environment: &[], memory_limit_mib: 64 };
 
 async fn fail_canary() -> std::io::Result<()> {
     panic!("the canary fails on purpose, to prove that failures are reported")
@@ -24,12 +44,11 @@ pub(super) fn find_test(name: &str) -> Option<&'static TestEntry> {
     if name == CANARY_TEST_NAME {
         return Some(&CANARY_TEST);
     }
-    inventory::iter::<TestEntry>().find(|test| crate::__private::strip_crate_name(test.path) == name)
+    RELAYSIM_TESTS.iter().find(|test| strip_crate_name(test.path) == name)
 }
 
 pub(super) fn list_test_names() -> Vec<&'static str> {
-    let mut names: Vec<_> =
-        inventory::iter::<TestEntry>().map(|test| crate::__private::strip_crate_name(test.path)).collect();
+    let mut names: Vec<_> = RELAYSIM_TESTS.iter().map(|test| strip_crate_name(test.path)).collect();
     names.sort_unstable();
     names
 }

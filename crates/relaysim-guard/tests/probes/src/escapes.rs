@@ -12,13 +12,28 @@ const MISSING_PATH: &str = "missing/file";
 #[used]
 #[unsafe(link_section = ".init_array")]
 static CONSTRUCTOR: extern "C" fn() = {
-    extern "C" fn start_thread() {
-        if std::env::var("PROBE").is_ok_and(|name| name == "constructor_thread") {
-            thread::spawn(|| ()).join().unwrap();
+    extern "C" fn run_probe() {
+        if let Some(name) = crate::PROBE_NAME.get().and_then(|name| name.strip_suffix("_in_constructor")) {
+            attempt_escape(name);
         }
     }
-    start_thread
+    run_probe
 };
+
+unsafe extern "C" {
+    fn __getauxval(key: u64) -> u64;
+    fn attempt_native_escape(name: *const std::ffi::c_char);
+}
+
+/// Executes instructions that the build cannot find, as a just-in-time compiler does.
+fn execute_generated_code(code: &[u8]) {
+    let protection = libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC;
+    unsafe {
+        let page = libc::mmap(std::ptr::null_mut(), 4096, protection, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1, 0);
+        page.copy_from(code.as_ptr().cast(), code.len());
+        std::mem::transmute::<*mut libc::c_void, extern "C" fn()>(page)();
+    }
+}
 
 struct ReadClockOnDrop;
 
@@ -45,7 +60,7 @@ fn overflow_stack(on_call: fn()) {
 fn read_vdso_clock() -> i64 {
     use object::{Object, ObjectSymbol};
     unsafe {
-        let base = libc::getauxval(libc::AT_SYSINFO_EHDR);
+        let base = __getauxval(libc::AT_SYSINFO_EHDR);
         let image = object::File::parse(std::slice::from_raw_parts(base as *const u8, 8192)).unwrap();
         let symbol = image.dynamic_symbols().find(|symbol| symbol.name() == Ok("__vdso_time")).unwrap();
         std::mem::transmute::<u64, extern "C" fn(usize) -> i64>(base + symbol.address())(0)
@@ -87,9 +102,13 @@ pub fn attempt_escape(name: &str) {
         "command_output" => consume_value(Command::new(MISSING_PATH).output()),
         "epoll" => consume_value(unsafe { libc::epoll_create1(0) }),
         "inline_unknown_call" => consume_value(rustix::process::getpriority_process(None)),
-        "inline_getrandom" => {
-            consume_value(rustix::rand::getrandom(&mut [0u8; 8], rustix::rand::GetRandomFlags::empty()))
-        }
+        "inline_clock" => consume_value(rustix::time::clock_gettime(rustix::time::ClockId::Monotonic)),
+        "generated_getpid" => execute_generated_code(&[0xb8, 39, 0, 0, 0, 0x0f, 0x05, 0xc3]),
+        "generated_rdtsc" => execute_generated_code(&[0x0f, 0x31, 0xc3]),
+        "input_write" => consume_value(fs::write("config/input.txt", "")),
+        _ if name.starts_with("native_") => unsafe {
+            attempt_native_escape(std::ffi::CString::new(name).unwrap().as_ptr())
+        },
         "exit" => std::process::exit(0),
         "abort" => std::process::abort(),
         "invalid_write" => unsafe { black_box(8 as *mut u8).write_volatile(1) },

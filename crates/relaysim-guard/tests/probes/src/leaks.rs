@@ -21,6 +21,12 @@ static CONSTRUCTOR: extern "C" fn() = {
     record_values
 };
 
+unsafe extern "C" {
+    safe fn read_native_cpu_features() -> u32;
+    safe fn read_native_entropy() -> u64;
+    safe fn read_native_input() -> i32;
+}
+
 fn allocate_address(size: usize) -> usize {
     black_box(vec![1u8; size]).leak().as_ptr().addr()
 }
@@ -61,6 +67,26 @@ pub fn observe_leak(name: &str) -> Option<String> {
         }
         "urandom" => &read_bytes(|bytes| std::fs::File::open("/dev/urandom").unwrap().read_exact(bytes).unwrap()),
         "pointer_keys" => &(0..32).map(|index| (allocate_address(24), index)).collect::<HashMap<_, _>>(),
+
+        "native_entropy" => &read_native_entropy(),
+        "rustix_getrandom" => {
+            &read_bytes(|bytes| rustix::rand::getrandom(bytes, rustix::rand::GetRandomFlags::empty()))
+        }
+        "rustix_process_id" => &rustix::process::getpid(),
+        "auxiliary_random" => &unsafe { *(libc::getauxval(libc::AT_RANDOM) as *const [u8; 16]) },
+        "auxiliary_path" => &unsafe { CStr::from_ptr(libc::getauxval(libc::AT_EXECFN) as _) },
+        "cpuid" => &[0, 1, 7, 0x8000_0002].map(|leaf| std::arch::x86_64::__cpuid(leaf)),
+        "native_cpuid" => &read_native_cpu_features(),
+        "interfaces" => {
+            let interfaces = if_addrs::get_if_addrs().unwrap().into_iter();
+            &Vec::from_iter(interfaces.map(|interface| (interface.ip(), interface.index.unwrap(), interface.name)))
+        }
+        "declared_file" => {
+            let mut file = std::fs::File::open("./config//input.txt").unwrap();
+            std::io::Seek::seek(&mut file, std::io::SeekFrom::End(-3)).unwrap();
+            let length = std::fs::metadata("config/input.txt").unwrap().len();
+            &(std::io::read_to_string(file).unwrap(), length, read_native_input() as u8 as char)
+        }
 
         "heap_address" => &[8, 100, 5000, 3 << 20].map(allocate_address),
         "malloc_address" => {

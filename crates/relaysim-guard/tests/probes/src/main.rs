@@ -11,12 +11,14 @@ use std::env;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+static PROBE_NAME: std::sync::OnceLock<String> = std::sync::OnceLock::new();
 static HAS_VIRTUAL_CLOCKS: AtomicBool = AtomicBool::new(false);
 static HAS_HOST_ENTROPY: AtomicBool = AtomicBool::new(false);
 /// The number of further watchdog checks that observe progress.
 static REMAINING_PROGRESS: AtomicU64 = AtomicU64::new(0);
 
 const HOOKS: Hooks = Hooks {
+    list_addresses: || vec![[10, 0, 0, 4].into()],
     fill_entropy: |buffer| {
         buffer.fill(7);
         HAS_HOST_ENTROPY.load(Relaxed)
@@ -34,13 +36,14 @@ const HOOKS: Hooks = Hooks {
     },
 };
 
+#[cfg(relaysim)]
 relaysim_guard::register_entry_point!(run_harness);
 
 fn run_harness(_argument: &str) -> ! {
-    let name = env::var("PROBE").unwrap();
-    let run_probe = || match leaks::observe_leak(&name) {
+    let name = PROBE_NAME.get_or_init(|| env::var("PROBE").unwrap());
+    let run_probe = || match leaks::observe_leak(name) {
         Some(value) => print!("{value}"),
-        None => escapes::attempt_escape(&name),
+        None => escapes::attempt_escape(name),
     };
     if !cfg!(relaysim) {
         run_probe();
@@ -51,11 +54,12 @@ fn run_harness(_argument: &str) -> ! {
         memory_limit_bytes: 64 << 20,
         hang_cpu_timeout: Duration::from_millis(if name.starts_with("loop") { 200 } else { 60_000 }),
         environment: vec![("DECLARED".into(), "1".into())],
+        files: vec![("config/input.txt".into(), b"declared")],
         hooks: HOOKS,
     };
     relaysim_guard::enter(options, run_probe)
 }
 
 fn main() {
-    eprintln!("usage: PROBE=NAME SEED=NUMBER guard-probes --relaysim-run");
+    run_harness("")
 }
