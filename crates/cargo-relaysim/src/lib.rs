@@ -4,10 +4,12 @@
 mod debugger;
 pub mod exit;
 mod explain;
+mod export;
 mod farm;
 mod init;
 mod log_selection;
 mod output_file;
+mod recheck;
 mod recorded_run;
 mod replay;
 mod run;
@@ -33,6 +35,10 @@ enum Command {
     Run(Box<run::Arguments>),
     /// Run a saved failure again and compare its trace hash with the record.
     Replay(replay::Arguments),
+    /// Write a saved failure and its build as one file.
+    Export(export::Arguments),
+    /// Check a fix: run a saved failure's seed, its neighbours and its faults against the working tree.
+    Recheck(recheck::Arguments),
     /// Reduce the faults of a saved failure to those that matter.
     Shrink(shrink::Arguments),
     /// Show the wakes, timers and packets that led to a saved failure.
@@ -50,6 +56,8 @@ fn execute_command(command: Command) -> CommandResult {
         Command::Init(arguments) => init::execute_command(arguments),
         Command::Run(arguments) => run::execute_command(*arguments),
         Command::Replay(arguments) => replay::execute_command(arguments),
+        Command::Export(arguments) => export::execute_command(arguments),
+        Command::Recheck(arguments) => recheck::execute_command(arguments),
         Command::Shrink(arguments) => shrink::execute_command(arguments),
         Command::Explain(arguments) => explain::execute_command(arguments),
         Command::Trace(arguments) => trace::execute_command(*arguments),

@@ -31,10 +31,9 @@ impl BundleArguments {
 
 impl RecordedRun {
     pub fn open_executable(&self) -> CommandResult<Executable> {
-        let build_id = self.bundle.build_id;
-        let build_path = relaysim_runner::find_build(&self.path, build_id).map_err(CommandError::from_usage)?;
-        relaysim_runner::verify_build(&build_path, build_id).map_err(CommandError::from_usage)?;
-        Ok(Executable::new(build_path).with_runner(self.runner.clone()))
+        let executable =
+            relaysim_runner::open_build(&self.path, self.bundle.build_id).map_err(CommandError::from_usage)?;
+        Ok(executable.with_runner(self.runner.clone()))
     }
 
     /// Prefers the file of `--trace full`, unless the command `needs_replay` for log lines that the file lacks.

@@ -3,8 +3,9 @@
 use crate::debugger::DebuggerArguments;
 use crate::exit::{CommandError, CommandResult, ExitStatus};
 use crate::recorded_run::BundleArguments;
+use crate::trace_selection::SelectionArguments;
 use relaysim_format::protocol::Frame;
-use relaysim_format::{Bundle, FailureKind, RunRequest, RunResult, RunSummary};
+use relaysim_format::{Bundle, FailureKind, LogFilter, RunRequest, RunResult, RunSummary};
 use relaysim_runner::{AttemptError, Cancellation, Executable};
 use std::io::{self, Write};
 use std::time::Duration;
@@ -20,6 +21,11 @@ pub struct Arguments {
     /// Do not print the output of the code under test.
     #[arg(long, short)]
     quiet: bool,
+    /// The levels of `tracing` events, such as "warn,relay::session=trace"
+    #[arg(long = "log", value_name = "DIRECTIVES", default_value = "info", conflicts_with = "quiet")]
+    log_filter: LogFilter,
+    #[command(flatten, next_help_heading = "Selection of output")]
+    selection: SelectionArguments,
     #[command(flatten)]
     debugger: DebuggerArguments,
 }
@@ -27,13 +33,18 @@ pub struct Arguments {
 /// Replays the bundle. A replay that reproduces a failure succeeds.
 pub fn execute_command(arguments: Arguments) -> CommandResult {
     let run = arguments.bundle.load_run()?;
-    let (executable, bundle) = (run.open_executable()?, run.bundle);
-    let summary = if arguments.debugger.is_enabled {
+    let (executable, mut bundle) = (run.open_executable()?, run.bundle);
+    let mut summary = if arguments.debugger.is_enabled {
         let Some(summary) = arguments.debugger.debug_run(&executable, &bundle)? else { return Ok(ExitStatus::Success) };
         summary
     } else {
-        execute_bundle(&executable, &bundle, arguments.quiet).map_err(CommandError::from_infrastructure)?
+        let selection = OutputSelection::new(&arguments, &bundle.summary).map_err(CommandError::from_usage)?;
+        replay_with_logging(&executable, &bundle, &selection).map_err(CommandError::from_infrastructure)?
     };
+    if bundle.divergent_summary.is_none() {
+        let summaries = [&mut bundle.summary, &mut summary];
+        relaysim_runner::capture_divergence(&executable, &bundle.spec, summaries, &Cancellation::new());
+    }
 
     let (status, comparison) = compare_with_record(&bundle, &summary);
     // The exit code reports the comparison even if the reader of standard output has exited.
@@ -41,15 +52,81 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     Ok(status)
 }
 
-fn execute_bundle(executable: &Executable, bundle: &Bundle, is_quiet: bool) -> Result<RunSummary, AttemptError> {
-    let mut request = RunRequest::new(bundle.spec.clone());
+/// The output to print. The default selects none.
+#[derive(Default)]
+struct OutputSelection {
+    log_filter: LogFilter,
+    hosts: Option<Vec<String>>,
+    times_ns: std::ops::Range<u64>,
+}
+
+impl OutputSelection {
+    fn new(arguments: &Arguments, summary: &RunSummary) -> anyhow::Result<Self> {
+        if arguments.quiet {
+            return Ok(Self::default());
+        }
+        let times_ns = arguments.selection.resolve_times(summary.end_time_ns)?;
+        let host_ids = arguments.selection.resolve_hosts(&summary.names)?;
+        let names = host_ids.iter().map(|host| summary.names.hosts[host.0 as usize].clone());
+        let hosts = (!host_ids.is_empty()).then(|| names.collect());
+        let mut log_filter = arguments.log_filter.clone();
+        for directive in &mut log_filter.directives {
+            (directive.hosts, directive.times_ns) = (hosts.clone(), times_ns.clone());
+        }
+        Ok(Self { log_filter, hosts, times_ns })
+    }
+
+    fn create_request(&self, bundle: &Bundle) -> RunRequest {
+        let mut request = RunRequest::new(bundle.spec.clone());
+        request.capture.log_filter = self.log_filter.clone();
+        request
+    }
+}
+
+/// The record was made without `tracing` output. If that output changes the run, returns the outcome without it.
+fn replay_with_logging(
+    executable: &Executable,
+    bundle: &Bundle,
+    selection: &OutputSelection,
+) -> Result<RunSummary, AttemptError> {
+    let is_matching = |summary: &RunSummary| relaysim_runner::describe_divergence(&bundle.summary, summary).is_none();
+    let (logged_summary, has_logged) = execute_bundle(executable, bundle, selection)?;
+    if is_matching(&logged_summary) || !has_logged || bundle.divergent_summary.is_some() {
+        return Ok(logged_summary);
+    }
+    let (summary, _) = execute_bundle(executable, bundle, &OutputSelection::default())?;
+    if is_matching(&summary) {
+        let location =
+            relaysim_runner::find_perturbing_statement(executable, selection.create_request(bundle), &summary)?;
+        // The difference did not recur, so the run is nondeterministic.
+        let Some(location) = location else { return Ok(logged_summary) };
+        eprintln!(
+            "warning: the arguments of the log statement at {} change the run, so the output above is not that of the \
+             recorded run. The result below is from a replay without logging.\n  help: remove the side effect, such as \
+             creating a HashMap or drawing a random number, or disable the statement with --log TARGET=off",
+            relaysim_runner::escape_control_characters(&location),
+        );
+    }
+    Ok(summary)
+}
+
+/// Also returns whether a log statement was enabled.
+fn execute_bundle(
+    executable: &Executable,
+    bundle: &Bundle,
+    selection: &OutputSelection,
+) -> Result<(RunSummary, bool), AttemptError> {
+    let (mut request, mut has_logged) = (selection.create_request(bundle), false);
     let (mut printed_line_count, mut retry_count) = (0_u64, 0);
     loop {
         let mut line_count = 0;
         let print_new_line = |frame: &Frame<'_>| {
+            has_logged |= matches!(frame, Frame::LogStatement(_));
             let Frame::Log(line) = frame else { return };
             line_count += 1;
-            if !is_quiet && line_count > printed_line_count {
+            let is_selected = selection.times_ns.contains(&line.time_ns)
+                && selection.hosts.as_ref().is_none_or(|hosts| hosts.contains(&line.host));
+            if is_selected && line_count > printed_line_count {
                 printed_line_count = line_count;
                 let _ = writeln!(io::stdout(), "{}", relaysim_runner::render_log_line(line));
             }
@@ -63,7 +140,7 @@ fn execute_bundle(executable: &Executable, bundle: &Bundle, is_quiet: bool) -> R
         }
         match adjust_hang_timeout(request.hang_timeout, &bundle.summary, &execution.summary) {
             Some(timeout) if retry_count < MAX_HANG_RETRY_COUNT => request.hang_timeout = timeout,
-            _ => return Ok(execution.summary),
+            _ => return Ok((execution.summary, has_logged)),
         }
         retry_count += 1;
         eprintln!("note: replaying again with a CPU timeout of {:.1?} per poll", request.hang_timeout);

@@ -14,6 +14,7 @@
 
 mod cargo;
 mod compile;
+mod dynamic_linking;
 mod error;
 mod facade;
 mod filesystem;
@@ -82,6 +83,12 @@ fn build_variant(options: &BuildOptions, output_name: &str, extra_rustflags: &[&
     let packages = workspace::select_packages(&workspace, options)?;
     let mut toolchain = Toolchain::load(options.target.as_deref())?;
     toolchain.rustflags.extend(extra_rustflags.iter().map(|&flag| flag.to_owned()));
+    let is_dynamic = packages.iter().copied().any(dynamic_linking::requires_dynamic_linking);
+    if is_dynamic {
+        toolchain.rustflags.retain(|flag| flag != "-Ctarget-feature=+crt-static");
+        // Calls from shared libraries must reach the guard's replacements of libc's functions.
+        toolchain.rustflags.push("-Clink-arg=-rdynamic".into());
+    }
     let workspace_root = workspace.workspace_root.as_std_path();
 
     let target_directory = options.target_directory.as_deref().unwrap_or(workspace.target_directory.as_std_path());
@@ -104,13 +111,16 @@ fn build_variant(options: &BuildOptions, output_name: &str, extra_rustflags: &[&
 
     let user_packages = workspace::list_user_packages(&original_graph, &patches);
     mirror.edit_manifest(workspace_root, |manifest| profile::add_profile(manifest, &user_packages))?;
-    let executables = compile::compile_tests(&cargo, &packages, &patch_config)?;
+    let mut executables = compile::compile_tests(&cargo, &packages, &patch_config)?;
     let user_crates = (original_graph.packages.iter())
         .filter(|package| user_packages.contains(package.name.as_str()))
         .flat_map(|package| package.targets.iter().map(|target| target.name.replace('-', "_")))
         .collect();
-    for TestExecutable { path, .. } in &executables {
-        static_table::write_static_table(path, &user_crates).with_path("list the statics of", path)?;
+    for TestExecutable { path, .. } in &mut executables {
+        static_table::write_static_table(path, &user_crates).with_path("list the statics of", &*path)?;
+        if is_dynamic {
+            *path = dynamic_linking::archive_libraries(path).with_path("archive the libraries of", &*path)?;
+        }
     }
     Ok(Build { workspace_root: workspace_root.to_owned(), executables, build_directory, _lock: lock })
 }

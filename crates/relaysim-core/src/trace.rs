@@ -172,6 +172,7 @@ impl Trace {
             lifecycle_records: self.lifecycle_records.iter().copied().filter(|&(index, _)| index < end).collect(),
             final_start_index: end - prefix.final_records.len() as u64,
             final_records: prefix.final_records,
+            divergent_event: None,
         }
     }
 }

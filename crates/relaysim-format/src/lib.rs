@@ -20,6 +20,7 @@ mod request;
 #[cfg(feature = "storage")]
 mod schedule_file;
 mod segment;
+pub mod shared_libraries;
 mod static_table;
 mod summary;
 mod trigger;
@@ -41,6 +42,6 @@ pub use request::{Capture, EventWindow, RunRequest, RunSpec};
 pub use schedule_file::{ScheduleError, format_schedule, parse_schedule};
 pub use segment::SegmentHeader;
 pub use static_table::StaticSymbol;
-pub use summary::{Checkpoint, RunCounters, RunResult, RunSummary, TraceExcerpt, TraceNames};
+pub use summary::{Checkpoint, DivergentEvent, RunCounters, RunResult, RunSummary, TraceExcerpt, TraceNames};
 pub use trigger::{Trigger, TriggerEvent};
 pub use verdict::{FailureCause, Outcome, Verdict};

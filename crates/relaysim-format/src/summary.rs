@@ -106,4 +106,16 @@ pub struct TraceExcerpt {
     pub final_start_index: u64,
     /// The last events of the run.
     pub final_records: Vec<TraceRecord>,
+    /// For `nondeterminism`: one side of the first difference between two further executions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub divergent_event: Option<DivergentEvent>,
+}
+
+/// One side of the first event at which two executions differ.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DivergentEvent {
+    /// The event's index.
+    pub index: u64,
+    /// The event, or `None` if this side's trace ends before it.
+    pub record: Option<TraceRecord>,
 }

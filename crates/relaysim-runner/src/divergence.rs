@@ -1,8 +1,9 @@
 //! Compares two executions of one seed.
 
 use crate::{format_count, format_virtual_time};
-use relaysim_format::{Checkpoint, FailureKind, RunResult, RunSummary, TraceRecord};
+use relaysim_format::{Checkpoint, DivergentEvent, FailureKind, RunResult, RunSummary, TraceRecord};
 use std::collections::HashMap;
+use std::ops::Range;
 
 /// Returns `None` if `actual` reproduces `expected`, and otherwise says where the two executions differ, as precisely
 /// as their retained traces allow.
@@ -37,7 +38,8 @@ fn describe_outcome(summary: &RunSummary) -> String {
     format!("hash {} after {} events, {result}", summary.trace_hash, format_count(summary.counters.event_count))
 }
 
-fn locate_divergence(expected: &RunSummary, actual: &RunSummary) -> Vec<String> {
+/// Returns the event indices that enclose the first difference, and the virtual time of the last equal checkpoint.
+pub(crate) fn find_divergent_range(expected: &RunSummary, actual: &RunSummary) -> (Range<u64>, u64) {
     let actual_hashes: HashMap<_, _> =
         actual.trace.checkpoints.iter().map(|checkpoint| (checkpoint.event_count, checkpoint.hash)).collect();
     let select_checkpoints = |is_equal: bool| {
@@ -48,25 +50,44 @@ fn locate_divergence(expected: &RunSummary, actual: &RunSummary) -> Vec<String> 
     };
     let (equal_count, equal_time_ns) =
         select_checkpoints(true).next_back().map_or((0, 0), |checkpoint| (checkpoint.event_count, checkpoint.time_ns));
+    let event_count = expected.counters.event_count.max(actual.counters.event_count);
+    let end_count = select_checkpoints(false).next().map_or(event_count, |checkpoint| checkpoint.event_count);
+    (equal_count..end_count, equal_time_ns)
+}
 
-    if let (Some(expected), Some(actual)) =
-        (get_records_from(expected, equal_count), get_records_from(actual, equal_count))
-        && expected != actual
-    {
-        let offset = expected.iter().zip(actual).take_while(|(expected, actual)| expected == actual).count();
-        return vec![
-            format!("first differing event: {}", format_count(equal_count.saturating_add(offset as u64))),
-            format!("  expected: {}", describe_record(expected.get(offset))),
-            format!("  actual:   {}", describe_record(actual.get(offset))),
-        ];
+/// Returns both sides of the first difference, if both summaries retain every event from `start_index`.
+pub(crate) fn compare_final_records(
+    expected: &RunSummary,
+    actual: &RunSummary,
+    start_index: u64,
+) -> Option<(DivergentEvent, DivergentEvent)> {
+    let (expected, actual) = (get_records_from(expected, start_index)?, get_records_from(actual, start_index)?);
+    let offset = expected.iter().zip(actual).take_while(|(expected, actual)| expected == actual).count();
+    let index = start_index.saturating_add(offset as u64);
+    let select_event = |records: &[TraceRecord]| DivergentEvent { index, record: records.get(offset).copied() };
+    (expected != actual).then(|| (select_event(expected), select_event(actual)))
+}
+
+fn locate_divergence(expected: &RunSummary, actual: &RunSummary) -> Vec<String> {
+    let (range, equal_time_ns) = find_divergent_range(expected, actual);
+    let describe_sides = |origin: &str, (expected, actual): (DivergentEvent, DivergentEvent)| {
+        vec![
+            format!("first differing event: {}{origin}", format_count(expected.index)),
+            format!("  expected: {}", describe_record(expected.record.as_ref())),
+            format!("  actual:   {}", describe_record(actual.record.as_ref())),
+        ]
+    };
+    if let Some(sides) = compare_final_records(expected, actual, range.start) {
+        return describe_sides("", sides);
     }
-    let end_count =
-        select_checkpoints(false).next().map_or(expected.counters.event_count, |checkpoint| checkpoint.event_count);
+    if let Some(sides) = expected.trace.divergent_event.zip(actual.trace.divergent_event) {
+        return describe_sides(" (captured by repeating the run)", sides);
+    }
     vec![format!(
         "the first difference is between event {} (at {}) and event {}",
-        format_count(equal_count),
+        format_count(range.start),
         format_virtual_time(equal_time_ns),
-        format_count(end_count),
+        format_count(range.end),
     )]
 }
 

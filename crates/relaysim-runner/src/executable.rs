@@ -3,14 +3,20 @@
 use crate::backtrace::resolve_location;
 use crate::child::{Cancellation, SupervisedChild};
 use crate::escape_control_characters;
+use crate::launcher::Launcher;
 use crate::log_tail::LogTail;
 use relaysim_format::protocol::{self, Frame, LogLine};
 use relaysim_format::{RunRequest, RunResult, RunSummary};
-use std::io::{self, BufReader};
+use std::ffi::OsString;
+use std::fs::Permissions;
+use std::io::{self, BufReader, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
 use std::str::FromStr;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
+use tempfile::TempPath;
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
@@ -58,6 +64,16 @@ pub enum AttemptError {
         /// The cause.
         error: io::Error,
     },
+    /// The build is for another architecture or operating system.
+    #[error(
+        "the build is for {architecture} Linux, and qemu-{architecture} is not installed. On Linux, install the package \
+         qemu-user. On another system, run relaysim in a Linux container or virtual machine, or start the build in one \
+         with --runner"
+    )]
+    MissingEmulator {
+        /// The build's architecture.
+        architecture: &'static str,
+    },
     /// The process ended early, for example by `SIGKILL`.
     #[error("the process ended without a result ({status}){}", format_stderr(.stderr))]
     NoSummary {
@@ -80,13 +96,24 @@ fn format_stderr(stderr: &str) -> String {
 pub struct Executable {
     path: PathBuf,
     runner: Option<RunnerCommand>,
+    launcher: Arc<OnceLock<Launcher>>,
+    /// Removes a build that was unpacked from an export.
+    _temporary_file: Option<Arc<TempPath>>,
 }
 
 impl Executable {
     /// Refers to the build at `path`.
     pub fn new(path: impl Into<PathBuf>) -> Self {
         // A bare file name would be searched in PATH.
-        Self { path: Path::new(".").join(path.into()), runner: None }
+        Self { path: Path::new(".").join(path.into()), runner: None, launcher: Arc::default(), _temporary_file: None }
+    }
+
+    pub(crate) fn from_contents(contents: &[u8]) -> io::Result<Self> {
+        let mut file =
+            tempfile::Builder::new().prefix("relaysim-build-").permissions(Permissions::from_mode(0o700)).tempfile()?;
+        file.write_all(contents)?;
+        let path = Arc::new(file.into_temp_path());
+        Ok(Self { _temporary_file: Some(path.clone()), ..Self::new(&**path) })
     }
 
     /// Sets the command that wraps each process.
@@ -101,8 +128,8 @@ impl Executable {
 
     /// Returns the sorted names of the build's tests.
     pub fn list_tests(&self) -> Result<Vec<String>, AttemptError> {
-        let mut command = self.create_command(protocol::LIST_ARGUMENT);
-        let output = command.stdin(Stdio::null()).output().map_err(|error| create_spawn_error(&command, error))?;
+        let mut command = self.create_command(protocol::LIST_ARGUMENT)?;
+        let output = command.stdin(Stdio::null()).output().map_err(|error| self.create_spawn_error(&command, error))?;
         if !output.status.success() {
             let stderr = String::from_utf8_lossy(&output.stderr).trim().to_owned();
             return Err(AttemptError::NoSummary { status: output.status, stderr });
@@ -132,9 +159,9 @@ impl Executable {
         protocol::write_request(&mut input, request).map_err(convert_error)?;
 
         let start_time = Instant::now();
-        let mut command = self.create_command(protocol::RUN_ARGUMENT);
+        let mut command = self.create_command(protocol::RUN_ARGUMENT)?;
         let mut child = SupervisedChild::spawn(&mut command, &input, cancellation)
-            .map_err(|error| create_spawn_error(&command, error))?;
+            .map_err(|error| self.create_spawn_error(&command, error))?;
         let output = match read_frames(&mut child, &mut on_frame) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => None,
             result => Some(result.map_err(convert_error)?),
@@ -148,19 +175,39 @@ impl Executable {
         Ok(execution)
     }
 
-    fn create_command(&self, argument: &str) -> Command {
-        let mut command;
-        if let Some(runner) = &self.runner {
-            // A wrapper needs its own variables, such as PATH. The harness clears whatever reaches the run.
-            command = Command::new(&runner.program);
-            command.args(&runner.arguments).arg(&self.path);
+    fn create_command(&self, argument: &str) -> Result<Command, AttemptError> {
+        let launcher = match self.launcher.get() {
+            Some(launcher) => launcher,
+            None => Launcher::inspect_build(&self.path)
+                .map(|launcher| self.launcher.get_or_init(|| launcher))
+                .map_err(|error| AttemptError::Spawn { program: self.path.clone(), error })?,
+        };
+        let mut words: Vec<OsString> = match (&self.runner, launcher.foreign_architecture) {
+            (Some(runner), _) => [&runner.program].into_iter().chain(&runner.arguments).map(Into::into).collect(),
+            (None, Some(architecture)) => vec![format!("qemu-{architecture}").into(), "-cpu".into(), "max".into()],
+            (None, None) => Vec::new(),
+        };
+        let has_wrapper = !words.is_empty();
+        words.extend(launcher.list_loader_words());
+        words.extend([self.path.clone().into(), argument.into()]);
+        let mut command = Command::new(&words[0]);
+        // A wrapper needs its own variables, such as PATH. The harness clears whatever reaches the run.
+        if has_wrapper {
             remove_secret_variables(&mut command);
         } else {
-            command = Command::new(&self.path);
             command.env_clear();
         }
-        command.arg(argument);
-        command
+        command.args(&words[1..]);
+        Ok(command)
+    }
+
+    fn create_spawn_error(&self, command: &Command, error: io::Error) -> AttemptError {
+        match self.launcher.get().and_then(|launcher| launcher.foreign_architecture) {
+            Some(architecture) if self.runner.is_none() && error.kind() == io::ErrorKind::NotFound => {
+                AttemptError::MissingEmulator { architecture }
+            }
+            _ => AttemptError::Spawn { program: command.get_program().into(), error },
+        }
     }
 }
 
@@ -173,10 +220,6 @@ pub fn remove_secret_variables(command: &mut Command) {
             command.env_remove(&name);
         }
     }
-}
-
-fn create_spawn_error(command: &Command, error: io::Error) -> AttemptError {
-    AttemptError::Spawn { program: command.get_program().into(), error }
 }
 
 fn read_frames(child: &mut SupervisedChild<'_>, on_frame: &mut dyn FnMut(&Frame<'_>)) -> io::Result<Execution> {

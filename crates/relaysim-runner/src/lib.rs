@@ -4,7 +4,11 @@
 mod backtrace;
 mod child;
 mod divergence;
+mod divergence_capture;
 mod executable;
+mod export;
+mod launcher;
+mod log_diagnosis;
 mod log_tail;
 mod render;
 mod storage;
@@ -12,7 +16,10 @@ mod storage;
 pub use backtrace::{SourceFrame, resolve_backtrace};
 pub use child::Cancellation;
 pub use divergence::describe_divergence;
+pub use divergence_capture::capture_divergence;
 pub use executable::{AttemptError, Executable, Execution, RunnerCommand, remove_secret_variables};
+pub use export::{open_build, write_export};
+pub use log_diagnosis::find_perturbing_statement;
 pub use relaysim_format::format_schedule;
 pub use render::{
     escape_control_characters, format_count, format_replay_command, format_virtual_time, render_failure,

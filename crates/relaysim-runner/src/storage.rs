@@ -9,7 +9,7 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-const MAX_BUILD_BYTES: u64 = 4 << 30;
+pub(crate) const MAX_BUILD_BYTES: u64 = 4 << 30;
 const MAX_SCHEDULE_BYTES: u64 = 16 << 20;
 
 /// Why a file cannot be used.
@@ -44,10 +44,13 @@ pub fn read_schedule(path: &Path) -> Result<FaultSchedule, StorageError> {
     parse_schedule(&text).map_err(|error| StorageError::InvalidSchedule { path: path.into(), error })
 }
 
-/// Reads and verifies a bundle file.
+/// Reads and verifies a bundle file, or the bundle in an export.
 pub fn read_bundle(path: &Path) -> Result<Bundle, StorageError> {
-    Bundle::decode(&read_bounded(path, MAX_BUNDLE_BYTES as u64)?)
-        .map_err(|error| StorageError::InvalidBundle { path: path.into(), error })
+    let contents = match crate::export::read_export(path)? {
+        Some(export) => export.bundle,
+        None => read_bounded(path, MAX_BUNDLE_BYTES as u64)?,
+    };
+    Bundle::decode(&contents).map_err(|error| StorageError::InvalidBundle { path: path.into(), error })
 }
 
 /// Returns the path at which `output_directory` stores a build.
@@ -107,7 +110,7 @@ fn replace_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
     directory.ancestors().take(missing_count.max(1) + 1).try_for_each(|ancestor| File::open(ancestor)?.sync_all())
 }
 
-fn read_bounded(path: &Path, limit_bytes: u64) -> Result<Vec<u8>, StorageError> {
+pub(crate) fn read_bounded(path: &Path, limit_bytes: u64) -> Result<Vec<u8>, StorageError> {
     let convert_error = |error| StorageError::Read { path: path.into(), error };
     let file = File::open(path).map_err(convert_error)?;
     let length = file.metadata().map_err(convert_error)?.len();

@@ -29,6 +29,9 @@ pub struct Arguments {
     /// A TOML file whose faults replace those of the test
     #[arg(long, value_name = "FILE")]
     pub schedule: Option<PathBuf>,
+    /// The faults of the bundle that `recheck` runs.
+    #[arg(skip)]
+    pub recorded_schedule: Option<relaysim_format::FaultSchedule>,
     /// The directory for the ledger, builds and bundles [default: .relaysim in the workspace root]
     #[arg(long, value_name = "DIRECTORY")]
     pub output_directory: Option<PathBuf>,
@@ -46,7 +49,7 @@ pub struct Arguments {
     pub trace_retention: TraceRetention,
     /// A command that wraps each run, such as `qemu-x86_64`
     #[arg(long, value_name = "COMMAND")]
-    runner: Option<RunnerCommand>,
+    pub runner: Option<RunnerCommand>,
     /// The passing seeds that run twice to detect nondeterminism; every failing seed does
     #[arg(long = "verify", value_name = "all|N%", default_value = "5%")]
     pub verification_rate: VerificationRate,

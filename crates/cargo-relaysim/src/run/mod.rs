@@ -27,7 +27,7 @@ use tokio_util::sync::CancellationToken;
 pub fn execute_command(arguments: Arguments) -> CommandResult {
     let parameters = arguments.parse_parameters().map_err(CommandError::from_usage)?;
     let schedule = arguments.schedule.as_deref().map(relaysim_runner::read_schedule);
-    let schedule = schedule.transpose().map_err(CommandError::from_usage)?;
+    let schedule = schedule.transpose().map_err(CommandError::from_usage)?.or(arguments.recorded_schedule.clone());
     let client = (!arguments.farm_urls.is_empty()).then(|| create_client(&arguments.farm_urls)).transpose()?;
 
     let runner = arguments.to_worker_options().runner;

@@ -96,7 +96,7 @@ impl<C: Coordinator> Attempt<C> {
             (Decision::ReportNondeterminism, Some(earlier)) => {
                 let failure = Some(describe_nondeterminism(&earlier.outcome, &outcome));
                 let bundle = match self.load_bundle(earlier).await? {
-                    Some(earlier_bundle) => Bundle { divergent_summary: Some(bundle.summary), ..earlier_bundle },
+                    Some(earlier_bundle) => self.capture_divergence(earlier_bundle, bundle.summary).await?,
                     None => bundle,
                 };
                 let verdict = create_verdict(Outcome { failure, ..earlier.outcome.clone() }, Some(outcome.worker));
@@ -129,6 +129,25 @@ impl<C: Coordinator> Attempt<C> {
             divergent_summary: None,
         };
         Ok((bundle, execution.wall_time, execution.missing_layers))
+    }
+
+    /// Adds `summary` to `bundle` as its second execution, and tries to find their first differing event.
+    async fn capture_divergence(
+        &self,
+        mut bundle: Bundle,
+        mut summary: relaysim_format::RunSummary,
+    ) -> Result<Bundle, InfrastructureError> {
+        let build_path = self.context.coordinator.fetch_build(bundle.build_id).await?;
+        let executable = Executable::new(build_path).with_runner(self.context.options.runner.clone());
+        let cancellation = Cancellation::new();
+        let _guard = ExecutionGuard(cancellation.clone());
+        let _permit = self.context.execution_permits.acquire().await;
+        let capture = tokio::task::spawn_blocking(move || {
+            let summaries = [&mut bundle.summary, &mut summary];
+            relaysim_runner::capture_divergence(&executable, &bundle.spec, summaries, &cancellation);
+            Bundle { divergent_summary: Some(summary), ..bundle }
+        });
+        Ok(capture.await?)
     }
 
     /// Returns `None` if the bundle is missing or corrupt, which no retry would repair.

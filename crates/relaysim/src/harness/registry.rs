@@ -33,8 +33,13 @@ impl TestEntry {
 #[linkme::distributed_slice]
 pub static RELAYSIM_TESTS: [TestEntry];
 
-static CANARY_TEST: TestEntry =
-    TestEntry { path: CANARY_TEST_NAME, set_up: |sim| _ = sim.add_client("canary", fail_canary()), files: &[], environment: &[], memory_limit_mib: 64 };
+static CANARY_TEST: TestEntry = TestEntry {
+    path: CANARY_TEST_NAME,
+    set_up: |sim| sim.add_client("canary", fail_canary()),
+    files: &[],
+    environment: &[],
+    memory_limit_mib: 64,
+};
 
 async fn fail_canary() -> std::io::Result<()> {
     panic!("the canary fails on purpose, to prove that failures are reported")

@@ -1,0 +1,23 @@
+//! `relaysim export`: writes a bundle and its build as one file.
+
+use crate::exit::{CommandError, CommandResult, ExitStatus};
+use crate::recorded_run::BundleArguments;
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    bundle: BundleArguments,
+    /// The file to write. Every command that takes a bundle accepts it.
+    #[arg(long, short, value_name = "FILE")]
+    output: PathBuf,
+}
+
+pub fn execute_command(arguments: Arguments) -> CommandResult {
+    let run = arguments.bundle.load_run()?;
+    relaysim_runner::write_export(&arguments.output, &run.bundle, run.open_executable()?.path())
+        .map_err(CommandError::from_infrastructure)?;
+    let command = relaysim_runner::format_replay_command(&arguments.output.to_string_lossy());
+    eprintln!("exported the bundle with its build; on another machine, run: {command}");
+    Ok(ExitStatus::Success)
+}

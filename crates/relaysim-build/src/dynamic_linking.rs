@@ -1,0 +1,41 @@
+//! Builds of packages that need a shared library.
+
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use cargo_metadata::Package;
+use relaysim_format::shared_libraries::{LOADER_NAME, SharedLibrary, append_libraries};
+
+/// Returns whether the manifest sets `package.metadata.relaysim.dynamic-linking`.
+pub(crate) fn requires_dynamic_linking(package: &Package) -> bool {
+    package.metadata["relaysim"]["dynamic-linking"] == true
+}
+
+/// Writes a copy of `executable` that contains its loader and libraries, and returns its path.
+pub(crate) fn archive_libraries(executable: &Path) -> io::Result<PathBuf> {
+    let mut contents = fs::read(executable)?;
+    append_libraries(&mut contents, &read_dependencies(executable)?);
+    // The rename leaves a hard link to an earlier copy unchanged.
+    let [temporary_path, path] = ["partial", "archived"].map(|extension| executable.with_extension(extension));
+    fs::write(&temporary_path, contents)?;
+    fs::set_permissions(&temporary_path, executable.metadata()?.permissions())?;
+    fs::rename(temporary_path, &path)?;
+    Ok(path)
+}
+
+fn read_dependencies(executable: &Path) -> io::Result<Vec<SharedLibrary>> {
+    let output = Command::new("ldd").arg(executable).env_remove("LD_PRELOAD").output()?;
+    if !output.status.success() {
+        return Err(io::Error::other(format!("ldd failed: {}", String::from_utf8_lossy(&output.stderr).trim())));
+    }
+    // A line is `NAME => PATH (ADDRESS)`, `PATH (ADDRESS)` for the loader, or `NAME (ADDRESS)` for the vDSO.
+    let listing = String::from_utf8_lossy(&output.stdout);
+    let entries = listing.lines().filter_map(|line| Some(line.trim().rsplit_once(" (0x")?.0));
+    entries
+        .filter(|entry| entry.contains('/'))
+        .map(|entry| entry.split_once(" => ").unwrap_or((LOADER_NAME, entry)))
+        .map(|(name, path)| Ok((if name.contains('/') { LOADER_NAME } else { name }.to_owned(), fs::read(path)?)))
+        .collect()
+}

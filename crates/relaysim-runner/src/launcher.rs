@@ -1,0 +1,52 @@
+//! What a build needs in order to start on this machine: its own loader and libraries, or an emulator.
+
+use relaysim_format::shared_libraries::{LOADER_NAME, read_libraries};
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use tempfile::TempDir;
+
+/// The length of an ELF header up to and including `e_machine`.
+const ELF_PREFIX_LENGTH: u64 = 20;
+
+#[derive(Debug)]
+pub(crate) struct Launcher {
+    /// The build's architecture, if this machine cannot execute it directly.
+    pub foreign_architecture: Option<&'static str>,
+    library_directory: Option<TempDir>,
+}
+
+impl Launcher {
+    pub(crate) fn inspect_build(path: &Path) -> io::Result<Self> {
+        let (mut file, mut header) = (File::open(path)?, Vec::new());
+        (&file).take(ELF_PREFIX_LENGTH).read_to_end(&mut header)?;
+        let architecture = match header[..] {
+            [0x7f, b'E', b'L', b'F', .., 62, 0] => Some("x86_64"),
+            [0x7f, b'E', b'L', b'F', .., 183, 0] => Some("aarch64"),
+            _ => None,
+        };
+        let foreign_architecture =
+            architecture.filter(|&name| name != std::env::consts::ARCH || !cfg!(target_os = "linux"));
+
+        let libraries = read_libraries(&mut file)?;
+        if libraries.is_empty() {
+            return Ok(Self { foreign_architecture, library_directory: None });
+        }
+        let directory = TempDir::with_prefix("relaysim-libraries-")?;
+        for (name, contents) in libraries {
+            let path = directory.path().join(name);
+            File::options().write(true).create_new(true).mode(0o755).open(path)?.write_all(&contents)?;
+        }
+        Ok(Self { foreign_architecture, library_directory: Some(directory) })
+    }
+
+    /// Returns the words that precede the path of a dynamically linked build.
+    pub(crate) fn list_loader_words(&self) -> Vec<OsString> {
+        let Some(directory) = self.library_directory.as_ref().map(TempDir::path) else { return Vec::new() };
+        // The empty name selects the executable, whose search path would precede `--library-path`.
+        let options = ["--inhibit-cache", "--inhibit-rpath", "", "--library-path"].map(OsString::from);
+        [directory.join(LOADER_NAME).into()].into_iter().chain(options).chain([directory.into()]).collect()
+    }
+}
