@@ -67,7 +67,9 @@ pub fn write_descriptor(descriptor: c_int, bytes: &[u8]) -> CallResult {
         NULL_DESCRIPTOR => return Ok(bytes.len()),
         _ => Escape::File.report(format_args!("write() to file descriptor {descriptor}")),
     };
-    let Some(hooks) = run::get_active_hooks() else {
+    // A failure flushes standard output after the hooks have become inactive.
+    let stdout_hooks = run::get_options().map(|options| &options.hooks).filter(|_| stream == OutputStream::Stdout);
+    let Some(hooks) = run::get_active_hooks().or(stdout_hooks) else {
         // Only the harness may write to the real standard output.
         return RealStream(libc::STDERR_FILENO).write(bytes).map_err(|error| error.raw_os_error().unwrap_or(libc::EIO));
     };
