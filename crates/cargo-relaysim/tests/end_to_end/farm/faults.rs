@@ -82,3 +82,26 @@ fn worker_that_fails_every_seed_is_named_and_loses_none() {
         client.wait_for_exit().assert_contains("QUARANTINED worker broken").assert_contains("disk error"),
     );
 }
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn machine_that_refuses_a_guard_layer_gives_no_verdict() {
+    use seccompiler::{
+        BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
+        TargetArch,
+    };
+
+    let farm = Farm::new(1);
+    let condition =
+        SeccompCondition::new(0, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, libc::PR_SET_TSC as u64).unwrap();
+    let rules = [(libc::SYS_prctl, vec![SeccompRule::new(vec![condition]).unwrap()])].into();
+    let filter = SeccompFilter::new(rules, SeccompAction::Allow, SeccompAction::Errno(1), TargetArch::x86_64).unwrap();
+    // The filter applies to one thread and its descendants.
+    let start_filtered_farm = || {
+        seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+        farm.start_server(0, &["up", "--workers=1"])
+    };
+    let _supervisor = std::thread::scope(|scope| scope.spawn(start_filtered_farm).join().unwrap());
+    let output = farm.run_campaign(&[]).assert_exit_code(4).assert_contains("an escape could pass: tsc");
+    assert_eq!(output.parse_verdicts().len(), 0);
+}
