@@ -35,6 +35,14 @@ probably reduces the relative gain. Trace hashes were equal within each row.
 - Under that load, the clean default build took 153 s. The instrumented build took 203 s and the optimized build 78 s.
   The option therefore pays after some tens of full-size seeds, and is off by default.
 
+A second measurement, at commit e2bf2de, had a newer core, the final flags, training on a 60 s run, and two builds per
+core instead of five. For 60 s runs of seeds 4, 5 and 6, the default build took 12.97, 13.08 and 11.41 s, and PGO 11.91,
+12.45 and 10.58 s: 5 to 8% less. Which of the differences reduced the gain was not isolated. On 100 small seeds with
+`bug=true`, both builds gave the same hashes and the same four failures.
+
+Training again after deleting the cached profile gave a different raw profile, but the same build ID. Only the cache
+guarantees that ID.
+
 ## Decisions
 
 | Question | Choice | Rejected |
