@@ -41,7 +41,7 @@ core instead of five. For 60 s runs of seeds 4, 5 and 6, the default build took 
 `bug=true`, both builds gave the same hashes and the same four failures.
 
 Training again after deleting the cached profile gave a different raw profile, but the same build ID. Only the cache
-guarantees that ID.
+guarantees that ID, because the profile counts the hang watchdog's checks (15 in one training run, 24 in the other).
 
 ## Decisions
 
