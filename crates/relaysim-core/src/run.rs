@@ -37,6 +37,8 @@ pub struct Hooks {
     pub on_event: Option<EventHook>,
     /// Receives the hash after every 128 events. It must not call this crate.
     pub on_checkpoint: Option<fn(Checkpoint)>,
+    /// Called after set-up, before the first fault and poll.
+    pub on_start: Option<fn()>,
     /// Receives the summary before any task is dropped. It need not return.
     pub on_finish: Option<fn(&RunSummary)>,
     /// Calls its argument with allocation redirected, so that the addresses of the code under test are unaffected.
@@ -60,6 +62,9 @@ pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
                 with_world(|world| world.statics.track_variables(variables));
             }
             let timeout = sim.finish_set_up(schedule);
+            if let Some(on_start) = hooks.on_start {
+                on_start();
+            }
             run_event_loop(timeout, &mut invariants)
         }));
         record_result(result.unwrap_or_else(|payload| describe_panic(&*payload).into()));

@@ -47,6 +47,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
     guard::write_stdout(protocol::PREAMBLE.as_bytes());
     let Some(test) = registry::find_test(&spec.test) else { report_unknown_test(&spec.test) };
     let mut hooks = Hooks {
+        on_start: Some(subscriber::enable_watched_events),
         on_finish: Some(|summary| finish_run(summary)),
         list_statics: Some(statics::list_variables),
         with_side_heap: Some(|body| guard::with_side_heap(body)),

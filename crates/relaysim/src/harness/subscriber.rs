@@ -1,4 +1,4 @@
-//! Prints the `tracing` events that the request's filter selects.
+//! Prints the `tracing` events that the request's filter selects, and passes messages to log triggers and markers.
 //!
 //! The subscriber is the default of the run's thread, so it takes precedence over a global subscriber of the code under
 //! test. A log statement evaluates its arguments between `enabled` and `event` or `new_span`. The side heap is selected
@@ -9,6 +9,7 @@ use relaysim_core::process;
 use relaysim_format::protocol::Frame;
 use relaysim_format::{LogFilter, LogLevel};
 use relaysim_guard::{HeapKind, OutputStream, select_heap, with_side_heap};
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt::{Debug, Write};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -22,6 +23,27 @@ pub(super) fn install_subscriber(filter: LogFilter) {
         let dispatch = Dispatch::new(LogSubscriber { filter, state: Mutex::default() });
         std::mem::forget(tracing_core::dispatcher::set_default(&dispatch));
     });
+}
+
+/// Enables every event if the run has log triggers or markers, which is known only after set-up.
+pub(super) fn enable_watched_events() {
+    if process::has_log_watchers() {
+        with_side_heap(tracing_core::callsite::rebuild_interest_cache);
+    }
+}
+
+fn is_watched(metadata: &Metadata<'_>) -> bool {
+    metadata.is_event() && process::has_log_watchers()
+}
+
+fn observe_message(event: &Event<'_>) {
+    let mut message = String::new();
+    event.record(&mut |field: &Field, value: &dyn Debug| {
+        if field.name() == "message" {
+            let _ = write!(message, "{value:?}");
+        }
+    });
+    process::observe_log_message(&message);
 }
 
 struct LogSubscriber {
@@ -68,12 +90,12 @@ impl LogSubscriber {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn is_selected(&self, metadata: &Metadata<'_>) -> bool {
+    fn is_selected(&self, metadata: &Metadata<'_>, target: &str) -> bool {
         if self.filter.directives.is_empty() {
             return false;
         }
         let time_ns = metadata.is_event().then(|| process::get_context().map_or(0, |context| context.time_ns));
-        let find_level = |host: &str| self.filter.find_level(metadata.target(), host, time_ns);
+        let find_level = |host: &str| self.filter.find_level(target, host, time_ns);
         *metadata.level() <= convert_level(process::with_host_name(find_level).unwrap_or_else(|| find_level("")))
             && with_side_heap(|| self.admit_statement(metadata))
     }
@@ -96,6 +118,9 @@ impl LogSubscriber {
 
 impl Subscriber for LogSubscriber {
     fn max_level_hint(&self) -> Option<LevelFilter> {
+        if process::has_log_watchers() {
+            return Some(LevelFilter::TRACE);
+        }
         let levels = self.filter.directives.iter().map(|directive| directive.level);
         Some(convert_level(levels.max().unwrap_or(LogLevel::Off)))
     }
@@ -105,11 +130,11 @@ impl Subscriber for LogSubscriber {
             *metadata.level() <= convert_level(directive.level)
                 && metadata.target().starts_with(&directive.target_prefix)
         });
-        if can_match { Interest::sometimes() } else { Interest::never() }
+        if can_match || is_watched(metadata) { Interest::sometimes() } else { Interest::never() }
     }
 
     fn enabled(&self, metadata: &Metadata<'_>) -> bool {
-        let is_enabled = self.is_selected(metadata);
+        let is_enabled = self.is_selected(metadata, metadata.target()) || is_watched(metadata);
         // `tracing::enabled!` and `log::log_enabled!` use these names, and no event need follow them.
         if is_enabled && !metadata.name().starts_with("enabled ") && metadata.name() != "log record" {
             select_heap(HeapKind::Side);
@@ -120,10 +145,17 @@ impl Subscriber for LogSubscriber {
     fn event(&self, event: &Event<'_>) {
         select_heap(HeapKind::Run);
         with_side_heap(|| {
+            let is_watched = is_watched(event.metadata());
+            if is_watched {
+                observe_message(event);
+                if !self.is_selected(event.metadata(), &read_target(event)) {
+                    return;
+                }
+            }
             let mut fields = FieldText::default();
             event.record(&mut fields);
             let spans = self.lock_state().format_parent(event.parent(), event.is_contextual());
-            let target = fields.log_target.as_deref().unwrap_or(event.metadata().target());
+            let target = read_target(event);
             let line = format!("{:>5} {spans}{target}:{}\n", event.metadata().level(), fields.text);
             log::append_output(OutputStream::Stderr, line.as_bytes());
         });
@@ -184,28 +216,35 @@ impl Subscriber for LogSubscriber {
     }
 }
 
+/// Returns the target of `event`. For a record of the `log` crate, tracing-log passes it as a field.
+fn read_target(event: &Event<'_>) -> Cow<'static, str> {
+    struct TargetVisitor(Cow<'static, str>);
+    impl Visit for TargetVisitor {
+        fn record_str(&mut self, field: &Field, value: &str) {
+            if field.name() == "log.target" {
+                self.0 = value.to_owned().into();
+            }
+        }
+
+        fn record_debug(&mut self, _field: &Field, _value: &dyn Debug) {}
+    }
+    let mut visitor = TargetVisitor(event.metadata().target().into());
+    event.record(&mut visitor);
+    visitor.0
+}
+
 /// Fields as text, each after a space.
 #[derive(Default)]
 struct FieldText {
     text: String,
-    /// The target of a record of the `log` crate, which tracing-log passes as a field.
-    log_target: Option<String>,
 }
 
 impl Visit for FieldText {
-    fn record_str(&mut self, field: &Field, value: &str) {
-        if field.name() == "log.target" {
-            self.log_target = Some(value.into())
-        } else {
-            self.record_debug(field, &value)
-        }
-    }
-
     fn record_debug(&mut self, field: &Field, value: &dyn Debug) {
         // A failed `Debug` implementation leaves its partial output.
         let _ = match field.name() {
             "message" => write!(self.text, " {value:?}"),
-            "log.module_path" | "log.file" | "log.line" => Ok(()),
+            "log.target" | "log.module_path" | "log.file" | "log.line" => Ok(()),
             name => write!(self.text, " {name}={value:?}"),
         };
     }

@@ -20,6 +20,7 @@ async fn run_client(is_even_seed: bool) -> io::Result<()> {
     for index in 0..400 {
         let allocation = vec![0_u8; 1 + index % 40 * 8];
         socket.send_to(format!("{:p}", allocation.as_ptr()).as_bytes(), "10.0.0.1:7000").await?;
+        tracing::trace!("sent datagram {index}");
         tokio::time::sleep(Duration::from_millis(9)).await;
     }
     Err(io::Error::other("every seed saves a bundle"))
@@ -30,6 +31,7 @@ fn triggered_bursts(sim: &mut Sim) {
     sim.add_host("server", run_server);
     sim.add_client("client", run_client(sim.seed() % 2 == 0));
     sim.declare_marker("unreachable");
+    sim.declare_log_marker("datagram 39");
     let profile = FaultProfile::new("*").window(Duration::from_secs(1)..=Duration::from_secs(3)).burst_count(4..=4);
-    sim.generate_faults(profile.trigger(Trigger::marker("received")));
+    sim.generate_faults(profile.trigger(Trigger::marker("received")).trigger(Trigger::log("sent datagram")));
 }
