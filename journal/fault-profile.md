@@ -67,3 +67,17 @@ No failing seed had fewer than two fired faults.
   `orphan_confirmation` needs three faults, and only triggers found it, but 6 against 0 gives no usable ratio.
 - The gain should grow with the number of hosts and the length of the window, which dilute only the control. That was
   not measured.
+
+## No phantom failure in relay-chain
+
+```sh
+cargo relaysim run --seeds 0..55000 --parameter all_faults=true --parameter session_count=32 --parameter high_rate_session_count=1
+```
+
+This uses all 17 fault types on all 20 hosts. It has 32 sessions instead of 100, which costs 0.05 instead of 0.14
+core-seconds per seed.
+
+| Seeds | Log triggers | Failures | Faults fired |
+| --- | --- | --- | --- |
+| 0..50000 | Not yet connected to `tracing`, so no triggered burst fired | 0 | 482,365 of 688,882 |
+| 50000..55000 | Working; 4,022 seeds reached "reconnect started" | 0 | 58,780 of 68,915 |

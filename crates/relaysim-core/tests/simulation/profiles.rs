@@ -40,13 +40,14 @@ fn saved_schedule_reproduces_triggered_and_unfired_bursts() {
         let original = run_pairs(seed, profile.clone(), None);
         assert_passed(&original);
         assert_eq!(run_pairs(seed, profile, Some(original.schedule.clone())), original, "seed {seed}");
-        triggered_count += original.schedule.faults.iter().filter(|fault| fault.trigger.is_some()).count();
+        for (_, record) in &original.trace.lifecycle_records {
+            if let EventKind::FaultStart { fault_index } = record.decode().unwrap().kind {
+                triggered_count += usize::from(original.schedule.faults[fault_index as usize].trigger.is_some());
+            }
+        }
         unfired_count += original.unfired_fault_count as usize;
     }
-    assert!(
-        triggered_count > unfired_count && unfired_count > 0,
-        "{triggered_count} triggered, {unfired_count} unfired"
-    );
+    assert!(triggered_count >= 100 && unfired_count >= 100, "{triggered_count} triggered, {unfired_count} unfired");
 }
 
 #[test]
