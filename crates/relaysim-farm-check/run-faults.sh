@@ -1,0 +1,231 @@
+#!/usr/bin/env bash
+# Runs a farm in network namespaces, injects faults under load, and checks the history. See docs/farm-check.md.
+# shellcheck disable=SC2317  # The inject_* functions are called by name.
+set -euo pipefail
+
+if (($# < 4)) || [[ $1 != embedded && $1 != replicated ]]; then
+    echo "Usage: run-faults.sh embedded|replicated NEW_OUTPUT_DIRECTORY FAULT[,FAULT]... RUN_ARGUMENT..." >&2
+    exit 2
+fi
+# The kernel removes every process, link and mount when this script exits.
+if (($$ != 1)); then
+    exec unshare --net --pid --mount-proc --kill-child "$0" "$@"
+fi
+
+topology=$1
+output_directory=$(realpath "$2")
+IFS=, read -ra faults <<<"$3"
+run_arguments=(run --message-format json --output-directory "$output_directory/local" "${@:4}")
+stack_script=$(realpath "$(dirname "$0")/../../deploy/replicated-stack.sh")
+readonly SUBNET=192.0.2 WORKERS=(31 32 33 34)
+readonly MEMBER_LIST=$SUBNET.10,$SUBNET.11,$SUBNET.12
+# A host is named by the last byte of its address.
+members=() coordinators=(21)
+[[ $topology == embedded ]] || members=(10 11 12) coordinators=(21 22)
+export RELAYSIM_TOKEN=token-of-the-fault-run RELAYSIM_STACK_PASSWORD=passwordOfTheFaultRun RELAYSIM_FARM=''
+
+log_event() {
+    echo "$(date +%s) $*" | tee --append events.log >&2
+}
+
+choose_random() {
+    shuf --head-count 1 --echo "$@"
+}
+
+create_host() {
+    ip netns add "host-$1"
+    ip link add "link-$1" master switch up type veth peer name eth0 netns "host-$1"
+    ip -netns "host-$1" address add "$SUBNET.$1/24" dev eth0
+    ip -netns "host-$1" link set eth0 up
+    ip -netns "host-$1" link set lo up
+    mount --mkdir --types tmpfs --options size=4g,mode=755 disk "$(format_disk_path "$1")"
+}
+
+format_disk_path() {
+    echo "$output_directory/disks/member-$(($1 - 10))"
+}
+
+start_host() {
+    local disk command
+    disk=$(format_disk_path "$1")
+    case $1 in
+        1?) command=("$stack_script" run --members "$MEMBER_LIST" --index $(($1 - 10)) --data-directory "${disk%/*}") ;;
+        2?) command=(relaysim farm coordinator --listen "$SUBNET.$1:7400" --data-directory "$disk" --lease-duration 6s) ;;
+        3?) command=(env "TMPDIR=$disk" relaysim farm worker --jobs 1 --name "worker-$1") ;;
+    esac
+    # The loop replaces systemd's Restart=always.
+    (ip netns exec "host-$1" sh -c 'while true; do "$@"; sleep 1; done' sh "${command[@]}" &>>"host-$1.log" &)
+}
+
+# Sends signal $1 to every process of host $2. The repetition reaches processes that were forked meanwhile.
+signal_host() {
+    for _ in 1 2 3; do
+        ip netns pids "host-$2" | xargs --no-run-if-empty kill "-$1" 2>/dev/null || true
+    done
+}
+
+# Adds or deletes ($1) routes that drop what the hosts $3... send to host $2.
+change_partition() {
+    local host
+    for host in "${@:3}"; do
+        [[ $host == "$2" ]] || ip -netns "host-$host" route "$1" blackhole "$SUBNET.$2"
+    done
+}
+
+# Prints the member with the Patroni role $1, once there is one.
+find_member() {
+    local host
+    while true; do
+        for host in "${members[@]}"; do
+            if curl --silent --fail --max-time 1 --output /dev/null "http://$SUBNET.$host:7413/$1"; then
+                echo "$host"
+                return
+            fi
+        done
+        sleep 1
+    done
+}
+
+resolve_target() {
+    case $1 in
+        worker) choose_random "${WORKERS[@]}" ;;
+        coordinator) choose_random "${coordinators[@]}" ;;
+        primary | synchronous | asynchronous) find_member "$1" ;;
+        *) echo "error: unknown target $1" >&2 && exit 2 ;;
+    esac
+}
+
+# Each fault takes a host and a duration in seconds.
+inject_kill() {
+    signal_host KILL "$1"
+    sleep "$2"
+    start_host "$1"
+}
+
+inject_pause() {
+    signal_host STOP "$1"
+    sleep "$2"
+    signal_host CONT "$1"
+}
+
+inject_isolate() {
+    ip link set "link-$1" nomaster
+    sleep "$2"
+    ip link set "link-$1" master switch
+}
+
+inject_partition() {
+    change_partition add "$1" "${members[@]}"
+    sleep "$2"
+    change_partition delete "$1" "${members[@]}"
+}
+
+# PostgreSQL's crash recovery makes commits visible that no standby has received.
+inject_partition_and_crash() {
+    local postmaster_id child_id
+    postmaster_id=$(head --lines 1 "$(format_disk_path "$1")/postgresql/data/postmaster.pid")
+    child_id=$(pgrep --parent "$postmaster_id" --oldest)
+    (sleep 1 && kill -KILL "$child_id") &
+    inject_partition "$@"
+}
+
+inject_fill() {
+    local disk
+    disk=$(format_disk_path "$1")
+    mount --options "remount,size=$(($(df --output=used "$disk" | tail --lines 1) + 1024))k" "$disk"
+    cat /dev/zero >"$disk/filler" 2>/dev/null || true
+    sleep "$2"
+    rm "$disk/filler"
+    mount --options remount,size=4g "$disk"
+}
+
+inject_destroy() {
+    signal_host KILL "$1"
+    sleep "$2"
+    find "$(format_disk_path "$1")" -mindepth 1 -delete
+    start_host "$1"
+}
+
+# Waits until the stack tolerates another fault, and clients have printed further verdicts.
+wait_for_recovery() {
+    local line_count deadline=$((SECONDS + 300))
+    [[ $topology == embedded ]] || "$stack_script" wait --members "$MEMBER_LIST"
+    line_count=$(cat client-*.jsonl | wc --lines)
+    while (($(cat client-*.jsonl | wc --lines) < line_count + 20)); do
+        ((SECONDS < deadline)) || { log_event "VIOLATION: no progress for 300 s" && exit 1; }
+        sleep 1
+    done
+}
+
+run_client() {
+    local index=0 exit_code
+    while [[ ! -e stop ]]; do
+        index=$((index + 1)) exit_code=0
+        relaysim "${run_arguments[@]}" --fresh --farm "$RELAYSIM_FARM" >"client-$1-$index.jsonl" 2>>"client-$1.log" ||
+            exit_code=$?
+        ((exit_code == expected_exit_code)) || log_event "VIOLATION: client-$1-$index exited with $exit_code"
+    done
+}
+
+mkdir "$output_directory"
+expected_exit_code=0
+relaysim "${run_arguments[@]}" --jobs 4 >"$output_directory/reference.jsonl" || expected_exit_code=$?
+((expected_exit_code <= 1)) || exit 2
+cd "$output_directory"
+
+mount --mkdir --types tmpfs namespaces /run/netns
+ip link set lo up
+ip link add switch up type bridge
+ip address add "$SUBNET.1/24" dev switch
+# Without a fixed address, a bridge takes that of one of its ports, which inject_isolate removes.
+ip link set switch address 02:00:00:00:00:01
+routes=()
+for host in "${coordinators[@]}"; do
+    routes+=("$SUBNET.1:74$host=http://$SUBNET.$host:7400")
+    RELAYSIM_FARM+=${RELAYSIM_FARM:+,}http://$SUBNET.1:74$host
+done
+relaysim-farm-check record --history history.jsonl --fault-probability 0.01 "${routes[@]}" &
+for host in "${members[@]}"; do
+    create_host "$host"
+    start_host "$host"
+done
+if [[ $topology == replicated ]]; then
+    "$stack_script" wait --members "$MEMBER_LIST"
+    mapfile -t variables < <("$stack_script" environment --members "$MEMBER_LIST")
+    export "${variables[@]}"
+fi
+for host in "${coordinators[@]}" "${WORKERS[@]}"; do
+    create_host "$host"
+    start_host "$host"
+done
+
+client_ids=()
+for name in a b; do
+    touch "client-$name-1.jsonl"
+    run_client "$name" &
+    client_ids+=($!)
+done
+while true; do
+    relaysim farm list --limit 4 &>/dev/null || true
+    sleep 0.5
+done &
+
+wait_for_recovery
+for fault in "${faults[@]}"; do
+    IFS=: read -r kind target duration <<<"$fault"
+    host=$(resolve_target "$target")
+    log_event "$fault on host $host"
+    "inject_$kind" "$host" "$duration"
+    wait_for_recovery
+done
+log_event "the faults have ended"
+touch stop
+wait "${client_ids[@]}"
+
+# A restart empties the coordinator's cache, so the build is read from the store.
+inject_kill 21 1
+RELAYSIM_FARM=http://$SUBNET.21:7400
+until relaysim farm list &>/dev/null; do sleep 1; done
+relaysim-farm-check check --history history.jsonl --reference reference.jsonl --farm "$RELAYSIM_FARM" client-*.jsonl |
+    tee check.log
+! grep VIOLATION events.log

@@ -1,0 +1,186 @@
+//! Everything that the promises are checked against. The farm's part is read after the faults have ended.
+
+use crate::history::{Call, read_history, read_json_lines};
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use serde_json::Value;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The inputs of [`collect_evidence`].
+#[derive(clap::Args)]
+pub struct EvidenceSources {
+    /// The proxy's history, which must begin with an empty farm
+    #[arg(long = "history", value_name = "FILE")]
+    pub history_path: PathBuf,
+    /// The JSON output of a local campaign with the same build, test, parameters and seeds
+    #[arg(long = "reference", value_name = "FILE")]
+    pub reference_path: PathBuf,
+    /// The URL of a coordinator
+    #[arg(long = "farm", value_name = "URL")]
+    pub farm_url: String,
+    /// The program that replays the failures
+    #[arg(long = "relaysim", value_name = "PROGRAM", default_value = "relaysim")]
+    pub relaysim_path: PathBuf,
+    /// The JSON output of each `run --farm` or `farm attach` command
+    #[arg(value_name = "CLIENT_OUTPUT", required = true)]
+    pub client_output_paths: Vec<PathBuf>,
+}
+
+/// The final state of a submission that the farm acknowledged.
+#[derive(Clone, Debug)]
+pub struct Campaign {
+    /// The ID in its receipt.
+    pub id: i64,
+    /// The submitted build, test, parameters and schedule.
+    pub spec: Value,
+    /// The submitted seeds.
+    pub seeds: RangeInclusive<u64>,
+    /// The answer to `GET /api/campaigns/ID`.
+    pub status: Value,
+    /// All verdicts, in commit order.
+    pub verdicts: Vec<Value>,
+}
+
+impl Campaign {
+    /// Returns the keys of the canary's bundle and of every failure's.
+    pub(crate) fn list_bundle_keys(&self) -> impl Iterator<Item = &str> {
+        let keys = self.verdicts.iter().map(|verdict| &verdict["bundle_key"]);
+        keys.chain([&self.status["canary_bundle_key"]]).filter_map(Value::as_str)
+    }
+}
+
+/// The input of [`find_violations`](crate::find_violations). An `Err` holds the reason why a download or replay failed.
+#[derive(Clone, Debug, Default)]
+pub struct Evidence {
+    /// The history.
+    pub calls: Vec<Call>,
+    /// The lines of the reference campaign.
+    pub reference: Vec<Value>,
+    /// The lines that each client printed.
+    pub client_outputs: BTreeMap<PathBuf, Vec<Value>>,
+    /// The acknowledged submissions.
+    pub campaigns: Vec<Campaign>,
+    /// The digest of each downloaded and decompressed build, by build ID.
+    pub build_digests: BTreeMap<String, Result<String, String>>,
+    /// The digest of each downloaded bundle, by key.
+    pub bundle_digests: BTreeMap<String, Result<String, String>>,
+    /// The standard output of `relaysim replay`, by bundle digest.
+    pub replay_outputs: BTreeMap<String, Result<String, String>>,
+}
+
+/// Reads the files of `sources` and the farm's final state, and replays each distinct bundle from its URL.
+pub async fn collect_evidence(sources: &EvidenceSources, token: &str) -> Result<Evidence> {
+    let http = reqwest::Client::builder().no_proxy().timeout(RETRY_TIMEOUT).build()?;
+    let farm = FarmReader { http, sources, token };
+    let (calls, reference) = (read_history(&sources.history_path)?, read_json_lines(&sources.reference_path)?);
+    let campaigns = farm.read_campaigns(&calls).await?;
+    let mut evidence = Evidence { calls, reference, campaigns, ..Evidence::default() };
+    for path in &sources.client_output_paths {
+        evidence.client_outputs.insert(path.clone(), read_json_lines(path)?);
+    }
+    let cache_directory = tempfile::tempdir()?;
+    for campaign in &evidence.campaigns {
+        let build_id = campaign.spec["build_id"].as_str().context("a spec has no build_id")?;
+        if !evidence.build_digests.contains_key(build_id) {
+            let build = farm.read_body(&format!("/api/builds/{build_id}")).await;
+            let build = build.and_then(|bytes| Ok(zstd::decode_all(&*bytes)?));
+            evidence.build_digests.insert(build_id.to_owned(), compute_digest(build));
+        }
+        for key in campaign.list_bundle_keys() {
+            let digest = compute_digest(farm.read_body(&format!("/bundles/{key}")).await);
+            if let Ok(digest) = &digest
+                && !evidence.replay_outputs.contains_key(digest)
+            {
+                let output = farm.replay_bundle(key, cache_directory.path()).await;
+                evidence.replay_outputs.insert(digest.clone(), output.map_err(|error| format!("{error:#}")));
+            }
+            evidence.bundle_digests.insert(key.to_owned(), digest);
+        }
+    }
+    Ok(evidence)
+}
+
+fn compute_digest(download: Result<Vec<u8>>) -> Result<String, String> {
+    download.map(|bytes| blake3::hash(&bytes).to_string()).map_err(|error| format!("{error:#}"))
+}
+
+struct FarmReader<'a> {
+    http: reqwest::Client,
+    sources: &'a EvidenceSources,
+    token: &'a str,
+}
+
+impl FarmReader<'_> {
+    async fn read_campaigns(&self, calls: &[Call]) -> Result<Vec<Campaign>> {
+        let mut submissions = BTreeMap::new();
+        for (request, response) in calls.iter().filter_map(|call| call.match_success("POST", "/api/campaigns")) {
+            let submission = &response.body["submission"];
+            ensure!(submission["id"] == submission["campaign_id"], "{submission} shares its verdicts; pass --fresh");
+            submissions.insert(i64::deserialize(&submission["id"])?, &request.body);
+        }
+        ensure!(!submissions.is_empty(), "the history has no acknowledged submission");
+        let mut campaigns = Vec::new();
+        for (id, request) in submissions {
+            let seeds = request["seeds"].as_str().and_then(parse_seeds).context("a submission has invalid seeds")?;
+            let status = serde_json::from_slice(&self.read_body(&format!("/api/campaigns/{id}")).await?)?;
+            let verdicts = self.read_verdicts(id).await?;
+            campaigns.push(Campaign { id, spec: request["spec"].clone(), seeds, status, verdicts });
+        }
+        Ok(campaigns)
+    }
+
+    async fn read_verdicts(&self, id: i64) -> Result<Vec<Value>> {
+        let (mut verdicts, mut query) = (Vec::new(), String::new());
+        loop {
+            let page = self.read_body(&format!("/api/campaigns/{id}/verdicts{query}")).await?;
+            let page: Value = serde_json::from_slice(&page)?;
+            let page_verdicts = Vec::<Value>::deserialize(&page["verdicts"])?;
+            if page_verdicts.is_empty() {
+                return Ok(verdicts);
+            }
+            verdicts.extend(page_verdicts);
+            query = format!("?{}", format_cursor(&page["cursor"]));
+        }
+    }
+
+    async fn read_body(&self, target: &str) -> Result<Vec<u8>> {
+        let deadline = Instant::now() + RETRY_TIMEOUT;
+        loop {
+            let request = self.http.get(format!("{}{target}", self.sources.farm_url));
+            let response = request.bearer_auth(self.token).send().await?;
+            let (status, body) = (response.status(), response.bytes().await?);
+            if status != 503 || Instant::now() >= deadline {
+                ensure!(status == 200, "GET {target}: {status}: {}", String::from_utf8_lossy(&body));
+                return Ok(body.into());
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    async fn replay_bundle(&self, key: &str, cache_directory: &Path) -> Result<String> {
+        let mut command = tokio::process::Command::new(&self.sources.relaysim_path);
+        command.args(["replay", "--quiet", &format!("{}/bundles/{key}", self.sources.farm_url)]);
+        let output = command.env("RELAYSIM_TOKEN", self.token).env("XDG_CACHE_HOME", cache_directory).output().await?;
+        let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+        ensure!(output.status.success(), "{}: {stdout}{stderr}", output.status);
+        Ok(stdout.into_owned())
+    }
+}
+
+pub(crate) fn format_cursor(cursor: &Value) -> String {
+    format!("revision={}&seed={}", cursor["revision"], cursor["seed"])
+}
+
+fn parse_seeds(text: &str) -> Option<RangeInclusive<u64>> {
+    let Some((first, end)) = text.split_once("..") else { return text.parse().ok().map(|seed| seed..=seed) };
+    let last = match end.strip_prefix('=') {
+        Some(last) => last.parse().ok()?,
+        None => end.parse::<u64>().ok()?.checked_sub(1)?,
+    };
+    Some(first.parse().ok()?..=last)
+}

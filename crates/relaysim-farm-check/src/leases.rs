@@ -1,0 +1,90 @@
+//! The leases and results in the history's exchanges, by campaign and seed.
+
+use crate::history::Call;
+use anyhow::{Context, Result};
+use serde::Deserialize;
+use serde_json::Value;
+use std::collections::BTreeMap;
+
+#[derive(Deserialize)]
+struct LeaseId {
+    submission_id: i64,
+    seed: u64,
+    fencing_token: i64,
+}
+
+/// A lease that a coordinator sent.
+pub(crate) struct Grant<'a> {
+    pub token: i64,
+    pub worker: &'a Value,
+    pub lease: &'a Value,
+    pub request_index: usize,
+    pub response_index: usize,
+}
+
+/// A result that a worker sent.
+pub(crate) struct Report<'a> {
+    pub token: i64,
+    pub worker: &'a Value,
+    pub result: &'a Value,
+    pub request_index: usize,
+    /// The index of the response that acknowledged it as current.
+    pub acceptance_index: Option<usize>,
+    /// Whether the response named its lease as stale.
+    pub is_rejected: bool,
+}
+
+impl Report<'_> {
+    /// Returns the outcome if the attempt completed an execution.
+    pub fn get_outcome(&self) -> Option<&Value> {
+        self.result.get("verdict").or(self.result.get("provisional")).map(|result| &result["outcome"])
+    }
+
+    pub fn is_accepted_before(&self, index: usize) -> bool {
+        self.acceptance_index.is_some_and(|acceptance_index| acceptance_index < index)
+    }
+}
+
+/// Both lists are in request order.
+#[derive(Default)]
+pub(crate) struct SeedHistory<'a> {
+    pub grants: Vec<Grant<'a>>,
+    pub reports: Vec<Report<'a>>,
+}
+
+pub(crate) type SeedHistories<'a> = BTreeMap<(i64, u64), SeedHistory<'a>>;
+
+pub(crate) fn index_exchanges(calls: &[Call]) -> Result<SeedHistories<'_>> {
+    let mut histories = SeedHistories::new();
+    for call in calls.iter().filter(|call| call.request.target == "/api/exchange") {
+        index_exchange(call, &mut histories)
+            .with_context(|| format!("exchange {} is malformed", call.request.index))?;
+    }
+    Ok(histories)
+}
+
+fn index_exchange<'a>(call: &'a Call, histories: &mut SeedHistories<'a>) -> Result<()> {
+    let (worker, request_index) = (&call.request.body["worker"], call.request.index);
+    let response = call.match_success("POST", "/api/exchange").map(|(_, response)| response);
+    let mut stale_leases: &[Value] = &[];
+    if let Some(response) = response {
+        stale_leases = get_array(&response.body, "stale_leases")?;
+        for lease in get_array(&response.body, "leases")? {
+            let LeaseId { submission_id, seed, fencing_token: token } = LeaseId::deserialize(&lease["id"])?;
+            let grant = Grant { token, worker, lease, request_index, response_index: response.index };
+            histories.entry((submission_id, seed)).or_default().grants.push(grant);
+        }
+    }
+    for pair in get_array(&call.request.body, "results")? {
+        let LeaseId { submission_id, seed, fencing_token: token } = LeaseId::deserialize(&pair[0])?;
+        let is_rejected = stale_leases.contains(&pair[0]);
+        let acceptance_index = response.filter(|_| !is_rejected).map(|response| response.index);
+        let report = Report { token, worker, result: &pair[1], request_index, acceptance_index, is_rejected };
+        histories.entry((submission_id, seed)).or_default().reports.push(report);
+    }
+    Ok(())
+}
+
+pub(crate) fn get_array<'a>(object: &'a Value, field: &str) -> Result<&'a [Value]> {
+    Ok(object[field].as_array().with_context(|| format!("field {field} is not an array"))?)
+}

@@ -1,0 +1,65 @@
+//! The command line of the farm's checker. See docs/farm-check.md.
+
+#![forbid(unsafe_code)]
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use relaysim_farm_check::{EvidenceSources, Proxy, collect_evidence, compute_statistics, find_violations};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+
+#[derive(Parser)]
+#[command(about)]
+enum Command {
+    /// Forward and record the requests of all clients and workers
+    Record {
+        /// The file to create
+        #[arg(long = "history", value_name = "FILE")]
+        history_path: PathBuf,
+        /// The probability of duplicating a request, and that of dropping its response
+        #[arg(long, value_name = "PROBABILITY", default_value_t = 0.0)]
+        fault_probability: f64,
+        /// One route per coordinator
+        #[arg(value_name = "LISTEN_ADDRESS=COORDINATOR_URL", required = true)]
+        routes: Vec<String>,
+    },
+    /// Check a history after every campaign has finished. The token is read from RELAYSIM_TOKEN
+    Check(EvidenceSources),
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> ExitCode {
+    execute_command(Command::parse()).await.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
+}
+
+async fn execute_command(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Record { history_path, fault_probability, routes } => {
+            let proxy = Proxy::new(&history_path, fault_probability)?;
+            let mut servers = JoinSet::new();
+            for route in routes {
+                let (address, url) = route.split_once('=').with_context(|| format!("route {route:?} has no `=`"))?;
+                let listener = TcpListener::bind(address).await.with_context(|| format!("cannot bind {address}"))?;
+                servers.spawn(proxy.clone().serve_route(listener, url.trim_end_matches('/').to_owned()));
+            }
+            servers.join_next().await.expect("clap requires a route")??;
+            Ok(ExitCode::SUCCESS)
+        }
+        Command::Check(sources) => {
+            let token = std::env::var("RELAYSIM_TOKEN").context("cannot read RELAYSIM_TOKEN")?;
+            let evidence = collect_evidence(&sources, &token).await?;
+            let violations = find_violations(&evidence)?;
+            violations
+                .iter()
+                .for_each(|violation| println!("VIOLATION {:?}: {}", violation.promise, violation.message));
+            compute_statistics(&evidence)?.iter().for_each(|(name, value)| println!("{name}: {value}"));
+            println!("violations: {}", violations.len());
+            Ok(ExitCode::from(u8::from(!violations.is_empty())))
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! The promises, and the pure functions that check them.
+
+mod executions;
+mod fencing;
+mod reads;
+mod storage;
+mod verdicts;
+
+use crate::Evidence;
+use crate::leases::index_exchanges;
+
+/// A statement of the farm's documentation. docs/farm-check.md has the full wording.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Promise {
+    /// Every execution and verdict has the result and the trace hash of the reference campaign.
+    Determinism,
+    /// Every campaign finishes with a verdict for each seed, and with its canary's bundle.
+    Completeness,
+    /// No seed has two verdicts, and no two are acknowledged.
+    Uniqueness,
+    /// A verdict that was acknowledged to a worker is the final one.
+    Durability,
+    /// Every verdict is a result that a worker sent and the ledger did not reject.
+    Provenance,
+    /// A failure or a sampled pass is decided only after two executions.
+    Verification,
+    /// Fencing tokens increase, and a lease is accepted once, from its holder, while it is current.
+    Fencing,
+    /// One idempotency key has one receipt, and no seed runs for a campaign without a receipt.
+    Idempotency,
+    /// Every page of verdicts is the part of the final list that follows its cursor.
+    Immutability,
+    /// A read includes what was acknowledged before it, and nothing that was not yet sent.
+    Freshness,
+    /// Each client prints exactly the final verdicts, in order.
+    ClientOutput,
+    /// A build is saved before its submission, and a bundle before the result that names it.
+    SaveOrder,
+    /// Every reported bundle and build downloads unchanged, and replays with the verdict's hash.
+    Replay,
+}
+
+/// Evidence against a promise.
+#[derive(Clone, Debug)]
+pub struct Violation {
+    /// The promise.
+    pub promise: Promise,
+    /// The values that contradict it, with their indexes in the history.
+    pub message: String,
+}
+
+#[derive(Default)]
+struct Violations(Vec<Violation>);
+
+impl Violations {
+    fn check_promise(&mut self, promise: Promise, is_kept: bool, format_message: impl FnOnce() -> String) {
+        self.0.extend((!is_kept).then(|| Violation { promise, message: format_message() }));
+    }
+}
+
+/// Checks every promise. An error means that a message does not have the expected fields.
+pub fn find_violations(evidence: &Evidence) -> anyhow::Result<Vec<Violation>> {
+    let histories = index_exchanges(&evidence.calls)?;
+    let mut violations = Violations::default();
+    executions::check_executions(evidence, &histories, &mut violations);
+    fencing::check_receipts(evidence, &histories, &mut violations);
+    for ((id, seed), history) in &histories {
+        fencing::check_leases(&format!("campaign {id} seed {seed}"), history, &mut violations);
+    }
+    for campaign in &evidence.campaigns {
+        verdicts::check_campaign(campaign, &histories, &mut violations);
+        reads::check_reads(&evidence.calls, campaign, &histories, &mut violations)?;
+    }
+    reads::check_client_outputs(evidence, &mut violations);
+    storage::check_objects(evidence, &histories, &mut violations);
+    Ok(violations.0)
+}

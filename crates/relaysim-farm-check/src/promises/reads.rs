@@ -1,0 +1,122 @@
+//! What clients received and printed, compared with the final verdicts.
+
+use super::executions::{summarize_line, summarize_outcome};
+use super::{Promise, Violations};
+use crate::evidence::format_cursor;
+use crate::leases::{SeedHistories, get_array};
+use crate::{Call, Campaign, Evidence, Request, Response};
+use anyhow::Result;
+use itertools::Itertools;
+use serde::Deserialize;
+use serde_json::Value;
+use std::collections::HashMap;
+
+pub(super) fn check_reads(
+    calls: &[Call],
+    campaign: &Campaign,
+    histories: &SeedHistories,
+    violations: &mut Violations,
+) -> Result<()> {
+    let id = campaign.id;
+    let (mut send_indexes, mut acceptance_indexes) = (Vec::new(), Vec::new());
+    for (_, history) in histories.range((id, 0)..=(id, u64::MAX)) {
+        let reports = history.reports.iter().filter(|report| report.result["verdict"].is_object());
+        send_indexes.extend(reports.clone().map(|report| report.request_index).min());
+        acceptance_indexes.extend(reports.filter_map(|report| report.acceptance_index).min());
+    }
+    send_indexes.sort_unstable();
+    acceptance_indexes.sort_unstable();
+    let cursor_offsets = ["", "revision=0&seed=0"].map(|query| (query.to_owned(), 0)).into();
+    let mut checker = ReadChecker { campaign, send_indexes, acceptance_indexes, cursor_offsets, violations };
+    let (status_path, page_path) = (format!("/api/campaigns/{id}"), format!("/api/campaigns/{id}/verdicts"));
+    for call in calls {
+        if let Some((request, response)) = call.match_success("GET", &page_path) {
+            checker.check_page(request, response)?;
+        } else if let Some((request, response)) = call.match_success("GET", &status_path) {
+            checker.check_totals(request, response, &response.body)?;
+        } else if let Some((request, response)) = call.match_success("GET", "/api/campaigns") {
+            for status in response.body.as_array().into_iter().flatten().filter(|status| status["id"] == id) {
+                checker.check_totals(request, response, status)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+struct ReadChecker<'a> {
+    campaign: &'a Campaign,
+    /// The sorted history indexes at which each seed's verdict was first sent.
+    send_indexes: Vec<usize>,
+    /// The same for its acknowledgment.
+    acceptance_indexes: Vec<usize>,
+    /// The number of verdicts that precede each cursor that the farm has returned.
+    cursor_offsets: HashMap<String, usize>,
+    violations: &'a mut Violations,
+}
+
+impl ReadChecker<'_> {
+    fn check_page(&mut self, request: &Request, response: &Response) -> Result<()> {
+        let page = get_array(&response.body, "verdicts")?;
+        let query = request.target.split_once('?').map_or("", |(_, query)| query);
+        let range = self.cursor_offsets.get(query).map(|offset| *offset..offset + page.len());
+        let expected = range.clone().and_then(|range| self.campaign.verdicts.get(range));
+        self.violations.check_promise(Promise::Immutability, expected == Some(page), || {
+            format!("response {} to {} differs from the final verdicts {range:?}", response.index, request.target)
+        });
+        if let Some(range) = range {
+            self.cursor_offsets.insert(format_cursor(&response.body["cursor"]), range.end);
+            let is_last = response.body["is_last"] == true;
+            // A page that is not empty can be followed by further verdicts.
+            let start_index = if page.is_empty() { request.index } else { 0 };
+            self.check_count(start_index, response, range.end, is_last);
+        }
+        Ok(())
+    }
+
+    fn check_totals(&mut self, request: &Request, response: &Response, status: &Value) -> Result<()> {
+        let failed_count = usize::deserialize(&status["failed_count"])?;
+        let count = usize::deserialize(&status["passed_count"])? + failed_count;
+        self.check_count(request.index, response, count, status["state"] != "active");
+        let prefix = self.campaign.verdicts.iter().take(count);
+        let expected_count = prefix.filter(|verdict| !verdict["outcome"]["failure"].is_null()).count();
+        self.violations.check_promise(Promise::Immutability, failed_count == expected_count, || {
+            format!("response {} counts {failed_count} failures, expected {expected_count}", response.index)
+        });
+        Ok(())
+    }
+
+    /// Checks that the campaign can have had `count` verdicts between `start_index` and `response`.
+    fn check_count(&mut self, start_index: usize, response: &Response, count: usize, is_final: bool) {
+        let accepted_count = self.acceptance_indexes.partition_point(|index| *index < start_index);
+        let min_count = if is_final { self.campaign.verdicts.len() } else { accepted_count };
+        let expected = min_count..=self.send_indexes.partition_point(|index| *index < response.index);
+        self.violations.check_promise(Promise::Freshness, expected.contains(&count), || {
+            let id = self.campaign.id;
+            format!("response {} shows {count} verdicts of campaign {id}, expected {expected:?}", response.index)
+        });
+    }
+}
+
+/// A line does not name its campaign, so each output is compared with the campaign that it matches longest.
+pub(super) fn check_client_outputs(evidence: &Evidence, violations: &mut Violations) {
+    for (path, lines) in &evidence.client_outputs {
+        let matches = evidence.campaigns.iter().map(|campaign| {
+            let pairs = lines.iter().zip(&campaign.verdicts);
+            (pairs.take_while(|(line, verdict)| is_line_of_verdict(line, verdict)).count(), campaign.verdicts.len())
+        });
+        let (match_count, verdict_count) = matches.max().unwrap_or_default();
+        let is_equal = [match_count, verdict_count, lines.len()].iter().all_equal();
+        violations.check_promise(Promise::ClientOutput, is_equal, || {
+            let (path, line_count) = (path.display(), lines.len());
+            format!("{path} has {line_count} lines for {verdict_count} verdicts, and the first {match_count} match")
+        });
+    }
+}
+
+fn is_line_of_verdict(line: &Value, verdict: &Value) -> bool {
+    let bundle_key = line["bundle"].as_str().and_then(|url| Some(url.split_once("/bundles/")?.1));
+    ["seed", "compared_worker"].iter().all(|field| line[field] == verdict[field])
+        && ["worker", "wall_seconds"].iter().all(|field| line[field] == verdict["outcome"][field])
+        && summarize_line(line) == summarize_outcome(&verdict["outcome"])
+        && bundle_key == verdict["bundle_key"].as_str()
+}

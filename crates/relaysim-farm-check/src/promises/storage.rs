@@ -1,0 +1,67 @@
+//! Builds and bundles: saved before they are named, and unchanged afterwards.
+
+use super::{Promise, Violations};
+use crate::Evidence;
+use crate::leases::SeedHistories;
+use itertools::Itertools;
+use serde_json::Value;
+use std::collections::HashMap;
+
+/// The response index and the body's digest of each acknowledged upload, by path.
+type Uploads<'a> = HashMap<&'a str, Vec<(usize, &'a Value)>>;
+
+pub(super) fn check_objects(evidence: &Evidence, histories: &SeedHistories, violations: &mut Violations) {
+    let calls = evidence.calls.iter().filter_map(|call| call.match_success("PUT", &call.request.target));
+    let uploads = calls.map(|(request, response)| (&*request.target, (response.index, &request.body))).into_group_map();
+    check_save_order(evidence, histories, &uploads, violations);
+    for campaign in &evidence.campaigns {
+        let build_id = campaign.spec["build_id"].as_str().unwrap_or_default();
+        let digest = evidence.build_digests.get(build_id);
+        violations.check_promise(Promise::Replay, digest == Some(&Ok(build_id.to_owned())), || {
+            format!("the download of build {build_id} gave {digest:?}")
+        });
+        let canary_reports = histories.get(&(-campaign.id, 0)).into_iter().flat_map(|history| &history.reports);
+        let canary_outcome = canary_reports.filter_map(|report| report.get_outcome()).next();
+        let canary = canary_outcome.map(|outcome| (&campaign.status["canary_bundle_key"], outcome));
+        let verdicts = campaign.verdicts.iter().map(|verdict| (&verdict["bundle_key"], &verdict["outcome"]));
+        for (key, outcome) in verdicts.filter(|(_, outcome)| !outcome["failure"].is_null()).chain(canary) {
+            check_replay(evidence, &uploads, key.as_str().unwrap_or_default(), outcome, violations);
+        }
+    }
+}
+
+fn check_save_order(evidence: &Evidence, histories: &SeedHistories, uploads: &Uploads, violations: &mut Violations) {
+    let mut check_upload = |prefix: &str, name: &Value, request_index: usize| {
+        let path = format!("{prefix}{}", name.as_str().unwrap_or_default());
+        let is_saved = uploads.get(&*path).into_iter().flatten().any(|(index, _)| *index < request_index);
+        violations.check_promise(Promise::SaveOrder, is_saved, || {
+            format!("request {request_index} precedes every acknowledged upload of {path}")
+        });
+    };
+    for (request, _) in evidence.calls.iter().filter_map(|call| call.match_success("POST", "/api/campaigns")) {
+        check_upload("/api/builds/", &request.body["spec"]["build_id"], request.index);
+    }
+    for report in histories.values().flat_map(|history| &history.reports) {
+        let failure = report.result.get("verdict").filter(|verdict| !verdict["outcome"]["failure"].is_null());
+        if let Some(result) = failure.or(report.result.get("provisional")) {
+            check_upload("/bundles/", &result["bundle_key"], report.request_index);
+        }
+    }
+}
+
+fn check_replay(evidence: &Evidence, uploads: &Uploads, key: &str, outcome: &Value, violations: &mut Violations) {
+    let download = evidence.bundle_digests.get(key);
+    let uploads = uploads.get(&*format!("/bundles/{key}")).into_iter().flatten();
+    let uploaded_digests = uploads.filter_map(|(_, digest)| digest.as_str()).dedup().collect_vec();
+    let digest = download.and_then(|result| result.as_deref().ok()).filter(|digest| uploaded_digests == [*digest]);
+    violations.check_promise(Promise::Replay, digest.is_some(), || {
+        format!("the download of {key:?} gave {download:?}, expected {uploaded_digests:?}")
+    });
+    if let Some(digest) = digest {
+        let output = evidence.replay_outputs.get(digest);
+        let expected = format!("matched the record: trace hash {}", outcome["trace_hash"].as_str().unwrap_or("null"));
+        violations.check_promise(Promise::Replay, matches!(output, Some(Ok(text)) if text.contains(&expected)), || {
+            format!("the replay of {key} gave {output:?}, expected {expected:?}")
+        });
+    }
+}

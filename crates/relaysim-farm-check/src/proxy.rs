@@ -1,0 +1,96 @@
+//! The recording HTTP proxy. It never records the token.
+
+use crate::history::{Entry, Request, Response};
+use anyhow::{Context, Result};
+use axum::Router;
+use axum::body::Bytes;
+use axum::extract::DefaultBodyLimit;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode};
+use serde_json::Value;
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, UNIX_EPOCH};
+use tokio::net::TcpListener;
+
+/// A duplicate's delay is 2^N ms for N up to this, so that some race with the original and some outlive its lease.
+const MAX_DELAY_EXPONENT: u32 = 13;
+
+type Reply = (StatusCode, HeaderMap, Bytes);
+
+/// Forwards requests to coordinators. Clones share one history.
+#[derive(Clone)]
+pub struct Proxy {
+    http: reqwest::Client,
+    /// The file and its line count.
+    history: Arc<Mutex<(File, usize)>>,
+    fault_probability: f64,
+}
+
+impl Proxy {
+    /// Creates the file `history_path`. With `fault_probability` each, a request is duplicated or its response is lost.
+    pub fn new(history_path: &Path, fault_probability: f64) -> Result<Self> {
+        let file = File::create_new(history_path).with_context(|| format!("cannot create {}", history_path.display()));
+        let http = reqwest::Client::builder().no_proxy().build()?;
+        Ok(Self { http, history: Arc::new(Mutex::new((file?, 0))), fault_probability })
+    }
+
+    /// Forwards every request on `listener` to `coordinator_url`.
+    pub async fn serve_route(self, listener: TcpListener, coordinator_url: String) -> std::io::Result<()> {
+        let handler = move |parts: Parts, body: Bytes| self.handle_request(coordinator_url, parts, body);
+        axum::serve(listener, Router::new().fallback(handler).layer(DefaultBodyLimit::disable())).await
+    }
+
+    async fn handle_request(self, url: String, parts: Parts, body: Bytes) -> Result<Reply, (StatusCode, String)> {
+        if fastrand::f64() < self.fault_probability {
+            let (proxy, url, parts, body) = (self.clone(), url.clone(), parts.clone(), body.clone());
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_millis(1 << fastrand::u32(..=MAX_DELAY_EXPONENT))).await;
+                proxy.forward_request(&url, parts, body).await
+            });
+        }
+        let reply = self.forward_request(&url, parts, body).await;
+        if fastrand::f64() < self.fault_probability {
+            return Err((StatusCode::BAD_GATEWAY, "the proxy dropped the response".to_owned()));
+        }
+        reply.map_err(|error| (StatusCode::BAD_GATEWAY, error.to_string()))
+    }
+
+    async fn forward_request(&self, url: &str, parts: Parts, body: Bytes) -> reqwest::Result<Reply> {
+        let (method, target) = (parts.method.to_string(), parts.uri.to_string());
+        let idempotency_key = parts.headers.get("idempotency-key").and_then(|key| key.to_str().ok()).map(String::from);
+        let summary = summarize_body(&parts.headers, &body);
+        let request_index = self
+            .append_entry(|index| Entry::Request(Request { index, method, target, idempotency_key, body: summary }));
+
+        let request = self.http.request(parts.method, format!("{url}{}", parts.uri)).headers(parts.headers);
+        let response = request.body(body).send().await?;
+        let (status, headers) = (response.status(), response.headers().clone());
+        let bytes = response.bytes().await?;
+        let body =
+            if status.is_success() { summarize_body(&headers, &bytes) } else { String::from_utf8_lossy(&bytes).into() };
+        self.append_entry(|index| {
+            let time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+            Entry::Response(Response { index, request_index, time_ms, status: status.as_u16(), body })
+        });
+        Ok((status, headers, bytes))
+    }
+
+    /// A failed write poisons the lock, so no later message passes unrecorded.
+    fn append_entry(&self, create_entry: impl FnOnce(usize) -> Entry) -> usize {
+        let (file, line_count) = &mut *self.history.lock().expect("an earlier write to the history failed");
+        let line = serde_json::to_string(&create_entry(*line_count)).expect("every map key is a string") + "\n";
+        file.write_all(line.as_bytes()).expect("cannot write the history");
+        *line_count += 1;
+        *line_count - 1
+    }
+}
+
+fn summarize_body(headers: &HeaderMap, bytes: &[u8]) -> Value {
+    let json_type = headers.get(CONTENT_TYPE).filter(|value| *value == "application/json");
+    let json = json_type.and_then(|_| serde_json::from_slice(bytes).ok());
+    json.unwrap_or_else(|| blake3::hash(bytes).to_string().into())
+}
