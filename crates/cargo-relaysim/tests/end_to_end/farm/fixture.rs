@@ -16,7 +16,7 @@ pub const TOKEN: &str = "secret-of-the-test";
 pub const REFERENCE_OPTIONS: [&str; 2] = ["--seeds=0..200", "--parameter=failure_period=50"];
 
 /// The archived build, and the verdicts of a local campaign with [`REFERENCE_OPTIONS`].
-static REFERENCE: LazyLock<(PathBuf, Vec<Value>)> = LazyLock::new(|| {
+pub static REFERENCE: LazyLock<(PathBuf, Vec<Value>)> = LazyLock::new(|| {
     let project = Project::new("farm");
     project.write_file("tests/sim.rs", include_str!("../sources/farm_test.rs"));
     let verdicts = project.run_campaign(&REFERENCE_OPTIONS).assert_exit_code(1).parse_verdicts();

@@ -4,6 +4,7 @@ mod access;
 mod commands;
 mod faults;
 mod fixture;
+mod history;
 mod pages;
 #[path = "../../../../relaysim-farm/tests/ledger/postgresql.rs"]
 mod postgresql;

@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use std::fs;
 use std::process::Command;
 
-fn start_minio(farm: &Farm, address: &str) -> Process {
+pub fn start_minio(farm: &Farm, address: &str) -> Process {
     // `cargo xtask test` installs MinIO in this directory if PATH lacks it.
     let tool_directory = get_repository_root().join("target/test-tools/bin");
     let mut command = Command::new("minio");

@@ -1,0 +1,134 @@
+//! Each corruption of real evidence must violate the promise beside it.
+
+use relaysim_farm_check::Promise::{self, *};
+use relaysim_farm_check::{Call, Evidence, find_violations};
+use serde_json::{Value, json};
+
+type Corruption = (Promise, fn(&mut Evidence));
+
+const FAILING_SEED: u64 = 50;
+
+const CORRUPTIONS: &[Corruption] = &[
+    (Determinism, |evidence| get_failure(evidence)["outcome"]["failure"] = Value::Null),
+    (Determinism, |evidence| evidence.reference[7]["trace_hash"] = "0".into()),
+    (Determinism, |evidence| get_sent_failure(evidence)[1]["verdict"]["outcome"]["trace_hash"] = "0".into()),
+    (Completeness, |evidence| _ = evidence.campaigns[0].verdicts.pop()),
+    (Completeness, |evidence| evidence.campaigns[0].status["canary_bundle_key"] = Value::Null),
+    (Uniqueness, |evidence| evidence.campaigns[0].verdicts.extend_from_within(..1)),
+    (Uniqueness, accept_failure_twice),
+    (Durability, |evidence| {
+        accept_failure_twice(evidence);
+        get_failure(evidence)["outcome"]["worker"] = "other".into();
+    }),
+    (Provenance, |evidence| get_failure(evidence)["outcome"]["wall_seconds"] = 0.into()),
+    (Provenance, |evidence| get_failure(evidence)["seed"] = 1_000_000.into()),
+    (Verification, |evidence| {
+        let results = list_results(evidence).filter(|pair| pair[1]["provisional"].is_object());
+        results.for_each(|pair| pair[1] = "released".into());
+    }),
+    (Fencing, accept_failure_twice),
+    (Fencing, |evidence| append_leases(evidence, &[2, 1], &[])),
+    (Fencing, |evidence| append_leases(evidence, &[1], &[2])),
+    (Fencing, |evidence| append_leases(evidence, &[1, 2, 3], &[1])),
+    (Idempotency, |evidence| {
+        let request = find_success(evidence, "POST", "/api/campaigns").request.body.clone();
+        append_call(evidence, "POST /api/campaigns", request, json!({ "submission": { "id": 0 } }));
+    }),
+    (Idempotency, |evidence| _ = evidence.campaigns.pop()),
+    (Immutability, |evidence| evidence.campaigns[0].verdicts.swap(0, 1)),
+    (Immutability, |evidence| get_status(evidence)["failed_count"] = 0.into()),
+    (Freshness, |evidence| get_status(evidence)["passed_count"] = 1000.into()),
+    (Freshness, |evidence| *get_status(evidence) = json!({ "state": "active", "passed_count": 0, "failed_count": 0 })),
+    (Freshness, |evidence| {
+        let request_line = format!("GET /api/campaigns/{}/verdicts", evidence.campaigns[0].id);
+        append_call(evidence, &request_line, Value::Null, json!({ "verdicts": [] }));
+    }),
+    (ClientOutput, |evidence| _ = get_lines(evidence).pop()),
+    (ClientOutput, |evidence| get_lines(evidence).extend_from_within(..1)),
+    (ClientOutput, |evidence| get_lines(evidence).iter_mut().for_each(|line| line["status"] = "passed".into())),
+    (SaveOrder, |evidence| delay_uploads(evidence, "/api/builds/")),
+    (SaveOrder, |evidence| delay_uploads(evidence, "/bundles/failures/")),
+    (SaveOrder, |evidence| delay_uploads(evidence, "/bundles/provisional/")),
+    (Replay, |evidence| *evidence.build_digests.values_mut().next().unwrap() = Ok("0".into())),
+    (Replay, |evidence| *evidence.bundle_digests.values_mut().next().unwrap() = Err("404".into())),
+    (Replay, |evidence| *evidence.bundle_digests.values_mut().next_back().unwrap() = Ok("0".into())),
+    (Replay, |evidence| *evidence.replay_outputs.values_mut().next().unwrap() = Err("exit status: 3".into())),
+    (Replay, |evidence| get_failure(evidence)["outcome"]["trace_hash"] = "f".repeat(32).into()),
+];
+
+pub fn assert_corruptions_are_detected(original: &Evidence) {
+    for (index, (expected, corrupt_evidence)) in CORRUPTIONS.iter().enumerate() {
+        let mut evidence = original.clone();
+        corrupt_evidence(&mut evidence);
+        let violations = find_violations(&evidence).unwrap();
+        let is_detected = violations.iter().any(|violation| violation.promise == *expected);
+        assert!(is_detected, "corruption {index} must violate {expected:?}: {violations:#?}");
+    }
+    // The first lease of a straggler stays current beside its duplicate.
+    let mut evidence = original.clone();
+    append_leases(&mut evidence, &[1, 2], &[1]);
+    assert!(find_violations(&evidence).unwrap().is_empty());
+}
+
+fn get_failure(evidence: &mut Evidence) -> &mut Value {
+    evidence.campaigns[0].verdicts.iter_mut().find(|verdict| verdict["seed"] == FAILING_SEED).unwrap()
+}
+
+fn get_lines(evidence: &mut Evidence) -> &mut Vec<Value> {
+    evidence.client_outputs.values_mut().next().unwrap()
+}
+
+/// Returns the pairs of lease ID and result that workers sent.
+fn list_results(evidence: &mut Evidence) -> impl Iterator<Item = &mut Value> {
+    evidence.calls.iter_mut().filter_map(|call| call.request.body.get_mut("results")?.as_array_mut()).flatten()
+}
+
+fn get_sent_failure(evidence: &mut Evidence) -> &mut Value {
+    let verdict = get_failure(evidence).clone();
+    list_results(evidence).find(|pair| pair[1]["verdict"] == verdict).unwrap()
+}
+
+fn find_success<'a>(evidence: &'a mut Evidence, method: &str, path: &str) -> &'a mut Call {
+    evidence.calls.iter_mut().find(|call| call.match_success(method, path).is_some()).unwrap()
+}
+
+fn get_status(evidence: &mut Evidence) -> &mut Value {
+    let path = format!("/api/campaigns/{}", evidence.campaigns[0].id);
+    &mut find_success(evidence, "GET", &path).response.as_mut().unwrap().body
+}
+
+/// Appends a copy of the first successful call with `request_line`, with other bodies.
+fn append_call(evidence: &mut Evidence, request_line: &str, request_body: Value, response_body: Value) {
+    let (method, path) = request_line.split_once(' ').unwrap();
+    let mut call = find_success(evidence, method, path).clone();
+    let (index, response) = (2 * evidence.calls.len(), call.response.as_mut().unwrap());
+    (call.request.index, call.request.body) = (index, request_body);
+    (response.index, response.body) = (index + 1, response_body);
+    evidence.calls.push(call);
+}
+
+fn append_exchange(evidence: &mut Evidence, results: Value, leases: Value) {
+    let request = json!({ "worker": "appended", "results": results });
+    append_call(evidence, "POST /api/exchange", request, json!({ "leases": leases, "stale_leases": [] }));
+}
+
+fn accept_failure_twice(evidence: &mut Evidence) {
+    let pair = get_sent_failure(evidence).clone();
+    append_exchange(evidence, json!([pair, pair]), json!([]));
+}
+
+fn append_leases(evidence: &mut Evidence, granted_tokens: &[i64], accepted_tokens: &[i64]) {
+    let id = evidence.campaigns[0].id;
+    let create_id = |token| json!({ "submission_id": id, "seed": u64::MAX, "fencing_token": token });
+    for token in granted_tokens {
+        append_exchange(evidence, json!([]), json!([{ "id": create_id(token) }]));
+    }
+    for token in accepted_tokens {
+        append_exchange(evidence, json!([[create_id(token), "released"]]), json!([]));
+    }
+}
+
+fn delay_uploads(evidence: &mut Evidence, path_prefix: &str) {
+    let calls = evidence.calls.iter_mut().filter(|call| call.request.target.starts_with(path_prefix));
+    calls.filter_map(|call| call.response.as_mut()).for_each(|response| response.index = usize::MAX);
+}

@@ -1,0 +1,138 @@
+//! Campaigns under faults, recorded and checked by the independent checker.
+
+mod corruptions;
+
+use super::fixture::{Farm, Process, REFERENCE, REFERENCE_OPTIONS, TOKEN, wait_until};
+use super::postgresql::{PostgresqlServer, find_free_port};
+use super::replicated::start_minio;
+use relaysim_farm_check::{Evidence, EvidenceSources, Proxy, collect_evidence, compute_statistics, find_violations};
+use rustix::process::Signal;
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+use tokio::runtime::Runtime;
+
+const MESSAGE_FAULT_PROBABILITY: f64 = 0.05;
+const COORDINATOR_ARGUMENTS: [&str; 2] = ["coordinator", "--lease-duration=3s"];
+/// Exceeds the lease duration.
+const FAULT_DURATION: Duration = Duration::from_secs(4);
+
+/// A farm whose workers and clients connect through the proxy.
+struct RecordedFarm<'a> {
+    farm: &'a Farm,
+    runtime: Runtime,
+    farm_option: String,
+    coordinators: Vec<Process>,
+    workers: Vec<Process>,
+    clients: Vec<Process>,
+}
+
+impl<'a> RecordedFarm<'a> {
+    fn new(farm: &'a Farm) -> Self {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let proxy = Proxy::new(&farm.get_path("history.jsonl"), MESSAGE_FAULT_PROBABILITY).unwrap();
+        let (mut urls, mut coordinators) = (Vec::new(), Vec::new());
+        for (index, address) in farm.addresses.iter().enumerate() {
+            let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+            urls.push(format!("http://{}", listener.local_addr().unwrap()));
+            runtime.spawn(proxy.clone().serve_route(listener, format!("http://{address}")));
+            coordinators.push(farm.start_server(index, &COORDINATOR_ARGUMENTS));
+        }
+        let farm_option = format!("--farm={}", urls.join(","));
+        let mut this = Self { farm, runtime, farm_option, coordinators, workers: Vec::new(), clients: Vec::new() };
+        this.workers = (0..3).map(|_| this.start_worker()).collect();
+        this.wait_for_progress();
+        this
+    }
+
+    fn start_worker(&self) -> Process {
+        Process::spawn(&mut self.farm.create_command(&["farm", "worker", "--jobs=1", &self.farm_option]))
+    }
+
+    /// Starts a campaign and returns at its first verdict, so that the next fault finds the farm under load.
+    fn wait_for_progress(&mut self) {
+        let mut command = self.farm.create_command(&["run", "--message-format=json", "--fresh", &self.farm_option]);
+        let client = Process::spawn(command.args(REFERENCE_OPTIONS).arg("--executable").arg(&REFERENCE.0));
+        client.wait_for_text("\"verdict\"");
+        self.clients.push(client);
+    }
+
+    fn inject_process_faults(&mut self) {
+        self.workers[0].send_signal(Signal::KILL);
+        self.workers[0] = self.start_worker();
+        self.wait_for_progress();
+        pause_process(&self.workers[1]);
+        self.wait_for_progress();
+        drop(self.coordinators.remove(0));
+        self.coordinators.insert(0, self.farm.start_server(0, &COORDINATOR_ARGUMENTS));
+        self.wait_for_progress();
+        pause_process(&self.coordinators[0]);
+        self.wait_for_progress();
+    }
+
+    fn wait_for_coordinator_text(&self, expected: &str) {
+        wait_until(|| self.coordinators.iter().any(|process| process.read_output()[1].contains(expected)));
+    }
+
+    fn assert_promises(mut self) -> Evidence {
+        let write_file = |name: &str, contents: String| -> PathBuf {
+            fs::write(self.farm.get_path(name), contents).unwrap();
+            self.farm.get_path(name)
+        };
+        let outputs = self.clients.drain(..).map(|client| client.wait_for_exit().assert_exit_code(1).stdout);
+        let sources = EvidenceSources {
+            client_output_paths: (0..)
+                .zip(outputs)
+                .map(|(index, text)| write_file(&format!("client-{index}"), text))
+                .collect(),
+            history_path: self.farm.get_path("history.jsonl"),
+            reference_path: write_file("reference", REFERENCE.1.iter().map(|line| line.to_string() + "\n").collect()),
+            farm_url: format!("http://{}", self.farm.addresses[0]),
+            relaysim_path: env!("CARGO_BIN_EXE_relaysim").into(),
+        };
+        let evidence = self.runtime.block_on(collect_evidence(&sources, TOKEN)).unwrap();
+        let (violations, statistics) = (find_violations(&evidence).unwrap(), compute_statistics(&evidence).unwrap());
+        assert!(violations.is_empty(), "{violations:#?}");
+        assert_eq!(statistics["verdicts"], sources.client_output_paths.len() * REFERENCE.1.len());
+        assert!(statistics["calls_failed"] > 0 && statistics["bundles_replayed"] > 1, "{statistics:?}");
+        evidence
+    }
+}
+
+fn pause_process(process: &Process) {
+    process.send_signal(Signal::STOP);
+    std::thread::sleep(FAULT_DURATION);
+    process.send_signal(Signal::CONT);
+}
+
+#[test]
+fn embedded_farm_passes_the_check_and_corrupted_evidence_fails_it() {
+    let farm = Farm::new(1);
+    let mut recorded_farm = RecordedFarm::new(&farm);
+    recorded_farm.inject_process_faults();
+    corruptions::assert_corruptions_are_detected(&recorded_farm.assert_promises());
+}
+
+#[test]
+fn farm_on_postgresql_and_s3_passes_the_check() {
+    let mut farm = Farm::new(2);
+    let (postgresql, minio_address) = (PostgresqlServer::new(), format!("127.0.0.1:{}", find_free_port()));
+    farm.variables.extend([
+        ("RELAYSIM_LEDGER_URL", format!("postgres://test@127.0.0.1:{}/postgres", postgresql.port)),
+        ("RELAYSIM_STORE_URL", format!("http://{minio_address}/bucket")),
+        ("AWS_ACCESS_KEY_ID", "test".into()),
+        ("AWS_SECRET_ACCESS_KEY", TOKEN.into()),
+    ]);
+    fs::create_dir_all(farm.get_path("objects/bucket")).unwrap();
+    let minio = start_minio(&farm, &minio_address);
+    let mut recorded_farm = RecordedFarm::new(&farm);
+    recorded_farm.inject_process_faults();
+    postgresql.abort_server();
+    recorded_farm.wait_for_coordinator_text("no PostgreSQL primary");
+    postgresql.start_server();
+    recorded_farm.wait_for_progress();
+    drop(minio);
+    std::thread::sleep(FAULT_DURATION);
+    let _minio = start_minio(&farm, &minio_address);
+    recorded_farm.assert_promises();
+}
