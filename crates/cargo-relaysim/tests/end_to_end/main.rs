@@ -10,6 +10,7 @@ mod hosts;
 mod init;
 mod interface;
 mod pgo;
+mod replay;
 mod shadow_build;
 mod tokio_facade;
 mod workspace_layouts;

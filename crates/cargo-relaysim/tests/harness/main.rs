@@ -1,5 +1,10 @@
 //! Tests of the harness inside a run, and of `relaysim replay`, on one shadow build of `fixtures/harness`.
 
+mod environments;
 mod fixture;
+mod logging;
+mod nondeterminism;
+mod promises;
 mod protocol;
 mod replay;
+mod trace_checker;

@@ -15,9 +15,10 @@ fn get_failure(execution: &Execution) -> &Failure {
 
 #[test]
 fn tests_have_libtest_names() {
-    assert_eq!(EXECUTABLE.list_tests().unwrap(), ["client_action", "nested::output", "process_state"]);
-    let expected = "the build has no test `output`; its tests are: client_action, nested::output, process_state";
-    assert_eq!(execute_request(&create_request("output")).summary.result, RunResult::UsageError(expected.into()));
+    let names = EXECUTABLE.list_tests().unwrap();
+    assert_eq!(names[..3], ["client_action", "nested::output", "process_state"]);
+    let expected = format!("the build has no test `output`; its tests are: {}", names.join(", "));
+    assert_eq!(execute_request(&create_request("output")).summary.result, RunResult::UsageError(expected));
 }
 
 #[test]
@@ -57,6 +58,14 @@ fn a_failure_names_the_line_in_the_test_and_keeps_the_log() {
         assert_eq!(execution.summary.end_time_ns, 1_500_000_000);
         assert_eq!(execution.log_tail[0].text, format!("starting {action}"));
     }
+}
+
+#[test]
+fn a_run_sees_its_declared_inputs_and_memory_limit_and_keeps_an_unterminated_line() {
+    let execution = execute_request(&create_request("scenarios::determinism::declarations"));
+    let lines: Vec<_> = execution.log_tail.iter().map(|line| &line.text).collect();
+    assert_eq!(lines, ["port = 7000", "port = 7000", r#"[("CARGO_PKG_NAME", "harness-fixture")]"#]);
+    assert!(get_failure(&execution).message.ends_with("the memory limit of 32 MiB"));
 }
 
 #[test]

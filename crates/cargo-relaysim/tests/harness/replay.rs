@@ -5,9 +5,9 @@ use std::fs;
 use std::process::Command;
 use tempfile::TempDir;
 
-const BUNDLE_PATH: &str = "failures/saved.bundle";
+pub const BUNDLE_PATH: &str = "failures/saved.bundle";
 
-fn record_bundle(request: RunRequest) -> (TempDir, Bundle) {
+pub fn record_bundle(request: RunRequest) -> (TempDir, Bundle) {
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let (build_id, _) = archive_build(EXECUTABLE.path(), directory.path()).unwrap();
     let Execution { summary, log_tail, .. } = execute_request(&request);
@@ -16,16 +16,22 @@ fn record_bundle(request: RunRequest) -> (TempDir, Bundle) {
     (directory, bundle)
 }
 
-fn save_bundle(directory: &TempDir, bundle: &Bundle) {
+pub fn save_bundle(directory: &TempDir, bundle: &Bundle) {
     write_durably(&directory.path().join(BUNDLE_PATH), &bundle.encode().unwrap()).unwrap();
 }
 
+/// Runs `relaysim ARGUMENTS`, and returns its standard output followed by its standard error.
 #[track_caller]
-fn assert_replay(directory: &TempDir, options: &[&str], expected_code: i32, expected_texts: &[&str]) {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_relaysim"));
-    let output = command.current_dir(directory).args(["replay", BUNDLE_PATH]).args(options).output().unwrap();
+pub fn run_command(directory: &TempDir, arguments: &[&str], expected_code: i32) -> String {
+    let output = Command::new(env!("CARGO_BIN_EXE_relaysim")).current_dir(directory).args(arguments).output().unwrap();
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert_eq!(output.status.code(), Some(expected_code), "{text}");
+    text
+}
+
+#[track_caller]
+pub fn assert_replay(directory: &TempDir, options: &[&str], expected_code: i32, expected_texts: &[&str]) {
+    let text = run_command(directory, &[&["replay", BUNDLE_PATH], options].concat(), expected_code);
     for expected in expected_texts {
         assert!(text.contains(expected), "{expected:?} is not in:\n{text}");
     }
@@ -97,4 +103,40 @@ fn an_emulator_gives_the_same_hash_and_its_missing_layers_are_reported() {
         0,
         &["unavailable in this replay: ", "seccomp"],
     );
+}
+
+#[test]
+fn an_export_replays_alone_and_is_refused_when_damaged() {
+    let (source_directory, _) = record_bundle(create_action_request("real_clock"));
+    run_command(&source_directory, &["export", BUNDLE_PATH, "--output=export"], 0);
+    let mut contents = fs::read(source_directory.path().join("export")).unwrap();
+    drop(source_directory);
+    let directory = tempfile::tempdir().unwrap();
+    let assert_export = |contents: &[u8], expected_code, expected_text: &str| {
+        write_durably(&directory.path().join(BUNDLE_PATH), contents).unwrap();
+        assert_replay(&directory, &[], expected_code, &[expected_text]);
+    };
+    assert_export(&contents, 0, &format!("backtrace:\n    {} in ", find_action_location("real_clock")));
+    assert_export(&contents[..100], 2, "the bundle is truncated or corrupt");
+    let middle = contents.len() / 2;
+    assert_export(&contents[..middle], 2, "is truncated, modified or a different build");
+    contents[middle] ^= 0xff;
+    assert_export(&contents, 2, "is truncated, modified or a different build");
+}
+
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn a_build_for_another_architecture_names_the_missing_emulator() {
+    const MACHINE_OFFSET: usize = 18;
+    let (directory, mut bundle) = record_bundle(create_action_request("panic"));
+    let mut contents = fs::read(EXECUTABLE.path()).unwrap();
+    contents[MACHINE_OFFSET] = 183;
+    bundle.build_id = relaysim_format::BuildId::compute(&contents);
+    fs::write(get_build_path(directory.path(), bundle.build_id), contents).unwrap();
+    save_bundle(&directory, &bundle);
+    let mut command = Command::new(env!("CARGO_BIN_EXE_relaysim"));
+    let output =
+        command.current_dir(&directory).env("PATH", directory.path()).args(["replay", BUNDLE_PATH]).output().unwrap();
+    assert_eq!(output.status.code(), Some(4));
+    assert!(String::from_utf8(output.stderr).unwrap().contains("qemu-aarch64 is not installed"));
 }

@@ -1,0 +1,83 @@
+use crate::fixture::{Project, format_client_test, run_command};
+use std::fs;
+
+fn record_failure(project: &Project, options: &[&str]) -> String {
+    let verdicts = project.run_campaign(options).assert_exit_code(1).parse_verdicts();
+    verdicts[0]["bundle"].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn recheck_runs_the_recorded_schedule_against_the_working_tree() {
+    let format_test = |fault: &str, check: &str| {
+        format!(
+            "use std::time::Duration;
+            #[relaysim::test]
+            fn pause(sim: &mut relaysim::Sim) {{
+                let limit = sim.get_parameter::<u64>(\"limit\").unwrap();
+                {fault}
+                sim.add_client(\"client\", async move {{
+                    let start_time = tokio::time::Instant::now();
+                    tokio::time::sleep(Duration::from_secs(2)).await;
+                    assert!(start_time.elapsed().as_secs() {check} limit);
+                    std::io::Result::Ok(())
+                }});
+            }}"
+        )
+    };
+    let fault =
+        "sim.schedule_fault(Duration::from_secs(1), relaysim::Fault::pause(\"client\", Duration::from_secs(9)));";
+    let project = Project::new("recheck");
+    project.write_file("tests/sim.rs", format_test(fault, "<"));
+    let bundle = record_failure(&project, &["--seeds=7", "--parameter=limit=5"]);
+    let arguments = ["recheck", &bundle, "--neighbours=2", "--", "--message-format=json"];
+    project.run_relaysim(&arguments).assert_exit_code(1);
+
+    // This version passes only with the bundle's fault.
+    project.write_file("tests/sim.rs", format_test("", ">"));
+    project.run_relaysim(&arguments).assert_passed(5).assert_contains("Seeds 5..=9").assert_contains("different build");
+}
+
+#[test]
+fn a_declared_input_is_part_of_the_build() {
+    let project = Project::new("declared-inputs");
+    let test =
+        format_client_test("input", r#"assert_eq!(std::fs::read_to_string("input")?, std::env::var("MODE").unwrap())"#);
+    project
+        .write_file("tests/sim.rs", test.replace("::test]", r#"::test(files = ["input"], environment = ["MODE"])]"#));
+    let run_campaign = |contents: &str, mode: &str| {
+        let arguments = ["run", "--seeds=0", "--message-format=json"];
+        run_command(project.write_file("input", contents).create_relaysim_command(&arguments).env("MODE", mode))
+    };
+    run_campaign("fast", "fast").assert_passed(1);
+    let verdicts = run_campaign("slow", "fast").assert_exit_code(1).parse_verdicts();
+    run_campaign("slow", "slow").assert_passed(1);
+    fs::remove_file(project.root.join("input")).unwrap();
+    let bundle = verdicts[0]["bundle"].as_str().unwrap();
+    project.run_relaysim(&["replay", bundle]).assert_exit_code(0).assert_contains("left: \"slow\"");
+}
+
+#[test]
+fn a_dynamically_linked_build_replays_without_its_shared_library() {
+    let project = Project::new("shared-library");
+    project.append_to_file(
+        "Cargo.toml",
+        "[package.metadata.relaysim]\ndynamic-linking = true\n[profile.relaysim]\nopt-level = 0\n",
+    );
+    let compile_library = |body: &str| {
+        project.write_file("codec.c", format!("#include <stdlib.h>\nlong draw_value(void) {{ return {body}; }}"));
+        run_command(&mut project.create_command("cc", &["-shared", "-fPIC", "-olibcodec.so", "codec.c"]))
+            .assert_exit_code(0);
+    };
+    compile_library("(long) malloc(8) + arc4random()");
+    let root = project.root.display();
+    let directives = format!("cargo::rustc-link-search={root}\ncargo::rustc-link-arg=-Wl,-rpath,{root}");
+    project.write_file("build.rs", format!("fn main() {{ println!({directives:?}) }}"));
+    let declaration = "#[link(name = \"codec\")] unsafe extern \"C\" { safe fn draw_value() -> i64; }\n";
+    project.write_file("tests/sim.rs", format_client_test("codec", "assert_eq!(draw_value(), 0)") + declaration);
+    let bundle = record_failure(&project, &["--seeds=0"]);
+
+    compile_library("0");
+    project.run_relaysim(&["replay", &bundle]).assert_exit_code(0).assert_contains("error[panic]");
+    fs::remove_file(project.root.join("libcodec.so")).unwrap();
+    project.run_relaysim(&["replay", &bundle]).assert_exit_code(0).assert_contains("error[panic]");
+}
