@@ -48,7 +48,8 @@ impl World {
             self.record_drop(packet, DropReason::PortClosed);
             if let Some(reset) = create_reset(&header) {
                 // The reset is addressed to the segment's sender, so that a later incarnation never receives it.
-                self.send_segment(route, crate::host::IncarnationId::NONE, packet.sender, reset);
+                let addressee = self.resolve_incarnation(packet.sender, route.destination_host);
+                self.send_segment(route, crate::host::IncarnationId::NONE, addressee, reset);
             }
             return;
         };

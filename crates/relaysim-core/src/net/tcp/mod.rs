@@ -166,12 +166,19 @@ impl World {
         if !tcp.effects.packets.is_empty() {
             let mut packets = std::mem::take(&mut tcp.effects.packets);
             let addressee = self.get_addressee(route.destination_host);
-            packets.drain(..).for_each(|packet| self.send_segment(route, owner, addressee, packet));
+            let sender = self.resolve_incarnation(owner, route.source_host);
+            packets.drain(..).for_each(|packet| self.send_segment(route, sender, addressee, packet));
             self.network.tcp.effects.packets = packets;
         }
         if state != previous_state || state == State::Closed {
             self.apply_state_change(id, previous_state);
         }
+    }
+
+    /// A closed socket has no `owner`. Its segments belong to the live incarnation, so that no reset outlives that.
+    #[inline]
+    fn resolve_incarnation(&self, owner: IncarnationId, host: HostId) -> IncarnationId {
+        if owner == IncarnationId::NONE { self.get_addressee(host) } else { owner }
     }
 
     #[inline]
