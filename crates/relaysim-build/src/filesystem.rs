@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::fs::{self, File};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use filetime::FileTime;
@@ -46,6 +47,16 @@ pub(crate) fn write_if_changed(path: &Path, contents: &str) -> Result<(), BuildE
         return Ok(());
     }
     path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::write(path, contents)).with_path("write", path)
+}
+
+/// Overwrites a part of an executable, which can be started as soon as this returns.
+pub(crate) fn patch_executable(path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    let file = File::options().write(true).open(path)?;
+    file.lock()?;
+    file.write_all_at(bytes, offset)?;
+    drop(file);
+    // Waits for each child of another thread that inherited the descriptor, and would cause `ETXTBSY`.
+    File::open(path)?.lock_shared()
 }
 
 /// Removes `path` if it exists. Does not follow symlinks.

@@ -1,8 +1,7 @@
 //! Finds the x86-64 instructions that read the machine, and stores their addresses in the executable for the guard.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use iced_x86::{Code, Decoder, DecoderOptions};
@@ -43,12 +42,7 @@ fn write_table(path: &Path) -> io::Result<()> {
     if contents[offset as usize..].starts_with(&table) {
         return Ok(());
     }
-    let file = File::options().write(true).open(path)?;
-    file.lock()?;
-    file.write_all_at(&table, offset)?;
-    drop(file);
-    // Waits for each child of another thread that inherited the descriptor, and would cause `ETXTBSY`.
-    File::open(path)?.lock_shared()
+    crate::filesystem::patch_executable(path, offset, &table)
 }
 
 /// Searches for the opcodes, and confirms each match by decoding from the preceding symbol.

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use object::{Object, ObjectSection, ObjectSymbol, SymbolKind};
@@ -53,7 +52,7 @@ pub(crate) fn write_static_table(path: &Path, user_crates: &BTreeSet<String>) ->
     if bytes[offset as usize..].starts_with(&table) {
         return Ok(());
     }
-    fs::OpenOptions::new().write(true).open(path)?.write_all_at(&table, offset)
+    crate::filesystem::patch_executable(path, offset, &table)
 }
 
 fn list_symbols(file: &object::File<'_>, user_crates: &BTreeSet<String>) -> Option<Vec<StaticSymbol>> {
