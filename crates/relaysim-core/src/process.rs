@@ -1,6 +1,7 @@
 //! What the guarded process asks of the run. These functions can be called at any time.
 
 pub use crate::marker::{has_log_watchers, observe_log_message};
+pub use crate::net::hashing_copy::detect_vector_extensions;
 pub use crate::time::ClockReading;
 use crate::trace::PROGRESS;
 use crate::world::{World, inspect_interrupted_world, try_with_world};

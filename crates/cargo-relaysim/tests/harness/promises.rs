@@ -83,7 +83,10 @@ fn insert_defect(entries: &mut [Value], violation: Violation) -> Option<()> {
         Violation::TimerOfDeadIncarnation => copy_across_restart("spawn", "timer", "task")?,
         Violation::PacketForDeadIncarnation => copy_across_restart("delivery", "delivery", "send_index")?,
         Violation::PollWhileStopped => (find_type("process_resume")?, "type", json!("clock_set")),
-        Violation::SpuriousResume => (find_type("clock_set")?, "type", json!("host_resume")),
+        Violation::SpuriousResume => {
+            let end = find_type("host_suspend").unwrap_or(entries.len());
+            (find_entry(&entries[..end], 0, json!({"type": "clock_set"}))?, "type", json!("host_resume"))
+        }
         Violation::MonotonicClockJumped => (find_type("clock_drift")?, "ppm", json!(900_000)),
     };
     entries[index][key] = value;

@@ -53,12 +53,19 @@ fn reduce_stripes(stripes: &[[u8; STRIPE_LENGTH]], targets: &mut [TargetStripe])
     [word_sums, product_sums]
 }
 
-/// The guard pins std's feature detection to the baseline, so this reads CPUID itself.
+#[cfg(target_arch = "x86_64")]
+cpufeatures::new!(avx512, "avx512f");
+#[cfg(target_arch = "x86_64")]
+cpufeatures::new!(avx2, "avx2");
+
+/// Caches the CPU's vector extensions, which change only speed. Call it before the guard hides them.
+pub fn detect_vector_extensions() {
+    #[cfg(target_arch = "x86_64")]
+    let _ = (avx512::get(), avx2::get());
+}
+
 #[cfg(target_arch = "x86_64")]
 fn reduce_with_widest_vectors(stripes: &[[u8; STRIPE_LENGTH]], targets: &mut [TargetStripe]) -> LaneSums {
-    cpufeatures::new!(avx512, "avx512f");
-    cpufeatures::new!(avx2, "avx2");
-
     /// Defines `reduce_stripes` for one vector type. The compiler would vectorize it across stripes, with gathers.
     macro_rules! define_reduction {
         ($name:ident, $feature:literal, $vector:ty, $splat:ident, $add:ident, $xor:ident, $shift:ident, $multiply:ident) => {

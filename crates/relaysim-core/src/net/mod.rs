@@ -9,7 +9,7 @@ mod burst_loss;
 mod errno;
 mod faults;
 mod filter;
-mod hashing_copy;
+pub(crate) mod hashing_copy;
 mod impairment;
 mod link;
 mod link_table;

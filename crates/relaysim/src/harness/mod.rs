@@ -83,6 +83,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
         subscriber::install_subscriber(log_filter);
         (test.set_up)(sim);
     };
+    process::detect_vector_extensions();
     guard::enter(guard_options, move || finish_run(&relaysim_core::run(run_options, set_up)))
 }
 
