@@ -23,7 +23,7 @@ written directly; seccompiler's rules are keyed by number and arguments.
 
 The first version served trapped calls such as an inline `getrandom` from the `SIGSYS` handler. That was wrong: the run
 would pass on the farm and get real entropy under qemu. A trapped call now continues only where the kernel's own result
-is reproducible too. The cost is that rustix's raw backend fails with `real_syscall` even for `getpid`.
+is reproducible too. The executable's own instructions are now served by [traps](instruction-traps.md).
 
 The prototype protected `[vvar]`, which needs `/proc/self/maps`. Removing the vDSO's execute permission needs only
 `AT_SYSINFO_EHDR`, so it does not depend on a mounted `/proc`.
@@ -38,7 +38,7 @@ regex allocates differently on Nehalem and Haswell; the corpus's control shows i
 | Rewrite `cpuid` instructions after linking | Not tried. It would also cover `rdrand`, but needs reliable disassembly of hand-written assembly. |
 | Fill std's feature cache before any constructor | Chosen: two stores. `build.rs` finds the private symbol in the sysroot, and start-up asserts the effect, so a change in std fails loudly. |
 
-Code that executes `cpuid` itself, as ring does, still sees the real CPU.
+Code that executes `cpuid` itself, as ring does, was covered later by [traps](instruction-traps.md).
 
 ## Hashers that read the clock
 

@@ -1,0 +1,39 @@
+# Logging at replay, and locating a mismatch
+
+## Log levels must not change the hash
+
+A log argument such as `%format!(...)` allocates, which moves later addresses and reorders pointer-keyed maps.
+
+| Option | Result |
+| --- | --- |
+| Evaluate every argument in every run | Not tried: campaigns would pay for `trace!`. |
+| Use the side heap only inside the subscriber | Not tried: arguments are evaluated before the subscriber gets the event. |
+| Select the side heap in `enabled`, and restore it in `event` | Chosen. A scenario with pointer-keyed maps has one hash at four levels, with 0 to 600 lines. |
+
+An argument that creates a `HashMap` still advances std's hasher keys. Replay then repeats the run without logging. If
+that matches, it bisects over the distinct statements in order of first use, of which there are far fewer than events.
+
+## Both sides of a rare divergence
+
+A bundle retains only the end of a long trace. Capturing every verification run would slow all seeds and still give one
+side. Instead the worker repeats a divergent seed, capturing only the events between the two enclosing checkpoints.
+
+The test's `rdrand` changes one datagram in 1 execution of 200, outside the retained events. Two campaigns of 5,000 seeds
+with `--verify all` reported 56 and 41 seeds, against an expected 50, and all 97 bundles had both sides. The budget is
+30 s, so a full-size run gets two repetitions, and a leak this rare is then located only between two checkpoints.
+
+## Inputs and libraries are inside the executable
+
+A separate archive would need its own digest in the ledger, the store, the worker's cache and every bundle. Declared
+inputs expand to `include_bytes!` and `option_env!`, which cargo tracks, and shared libraries are appended to the file.
+The build ID covers both. The cost is a rebuild when an input changes.
+
+## What the independent checker found
+
+The checker reads JSON traces of random UDP and TCP scenarios under all 16 fault kinds. Its seventh seed showed a TCP
+segment delivered after the incarnation to which it was sent had died. A closed socket had no incarnation, so a reset that
+it provoked was addressed to none. Such segments now belong to the host's live incarnation, and 40 seeds with 383,776
+events pass.
+
+Two of the ten deliberate defects were first wrong themselves. A false resume on a host that really was suspended gave
+another violation, and a false drift rate went unreported; that defect is now a clock step added to a printed `Instant`.
