@@ -1,7 +1,7 @@
 //! The start-up of a farm's long-running processes.
 
 use crate::exit::{CommandError, CommandResult};
-use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io;
 use tokio_util::sync::CancellationToken;
 
@@ -15,7 +15,8 @@ pub fn prepare_service() -> CommandResult<CancellationToken> {
 
 fn configure_process() -> io::Result<CancellationToken> {
     // Runs have the same user ID. This denies them the tokens in this process's environment and memory.
-    set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+    #[cfg(target_os = "linux")]
+    rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
     let shutdown = crate::run::listen_for_shutdown()?;
