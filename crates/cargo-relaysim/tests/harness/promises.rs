@@ -87,7 +87,12 @@ fn insert_defect(entries: &mut [Value], violation: Violation) -> Option<()> {
             let end = find_type("host_suspend").unwrap_or(entries.len());
             (find_entry(&entries[..end], 0, json!({"type": "clock_set"}))?, "type", json!("host_resume"))
         }
-        Violation::MonotonicClockJumped => (find_type("clock_drift")?, "ppm", json!(900_000)),
+        Violation::MonotonicClockJumped => {
+            let set_index = find_type("clock_set")?;
+            let index = find_entry(entries, set_index, json!({"type": "log", "host": entries[set_index]["host"]}))?;
+            let elapsed_ns: i64 = entries[index]["text"].as_str()?.strip_prefix("elapsed_ns=")?.parse().ok()?;
+            (index, "text", json!(format!("elapsed_ns={}", elapsed_ns + entries[set_index]["step_ns"].as_i64()?)))
+        }
     };
     entries[index][key] = value;
     Some(())
