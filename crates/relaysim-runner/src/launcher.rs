@@ -11,7 +11,7 @@ use tempfile::TempDir;
 /// The length of an ELF header up to and including `e_machine`.
 const ELF_PREFIX_LENGTH: u64 = 20;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Launcher {
     /// The build's architecture, if this machine cannot execute it directly.
     pub foreign_architecture: Option<&'static str>,
@@ -20,7 +20,9 @@ pub(crate) struct Launcher {
 
 impl Launcher {
     pub(crate) fn inspect_build(path: &Path) -> io::Result<Self> {
-        let (mut file, mut header) = (File::open(path)?, Vec::new());
+        // The attempt to start the build reports a file that cannot be opened.
+        let Ok(mut file) = File::open(path) else { return Ok(Self::default()) };
+        let mut header = Vec::new();
         (&file).take(ELF_PREFIX_LENGTH).read_to_end(&mut header)?;
         let architecture = match header[..] {
             [0x7f, b'E', b'L', b'F', .., 62, 0] => Some("x86_64"),
