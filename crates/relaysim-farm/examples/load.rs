@@ -63,7 +63,17 @@ async fn run_worker(workload: Arc<Workload>, client: FarmClient, worker: String)
             Some(lease) if lease.id.submission_id.is_canary() => {
                 request.results.push((lease.id, AttemptResult::Released))
             }
-            Some(lease) => request.results.push((lease.id, workload.compute_result(&client, lease).await?)),
+            Some(lease) => {
+                let renewal =
+                    ExchangeRequest { held_leases: vec![lease.id], requested_lease_count: 0, ..request.clone() };
+                let mut attempt = std::pin::pin!(workload.compute_result(&client, lease));
+                while request.results.is_empty() {
+                    match tokio::time::timeout(response.lease_duration / 3, &mut attempt).await {
+                        Ok(result) => request.results.push((lease.id, result?)),
+                        Err(_) => _ = client.exchange_leases(&renewal).await?,
+                    }
+                }
+            }
             None => tokio::time::sleep(response.poll_interval.mul_f64(0.5 + fastrand::f64())).await,
         }
     }
