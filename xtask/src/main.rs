@@ -4,8 +4,10 @@
 
 mod bench;
 mod cargo;
+mod ecosystem;
 mod process;
 mod test_suite;
+mod tokio_api;
 
 use std::process::ExitCode;
 
@@ -16,6 +18,10 @@ use clap::Parser;
 enum Task {
     /// Install missing test prerequisites, then run the tests of the main workspace, the examples and the benchmarks
     Test,
+    /// Run the examples that use third-party crates
+    TestEcosystem(ecosystem::Arguments),
+    /// List the public items of the oldest and the newest tokio that the facade lacks
+    CheckTokioApi,
     /// Time relaysim and other simulators on the same workloads
     BenchPeers(bench::Arguments),
 }
@@ -23,6 +29,8 @@ enum Task {
 fn main() -> ExitCode {
     let result = match Task::parse() {
         Task::Test => test_suite::run_tests(),
+        Task::TestEcosystem(arguments) => ecosystem::run_examples(&arguments),
+        Task::CheckTokioApi => tokio_api::check_facade(),
         Task::BenchPeers(arguments) => bench::run_benchmarks(&arguments),
     };
     match result {

@@ -4,6 +4,8 @@
 //! tokio --cfg(relaysim)-------> tokio-facade --> tokio-real   the locked tokio, with the facade's overlay files
 //!       --cfg(not(relaysim))--> tokio-host                    the locked tokio, for build scripts and macros
 //! ```
+//!
+//! The facade of socket2 or quinn-udp is the locked source itself, with `relaysim-libc` as its `libc` dependency.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -22,12 +24,28 @@ use crate::manifest::get_or_insert_table;
 struct Facade {
     crate_name: &'static str,
     versions: &'static str,
-    /// The package with the facade's source. It names the original crate `real`, and may have an `overlay` directory
-    /// whose files replace those in the original's `src`. relaysim lists it under `cfg(relaysim_facade_sources)`.
-    source_package: &'static str,
+    kind: FacadeKind,
 }
 
-const FACADES: &[Facade] = &[Facade { crate_name: "tokio", versions: "1", source_package: "relaysim-tokio" }];
+enum FacadeKind {
+    /// The package with the facade's source. It names the original crate `real`, and may have an `overlay` directory
+    /// whose files replace those in the original's `src`. relaysim lists it under `cfg(relaysim_facade_sources)`.
+    Source(&'static str),
+    /// The original's source, compiled against `relaysim-libc`.
+    SimulatedLibc,
+    /// As `SimulatedLibc`, and with that package's `std_substitute.rs` as `std`.
+    SimulatedLibcAndStd,
+}
+
+const FACADES: &[Facade] = &[
+    Facade { crate_name: "tokio", versions: "1", kind: FacadeKind::Source("relaysim-tokio") },
+    Facade { crate_name: "socket2", versions: "0.5", kind: FacadeKind::SimulatedLibc },
+    Facade { crate_name: "socket2", versions: "0.6", kind: FacadeKind::SimulatedLibc },
+    Facade { crate_name: "quinn-udp", versions: "0.5", kind: FacadeKind::SimulatedLibcAndStd },
+    Facade { crate_name: "quinn-udp", versions: "0.6", kind: FacadeKind::SimulatedLibc },
+    Facade { crate_name: "noq-udp", versions: "1", kind: FacadeKind::SimulatedLibc },
+    Facade { crate_name: "moq-noq-udp", versions: "1", kind: FacadeKind::SimulatedLibc },
+];
 
 const REEXPORT_SOURCE: &str = "#[cfg(relaysim)]\npub use facade::*;\n#[cfg(not(relaysim))]\npub use host::*;\n";
 
@@ -54,13 +72,19 @@ impl Patch {
 
 /// Generates, in `directory`, a replacement for each package of `graph` that has a facade.
 pub(crate) fn generate_patches(graph: &Metadata, directory: &Path) -> Result<Vec<Patch>, BuildError> {
-    let core = require_package(graph, "relaysim-core")?;
+    require_package(graph, "relaysim-core")?;
     let mut patches = Vec::new();
     for facade in FACADES {
         let Some(original) = find_package(graph, facade.crate_name, |package| facade.replaces(package))? else {
             continue;
         };
-        let directory = generate_packages(original, require_package(graph, facade.source_package)?, core, directory)?;
+        let directory = match facade.kind {
+            FacadeKind::Source(name) => {
+                generate_from_source(graph, original, require_package(graph, name)?, directory)?
+            }
+            FacadeKind::SimulatedLibc => generate_over_libc(graph, original, false, directory)?,
+            FacadeKind::SimulatedLibcAndStd => generate_over_libc(graph, original, true, directory)?,
+        };
         let mut source_urls = BTreeSet::new();
         for node in graph.resolve.iter().flat_map(|resolve| &resolve.nodes) {
             let dependent = &graph[&node.id];
@@ -126,7 +150,13 @@ fn get_directory(package: &Package) -> &Path {
 }
 
 /// Writes the four packages, and returns the directory of the one that has the original's name.
-fn generate_packages(original: &Package, source: &Package, core: &Package, root: &Path) -> Result<PathBuf, BuildError> {
+fn generate_from_source(
+    graph: &Metadata,
+    original: &Package,
+    source: &Package,
+    root: &Path,
+) -> Result<PathBuf, BuildError> {
+    let core = require_package(graph, "relaysim-core")?;
     let (name, version) = (&original.name, &original.version);
     let overlay_directory = get_directory(source).join("overlay");
     let overlay_files = list_files(&overlay_directory)?;
@@ -136,8 +166,6 @@ fn generate_packages(original: &Package, source: &Package, core: &Package, root:
     let version_cfgs: Vec<_> = (0..=version.minor)
         .map(|minor| format!("{}_since_{}_{minor}", name.replace('-', "_"), version.major))
         .collect();
-
-    let host = GeneratedPackage::copy_from(&parent, format!("{name}-host"), original);
 
     let mut real = GeneratedPackage::copy_from(&parent, format!("{name}-real"), original);
     if !overlay_files.is_empty() {
@@ -152,8 +180,37 @@ fn generate_packages(original: &Package, source: &Package, core: &Package, root:
     let mut facade = GeneratedPackage::copy_from(&parent, format!("{name}-facade"), source);
     facade.forward_to(&["dependencies", "real"], &real);
     facade.write_build_script(&version_cfgs)?;
+    real.write_manifest()?;
+    write_replacement(original, facade, &parent)
+}
 
-    let mut replacement = GeneratedPackage::new(&parent, name.to_string(), original);
+/// Writes the packages that compile `original` against `relaysim-libc`, and returns the directory of the replacement.
+fn generate_over_libc(
+    graph: &Metadata,
+    original: &Package,
+    replaces_std: bool,
+    root: &Path,
+) -> Result<PathBuf, BuildError> {
+    let (name, version, libc) = (&original.name, &original.version, require_package(graph, "relaysim-libc")?);
+    let hash = filesystem::hash_to_file_name((&original.manifest_path, &libc.manifest_path));
+    let parent = root.join(format!("{name}-{version}-{hash}"));
+    let mut facade = GeneratedPackage::copy_from(&parent, format!("{name}-facade"), original);
+    facade.remove_dependency("libc");
+    facade.set_dependency(&["dependencies", "libc"], &libc.name, get_directory(libc));
+    if replaces_std {
+        let mut substitute = GeneratedPackage::new(&parent, format!("{name}-std"), original);
+        substitute.set_path("lib", "path", &get_directory(libc).join("std_substitute.rs"));
+        facade.set_dependency(&["dependencies", "std"], &substitute.name, &substitute.directory);
+        substitute.write_manifest()?;
+    }
+    write_replacement(original, facade, &parent)
+}
+
+/// Writes `facade`, a copy of `original` for build scripts, and the package that selects between them.
+fn write_replacement(original: &Package, facade: GeneratedPackage, parent: &Path) -> Result<PathBuf, BuildError> {
+    let name = &original.name;
+    let host = GeneratedPackage::copy_from(parent, format!("{name}-host"), original);
+    let mut replacement = GeneratedPackage::new(parent, name.to_string(), original);
     for feature in original.features.keys() {
         replacement.features.insert(feature.clone(), vec![format!("facade/{feature}"), format!("host/{feature}")]);
     }
@@ -162,7 +219,7 @@ fn generate_packages(original: &Package, source: &Package, core: &Package, root:
     let directory = replacement.directory.clone();
     filesystem::write_if_changed(&directory.join("src/lib.rs"), REEXPORT_SOURCE)?;
 
-    [host, real, facade, replacement].into_iter().try_for_each(GeneratedPackage::write_manifest)?;
+    [host, facade, replacement].into_iter().try_for_each(GeneratedPackage::write_manifest)?;
     Ok(directory)
 }
 

@@ -74,6 +74,15 @@ impl GeneratedPackage {
         self.insert_value(keys, "default-features", false);
     }
 
+    /// Removes the normal dependency `key` on every platform.
+    pub fn remove_dependency(&mut self, key: &str) {
+        get_or_insert_table(&mut self.manifest, &["dependencies"]).remove(key);
+        let platforms = get_or_insert_table(&mut self.manifest, &["target"]).iter_mut();
+        for platform in platforms.filter_map(|(_, platform)| platform.as_table_mut()) {
+            get_or_insert_table(platform, &["dependencies"]).remove(key);
+        }
+    }
+
     /// Depends on `dependency`, and forwards each of its features that this package does not declare.
     pub fn forward_to(&mut self, keys: &[&str], dependency: &Self) {
         self.set_dependency(keys, &dependency.name, &dependency.directory);

@@ -6,7 +6,7 @@
 //! | Path | Contents |
 //! | --- | --- |
 //! | `mirror/` | Symlinks to the user's files, and rewritten manifests. Exists only during a build |
-//! | `facades/` | The generated packages that replace tokio |
+//! | `facades/` | The generated packages that replace tokio, socket2 and quinn-udp |
 //! | `state/` | Resolved lock files and the patch configuration, per workspace |
 //! | `output/` | Cargo's target directory |
 //! | `instrumented/`, `optimized/`, `profiles/` | The target directories and profiles of profile-guided builds |

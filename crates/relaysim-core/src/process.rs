@@ -28,6 +28,13 @@ pub fn fill_entropy(buffer: &mut [u8]) -> bool {
     try_with_world(|world| world.incarnations[world.current.index()].entropy.fill_bytes(buffer)).is_some()
 }
 
+/// Creates a random stream from the entropy of the current incarnation. Each call returns another stream.
+pub fn create_rng() -> crate::Rng {
+    let mut seed = [0; 8];
+    assert!(fill_entropy(&mut seed), "create_rng was called outside a run");
+    crate::Rng::from_name(u64::from_le_bytes(seed), "incarnation")
+}
+
 /// Reads the current host's clocks, if the test called [`Sim::virtualize_std_clocks`](crate::Sim).
 pub fn read_std_clocks() -> Option<ClockReading> {
     try_with_world(|world| world.has_virtual_std_clocks.then(|| world.read_clocks())).flatten()

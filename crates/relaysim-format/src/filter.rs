@@ -20,27 +20,6 @@ pub struct EventFilter {
     pub omits_scheduling: bool,
 }
 
-impl EventKind {
-    /// Returns the index of the `Send` event whose packet this event concerns.
-    pub fn get_send_index(self) -> Option<u64> {
-        match self {
-            Self::Delivery { send_index, .. }
-            | Self::Drop { send_index, .. }
-            | Self::StaleDelivery { send_index, .. }
-            | Self::Corruption { send_index, .. } => Some(send_index),
-            _ => None,
-        }
-    }
-
-    /// Returns the task that a `Poll`, `Timer` or `Spawn` event concerns.
-    pub fn get_task(self) -> Option<TaskId> {
-        match self {
-            Self::Poll { task, .. } | Self::Timer { task } | Self::Spawn { task, .. } => Some(task),
-            _ => None,
-        }
-    }
-}
-
 /// Applies an [`EventFilter`] to consecutive events.
 #[derive(Debug)]
 pub struct EventSelector {

@@ -31,6 +31,8 @@ pub struct Hooks {
     pub read_clocks: fn() -> Option<ClockReading>,
     /// Passes the current host's name to the callback. Outside a host it does not call the callback.
     pub with_host_name: fn(HostNameCallback<'_>),
+    /// Serves a system call that manages the descriptor of a simulated socket. On `None` the guard decides.
+    pub manage_descriptor: DescriptorHook,
     /// Receives what the code under test writes to file descriptors 1 and 2. It runs on the side heap.
     pub on_output: fn(OutputStream, &[u8]),
     /// Returns a value that changes while the run advances. It must be async-signal-safe.
@@ -61,3 +63,6 @@ pub enum OutputStream {
 
 /// Receives the name of the current host.
 pub type HostNameCallback<'a> = &'a mut dyn FnMut(&str);
+
+/// Takes the number and the arguments of a system call, which must be valid for it. The error is an `errno` value.
+pub type DescriptorHook = unsafe fn(std::ffi::c_long, [usize; 5]) -> Option<Result<usize, std::ffi::c_int>>;

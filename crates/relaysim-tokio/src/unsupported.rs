@@ -38,39 +38,3 @@ macro_rules! define_unsupported {
         define_unsupported!($parent: $($rest)*);
     };
 }
-
-/// Implements the conversions between `$socket` and kernel sockets as unsupported calls.
-#[cfg(feature = "net")]
-macro_rules! define_kernel_conversions {
-    ($parent:literal: $socket:ident) => {
-        impl $socket {
-            define_unsupported! { $parent:
-                fn from_std(socket: std::net::$socket) -> std::io::Result<Self>;
-                fn into_std(self) -> std::io::Result<std::net::$socket>;
-            }
-        }
-
-        impl TryFrom<std::net::$socket> for $socket {
-            type Error = std::io::Error;
-
-            #[track_caller]
-            fn try_from(socket: std::net::$socket) -> std::io::Result<Self> {
-                Self::from_std(socket)
-            }
-        }
-
-        impl std::os::fd::AsRawFd for $socket {
-            #[track_caller]
-            fn as_raw_fd(&self) -> std::os::fd::RawFd {
-                $crate::unsupported::fail_unsupported(concat!($parent, "::as_raw_fd"))
-            }
-        }
-
-        impl std::os::fd::AsFd for $socket {
-            #[track_caller]
-            fn as_fd(&self) -> std::os::fd::BorrowedFd<'_> {
-                $crate::unsupported::fail_unsupported(concat!($parent, "::as_fd"))
-            }
-        }
-    };
-}

@@ -46,6 +46,7 @@
 mod delegate;
 #[cfg(relaysim)]
 mod harness;
+pub mod runtime;
 
 #[doc(hidden)]
 #[path = "expansion.rs"]

@@ -21,11 +21,13 @@ fn assert_conformance_tests_pass(project: &Project, module_names: &[&str]) {
 }
 
 #[test]
-fn overlay_and_tokio_util_conform() {
+fn overlay_and_dependent_crates_conform_with_the_newest_tokio() {
     let project = Project::new("conformance");
     project.append_to_file("Cargo.toml", "tokio-util = { version = \"0.7\", features = [\"full\"] }\n");
     project.append_to_file("Cargo.toml", "futures-util = { version = \"0.3\", features = [\"sink\"] }\n");
-    assert_conformance_tests_pass(&project, &["overlay", "ecosystem"]);
+    project.append_to_file("Cargo.toml", "socket2 = { version = \"0.6\", features = [\"all\"] }\n");
+    project.run_cargo(&["update", "tokio"]).assert_exit_code(0);
+    assert_conformance_tests_pass(&project, &["overlay", "descriptor", "ecosystem"]);
 }
 
 #[test]

@@ -6,6 +6,7 @@
 mod address;
 mod binding;
 mod burst_loss;
+mod descriptor;
 mod errno;
 mod faults;
 mod filter;
@@ -25,6 +26,7 @@ mod transit;
 mod udp;
 
 pub(crate) use address::Interface;
+pub use descriptor::{DescriptorSettings, Socket};
 pub(crate) use filter::apply_packet_filters;
 pub use filter::{FilterAction, FilteredPacket};
 pub use link::Link;
@@ -48,6 +50,7 @@ pub(crate) struct Network {
     filters: filter::FilterTable,
     nat: nat::NatTable,
     set_up_steps: Vec<set_up::SetUpStep>,
+    descriptors: descriptor::DescriptorTable,
     udp: udp::UdpTable,
     tcp: tcp::TcpTable,
 }
@@ -65,6 +68,7 @@ impl Network {
             filters: Default::default(),
             nat: Default::default(),
             set_up_steps: Vec::new(),
+            descriptors: Default::default(),
             udp: Default::default(),
             tcp: Default::default(),
         }

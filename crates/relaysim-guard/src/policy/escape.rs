@@ -35,7 +35,13 @@ impl Escape {
     fn get_description(self) -> (FailureKind, &'static str, &'static str) {
         use FailureKind::*;
         match self {
-            Self::Socket => (RealSocket, "used a real socket", "use tokio::net instead of std::net, mio or libc"),
+            Self::Socket => (
+                RealSocket,
+                "used a real socket",
+                "use tokio::net or socket2 instead of std::net, mio or libc; a crate that takes a std::net socket, as \
+                 quinn::Endpoint::new does, accepts tokio::net::UdpSocket::bind(address).await?.into_std()? \
+                 (see docs/compatibility.md)",
+            ),
             Self::Clock => (
                 RealClock,
                 "read the real clock",
@@ -53,7 +59,8 @@ impl Escape {
             Self::NameLookup => (
                 RealNameLookup,
                 "used the real resolver",
-                "use tokio::net::lookup_host instead of std::net::ToSocketAddrs",
+                "use tokio::net::lookup_host instead of std::net::ToSocketAddrs; give reqwest or tonic a resolver or \
+                 connector that calls it, with dns_resolver or connect_with_connector (see docs/compatibility.md)",
             ),
             Self::Thread => (UnmanagedThread, "started a thread", "use tokio::spawn or tokio::task::spawn_blocking"),
             Self::File => {

@@ -28,6 +28,8 @@ const ABSENT_PATH_PREFIXES: &[&str] = &[
     "/etc/localtime",
     "/etc/timezone",
     "/etc/config/system",
+    "/dev/sysgenid",
+    "/dev/vmclock0",
 ];
 
 pub fn open_file(path: &CStr, flags: c_int) -> CallResult {

@@ -45,9 +45,6 @@ forward_functions! {
     SYS_newfstatat: fstatat, fstatat64;
     SYS_write: write;
     SYS_writev: writev;
-    SYS_close: close;
-    SYS_fcntl: fcntl, fcntl64;
-    SYS_ioctl: ioctl;
     SYS_getpid: getpid, gettid;
     SYS_getppid: getppid;
     SYS_getuid: getuid, geteuid, getgid, getegid;
@@ -62,6 +59,32 @@ forward_functions! {
     SYS_rt_sigaction: sigaction;
     SYS_rt_sigprocmask: sigprocmask, pthread_sigmask;
     SYS_exit_group: exit, quick_exit, _exit, _Exit;
+}
+
+/// Defines functions whose first argument is a descriptor, which may name a simulated socket.
+macro_rules! forward_descriptor_functions {
+    ($($number:ident: $($name:ident),+;)+) => {$($(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(first: usize, second: usize, third: usize, fourth: usize, fifth: usize) -> isize {
+            // SAFETY: the function's contract is that of the system call.
+            convert_result(unsafe {
+                crate::run::get_active_hooks()
+                    .and_then(|hooks| (hooks.manage_descriptor)(libc::$number, [first, second, third, fourth, fifth]))
+                    .unwrap_or_else(|| emulate_system_call(libc::$number, [first, second, third, fourth]))
+            })
+        }
+    )+)+};
+}
+
+forward_descriptor_functions! {
+    SYS_close: close;
+    SYS_fcntl: fcntl, fcntl64;
+    SYS_ioctl: ioctl;
+    SYS_getsockname: getsockname;
+    SYS_getpeername: getpeername;
+    SYS_getsockopt: getsockopt;
+    SYS_setsockopt: setsockopt;
+    SYS_shutdown: shutdown;
 }
 
 /// Defines functions whose first argument is a path, with the value that each returns on an error.

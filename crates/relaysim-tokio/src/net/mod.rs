@@ -3,6 +3,8 @@
 #[cfg_attr(not(feature = "net"), allow(dead_code))]
 mod address;
 #[cfg(feature = "net")]
+mod descriptor;
+#[cfg(feature = "net")]
 pub mod tcp;
 #[cfg(feature = "net")]
 mod udp;

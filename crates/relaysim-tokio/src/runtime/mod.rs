@@ -12,6 +12,11 @@ use std::io;
 use std::marker::PhantomData;
 use std::time::Duration;
 
+/// Returns 0 in an async task, because one worker polls all of them, and `None` in code that may block.
+pub fn worker_index() -> Option<usize> {
+    relaysim_core::task::get_current_id().filter(|_| !relaysim_core::task::can_block()).map(|_| 0)
+}
+
 /// A runtime for tasks that are `Send`. Dropping it cancels them, and waits for blocking calls that have started.
 #[derive(Debug)]
 pub struct Runtime {

@@ -50,6 +50,7 @@ macro_rules! test_in_simulator {
     )*};
 }
 
+mod descriptor;
 mod ecosystem;
 mod overlay;
 mod runtime;

@@ -72,6 +72,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
             list_addresses: process::list_host_addresses,
             fill_entropy: process::fill_entropy,
             read_clocks,
+            manage_descriptor: relaysim_libc::manage_descriptor,
             with_host_name: |callback| _ = process::with_host_name(callback),
             on_output: log::append_output,
             get_progress: process::get_progress,

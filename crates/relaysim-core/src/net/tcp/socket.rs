@@ -5,6 +5,7 @@ use super::{SocketState, TcpOption, TcpReadiness, TcpSocketId};
 use crate::host::{IncarnationId, with_owner};
 use crate::net::ReceiveMode;
 use crate::net::binding::LocalAddress;
+use crate::net::descriptor::SocketKey;
 use crate::net::errno::Errno;
 use crate::outcome::reject_usage;
 use crate::world::{World, try_with_world, with_world};
@@ -17,8 +18,8 @@ use std::time::Duration;
 /// A non-blocking TCP socket, in any state, of the incarnation that created it. Errors are Linux's.
 #[derive(Debug)]
 pub struct TcpSocket {
-    id: TcpSocketId,
-    owner: IncarnationId,
+    pub(in crate::net) id: TcpSocketId,
+    pub(in crate::net) owner: IncarnationId,
 }
 
 impl TcpSocket {
@@ -229,8 +230,9 @@ impl TcpSocket {
 
 impl Drop for TcpSocket {
     fn drop(&mut self) {
-        // The socket of a dead incarnation is already closed, and its index may have been reused.
-        try_with_world(|world| world.incarnation(self.owner).is_alive.then(|| world.close_tcp_socket(self.id)));
+        try_with_world(|world| {
+            world.release_socket(SocketKey::Tcp(self.id), self.owner).then(|| world.close_tcp_socket(self.id))
+        });
     }
 }
 

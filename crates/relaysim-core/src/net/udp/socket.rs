@@ -3,6 +3,7 @@
 use super::{SocketId, SocketOption, SocketState};
 use crate::host::{IncarnationId, with_owner};
 use crate::net::address::{is_broadcast, is_group_address};
+use crate::net::descriptor::SocketKey;
 use crate::net::errno::Errno;
 use crate::net::packet::PacketHeader;
 use crate::net::route::Route;
@@ -19,8 +20,8 @@ const MAX_IPV6_PAYLOAD_LENGTH: usize = 65_527;
 /// A non-blocking UDP socket of the incarnation that created it. Errors are Linux's.
 #[derive(Debug)]
 pub struct UdpSocket {
-    pub(super) id: SocketId,
-    owner: IncarnationId,
+    pub(in crate::net) id: SocketId,
+    pub(in crate::net) owner: IncarnationId,
 }
 
 impl UdpSocket {
@@ -140,8 +141,9 @@ impl UdpSocket {
 
 impl Drop for UdpSocket {
     fn drop(&mut self) {
-        // The socket of a dead incarnation is already closed, and its index may have been reused.
-        try_with_world(|world| world.incarnation(self.owner).is_alive.then(|| world.close_udp_socket(self.id)));
+        try_with_world(|world| {
+            world.release_socket(SocketKey::Udp(self.id), self.owner).then(|| world.close_udp_socket(self.id))
+        });
     }
 }
 

@@ -27,6 +27,7 @@ const HOOKS: Hooks = Hooks {
         let reading = ClockReading { monotonic_ns: 5_000_000_006, boot_ns: 6_000_000_007, wall_ns: 7_000_000_008 };
         HAS_VIRTUAL_CLOCKS.load(Relaxed).then_some(reading)
     },
+    manage_descriptor: |_, _| None,
     with_host_name: |callback| callback("edge-3"),
     on_output: |_, bytes| relaysim_guard::write_stdout(&std::hint::black_box(bytes.to_vec())),
     get_progress: || REMAINING_PROGRESS.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).unwrap_or(0),

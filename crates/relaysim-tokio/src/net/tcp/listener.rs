@@ -16,8 +16,6 @@ pub struct TcpListener {
     pub(crate) socket: relaysim_core::net::TcpSocket,
 }
 
-define_kernel_conversions!("net::TcpListener": TcpListener);
-
 impl TcpListener {
     /// Listens, with `SO_REUSEADDR`, on the first address of `address` that is available.
     pub async fn bind<A: ToSocketAddrs>(address: A) -> io::Result<Self> {

@@ -1,11 +1,9 @@
 //! A TCP socket that neither listens nor is connected.
 
 use super::{TcpListener, TcpStream};
-use crate::unsupported::fail_unsupported;
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, RawFd};
 
 /// A socket whose options can be set before it becomes a [`TcpListener`] or a [`TcpStream`].
 #[derive(Debug)]
@@ -66,35 +64,5 @@ impl TcpSocket {
 
     define_unsupported! { "net::TcpSocket":
         fn bind_device(&self, interface: Option<&[u8]>) -> io::Result<()>;
-        fn from_std_stream(stream: std::net::TcpStream) -> Self;
-    }
-}
-
-impl AsRawFd for TcpSocket {
-    #[track_caller]
-    fn as_raw_fd(&self) -> RawFd {
-        fail_unsupported("net::TcpSocket::as_raw_fd")
-    }
-}
-
-impl AsFd for TcpSocket {
-    #[track_caller]
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        fail_unsupported("net::TcpSocket::as_fd")
-    }
-}
-
-impl IntoRawFd for TcpSocket {
-    #[track_caller]
-    fn into_raw_fd(self) -> RawFd {
-        fail_unsupported("net::TcpSocket::into_raw_fd")
-    }
-}
-
-#[allow(unsafe_code)]
-impl FromRawFd for TcpSocket {
-    #[track_caller]
-    unsafe fn from_raw_fd(_: RawFd) -> Self {
-        fail_unsupported("net::TcpSocket::from_raw_fd")
     }
 }

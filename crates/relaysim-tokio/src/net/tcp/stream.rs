@@ -16,8 +16,6 @@ pub struct TcpStream {
     pub(crate) socket: relaysim_core::net::TcpSocket,
 }
 
-define_kernel_conversions!("net::TcpStream": TcpStream);
-
 impl TcpStream {
     /// Connects to each address of `peer` in turn, and returns the first connection or the last error.
     pub async fn connect<A: ToSocketAddrs>(peer: A) -> io::Result<Self> {

@@ -17,10 +17,8 @@ use std::{fmt, io};
 
 /// A UDP socket of the incarnation that bound it. Its send buffer is never full.
 pub struct UdpSocket {
-    socket: relaysim_core::net::UdpSocket,
+    pub(super) socket: relaysim_core::net::UdpSocket,
 }
-
-define_kernel_conversions!("net::UdpSocket": UdpSocket);
 
 impl UdpSocket {
     /// Binds to the first address of `address` that is available.

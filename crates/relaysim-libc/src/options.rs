@@ -1,0 +1,172 @@
+//! Socket options. Each is simulated, stored without effect, or refused as by an old kernel; any other ends the run.
+
+use crate::memory::{borrow_input, write_output};
+use crate::{create_error, fail_unsupported, get_errno, with_socket};
+use libc::*;
+use relaysim_core::net::{MulticastInterface, Socket, SocketOption, TcpOption, UdpSocket};
+use std::io;
+use std::net::IpAddr;
+use std::time::Duration;
+
+/// The level and the name of an option.
+type OptionKey = (c_int, c_int);
+
+/// Options that the network of one protocol or both interprets.
+const SIMULATED_OPTIONS: &[(OptionKey, Option<SocketOption>, Option<TcpOption>)] = &[
+    ((SOL_SOCKET, SO_REUSEADDR), Some(SocketOption::ReuseAddress), Some(TcpOption::ReuseAddress)),
+    ((SOL_SOCKET, SO_REUSEPORT), Some(SocketOption::ReusePort), Some(TcpOption::ReusePort)),
+    ((SOL_SOCKET, SO_RCVBUF), Some(SocketOption::ReceiveBufferSize), Some(TcpOption::ReceiveBufferSize)),
+    ((SOL_SOCKET, SO_SNDBUF), Some(SocketOption::SendBufferSize), Some(TcpOption::SendBufferSize)),
+    ((SOL_SOCKET, SO_BROADCAST), Some(SocketOption::Broadcast), None),
+    ((SOL_SOCKET, SO_KEEPALIVE), None, Some(TcpOption::KeepAlive)),
+    ((IPPROTO_IP, IP_TTL), Some(SocketOption::Ttl), Some(TcpOption::Ttl)),
+    ((IPPROTO_IP, IP_TOS), Some(SocketOption::Tos), Some(TcpOption::Tos)),
+    ((IPPROTO_IP, IP_MULTICAST_TTL), Some(SocketOption::MulticastTtl), None),
+    ((IPPROTO_IP, IP_MULTICAST_LOOP), Some(SocketOption::MulticastLoopV4), None),
+    ((IPPROTO_IPV6, IPV6_V6ONLY), Some(SocketOption::OnlyV6), Some(TcpOption::OnlyV6)),
+    ((IPPROTO_IPV6, IPV6_TCLASS), Some(SocketOption::TrafficClass), Some(TcpOption::TrafficClass)),
+    ((IPPROTO_IPV6, IPV6_DONTFRAG), Some(SocketOption::DontFragment), None),
+    ((IPPROTO_IPV6, IPV6_UNICAST_HOPS), Some(SocketOption::UnicastHops), None),
+    ((IPPROTO_IPV6, IPV6_MULTICAST_HOPS), Some(SocketOption::MulticastHops), None),
+    ((IPPROTO_IPV6, IPV6_MULTICAST_LOOP), Some(SocketOption::MulticastLoopV6), None),
+    ((IPPROTO_TCP, TCP_NODELAY), None, Some(TcpOption::NoDelay)),
+    ((IPPROTO_TCP, TCP_QUICKACK), None, Some(TcpOption::QuickAck)),
+    ((IPPROTO_TCP, TCP_KEEPIDLE), None, Some(TcpOption::KeepAliveIdleSeconds)),
+    ((IPPROTO_TCP, TCP_KEEPINTVL), None, Some(TcpOption::KeepAliveIntervalSeconds)),
+    ((IPPROTO_TCP, TCP_KEEPCNT), None, Some(TcpOption::KeepAliveProbeCount)),
+    ((IPPROTO_TCP, TCP_USER_TIMEOUT), None, Some(TcpOption::UserTimeoutMilliseconds)),
+];
+
+/// Options that can be read back. Of the control messages that they request, `recvmsg` returns the packet information.
+const STORED_OPTIONS: &[(c_int, &[c_int])] = &[
+    (SOL_SOCKET, &[SO_PRIORITY, SO_MARK, SO_BUSY_POLL, SO_INCOMING_CPU, SO_RCVTIMEO, SO_SNDTIMEO]),
+    (IPPROTO_IP, &[IP_PKTINFO, IP_RECVTOS, IP_MTU_DISCOVER, IP_MULTICAST_IF]),
+    (IPPROTO_IPV6, &[IPV6_RECVPKTINFO, IPV6_RECVTCLASS, IPV6_MTU_DISCOVER, IPV6_MULTICAST_IF]),
+    (IPPROTO_TCP, &[TCP_CONGESTION, TCP_NOTSENT_LOWAT, TCP_THIN_LINEAR_TIMEOUTS]),
+];
+
+/// Optional kernel features, which callers detect and do without.
+const UNAVAILABLE_OPTIONS: &[(c_int, &[c_int])] = &[
+    (SOL_SOCKET, &[SO_TIMESTAMP, SO_TIMESTAMPNS, SO_TIMESTAMPING, SO_RCVBUFFORCE, SO_SNDBUFFORCE]),
+    (IPPROTO_IP, &[IP_RECVERR]),
+    (IPPROTO_IPV6, &[IPV6_RECVERR]),
+    (IPPROTO_UDP, &[UDP_SEGMENT, UDP_GRO]),
+];
+
+fn find_simulated_option(key: OptionKey) -> (Option<SocketOption>, Option<TcpOption>) {
+    SIMULATED_OPTIONS.iter().find(|row| row.0 == key).map_or((None, None), |row| (row.1, row.2))
+}
+
+/// Succeeds for a stored option, and for a simulated option of the other protocol.
+fn check_storable(key @ (level, name): OptionKey) -> io::Result<()> {
+    let is_in = |table: &[(c_int, &[c_int])]| table.iter().any(|row| row.0 == level && row.1.contains(&name));
+    if is_in(UNAVAILABLE_OPTIONS) {
+        create_error(ENOPROTOOPT)
+    } else if is_in(STORED_OPTIONS) || !matches!(find_simulated_option(key), (None, None)) {
+        Ok(())
+    } else {
+        fail_unsupported(format_args!("socket option {name} of level {level}"))
+    }
+}
+
+fn read_field<const LENGTH: usize>(value: &[u8], offset: usize) -> io::Result<[u8; LENGTH]> {
+    value.get(offset..).and_then(<[u8]>::first_chunk).map_or(create_error(EINVAL), |field| Ok(*field))
+}
+
+/// `setsockopt(2)`.
+pub unsafe fn setsockopt(descriptor: c_int, level: c_int, name: c_int, value: *const c_void, length: u32) -> c_int {
+    // SAFETY: the caller guarantees the buffer.
+    let value = unsafe { borrow_input(value.cast(), length as usize) };
+    with_socket(descriptor, |socket| set_option(socket, (level, name), value))
+}
+
+pub(crate) fn set_option(socket: &Socket, key: OptionKey, value: &[u8]) -> io::Result<c_int> {
+    let integer = if let [byte] = *value { Ok(byte.into()) } else { read_field(value, 0).map(u32::from_ne_bytes) };
+    match (socket, key, find_simulated_option(key)) {
+        (Socket::Udp(socket), _, (Some(option), _)) => socket.set_option(option, integer?)?,
+        (Socket::Tcp(socket), _, (_, Some(option))) => socket.set_option(option, integer?)?,
+        (Socket::Tcp(socket), (SOL_SOCKET, SO_LINGER), _) => {
+            let duration = Duration::from_secs(u32::from_ne_bytes(read_field(value, 4)?).into());
+            socket.set_linger((integer? != 0).then_some(duration))?;
+        }
+        (Socket::Udp(socket), (IPPROTO_IP, IP_ADD_MEMBERSHIP | IP_DROP_MEMBERSHIP), _) => {
+            // `struct ip_mreqn` extends `struct ip_mreq` with an index, which takes precedence.
+            let interface = match read_field(value, 8).map_or(0, u32::from_ne_bytes) {
+                0 => MulticastInterface::Address(read_field::<4>(value, 4)?.into()),
+                index => MulticastInterface::Index(index),
+            };
+            set_membership(socket, read_field::<4>(value, 0)?.into(), interface, key.1 == IP_ADD_MEMBERSHIP)?;
+        }
+        (Socket::Udp(socket), (IPPROTO_IPV6, IPV6_ADD_MEMBERSHIP | IPV6_DROP_MEMBERSHIP), _) => {
+            let interface = MulticastInterface::Index(u32::from_ne_bytes(read_field(value, 16)?));
+            set_membership(socket, read_field::<16>(value, 0)?.into(), interface, key.1 == IPV6_ADD_MEMBERSHIP)?;
+        }
+        _ => {
+            check_storable(key)?;
+            if let Socket::Udp(socket) = socket
+                && matches!(key, (IPPROTO_IP, IP_MTU_DISCOVER) | (IPPROTO_IPV6, IPV6_MTU_DISCOVER))
+            {
+                let forbids_fragments = matches!(integer?.cast_signed(), IP_PMTUDISC_DO | IP_PMTUDISC_PROBE);
+                socket.set_option(SocketOption::DontFragment, forbids_fragments.into())?;
+            }
+            socket.with_settings(|settings| settings.options.insert(key, value.to_vec()));
+        }
+    }
+    Ok(0)
+}
+
+fn set_membership(socket: &UdpSocket, group: IpAddr, interface: MulticastInterface, is_member: bool) -> io::Result<()> {
+    if is_member { socket.join_multicast(group, interface) } else { socket.leave_multicast(group, interface) }
+}
+
+/// `getsockopt(2)`.
+pub unsafe fn getsockopt(descriptor: c_int, level: c_int, name: c_int, output: *mut c_void, length: *mut u32) -> c_int {
+    // SAFETY: the caller guarantees both pointers.
+    with_socket(descriptor, |socket| unsafe { copy_option(socket, (level, name), output.cast(), length) })
+}
+
+pub(crate) unsafe fn copy_option(
+    socket: &Socket,
+    key: OptionKey,
+    output: *mut u8,
+    length: *mut u32,
+) -> io::Result<c_int> {
+    // SAFETY: the caller guarantees both pointers.
+    unsafe {
+        let capacity = length.read() as usize;
+        let value = get_option(socket, key)?.unwrap_or_else(|| vec![0; capacity]);
+        write_output(&value[..value.len().min(capacity)], output, length);
+    }
+    Ok(0)
+}
+
+/// Returns `None` for a stored option that has not been set.
+fn get_option(socket: &Socket, key: OptionKey) -> io::Result<Option<Vec<u8>>> {
+    let get_domain = |address: std::net::SocketAddr| if address.is_ipv6() { AF_INET6 } else { AF_INET };
+    let integer = match (socket, key, find_simulated_option(key)) {
+        (Socket::Udp(socket), _, (Some(option), _)) => socket.get_option(option)?.cast_signed(),
+        (Socket::Tcp(socket), _, (_, Some(option))) => socket.get_option(option)?.cast_signed(),
+        (Socket::Udp(socket), (SOL_SOCKET, SO_ERROR), _) => socket.take_error()?.map_or(0, get_errno),
+        (Socket::Tcp(socket), (SOL_SOCKET, SO_ERROR), _) => socket.take_error()?.map_or(0, get_errno),
+        (Socket::Udp(socket), (SOL_SOCKET, SO_DOMAIN), _) => get_domain(socket.local_addr()?),
+        (Socket::Tcp(socket), (SOL_SOCKET, SO_DOMAIN), _) => get_domain(socket.local_addr()?),
+        (Socket::Udp(_), (SOL_SOCKET, SO_TYPE), _) => SOCK_DGRAM,
+        (Socket::Tcp(_), (SOL_SOCKET, SO_TYPE), _) => SOCK_STREAM,
+        (Socket::Udp(_), (SOL_SOCKET, SO_PROTOCOL), _) => IPPROTO_UDP,
+        (Socket::Tcp(_), (SOL_SOCKET, SO_PROTOCOL), _) => IPPROTO_TCP,
+        (Socket::Tcp(socket), (SOL_SOCKET, SO_LINGER), _) => {
+            let fields = socket.linger()?.map_or([0, 0], |duration| [1, duration.as_secs() as c_int]);
+            return Ok(Some(fields.map(c_int::to_ne_bytes).concat()));
+        }
+        _ => {
+            check_storable(key)?;
+            return Ok(socket.with_settings(|settings| settings.options.get(&key).cloned()));
+        }
+    };
+    Ok(Some(integer.to_ne_bytes().into()))
+}
+
+/// Whether a stored Boolean option is on.
+pub(crate) fn is_enabled(socket: &Socket, key: OptionKey) -> bool {
+    socket.with_settings(|settings| settings.options.get(&key).is_some_and(|value| value.iter().any(|&byte| byte != 0)))
+}

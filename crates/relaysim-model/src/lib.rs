@@ -1,0 +1,30 @@
+//! The events, faults and results of a run. `relaysim-format` re-exports them, and adds their encodings.
+//!
+//! The facades depend on this crate, so its dependencies become those of `tokio` and `socket2` in the user's graph:
+//!
+//! - None may lead to `tokio` on any platform or with any feature, or cargo reports a cycle. `cc` and `getrandom` do.
+//! - None may implement `PartialEq` for a primitive type, or type inference fails in other crates. `serde_json` does.
+#![forbid(unsafe_code)]
+
+mod event;
+mod failure;
+mod fault;
+mod host_fault;
+mod identifier;
+mod network_fault;
+mod record;
+mod segment;
+mod static_table;
+mod summary;
+mod trigger;
+
+pub use event::{DropReason, EventKind, Protocol, TraceEvent};
+pub use failure::{Failure, FailureKind, TaskDescription};
+pub use fault::{Fault, FaultKind, FaultSchedule, FaultType, ScheduledFault};
+pub use host_fault::{ClockDirection, Signal};
+pub use identifier::{AddressId, Endpoint, HostId, SiteId, TaskId, TraceHash};
+pub use record::TraceRecord;
+pub use segment::SegmentHeader;
+pub use static_table::StaticSymbol;
+pub use summary::{Checkpoint, DivergentEvent, RunCounters, RunResult, RunSummary, TraceExcerpt, TraceNames};
+pub use trigger::{Trigger, TriggerEvent};

@@ -1,0 +1,102 @@
+//! Conversions between simulated sockets, their descriptors and the `std::net` types that carry a descriptor.
+#![allow(unsafe_code)]
+
+use relaysim_core::net::Socket;
+use relaysim_format::{Failure, FailureKind};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, RawFd};
+use std::{io, net};
+
+use super::{TcpListener, TcpSocket, TcpStream, UdpSocket};
+
+macro_rules! define_descriptor_access {
+    ($($name:ident: $protocol:ident, $create:expr;)*) => {$(
+        impl $name {
+            #[track_caller]
+            fn from_descriptor(descriptor: RawFd) -> Self {
+                match Socket::from_descriptor(descriptor) {
+                    Some(Socket::$protocol(socket)) => $create(socket),
+                    _ => reject_descriptor(descriptor, stringify!($name)),
+                }
+            }
+        }
+
+        impl AsRawFd for $name {
+            fn as_raw_fd(&self) -> RawFd {
+                self.socket.get_descriptor()
+            }
+        }
+
+        impl AsFd for $name {
+            fn as_fd(&self) -> BorrowedFd<'_> {
+                // SAFETY: the descriptor is valid as long as `self`.
+                unsafe { BorrowedFd::borrow_raw(self.as_raw_fd()) }
+            }
+        }
+    )*};
+}
+
+define_descriptor_access! {
+    UdpSocket: Udp, |socket| Self { socket };
+    TcpListener: Tcp, |socket| Self { socket };
+    TcpStream: Tcp, |socket| Self { socket };
+    TcpSocket: Tcp, |socket| Self { socket };
+}
+
+macro_rules! define_std_conversions {
+    ($($name:ident: $protocol:ident),*) => {$(
+        impl $name {
+            /// Takes over a socket that `socket2` or [`Self::into_std`] created.
+            #[track_caller]
+            pub fn from_std(socket: net::$name) -> io::Result<Self> {
+                Ok(Self::from_descriptor(socket.into_raw_fd()))
+            }
+
+            /// Converts to a value that can be configured, cloned and converted back. I/O on it ends the run.
+            pub fn into_std(self) -> io::Result<net::$name> {
+                // SAFETY: the descriptor owns its reference to the socket.
+                Ok(unsafe { net::$name::from_raw_fd(Socket::$protocol(self.socket).into_descriptor()) })
+            }
+        }
+
+        impl TryFrom<net::$name> for $name {
+            type Error = io::Error;
+
+            #[track_caller]
+            fn try_from(socket: net::$name) -> io::Result<Self> {
+                Self::from_std(socket)
+            }
+        }
+    )*};
+}
+
+define_std_conversions!(UdpSocket: Udp, TcpListener: Tcp, TcpStream: Tcp);
+
+impl TcpSocket {
+    /// Takes over an unconnected socket that `socket2` created.
+    #[track_caller]
+    pub fn from_std_stream(socket: net::TcpStream) -> Self {
+        Self::from_descriptor(socket.into_raw_fd())
+    }
+}
+
+impl FromRawFd for TcpSocket {
+    #[track_caller]
+    unsafe fn from_raw_fd(descriptor: RawFd) -> Self {
+        Self::from_descriptor(descriptor)
+    }
+}
+
+impl IntoRawFd for TcpSocket {
+    fn into_raw_fd(self) -> RawFd {
+        Socket::Tcp(self.socket).into_descriptor()
+    }
+}
+
+#[track_caller]
+fn reject_descriptor(descriptor: RawFd, type_name: &str) -> ! {
+    relaysim_core::fail_run(
+        Failure::new(FailureKind::RealSocket, format!("file descriptor {descriptor} is not a simulated {type_name}"))
+            .with_help("create the socket with tokio::net or socket2, inside a host or client")
+            .with_location(std::panic::Location::caller()),
+    )
+}

@@ -1,0 +1,54 @@
+//! `cargo xtask test-ecosystem`: the examples that run third-party crates. They take too long to compile for `test`.
+
+use std::env;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Deserializer, Value};
+
+use crate::cargo;
+use crate::process::{capture_stdout, run_command};
+
+const PASSING_EXAMPLES: &[&str] =
+    &["turn-relay", "quic-relay", "control-plane", "compatibility", "quinn-mtu-panic/fixed"];
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The seeds of each test. Each seed runs twice
+    #[arg(long, default_value = "0..16")]
+    seeds: String,
+}
+
+pub fn run_examples(arguments: &Arguments) -> Result<()> {
+    let cli_path = cargo::build_binary(".", "cargo-relaysim", &[])?.with_file_name("relaysim");
+    for example in PASSING_EXAMPLES {
+        run_command(&mut create_campaign_command(&cli_path, example, &arguments.seeds))?;
+    }
+    check_quinn_panic(&cli_path)
+}
+
+fn create_campaign_command(cli_path: &Path, example: &str, seeds: &str) -> Command {
+    let root = cargo::get_repository_root();
+    let target_directory = env::var_os("CARGO_TARGET_DIR").map_or(root.join("target/ecosystem"), PathBuf::from);
+    let mut command = Command::new(cli_path);
+    command.current_dir(root.join("examples").join(example)).env("CARGO_TARGET_DIR", target_directory);
+    command.args(["run", "--test=sim", "--fresh", "--verify=all", "--seeds", seeds]);
+    command
+}
+
+/// The campaign must find the published panic and no other failure, and the first bundle must replay.
+fn check_quinn_panic(cli_path: &Path) -> Result<()> {
+    let mut command = create_campaign_command(cli_path, "quinn-mtu-panic", "0..1000");
+    let output = command.arg("--message-format=json").stderr(Stdio::inherit()).output()?;
+    let mut failures: Vec<Value> = Deserializer::from_slice(&output.stdout).into_iter().collect::<Result<_, _>>()?;
+    failures.retain(|line| line["type"] == "verdict" && line["status"] == "failed");
+    for failure in &failures {
+        ensure!(failure["message"] == "ACKs are delivered in order", "quinn-mtu-panic failed otherwise: {failure}");
+    }
+    let bundle_path = failures.first().and_then(|failure| failure["bundle"].as_str());
+    let bundle_path = bundle_path.with_context(|| format!("quinn-mtu-panic found no failure ({})", output.status))?;
+    capture_stdout(Command::new(cli_path).args(["replay", bundle_path]))?;
+    println!("quinn-mtu-panic: {} seeds found the panic, and {bundle_path} replayed", failures.len());
+    Ok(())
+}
