@@ -42,6 +42,10 @@ fn overlay_conforms_with_the_oldest_supported_tokio() {
 #[test]
 fn reexported_items_end_the_run_by_name_at_the_calling_line() {
     let cases = [
+        (
+            "panic",
+            "struct Guard; impl Drop for Guard { fn drop(&mut self) { panic!() } } let _guard = Guard; assert!(false)",
+        ),
         ("real_file", "_ = tokio::fs::read(\"absent.txt\").await"),
         ("real_process", "_ = tokio::process::Command::new(\"./absent\").status().await"),
         ("real_socket", "_ = tokio::net::UnixStream::pair()"),
@@ -65,5 +69,24 @@ fn reexported_items_end_the_run_by_name_at_the_calling_line() {
         let line_number = source.lines().position(|line| line.contains(statements)).unwrap() + 1;
         assert_eq!(verdict["kind"], kind);
         assert_eq!(verdict["location"], format!("tests/sim.rs:{line_number}"), "{kind}");
+    }
+}
+
+#[test]
+fn descriptors_do_not_let_real_sockets_or_blocking_calls_in() {
+    let bind = "let socket = tokio::net::UdpSocket::bind(\"127.0.0.1:0\").await?.into_std()?";
+    let cases = [
+        ("std_send", "real_socket", "socket.send_to(&[], socket.local_addr()?)?"),
+        ("std_bind", "real_socket", "std::net::UdpSocket::bind(socket.local_addr()?)?"),
+        ("unknown_option", "unsupported", "socket2::SockRef::from(&socket).set_freebind(true)?"),
+        ("blocking", "unsupported", "socket.set_nonblocking(false)?; socket2::SockRef::from(&socket).peek_sender()?"),
+    ];
+    let project = Project::new("descriptors");
+    project.append_to_file("Cargo.toml", "socket2 = { version = \"0.5\", features = [\"all\"] }\n");
+    let source = cases.map(|(name, _, statements)| format_client_test(name, &format!("{bind}; {statements}"))).concat();
+    project.write_file("tests/sim.rs", &source);
+    let verdicts = project.run_campaign(&["--seeds", "0..1"]).assert_exit_code(1).parse_verdicts();
+    for (name, kind, _) in cases {
+        assert_eq!(verdicts.iter().find(|verdict| verdict["test"] == name).unwrap()["kind"], kind, "{name}");
     }
 }

@@ -106,6 +106,7 @@ fn finish_run(summary: &RunSummary) -> ! {
 
 #[expect(unsafe_code)]
 fn report_interrupted_run(failure: Failure) -> ! {
+    let failure = panic_backtrace::take_aborted_panic().unwrap_or(failure);
     // SAFETY: the process exits below, so the interrupted code never resumes.
     exit_with_summary(&unsafe { process::summarize_interrupted_run(failure) })
 }
