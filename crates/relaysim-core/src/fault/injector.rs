@@ -80,6 +80,9 @@ pub(crate) fn apply_due_faults(tick: u64) {
 impl World {
     /// Adds the faults of `schedule` and `bursts`, or returns why a fault is invalid.
     pub(crate) fn install_faults(&mut self, schedule: FaultSchedule, bursts: Vec<Burst>) -> Result<(), String> {
+        if !bursts.is_empty() || schedule.faults.iter().any(|scheduled| scheduled.fault.kind.ends_process()) {
+            self.statics.start_watching();
+        }
         for (index, scheduled) in schedule.faults.into_iter().enumerate() {
             self.check_fault(&scheduled)
                 .map_err(|message| format!("fault {} of the schedule, {message}", index + 1))?;

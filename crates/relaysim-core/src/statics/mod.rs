@@ -11,7 +11,7 @@ pub use memory::StaticVariable;
 use crate::host::IncarnationId;
 use crate::world::World;
 use relaysim_format::{Failure, FailureKind, HostId};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 /// A larger watched variable is compared only when a process ends, and any change is attributed to that process.
 const MAX_ATTRIBUTED_SIZE_BYTES: usize = 4096;
@@ -29,14 +29,19 @@ impl TrackedVariable {
     }
 }
 
+struct WatchedVariable {
+    tracked: TrackedVariable,
+    /// Indexed by host. It is allocated during set-up, so that heap addresses do not depend on `is_watching`.
+    is_changed_by: Box<[bool]>,
+}
+
 #[derive(Default)]
 pub(crate) struct Statics {
     is_active: bool,
     rules: Vec<policy::Rule>,
     resident: Option<IncarnationId>,
-    watched: Vec<TrackedVariable>,
-    /// The names of the watched variables that each host has changed.
-    changed_names: BTreeMap<HostId, BTreeSet<String>>,
+    watched: Vec<WatchedVariable>,
+    is_watching: bool,
     /// Isolated variables that no incarnation has changed. They need no copies.
     unmodified: Vec<TrackedVariable>,
     /// The other isolated variables. Their snapshots are their initial values.
@@ -46,13 +51,18 @@ pub(crate) struct Statics {
 }
 
 impl Statics {
+    /// Starts to compare the watched variables. Only a run in which a host can restart needs that.
+    pub(crate) fn start_watching(&mut self) {
+        self.is_watching = !self.watched.is_empty();
+        self.is_active |= self.is_watching;
+    }
+
     fn record_changes(&mut self, host: HostId, has_ended: bool) {
-        for tracked in &mut self.watched {
+        for WatchedVariable { tracked, is_changed_by } in &mut self.watched {
             if (has_ended || tracked.snapshot.len() <= MAX_ATTRIBUTED_SIZE_BYTES) && tracked.has_changed() {
                 tracked.snapshot.copy_from_slice(tracked.variable.access_bytes());
-                let names = self.changed_names.entry(host).or_default();
-                if !names.contains(&tracked.variable.symbol.name) {
-                    names.insert(tracked.variable.symbol.name.clone());
+                if let Some(is_changed) = is_changed_by.get_mut(host.0 as usize) {
+                    *is_changed = true;
                 }
             }
         }
@@ -85,7 +95,7 @@ impl World {
     fn switch_statics(&mut self) {
         let statics = &mut self.statics;
         let Some(outgoing) = statics.resident.replace(self.current) else { return };
-        if !statics.watched.is_empty() {
+        if statics.is_watching {
             let incarnation = &self.incarnations[outgoing.index()];
             statics.record_changes(incarnation.host, !incarnation.is_alive);
         }
@@ -99,14 +109,16 @@ impl World {
 
     /// Returns the failure of a starting process, if an earlier incarnation of `host` changed a watched variable.
     pub(crate) fn check_inherited_statics(&self, host: HostId) -> Option<Failure> {
-        let names = Vec::from_iter(self.statics.changed_names.get(&host)?.iter().map(String::as_str));
+        let changed = self.statics.watched.iter().filter(|watched| watched.is_changed_by[host.0 as usize]);
+        let names = Vec::from_iter(BTreeSet::from_iter(changed.map(|watched| &*watched.tracked.variable.symbol.name)));
+        let first_name = names.first()?;
         let host = self.host(host);
         let message =
             format!("{} restarted with statics that its dead incarnation changed: {}", host.name, names.join(", "));
         let help = format!(
             "call sim.isolate_statics({0:?}) to give each process its own copy, \
              or sim.share_statics({0:?}) for test state or a constant cache",
-            names[0]
+            first_name
         );
         Some(Failure::new(FailureKind::SharedStatic, message).with_help(help).with_location(host.location))
     }

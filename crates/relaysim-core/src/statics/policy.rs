@@ -1,6 +1,6 @@
 //! Assigns a policy to each variable when the set-up function has returned.
 
-use super::{StaticVariable, Statics, TrackedVariable};
+use super::{StaticVariable, Statics, TrackedVariable, WatchedVariable};
 use crate::Sim;
 use crate::world::with_world;
 use std::collections::BTreeSet;
@@ -55,7 +55,7 @@ impl Sim {
 
 impl Statics {
     /// Starts to watch or isolate those of `variables` that are not shared.
-    pub(crate) fn track_variables(&mut self, mut variables: Vec<StaticVariable>) {
+    pub(crate) fn track_variables(&mut self, mut variables: Vec<StaticVariable>, host_count: usize) {
         let default_rules = PROCESS_SINGLETONS.map(|pattern| Rule {
             pattern: WildMatch::new(pattern),
             policy: Policy::Isolated,
@@ -77,13 +77,18 @@ impl Statics {
                 None if symbol.is_user_defined => Policy::Watched,
                 None => Policy::Shared,
             };
-            let tracked_variables = match policy {
-                Policy::Shared => continue,
-                Policy::Isolated => &mut self.unmodified,
-                Policy::Watched => &mut self.watched,
-            };
-            tracked_variables.push(TrackedVariable { snapshot: variable.access_bytes().into(), variable });
-            self.is_active = true;
+            let track_variable = || TrackedVariable { snapshot: variable.access_bytes().into(), variable };
+            match policy {
+                Policy::Shared => {}
+                Policy::Isolated => {
+                    self.unmodified.push(track_variable());
+                    self.is_active = true;
+                }
+                Policy::Watched => {
+                    let is_changed_by = vec![false; host_count].into();
+                    self.watched.push(WatchedVariable { tracked: track_variable(), is_changed_by });
+                }
+            }
         }
     }
 }
