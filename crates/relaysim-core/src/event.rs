@@ -60,9 +60,7 @@ impl EventQueue {
         self.due_entries.clear();
         self.next_due_index = 0;
         let tick = self.wheel.advance(limit_tick);
-        while let Some(entries) = self.wheel.pop_expired() {
-            self.due_entries.extend(entries);
-        }
+        self.wheel.drain_expired(&mut self.due_entries);
         self.due_entries.iter().take(PREFETCH_DISTANCE + 1).for_each(prefetch_packet);
         tick
     }

@@ -1,7 +1,8 @@
 //! A hierarchical timer wheel with constant-time insertion and removal.
 //!
 //! The wheel links chunks of entries that share a tick, not single entries. A tick is therefore read from a few
-//! contiguous cache lines, and an entry never moves, so its handle stays valid.
+//! contiguous cache lines, and an entry never moves, so its handle stays valid. Distant deadlines rarely share a tick,
+//! so the first chunk of such a tick holds one entry.
 //!
 //! Invariants:
 //! - A linked chunk has at least one entry, so memory is proportional to the pending entries.
@@ -13,55 +14,54 @@ use crate::prefetch::prefetch_lines;
 const LEVEL_BITS: u32 = 12;
 const SLOTS_PER_LEVEL: usize = 1 << LEVEL_BITS;
 const LEVEL_COUNT: usize = u64::BITS.div_ceil(LEVEL_BITS) as usize;
-const CHUNK_CAPACITY: usize = 14;
-/// Chunk 0 is never linked.
+const BLOCK_LENGTH: usize = 16;
+const PREFETCHED_CHUNKS_PER_STEP: usize = 4;
+/// Chunk 0 is never linked, and its mask is full.
 const NO_CHUNK: u32 = 0;
 
 #[derive(Clone, Copy, Default)]
-#[repr(C, align(64))]
+#[repr(align(64))]
+struct EntryBlock([u64; BLOCK_LENGTH]);
+
+/// The storage of a chunk's entries: a whole block, or one element of it.
+#[derive(Clone, Copy, Default)]
+struct EntryRange {
+    block_index: u32,
+    start: u8,
+    length: u8,
+}
+
+#[derive(Clone, Copy, Default)]
 struct Chunk {
     tick: u64,
     previous: u32,
     next: u32,
-    entries: [u64; CHUNK_CAPACITY],
+    range: EntryRange,
 }
 
-/// Repeats the chunk's tick, so that an insertion does not wait for the chunk to load.
+/// Repeats fields of the chunk, so that an insertion does not wait for the chunk to load.
 #[derive(Clone, Copy, Default)]
 struct OpenChunk {
     /// 0 if there is no chunk; entries are always inserted after tick 0.
     tick: u64,
+    /// `NO_CHUNK` if the chunk holds only one entry.
     index: u32,
+    block_index: u32,
 }
 
 /// The position of a pending entry. It is invalid once the entry has expired or been removed.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct EntryHandle(u32);
 
-/// The entries of a chunk, in insertion order.
-#[derive(Clone)]
-pub(crate) struct ChunkEntries {
-    entries: [u64; CHUNK_CAPACITY],
-    mask: u16,
-}
-
-impl Iterator for ChunkEntries {
-    type Item = u64;
-
-    #[inline]
-    fn next(&mut self) -> Option<u64> {
-        let entry = *self.entries.get(self.mask.trailing_zeros() as usize)?;
-        self.mask &= self.mask - 1;
-        Some(entry)
-    }
-}
-
 pub(crate) struct TimerWheel {
     tick: u64,
     chunks: Vec<Chunk>,
+    /// Separate from `chunks`, so that the lists occupy few cache lines.
+    blocks: Vec<EntryBlock>,
     /// Per chunk, one bit per pending entry. Separate from `chunks`, so that removal touches 2 bytes.
     masks: Vec<u16>,
-    free_chunks: Vec<u32>,
+    /// The unused chunks with a whole block, and those with one element.
+    free_chunks: [Vec<u32>; 2],
     /// By the low bits of a tick, the chunk that was last allocated for it.
     open_chunks: Box<[OpenChunk; SLOTS_PER_LEVEL]>,
     /// Per slot, the first chunk of a circular list.
@@ -77,8 +77,9 @@ impl TimerWheel {
         Self {
             tick: 0,
             chunks: vec![Chunk::default()],
-            masks: vec![0],
-            free_chunks: Vec::new(),
+            blocks: Vec::new(),
+            masks: vec![u16::MAX],
+            free_chunks: Default::default(),
             open_chunks: Box::new([OpenChunk::default(); SLOTS_PER_LEVEL]),
             heads: vec![NO_CHUNK; LEVEL_COUNT * SLOTS_PER_LEVEL],
             slot_bitmap: vec![0; LEVEL_COUNT * SLOTS_PER_LEVEL / 64],
@@ -94,12 +95,12 @@ impl TimerWheel {
     pub(crate) fn insert(&mut self, tick: u64, entry: u64) -> EntryHandle {
         assert!(tick > self.tick, "an event was scheduled at or before the current tick");
         let open_chunk = self.open_chunks[tick as usize % SLOTS_PER_LEVEL];
-        let mut chunk_index = open_chunk.index as usize;
-        let mut entry_index = (u32::from(self.masks[chunk_index]) * 2 + 1).ilog2() as usize;
-        if open_chunk.tick != tick || entry_index >= CHUNK_CAPACITY {
-            (chunk_index, entry_index) = (self.allocate_chunk(tick) as usize, 0);
+        let chunk_index = open_chunk.index as usize;
+        let entry_index = (u32::from(self.masks[chunk_index]) * 2 + 1).ilog2() as usize;
+        if open_chunk.tick != tick || entry_index >= BLOCK_LENGTH {
+            return self.insert_into_new_chunk(tick, entry);
         }
-        self.chunks[chunk_index].entries[entry_index] = entry;
+        self.blocks[open_chunk.block_index as usize].0[entry_index] = entry;
         self.masks[chunk_index] |= 1 << entry_index;
         EntryHandle((chunk_index << 4 | entry_index) as u32)
     }
@@ -136,16 +137,37 @@ impl TimerWheel {
         limit_tick
     }
 
-    /// Removes the next entries of the current tick.
+    /// Moves the entries of the current tick to the end of `expired`.
     #[inline]
-    pub(crate) fn pop_expired(&mut self) -> Option<ChunkEntries> {
-        let chunk_index @ 1.. = self.heads[self.tick as usize % SLOTS_PER_LEVEL] else { return None };
-        let chunk = &self.chunks[chunk_index as usize];
-        prefetch_lines(&self.chunks[chunk.next as usize], 2);
-        let entries =
-            ChunkEntries { entries: chunk.entries, mask: std::mem::take(&mut self.masks[chunk_index as usize]) };
-        self.free_chunk(chunk_index);
-        Some(entries)
+    pub(crate) fn drain_expired(&mut self, expired: &mut Vec<u64>) {
+        let slot = self.tick as usize % SLOTS_PER_LEVEL;
+        let head @ 1.. = self.heads[slot] else { return };
+        let get_next = |chunks: &[Chunk], index: u32| Some(chunks[index as usize].next).filter(|&next| next != head);
+        let (mut position, mut prefetch_position) = (Some(head), get_next(&self.chunks, head));
+        while let Some(chunk_index) = position {
+            for _ in 0..PREFETCHED_CHUNKS_PER_STEP {
+                let Some(index) = prefetch_position else { break };
+                prefetch_lines(&self.blocks[self.chunks[index as usize].range.block_index as usize], 2);
+                prefetch_position = get_next(&self.chunks, index);
+            }
+            let range = self.chunks[chunk_index as usize].range;
+            let entries = &self.blocks[range.block_index as usize].0;
+            let mut mask = std::mem::take(&mut self.masks[chunk_index as usize]) << range.start;
+            if mask == u16::MAX {
+                expired.extend_from_slice(entries);
+            } else {
+                while mask != 0 {
+                    expired.push(entries[mask.trailing_zeros() as usize]);
+                    mask &= mask - 1;
+                }
+            }
+            self.free_chunks[usize::from(range.length == 1)].push(chunk_index);
+            position = get_next(&self.chunks, chunk_index);
+        }
+        if self.open_chunks[slot].tick == self.tick {
+            self.open_chunks[slot] = OpenChunk::default();
+        }
+        self.clear_slot(slot);
     }
 
     /// The level is that of the most significant digit in which `tick` differs from the current tick.
@@ -162,28 +184,45 @@ impl TimerWheel {
 
     #[cold]
     #[inline(never)]
-    fn allocate_chunk(&mut self, tick: u64) -> u32 {
-        let chunk_index = self.free_chunks.pop().unwrap_or_else(|| {
-            self.chunks.push(Chunk::default());
-            self.masks.push(0);
-            self.chunks.len() as u32 - 1
-        });
-        self.chunks[chunk_index as usize].tick = tick;
-        self.open_chunks[tick as usize % SLOTS_PER_LEVEL] = OpenChunk { tick, index: chunk_index };
+    fn insert_into_new_chunk(&mut self, tick: u64, entry: u64) -> EntryHandle {
+        let open_position = tick as usize % SLOTS_PER_LEVEL;
+        let is_single = tick - self.tick > SLOTS_PER_LEVEL as u64 && self.open_chunks[open_position].tick != tick;
+        let chunk_index = self.free_chunks[usize::from(is_single)].pop().unwrap_or_else(|| self.add_block(is_single));
+        let chunk = &mut self.chunks[chunk_index as usize];
+        chunk.tick = tick;
+        let EntryRange { block_index, start, .. } = chunk.range;
+        self.blocks[block_index as usize].0[usize::from(start)] = entry;
+        self.masks[chunk_index as usize] = 1;
+        let index = if is_single { NO_CHUNK } else { chunk_index };
+        self.open_chunks[open_position] = OpenChunk { tick, index, block_index };
         self.link_chunk(chunk_index);
-        chunk_index
+        EntryHandle(chunk_index << 4)
+    }
+
+    /// Divides a new block into chunks. Returns the first, and adds the others to the free list.
+    #[cold]
+    fn add_block(&mut self, is_single: bool) -> u32 {
+        let (first_index, block_index) = (self.chunks.len() as u32, self.blocks.len() as u32);
+        let length = if is_single { 1 } else { BLOCK_LENGTH as u8 };
+        self.blocks.push(EntryBlock::default());
+        for start in (0..BLOCK_LENGTH as u8).step_by(length.into()) {
+            self.chunks.push(Chunk { range: EntryRange { block_index, start, length }, ..Chunk::default() });
+        }
+        self.masks.resize(self.chunks.len(), 0);
+        self.free_chunks[usize::from(is_single)].extend(first_index + 1..self.chunks.len() as u32);
+        first_index
     }
 
     #[cold]
     #[inline(never)]
     fn free_chunk(&mut self, chunk_index: u32) {
-        let tick = self.chunks[chunk_index as usize].tick;
+        let Chunk { tick, range, .. } = self.chunks[chunk_index as usize];
         let open_chunk = &mut self.open_chunks[tick as usize % SLOTS_PER_LEVEL];
         if open_chunk.index == chunk_index {
             *open_chunk = OpenChunk::default();
         }
         self.unlink_chunk(chunk_index, self.get_slot(tick));
-        self.free_chunks.push(chunk_index);
+        self.free_chunks[usize::from(range.length == 1)].push(chunk_index);
     }
 
     /// Appends the chunk to its slot.
@@ -204,16 +243,20 @@ impl TimerWheel {
     fn unlink_chunk(&mut self, chunk_index: u32, slot: usize) {
         let Chunk { previous, next, .. } = self.chunks[chunk_index as usize];
         if next == chunk_index {
-            self.heads[slot] = NO_CHUNK;
-            self.slot_bitmap[slot / 64] &= !(1 << (slot % 64));
-            if self.slot_bitmap[slot / 64] == 0 {
-                self.word_bitmap[slot / SLOTS_PER_LEVEL] &= !(1 << (slot / 64 % 64));
-            }
+            self.clear_slot(slot);
         } else {
             self.set_adjacent(previous, next);
             if self.heads[slot] == chunk_index {
                 self.heads[slot] = next;
             }
+        }
+    }
+
+    fn clear_slot(&mut self, slot: usize) {
+        self.heads[slot] = NO_CHUNK;
+        self.slot_bitmap[slot / 64] &= !(1 << (slot % 64));
+        if self.slot_bitmap[slot / 64] == 0 {
+            self.word_bitmap[slot / SLOTS_PER_LEVEL] &= !(1 << (slot / 64 % 64));
         }
     }
 
@@ -247,39 +290,40 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+            #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
-        #[test]
-        fn wheel_matches_an_ordered_map(operations in prop::collection::vec(generate_operation(), 0..300)) {
-            let mut wheel = TimerWheel::new();
-            let mut model = BTreeMap::new();
-            let mut entries = 0u64..;
-            for operation in operations {
-                match operation {
-                    Operation::Insert { delay, count } => {
-                        for entry in entries.by_ref().take(count) {
-                            model.insert((wheel.tick + delay, entry), wheel.insert(wheel.tick + delay, entry));
+            #[test]
+            fn wheel_matches_an_ordered_map(operations in prop::collection::vec(generate_operation(), 0..300)) {
+                let mut wheel = TimerWheel::new();
+                let mut model = BTreeMap::new();
+                let mut entries = 0u64..;
+                for operation in operations {
+                    match operation {
+                        Operation::Insert { delay, count } => {
+                            for entry in entries.by_ref().take(count) {
+                                model.insert((wheel.tick + delay, entry), wheel.insert(wheel.tick + delay, entry));
+                            }
+                        }
+                        Operation::Remove(index) if !model.is_empty() => {
+                            let key = *model.keys().nth(index.index(model.len())).unwrap();
+                            wheel.remove(model.remove(&key).unwrap());
+                        }
+                        Operation::Remove(_) => {}
+                        Operation::Advance(delay) => {
+                            let limit_tick = wheel.tick + delay;
+                            let expected_tick = model.keys().next().map_or(limit_tick, |key| key.0.min(limit_tick));
+                            prop_assert_eq!(wheel.advance(limit_tick), expected_tick);
+                            let expected: Vec<u64> =
+                                model.extract_if(..(expected_tick + 1, 0), |_, _| true).map(|(key, _)| key.1).collect();
+                            let mut expired = Vec::new();
+    wheel.drain_expired(&mut expired);
+                            prop_assert_eq!(expired, expected);
                         }
                     }
-                    Operation::Remove(index) if !model.is_empty() => {
-                        let key = *model.keys().nth(index.index(model.len())).unwrap();
-                        wheel.remove(model.remove(&key).unwrap());
-                    }
-                    Operation::Remove(_) => {}
-                    Operation::Advance(delay) => {
-                        let limit_tick = wheel.tick + delay;
-                        let expected_tick = model.keys().next().map_or(limit_tick, |key| key.0.min(limit_tick));
-                        prop_assert_eq!(wheel.advance(limit_tick), expected_tick);
-                        let expected: Vec<u64> =
-                            model.extract_if(..(expected_tick + 1, 0), |_, _| true).map(|(key, _)| key.1).collect();
-                        let expired: Vec<u64> = std::iter::from_fn(|| wheel.pop_expired()).flatten().collect();
-                        prop_assert_eq!(expired, expected);
-                    }
+                    prop_assert_eq!(wheel.is_empty(), model.is_empty());
                 }
-                prop_assert_eq!(wheel.is_empty(), model.is_empty());
             }
         }
-    }
 
     #[test]
     fn resets_do_not_grow_memory() {
@@ -288,6 +332,15 @@ mod tests {
             let handle = wheel.insert(tick, 0);
             wheel.remove(handle);
         }
-        assert_eq!(wheel.chunks.len(), 2);
+        assert_eq!(wheel.blocks.len(), 1);
+    }
+
+    #[test]
+    fn distant_entries_of_distinct_ticks_share_blocks() {
+        let mut wheel = TimerWheel::new();
+        for tick in 1_000_000..1_001_600 {
+            wheel.insert(tick, 0);
+        }
+        assert_eq!(wheel.blocks.len(), 1600 / BLOCK_LENGTH);
     }
 }
