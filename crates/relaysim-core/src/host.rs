@@ -17,17 +17,19 @@ use wildmatch::WildMatch;
 /// Creates the main future of an incarnation. An error is its text form.
 pub(crate) type MainFactory = Rc<dyn Fn() -> BoxedFuture<Result<(), String>>>;
 
+/// The fields that packets read are in the first cache line.
+#[repr(C, align(64))]
 pub(crate) struct Host {
+    /// The live incarnation, or `NONE`.
+    pub(crate) incarnation: IncarnationId,
+    pub(crate) incarnation_count: u32,
+    pub(crate) interface: Interface,
     pub(crate) name: String,
     /// A client runs once, and the run passes when every client has returned.
     pub(crate) is_client: bool,
     pub(crate) create_main: MainFactory,
     /// Where the set-up function added the host.
     pub(crate) location: &'static Location<'static>,
-    /// The live incarnation, or `NONE`.
-    pub(crate) incarnation: IncarnationId,
-    pub(crate) incarnation_count: u32,
-    pub(crate) interface: Interface,
     pub(crate) process: Box<ProcessState>,
 }
 

@@ -1,5 +1,6 @@
 //! IP addresses, interned so that packets and trace records hold small identifiers.
 
+use super::SocketId;
 use super::link_table::LinkClass;
 use super::slow_path::InterfaceExtensions;
 use crate::Rng;
@@ -7,6 +8,7 @@ use crate::world::World;
 use relaysim_format::{AddressId, EventKind, HostId};
 use rustc_hash::FxHashMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::num::NonZeroU16;
 
 const FIRST_IPV4_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
 const FIRST_IPV6_ADDRESS: Ipv6Addr = Ipv6Addr::new(0xfd00, 0, 0, 0, 0, 0, 0, 1);
@@ -18,6 +20,8 @@ pub(crate) struct Interface {
     /// Derived from the seed and the host's name. It keys the random streams of the host's links.
     pub(super) link_key: u64,
     pub(super) link_class: LinkClass,
+    /// One port to which exactly one UDP socket is bound. Its datagrams need no lookup in the port table.
+    pub(super) primary_udp_binding: Option<(NonZeroU16, SocketId)>,
     /// `None` for a plain host.
     pub(super) extensions: Option<Box<InterfaceExtensions>>,
 }
@@ -83,6 +87,7 @@ impl World {
             ipv6: self.define_address(ipv6.into(), host).id,
             link_key: Rng::from_name(self.seed, &format!("link/{name}")).next_u64(),
             link_class: LinkClass::default(),
+            primary_udp_binding: None,
             extensions: None,
         }
     }

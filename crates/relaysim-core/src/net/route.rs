@@ -1,6 +1,6 @@
 //! Choosing the source address and the destination host of a packet, for UDP and TCP alike.
 
-use super::address::{InternedAddress, is_broadcast, is_group_address};
+use super::address::{AddressTable, InternedAddress, is_broadcast, is_group_address};
 use super::binding::LocalAddress;
 use super::errno::Errno;
 use super::packet::PacketHeader;
@@ -92,10 +92,17 @@ impl World {
         Ok((source_address, InternedAddress { id, owner: if is_local { host } else { HostId::NONE } }))
     }
 
-    /// An IPv6 socket sees IPv4 addresses in their mapped form.
     #[inline]
     pub(super) fn to_socket_address(&self, endpoint: Endpoint, is_ipv6_socket: bool) -> SocketAddr {
-        match self.network.addresses.get_ip(endpoint.address) {
+        self.network.addresses.to_socket_address(endpoint, is_ipv6_socket)
+    }
+}
+
+impl AddressTable {
+    /// An IPv6 socket sees IPv4 addresses in their mapped form.
+    #[inline(always)]
+    pub(super) fn to_socket_address(&self, endpoint: Endpoint, is_ipv6_socket: bool) -> SocketAddr {
+        match self.get_ip(endpoint.address) {
             IpAddr::V4(ip) if is_ipv6_socket => (ip.to_ipv6_mapped(), endpoint.port).into(),
             ip => (ip, endpoint.port).into(),
         }

@@ -22,6 +22,7 @@ use relaysim_format::{DropReason, HostId};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use std::collections::VecDeque;
+use std::num::NonZeroU16;
 
 /// Linux charges a receive buffer for a datagram's metadata too.
 const DATAGRAM_OVERHEAD: u32 = 768;
@@ -30,6 +31,7 @@ const PREFETCHED_DATAGRAM_COUNT: usize = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct SocketId(u32);
 
+#[repr(align(64))]
 struct SocketState {
     queue: VecDeque<Packet>,
     readers: WaiterList,
@@ -130,6 +132,12 @@ impl World {
         };
         let port = self.choose_port(owner, requested_port, is_free).ok_or(Errno::AddressInUse)?;
         self.network.udp.ports.insert(host, port, socket);
+        let is_exclusive = self.network.udp.ports.get_sockets(host, port).len() == 1;
+        let primary_binding = &mut self.host_mut(host).interface.primary_udp_binding;
+        primary_binding.take_if(|(primary_port, _)| primary_port.get() == port);
+        if is_exclusive && primary_binding.is_none() {
+            *primary_binding = NonZeroU16::new(port).zip(Some(socket));
+        }
         let state = self.network.udp.socket_mut(socket);
         (state.local, state.local_port) = (local, port);
         Ok(())
@@ -141,6 +149,7 @@ impl World {
         state.readers.wake_all(&mut self.executor);
         self.incarnations[state.owner.index()].udp_sockets.remove(&socket);
         udp.ports.remove(state.host, state.local_port, socket);
+        self.hosts[state.host.0 as usize].interface.primary_udp_binding.take_if(|(_, primary)| *primary == socket);
         udp.options.remove(&socket);
         udp.memberships.remove_socket(socket);
     }
@@ -175,7 +184,11 @@ impl World {
 
     #[inline(always)]
     pub(super) fn receive_datagram(&mut self, packet: Packet) {
-        match *self.network.udp.ports.get_sockets(packet.destination_host, packet.destination_port) {
+        let sockets = match &self.host(packet.destination_host).interface.primary_udp_binding {
+            Some((port, socket)) if port.get() == packet.destination_port => std::slice::from_ref(socket),
+            _ => self.network.udp.ports.get_sockets(packet.destination_host, packet.destination_port),
+        };
+        match *sockets {
             [socket] if packet.mode != PacketMode::Group && self.accepts_datagram(socket, &packet) => {
                 self.enqueue_datagram(socket, packet);
             }

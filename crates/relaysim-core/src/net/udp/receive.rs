@@ -1,8 +1,10 @@
 //! Receiving from a UDP socket, and its readiness.
 
 use super::{SocketState, UdpSocket};
+use crate::net::address::AddressTable;
+use crate::net::errno::Errno;
 use crate::net::packet::Packet;
-use crate::world::World;
+use crate::task::{Executor, FlowKey};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::task::{Context, Poll, Waker, ready};
@@ -42,24 +44,59 @@ impl SocketState {
         }
         !would_block
     }
+
+    #[inline(always)]
+    fn poll_condition(
+        &mut self,
+        executor: &mut Executor,
+        waker: &Waker,
+        is_ready: impl FnOnce(&mut Self) -> bool,
+    ) -> Poll<()> {
+        if !is_ready(self) {
+            self.readers.register(executor, waker);
+            return Poll::Pending;
+        }
+        executor.poll_budget(waker)
+    }
+
+    /// Passes the next packet, and whether this is an IPv6 socket, to `read`.
+    #[inline(always)]
+    fn read_packet<T>(&mut self, mode: ReceiveMode, read: impl FnOnce(&Packet, bool) -> T) -> io::Result<(T, FlowKey)> {
+        if self.pending_error.is_some() {
+            return Err(self.take_read_error());
+        }
+        let Some(packet) = self.queue.front() else { return Err(self.take_read_error()) };
+        let output = (read(packet, self.local.is_ipv6), packet.flow);
+        if mode == ReceiveMode::Consume {
+            self.pop_datagram();
+        }
+        Ok(output)
+    }
+
+    /// Returns why no packet can be read.
+    #[cold]
+    fn take_read_error(&mut self) -> io::Error {
+        self.has_read_readiness &= self.pending_error.is_some();
+        self.pending_error.take().map_or_else(|| io::ErrorKind::WouldBlock.into(), Errno::into)
+    }
 }
 
 impl UdpSocket {
     /// Passes the next datagram and its source to `copy`, which must not use sockets, timers or wakers.
     #[inline]
     pub fn try_receive<T>(&self, mode: ReceiveMode, copy: impl FnOnce(&[u8], SocketAddr) -> T) -> io::Result<T> {
-        self.with_open_socket(|world| self.receive_payload(world, mode, copy))?
+        self.try_read_packet(mode, |addresses, packet, is_ipv6| {
+            copy(packet.payload(), addresses.to_socket_address(packet.source(), is_ipv6))
+        })
     }
 
     /// As [`try_receive`](Self::try_receive), with the destination address.
     pub fn try_receive_datagram<T>(&self, mode: ReceiveMode, copy: impl FnOnce(Datagram<'_>) -> T) -> io::Result<T> {
-        self.with_open_socket(|world| {
-            self.read_packet(world, mode, |world, packet, is_ipv6| {
-                let [source, destination] =
-                    [packet.source(), packet.destination()].map(|endpoint| world.to_socket_address(endpoint, is_ipv6));
-                copy(Datagram { payload: packet.payload(), source, destination_ip: destination.ip() })
-            })
-        })?
+        self.try_read_packet(mode, |addresses, packet, is_ipv6| {
+            let [source, destination] =
+                [packet.source(), packet.destination()].map(|endpoint| addresses.to_socket_address(endpoint, is_ipv6));
+            copy(Datagram { payload: packet.payload(), source, destination_ip: destination.ip() })
+        })
     }
 
     /// As [`try_receive`](Self::try_receive), but waits for a datagram or an error.
@@ -73,8 +110,17 @@ impl UdpSocket {
         self.with_open_socket(
             #[inline(always)]
             |world| {
-                ready!(self.poll_condition(world, context.waker(), SocketState::has_datagram_or_error));
-                Poll::Ready(self.receive_payload(world, mode, copy))
+                let state = world.network.udp.socket_mut(self.id);
+                ready!(state.poll_condition(&mut world.executor, context.waker(), SocketState::has_datagram_or_error));
+                let (output, flow) = state.read_packet(
+                    mode,
+                    #[inline(always)]
+                    |packet, is_ipv6| {
+                        copy(packet.payload(), world.network.addresses.to_socket_address(packet.source(), is_ipv6))
+                    },
+                )?;
+                world.record_received_flow(flow);
+                Poll::Ready(Ok(output))
             },
         )?
     }
@@ -88,66 +134,37 @@ impl UdpSocket {
     /// Waits until the socket [is readable](Self::is_readable). Any number of tasks may wait.
     #[inline]
     pub fn poll_readable(&self, context: &mut Context<'_>) -> Poll<()> {
-        self.with_open_socket(|world| self.poll_condition(world, context.waker(), SocketState::is_readable))
-            .unwrap_or(Poll::Ready(()))
+        self.with_open_socket(|world| {
+            world.network.udp.socket_mut(self.id).poll_condition(
+                &mut world.executor,
+                context.waker(),
+                SocketState::is_readable,
+            )
+        })
+        .unwrap_or(Poll::Ready(()))
     }
 
     /// Waits for a pending error.
     pub fn poll_error(&self, context: &mut Context<'_>) -> Poll<()> {
         self.with_open_socket(|world| {
-            self.poll_condition(world, context.waker(), |state| state.pending_error.is_some())
+            let state = world.network.udp.socket_mut(self.id);
+            state.poll_condition(&mut world.executor, context.waker(), |state| state.pending_error.is_some())
         })
         .unwrap_or(Poll::Ready(()))
     }
 
     #[inline(always)]
-    fn poll_condition(
+    fn try_read_packet<T>(
         &self,
-        world: &mut World,
-        waker: &Waker,
-        is_ready: impl FnOnce(&mut SocketState) -> bool,
-    ) -> Poll<()> {
-        let state = world.network.udp.socket_mut(self.id);
-        if !is_ready(state) {
-            state.readers.register(&mut world.executor, waker);
-            return Poll::Pending;
-        }
-        world.executor.poll_budget(waker)
-    }
-
-    #[inline(always)]
-    fn receive_payload<T>(
-        &self,
-        world: &mut World,
         mode: ReceiveMode,
-        copy: impl FnOnce(&[u8], SocketAddr) -> T,
+        read: impl FnOnce(&AddressTable, &Packet, bool) -> T,
     ) -> io::Result<T> {
-        self.read_packet(world, mode, |world, packet, is_ipv6| {
-            copy(packet.payload(), world.to_socket_address(packet.source(), is_ipv6))
-        })
-    }
-
-    /// Passes the next packet, and whether this is an IPv6 socket, to `read`.
-    #[inline(always)]
-    fn read_packet<T>(
-        &self,
-        world: &mut World,
-        mode: ReceiveMode,
-        read: impl FnOnce(&World, &Packet, bool) -> T,
-    ) -> io::Result<T> {
-        let state = world.network.udp.socket_mut(self.id);
-        if !state.has_datagram_or_error() {
-            return Err(io::ErrorKind::WouldBlock.into());
-        }
-        if let Some(error) = state.pending_error.take() {
-            return Err(error.into());
-        }
-        let state = world.network.udp.socket(self.id);
-        let output = read(world, &state.queue[0], state.local.is_ipv6);
-        if mode == ReceiveMode::Consume {
-            world.record_received_flow(state.queue[0].flow);
-            world.network.udp.socket_mut(self.id).pop_datagram();
-        }
-        Ok(output)
+        self.with_open_socket(|world| {
+            let state = world.network.udp.socket_mut(self.id);
+            let (output, flow) =
+                state.read_packet(mode, |packet, is_ipv6| read(&world.network.addresses, packet, is_ipv6))?;
+            world.record_received_flow(flow);
+            Ok(output)
+        })?
     }
 }

@@ -61,9 +61,14 @@ impl UdpSocket {
     /// Runs `operation`, unless this is `Drop` code of a dead process, whose sockets are already closed.
     #[inline(always)]
     pub(super) fn with_open_socket<T>(&self, operation: impl FnOnce(&mut World) -> T) -> Result<T, Errno> {
-        with_owner(self.owner, "UDP socket", |world| {
-            if world.incarnation(self.owner).is_alive { Ok(operation(world)) } else { Err(Errno::NotConnected) }
-        })
+        with_owner(
+            self.owner,
+            "UDP socket",
+            #[inline(always)]
+            |world| {
+                if world.incarnation(self.owner).is_alive { Ok(operation(world)) } else { Err(Errno::NotConnected) }
+            },
+        )
     }
 
     /// The bound address, or the source address that `connect` chose.

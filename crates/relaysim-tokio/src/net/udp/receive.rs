@@ -24,7 +24,7 @@ macro_rules! define_receive {
         pub fn $name $(<$generic: $bound>)? (&self $(, $buffer: $buffer_type)?)
             -> impl Future<Output = io::Result<$output>>
         {
-            poll_fn(move |cx| self.socket.poll_receive(cx, $mode, $copy))
+            poll_fn(#[inline(always)] move |cx| self.socket.poll_receive(cx, $mode, $copy))
         }
 
         #[doc = concat!("The non-blocking form of [`Self::", stringify!($name), "`].")]
