@@ -195,6 +195,11 @@ impl Packet {
     }
 
     #[inline]
+    pub(super) fn prefetch_header(&self) {
+        prefetch_lines(self.0.as_ptr(), 1);
+    }
+
+    #[inline]
     pub(crate) fn prefetch_payload(&self) {
         // The event queue has requested the first line.
         let mut offset = CACHE_LINE_SIZE;

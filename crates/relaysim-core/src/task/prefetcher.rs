@@ -53,7 +53,9 @@ impl SlotHint {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct FlowKey(u32);
 
-/// The flows of the packets that wait for one reader: 1 plus an index into `Prefetcher::arrivals`, or 0 if none does.
+/// The flows of the packets that wait for one reader, as a circular list in order of arrival.
+///
+/// It is 1 plus the index of the last element in `Prefetcher::arrivals`, or 0 if the list is empty.
 #[derive(Clone, Copy, Default)]
 pub(super) struct ArrivalList(u32);
 
@@ -66,7 +68,8 @@ pub(crate) struct Prefetcher {
     ready_count: usize,
     /// By a hash of the socket, the position of its reader in the run queue.
     reader_positions: [u16; READER_TABLE_LENGTH],
-    arrivals: Vec<(FlowKey, ArrivalList)>,
+    /// Each flow with the index of the next element of its list.
+    arrivals: Vec<(FlowKey, u32)>,
     instant_stamp: u8,
     heap_start: usize,
     working_sets: Vec<WorkingSet>,
@@ -149,19 +152,26 @@ impl Prefetcher {
     #[inline(always)]
     pub(super) fn append_arrival(&mut self, list: &mut ArrivalList, flow: FlowKey) {
         self.get_successor(flow).inspect(|successor| prefetch_lines(&**successor, 1));
-        self.arrivals.push((flow, *list));
-        *list = ArrivalList(self.arrivals.len() as u32);
+        let index = self.arrivals.len() as u32;
+        let last = self.arrivals.get_mut((list.0 as usize).wrapping_sub(1));
+        let first_index = last.map_or(index, |(_, next_index)| std::mem::replace(next_index, index));
+        self.arrivals.push((flow, first_index));
+        *list = ArrivalList(index + 1);
     }
 
     /// Queues a task and those that its packets are predicted to wake.
     #[inline(always)]
-    pub(super) fn push_reader(&mut self, slots: &[TaskSlot], task: TaskId, mut list: ArrivalList) {
+    pub(super) fn push_reader(&mut self, slots: &[TaskSlot], task: TaskId, list: ArrivalList) {
         self.push_slot(slots, task.index());
-        while let Some(&(flow, rest)) = self.arrivals.get((list.0 as usize).wrapping_sub(1)) {
+        let Some(&(_, mut index)) = self.arrivals.get((list.0 as usize).wrapping_sub(1)) else { return };
+        loop {
+            let (flow, next_index) = self.arrivals[index as usize];
             if let Some(&mut successor @ 1..) = self.get_successor(flow) {
                 self.push_slot(slots, successor as usize);
             }
-            list = rest;
+            if std::mem::replace(&mut index, next_index) + 1 == list.0 {
+                return;
+            }
         }
     }
 

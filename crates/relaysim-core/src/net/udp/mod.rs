@@ -61,6 +61,8 @@ impl SocketState {
             self.queued_size = self.queued_size.wrapping_sub(get_charged_size(&packet));
         }
         if let Some(packet) = self.queue.get(PREFETCHED_DATAGRAM_COUNT - 1) {
+            // `prefetch_payload` reads the header, which may have left the cache since the packet arrived.
+            self.queue.get(2 * PREFETCHED_DATAGRAM_COUNT - 2).inspect(|packet| packet.prefetch_header());
             packet.prefetch_payload();
         }
     }
