@@ -1,4 +1,4 @@
-//! relaysim adapter. It changes no setting except the link and the virtual timeout.
+//! relaysim adapter. It changes no setting except the link, the virtual timeout and the policy of the counters.
 
 use std::cell::Cell;
 use std::convert::Infallible;
@@ -13,6 +13,7 @@ pub fn add_scenario(sim: &mut Sim, build_scenario: BuildScenario) {
     let run_length = sim.get_parameter::<u64>("run_length").unwrap_or(1);
     let scenario = Rc::new(build_scenario(run_length));
     sim.set_timeout(Duration::from_secs(10 * (run_length + 1)));
+    sim.share_statics("bench_scenario::counters::*");
     sim.set_link("*", "*", build_link(scenario.link_model));
 
     // Hosts get consecutive addresses in order of addition, which matches `get_host_address`.
