@@ -16,7 +16,7 @@ fn get_failure(execution: &Execution) -> &Failure {
 #[test]
 fn tests_have_libtest_names() {
     let names = EXECUTABLE.list_tests().unwrap();
-    assert_eq!(names[..3], ["client_action", "nested::output", "process_state"]);
+    assert_eq!(names[..4], ["client_action", "large_heap", "nested::output", "process_state"]);
     let expected = format!("the build has no test `output`; its tests are: {}", names.join(", "));
     assert_eq!(execute_request(&create_request("output")).summary.result, RunResult::UsageError(expected));
 }

@@ -273,4 +273,4 @@ impl Heap {
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

@@ -47,18 +47,21 @@ struct HeapGraph {
 
 /// Calls `visit` once per root, in order, with the addresses of the cache lines around the block at that address.
 pub fn find_working_sets(roots: &[usize], visit: &mut dyn FnMut(&mut [usize])) {
-    let graph = inspect_run_heap(|heap| HeapGraph::scan_heap(heap, roots));
-    let (mut nodes, mut addresses) = (Vec::new(), Vec::new());
-    for &root in roots {
-        graph.collect_nodes(root, &mut nodes);
-        addresses.clear();
-        let lines = nodes.drain(..).flat_map(|(node, _)| node).take(MAX_LINE_COUNT);
-        addresses.extend(lines.map(|line| graph.start + line * CACHE_LINE_SIZE));
-        visit(&mut addresses);
-    }
+    inspect_run_heap(|heap| HeapGraph::scan_heap(heap, roots)).visit_working_sets(roots, visit);
 }
 
 impl HeapGraph {
+    fn visit_working_sets(&self, roots: &[usize], visit: &mut dyn FnMut(&mut [usize])) {
+        let (mut nodes, mut addresses) = (Vec::new(), Vec::new());
+        for &root in roots {
+            self.collect_nodes(root, &mut nodes);
+            addresses.clear();
+            let lines = nodes.drain(..).flat_map(|(node, _)| node).take(MAX_LINE_COUNT);
+            addresses.extend(lines.map(|line| self.start + line * CACHE_LINE_SIZE));
+            visit(&mut addresses);
+        }
+    }
+
     fn scan_heap(heap: &Heap, roots: &[usize]) -> Self {
         let range = heap.get_used_range();
         let mut lines = vec![LineInfo::default(); range.len() / CACHE_LINE_SIZE];
@@ -177,4 +180,65 @@ unsafe fn load_word(address: usize) -> usize {
         std::arch::asm!("ldr {}, [{}]", lateout(reg) word, in(reg) address, options(nostack, readonly, pure));
     }
     word
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::memory::heap::tests::with_heap;
+    use std::alloc::Layout;
+    use std::collections::BTreeSet;
+    use std::ptr::NonNull;
+
+    fn get_layout(line_count: usize) -> Layout {
+        Layout::from_size_align(line_count * CACHE_LINE_SIZE, CACHE_LINE_SIZE).unwrap()
+    }
+
+    /// Returns the address of a block that contains `words`, followed by zeros.
+    fn allocate_block(heap: &mut Heap, line_count: usize, words: &[usize]) -> usize {
+        assert!(words.len() < line_count * 8);
+        // SAFETY: the block is not empty, and has room for `words`.
+        unsafe {
+            let block = heap.allocate_zeroed(get_layout(line_count)).unwrap().cast::<usize>();
+            block.as_ptr().copy_from_nonoverlapping(words.as_ptr(), words.len());
+            block.as_ptr().expose_provenance()
+        }
+    }
+
+    fn list_working_sets(heap: &Heap, roots: &[usize]) -> Vec<BTreeSet<usize>> {
+        let mut working_sets = Vec::new();
+        let mut add_working_set = |lines: &mut [usize]| working_sets.push(lines.iter().copied().collect());
+        HeapGraph::scan_heap(heap, roots).visit_working_sets(roots, &mut add_working_set);
+        working_sets
+    }
+
+    #[test]
+    fn working_set_has_the_blocks_of_its_root_and_the_table_entry_that_points_to_them() {
+        with_heap(6, 1 << 20, |heap| {
+            let messages = allocate_block(heap, 1, &[]);
+            let channel = allocate_block(heap, 2, &[messages]);
+            let other_channel = allocate_block(heap, 1, &[]);
+            let roots = [channel + 72, other_channel].map(|pointer| allocate_block(heap, 1, &[7, pointer]));
+            let mut entries = [0; 1000];
+            (entries[40 * 8 + 6], entries[90 * 8 + 6]) = (channel, other_channel);
+            let table = allocate_block(heap, 128, &entries);
+            let expected = [
+                BTreeSet::from([roots[0], channel, channel + CACHE_LINE_SIZE, messages, table + 40 * CACHE_LINE_SIZE]),
+                BTreeSet::from([roots[1], other_channel, table + 90 * CACHE_LINE_SIZE]),
+            ];
+            assert_eq!(list_working_sets(heap, &roots), expected);
+        });
+    }
+
+    #[test]
+    fn free_blocks_other_roots_and_addresses_outside_the_heap_are_ignored() {
+        with_heap(7, 1 << 20, |heap| {
+            let [free_block, other_root] = [(); 2].map(|()| allocate_block(heap, 1, &[]));
+            let root = allocate_block(heap, 1, &[free_block, other_root, heap.get_mapped_range().end, usize::MAX]);
+            // SAFETY: `free_block` is live with this layout.
+            unsafe { heap.deallocate(NonNull::new(free_block as *mut u8).unwrap(), get_layout(1)) };
+            let expected = [BTreeSet::from([root]), BTreeSet::new(), BTreeSet::from([other_root])];
+            assert_eq!(list_working_sets(heap, &[root, 0, other_root]), expected);
+        });
+    }
 }

@@ -3,7 +3,7 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
 /// Runs `body` on a heap of `size` bytes. Tests that run in parallel use different values of `region_index`.
-fn with_heap<T>(region_index: usize, size: usize, body: impl FnOnce(&mut Heap) -> T) -> T {
+pub fn with_heap<T>(region_index: usize, size: usize, body: impl FnOnce(&mut Heap) -> T) -> T {
     let start = ((24 + region_index) << 30) + (1 << 20);
     let result = body(&mut Heap::new(start..start + size));
     // SAFETY: the heap that owned the range is gone.
