@@ -7,7 +7,7 @@ use crate::time::TimerTarget;
 use crate::wheel::{EntryHandle, TimerWheel};
 use relaysim_format::TaskId;
 
-const PREFETCH_DISTANCE: usize = 16;
+const PREFETCH_DISTANCE: usize = 32;
 const TAG_MASK: u64 = 15 << 60;
 /// User-space addresses have no tag bit set.
 const PACKET_TAG: u64 = 0;

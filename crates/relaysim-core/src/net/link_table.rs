@@ -65,6 +65,9 @@ impl LinkTable {
             self.recent_rules[position] = (key, self.find_rule(key, classes));
         }
         let link = &self.rules[self.recent_rules[position].1 as usize].link;
+        if link.min_latency_ns == link.max_latency_ns {
+            return (link, link.min_latency_ns);
+        }
         (link, self.create_pair_rng(source, destination).draw_between(link.min_latency_ns, link.max_latency_ns))
     }
 

@@ -6,6 +6,7 @@ use super::errno::Errno;
 use super::packet::PacketHeader;
 use crate::world::World;
 use relaysim_format::{AddressId, Endpoint, HostId};
+use std::hint::cold_path;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 /// The two ends of a packet's path.
@@ -43,15 +44,18 @@ impl World {
     ) -> Result<Route, Errno> {
         let ip = destination.ip().to_canonical();
         if destination.is_ipv6() && (!local.is_ipv6 || ip.is_ipv6() && !local.accepts_ipv6) {
+            cold_path();
             return Err(Errno::AddressFamilyNotSupported);
         }
         if ip.is_ipv4() && !local.accepts_ipv4 {
+            cold_path();
             return Err(Errno::NetworkUnreachable);
         }
         let bound_address = local.address.filter(|_| !local.is_group);
         let is_bound_to_loopback =
             bound_address.is_some_and(|address| self.network.addresses.get_ip(address).is_loopback());
         let (source_address, target) = if ip.is_loopback() || ip.is_unspecified() || is_bound_to_loopback {
+            cold_path();
             self.find_loopback_route(host, bound_address, ip)?
         } else {
             let interface = &self.host(host).interface;

@@ -120,6 +120,7 @@ impl World {
         let destination = &self.hosts.get(destination.0 as usize)?.interface;
         let (link, latency_ns) = self.network.links.get_link(source, destination);
         if source.extensions.is_some() | destination.extensions.is_some() | link.impairments.is_some() {
+            std::hint::cold_path();
             return None;
         }
         let mut rng = self.network.packet_streams.create_packet_rng(source, destination, self.clock.now_ns());
@@ -152,6 +153,7 @@ impl World {
         assert!(self.clock.now_ns() >= packet.scheduled_ns, "a packet arrived before its scheduled time");
         let has_extensions = self.host(packet.destination_host).interface.extensions.is_some();
         if self.is_stale(&packet) | has_extensions | self.network.path_faults.is_any_active() {
+            std::hint::cold_path();
             return self.receive_on_slow_path(packet);
         }
         self.dispatch_packet(packet);

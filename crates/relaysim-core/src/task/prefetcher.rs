@@ -25,6 +25,8 @@ const QUEUE_CAPACITY: usize = 512;
 const READER_TABLE_LENGTH: usize = 512;
 /// A smaller heap stays in the L2 cache.
 const MIN_HEAP_SIZE: usize = 2 << 20;
+/// The working sets of fewer tasks stay in the L2 cache too.
+const MIN_TASK_COUNT: usize = 1024;
 /// Scanning this many bytes takes about as long as a poll without a working set loses.
 const SCANNED_BYTES_PER_POLL: usize = 128;
 /// Working sets go out of date, so this many polls with one count as one without.
@@ -266,7 +268,7 @@ impl World {
         if prefetcher.weighted_poll_count >= prefetcher.scan_threshold {
             prefetcher.weighted_poll_count = 0;
             prefetcher.heap_start = heap.start;
-            if heap.len() >= MIN_HEAP_SIZE {
+            if heap.len() >= MIN_HEAP_SIZE && self.executor.slots.len() >= MIN_TASK_COUNT {
                 with_side_heap(&mut || prefetcher.learn_working_sets(&mut self.executor.slots, scanner));
             }
         }

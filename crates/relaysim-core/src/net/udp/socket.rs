@@ -10,6 +10,7 @@ use crate::net::route::Route;
 use crate::outcome::reject_usage;
 use crate::world::{World, try_with_world, with_world};
 use relaysim_format::{HostId, Protocol};
+use std::hint::cold_path;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::panic::Location;
@@ -66,7 +67,12 @@ impl UdpSocket {
             "UDP socket",
             #[inline(always)]
             |world| {
-                if world.incarnation(self.owner).is_alive { Ok(operation(world)) } else { Err(Errno::NotConnected) }
+                if world.incarnation(self.owner).is_alive {
+                    Ok(operation(world))
+                } else {
+                    cold_path();
+                    Err(Errno::NotConnected)
+                }
             },
         )
     }
@@ -162,7 +168,10 @@ impl World {
         source_ip: Option<IpAddr>,
     ) -> Result<usize, Errno> {
         let route = match destination {
-            Some(destination) if destination.port() == 0 => return Err(Errno::InvalidArgument),
+            Some(destination) if destination.port() == 0 => {
+                cold_path();
+                return Err(Errno::InvalidArgument);
+            }
             Some(destination) => self.route_datagram(socket, destination, source_ip)?,
             None => self.network.udp.socket(socket).connection.ok_or(Errno::DestinationRequired)?,
         };
@@ -170,15 +179,18 @@ impl World {
         if payload.len() > MAX_IPV4_PAYLOAD_LENGTH
             && (payload.len() > MAX_IPV6_PAYLOAD_LENGTH || get_ip(self).is_ipv4())
         {
+            cold_path();
             return Err(Errno::MessageTooLong);
         }
         let state = self.network.udp.socket_mut(socket);
         if let Some(error) = state.pending_error.take() {
+            cold_path();
             return Err(error);
         }
         let (mode, owner, addressee) = (state.send_mode, state.owner, self.get_addressee(route.destination_host));
         let header = PacketHeader { mode, ..self.record_send(Protocol::Udp, route, owner, addressee, payload) };
         if route.destination_host == HostId::NONE && is_group_address(get_ip(self)) {
+            cold_path();
             self.transmit_group_datagram(socket, header, payload);
         } else {
             self.transmit_packet(header, payload);

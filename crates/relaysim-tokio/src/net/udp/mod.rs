@@ -12,6 +12,7 @@ use real::io::{Interest, Ready};
 use relaysim_core::task::poll_budget;
 use std::future::poll_fn;
 use std::net::SocketAddr;
+use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::{fmt, io};
 
@@ -70,18 +71,22 @@ impl UdpSocket {
     pub fn send_to<A: ToSocketAddrs>(&self, payload: &[u8], destination: A) -> impl Future<Output = io::Result<usize>> {
         // Boxed, so that the lookup's state adds one pointer to the future.
         let mut lookup = None;
-        poll_fn(move |cx| {
-            ready!(poll_budget(cx));
-            let address = match destination.to_target()? {
-                Target::Address(address) => address,
-                Target::List(addresses) => get_first_address(addresses)?,
-                Target::Name(name, port) => {
-                    let lookup = lookup.get_or_insert_with(|| Box::pin(resolve_first_address(name.to_owned(), port)));
-                    ready!(lookup.as_mut().poll(cx))?
-                }
-            };
-            Poll::Ready(self.try_send_to(payload, address))
-        })
+        poll_inline(
+            #[inline(always)]
+            move |cx| {
+                ready!(poll_budget(cx));
+                let address = match destination.to_target()? {
+                    Target::Address(address) => address,
+                    Target::List(addresses) => get_first_address(addresses)?,
+                    Target::Name(name, port) => {
+                        let lookup =
+                            lookup.get_or_insert_with(|| Box::pin(resolve_first_address(name.to_owned(), port)));
+                        ready!(lookup.as_mut().poll(cx))?
+                    }
+                };
+                Poll::Ready(self.try_send_to(payload, address))
+            },
+        )
     }
 
     /// The polling form of [`Self::send_to`].
@@ -161,6 +166,26 @@ impl UdpSocket {
             }
         }
     }
+}
+
+/// As `poll_fn`, but always inlined into the caller. Otherwise a `SocketAddr` crosses the call in memory, where it is
+/// stored by field and loaded whole, which defeats store forwarding.
+#[inline(always)]
+fn poll_inline<T>(poll: impl FnMut(&mut Context<'_>) -> Poll<T>) -> impl Future<Output = T> {
+    pin_project_lite::pin_project! {
+        struct InlinePollFn<F> {
+            poll: F,
+        }
+    }
+    impl<T, F: FnMut(&mut Context<'_>) -> Poll<T>> Future for InlinePollFn<F> {
+        type Output = T;
+
+        #[inline(always)]
+        fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<T> {
+            (self.project().poll)(cx)
+        }
+    }
+    InlinePollFn { poll }
 }
 
 async fn resolve_first_address(name: String, port: u16) -> io::Result<SocketAddr> {

@@ -2,12 +2,11 @@
 //!
 //! As in tokio, an ICMP error wakes the asynchronous methods; the polling and non-blocking ones need read readiness.
 
-use super::UdpSocket;
+use super::{UdpSocket, poll_inline};
 #[cfg(feature = "io-util")]
 use bytes::BufMut;
 use real::io::ReadBuf;
 use relaysim_core::net::ReceiveMode::{self, Consume, Peek};
-use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::task::{Context, Poll};
@@ -24,7 +23,7 @@ macro_rules! define_receive {
         pub fn $name $(<$generic: $bound>)? (&self $(, $buffer: $buffer_type)?)
             -> impl Future<Output = io::Result<$output>>
         {
-            poll_fn(#[inline(always)] move |cx| self.socket.poll_receive(cx, $mode, $copy))
+            poll_inline(#[inline(always)] move |cx| self.socket.poll_receive(cx, $mode, $copy))
         }
 
         #[doc = concat!("The non-blocking form of [`Self::", stringify!($name), "`].")]
