@@ -123,6 +123,7 @@ impl World {
         self.clock.advance_to_tick(tick);
         self.executor.start_instant(self.clock.now_ns());
         self.prefetch_tcp_sockets();
+        self.prefetch_udp_sockets();
         while let Some(event) = self.events.pop_due() {
             match event {
                 Event::Arrival(packet) => self.receive_packet(packet),

@@ -17,9 +17,12 @@ use crate::prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 use crate::trace::PROGRESS;
 use crate::world::World;
 use relaysim_format::{HostId, TaskId};
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 const MAX_FUTURE_LINE_COUNT: usize = 8;
+/// The compiler puts the state of a large future last, after any buffer.
+const TAIL_LINE_COUNT: usize = 3;
 const STEP_LINE_COUNT: usize = 24;
 const QUEUE_CAPACITY: usize = 512;
 const READER_TABLE_LENGTH: usize = 512;
@@ -41,6 +44,12 @@ pub(super) struct SlotHint {
     size: i8,
     /// The instant for which the task was last prefetched, modulo 255 and plus 1, or 0 if there was none.
     instant_stamp: u8,
+}
+
+#[inline]
+fn get_future_addresses(future: &BoxedFuture) -> Range<usize> {
+    let start = (&raw const **future).addr();
+    start..start + size_of_val(&**future)
 }
 
 impl SlotHint {
@@ -206,13 +215,16 @@ impl Prefetcher {
                 self.weighted_poll_count += usize::from(previous_stamp != 0) * UNSERVED_POLL_WEIGHT;
                 prefetch_lines(&**future, hint.size.unsigned_abs().into());
                 line_count += usize::from(hint.size.unsigned_abs());
+                if usize::from(hint.size.unsigned_abs()) == MAX_FUTURE_LINE_COUNT {
+                    let tail = get_future_addresses(future).end - 1 - (TAIL_LINE_COUNT - 1) * CACHE_LINE_SIZE;
+                    prefetch_lines(tail as *const u8, TAIL_LINE_COUNT);
+                }
             }
         }
     }
 
     fn learn_working_sets(&mut self, slots: &mut [TaskSlot], scanner: HeapScanner) {
-        let get_root = |slot: &TaskSlot| slot.future.as_ref().map_or(0, |future| (&raw const **future).addr());
-        let roots: Vec<usize> = slots.iter().map(get_root).collect();
+        let roots = Vec::from_iter(slots.iter().map(|slot| slot.future.as_ref().map_or(0..0, get_future_addresses)));
         self.working_sets.resize(slots.len(), WorkingSet::default());
         self.flows.resize((slots.len() * FLOWS_PER_TASK).next_power_of_two(), 0);
         let mut entries = slots.iter_mut().zip(&mut self.working_sets);

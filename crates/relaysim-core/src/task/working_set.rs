@@ -12,8 +12,8 @@ const GROUP_COUNT: usize = 16;
 pub struct HeapScanner {
     /// Returns the addresses that the heap occupies.
     pub get_heap_range: fn() -> Range<usize>,
-    /// Calls the visitor once per root address, in order, with the addresses of the cache lines around that block.
-    pub find_working_sets: fn(roots: &[usize], visitor: LineVisitor<'_>),
+    /// Calls the visitor once per root, in order, with the addresses of the cache lines around that block.
+    pub find_working_sets: fn(roots: &[Range<usize>], visitor: LineVisitor<'_>),
 }
 
 type LineVisitor<'a> = &'a mut dyn FnMut(&mut [usize]);

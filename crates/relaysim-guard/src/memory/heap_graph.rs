@@ -8,6 +8,8 @@ use std::ops::Range;
 
 const MAX_LINE_COUNT: usize = 56;
 const MAX_BLOCK_LINE_COUNT: u8 = 20;
+/// The lines at each end of a root that is longer than `MAX_BLOCK_LINE_COUNT`.
+const ROOT_END_LINE_COUNT: usize = MAX_BLOCK_LINE_COUNT as usize / 2;
 const MAX_DEPTH: u8 = 4;
 /// A block to which more roots point is shared by many tasks.
 const MAX_PRIVATE_ROOT_COUNT: u8 = 4;
@@ -45,15 +47,15 @@ struct HeapGraph {
     array_references: Vec<(u32, u32)>,
 }
 
-/// Calls `visit` once per root, in order, with the addresses of the cache lines around the block at that address.
-pub fn find_working_sets(roots: &[usize], visit: &mut dyn FnMut(&mut [usize])) {
+/// Calls `visit` once per root, in order, with the addresses of the cache lines around the block with those addresses.
+pub fn find_working_sets(roots: &[Range<usize>], visit: &mut dyn FnMut(&mut [usize])) {
     inspect_run_heap(|heap| HeapGraph::scan_heap(heap, roots)).visit_working_sets(roots, visit);
 }
 
 impl HeapGraph {
-    fn visit_working_sets(&self, roots: &[usize], visit: &mut dyn FnMut(&mut [usize])) {
+    fn visit_working_sets(&self, roots: &[Range<usize>], visit: &mut dyn FnMut(&mut [usize])) {
         let (mut nodes, mut addresses) = (Vec::new(), Vec::new());
-        for &root in roots {
+        for root in roots {
             self.collect_nodes(root, &mut nodes);
             addresses.clear();
             let lines = nodes.drain(..).flat_map(|(node, _)| node).take(MAX_LINE_COUNT);
@@ -62,7 +64,7 @@ impl HeapGraph {
         }
     }
 
-    fn scan_heap(heap: &Heap, roots: &[usize]) -> Self {
+    fn scan_heap(heap: &Heap, roots: &[Range<usize>]) -> Self {
         let range = heap.get_used_range();
         let mut lines = vec![LineInfo::default(); range.len() / CACHE_LINE_SIZE];
         heap.visit_small_blocks(|address, line_count| {
@@ -70,14 +72,16 @@ impl HeapGraph {
             (0..line_count).zip(block).for_each(|(offset, line)| *line = LineInfo { offset, line_count, ..*line });
         });
         let mut graph = Self { start: range.start, lines, array_references: Vec::new() };
-        for address in heap.list_free_blocks().chain(roots.iter().copied()) {
+        for address in heap.list_free_blocks().chain(roots.iter().map(|root| root.start)) {
             if let Some(node) = graph.find_node(address) {
                 graph.lines[node.start].is_excluded = true;
             }
         }
         let mut targets = Vec::new();
-        for &root in roots {
-            targets.extend(graph.list_targets(graph.find_root_node(root)).map(|target| target.start));
+        for root in roots {
+            targets.extend(
+                graph.list_root_nodes(root).flat_map(|node| graph.list_targets(node)).map(|target| target.start),
+            );
             targets.sort_unstable();
             targets.dedup();
             for line in targets.drain(..) {
@@ -109,18 +113,29 @@ impl HeapGraph {
         })
     }
 
-    fn find_root_node(&self, root: usize) -> Node {
-        let Some(node) = self.find_node(root) else { return 0..0 };
-        let is_large = self.lines[node.start].is_in_array();
-        if is_large { node.start..self.lines.len().min(node.start + usize::from(MAX_BLOCK_LINE_COUNT)) } else { node }
+    /// Most of a large future is usually a buffer, and the compiler puts the state last. Lines of zeros are omitted.
+    fn list_root_nodes(&self, root: &Range<usize>) -> impl Iterator<Item = Node> {
+        let [start, end] = [root.start, root.end].map(|address| address.saturating_sub(self.start));
+        let lines = start / CACHE_LINE_SIZE..end.div_ceil(CACHE_LINE_SIZE).min(self.lines.len());
+        let (whole, head, tail) = if lines.len() <= MAX_BLOCK_LINE_COUNT.into() {
+            (Some(lines), 0..0, 0..0)
+        } else {
+            (None, lines.start..lines.start + ROOT_END_LINE_COUNT, lines.end - ROOT_END_LINE_COUNT..lines.end)
+        };
+        let is_nonzero = |&line: &usize| (line * 8..line * 8 + 8).any(|word| self.read_word(word) != 0);
+        whole.into_iter().chain(tail.chain(head).filter(is_nonzero).map(|line| line..line + 1))
+    }
+
+    #[inline]
+    fn read_word(&self, word: usize) -> usize {
+        assert!(word / 8 < self.lines.len());
+        // SAFETY: the word is aligned and lies in the heap's mapped range, which is never unmapped.
+        unsafe { load_word(self.start + word * 8) }
     }
 
     #[inline]
     fn follow_pointer(&self, word: usize) -> Option<Node> {
-        assert!(word / 8 < self.lines.len());
-        // SAFETY: the word is aligned and lies in the heap's mapped range, which is never unmapped.
-        let address = unsafe { load_word(self.start + word * 8) };
-        self.find_node(address).filter(|node| !self.lines[node.start].is_excluded)
+        self.find_node(self.read_word(word)).filter(|node| !self.lines[node.start].is_excluded)
     }
 
     fn list_targets(&self, node: Node) -> impl Iterator<Item = Node> {
@@ -128,10 +143,9 @@ impl HeapGraph {
     }
 
     /// Appends the nodes around `root` with their distance from it, the most promising first.
-    fn collect_nodes(&self, root: usize, nodes: &mut Vec<(Node, u8)>) {
-        let root_node = self.find_root_node(root);
-        let mut line_count = root_node.len();
-        nodes.push((root_node, 0));
+    fn collect_nodes(&self, root: &Range<usize>, nodes: &mut Vec<(Node, u8)>) {
+        nodes.extend(self.list_root_nodes(root).map(|node| (node, 0)));
+        let mut line_count: usize = nodes.iter().map(|(node, _)| node.len()).sum();
         for (max_root_count, max_depth, max_line_count) in
             [(MAX_PRIVATE_ROOT_COUNT, MAX_DEPTH, MAX_LINE_COUNT), (u8::MAX, 2, MAX_LINE_COUNT_WITH_SHARED)]
         {
@@ -205,7 +219,8 @@ mod tests {
         }
     }
 
-    fn list_working_sets(heap: &Heap, roots: &[usize]) -> Vec<BTreeSet<usize>> {
+    fn list_working_sets(heap: &Heap, addresses: &[usize], line_count: usize) -> Vec<BTreeSet<usize>> {
+        let roots = &Vec::from_iter(addresses.iter().map(|&start| start..start + line_count * CACHE_LINE_SIZE));
         let mut working_sets = Vec::new();
         let mut add_working_set = |lines: &mut [usize]| working_sets.push(lines.iter().copied().collect());
         HeapGraph::scan_heap(heap, roots).visit_working_sets(roots, &mut add_working_set);
@@ -214,7 +229,7 @@ mod tests {
 
     #[test]
     fn working_set_has_the_blocks_of_its_root_and_the_table_entry_that_points_to_them() {
-        with_heap(6, 1 << 20, |heap| {
+        with_heap(3, 1 << 20, |heap| {
             let messages = allocate_block(heap, 1, &[]);
             let channel = allocate_block(heap, 2, &[messages]);
             let other_channel = allocate_block(heap, 1, &[]);
@@ -226,19 +241,32 @@ mod tests {
                 BTreeSet::from([roots[0], channel, channel + CACHE_LINE_SIZE, messages, table + 40 * CACHE_LINE_SIZE]),
                 BTreeSet::from([roots[1], other_channel, table + 90 * CACHE_LINE_SIZE]),
             ];
-            assert_eq!(list_working_sets(heap, &roots), expected);
+            assert_eq!(list_working_sets(heap, &roots, 1), expected);
+        });
+    }
+
+    #[test]
+    fn working_set_of_a_large_root_has_its_end_and_omits_its_unused_buffer() {
+        with_heap(4, 1 << 20, |heap| {
+            let channel = allocate_block(heap, 1, &[]);
+            let mut words = [0; 100 * 8 - 1];
+            (words[0], words[99 * 8]) = (7, channel);
+            let root = allocate_block(heap, 100, &words);
+            let lines = list_working_sets(heap, &[root], 100).remove(0);
+            assert!(lines.is_superset(&BTreeSet::from([root, root + 99 * CACHE_LINE_SIZE, channel])));
+            assert!(!lines.contains(&(root + CACHE_LINE_SIZE)));
         });
     }
 
     #[test]
     fn free_blocks_other_roots_and_addresses_outside_the_heap_are_ignored() {
-        with_heap(7, 1 << 20, |heap| {
+        with_heap(5, 1 << 20, |heap| {
             let [free_block, other_root] = [(); 2].map(|()| allocate_block(heap, 1, &[]));
             let root = allocate_block(heap, 1, &[free_block, other_root, heap.get_mapped_range().end, usize::MAX]);
             // SAFETY: `free_block` is live with this layout.
             unsafe { heap.deallocate(NonNull::new(free_block as *mut u8).unwrap(), get_layout(1)) };
             let expected = [BTreeSet::from([root]), BTreeSet::new(), BTreeSet::from([other_root])];
-            assert_eq!(list_working_sets(heap, &[root, 0, other_root]), expected);
+            assert_eq!(list_working_sets(heap, &[root, 0, other_root], 1), expected);
         });
     }
 }

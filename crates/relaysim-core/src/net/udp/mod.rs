@@ -16,6 +16,7 @@ use super::errno::Errno;
 use super::packet::{Packet, PacketHeader, PacketMode};
 use super::route::Route;
 use crate::host::IncarnationId;
+use crate::prefetch::prefetch_lines;
 use crate::task::WaiterList;
 use crate::world::World;
 use relaysim_format::{DropReason, HostId};
@@ -27,6 +28,8 @@ use std::num::NonZeroU16;
 /// Linux charges a receive buffer for a datagram's metadata too.
 const DATAGRAM_OVERHEAD: u32 = 768;
 const PREFETCHED_DATAGRAM_COUNT: usize = 4;
+/// Fewer sockets stay in the cache.
+const MIN_PREFETCHED_SOCKET_COUNT: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct SocketId(u32);
@@ -182,6 +185,20 @@ impl World {
         let flow = [header.source_address.0, header.source_port.into(), header.destination_address.0];
         let flow_hash = xxhash_rust::xxh3::xxh3_64_with_seed(bytemuck::bytes_of(&flow), self.seed);
         list_group().nth(flow_hash as usize % list_group().count())
+    }
+
+    /// Loads the sockets of the current tick's datagrams. The lookups are independent, so their cache misses overlap.
+    #[inline]
+    pub(crate) fn prefetch_udp_sockets(&self) {
+        let udp = &self.network.udp;
+        if udp.sockets.len() < MIN_PREFETCHED_SOCKET_COUNT {
+            return;
+        }
+        self.events.visit_due_packets(|packet| {
+            if let [socket, ..] = *udp.ports.get_sockets(packet.destination_host, packet.destination_port) {
+                prefetch_lines(udp.socket(socket), 2);
+            }
+        });
     }
 
     #[inline(always)]
