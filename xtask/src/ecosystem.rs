@@ -10,12 +10,15 @@ use serde_json::{Deserializer, Value};
 use crate::cargo;
 use crate::process::{capture_stdout, run_command};
 
-const PASSING_EXAMPLES: &[&str] =
-    &["turn-relay", "quic-relay", "control-plane", "compatibility", "quinn-mtu-panic/fixed"];
+const PASSING_EXAMPLES: &[&str] = &["turn-relay", "quic-relay", "control-plane", "quinn-mtu-panic/fixed"];
+
+/// Examples that expose a bug of a third-party crate in about 1% of the seeds, each with the failure's message.
+const FAILING_EXAMPLES: &[(&str, &str)] =
+    &[("quinn-mtu-panic", "ACKs are delivered in order"), ("compatibility", "the SRT handshake failed: timed out")];
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The seeds of each test. Each seed runs twice
+    /// The seeds of each passing example. Each seed runs twice
     #[arg(long, default_value = "0..16")]
     seeds: String,
 }
@@ -25,7 +28,7 @@ pub fn run_examples(arguments: &Arguments) -> Result<()> {
     for example in PASSING_EXAMPLES {
         run_command(&mut create_campaign_command(&cli_path, example, &arguments.seeds))?;
     }
-    check_quinn_panic(&cli_path)
+    FAILING_EXAMPLES.iter().try_for_each(|(example, message)| check_known_failure(&cli_path, example, message))
 }
 
 fn create_campaign_command(cli_path: &Path, example: &str, seeds: &str) -> Command {
@@ -37,18 +40,19 @@ fn create_campaign_command(cli_path: &Path, example: &str, seeds: &str) -> Comma
     command
 }
 
-/// The campaign must find the published panic and no other failure, and the first bundle must replay.
-fn check_quinn_panic(cli_path: &Path) -> Result<()> {
-    let mut command = create_campaign_command(cli_path, "quinn-mtu-panic", "0..1000");
+/// The campaign must find the failure with `expected_message` and no other, and its first bundle must replay.
+fn check_known_failure(cli_path: &Path, example: &str, expected_message: &str) -> Result<()> {
+    let mut command = create_campaign_command(cli_path, example, "0..1000");
     let output = command.arg("--message-format=json").stderr(Stdio::inherit()).output()?;
+    ensure!(output.status.code() == Some(1), "{example} ended with {}, expected exit code 1", output.status);
     let mut failures: Vec<Value> = Deserializer::from_slice(&output.stdout).into_iter().collect::<Result<_, _>>()?;
     failures.retain(|line| line["type"] == "verdict" && line["status"] == "failed");
     for failure in &failures {
-        ensure!(failure["message"] == "ACKs are delivered in order", "quinn-mtu-panic failed otherwise: {failure}");
+        ensure!(failure["message"] == expected_message, "{example} has an unexpected failure: {failure}");
     }
     let bundle_path = failures.first().and_then(|failure| failure["bundle"].as_str());
-    let bundle_path = bundle_path.with_context(|| format!("quinn-mtu-panic found no failure ({})", output.status))?;
+    let bundle_path = bundle_path.with_context(|| format!("{example} saved no bundle"))?;
     capture_stdout(Command::new(cli_path).args(["replay", bundle_path]))?;
-    println!("quinn-mtu-panic: {} seeds found the panic, and {bundle_path} replayed", failures.len());
+    println!("{example}: {} seeds failed with {expected_message:?}, and the first one replayed", failures.len());
     Ok(())
 }

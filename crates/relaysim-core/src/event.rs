@@ -5,7 +5,7 @@ use crate::net::{Packet, TcpSocketId};
 use crate::prefetch::prefetch_lines;
 use crate::time::TimerTarget;
 use crate::wheel::{EntryHandle, TimerWheel};
-use relaysim_format::TaskId;
+use relaysim_model::TaskId;
 
 const PREFETCH_DISTANCE: usize = 32;
 const TAG_MASK: u64 = 15 << 60;

@@ -8,7 +8,7 @@ use crate::net::{Interface, SocketId};
 use crate::task::{BoxedFuture, run_main};
 use crate::world::{World, with_world};
 use crate::{Rng, fail_run};
-use relaysim_format::{EventKind, Failure, FailureKind, HostId};
+use relaysim_model::{EventKind, Failure, FailureKind, HostId};
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, Location, catch_unwind};
 use std::rc::Rc;

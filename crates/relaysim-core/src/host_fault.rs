@@ -4,7 +4,7 @@ use crate::host::{IncarnationId, kill_process};
 use crate::signal::SignalHandlers;
 use crate::time::{MAX_DRIFT_PPM, to_nanoseconds};
 use crate::world::{World, with_world};
-use relaysim_format::{ClockDirection, EventKind, FaultKind, HostId, TaskId};
+use relaysim_model::{ClockDirection, EventKind, FaultKind, HostId, TaskId};
 use std::collections::BTreeMap;
 
 /// The state that process faults keep per host.

@@ -3,7 +3,7 @@
 use crate::host::IncarnationId;
 use crate::outcome::reject_usage;
 use crate::world::with_world;
-use relaysim_format::HostId;
+use relaysim_model::HostId;
 use std::collections::BTreeMap;
 use std::panic::Location;
 use std::sync::{Arc, Mutex, PoisonError};

@@ -5,7 +5,7 @@ use crate::outcome::describe_panic;
 use crate::time::to_nanoseconds;
 use crate::world::with_world;
 use crate::{Sim, fail_run};
-use relaysim_format::{Failure, FailureKind};
+use relaysim_model::{Failure, FailureKind};
 use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, Location, catch_unwind};
 use std::time::Duration;

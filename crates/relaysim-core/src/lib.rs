@@ -5,7 +5,7 @@
 //!
 //! ```
 //! use relaysim_core::{RunOptions, net::UdpSocket, run};
-//! use relaysim_format::RunResult;
+//! use relaysim_model::RunResult;
 //!
 //! let summary = run(RunOptions::default(), |sim| {
 //!     sim.add_client("client", async { UdpSocket::bind(([0, 0, 0, 0], 7000).into()).map(drop) });

@@ -2,7 +2,7 @@
 
 use crate::Sim;
 use crate::world::{World, try_with_world, with_world};
-use relaysim_format::{EventKind, HostId, TriggerEvent};
+use relaysim_model::{EventKind, HostId, TriggerEvent};
 use std::collections::BTreeMap;
 use std::panic::Location;
 use xxhash_rust::xxh3::xxh3_64;

@@ -1,7 +1,7 @@
 //! Ending a run and summarizing it.
 
 use crate::world::{World, is_run_active, with_world};
-use relaysim_format::{Failure, FailureKind, RunCounters, RunResult, RunSummary, TraceNames};
+use relaysim_model::{Failure, FailureKind, RunCounters, RunResult, RunSummary, TraceNames};
 use std::any::Any;
 use std::cell::Cell;
 use std::fmt::Display;

@@ -5,7 +5,7 @@ pub use crate::net::hashing_copy::detect_vector_extensions;
 pub use crate::time::ClockReading;
 use crate::trace::PROGRESS;
 use crate::world::{World, inspect_interrupted_world, try_with_world};
-use relaysim_format::{Failure, HostId, RunSummary, TaskId};
+use relaysim_model::{Failure, HostId, RunSummary, TaskId};
 use std::sync::atomic::Ordering;
 
 /// Where and when code under test is running.

@@ -9,7 +9,7 @@ use crate::outcome::{describe_panic, install_panic_hook, record_result};
 use crate::task::{HeapScanner, poll_runnable_tasks};
 use crate::time::to_nanoseconds;
 use crate::world::{World, enter_world, with_world};
-use relaysim_format::{Checkpoint, FailureKind, FaultSchedule, HostId, RunResult, RunSummary, TraceRecord};
+use relaysim_model::{Checkpoint, FailureKind, FaultSchedule, HostId, RunResult, RunSummary, TraceRecord};
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;

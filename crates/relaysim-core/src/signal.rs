@@ -4,7 +4,7 @@ use crate::host::{IncarnationId, with_owner};
 use crate::outcome::reject_usage;
 use crate::task::WaiterList;
 use crate::world::{World, with_world};
-use relaysim_format::{EventKind, HostId, Signal};
+use relaysim_model::{EventKind, HostId, Signal};
 use std::collections::BTreeMap;
 use std::panic::Location;
 use std::task::{Context, Poll, ready};

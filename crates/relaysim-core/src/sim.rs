@@ -8,7 +8,7 @@ use crate::task::BoxedFuture;
 use crate::time::to_nanoseconds;
 use crate::world::{World, with_world};
 use crate::{FaultProfile, Rng};
-use relaysim_format::{EventKind, Fault, FaultSchedule, HostId, RunResult, ScheduledFault, Trigger};
+use relaysim_model::{EventKind, Fault, FaultSchedule, HostId, RunResult, ScheduledFault, Trigger};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Debug, Display};

@@ -4,7 +4,7 @@
 //! the whole trace until it is full; from then on its last `RING_LENGTH` records are a ring that stays in cache.
 
 use crate::Hooks;
-use relaysim_format::{Checkpoint, TraceExcerpt, TraceHash, TraceRecord};
+use relaysim_model::{Checkpoint, TraceExcerpt, TraceHash, TraceRecord};
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
 use xxhash_rust::xxh3::xxh3_128;

@@ -14,7 +14,7 @@ use crate::task::{BlockingState, Executor, TaskGroupTable};
 use crate::time::{Clock, ForeignTimer, HostClock};
 use crate::trace::Trace;
 use crate::{Hooks, Rng};
-use relaysim_format::{EventKind, HostId, RunCounters, RunSummary, TraceEvent};
+use relaysim_model::{EventKind, HostId, RunCounters, RunSummary, TraceEvent};
 use slab::Slab;
 use std::cell::{Cell, RefCell};
 

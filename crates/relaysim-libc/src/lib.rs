@@ -19,7 +19,7 @@ pub use socket::{accept, accept4, bind, connect, getpeername, getsockname, liste
 pub use transfer::{recv, recvfrom, recvmmsg, recvmsg, send, sendmsg, sendto};
 
 use relaysim_core::net::Socket;
-use relaysim_format::{Failure, FailureKind};
+use relaysim_model::{Failure, FailureKind};
 use std::io;
 
 /// Serves a system call that manages a simulated socket's descriptor, which `std` makes for an `OwnedFd` or a

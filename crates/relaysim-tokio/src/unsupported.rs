@@ -1,6 +1,6 @@
 //! Items that compile with tokio's signatures and end the run when called.
 
-use relaysim_format::{Failure, FailureKind};
+use relaysim_model::{Failure, FailureKind};
 use std::panic::Location;
 
 /// Ends the run as `unsupported`. `item_path` is relative to the crate root, such as `time::pause`.

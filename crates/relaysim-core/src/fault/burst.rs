@@ -3,7 +3,7 @@
 use crate::Rng;
 use crate::time::to_nanoseconds;
 use crate::world::World;
-use relaysim_format::{ClockDirection, Fault, FaultKind, FaultType, HostId, ScheduledFault, Signal, Trigger};
+use relaysim_model::{ClockDirection, Fault, FaultKind, FaultType, HostId, ScheduledFault, Signal, Trigger};
 use std::rc::Rc;
 use std::time::Duration;
 

@@ -5,7 +5,7 @@ use super::trigger::{PendingTrigger, TriggerAction};
 use crate::host_fault::apply_host_fault;
 use crate::time::to_nanoseconds;
 use crate::world::{World, with_world};
-use relaysim_format::{EventKind, Fault, FaultKind, FaultSchedule, HostId, ScheduledFault};
+use relaysim_model::{EventKind, Fault, FaultKind, FaultSchedule, HostId, ScheduledFault};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::rc::Rc;

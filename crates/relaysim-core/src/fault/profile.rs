@@ -4,7 +4,7 @@ use super::burst::{Burst, FaultMix, choose_item};
 use crate::Rng;
 use crate::time::to_nanoseconds;
 use crate::world::World;
-use relaysim_format::{FaultType, Trigger};
+use relaysim_model::{FaultType, Trigger};
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
@@ -21,7 +21,7 @@ const TRIGGER_PROBABILITY: f64 = 0.5;
 ///
 /// ```
 /// # use relaysim_core::FaultProfile;
-/// # use relaysim_format::{FaultType, Trigger};
+/// # use relaysim_model::{FaultType, Trigger};
 /// # use std::time::Duration;
 /// let profile = FaultProfile::new("edge-*")
 ///     .window(Duration::from_secs(5)..=Duration::from_secs(40))

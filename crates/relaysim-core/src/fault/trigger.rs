@@ -2,7 +2,7 @@
 
 use super::{Burst, apply_due_faults};
 use crate::world::{World, with_world};
-use relaysim_format::{HostId, Trigger, TriggerEvent};
+use relaysim_model::{HostId, Trigger, TriggerEvent};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 

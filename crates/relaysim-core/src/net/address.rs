@@ -5,7 +5,7 @@ use super::link_table::LinkClass;
 use super::slow_path::InterfaceExtensions;
 use crate::Rng;
 use crate::world::World;
-use relaysim_format::{AddressId, EventKind, HostId};
+use relaysim_model::{AddressId, EventKind, HostId};
 use rustc_hash::FxHashMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::num::NonZeroU16;

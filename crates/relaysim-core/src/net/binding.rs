@@ -4,7 +4,7 @@ use super::address::{AddressTable, is_group_address};
 use super::errno::Errno;
 use crate::host::IncarnationId;
 use crate::world::World;
-use relaysim_format::{AddressId, Endpoint, HostId};
+use relaysim_model::{AddressId, Endpoint, HostId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};

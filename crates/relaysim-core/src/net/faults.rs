@@ -5,7 +5,7 @@ use super::packet::{Packet, PacketHeader};
 use crate::Rng;
 use crate::time::to_nanoseconds;
 use crate::world::World;
-use relaysim_format::{DropReason, FaultKind, HostId};
+use relaysim_model::{DropReason, FaultKind, HostId};
 use std::rc::Rc;
 use std::time::Duration;
 

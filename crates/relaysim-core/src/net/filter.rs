@@ -7,7 +7,7 @@ use super::packet::{Packet, PacketHeader};
 use crate::host::IncarnationId;
 use crate::time::to_nanoseconds;
 use crate::world::{World, with_world};
-use relaysim_format::{DropReason, HostId, Protocol};
+use relaysim_model::{DropReason, HostId, Protocol};
 use smallvec::SmallVec;
 use std::cell::RefCell;
 use std::net::SocketAddr;

@@ -8,7 +8,7 @@ use super::route::Route;
 use crate::Rng;
 use crate::time::to_nanoseconds;
 use crate::world::World;
-use relaysim_format::{DropReason, EventKind, HostId, Protocol};
+use relaysim_model::{DropReason, EventKind, HostId, Protocol};
 use rustc_hash::FxHashMap;
 use std::borrow::Cow;
 use std::time::Duration;

@@ -3,7 +3,7 @@
 use super::impairment::Impairments;
 use crate::Rng;
 use crate::time::to_nanoseconds;
-use relaysim_format::DropReason;
+use relaysim_model::DropReason;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 

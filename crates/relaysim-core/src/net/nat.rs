@@ -8,7 +8,7 @@ use super::packet::{Packet, PacketHeader};
 use crate::Rng;
 use crate::time::to_nanoseconds;
 use crate::world::World;
-use relaysim_format::{AddressId, DropReason, Endpoint, EventKind, HostId, Protocol};
+use relaysim_model::{AddressId, DropReason, Endpoint, EventKind, HostId, Protocol};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;

@@ -5,7 +5,7 @@ use super::hashing_copy::copy_and_hash;
 use crate::host::IncarnationId;
 use crate::prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 use crate::task::FlowKey;
-use relaysim_format::{AddressId, Endpoint, HostId, Protocol, SegmentHeader};
+use relaysim_model::{AddressId, Endpoint, HostId, Protocol, SegmentHeader};
 use std::alloc::{self, Layout};
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::ops::Deref;

@@ -4,7 +4,7 @@ use super::faults::Effect;
 use crate::Rng;
 use crate::time::{Timer, get_monotonic_ns, to_nanoseconds};
 use crate::world::{World, with_world};
-use relaysim_format::{EventKind, HostId};
+use relaysim_model::{EventKind, HostId};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::future::poll_fn;

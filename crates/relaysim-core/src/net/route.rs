@@ -5,7 +5,7 @@ use super::binding::LocalAddress;
 use super::errno::Errno;
 use super::packet::PacketHeader;
 use crate::world::World;
-use relaysim_format::{AddressId, Endpoint, HostId};
+use relaysim_model::{AddressId, Endpoint, HostId};
 use std::hint::cold_path;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 

@@ -5,7 +5,7 @@ use super::{FilterAction, FilteredPacket, Link, Nat};
 use crate::Sim;
 use crate::outcome::reject_usage;
 use crate::world::{World, with_world};
-use relaysim_format::HostId;
+use relaysim_model::HostId;
 use std::cell::RefCell;
 use std::net::IpAddr;
 use std::ops::RangeInclusive;

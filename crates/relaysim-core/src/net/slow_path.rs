@@ -7,7 +7,7 @@ use super::faults::ActiveFault;
 use super::nat::GatewayId;
 use super::packet::{Packet, PacketHeader};
 use crate::world::World;
-use relaysim_format::{DropReason, HostId};
+use relaysim_model::{DropReason, HostId};
 use std::borrow::Cow;
 
 /// The state of an interface that a plain host lacks.

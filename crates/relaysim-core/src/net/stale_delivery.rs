@@ -2,7 +2,7 @@
 
 use super::packet::{Packet, PacketHeader};
 use crate::world::World;
-use relaysim_format::EventKind;
+use relaysim_model::EventKind;
 use std::collections::VecDeque;
 use std::time::Duration;
 

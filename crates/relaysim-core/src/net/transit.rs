@@ -6,7 +6,7 @@ use super::route::Route;
 use crate::event::Event;
 use crate::host::IncarnationId;
 use crate::world::World;
-use relaysim_format::{DropReason, EventKind, HostId, Protocol};
+use relaysim_model::{DropReason, EventKind, HostId, Protocol};
 
 /// rapidhashMicro V3, whose output is specified. It needs fewer instructions than XXH3 with SSE2.
 #[inline(always)]

@@ -1,7 +1,7 @@
 //! Raw access to the bytes of a static or thread-local variable.
 #![allow(unsafe_code)]
 
-use relaysim_format::StaticSymbol;
+use relaysim_model::StaticSymbol;
 
 /// A variable of this executable.
 pub struct StaticVariable {

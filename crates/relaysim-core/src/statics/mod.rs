@@ -10,7 +10,7 @@ pub use memory::StaticVariable;
 
 use crate::host::IncarnationId;
 use crate::world::World;
-use relaysim_format::{Failure, FailureKind, HostId};
+use relaysim_model::{Failure, FailureKind, HostId};
 use std::collections::BTreeSet;
 
 /// A larger watched variable is compared only when a process ends, and any change is attributed to that process.

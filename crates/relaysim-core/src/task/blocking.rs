@@ -9,7 +9,7 @@ use crate::fail_run;
 use crate::world::{try_with_world, with_world};
 use corosensei::stack::DefaultStack;
 use corosensei::{Coroutine, Yielder};
-use relaysim_format::{Failure, FailureKind, TaskId};
+use relaysim_model::{Failure, FailureKind, TaskId};
 use rustc_hash::FxHashSet;
 use std::future::poll_fn;
 use std::mem::{ManuallyDrop, replace, take};

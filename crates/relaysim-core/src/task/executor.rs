@@ -12,7 +12,7 @@ use super::table::TaskSlot;
 use super::waker::{create_waker, get_waker_task};
 use crate::world::{World, with_world};
 use crate::{Rng, fail_run};
-use relaysim_format::{EventKind, Failure, FailureKind, SiteId, TaskId};
+use relaysim_model::{EventKind, Failure, FailureKind, SiteId, TaskId};
 use rustc_hash::FxHashMap;
 use std::panic::Location;
 use std::task::{Context, Poll, Waker};

@@ -5,7 +5,7 @@
 use super::BoxedFuture;
 use crate::host::{IncarnationId, with_owner};
 use crate::world::{World, try_with_world, with_world};
-use relaysim_format::TaskId;
+use relaysim_model::TaskId;
 use slab::Slab;
 use std::any::Any;
 use std::panic::Location;

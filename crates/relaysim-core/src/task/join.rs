@@ -6,7 +6,7 @@ use super::Executor;
 use crate::host::IncarnationId;
 use crate::outcome::reject_usage;
 use crate::world::{try_with_world, with_world};
-use relaysim_format::TaskId;
+use relaysim_model::TaskId;
 use std::any::Any;
 use std::panic::Location;
 use std::pin::Pin;

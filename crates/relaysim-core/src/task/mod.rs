@@ -22,7 +22,7 @@ pub(crate) use waker::get_waker_task;
 pub use working_set::HeapScanner;
 
 use crate::world::{try_with_world, with_world};
-use relaysim_format::TaskId;
+use relaysim_model::TaskId;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 

@@ -16,7 +16,7 @@ use crate::host::Incarnation;
 use crate::prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 use crate::trace::PROGRESS;
 use crate::world::World;
-use relaysim_format::{HostId, TaskId};
+use relaysim_model::{HostId, TaskId};
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 

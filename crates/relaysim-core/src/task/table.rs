@@ -8,7 +8,7 @@ use super::prefetcher::SlotHint;
 use super::{BoxedFuture, Executor};
 use crate::host::IncarnationId;
 use crate::world::World;
-use relaysim_format::{EventKind, HostId, SiteId, TaskDescription, TaskId};
+use relaysim_model::{EventKind, HostId, SiteId, TaskDescription, TaskId};
 use std::panic::Location;
 
 #[repr(align(32))]

@@ -1,7 +1,7 @@
 //! The wakers that wait for one condition of a socket.
 
 use super::{Executor, get_waker_task};
-use relaysim_format::TaskId;
+use relaysim_model::TaskId;
 use std::task::Waker;
 
 /// Waiters do not deregister, so a list of this length is woken once per instant to discard those that are gone.

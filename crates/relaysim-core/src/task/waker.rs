@@ -2,7 +2,7 @@
 #![allow(unsafe_code)]
 
 use crate::world::try_with_world;
-use relaysim_format::TaskId;
+use relaysim_model::TaskId;
 use std::mem::ManuallyDrop;
 use std::task::{RawWaker, RawWakerVTable, Waker};
 

@@ -3,7 +3,7 @@
 //! `World::host_clocks` is empty until the first clock fault, so a run without one pays one branch per reading.
 
 use crate::world::{World, with_world};
-use relaysim_format::HostId;
+use relaysim_model::HostId;
 
 /// The monotonic clock starts at 30 days, so that `Instant::now() - duration` does not underflow.
 const MONOTONIC_START_NS: u64 = 30 * 86_400 * 1_000_000_000;

@@ -11,7 +11,7 @@ use crate::host::{IncarnationId, with_owner};
 use crate::task::get_waker_task;
 use crate::wheel::EntryHandle;
 use crate::world::{World, try_with_world};
-use relaysim_format::{EventKind, HostId, TaskId};
+use relaysim_model::{EventKind, HostId, TaskId};
 use std::num::NonZeroU64;
 use std::task::{Context, Poll, Waker};
 

@@ -2,7 +2,7 @@ use crate::scenario::*;
 use relaysim_core::process::read_std_clocks;
 use relaysim_core::task::{Cancelled, spawn};
 use relaysim_core::time::get_monotonic_ns;
-use relaysim_format::{DropReason, EventKind, Fault, RunResult};
+use relaysim_model::{DropReason, EventKind, Fault, RunResult};
 use std::future::pending;
 
 const HOUR_MS: i64 = 3_600_000;

@@ -1,7 +1,7 @@
 use crate::scenario::*;
 use relaysim_core::task::{Cancelled, spawn};
 use relaysim_core::time::get_monotonic_ns;
-use relaysim_format::{Failure, FailureKind};
+use relaysim_model::{Failure, FailureKind};
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::future::{pending, poll_fn};

@@ -4,7 +4,7 @@ use relaysim_core::process::get_context;
 use relaysim_core::signal::SignalListener;
 use relaysim_core::task::{block_on, call_blocking, spawn};
 use relaysim_core::{HostState, Link, Sim};
-use relaysim_format::{EventKind, FailureKind, Fault, HostId, RunSummary, Signal};
+use relaysim_model::{EventKind, FailureKind, Fault, HostId, RunSummary, Signal};
 use std::cell::{Cell, RefCell};
 use std::future::{pending, poll_fn};
 use std::io;

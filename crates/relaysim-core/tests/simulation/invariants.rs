@@ -1,6 +1,6 @@
 use crate::scenario::*;
 use relaysim_core::Sim;
-use relaysim_format::{FailureKind, RunSummary};
+use relaysim_model::{FailureKind, RunSummary};
 use std::cell::Cell;
 use std::rc::Rc;
 

@@ -1,7 +1,7 @@
 use crate::scenario::*;
 use relaysim_core::time::get_monotonic_ns;
 use relaysim_core::{FaultProfile, Link, RunOptions, Sim, run};
-use relaysim_format::{DropReason, Fault, FaultSchedule, FaultType, RunSummary};
+use relaysim_model::{DropReason, Fault, FaultSchedule, FaultType, RunSummary};
 use std::cell::RefCell;
 use std::future::pending;
 use std::rc::Rc;

@@ -1,7 +1,7 @@
 use crate::scenario::*;
 use relaysim_core::net::{Nat, NatType};
 use relaysim_core::{FaultProfile, RunOptions, reach_marker, run};
-use relaysim_format::{EventKind, FaultKind, FaultSchedule, FaultType, RunResult, RunSummary, Trigger};
+use relaysim_model::{EventKind, FaultKind, FaultSchedule, FaultType, RunResult, RunSummary, Trigger};
 
 /// Three independent pairs, in which `client-N` sends to `server-N` for 10 s.
 fn run_pairs(seed: u64, profile: FaultProfile, schedule: Option<FaultSchedule>) -> RunSummary {

@@ -1,7 +1,7 @@
 use crate::scenario::*;
 use relaysim_core::net::UdpSocket;
 use relaysim_core::{Link, Sim};
-use relaysim_format::{DropReason, FailureKind, Fault};
+use relaysim_model::{DropReason, FailureKind, Fault};
 use std::cell::RefCell;
 use std::future::pending;
 use std::io;

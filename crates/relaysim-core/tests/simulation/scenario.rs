@@ -3,7 +3,7 @@
 use relaysim_core::net::{ReceiveMode, UdpSocket};
 use relaysim_core::time::{Timer, get_monotonic_ns};
 use relaysim_core::{RunOptions, Sim, run};
-use relaysim_format::{DropReason, EventKind, Failure, RunResult, RunSummary};
+use relaysim_model::{DropReason, EventKind, Failure, RunResult, RunSummary};
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;

@@ -1,7 +1,7 @@
 use crate::scenario::*;
 use relaysim_core::process::observe_log_message;
 use relaysim_core::{Sim, reach_marker};
-use relaysim_format::{EventKind, Fault, RunResult, RunSummary, Trigger};
+use relaysim_model::{EventKind, Fault, RunResult, RunSummary, Trigger};
 use std::future::poll_fn;
 use std::io;
 use std::task::Poll;

@@ -1,6 +1,6 @@
 use crate::scenario::*;
 use relaysim_core::{Link, RunOptions, Sim, run};
-use relaysim_format::{Fault, RunResult};
+use relaysim_model::{Fault, RunResult};
 
 #[track_caller]
 pub fn assert_usage_error(parameters: &[(&str, &str)], expected_text: &str, set_up: impl FnOnce(&mut Sim)) {

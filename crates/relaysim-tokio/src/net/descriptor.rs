@@ -2,7 +2,7 @@
 #![allow(unsafe_code)]
 
 use relaysim_core::net::Socket;
-use relaysim_format::{Failure, FailureKind};
+use relaysim_model::{Failure, FailureKind};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, RawFd};
 use std::{io, net};
 

@@ -1,7 +1,7 @@
 //! Handles to one task.
 
 use relaysim_core::task as core_task;
-use relaysim_format::TaskId;
+use relaysim_model::TaskId;
 use std::any::Any;
 use std::panic::{RefUnwindSafe, UnwindSafe};
 use std::pin::Pin;

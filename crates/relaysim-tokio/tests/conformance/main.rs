@@ -1,7 +1,7 @@
 //! The facade's behaviour, compared with real tokio on Linux wherever one host and the real clock can show it.
 
 use relaysim_core::{RunOptions, Sim};
-use relaysim_format::{Failure, RunResult};
+use relaysim_model::{Failure, RunResult};
 
 /// The seeds of each simulated test. They vary the order of tasks that are runnable at one instant.
 const SEEDS: std::ops::Range<u64> = 0..16;

@@ -1,5 +1,5 @@
 use relaysim_core::{RunOptions, Sim};
-use relaysim_format::{FailureKind, Fault, RunResult};
+use relaysim_model::{FailureKind, Fault, RunResult};
 use std::future::pending;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! Auto traits and sizes, and the items that compile but are not simulated.
 
 use crate::run_until_failure;
-use relaysim_format::FailureKind;
+use relaysim_model::FailureKind;
 use std::fmt::Debug;
 use std::panic::{RefUnwindSafe, UnwindSafe};
 

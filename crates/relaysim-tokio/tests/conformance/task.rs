@@ -1,7 +1,7 @@
 //! Tasks, task sets and runtime handles.
 
 use crate::run_until_failure;
-use relaysim_format::FailureKind;
+use relaysim_model::FailureKind;
 use std::cell::Cell;
 use std::future::{pending, ready};
 use std::rc::Rc;

@@ -200,7 +200,7 @@ fn ephemeral_ports_are_finite_and_reusable() {
         assert_eq!(bind_loopback!().1, released_address);
     };
     let summary = relaysim_core::run(Default::default(), |sim| add_infallible_client(sim, "client", client));
-    assert_eq!(summary.result, relaysim_format::RunResult::Passed);
+    assert_eq!(summary.result, relaysim_model::RunResult::Passed);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use crate::net::address::is_group_address;
 use crate::net::errno::Errno;
 use crate::net::route::Route;
 use crate::world::World;
-use relaysim_format::{HostId, SegmentHeader};
+use relaysim_model::{HostId, SegmentHeader};
 use std::net::SocketAddr;
 
 /// The MTU from which the segment size is derived if the link sets none.

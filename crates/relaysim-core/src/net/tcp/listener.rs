@@ -5,7 +5,7 @@ use super::{TcpSocketId, TcpTable};
 use crate::net::errno::Errno;
 use crate::net::packet::Packet;
 use crate::world::World;
-use relaysim_format::{DropReason, SegmentHeader};
+use relaysim_model::{DropReason, SegmentHeader};
 use std::collections::{BTreeSet, VecDeque};
 
 /// `somaxconn`.

@@ -27,7 +27,7 @@ use crate::task::WaiterList;
 use crate::wheel::EntryHandle;
 use crate::world::World;
 use connection::{Connection, Effects, NEVER, State};
-use relaysim_format::{Endpoint, EventKind, HostId, Protocol};
+use relaysim_model::{Endpoint, EventKind, HostId, Protocol};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use std::collections::BTreeSet;

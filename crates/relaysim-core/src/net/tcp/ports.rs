@@ -8,7 +8,7 @@ use crate::net::binding::{LocalAddress, PortTable};
 use crate::net::errno::Errno;
 use crate::net::route::Route;
 use crate::world::World;
-use relaysim_format::{Endpoint, HostId};
+use relaysim_model::{Endpoint, HostId};
 use slab::Slab;
 use smallvec::SmallVec;
 use std::net::SocketAddr;

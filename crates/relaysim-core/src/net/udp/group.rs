@@ -7,7 +7,7 @@ use super::{SocketId, SocketOption, UdpSocket};
 use crate::net::errno::Errno;
 use crate::net::packet::{Packet, PacketHeader, PacketMode};
 use crate::world::World;
-use relaysim_format::{AddressId, DropReason, HostId};
+use relaysim_model::{AddressId, DropReason, HostId};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 use std::io;

@@ -4,7 +4,7 @@ use crate::host::IncarnationId;
 use crate::net::errno::Errno;
 use crate::net::packet::PacketHeader;
 use crate::world::World;
-use relaysim_format::{AddressId, DropReason, HostId, Protocol};
+use relaysim_model::{AddressId, DropReason, HostId, Protocol};
 use rustc_hash::FxHashMap;
 
 /// `net.ipv4.icmp_ratelimit`.

@@ -19,7 +19,7 @@ use crate::host::IncarnationId;
 use crate::prefetch::prefetch_lines;
 use crate::task::WaiterList;
 use crate::world::World;
-use relaysim_format::{DropReason, HostId};
+use relaysim_model::{DropReason, HostId};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use std::collections::VecDeque;

@@ -9,7 +9,7 @@ use crate::net::packet::PacketHeader;
 use crate::net::route::Route;
 use crate::outcome::reject_usage;
 use crate::world::{World, try_with_world, with_world};
-use relaysim_format::{HostId, Protocol};
+use relaysim_model::{HostId, Protocol};
 use std::hint::cold_path;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};

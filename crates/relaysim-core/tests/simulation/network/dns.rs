@@ -1,6 +1,6 @@
 use super::*;
 use relaysim_core::net::lookup_host;
-use relaysim_format::Fault;
+use relaysim_model::Fault;
 use std::net::IpAddr;
 
 /// Looks up `name` from host 0 at each of `times_ms`. Returns the duration in milliseconds and the text of each answer.

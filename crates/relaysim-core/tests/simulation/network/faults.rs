@@ -2,7 +2,7 @@ use super::*;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use relaysim_core::Link;
-use relaysim_format::{DropReason, Fault};
+use relaysim_model::{DropReason, Fault};
 
 const LATENCY_MS: u64 = 10;
 const HOSTS: [&str; 3] = ["a", "b", "c"];

@@ -1,6 +1,6 @@
 use super::*;
 use relaysim_core::net::FilterAction;
-use relaysim_format::{DropReason, FailureKind};
+use relaysim_model::{DropReason, FailureKind};
 
 #[test]
 fn first_decisive_filter_applies_to_its_own_path() {

@@ -1,6 +1,6 @@
 use super::*;
 use relaysim_core::net::{MulticastInterface, Nat, NatType, SocketOption};
-use relaysim_format::{EventKind, Fault};
+use relaysim_model::{EventKind, Fault};
 use std::net::IpAddr;
 
 #[test]

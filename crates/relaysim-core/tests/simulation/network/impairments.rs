@@ -1,7 +1,7 @@
 use super::*;
 use relaysim_core::Link;
 use relaysim_core::net::SocketOption;
-use relaysim_format::DropReason;
+use relaysim_model::DropReason;
 
 fn observe_link(link: Link, length: usize, times_ms: impl IntoIterator<Item = u64> + Clone + 'static) -> Observation {
     observe_network(|testbed| {

@@ -13,7 +13,7 @@ use crate::scenario::*;
 use relaysim_core::Sim;
 use relaysim_core::net::{ReceiveMode, UdpSocket};
 use relaysim_core::process::get_context;
-use relaysim_format::RunSummary;
+use relaysim_model::RunSummary;
 use std::cell::RefCell;
 use std::future::{pending, poll_fn};
 use std::io;

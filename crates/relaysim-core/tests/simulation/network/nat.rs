@@ -1,7 +1,7 @@
 use super::*;
 use relaysim_core::Link;
 use relaysim_core::net::{Nat, NatType};
-use relaysim_format::{DropReason, Fault};
+use relaysim_model::{DropReason, Fault};
 
 /// Returns a function that finds the source of the first logged datagram.
 fn track_first_source(testbed: &Testbed<'_>) -> impl Fn() -> SocketAddr + Clone + use<> {

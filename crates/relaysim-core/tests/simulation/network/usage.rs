@@ -2,7 +2,7 @@ use crate::scenario::ms;
 use crate::usage::assert_usage_error;
 use relaysim_core::Link;
 use relaysim_core::net::{FilterAction, Nat, NatType};
-use relaysim_format::Fault;
+use relaysim_model::Fault;
 
 #[test]
 fn invalid_network_names_its_cause() {

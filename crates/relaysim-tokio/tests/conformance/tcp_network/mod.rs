@@ -7,7 +7,7 @@ mod timeouts;
 
 use crate::{add_infallible_client, assert_seeds_pass};
 use relaysim_core::{Link, Sim};
-use relaysim_format::Fault;
+use relaysim_model::Fault;
 use relaysim_tokio::io::{AsyncReadExt, AsyncWriteExt};
 use relaysim_tokio::net::{TcpListener, TcpSocket, TcpStream};
 use relaysim_tokio::time::{Instant, sleep, timeout};

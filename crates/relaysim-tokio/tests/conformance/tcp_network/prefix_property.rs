@@ -6,7 +6,7 @@
 use super::*;
 use proptest::prelude::*;
 use relaysim_core::RunOptions;
-use relaysim_format::RunResult;
+use relaysim_model::RunResult;
 use relaysim_tokio::net::tcp::{ReadHalf, WriteHalf};
 use std::sync::LazyLock;
 
@@ -185,7 +185,7 @@ fn run_scenario(seed: u64, link: Link, traffic: [Traffic; 2], faults: &[(Duratio
         add_infallible_client(sim, "observer", async { sleep(Duration::from_secs(50_000)).await });
         sim.set_timeout(Duration::from_secs(60_000));
         sim.set_link("*", "*", link);
-        if faults.iter().any(|(_, fault)| fault.kind == relaysim_format::FaultKind::NatRebind) {
+        if faults.iter().any(|(_, fault)| fault.kind == relaysim_model::FaultKind::NatRebind) {
             sim.add_nat("initiator", relaysim_core::net::Nat::new(relaysim_core::net::NatType::Symmetric));
         }
         if seed.is_multiple_of(2) {

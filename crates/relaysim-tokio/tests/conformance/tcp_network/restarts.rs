@@ -2,7 +2,7 @@
 
 use super::*;
 use relaysim_core::net::FilterAction;
-use relaysim_format::{FailureKind, RunResult};
+use relaysim_model::{FailureKind, RunResult};
 
 #[test]
 fn killed_process_drains_written_data_and_sends_fin() {

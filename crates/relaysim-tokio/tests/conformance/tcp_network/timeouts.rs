@@ -135,7 +135,7 @@ fn ephemeral_ports_run_out_per_destination() {
             connect(1).unwrap();
         });
     });
-    assert_eq!(summary.result, relaysim_format::RunResult::Passed);
+    assert_eq!(summary.result, relaysim_model::RunResult::Passed);
 }
 
 #[test]
@@ -146,5 +146,5 @@ fn idle_connection_has_no_timer_that_hides_a_deadlock() {
         stream.write_u8(1).await.unwrap();
         stream.read_u8().await.unwrap();
     });
-    assert_eq!(failure.kind, relaysim_format::FailureKind::Deadlock);
+    assert_eq!(failure.kind, relaysim_model::FailureKind::Deadlock);
 }

@@ -3,7 +3,7 @@
 use super::{Connection, Effects, State, create_reset};
 use crate::net::errno::Errno;
 use crate::net::packet::Packet;
-use relaysim_format::SegmentHeader;
+use relaysim_model::SegmentHeader;
 
 impl Connection {
     #[inline]

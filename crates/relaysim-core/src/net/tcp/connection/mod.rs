@@ -16,7 +16,7 @@ use super::options::{TcpOption, TcpOptions};
 use crate::net::errno::Errno;
 use crate::net::packet::{OutgoingSegment, Packet};
 use receiver::Receiver;
-use relaysim_format::SegmentHeader;
+use relaysim_model::SegmentHeader;
 use sender::Sender;
 use std::net::Shutdown;
 

@@ -9,7 +9,7 @@ use crate::net::ReceiveMode;
 use crate::net::errno::Errno;
 use crate::net::packet::Packet;
 use crate::net::tcp::TcpOption;
-use relaysim_format::SegmentHeader;
+use relaysim_model::SegmentHeader;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 

@@ -5,7 +5,7 @@ use super::sender::Sender;
 use super::timers::SenderTimer;
 use super::{Connection, Effects, to_timestamp};
 use crate::net::packet::{Packet, SharedPayload};
-use relaysim_format::SegmentHeader;
+use relaysim_model::SegmentHeader;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum SegmentState {

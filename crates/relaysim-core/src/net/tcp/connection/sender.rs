@@ -9,7 +9,7 @@ use super::{Connection, Effects, NEVER};
 use crate::net::errno::Errno;
 use crate::net::packet::{OutgoingSegment, Packet};
 use crate::net::tcp::TcpOption;
-use relaysim_format::SegmentHeader;
+use relaysim_model::SegmentHeader;
 use std::collections::VecDeque;
 use std::io::IoSlice;
 

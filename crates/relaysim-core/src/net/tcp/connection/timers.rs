@@ -6,7 +6,7 @@ use super::sender::Sender;
 use super::{Connection, Effects, MILLISECOND_NS, NEVER, SECOND_NS, State};
 use crate::net::errno::Errno;
 use crate::net::tcp::TcpOption;
-use relaysim_format::SegmentHeader;
+use relaysim_model::SegmentHeader;
 
 /// `tcp_syn_linear_timeouts`: the retransmissions of a SYN that precede the exponential backoff.
 const LINEAR_SYN_COUNT: u8 = 4;
