@@ -146,6 +146,15 @@ impl Ledger {
         Ok(self)
     }
 
+    /// Returns once PostgreSQL's synchronous standby has every commit that is visible now.
+    ///
+    /// After crash recovery, a primary shows commits that still waited for the standby, and that a failover discards.
+    /// This transaction follows them in the write-ahead log and takes no lock.
+    pub(crate) async fn wait_for_replication(&self) -> Result<(), FarmError> {
+        self.pool.execute("DO $$ BEGIN PERFORM pg_logical_emit_message(true, 'relaysim', ''); END $$").await?;
+        Ok(())
+    }
+
     /// Replaces the default policy.
     pub fn with_policy(self, policy: LeasePolicy) -> Self {
         Self { policy, ..self }

@@ -93,7 +93,9 @@ async fn commit_batches(
             continue;
         }
         let start_time = Instant::now();
-        let result = ledger.run_operation(|ledger| async move { ledger.exchange_leases(&requests, None).await }).await;
+        let result = ledger
+            .run_unconfirmed_operation(|ledger| async move { ledger.exchange_leases(&requests, None).await })
+            .await;
         metrics.commit_seconds.observe(start_time.elapsed().as_secs_f64());
         match result {
             Ok(commit) => {

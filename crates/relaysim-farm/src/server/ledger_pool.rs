@@ -55,8 +55,24 @@ impl LedgerPool {
         }
     }
 
-    /// Runs `operation` once. After a database error or a timeout, the next operation searches for the primary again.
+    /// Runs `operation` once, and returns its result when no failover can undo what it has read.
     pub async fn run_operation<T, F: Future<Output = Result<T, FarmError>>>(
+        &self,
+        operation: impl FnOnce(Ledger) -> F,
+    ) -> Result<T, FarmError> {
+        self.run_unconfirmed_operation(|ledger| async move {
+            let value = operation(ledger.clone()).await?;
+            if let Self::Postgresql { .. } = self {
+                ledger.wait_for_replication().await?;
+            }
+            Ok(value)
+        })
+        .await
+    }
+
+    /// Runs an `operation` that ends with a commit, or that reads only what an acknowledged commit has named.
+    /// After a database error or a timeout, the next operation searches for the primary again.
+    pub async fn run_unconfirmed_operation<T, F: Future<Output = Result<T, FarmError>>>(
         &self,
         operation: impl FnOnce(Ledger) -> F,
     ) -> Result<T, FarmError> {

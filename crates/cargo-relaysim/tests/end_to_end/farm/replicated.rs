@@ -2,7 +2,7 @@
 
 use super::fixture::{Farm, Process, REFERENCE_OPTIONS, TOKEN, assert_reference_verdicts, wait_until};
 use super::postgresql::{PostgresqlServer, find_free_port};
-use crate::fixture::get_repository_root;
+use crate::fixture::{get_repository_root, run_command};
 use rustix::process::Signal;
 use std::fs;
 use std::process::Command;
@@ -15,6 +15,52 @@ pub fn start_minio(farm: &Farm, address: &str) -> Process {
     command.args(["server", "--certs-dir=certificates", "--address", address, "objects"]).current_dir(&farm.directory);
     command.envs([("MINIO_ROOT_USER", "test"), ("MINIO_ROOT_PASSWORD", TOKEN)]);
     Process::spawn(command.envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off")]))
+}
+
+/// Starts PostgreSQL, and returns it with the address for [`start_minio`].
+pub fn configure_servers(farm: &mut Farm) -> (PostgresqlServer, String) {
+    let (postgresql, minio_address) = (PostgresqlServer::new(), format!("127.0.0.1:{}", find_free_port()));
+    farm.variables.extend([
+        ("RELAYSIM_LEDGER_URL", format!("postgres://test@127.0.0.1:{}/postgres", postgresql.port)),
+        ("RELAYSIM_STORE_URL", format!("http://{minio_address}/bucket")),
+        ("AWS_ACCESS_KEY_ID", "test".into()),
+        ("AWS_SECRET_ACCESS_KEY", TOKEN.into()),
+    ]);
+    fs::create_dir_all(farm.get_path("objects/bucket")).unwrap();
+    (postgresql, minio_address)
+}
+
+#[test]
+fn primary_without_its_synchronous_standby_reports_no_verdict() {
+    let mut farm = Farm::new(1);
+    let (postgresql, minio_address) = configure_servers(&mut farm);
+    let _minio = start_minio(&farm, &minio_address);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let worker = farm.start_worker("a", "");
+    farm.run_campaign(&["--seeds=1"]).assert_passed(1);
+    drop(worker);
+    let id = &farm.list_campaigns()[0]["id"];
+    let request_lines = [
+        format!("GET /api/campaigns/{id}/verdicts"),
+        format!("GET /api/campaigns/{id}"),
+        format!("GET /campaigns/{id}"),
+    ];
+    let restart_with_standby = |name: &str| {
+        let mut command = Command::new("psql");
+        command.arg(format!("postgres://test@127.0.0.1:{}/postgres", postgresql.port));
+        command.arg(format!("--command=ALTER SYSTEM SET synchronous_standby_names = '{name}'"));
+        run_command(&mut command).assert_exit_code(0);
+        postgresql.abort_server();
+        postgresql.start_server();
+        wait_until(|| farm.send_request(TOKEN, &format!("GET /api/specs/{id}"), &[]).0 == 200);
+    };
+
+    restart_with_standby("absent");
+    for request_line in &request_lines {
+        assert_ne!(farm.send_request(TOKEN, request_line, &["--max-time", "1"]).0, 200, "{request_line}");
+    }
+    restart_with_standby("");
+    wait_until(|| request_lines.iter().all(|request_line| farm.send_request(TOKEN, request_line, &[]).0 == 200));
 }
 
 #[test]

@@ -3,8 +3,7 @@
 mod corruptions;
 
 use super::fixture::{Farm, Process, REFERENCE, REFERENCE_OPTIONS, TOKEN, wait_until};
-use super::postgresql::{PostgresqlServer, find_free_port};
-use super::replicated::start_minio;
+use super::replicated::{configure_servers, start_minio};
 use relaysim_farm_check::{Evidence, EvidenceSources, Proxy, collect_evidence, compute_statistics, find_violations};
 use rustix::process::Signal;
 use std::fs;
@@ -116,14 +115,7 @@ fn embedded_farm_passes_the_check_and_corrupted_evidence_fails_it() {
 #[test]
 fn farm_on_postgresql_and_s3_passes_the_check() {
     let mut farm = Farm::new(2);
-    let (postgresql, minio_address) = (PostgresqlServer::new(), format!("127.0.0.1:{}", find_free_port()));
-    farm.variables.extend([
-        ("RELAYSIM_LEDGER_URL", format!("postgres://test@127.0.0.1:{}/postgres", postgresql.port)),
-        ("RELAYSIM_STORE_URL", format!("http://{minio_address}/bucket")),
-        ("AWS_ACCESS_KEY_ID", "test".into()),
-        ("AWS_SECRET_ACCESS_KEY", TOKEN.into()),
-    ]);
-    fs::create_dir_all(farm.get_path("objects/bucket")).unwrap();
+    let (postgresql, minio_address) = configure_servers(&mut farm);
     let minio = start_minio(&farm, &minio_address);
     let mut recorded_farm = RecordedFarm::new(&farm);
     recorded_farm.inject_process_faults();
