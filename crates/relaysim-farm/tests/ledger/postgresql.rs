@@ -3,6 +3,8 @@
 use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU16, Ordering};
 use tempfile::TempDir;
 
 /// PostgreSQL refuses to run as root.
@@ -14,8 +16,10 @@ pub struct PostgresqlServer {
 }
 
 /// Returns an unused port below the ephemeral range, so that no outgoing connection takes it during a restart.
+/// Each call returns another port, because an earlier caller may not have bound its port yet.
 pub fn find_free_port() -> u16 {
-    let mut ports = std::iter::repeat_with(|| fastrand::u16(20_000..28_000));
+    static NEXT_PORT: LazyLock<AtomicU16> = LazyLock::new(|| fastrand::u16(20_000..28_000).into());
+    let mut ports = std::iter::repeat_with(|| NEXT_PORT.fetch_add(1, Ordering::Relaxed));
     ports.find(|port| TcpListener::bind(("127.0.0.1", *port)).is_ok()).unwrap()
 }
 
