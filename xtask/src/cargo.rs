@@ -20,6 +20,14 @@ pub fn create_command(directory: &str) -> Command {
     command
 }
 
+/// Builds the CLI and returns the path of `cargo-relaysim`.
+///
+/// The selection equals that of `cargo test --workspace`. Another one enables other features, so cargo would compile the
+/// dependencies again and replace the executable while tests use it.
+pub fn build_cli() -> Result<PathBuf> {
+    build_binary(".", "cargo-relaysim", &["--workspace", "--tests"])
+}
+
 /// Runs `cargo build` with `arguments` in `directory` and returns the path of the binary named like `package`.
 pub fn build_binary(directory: &str, package: &str, arguments: &[&str]) -> Result<PathBuf> {
     let messages = read_stdout(
@@ -29,7 +37,9 @@ pub fn build_binary(directory: &str, package: &str, arguments: &[&str]) -> Resul
     )?;
     Message::parse_stream(messages.as_bytes())
         .find_map(|message| match message {
-            Ok(Message::CompilerArtifact(artifact)) if artifact.target.name == package => artifact.executable,
+            Ok(Message::CompilerArtifact(artifact)) if artifact.target.name == package && !artifact.profile.test => {
+                artifact.executable
+            }
             _ => None,
         })
         .map(PathBuf::from)

@@ -24,7 +24,7 @@ pub struct Arguments {
 }
 
 pub fn run_examples(arguments: &Arguments) -> Result<()> {
-    let cli_path = cargo::build_binary(".", "cargo-relaysim", &[])?.with_file_name("relaysim");
+    let cli_path = cargo::build_cli()?.with_file_name("relaysim");
     for example in PASSING_EXAMPLES {
         run_command(&mut create_campaign_command(&cli_path, example, &arguments.seeds))?;
     }

@@ -1,11 +1,12 @@
 //! `cargo xtask test`: every test in the repository.
 
 use std::env;
-use std::ffi::OsString;
-use std::path::Path;
-use std::process::Command;
+use std::ffi::{OsStr, OsString};
+use std::io::{self, Write};
+use std::process::{Command, Output};
+use std::thread;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use crate::cargo;
 use crate::process::run_command;
@@ -27,24 +28,42 @@ const PREREQUISITES: &[(&str, &str)] = &[
 ];
 
 /// Workspaces that use relaysim as a user's project does. Their tests find the CLI on `PATH`.
-const USER_WORKSPACES: &[&str] = &["examples/overlap-bugs", "examples/relay-chain", "examples/tcp-relay", "benchmarks"];
+const USER_WORKSPACES: [&str; 4] =
+    ["examples/overlap-bugs", "examples/relay-chain", "examples/tcp-relay", "benchmarks"];
 
 const TEST_ARGUMENTS: [&str; 3] = ["test", "--workspace", "--no-fail-fast"];
 
 pub fn run_tests() -> Result<()> {
     install_prerequisites()?;
     install_minio()?;
-    run_command(cargo::create_command(".").args(TEST_ARGUMENTS))?;
     let search_path = build_cli_search_path()?;
-    for workspace in USER_WORKSPACES {
-        run_command(cargo::create_command(workspace).args(TEST_ARGUMENTS).env("PATH", &search_path))?;
-    }
-    Ok(())
+    // Both halves spend most of their time in builds that use few cores, so they run concurrently.
+    thread::scope(|scope| {
+        let user_tests = scope.spawn(|| USER_WORKSPACES.map(|workspace| test_user_workspace(workspace, &search_path)));
+        let mut statuses = vec![(".", cargo::create_command(".").args(TEST_ARGUMENTS).status()?)];
+        for (workspace, output) in USER_WORKSPACES.into_iter().zip(user_tests.join().expect("the thread panicked")) {
+            let output = output?;
+            io::stderr().write_all(&output.stderr)?;
+            io::stdout().write_all(&output.stdout)?;
+            statuses.push((workspace, output.status));
+        }
+        let failed_workspaces =
+            Vec::from_iter(statuses.iter().filter(|(_, status)| !status.success()).map(|(workspace, _)| workspace));
+        ensure!(failed_workspaces.is_empty(), "tests failed in the workspaces {failed_workspaces:?}");
+        Ok(())
+    })
+}
+
+/// The user workspaces share a target directory, so their common dependencies compile once.
+fn test_user_workspace(workspace: &str, search_path: &OsStr) -> io::Result<Output> {
+    let mut command = cargo::create_command(workspace);
+    command.env("CARGO_TARGET_DIR", cargo::get_repository_root().join("target/user-workspaces"));
+    command.args(TEST_ARGUMENTS).env("PATH", search_path).output()
 }
 
 /// Builds the CLI and returns `PATH` with its directory first, so that an installed version is not tested.
 fn build_cli_search_path() -> Result<OsString> {
-    let mut cli_directory = cargo::build_binary(".", "cargo-relaysim", &[])?;
+    let mut cli_directory = cargo::build_cli()?;
     cli_directory.pop();
     let inherited_path = env::var_os("PATH").unwrap_or_default();
     Ok(env::join_paths([cli_directory].into_iter().chain(env::split_paths(&inherited_path)))?)
@@ -68,7 +87,7 @@ fn install_prerequisites() -> Result<()> {
 
 /// Debian has no S3 server, so the farm's tests use conda-forge's MinIO.
 fn install_minio() -> Result<()> {
-    let prefix = Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("target").join("test-tools");
+    let prefix = cargo::get_repository_root().join("target/test-tools");
     if which::which("minio").is_ok() || prefix.join("bin/minio").exists() {
         return Ok(());
     }
