@@ -90,7 +90,13 @@ fn run_event_loop(timeout: Duration, invariants: &mut [Invariant]) -> RunResult 
         apply_due_faults(tick);
         run_until_idle(tick);
         if check_invariants(invariants) {
+            let has_running_client = || with_world(|world| world.running_client_count > 0);
+            let had_running_client = has_running_client();
             run_until_idle(tick);
+            // An invariant woke the last client, so no later instant checks the state that it left.
+            if had_running_client && !has_running_client() {
+                check_invariants(invariants);
+            }
         }
         let result = with_world(|world| {
             let fault_tick = world.faults.get_next_tick();
