@@ -86,6 +86,12 @@ impl Timer {
         super::get_monotonic_ns() > self.deadline_ns
     }
 
+    /// Whether the timer has been polled or reset.
+    #[inline]
+    pub fn is_started(&self) -> bool {
+        self.owner != IncarnationId::NONE
+    }
+
     /// Changes the deadline. A waker that waits for the timer keeps waiting for it.
     #[inline]
     pub fn reset(&mut self, deadline_ns: u64) {

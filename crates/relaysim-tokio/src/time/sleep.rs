@@ -33,10 +33,10 @@ impl Sleep {
         self.deadline
     }
 
-    /// Returns whether the timer has fired.
+    /// Returns whether the timer has fired. As in tokio, it starts only at the first poll or reset.
     #[inline]
     pub fn is_elapsed(&self) -> bool {
-        self.timer.is_elapsed()
+        self.timer.is_started() && self.timer.is_elapsed()
     }
 
     /// Replaces the deadline, also after completion. The registered waker stays.

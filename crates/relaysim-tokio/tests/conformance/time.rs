@@ -60,6 +60,14 @@ test_on_both! {
         assert_eq!(sleep.deadline(), start + YEAR);
     }
 
+    async fn sleep_is_elapsed_only_after_a_poll_or_a_reset() {
+        let [unpolled, mut polled, mut reset] = [(); 3].map(|()| Box::pin(tokio::time::sleep(MILLISECOND)));
+        let _ = futures_util::poll!(&mut polled);
+        reset.as_mut().reset(tokio::time::Instant::now() + MILLISECOND);
+        tokio::time::sleep(10 * MILLISECOND).await;
+        assert_eq!([unpolled, polled, reset].map(|sleep| sleep.is_elapsed()), [false, true, true]);
+    }
+
     async fn sleep_wakes_its_latest_waker() {
         let mut sleep = Box::pin(tokio::time::sleep(10 * MILLISECOND));
         let _ = futures_util::poll!(&mut sleep);
