@@ -19,7 +19,8 @@ fn send_stream(options: RunOptions, configure: impl FnOnce(&mut Sim)) -> (RunSum
                 let socket = bind_socket();
                 while let Ok(payload) = receive_datagram(&socket).await {
                     let sent_ns = u64::from_le_bytes(payload.try_into().unwrap());
-                    log.borrow_mut().push((sent_ns, get_monotonic_ns() - sent_ns));
+                    // A suspend or a clock drift can put this host's clock behind the sender's.
+                    log.borrow_mut().push((sent_ns, get_monotonic_ns().wrapping_sub(sent_ns)));
                 }
             });
             sleep(ms(2000)).await;
@@ -63,6 +64,18 @@ fn short_latency_refines_the_resolution() {
 }
 
 #[test]
+fn latency_is_rounded_up_to_the_selected_resolution() {
+    let latency = Duration::from_micros(1250);
+    for (resolution_us, expected_delay_ns) in [(1000, 2_000_000), (100, 1_300_000), (1, 1_250_000)] {
+        let (_, received) = send_stream(RunOptions::default(), |sim| {
+            sim.set_link("*", "*", Link::new().latency(latency..=latency));
+            sim.set_resolution(Duration::from_micros(resolution_us));
+        });
+        assert_eq!(received[0].1, expected_delay_ns);
+    }
+}
+
+#[test]
 fn loss_reordering_and_duplication_follow_their_probabilities() {
     assert!((750..850).contains(&send_over_link(Link::new().loss(0.2)).len()));
     assert!((1150..1250).contains(&send_over_link(Link::new().duplicate(0.2)).len()));
@@ -87,16 +100,20 @@ fn overlapping_faults_end_independently() {
 
 #[test]
 fn saved_schedule_gives_the_same_hash() {
-    for seed in 0..10 {
-        let run_with = |schedule| {
-            let options = RunOptions { seed, schedule, ..RunOptions::default() };
-            // `send_stream` subtracts readings of two hosts' monotonic clocks, which these types desynchronize.
-            let profile = FaultProfile::new("*").except([FaultType::Suspend, FaultType::ClockDrift]);
-            send_stream(options, |sim| sim.generate_faults(profile)).0
-        };
-        let original = run_with(None);
-        assert_eq!(run_with(Some(original.schedule.clone())), original);
-        assert_ne!(run_with(Some(FaultSchedule::default())).trace_hash, original.trace_hash);
+    let all_types = FaultProfile::new("*").window(ms(0)..=ms(1050));
+    // Only these types slow a monotonic clock, and so need a longer timeout for the receiver's sleep.
+    let nominal_clocks = all_types.clone().except([FaultType::Suspend, FaultType::ClockDrift]);
+    for (profile, timeout) in [(nominal_clocks, ms(2100)), (all_types, ms(2100 + 1050))] {
+        for seed in 0..10 {
+            let configure = |sim: &mut Sim| {
+                sim.set_timeout(timeout);
+                sim.generate_faults(profile.clone());
+            };
+            let run_with = |schedule| send_stream(RunOptions { seed, schedule, ..RunOptions::default() }, configure).0;
+            let original = run_with(None);
+            assert_eq!(run_with(Some(original.schedule.clone())), original);
+            assert_ne!(run_with(Some(FaultSchedule::default())).trace_hash, original.trace_hash);
+        }
     }
 }
 
