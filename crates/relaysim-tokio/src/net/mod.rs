@@ -1,5 +1,25 @@
 //! Sockets and name lookup on the simulated network.
 
+/// Defines `async_io` on a socket type that has a `ready` method.
+macro_rules! define_async_io {
+    () => {
+        /// Calls `operation` each time the socket is ready for `interest`, until it does not return `WouldBlock`.
+        pub async fn async_io<R>(
+            &self,
+            interest: Interest,
+            mut operation: impl FnMut() -> io::Result<R>,
+        ) -> io::Result<R> {
+            loop {
+                self.ready(interest).await?;
+                match operation() {
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                    result => return result,
+                }
+            }
+        }
+    };
+}
+
 #[cfg_attr(not(feature = "net"), allow(dead_code))]
 mod address;
 #[cfg(feature = "net")]

@@ -120,16 +120,7 @@ impl TcpStream {
         operation()
     }
 
-    /// Calls `operation` each time the stream is ready for `interest`, until it does not return `WouldBlock`.
-    pub async fn async_io<R>(&self, interest: Interest, mut operation: impl FnMut() -> io::Result<R>) -> io::Result<R> {
-        loop {
-            self.ready(interest).await?;
-            match operation() {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                result => return result,
-            }
-        }
-    }
+    define_async_io!();
 
     /// As in tokio, a connection that has already ended is no error.
     fn shut_down_writing(&self) -> io::Result<()> {

@@ -156,16 +156,7 @@ impl UdpSocket {
         operation()
     }
 
-    /// Calls `operation` each time the socket is ready for `interest`, until it does not return `WouldBlock`.
-    pub async fn async_io<R>(&self, interest: Interest, mut operation: impl FnMut() -> io::Result<R>) -> io::Result<R> {
-        loop {
-            self.ready(interest).await?;
-            match operation() {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                result => return result,
-            }
-        }
-    }
+    define_async_io!();
 }
 
 /// As `poll_fn`, but always inlined into the caller. Otherwise a `SocketAddr` crosses the call in memory, where it is
