@@ -8,6 +8,8 @@
 //! steps, one per poll or received packet.
 //!
 //! Invariant: nothing here affects a result. What depends on the contents of the heap is allocated on the side heap.
+//! `arrivals` is on the run heap, so `is_predicting` may depend on whether a scan has occurred, but not on its result or
+//! on the time of any scan after the first.
 
 use super::BoxedFuture;
 use super::table::TaskSlot;
