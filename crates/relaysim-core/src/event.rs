@@ -55,11 +55,11 @@ impl EventQueue {
     }
 
     /// Advances to the next tick with events, or to `limit_tick` if that is earlier.
-    pub(crate) fn advance(&mut self, limit_tick: u64) -> u64 {
+    pub(crate) fn advance_tick(&mut self, limit_tick: u64) -> u64 {
         assert_eq!(self.next_due_index, self.due_entries.len(), "time advanced past a due event");
         self.due_entries.clear();
         self.next_due_index = 0;
-        let tick = self.wheel.advance(limit_tick);
+        let tick = self.wheel.advance_tick(limit_tick);
         self.wheel.drain_expired(&mut self.due_entries);
         self.due_entries.iter().take(PREFETCH_DISTANCE + 1).for_each(prefetch_packet);
         tick
@@ -103,7 +103,7 @@ impl Drop for EventQueue {
     fn drop(&mut self) {
         while self.pop_due().is_some() {}
         while !self.is_empty() {
-            self.advance(u64::MAX);
+            self.advance_tick(u64::MAX);
             while self.pop_due().is_some() {}
         }
     }

@@ -34,7 +34,7 @@ pub(crate) fn end_run(result: RunResult) -> ! {
 
 /// Records `result`, unless the run already has one.
 pub(crate) fn record_result(result: RunResult) {
-    let summary = with_world(|world| world.summary.is_none().then(|| world.summarize(result)));
+    let summary = with_world(|world| world.summary.is_none().then(|| world.summarize_run(result)));
     let Some(summary) = summary else { return };
     if let Some(on_finish) = with_world(|world| world.hooks.on_finish) {
         on_finish(&summary);
@@ -78,7 +78,7 @@ impl World {
         Failure { waiting_tasks, ..Failure::new(kind, message) }
     }
 
-    pub(crate) fn summarize(&self, mut result: RunResult) -> RunSummary {
+    pub(crate) fn summarize_run(&self, mut result: RunResult) -> RunSummary {
         let mut is_hang = false;
         if let RunResult::Failed(failure) = &mut result {
             is_hang = failure.kind == FailureKind::Hang;

@@ -74,8 +74,8 @@ pub fn get_progress() -> u64 {
 #[allow(unsafe_code)]
 pub unsafe fn summarize_interrupted_run(failure: Failure) -> RunSummary {
     let summarize = |world: Option<&World>| match world {
-        Some(world) => world.summarize(failure.into()),
-        None => World::new(0, crate::Hooks::default()).summarize(failure.into()),
+        Some(world) => world.summarize_run(failure.into()),
+        None => World::new(0, crate::Hooks::default()).summarize_run(failure.into()),
     };
     // SAFETY: the caller's guarantee is the one that this function requires.
     unsafe { inspect_interrupted_world(summarize) }

@@ -125,7 +125,7 @@ impl World {
     /// Advances to the next event, or to `limit_tick`, and handles all events of that tick before any task runs.
     #[inline(never)]
     fn dispatch_next_tick(&mut self, limit_tick: u64) -> u64 {
-        let tick = self.events.advance(limit_tick);
+        let tick = self.events.advance_tick(limit_tick);
         self.clock.advance_to_tick(tick);
         self.executor.start_instant(self.clock.now_ns());
         self.prefetch_tcp_sockets();

@@ -117,7 +117,7 @@ impl TimerWheel {
     }
 
     /// Advances to the first tick that has entries, or to `limit_tick` if that is earlier, and returns that tick.
-    pub(crate) fn advance(&mut self, limit_tick: u64) -> u64 {
+    pub(crate) fn advance_tick(&mut self, limit_tick: u64) -> u64 {
         while let Some(slot) = self.find_first_slot() {
             let shift = (slot / SLOTS_PER_LEVEL) as u32 * LEVEL_BITS;
             let slot_start = self.chunks[self.heads[slot] as usize].tick >> shift << shift;
@@ -312,7 +312,7 @@ mod tests {
                         Operation::Advance(delay) => {
                             let limit_tick = wheel.tick + delay;
                             let expected_tick = model.keys().next().map_or(limit_tick, |key| key.0.min(limit_tick));
-                            prop_assert_eq!(wheel.advance(limit_tick), expected_tick);
+                            prop_assert_eq!(wheel.advance_tick(limit_tick), expected_tick);
                             let expected: Vec<u64> =
                                 model.extract_if(..(expected_tick + 1, 0), |_, _| true).map(|(key, _)| key.1).collect();
                             let mut expired = Vec::new();

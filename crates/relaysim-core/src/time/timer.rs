@@ -141,7 +141,7 @@ impl Timer {
     }
 
     fn register_waker(&mut self, world: &mut World, waker: &Waker) {
-        self.deregister(world);
+        self.deregister_waker(world);
         let target = get_waker_task(waker).map(TimerTarget::Task).unwrap_or_else(|| {
             let task = world.executor.current_task.unwrap_or(TaskId(0));
             let timer = ForeignTimer { waker: waker.clone(), task, owner: world.current };
@@ -152,7 +152,7 @@ impl Timer {
     }
 
     #[inline]
-    fn deregister(&mut self, world: &mut World) {
+    fn deregister_waker(&mut self, world: &mut World) {
         self.cancel_event(world);
         self.release_target(world);
     }
@@ -185,7 +185,7 @@ impl Drop for Timer {
     #[inline]
     fn drop(&mut self) {
         if self.target.is_some() {
-            try_with_world(|world| self.deregister(world));
+            try_with_world(|world| self.deregister_waker(world));
         }
     }
 }

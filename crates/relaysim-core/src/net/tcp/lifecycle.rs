@@ -52,7 +52,7 @@ impl World {
         socket.local = socket.local.with_address(route.source.address, &self.network.addresses);
         self.network.tcp.connections.insert(ConnectionKey::new(route), id);
         self.update_connection(id, |connection, effects| {
-            connection.initialize(initial_sequence, segment_size, splitter);
+            connection.set_initial_state(initial_sequence, segment_size, splitter);
             connection.start_handshake(peer_syn, effects);
         });
     }
@@ -135,7 +135,7 @@ impl World {
         let ids = self.list_tcp_sockets(host);
         ids.iter().for_each(|&id| drop(self.remove_listener(id)));
         for id in ids {
-            self.orphan_tcp_socket(id, |connection, effects| connection.terminate(None, effects));
+            self.orphan_tcp_socket(id, |connection, effects| connection.enter_closed_state(None, effects));
         }
     }
 

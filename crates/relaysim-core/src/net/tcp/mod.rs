@@ -227,7 +227,7 @@ impl World {
         let socket = self.network.tcp.socket(id);
         if socket.connection.state != State::Established {
             if socket.connection.is_superseded_by(&packet.decode_segment().0) {
-                self.update_connection(id, |connection, effects| connection.terminate(None, effects));
+                self.update_connection(id, |connection, effects| connection.enter_closed_state(None, effects));
                 return self.receive_unmatched_segment(&packet);
             }
             if socket.parent.is_some_and(|listener| self.drop_if_backlog_full(listener, &packet)) {

@@ -136,7 +136,7 @@ impl World {
         });
         let route = with_port(port.ok_or(Errno::AddressNotAvailable)?);
         if let Some(&previous) = self.network.tcp.connections.get(&ConnectionKey::new(route)) {
-            self.update_connection(previous, |connection, effects| connection.terminate(None, effects));
+            self.update_connection(previous, |connection, effects| connection.enter_closed_state(None, effects));
         }
         let tcp = &mut self.network.tcp;
         if !is_bound {

@@ -52,7 +52,7 @@ impl CongestionWindow {
         Self { size: INITIAL_SEGMENT_COUNT * segment_size, slow_start_threshold: MAX_WINDOW }
     }
 
-    pub(super) fn grow(&mut self, acknowledged_length: u32, segment_size: u32) {
+    pub(super) fn increase_size(&mut self, acknowledged_length: u32, segment_size: u32) {
         self.size = if self.size < self.slow_start_threshold {
             (self.size + acknowledged_length).min(self.slow_start_threshold)
         } else {

@@ -53,16 +53,16 @@ impl Connection {
             effects.packets.extend(create_reset(header));
         } else if self.state == State::SynReceived {
             if acknowledges_syn {
-                self.establish(header, effects);
+                self.establish_connection(header, effects);
                 return !header.has_flag(SegmentHeader::SYN);
             }
             if header.sequence + 1 == self.receiver.next {
-                self.receiver.synchronize(header);
+                self.receiver.synchronize_sequence(header);
             }
             self.send_syn(effects);
         } else if header.has_flag(SegmentHeader::SYN) && acknowledges_syn {
-            self.receiver.synchronize(header);
-            self.establish(header, effects);
+            self.receiver.synchronize_sequence(header);
+            self.establish_connection(header, effects);
             self.send_acknowledgment(effects);
         } else if header.has_flag(SegmentHeader::SYN) {
             // Simultaneous open.
@@ -75,7 +75,7 @@ impl Connection {
         let expected = self.receiver.next;
         if self.state == State::SynSent {
             if acknowledges_syn {
-                self.terminate(Some(Errno::ConnectionRefused), effects);
+                self.enter_closed_state(Some(Errno::ConnectionRefused), effects);
             }
         } else if header.sequence == expected || self.receiver.has_fin && header.sequence + 1 == expected {
             let error = match self.state {
@@ -83,13 +83,13 @@ impl Connection {
                 State::CloseWait => Some(Errno::BrokenPipe),
                 _ => Some(Errno::ConnectionReset),
             };
-            self.terminate(error, effects);
+            self.enter_closed_state(error, effects);
         } else if (expected..=self.receiver.window_end + 1).contains(&header.sequence) {
             self.send_acknowledgment(effects);
         }
     }
 
-    fn establish(&mut self, header: &SegmentHeader, effects: &mut Effects) {
+    fn establish_connection(&mut self, header: &SegmentHeader, effects: &mut Effects) {
         self.state = State::Established;
         self.last_arrival_ns = effects.now_ns;
         self.sender.acknowledge_syn(header, effects);
@@ -111,7 +111,7 @@ impl Connection {
             State::FinWait1 if self.is_orphan => self.enter_timed_state(State::FinWait2, effects),
             State::FinWait1 => self.state = State::FinWait2,
             State::Closing => self.enter_timed_state(State::TimeWait, effects),
-            State::LastAck => self.terminate(None, effects),
+            State::LastAck => self.enter_closed_state(None, effects),
             _ => {}
         }
     }

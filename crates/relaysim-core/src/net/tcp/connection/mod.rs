@@ -116,8 +116,8 @@ impl Connection {
     }
 
     /// Sets the parameters that depend on the peer, before the handshake.
-    pub(super) fn initialize(&mut self, initial_sequence: u64, segment_size: u32, splitter: ReadSplitter) {
-        self.sender.initialize(initial_sequence, segment_size);
+    pub(super) fn set_initial_state(&mut self, initial_sequence: u64, segment_size: u32, splitter: ReadSplitter) {
+        self.sender.set_initial_state(initial_sequence, segment_size);
         self.receiver.splitter = splitter;
         self.apply_buffer_sizes();
     }
@@ -127,7 +127,7 @@ impl Connection {
         self.state = if peer_syn.is_some() { State::SynReceived } else { State::SynSent };
         self.sender.wait_start_ns = effects.now_ns;
         if let Some(header) = peer_syn {
-            self.receiver.synchronize(header);
+            self.receiver.synchronize_sequence(header);
         }
         self.send_syn(effects);
         self.set_handshake_timer(effects.now_ns);
@@ -214,7 +214,7 @@ impl Connection {
 
     pub(super) fn shut_down(&mut self, direction: Shutdown, effects: &mut Effects) -> Result<(), Errno> {
         if self.is_connecting() {
-            self.terminate(Some(Errno::ConnectionReset), effects);
+            self.enter_closed_state(Some(Errno::ConnectionReset), effects);
             return Ok(());
         }
         if !self.has_peer() {
@@ -237,7 +237,9 @@ impl Connection {
     pub(super) fn close(&mut self, effects: &mut Effects) {
         let is_abortive = self.receiver.get_queued_length() > 0 || self.options.linger_seconds == Some(0);
         match self.state {
-            State::Unconnected | State::SynSent | State::SynReceived | State::Closed => self.terminate(None, effects),
+            State::Unconnected | State::SynSent | State::SynReceived | State::Closed => {
+                self.enter_closed_state(None, effects)
+            }
             State::TimeWait => {}
             _ if is_abortive => self.abort(None, effects),
             _ => {
@@ -254,11 +256,11 @@ impl Connection {
         if self.has_peer() {
             self.send_control(self.sender.next, SegmentHeader::RST | SegmentHeader::ACK, effects);
         }
-        self.terminate(error, effects);
+        self.enter_closed_state(error, effects);
     }
 
     /// Ends the connection without a segment. Data that was received in order stays readable.
-    pub(super) fn terminate(&mut self, error: Option<Errno>, effects: &mut Effects) {
+    pub(super) fn enter_closed_state(&mut self, error: Option<Errno>, effects: &mut Effects) {
         self.state = State::Closed;
         self.error = error;
         self.idle_deadline_ns = NEVER;

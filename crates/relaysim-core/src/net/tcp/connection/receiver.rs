@@ -80,7 +80,7 @@ impl Receiver {
         }
     }
 
-    pub(super) fn synchronize(&mut self, syn: &SegmentHeader) {
+    pub(super) fn synchronize_sequence(&mut self, syn: &SegmentHeader) {
         self.next = syn.sequence + 1;
         self.read_sequence = self.next;
         self.window_end = self.next;
@@ -134,7 +134,7 @@ impl Receiver {
         // A FIN carries no data, and takes one sequence number.
         let range = header.sequence..header.sequence + length.max(1);
         if range.start != self.next || self.reassembly.is_some() {
-            self.reassemble(range, packet, effects);
+            self.reassemble_segment(range, packet, effects);
             return true;
         }
         self.append_segment(range.end, packet, effects);
@@ -157,7 +157,7 @@ impl Receiver {
     }
 
     #[cold]
-    fn reassemble(&mut self, range: Range<u64>, packet: Packet, effects: &mut Effects) {
+    fn reassemble_segment(&mut self, range: Range<u64>, packet: Packet, effects: &mut Effects) {
         if range.end <= self.next {
             return;
         }

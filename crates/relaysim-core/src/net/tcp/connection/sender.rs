@@ -77,7 +77,7 @@ impl Sender {
         }
     }
 
-    pub(super) fn initialize(&mut self, initial_sequence: u64, segment_size: u32) {
+    pub(super) fn set_initial_state(&mut self, initial_sequence: u64, segment_size: u32) {
         self.initial_sequence = initial_sequence;
         self.unacknowledged = initial_sequence;
         self.next = initial_sequence + 1;
@@ -269,7 +269,7 @@ impl Connection {
         sender.restart_timer(effects.now_ns);
         // The congestion window grows only while it is what limits the sender.
         if usable_length > sender.congestion_window.size as usize / 2 {
-            sender.congestion_window.grow(acknowledged_length, sender.segment_size);
+            sender.congestion_window.increase_size(acknowledged_length, sender.segment_size);
             self.grow_send_buffer();
         }
         let sender = &mut self.sender;

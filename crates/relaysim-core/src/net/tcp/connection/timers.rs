@@ -83,7 +83,7 @@ impl Connection {
 
     pub(in crate::net::tcp) fn expire_timers(&mut self, effects: &mut Effects) {
         if self.get_user_deadline_ns() <= effects.now_ns {
-            self.terminate(Some(Errno::TimedOut), effects);
+            self.enter_closed_state(Some(Errno::TimedOut), effects);
         }
         if self.sender.deadline_ns <= effects.now_ns {
             self.expire_sender_timer(effects);
@@ -94,7 +94,7 @@ impl Connection {
         }
         if self.idle_deadline_ns <= effects.now_ns {
             if self.state == State::TimeWait || self.state == State::FinWait2 && self.is_orphan {
-                self.terminate(None, effects);
+                self.enter_closed_state(None, effects);
             } else {
                 self.expire_keepalive_timer(effects);
             }
@@ -138,7 +138,7 @@ impl Connection {
     fn expire_sender_timer(&mut self, effects: &mut Effects) {
         let now_ns = effects.now_ns;
         if self.has_exhausted_retries(now_ns) {
-            return self.terminate(Some(Errno::TimedOut), effects);
+            return self.enter_closed_state(Some(Errno::TimedOut), effects);
         }
         let sender = &mut self.sender;
         if !matches!(sender.timer, SenderTimer::TailProbe | SenderTimer::LossDetection) {
