@@ -1,6 +1,7 @@
 //! Sockets and name lookup on the simulated network.
 
 /// Defines `async_io` on a socket type that has a `ready` method.
+#[cfg(feature = "net")]
 macro_rules! define_async_io {
     () => {
         /// Calls `operation` each time the socket is ready for `interest`, until it does not return `WouldBlock`.
