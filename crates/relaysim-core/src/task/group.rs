@@ -82,10 +82,7 @@ impl TaskGroup {
         });
         let _scope = self.enter_scope();
         for (_, task) in members.into_iter().flatten() {
-            drop(with_world(|world| {
-                let is_running = world.executor.current_task == Some(task) || world.blocking.tasks.contains(&task);
-                if is_running { None } else { world.remove_task(task) }
-            }));
+            drop(with_world(|world| world.remove_idle_task(task)));
         }
     }
 

@@ -178,6 +178,15 @@ impl AbortHandle {
         });
     }
 
+    /// As [`Self::abort`], but an idle task of the current incarnation is dropped before the call returns.
+    pub fn abort_immediately(&self) {
+        // A panic ends the run. The task's destructors must not turn it into an abort of the process.
+        if !std::thread::panicking() {
+            drop(try_with_world(|world| world.remove_idle_task(self.0)));
+        }
+        self.abort();
+    }
+
     /// Whether the task has completed or been cancelled.
     pub fn is_finished(&self) -> bool {
         try_with_world(|world| world.executor.get_live_slot(self.0).is_none()).unwrap_or(true)

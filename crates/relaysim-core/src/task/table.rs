@@ -94,6 +94,15 @@ impl World {
         future
     }
 
+    /// As `remove_task`, unless `task` is being polled, is in a blocking call, or belongs to another incarnation.
+    pub(super) fn remove_idle_task(&mut self, task: TaskId) -> Option<BoxedFuture> {
+        let is_running = self.executor.current_task == Some(task) || self.blocking.tasks.contains(&task);
+        if is_running || self.executor.get_live_slot(task)?.owner != self.current {
+            return None;
+        }
+        self.remove_task(task)
+    }
+
     /// Scans the slots: a list per incarnation would cost every spawn and exit several cache misses.
     pub(crate) fn list_tasks(&self, owner: IncarnationId) -> Vec<TaskId> {
         let (first_index, last_index) = self.incarnation(owner).slot_bounds;

@@ -3,9 +3,9 @@
 //! Each member is an ordinary core task, so the seeded scheduler orders it with all others. A member is polled only
 //! while its set is awaited or inside `run_until`.
 
-use super::{AbortHandle, JoinHandle};
+use super::JoinHandle;
 use crate::runtime::{self, Runtime};
-use relaysim_core::task::TaskGroup;
+use relaysim_core::task::{AbortHandle, TaskGroup};
 use slab::Slab;
 use std::cell::{Cell, RefCell};
 use std::fmt;
@@ -55,7 +55,7 @@ impl SetState {
         let membership = Membership { state: self.clone(), index };
         let handle = JoinHandle(relaysim_core::task::spawn(MemberFuture { future, membership }));
         if let Some(entry) = self.members.borrow_mut().get_mut(index) {
-            *entry = Some(handle.abort_handle());
+            *entry = Some(handle.0.abort_handle());
         }
         handle
     }
@@ -133,7 +133,7 @@ impl Drop for LocalSet {
     fn drop(&mut self) {
         // A cancelled member removes itself from `members`, so iterate over a copy.
         let members = self.state.members.borrow().clone();
-        members.into_iter().filter_map(|(_, handle)| handle).for_each(|handle| handle.abort());
+        members.into_iter().filter_map(|(_, handle)| handle).for_each(|handle| handle.abort_immediately());
     }
 }
 

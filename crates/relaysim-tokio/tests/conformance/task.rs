@@ -10,6 +10,19 @@ use std::time::Duration;
 const DELAY: Duration = Duration::from_millis(2);
 
 test_on_both! {
+    async fn dropping_a_local_set_drops_its_tasks_at_once() {
+        let (set, resource) = (tokio::task::LocalSet::new(), std::rc::Rc::new(()));
+        let task_resource = resource.clone();
+        let task = set.spawn_local(async move {
+            std::future::pending::<()>().await;
+            drop(task_resource);
+        });
+        set.run_until(tokio::task::yield_now()).await;
+        drop(set);
+        assert_eq!((std::rc::Rc::strong_count(&resource), task.is_finished()), (1, true));
+        assert!(task.await.unwrap_err().is_cancelled());
+    }
+
     async fn every_spawn_function_returns_the_output() {
         let handle = tokio::runtime::Handle::current();
         assert_eq!(tokio::spawn(ready(1)).await.unwrap(), 1);
