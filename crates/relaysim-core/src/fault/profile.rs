@@ -152,6 +152,9 @@ impl FaultProfile {
                 self.burst_count
             ));
         }
+        if self.triggers.iter().any(|trigger| !trigger.delay.is_zero() || trigger.deadline.is_some()) {
+            return Err("a profile's trigger cannot have a delay or a deadline; the profile sets both".to_owned());
+        }
         self.triggers.iter().try_for_each(|trigger| world.resolve_trigger(trigger).map(drop))
     }
 }

@@ -111,6 +111,8 @@ fn invalid_profiles_are_usage_errors() {
         (create_profile("client-*").only([FaultType::Restart]), "none of the fault types [Restart] applies"),
         (create_profile("*").window(ms(5)..=ms(4)), "window 5ms..=4ms"),
         (create_profile("*").burst_count(0..=u32::MAX), "exceeds 10000"),
+        (create_profile("*").trigger(Trigger { delay: ms(5), ..Trigger::log("lost") }), "cannot have a delay"),
+        (create_profile("*").trigger(Trigger { deadline: Some(ms(5)), ..Trigger::log("lost") }), "or a deadline"),
         (create_profile("*").trigger(Trigger::log("lost").host("edge")), "no host matches \"edge\""),
     ] {
         let result = run_pairs(0, profile, None).result;
