@@ -2,7 +2,7 @@
 
 use crate::host::{IncarnationId, kill_process};
 use crate::signal::SignalHandlers;
-use crate::time::{MAX_DRIFT_PPM, to_nanoseconds};
+use crate::time::MAX_DRIFT_PPM;
 use crate::world::{World, with_world};
 use relaysim_model::{ClockDirection, EventKind, FaultKind, HostId, TaskId};
 use std::collections::BTreeMap;
@@ -58,6 +58,9 @@ impl World {
             FaultKind::ClockDrift { ppm } if i64::from(ppm).abs() > MAX_DRIFT_PPM => {
                 Err(format!("ppm {ppm} is not between -{MAX_DRIFT_PPM} and {MAX_DRIFT_PPM}"))
             }
+            FaultKind::ClockSet { offset, .. } if i64::try_from(offset.as_nanos()).is_err() => {
+                Err("the offset exceeds the limit of 292 years".to_owned())
+            }
             _ => Ok(()),
         }
     }
@@ -94,7 +97,7 @@ impl World {
             }
             FaultKind::ClockSet { offset, direction } => {
                 let sign = if (direction == ClockDirection::Backward) == is_end { 1 } else { -1 };
-                let step_ns = sign * to_nanoseconds(offset) as i64;
+                let step_ns = sign * i64::try_from(offset.as_nanos()).expect("the fault was checked");
                 self.record_lifecycle_event(host, EventKind::ClockSet { step_ns }, &[]);
                 self.adjust_clock(host).wall_offset_ns += i128::from(step_ns);
             }

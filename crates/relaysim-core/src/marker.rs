@@ -64,6 +64,13 @@ pub fn observe_log_message(message: &str) {
     });
 }
 
+pub(crate) fn check_marker_name(name: &str) -> Result<(), String> {
+    if !(1..=MAX_NAME_LENGTH).contains(&name.len()) {
+        return Err(format!("a marker name has {} bytes, expected 1 to {MAX_NAME_LENGTH}", name.len()));
+    }
+    Ok(())
+}
+
 #[track_caller]
 fn reject_error(result: Result<(), String>) {
     if let Err(message) = result {
@@ -82,9 +89,7 @@ impl World {
         if self.markers.reach_counts.contains_key(name) {
             return Ok(());
         }
-        if !(1..=MAX_NAME_LENGTH).contains(&name.len()) {
-            return Err(format!("a marker name has {} bytes, expected 1 to {MAX_NAME_LENGTH}", name.len()));
-        }
+        check_marker_name(name)?;
         if self.markers.reach_counts.len() == MAX_MARKER_COUNT {
             return Err(format!("marker {name:?} exceeds the limit of {MAX_MARKER_COUNT} distinct markers"));
         }

@@ -59,6 +59,7 @@ pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
             set_up(&mut sim);
             let mut invariants = std::mem::take(&mut sim.invariants);
             if let Some(variables) = hooks.list_statics.map(|list_statics| list_statics()) {
+                sim.check_isolation_patterns(&variables);
                 with_world(|world| world.statics.track_variables(variables, world.hosts.len()));
             }
             let timeout = sim.finish_set_up(schedule);

@@ -179,3 +179,16 @@ pub struct FaultSchedule {
     /// Faults that start at the same instant start in this order.
     pub faults: Vec<ScheduledFault>,
 }
+
+impl FaultSchedule {
+    /// Returns the usage error of a run that rejects the fault at `index` of its `--schedule`.
+    pub fn format_rejection(index: usize, cause: &str) -> String {
+        format!("fault {} of the schedule, {cause}", index + 1)
+    }
+
+    /// Returns the arguments of [`Self::format_rejection`], or `None` for another usage error.
+    pub fn parse_rejection(message: &str) -> Option<(usize, &str)> {
+        let (number, cause) = message.strip_prefix("fault ")?.split_once(" of the schedule, ")?;
+        Some((number.parse::<usize>().ok()?.checked_sub(1)?, cause))
+    }
+}

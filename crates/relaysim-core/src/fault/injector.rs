@@ -84,8 +84,7 @@ impl World {
             self.statics.start_watching();
         }
         for (index, scheduled) in schedule.faults.into_iter().enumerate() {
-            self.check_fault(&scheduled)
-                .map_err(|message| format!("fault {} of the schedule, {message}", index + 1))?;
+            self.check_fault(&scheduled).map_err(|message| FaultSchedule::format_rejection(index, &message))?;
             self.faults.schedule.faults.push(scheduled.clone());
             match scheduled.trigger {
                 Some(trigger) => self.add_trigger(scheduled.at, trigger, TriggerAction::StartFault(index)),

@@ -30,6 +30,9 @@ impl World {
         if trigger.occurrence == 0 {
             return Err("the trigger's occurrence is 0; the first is 1".to_owned());
         }
+        if let TriggerEvent::Marker(name) = &trigger.event {
+            crate::marker::check_marker_name(name)?;
+        }
         trigger.host.as_deref().map(|pattern| self.match_hosts(pattern)).transpose()
     }
 

@@ -2,8 +2,10 @@
 
 use super::{StaticVariable, Statics, TrackedVariable, WatchedVariable};
 use crate::Sim;
+use crate::outcome::reject_usage;
 use crate::world::with_world;
 use std::collections::BTreeSet;
+use std::panic::Location;
 use wildmatch::WildMatch;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -46,10 +48,25 @@ impl Sim {
     ///
     /// All copies have one address, so a host must not pass a reference to such a variable to another host. A variable
     /// that a constructor or the set-up function changed is not isolated; a restart can report it as `shared_static`.
+    ///
+    /// A `pattern` that matches no variable is a usage error.
+    #[track_caller]
     pub fn isolate_statics(&mut self, pattern: &str) {
+        self.isolation_patterns.push((Location::caller(), WildMatch::new(pattern)));
         let rule =
             Rule { pattern: WildMatch::new(pattern), policy: Policy::Isolated, modified_policy: Policy::Watched };
         with_world(|world| world.statics.rules.push(rule));
+    }
+
+    /// A misspelt pattern would leave the state of a dependency shared between incarnations, with no report.
+    pub(crate) fn check_isolation_patterns(&self, variables: &[StaticVariable]) {
+        for (location, pattern) in &self.isolation_patterns {
+            if !variables.iter().any(|variable| pattern.matches(&variable.symbol.name)) {
+                let help =
+                    "a path starts with the crate name, with `_` for `-`; the build omits variables that never change";
+                reject_usage(location, format!("no static or thread-local matches \"{pattern}\"; {help}"));
+            }
+        }
     }
 }
 

@@ -63,7 +63,7 @@ pub struct Timer {
     /// The tick of `event`, or 0 if none was scheduled or it was cancelled.
     event_tick: u64,
     event: EntryHandle,
-    /// The incarnation that first polled or reset the timer.
+    /// The incarnation that created the timer. For a timer of the set-up function, the first to poll or reset it.
     owner: IncarnationId,
 }
 
@@ -71,7 +71,8 @@ impl Timer {
     /// Creates a timer for a reading of the monotonic clock. `u64::MAX` never elapses.
     #[inline]
     pub fn new(deadline_ns: u64) -> Self {
-        Self { deadline_ns, target: None, event_tick: 0, event: EntryHandle::default(), owner: IncarnationId::NONE }
+        let owner = try_with_world(|world| world.current).unwrap_or(IncarnationId::NONE);
+        Self { deadline_ns, target: None, event_tick: 0, event: EntryHandle::default(), owner }
     }
 
     /// The deadline on the monotonic clock.

@@ -35,6 +35,13 @@ fn clock_set_changes_only_the_wall_clock() {
 }
 
 #[test]
+fn clock_can_be_set_back_to_1971() {
+    let offset_ms = 56 * 365 * 24 * HOUR_MS;
+    let fault = Fault::clock_backward("client", ms(offset_ms as u64), ms(20_000));
+    assert_eq!(measure_sleep(&[fault]), [10_001, 10_001, 10_001 - offset_ms]);
+}
+
+#[test]
 fn clock_set_wakes_no_task_and_records_no_resume() {
     let summary = run_seed(0, |sim| {
         sim.add_client("client", async {
@@ -134,6 +141,7 @@ fn abort_during_a_pause_takes_effect_on_resume() {
 fn invalid_host_faults_are_usage_errors() {
     for (fault, expected) in [
         (Fault::clock_drift("client", -1_000_000, ms(1)), "ppm -1000000 is not between"),
+        (Fault::clock_forward("client", std::time::Duration::MAX, ms(1)), "limit of 292 years"),
         (Fault::power_loss("client", ms(1)), "is a client"),
         (Fault::stop("client", ms(1)), "is a client"),
     ] {

@@ -97,6 +97,32 @@ fn killed_process_refuses_datagrams_and_unpowered_host_is_silent() {
 }
 
 #[test]
+fn leaked_timer_that_was_never_polled_is_a_stale_handle() {
+    let leaked_timer = Rc::new(RefCell::new(None));
+    let summary = run_server(&[(10, Fault::restart("server", ms(10)))], move || {
+        let leaked_timer = leaked_timer.clone();
+        async move {
+            let Some(mut timer) = leaked_timer.replace(Some(create_timer(ms(100)))) else { return pending().await };
+            poll_fn(|context| timer.poll_elapsed(context).map(Ok)).await
+        }
+    });
+    assert_eq!(get_failure(&summary).kind, FailureKind::StaleHandle);
+}
+
+#[test]
+fn timer_of_the_set_up_function_or_a_host_factory_is_usable() {
+    let create_sleep = |duration| {
+        let mut timer = create_timer(duration);
+        poll_fn(move |context| timer.poll_elapsed(context).map(|()| OK))
+    };
+    assert_passed(&run_seed(0, |sim| {
+        sim.add_host("server", move || create_sleep(ms(20)));
+        sim.add_client("client", create_sleep(ms(100)));
+        sim.schedule_fault(ms(10), Fault::restart("server", ms(10)));
+    }));
+}
+
+#[test]
 fn leaked_timer_is_a_stale_handle() {
     let leaked_timer = Rc::new(RefCell::new(None));
     let summary = run_server(&[(10, Fault::restart("server", ms(10)))], move || {

@@ -96,6 +96,7 @@ fn invalid_triggers_and_markers_are_usage_errors() {
     for (summary, expected) in [
         (run_trigger(Trigger::marker("step").occurrence(0)), "occurrence is 0"),
         (run_trigger(Trigger::marker("step").host("edge")), "no host matches \"edge\""),
+        (run_trigger(Trigger::marker("")), "has 0 bytes"),
         (run_hosts(|sim| sim.declare_marker("")), "has 0 bytes"),
         (run_hosts(|_| (0..2000).for_each(|index| reach_marker(&index.to_string()))), "limit of 1024"),
     ] {
