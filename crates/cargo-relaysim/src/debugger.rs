@@ -1,7 +1,7 @@
 //! `relaysim replay --debug`: replays under gdb or lldb.
 
+use crate::duration::parse_nanoseconds;
 use crate::exit::{CommandError, CommandResult};
-use crate::trace_selection::parse_nanoseconds;
 use anyhow::{Result, ensure};
 use relaysim_debug::{Debugger, find_failing_poll};
 use relaysim_format::{Bundle, EventWindow, RunSummary};

@@ -1,10 +1,10 @@
 //! `relaysim explain`: shows the wakes, timers and packets that led to a failure.
 
+use crate::duration::parse_nanoseconds;
 use crate::exit::{CommandError, CommandResult, ExitStatus};
 use crate::log_selection::LogSelection;
 use crate::output_file::check_output_path;
 use crate::recorded_run::BundleArguments;
-use crate::trace_selection::parse_nanoseconds;
 use clap::ValueEnum;
 use relaysim_debug::DebugError;
 use relaysim_report::{Explanation, render_explanation_page};

@@ -2,6 +2,7 @@
 #![forbid(unsafe_code)]
 
 mod debugger;
+mod duration;
 pub mod exit;
 mod explain;
 mod export;

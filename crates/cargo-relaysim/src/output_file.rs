@@ -1,11 +1,27 @@
-//! Protects bundles from a mistyped `--output`.
+//! Protects stored data from a mistyped `--output`.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
+use std::fs::File;
+use std::io::Read;
 use std::path::Path;
 
-/// Refuses a `path` that holds a bundle.
+/// A magic number also identifies a file that is damaged, or that a newer release wrote.
+const PROTECTED_FORMATS: [(&[u8], &str); 5] = [
+    (b"RSIMBNDL", "a bundle"),
+    (b"RSIMEXPT", "an export"),
+    (b"\x7fELF", "a build or another executable"),
+    (b"SQLite f", "a ledger or another database"),
+    (b"\x28\xb5\x2f\xfd", "a saved trace or another Zstandard file"),
+];
+
+/// Refuses a `path` that holds a format of the output directory.
 pub fn check_output_path(path: &Path) -> Result<()> {
-    let is_bundle = path.is_file() && relaysim_runner::read_bundle(path).is_ok();
-    ensure!(!is_bundle, "--output {} would overwrite a bundle", path.display());
+    let mut prefix = [0; 8];
+    if path.is_file()
+        && File::open(path).and_then(|mut file| file.read_exact(&mut prefix)).is_ok()
+        && let Some((_, description)) = PROTECTED_FORMATS.iter().find(|(magic, _)| prefix.starts_with(magic))
+    {
+        bail!("--output {} would overwrite {description}; delete it or choose another path", path.display());
+    }
     Ok(())
 }

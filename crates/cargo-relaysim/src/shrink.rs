@@ -35,7 +35,7 @@ pub struct Arguments {
     #[arg(long = "no-weaken")]
     keeps_strength: bool,
     /// The wall time after which the smallest failure so far is the result
-    #[arg(long, value_name = "DURATION", default_value = "12m")]
+    #[arg(long, value_name = "DURATION", default_value = "12m", value_parser = crate::duration::parse_duration)]
     timeout: humantime::Duration,
 }
 

@@ -1,5 +1,6 @@
 //! The options that select hosts and a time window of a recorded run.
 
+use crate::duration::parse_nanoseconds;
 use anyhow::{Result, ensure};
 use relaysim_format::{HostId, TraceNames};
 use relaysim_runner::format_virtual_time;
@@ -24,10 +25,6 @@ pub struct SelectionArguments {
     last_ns: Option<u64>,
 }
 
-pub fn parse_nanoseconds(text: &str) -> Result<u64> {
-    Ok(humantime::parse_duration(&text.to_lowercase())?.as_nanos().try_into().unwrap_or(u64::MAX))
-}
-
 impl SelectionArguments {
     /// Returns the window in a run that ends at `end_time_ns`.
     pub fn resolve_times(&self, end_time_ns: u64) -> Result<Range<u64>> {
@@ -43,7 +40,7 @@ impl SelectionArguments {
     pub fn resolve_hosts(&self, names: &TraceNames) -> Result<Vec<HostId>> {
         let mut hosts = Vec::new();
         for pattern in &self.host_patterns {
-            let (matcher, previous_count) = (WildMatch::new(pattern), hosts.len());
+            let (matcher, previous_count) = (WildMatch::new_case_insensitive(pattern), hosts.len());
             hosts.extend((0..).zip(&names.hosts).filter(|(_, name)| matcher.matches(name)).map(|(id, _)| HostId(id)));
             ensure!(
                 hosts.len() > previous_count,

@@ -14,6 +14,11 @@ impl BuildId {
     pub fn compute(contents: &[u8]) -> Self {
         Self(blake3::hash(contents).into())
     }
+
+    /// Computes the digest in constant memory.
+    pub fn from_reader(contents: impl std::io::Read) -> std::io::Result<Self> {
+        Ok(Self(blake3::Hasher::new().update_reader(contents)?.finalize().into()))
+    }
 }
 
 impl fmt::Display for BuildId {

@@ -13,6 +13,10 @@ pub const MAX_BUNDLE_BYTES: usize = 64 << 20;
 
 const MAGIC: &[u8] = b"RSIMBNDL";
 const VERSION: u32 = 1;
+const MAX_PARSED_BYTES: usize = 512 << 20;
+/// Estimates of the memory that serde allocates for one element of a JSON array or object, and for a short container.
+const ELEMENT_BYTES: usize = 128;
+const CONTAINER_BYTES: usize = 320;
 
 /// Everything besides the archived build that a replay needs, and the outcome to compare it with.
 #[derive(Clone, Debug, PartialEq)]
@@ -51,6 +55,9 @@ pub enum BundleError {
     /// The bundle exceeds [`MAX_BUNDLE_BYTES`].
     #[error("the bundle exceeds the size limit of {} MiB", MAX_BUNDLE_BYTES >> 20)]
     TooLarge,
+    /// The frames hold too many JSON values.
+    #[error("the bundle has so many values that parsing it could exceed {} MiB of memory", MAX_PARSED_BYTES >> 20)]
+    TooManyValues,
     /// The checksum matches, but the contents are invalid.
     #[error("the bundle is malformed: {0}")]
     Malformed(io::Error),
@@ -71,7 +78,7 @@ impl Bundle {
         for summary in std::iter::once(&self.summary).chain(&self.divergent_summary) {
             protocol::write_summary(&mut frames, summary)?;
         }
-        check_size(&frames)?;
+        check_frames(&frames)?;
         let compressed = zstd::bulk::compress(&frames, zstd::DEFAULT_COMPRESSION_LEVEL)?;
         Ok([MAGIC, &VERSION.to_le_bytes(), blake3::hash(&compressed).as_bytes(), &compressed].concat())
     }
@@ -91,7 +98,7 @@ impl Bundle {
 
         let mut frames = Vec::new();
         zstd::Decoder::with_buffer(remainder)?.take(MAX_BUNDLE_BYTES as u64 + 1).read_to_end(&mut frames)?;
-        check_size(&frames)?;
+        check_frames(&frames)?;
         let mut frames = frames.as_slice();
         let header = protocol::read_expected_payload(&mut frames, Tag::BundleHeader)?;
         let Header { build_id, spec, log_tail } = serde_json::from_slice(&header).map_err(io::Error::from)?;
@@ -103,6 +110,14 @@ impl Bundle {
 
 fn read_summary(frames: &mut &[u8]) -> io::Result<RunSummary> {
     protocol::decode_summary(&protocol::read_expected_payload(frames, Tag::Summary)?)
+}
+
+/// Two bytes of JSON can allocate a whole container, so the size limit alone does not bound memory.
+fn check_frames(frames: &[u8]) -> Result<(), BundleError> {
+    check_size(frames)?;
+    let count_bytes = |byte| memchr::memchr_iter(byte, frames).count();
+    let parsed_bytes = count_bytes(b',') * ELEMENT_BYTES + (count_bytes(b'[') + count_bytes(b'{')) * CONTAINER_BYTES;
+    if parsed_bytes > MAX_PARSED_BYTES { Err(BundleError::TooManyValues) } else { Ok(()) }
 }
 
 fn check_size(bytes: &[u8]) -> Result<(), BundleError> {

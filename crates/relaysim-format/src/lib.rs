@@ -23,5 +23,5 @@ pub use log_filter::{LogDirective, LogFilter, LogLevel};
 pub use relaysim_model::*;
 pub use request::{Capture, EventWindow, RunRequest, RunSpec};
 #[cfg(feature = "storage")]
-pub use schedule_file::{ScheduleError, format_schedule, parse_schedule};
+pub use schedule_file::{ScheduleError, format_schedule, parse_schedule, parse_schedule_with_lines};
 pub use verdict::{FailureCause, Outcome, Verdict};

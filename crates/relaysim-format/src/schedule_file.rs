@@ -50,6 +50,11 @@ pub fn format_schedule(schedule: &FaultSchedule) -> String {
 
 /// Parses the text of a schedule file. Keys, kinds and duration units are case-insensitive.
 pub fn parse_schedule(text: &str) -> Result<FaultSchedule, ScheduleError> {
+    parse_schedule_with_lines(text).map(|(schedule, _)| schedule)
+}
+
+/// As [`parse_schedule`], and also returns the line of each fault's table, from 1.
+pub fn parse_schedule_with_lines(text: &str) -> Result<(FaultSchedule, Vec<usize>), ScheduleError> {
     parse_document(text).map_err(|(offset, message)| {
         let prefix = &text[..text.floor_char_boundary(offset)];
         let column = prefix.chars().rev().take_while(|&character| character != '\n').count() + 1;
@@ -57,14 +62,17 @@ pub fn parse_schedule(text: &str) -> Result<FaultSchedule, ScheduleError> {
     })
 }
 
-fn parse_document(text: &str) -> Result<FaultSchedule, OffsetError> {
+fn parse_document(text: &str) -> Result<(FaultSchedule, Vec<usize>), OffsetError> {
     let document: InputDocument =
         toml::from_str(text).map_err(|error| (error.span().map_or(0, |span| span.start), error.message().into()))?;
     if let Some(version) = document.version.filter(|version| *version.get_ref() != VERSION) {
         let message = format!("unsupported version {}; this release reads version {VERSION}", version.get_ref());
         return Err((version.span().start, message));
     }
-    Ok(FaultSchedule { faults: document.fault.iter().map(parse_fault).collect::<Result<_, _>>()? })
+    let faults = document.fault.iter().map(parse_fault).collect::<Result<_, _>>()?;
+    let newline_offsets = Vec::from_iter(memchr::memchr_iter(b'\n', text.as_bytes()));
+    let find_line = |table: &FaultTable| newline_offsets.partition_point(|&offset| offset < table.span().start) + 1;
+    Ok((FaultSchedule { faults }, document.fault.iter().map(find_line).collect()))
 }
 
 fn parse_fault(table: &FaultTable) -> Result<ScheduledFault, OffsetError> {
@@ -76,6 +84,9 @@ fn parse_fault(table: &FaultTable) -> Result<ScheduledFault, OffsetError> {
         if normalized.insert(name.clone(), value).is_some() {
             return Err((key.span().start, format!("duplicate key `{name}`")));
         }
+    }
+    if normalized.get("kind").and_then(Value::as_str) == Some("signal") {
+        normalized.entry("duration").or_insert("0s".into());
     }
     let fault: ScheduledFault = normalized.clone().try_into().map_err(|error: toml::de::Error| {
         (

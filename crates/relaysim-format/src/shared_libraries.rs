@@ -5,6 +5,7 @@
 
 use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
+use std::path::Path;
 
 /// The name under which a build stores its dynamic loader.
 pub const LOADER_NAME: &str = "loader";
@@ -34,8 +35,17 @@ pub fn read_libraries(build: &mut (impl Read + Seek)) -> io::Result<Vec<SharedLi
     let Some(Ok(index_offset)) = footer.strip_suffix(MAGIC).map(TryInto::try_into) else { return Ok(Vec::new()) };
     let index: Vec<(String, Range<u64>)> =
         serde_json::from_slice(&read_range(build, u64::from_le_bytes(index_offset)..footer_offset)?)?;
-    if let Some((name, _)) = index.iter().find(|(name, _)| name.contains('/')) {
-        return Err(io::Error::new(io::ErrorKind::InvalidData, format!("the library name {name:?} is a path")));
+    let mut previous_end = 0;
+    for (name, range) in &index {
+        let reject_library =
+            |cause| Err(io::Error::new(io::ErrorKind::InvalidData, format!("library {name:?} {cause}")));
+        if Path::new(name).file_name() != Some(name.as_ref()) {
+            return reject_library("is not a file name");
+        }
+        if ![previous_end, range.start, range.end, footer_offset].is_sorted() {
+            return reject_library("overlaps another library or the end of the build");
+        }
+        previous_end = range.end;
     }
     index.into_iter().map(|(name, range)| Ok((name, read_range(build, range)?))).collect()
 }

@@ -9,7 +9,7 @@ use relaysim_format::protocol::{self, Frame, LogLine};
 use relaysim_format::{RunRequest, RunResult, RunSummary};
 use std::ffi::OsString;
 use std::fs::Permissions;
-use std::io::{self, BufReader, Write};
+use std::io::{self, BufReader};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
@@ -108,10 +108,10 @@ impl Executable {
         Self { path: Path::new(".").join(path.into()), runner: None, launcher: Arc::default(), _temporary_file: None }
     }
 
-    pub(crate) fn from_contents(contents: &[u8]) -> io::Result<Self> {
+    pub(crate) fn from_reader(mut contents: impl io::Read) -> io::Result<Self> {
         let mut file =
             tempfile::Builder::new().prefix("relaysim-build-").permissions(Permissions::from_mode(0o700)).tempfile()?;
-        file.write_all(contents)?;
+        io::copy(&mut contents, &mut file)?;
         let path = Arc::new(file.into_temp_path());
         Ok(Self { _temporary_file: Some(path.clone()), ..Self::new(&**path) })
     }

@@ -1,23 +1,28 @@
 //! A bundle and its build in one file.
 //!
-//! The layout is the magic number, the bundle's 64-bit length, the bundle, and the build as a Zstandard stream. The
-//! bundle has a checksum and names the digest of the build, so the file needs no checksum of its own.
+//! The layout is the magic number, a 32-bit version, the bundle's 32-bit length, the bundle, and the build as a
+//! Zstandard stream. The bundle has a checksum and names the digest of the build, so the file needs no checksum.
 
 use crate::storage::{MAX_BUILD_BYTES, read_bounded};
 use crate::{Executable, StorageError, find_build, verify_build, write_durably};
-use relaysim_format::{BuildId, Bundle, BundleError};
+use relaysim_format::{BuildId, Bundle, BundleError, MAX_BUNDLE_BYTES};
 use std::fs::File;
-use std::io::Read;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::Path;
 
-const MAGIC: &[u8; 8] = b"RSIMEXPT";
+const MAGIC: &[u8] = b"RSIMEXPT";
+const VERSION: u32 = 1;
+const HEADER_LENGTH: usize = 16;
 
 /// Writes `bundle` and the build at `build_path` to `path`.
 pub fn write_export(path: &Path, bundle: &Bundle, build_path: &Path) -> Result<(), StorageError> {
     let bundle = bundle.encode().map_err(|error| StorageError::InvalidBundle { path: path.into(), error })?;
     let build = zstd::bulk::compress(&read_bounded(build_path, MAX_BUILD_BYTES)?, zstd::DEFAULT_COMPRESSION_LEVEL)
         .map_err(|error| StorageError::Write { path: path.into(), error })?;
-    write_durably(path, &[MAGIC, &(bundle.len() as u64).to_le_bytes()[..], &bundle, &build].concat())
+    write_durably(
+        path,
+        &[MAGIC, &VERSION.to_le_bytes(), &(bundle.len() as u32).to_le_bytes(), &bundle, &build].concat(),
+    )
 }
 
 /// Returns the verified build of the bundle or export at `path`.
@@ -27,34 +32,48 @@ pub fn open_build(path: &Path, expected: BuildId) -> Result<Executable, StorageE
         verify_build(&build_path, expected)?;
         return Ok(Executable::new(build_path));
     };
-    let mut build = Vec::new();
-    // A damaged stream leaves a prefix of the build, which has another digest.
-    let _ = zstd::Decoder::with_buffer(&*export.compressed_build)
-        .and_then(|decoder| decoder.take(MAX_BUILD_BYTES).read_to_end(&mut build));
-    let actual = BuildId::compute(&build);
+    // The first pass only computes the digest, so a damaged stream fills neither memory nor the disk.
+    let actual = export.decompress_build().and_then(BuildId::from_reader);
+    let actual = actual.map_err(|error| StorageError::InvalidBuildStream { path: path.into(), error })?;
     if actual != expected {
         return Err(StorageError::BuildMismatch { path: path.into(), expected, actual });
     }
-    Executable::from_contents(&build).map_err(|error| StorageError::Write { path: std::env::temp_dir(), error })
+    let executable = export.decompress_build().and_then(Executable::from_reader);
+    executable.map_err(|error| StorageError::Write { path: std::env::temp_dir(), error })
 }
 
 pub(crate) struct Export {
     pub bundle: Vec<u8>,
-    compressed_build: Vec<u8>,
+    file: File,
+}
+
+impl Export {
+    fn decompress_build(&self) -> io::Result<impl Read> {
+        (&self.file).seek(SeekFrom::Start((HEADER_LENGTH + self.bundle.len()) as u64))?;
+        Ok(zstd::Decoder::new(&self.file)?.take(MAX_BUILD_BYTES))
+    }
 }
 
 /// Returns `None` if the file is not an export.
 pub(crate) fn read_export(path: &Path) -> Result<Option<Export>, StorageError> {
-    let mut magic = [0; MAGIC.len()];
     // Reading from a pipe would consume the start of a bundle.
-    if !path.is_file() || File::open(path).and_then(|mut file| file.read_exact(&mut magic)).is_err() || magic != *MAGIC
-    {
+    if !path.is_file() {
         return Ok(None);
     }
-    let contents = read_bounded(path, MAX_BUILD_BYTES)?;
-    let parts = contents.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk);
-    let (bundle, build) = parts
-        .and_then(|(length, remainder)| remainder.split_at_checked(u64::from_le_bytes(*length) as usize))
-        .ok_or_else(|| StorageError::InvalidBundle { path: path.into(), error: BundleError::ChecksumMismatch })?;
-    Ok(Some(Export { bundle: bundle.into(), compressed_build: build.into() }))
+    let mut file = File::open(path).map_err(|error| StorageError::Read { path: path.into(), error })?;
+    let mut header = [[0; 4]; HEADER_LENGTH / 4];
+    if file.read_exact(header.as_flattened_mut()).is_err() || !header.as_flattened().starts_with(MAGIC) {
+        return Ok(None);
+    }
+    let [.., version, bundle_length] = header.map(u32::from_le_bytes);
+    if version != VERSION {
+        return Err(StorageError::UnsupportedExportVersion { path: path.into(), actual: version, expected: VERSION });
+    }
+    let create_error = |error| StorageError::InvalidBundle { path: path.into(), error };
+    if bundle_length as usize > MAX_BUNDLE_BYTES {
+        return Err(create_error(BundleError::TooLarge));
+    }
+    let mut bundle = vec![0; bundle_length as usize];
+    file.read_exact(&mut bundle).map_err(|_| create_error(BundleError::ChecksumMismatch))?;
+    Ok(Some(Export { bundle, file }))
 }

@@ -3,7 +3,10 @@
 //! An output directory holds each build at `builds/<build ID>`. A bundle anywhere below that directory finds it, and
 //! so does one anywhere in the workspace that has the default output directory, `.relaysim`.
 
-use relaysim_format::{BuildId, Bundle, BundleError, FaultSchedule, MAX_BUNDLE_BYTES, ScheduleError, parse_schedule};
+use crate::escape_control_characters;
+use relaysim_format::{
+    BuildId, Bundle, BundleError, FaultSchedule, MAX_BUNDLE_BYTES, ScheduleError, parse_schedule_with_lines,
+};
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -22,9 +25,9 @@ pub enum StorageError {
     Write { path: PathBuf, error: io::Error },
     #[error("{path} exceeds the size limit of {} MiB", .limit_bytes >> 20)]
     TooLarge { path: PathBuf, limit_bytes: u64 },
-    #[error("{path}:{error}")]
+    #[error("{path}:{}", escape_control_characters(&.error.to_string()))]
     InvalidSchedule { path: PathBuf, error: ScheduleError },
-    #[error("{path}: {error}")]
+    #[error("{path}: {}", escape_control_characters(&.error.to_string()))]
     InvalidBundle { path: PathBuf, error: BundleError },
     #[error(
         "the build of {bundle_path} is missing: copy builds/{build_id} from the campaign's output directory into \
@@ -35,13 +38,21 @@ pub enum StorageError {
         "the build {path} is truncated, modified or a different build: its digest is {actual}, expected {expected}"
     )]
     BuildMismatch { path: PathBuf, expected: BuildId, actual: BuildId },
+    #[error("the build {path} is truncated, modified or a different build: {error}")]
+    InvalidBuildStream { path: PathBuf, error: io::Error },
+    #[error(
+        "{path}: the export has format version {actual}, and this release reads version {expected}; upgrade relaysim"
+    )]
+    UnsupportedExportVersion { path: PathBuf, actual: u32, expected: u32 },
 }
 
-/// Reads a schedule file.
-pub fn read_schedule(path: &Path) -> Result<FaultSchedule, StorageError> {
+/// Reads a schedule file. Also returns the `path:line` of each fault.
+pub fn read_schedule(path: &Path) -> Result<(FaultSchedule, Vec<String>), StorageError> {
     let text = io::read_to_string(read_bounded(path, MAX_SCHEDULE_BYTES)?.as_slice())
         .map_err(|error| StorageError::Read { path: path.into(), error })?;
-    parse_schedule(&text).map_err(|error| StorageError::InvalidSchedule { path: path.into(), error })
+    let (schedule, lines) =
+        parse_schedule_with_lines(&text).map_err(|error| StorageError::InvalidSchedule { path: path.into(), error })?;
+    Ok((schedule, lines.iter().map(|line| format!("{}:{line}", path.display())).collect()))
 }
 
 /// Reads and verifies a bundle file, or the bundle in an export.
@@ -80,7 +91,8 @@ pub fn find_build(bundle_path: &Path, build_id: BuildId) -> Result<PathBuf, Stor
 
 /// Checks that the file at `path` has the digest `expected`, and restores the execute permission if a copy lost it.
 pub fn verify_build(path: &Path, expected: BuildId) -> Result<(), StorageError> {
-    let actual = BuildId::compute(&read_bounded(path, MAX_BUILD_BYTES)?);
+    let actual = File::open(path).and_then(|file| BuildId::from_reader(file.take(MAX_BUILD_BYTES + 1)));
+    let actual = actual.map_err(|error| StorageError::Read { path: path.into(), error })?;
     if actual != expected {
         return Err(StorageError::BuildMismatch { path: path.into(), expected, actual });
     }

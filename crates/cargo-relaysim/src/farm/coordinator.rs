@@ -55,12 +55,12 @@ pub struct Arguments {
 }
 
 fn parse_lease_duration(text: &str) -> anyhow::Result<humantime::Duration> {
-    let duration = humantime::parse_duration(text)?;
+    let duration = crate::duration::parse_duration(text)?;
     ensure!(
-        (Duration::from_secs(1)..=Duration::from_hours(1)).contains(&duration),
+        (Duration::from_secs(1)..=Duration::from_hours(1)).contains(&*duration),
         "expected a duration from 1s to 1h"
     );
-    Ok(duration.into())
+    Ok(duration)
 }
 
 pub async fn execute_command(arguments: Arguments) -> CommandResult {

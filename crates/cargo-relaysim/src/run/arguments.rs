@@ -100,9 +100,9 @@ pub fn parse_job_count(text: &str) -> anyhow::Result<NonZeroUsize> {
 }
 
 fn parse_hang_timeout(text: &str) -> anyhow::Result<humantime::Duration> {
-    let timeout = humantime::parse_duration(text)?;
-    ensure!(SubmissionRequest::HANG_TIMEOUT_RANGE.contains(&timeout), "expected a duration from 10ms to 24h");
-    Ok(timeout.into())
+    let timeout = crate::duration::parse_duration(text)?;
+    ensure!(SubmissionRequest::HANG_TIMEOUT_RANGE.contains(&*timeout), "expected a duration from 10ms to 24h");
+    Ok(timeout)
 }
 
 impl Arguments {

@@ -27,7 +27,12 @@ use tokio_util::sync::CancellationToken;
 pub fn execute_command(arguments: Arguments) -> CommandResult {
     let parameters = arguments.parse_parameters().map_err(CommandError::from_usage)?;
     let schedule = arguments.schedule.as_deref().map(relaysim_runner::read_schedule);
-    let schedule = schedule.transpose().map_err(CommandError::from_usage)?.or(arguments.recorded_schedule.clone());
+    let (schedule, fault_locations) = schedule.transpose().map_err(CommandError::from_usage)?.unzip();
+    if schedule.as_ref().is_some_and(|schedule| schedule.faults.is_empty()) {
+        eprintln!("note: the --schedule file has no [[fault]] table, so the seeds run without faults");
+    }
+    let schedule = schedule.or(arguments.recorded_schedule.clone());
+    let results = CampaignResults::new(fault_locations.unwrap_or_default());
     let client = (!arguments.farm_urls.is_empty()).then(|| create_client(&arguments.farm_urls)).transpose()?;
 
     let runner = arguments.to_worker_options().runner;
@@ -63,14 +68,14 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     let runtime = tokio::runtime::Runtime::new().map_err(CommandError::from_infrastructure)?;
     runtime.block_on(async {
         if let Some(client) = &client {
-            return remote::run_campaigns(&arguments, client, &output_directory, requests).await;
+            return remote::run_campaigns(&arguments, client, &output_directory, requests, results).await;
         }
         let directory = OutputDirectory::open(&output_directory).await.map_err(|error| {
             CommandError::from_infrastructure(
                 anyhow!(error).context(format!("cannot open {}", output_directory.display())),
             )
         })?;
-        let result = run_campaigns(&arguments, &directory, requests).await;
+        let result = run_campaigns(&arguments, &directory, requests, results).await;
         directory.close().await;
         result
     })
@@ -103,9 +108,10 @@ async fn run_campaigns(
     arguments: &Arguments,
     directory: &OutputDirectory,
     requests: impl Iterator<Item = SubmissionRequest>,
+    mut results: CampaignResults,
 ) -> CommandResult {
     let shutdown = listen_for_shutdown().map_err(CommandError::from_infrastructure)?;
-    let (mut results, mut bundle_paths) = (CampaignResults::default(), Vec::new());
+    let mut bundle_paths = Vec::new();
     for request in requests {
         let store = BundleStore::Directory(directory.path());
         let mut reporter = Reporter::new(&request.spec, request.seeds, store, arguments.output.message_format);

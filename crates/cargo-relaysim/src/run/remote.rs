@@ -47,6 +47,7 @@ pub async fn run_campaigns(
     client: &FarmClient,
     output_directory: &Path,
     requests: impl Iterator<Item = SubmissionRequest>,
+    mut results: CampaignResults,
 ) -> CommandResult {
     let workers = client.clone().with_retry_timeout(FIRST_CONTACT_TIMEOUT).list_workers().await?;
     if !workers.iter().any(|worker| worker.is_live) {
@@ -57,7 +58,6 @@ pub async fn run_campaigns(
         submissions.push((submit_campaign(client, output_directory, &request).await?, request));
     }
     let shutdown = super::listen_for_shutdown().map_err(CommandError::from_infrastructure)?;
-    let mut results = CampaignResults::default();
     for (receipt, SubmissionRequest { spec, seeds, .. }) in submissions {
         let mut reporter = Reporter::new(&spec, seeds, BundleStore::Farm(client), arguments.output.message_format);
         let result = follow_campaign(client, receipt, spec.build_id, &mut reporter, &shutdown).await;

@@ -4,7 +4,7 @@ use super::arguments::OutputArguments;
 use super::reporter::Reporter;
 use crate::exit::{CommandError, CommandResult, ExitStatus};
 use relaysim_farm::{SubmissionProgress, SubmissionState, SubmissionStatus};
-use relaysim_format::FailureKind;
+use relaysim_format::{FailureKind, FaultSchedule};
 use relaysim_report::CampaignReport;
 use relaysim_runner::escape_control_characters;
 
@@ -12,9 +12,21 @@ use relaysim_runner::escape_control_characters;
 pub struct CampaignResults {
     reports: Vec<CampaignReport>,
     exit_statuses: Vec<ExitStatus>,
+    /// The `path:line` of each fault of `--schedule`.
+    fault_locations: Vec<String>,
 }
 
 impl CampaignResults {
+    pub fn new(fault_locations: Vec<String>) -> Self {
+        Self { fault_locations, ..Self::default() }
+    }
+
+    /// A run knows only the index of a fault. Returns its usage error `message` with the fault's location instead.
+    fn locate_rejection(&self, message: &str) -> Option<String> {
+        let (index, cause) = FaultSchedule::parse_rejection(message)?;
+        Some(format!("{}: {cause}", self.fault_locations.get(index)?))
+    }
+
     /// Prints the end of a campaign. `result` is `Ok(None)` if the command was interrupted without a status.
     pub fn add_campaign(
         &mut self,
@@ -27,6 +39,7 @@ impl CampaignResults {
             progress
         {
             drop(reporter);
+            let message = self.locate_rejection(message).unwrap_or_else(|| message.clone());
             eprintln!("error: {}", escape_control_characters(&format!("test {test}: {message}")));
             self.exit_statuses.push(ExitStatus::Usage);
             return Ok(());

@@ -46,4 +46,5 @@ fn process_state_follows_the_seed_and_the_incarnation() {
     }
     let repeated = project.run_campaign(&["random_draws", "--seeds", "2..3", "--fresh"]).parse_verdicts();
     assert_eq!(repeated[0]["message"], draws[2]);
+    assert_eq!(repeated[0]["trace_hash"], list_field("random_draws", "trace_hash")[2]);
 }

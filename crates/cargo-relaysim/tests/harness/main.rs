@@ -2,6 +2,7 @@
 
 mod environments;
 mod fixture;
+mod invalid_input;
 mod logging;
 mod nondeterminism;
 mod promises;

@@ -90,6 +90,15 @@ fn a_hang_while_printing_gives_one_outcome_for_any_timeout() {
 }
 
 #[test]
+fn a_loop_on_a_ready_channel_is_a_livelock_at_a_fixed_event() {
+    let executions = [(); 2].map(|()| execute_request(&create_action_request("ready_channel")));
+    let failure = get_failure(&executions[0]);
+    assert_eq!((failure.kind, failure.task.as_ref().unwrap().host.as_str()), (FailureKind::Livelock, "client"));
+    assert_eq!(executions[0].summary.counters, executions[1].summary.counters);
+    assert_eq!(describe_divergence(&executions[0].summary, &executions[1].summary), None);
+}
+
+#[test]
 fn capture_streams_the_trace_without_changing_it() {
     let mut request = create_request("process_state");
     let expected = execute_request(&request).summary;

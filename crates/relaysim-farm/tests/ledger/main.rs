@@ -1,5 +1,6 @@
 //! The ledger's guarantees. The tests use SQLite, or PostgreSQL if `RELAYSIM_TEST_POSTGRESQL_URL` names a database.
 
+mod compatibility;
 mod farm;
 mod postgresql;
 

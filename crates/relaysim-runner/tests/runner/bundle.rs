@@ -4,9 +4,9 @@ use relaysim_format::{Bundle, BundleError, MAX_BUNDLE_BYTES};
 
 const SAMPLE: &[u8] = include_bytes!("samples/version-1.bundle");
 const CHECKSUM_OFFSET: usize = 12;
-const STREAM_OFFSET: usize = 44;
+pub const STREAM_OFFSET: usize = 44;
 
-fn prepend_valid_header(compressed: &[u8]) -> Vec<u8> {
+pub fn prepend_valid_header(compressed: &[u8]) -> Vec<u8> {
     [&SAMPLE[..CHECKSUM_OFFSET], blake3::hash(compressed).as_bytes(), compressed].concat()
 }
 
@@ -45,6 +45,14 @@ fn every_truncation_and_every_modified_byte_is_refused() {
 fn decompression_stops_at_the_size_limit() {
     let compressed = zstd::bulk::compress(&vec![0; MAX_BUNDLE_BYTES], 1).unwrap().repeat(1_000);
     assert!(matches!(Bundle::decode(&prepend_valid_header(&compressed)), Err(BundleError::TooLarge)));
+}
+
+#[test]
+fn json_that_would_exhaust_memory_is_refused_before_parsing() {
+    for element in ["\"a\",", "[0],", "[[[[", "{\"\":"] {
+        let compressed = zstd::bulk::compress(element.repeat(MAX_BUNDLE_BYTES / 8).as_bytes(), 1).unwrap();
+        assert!(matches!(Bundle::decode(&prepend_valid_header(&compressed)), Err(BundleError::TooManyValues)));
+    }
 }
 
 proptest! {

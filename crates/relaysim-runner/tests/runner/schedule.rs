@@ -70,6 +70,12 @@ fn triggers_are_parsed_and_saved() {
 }
 
 #[test]
+fn a_signal_needs_no_duration() {
+    let schedule = parse_schedule("[[fault]]\nat = '1s'\nkind = 'signal'\nsignal = 'SIGHUP'\nhost = 'a'").unwrap();
+    assert_eq!(schedule.faults[0].fault, Fault::signal("a", relaysim_format::Signal::Sighup));
+}
+
+#[test]
 fn a_table_can_be_appended_to_an_empty_schedule() {
     let empty = format_schedule(&FaultSchedule::default());
     assert_eq!(parse_schedule(&empty), Ok(FaultSchedule::default()));

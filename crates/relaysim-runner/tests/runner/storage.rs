@@ -43,3 +43,11 @@ fn a_schedule_error_starts_with_the_path_and_position() {
     let message = read_schedule(file.path()).unwrap_err().to_string();
     assert!(message.starts_with(&format!("{}:2:3: invalid `at`", file.path().display())), "{message}");
 }
+
+#[test]
+fn a_schedule_error_cannot_control_the_terminal() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, r#""\u001b[2J" = 1"#).unwrap();
+    let message = read_schedule(file.path()).unwrap_err().to_string();
+    assert!(message.contains(r"unknown field `\u{1b}[2J`"), "{message:?}");
+}

@@ -32,3 +32,19 @@ fn links_lead_from_the_campaign_list_to_a_working_replay_command() {
     }
     assert!(open_page("/workers").contains("<td>&lt;i&gt;worker</td>"));
 }
+
+#[test]
+fn largest_seed_is_exact_in_json_pages_and_replay() {
+    let farm = Farm::new(1);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let _worker = farm.start_worker("worker", "");
+    let seed = u64::MAX;
+    let output = farm.run_campaign(&[&format!("--seeds={}..={seed}", seed - 1), "--parameter=failure_period=5"]);
+    let verdicts = output.assert_exit_code(1).parse_verdicts();
+    assert_eq!(Vec::from_iter(verdicts.iter().map(|verdict| verdict["seed"].clone())), [seed - 1, seed]);
+    let open_page = |path: &str| load_page(format!("http://user:{TOKEN}@{}{path}", farm.addresses[0]));
+    let campaign_page = open_page(&capture_text(&open_page("/"), r#"href="([^"]+)">periodic<"#));
+    let failure_page = open_page(&capture_text(&campaign_page, &format!(r#"href="([^"]+)">{seed}<"#)));
+    let output = farm.run_relaysim(&["replay", &capture_text(&failure_page, r"relaysim replay ([^<\s]+)")]);
+    output.assert_exit_code(0).assert_contains(&format!("{seed} is unlucky"));
+}

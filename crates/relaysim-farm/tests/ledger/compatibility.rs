@@ -1,0 +1,36 @@
+//! A ledger of release 0.1.0, which every later release must read and resume. Never edit the sample.
+
+use relaysim_farm::{Ledger, SubmissionRequest, SubmissionState, VerdictCursor};
+use relaysim_format::FailureKind;
+
+/// The ledger of a local campaign with two seeds, a parameter, and a schedule with every fault kind.
+const SAMPLE: &[u8] = include_bytes!("samples/version-2.sqlite.zst");
+
+#[tokio::test]
+async fn version_2_sample_opens_and_its_campaign_resumes() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("ledger.sqlite");
+    std::fs::write(&path, zstd::decode_all(SAMPLE).unwrap()).unwrap();
+    let ledger = Ledger::open_sqlite(&path).await.unwrap();
+
+    let [progress] = ledger.list_submissions(10).await.unwrap().try_into().unwrap();
+    assert_eq!((progress.state, progress.passed_count, progress.failed_count), (SubmissionState::Finished, 1, 1));
+    let spec = ledger.read_spec(progress.submission.campaign_id).await.unwrap();
+    assert_eq!((spec.test.as_str(), spec.parameters["request_count"].as_str()), ("echo_replies", "20"));
+    assert_eq!(spec.schedule.as_ref().unwrap().faults.len(), 18);
+
+    // A change to the serialization of a spec would change its digest, and start a new campaign.
+    let request = SubmissionRequest { spec, ..crate::create_request(&progress.submission.seeds.to_string()) };
+    let submission = ledger.submit_campaign(&request).await.unwrap();
+    assert_eq!(submission.campaign_id, progress.submission.campaign_id);
+    assert_eq!(ledger.read_status(submission.id).await.unwrap().progress.count_remaining_seeds(), 0);
+
+    let verdicts = ledger.read_verdicts(&submission, &mut VerdictCursor::default()).await.unwrap();
+    let [passed, failed] = verdicts.try_into().unwrap();
+    assert_eq!((passed.seed, passed.outcome.failure, passed.bundle_key), (u64::MAX - 1, None, None));
+    assert_eq!((failed.seed, failed.outcome.failure.unwrap().kind), (u64::MAX, FailureKind::Panic));
+    assert_eq!(failed.outcome.trace_hash.to_string(), "26c7e7489bb4d5edf134f0e9bff072fe");
+    assert_eq!(failed.outcome.markers, [("request".into(), 20)].into());
+    assert_eq!(failed.compared_worker.as_deref(), Some("local"));
+    assert_eq!(failed.bundle_key.as_deref(), Some("failures/echo_replies-18446744073709551615-902c5a721ee2.bundle"));
+}
