@@ -54,6 +54,8 @@ The comparison was run after the first version of our stack was written; it conf
 - Dropping an `OwnedWriteHalf` of a dead incarnation counted as a use of a stale handle.
 - Wrong guess: that a 4 MB transfer at 1% loss follows the square-root law (3.3 s). It took 2.2 s on average, because
   slow start overshoots. The second 4 MB take 2.9 s, and the test now measures those.
+  Mutations gave 3.9 s (decrease factor 0.5), 3.5 s (0.6), 2.3 s (0.8), 4.2 s (half the increase) and 2.0 s (twice the
+  increase). A tolerance of a quarter accepted the first two, so it is now a sixth, which accepts only 0.6.
 - Both properties then passed 5,000 cases each. They can fail: a constant initial sequence number, and an off-by-one in
   reassembly, each failed both.
 - examples/tcp-relay passed 50,000 seeds with the default `FaultProfile`, at a mean of 17 ms each, and every fault

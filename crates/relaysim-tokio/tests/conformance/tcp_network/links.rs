@@ -61,7 +61,7 @@ fn throughput_under_random_loss_follows_the_square_root_law() {
         .map(|length| measure_upload_times(create_link().loss(0.01), length).iter().sum::<u128>());
     // The difference excludes slow start.
     let mean_ms = (long_total_ms - short_total_ms) / crate::SEEDS.count() as u128;
-    assert!(mean_ms.abs_diff(3300) < 3300 / 4, "4 MB took {mean_ms} ms");
+    assert!(mean_ms.abs_diff(3300) < 3300 / 6, "4 MB took {mean_ms} ms");
 }
 
 #[test]
