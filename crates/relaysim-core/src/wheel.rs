@@ -50,8 +50,13 @@ struct OpenChunk {
 }
 
 /// The position of a pending entry. It is invalid once the entry has expired or been removed.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct EntryHandle(u32);
+
+impl EntryHandle {
+    /// The position of no entry.
+    pub(crate) const NONE: Self = Self(u32::MAX);
+}
 
 pub(crate) struct TimerWheel {
     tick: u64,

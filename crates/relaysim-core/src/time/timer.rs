@@ -62,6 +62,7 @@ pub struct Timer {
     target: Option<PackedTarget>,
     /// The tick of `event`, or 0 if none was scheduled or it was cancelled.
     event_tick: u64,
+    /// `EntryHandle::NONE` until the first poll or reset.
     event: EntryHandle,
     /// The incarnation that created the timer. For a timer of the set-up function, the first to poll or reset it.
     owner: IncarnationId,
@@ -72,7 +73,7 @@ impl Timer {
     #[inline]
     pub fn new(deadline_ns: u64) -> Self {
         let owner = try_with_world(|world| world.current).unwrap_or(IncarnationId::NONE);
-        Self { deadline_ns, target: None, event_tick: 0, event: EntryHandle::default(), owner }
+        Self { deadline_ns, target: None, event_tick: 0, event: EntryHandle::NONE, owner }
     }
 
     /// The deadline on the monotonic clock.
@@ -90,14 +91,22 @@ impl Timer {
     /// Whether the timer has been polled or reset.
     #[inline]
     pub fn is_started(&self) -> bool {
-        self.owner != IncarnationId::NONE
+        self.event != EntryHandle::NONE
+    }
+
+    #[inline]
+    fn mark_started(&mut self, world: &World) {
+        self.owner = world.current;
+        if !self.is_started() {
+            self.event = EntryHandle::default();
+        }
     }
 
     /// Changes the deadline. A waker that waits for the timer keeps waiting for it.
     #[inline]
     pub fn reset(&mut self, deadline_ns: u64) {
         with_owner(self.owner, "timer", |world| {
-            self.owner = world.current;
+            self.mark_started(world);
             let had_elapsed = self.has_elapsed(world);
             self.cancel_event(world);
             self.deadline_ns = deadline_ns;
@@ -115,7 +124,7 @@ impl Timer {
     pub fn poll_elapsed(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let waker = context.waker();
         with_owner(self.owner, "timer", |world| {
-            self.owner = world.current;
+            self.mark_started(world);
             if self.has_elapsed(world) {
                 return world.executor.poll_budget(waker);
             }
