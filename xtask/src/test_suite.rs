@@ -58,6 +58,8 @@ pub fn run_tests() -> Result<()> {
 fn test_user_workspace(workspace: &str, search_path: &OsStr) -> io::Result<Output> {
     let mut command = cargo::create_command(workspace);
     command.env("CARGO_TARGET_DIR", cargo::get_repository_root().join("target/user-workspaces"));
+    // The runs are short, so the default profile's link-time optimization would cost more than it saves.
+    command.env("CARGO_PROFILE_RELAYSIM_LTO", "false").env("CARGO_PROFILE_RELAYSIM_CODEGEN_UNITS", "16");
     command.args(TEST_ARGUMENTS).env("PATH", search_path).output()
 }
 

@@ -51,9 +51,17 @@ impl Project {
         let project = Self { root: directory.path().canonicalize().unwrap().join(name), _directory: directory };
         project.write_file("Cargo.toml", format_manifest(name)).write_file("src/lib.rs", "");
         project.write_file("Cargo.lock", fs::read(get_repository_root().join("Cargo.lock")).unwrap());
-        // Link-time optimization would compile the dependencies again for each project.
-        let config = format!("build.rustflags = {RUSTFLAGS:?}\nprofile.relaysim.lto = false\n");
+        // Link-time optimization would compile the dependencies again for each project, and one codegen unit would
+        // leave the other cores idle while every test waits for the build lock. `tests/harness` keeps both defaults.
+        let config = format!("build.rustflags = {RUSTFLAGS:?}\n[profile.relaysim]\nlto = false\ncodegen-units = 16\n");
         project.write_file(".cargo/config.toml", config);
+        project
+    }
+
+    /// Like [`Self::new`], for a test that recompiles the dependencies and does not depend on optimizations.
+    pub fn new_unoptimized(name: &str) -> Self {
+        let project = Self::new(name);
+        project.append_to_file(".cargo/config.toml", "opt-level = 0\n");
         project
     }
 
