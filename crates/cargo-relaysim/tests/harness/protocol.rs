@@ -122,6 +122,22 @@ fn capture_streams_the_trace_without_changing_it() {
 }
 
 #[test]
+fn a_run_that_scans_its_heap_has_the_same_hash_with_capture_and_logging() {
+    let mut request = create_request("large_heap");
+    let expected = execute_request(&request);
+    assert_eq!((&expected.summary.result, expected.log_tail.len()), (&RunResult::Passed, 0));
+
+    let (events, log_filter) = (Some(EventWindow::default()), "debug".parse().unwrap());
+    request.capture = Capture { events, payloads: true, checkpoints: true, log_filter, ..Capture::default() };
+    let mut event_count = 0;
+    let count_event = |frame: &Frame<'_>| event_count += u64::from(matches!(frame, Frame::Event(_)));
+    let captured = EXECUTABLE.execute_streaming(&request, &Cancellation::new(), count_event).unwrap();
+    assert_eq!(captured.summary.trace_hash, expected.summary.trace_hash);
+    assert_eq!(event_count, expected.summary.counters.event_count);
+    assert!(captured.log_tail.last().unwrap().text.contains("received"));
+}
+
+#[test]
 fn a_capture_window_selects_events_and_keeps_definitions() {
     let mut request = create_request("process_state");
     request.capture.events = Some(EventWindow { indices: 100..120, ..EventWindow::default() });
