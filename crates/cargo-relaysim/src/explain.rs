@@ -54,6 +54,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
         start_time_ns,
         arguments.step_count,
         arguments.log.to_capture(),
+        arguments.log.pattern.as_ref(),
     )
     .map_err(|error| arguments.log.convert_error(error))?;
 

@@ -1,6 +1,7 @@
-//! The `--log` option of the commands that regenerate a trace.
+//! The log options of the commands that regenerate a trace.
 
 use crate::exit::CommandError;
+use regex::Regex;
 use relaysim_debug::DebugError;
 use relaysim_format::{Capture, LogFilter};
 
@@ -9,6 +10,9 @@ pub struct LogSelection {
     /// The `tracing` events to include, such as debug or info,relay::session=trace [default: printed lines only]
     #[arg(long = "log", value_name = "FILTER")]
     log_filter: Option<LogFilter>,
+    /// Only log lines that match this regular expression
+    #[arg(long = "log-matches", value_name = "REGEX")]
+    pub pattern: Option<Regex>,
 }
 
 impl LogSelection {

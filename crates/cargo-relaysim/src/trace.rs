@@ -7,7 +7,6 @@ use crate::recorded_run::BundleArguments;
 use crate::trace_selection::SelectionArguments;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::builder::PossibleValuesParser;
-use regex::Regex;
 use relaysim_debug::{DebugError, TraceFormat, TraceQuery, write_trace};
 use relaysim_format::{AddressId, EventFilter, EventKind, RunSummary, TaskId};
 use relaysim_report::TraceEntry;
@@ -38,12 +37,12 @@ pub struct Arguments {
     types: Vec<String>,
     #[command(flatten)]
     log: LogSelection,
-    /// Only log lines that match this regular expression
-    #[arg(long = "log-matches", value_name = "REGEX")]
-    log_pattern: Option<Regex>,
     /// Show payloads in hexadecimal; pcapng always has them
     #[arg(long = "payloads")]
     includes_payloads: bool,
+    /// Show only the first N bytes of each payload in text and JSON; implies --payloads
+    #[arg(long = "payload-bytes", value_name = "N")]
+    max_payload_length: Option<usize>,
     /// The output format [default: by the extension of --output, or text]
     #[arg(long, ignore_case = true)]
     format: Option<TraceFormat>,
@@ -100,8 +99,8 @@ impl Arguments {
                 ..EventFilter::default()
             },
             types: self.types.iter().map(|name| name.to_lowercase()).collect(),
-            log_pattern: self.log_pattern.clone(),
-            includes_payloads: self.includes_payloads,
+            log_pattern: self.log.pattern.clone(),
+            max_payload_length: self.max_payload_length.or(self.includes_payloads.then_some(usize::MAX)),
         })
     }
 

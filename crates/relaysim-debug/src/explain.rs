@@ -1,6 +1,7 @@
 //! Regenerates the end of a trace and reads it backwards. The records pass through a temporary file.
 
 use crate::{DebugError, TraceSource};
+use regex::Regex;
 use relaysim_format::protocol::Frame;
 use relaysim_format::{Bundle, Capture, EventWindow, TraceRecord};
 use relaysim_report::Explanation;
@@ -15,13 +16,14 @@ const MAX_LOG_LINE_COUNT: usize = 200_000;
 const CHUNK_RECORD_COUNT: u64 = 4096;
 
 /// Explains the failure from the events since `start_time_ns`, or by default from the last 16 million.
-/// `capture` supplies the log settings.
+/// `capture` supplies the log settings, and `log_pattern` selects among the captured lines.
 pub fn explain_failure(
     source: &TraceSource,
     bundle: &Bundle,
     start_time_ns: Option<u64>,
     max_step_count: usize,
     capture: Capture,
+    log_pattern: Option<&Regex>,
 ) -> Result<Explanation, DebugError> {
     let event_count = bundle.summary.counters.event_count;
     let start_index = if start_time_ns.is_some() { 0 } else { event_count.saturating_sub(DEFAULT_EVENT_COUNT) };
@@ -36,7 +38,7 @@ pub fn explain_failure(
                 record_count += 1;
                 writer.write_all(bytemuck::bytes_of(&event.record.0)).map_err(DebugError::TemporaryFile)?;
             }
-            Frame::Log(line) if record_count > 0 => {
+            Frame::Log(line) if record_count > 0 && log_pattern.is_none_or(|pattern| pattern.is_match(&line.text)) => {
                 log.push_back(line.clone());
                 log.drain(..log.len().saturating_sub(MAX_LOG_LINE_COUNT));
             }

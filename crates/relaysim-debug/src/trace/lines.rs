@@ -12,7 +12,7 @@ const TCP_FLAG_NAMES: [(u8, &str); 3] =
 pub(super) struct TextWriter<'a> {
     pub output: &'a mut dyn Write,
     pub names: &'a TraceNames,
-    pub includes_payloads: bool,
+    pub max_payload_length: Option<usize>,
 }
 
 impl EntryWriter for TextWriter<'_> {
@@ -27,8 +27,10 @@ impl EntryWriter for TextWriter<'_> {
             }
             payload = data;
         }
-        if self.includes_payloads && !payload.is_empty() {
-            write!(self.output, ": {}", hex::encode(payload))?;
+        if let Some(max_length) = self.max_payload_length
+            && !payload.is_empty()
+        {
+            write!(self.output, ": {}", encode_prefix(payload, max_length))?;
         }
         writeln!(self.output)
     }
@@ -37,7 +39,7 @@ impl EntryWriter for TextWriter<'_> {
 pub(super) struct JsonWriter<'a> {
     pub output: &'a mut dyn Write,
     pub names: &'a TraceNames,
-    pub includes_payloads: bool,
+    pub max_payload_length: Option<usize>,
 }
 
 #[derive(Serialize)]
@@ -51,7 +53,11 @@ struct JsonLine<Entry> {
 impl EntryWriter for JsonWriter<'_> {
     fn write_entry(&mut self, entry: &TraceEntry, payload: &[u8]) -> io::Result<()> {
         let has_packet = matches!(entry, TraceEntry::Event(entry) if entry.packet.is_some());
-        let payload = (self.includes_payloads && has_packet).then(|| hex::encode(payload));
+        let payload = self.max_payload_length.filter(|_| has_packet).map(|length| encode_prefix(payload, length));
         writeln!(self.output, "{}", serde_json::to_string(&JsonLine { entry: entry.to_json(self.names), payload })?)
     }
+}
+
+fn encode_prefix(payload: &[u8], max_length: usize) -> String {
+    hex::encode(payload.get(..max_length).unwrap_or(payload))
 }

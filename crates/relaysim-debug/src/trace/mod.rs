@@ -49,10 +49,10 @@ pub fn write_trace(
     capture: Capture,
     output: &mut dyn Write,
 ) -> Result<u64, DebugError> {
-    let (names, includes_payloads) = (&bundle.summary.names, query.includes_payloads);
+    let (names, max_payload_length) = (&bundle.summary.names, query.max_payload_length);
     let mut writer: Box<dyn EntryWriter> = match query.format {
-        TraceFormat::Text => Box::new(TextWriter { output, names, includes_payloads }),
-        TraceFormat::Json => Box::new(JsonWriter { output, names, includes_payloads }),
+        TraceFormat::Text => Box::new(TextWriter { output, names, max_payload_length }),
+        TraceFormat::Json => Box::new(JsonWriter { output, names, max_payload_length }),
         TraceFormat::Pcapng => Box::new(PcapngWriter::new(output, names).map_err(DebugError::Output)?),
         TraceFormat::Perfetto => Box::new(PerfettoWriter::new(output, names).map_err(DebugError::Output)?),
     };

@@ -27,8 +27,8 @@ pub struct TraceQuery {
     pub types: Vec<String>,
     /// A pattern that log lines must contain.
     pub log_pattern: Option<Regex>,
-    /// Whether text and JSON entries show their packet's payload.
-    pub includes_payloads: bool,
+    /// The number of payload bytes that a text or JSON entry shows. `None` omits the payload.
+    pub max_payload_length: Option<usize>,
 }
 
 impl TraceQuery {
@@ -50,7 +50,8 @@ impl TraceQuery {
             }),
             filter: EventFilter { omits_scheduling, ..self.filter.clone() },
             // The payload of a TCP packet begins with its header, which the text format shows.
-            payloads: self.includes_payloads || matches!(self.format, TraceFormat::Pcapng | TraceFormat::Text),
+            payloads: self.max_payload_length.is_some()
+                || matches!(self.format, TraceFormat::Pcapng | TraceFormat::Text),
             ..base
         }
     }

@@ -35,3 +35,12 @@ fn path_through_tcp_reaches_the_start_of_the_client() {
     assert_eq!((&first["host"], &first["type"]), (&json!("client"), &json!("process_start")));
     assert_eq!(read_explanation(&RECORDING.traffic_bundle, &["--steps=1000", "--last=50ms"])["is_complete"], false);
 }
+
+#[test]
+fn log_pattern_applies_before_the_limit_on_lines_per_task() {
+    let explanation = read_explanation(&RECORDING.counter_bundle, &["--log-matches=^request .*0$"]);
+    let rows = explanation["rows"].as_array().unwrap().iter().filter(|row| row["type"] == "log");
+    let lines: Vec<_> = rows.map(|row| row["text"].as_str().unwrap()).collect();
+    assert!(lines.len() > 1, "{lines:?}");
+    assert!(lines.iter().all(|line| line.starts_with("request ") && line.ends_with('0')), "{lines:?}");
+}

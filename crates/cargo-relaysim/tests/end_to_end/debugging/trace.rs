@@ -115,3 +115,10 @@ fn perfetto_trace_connects_each_arrival_with_its_send() {
         assert!(send["flow_out"] == true && send["ts"].as_f64() < arrival["ts"].as_f64(), "{send} then {arrival}");
     }
 }
+
+#[test]
+fn payload_bytes_truncates_only_longer_payloads() {
+    let arguments = ["--host=client", "--type=send,delivery", "--until=50ms", "--payload-bytes=5"];
+    let output = run_subcommand("trace", &RECORDING.counter_bundle, &arguments).assert_exit_code(0);
+    output.assert_contains(&format!("7 bytes: {}\n", hex::encode("reque"))).assert_contains(": 00000001\n");
+}
