@@ -12,7 +12,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use cargo_metadata::semver::{Version, VersionReq};
-use cargo_metadata::{Metadata, Package};
+use cargo_metadata::{Dependency, Metadata, Package};
 use toml::Table;
 
 use crate::error::{BuildError, IoContext};
@@ -119,6 +119,8 @@ pub(crate) fn format_patch_config(patches: &[Patch]) -> String {
 
 /// Fails if `patched_graph` still contains an original. Cargo only warns about an unused patch.
 pub(crate) fn verify_patches(patches: &[Patch], patched_graph: &Metadata) -> Result<(), BuildError> {
+    // A second copy would have its own executor and clock.
+    require_package(patched_graph, "relaysim-core")?;
     for patch in patches {
         let mut candidates = patched_graph.packages.iter().filter(|package| patch.facade.replaces(package));
         if let Some(original) = candidates.find(|package| get_directory(package) != patch.directory) {
@@ -145,6 +147,12 @@ fn require_package<'a>(graph: &'a Metadata, name: &'static str) -> Result<&'a Pa
     find_package(graph, name, |package| *package.name == name)?.ok_or(BuildError::MissingPackage { name })
 }
 
+/// Returns relaysim's dependency on `name`. A path to a registry or git package would compile a second copy of it.
+fn find_simulator_dependency<'a>(graph: &'a Metadata, name: &'static str) -> Result<&'a Dependency, BuildError> {
+    let mut dependencies = require_package(graph, "relaysim")?.dependencies.iter();
+    dependencies.find(|dependency| dependency.name == name).ok_or(BuildError::MissingPackage { name })
+}
+
 fn get_directory(package: &Package) -> &Path {
     package.manifest_path.as_std_path().parent().expect("a manifest path has a parent")
 }
@@ -156,7 +164,6 @@ fn generate_from_source(
     source: &Package,
     root: &Path,
 ) -> Result<PathBuf, BuildError> {
-    let core = require_package(graph, "relaysim-core")?;
     let (name, version) = (&original.name, &original.version);
     let overlay_directory = get_directory(source).join("overlay");
     let overlay_files = list_files(&overlay_directory)?;
@@ -173,7 +180,7 @@ fn generate_from_source(
         filesystem::remove_directory(&merged_directory)?;
         merge_directories(&overlay_directory, &get_directory(original).join("src"), &merged_directory)?;
         real.set_path("lib", "path", &merged_directory.join("lib.rs"));
-        real.set_dependency(&["dependencies", &core.name], &core.name, get_directory(core));
+        real.copy_dependency("relaysim-core", find_simulator_dependency(graph, "relaysim-core")?);
         real.write_build_script(&version_cfgs)?;
     }
 
@@ -196,7 +203,7 @@ fn generate_over_libc(
     let parent = root.join(format!("{name}-{version}-{hash}"));
     let mut facade = GeneratedPackage::copy_from(&parent, format!("{name}-facade"), original);
     facade.remove_dependency("libc");
-    facade.set_dependency(&["dependencies", "libc"], &libc.name, get_directory(libc));
+    facade.copy_dependency("libc", find_simulator_dependency(graph, "relaysim-libc")?);
     if replaces_std {
         let mut substitute = GeneratedPackage::new(&parent, format!("{name}-std"), original);
         substitute.set_path("lib", "path", &get_directory(libc).join("std_substitute.rs"));

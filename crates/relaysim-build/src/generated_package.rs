@@ -74,6 +74,11 @@ impl GeneratedPackage {
         self.insert_value(keys, "default-features", false);
     }
 
+    /// Adds the normal dependency `key` with the source and version of `dependency`.
+    pub fn copy_dependency(&mut self, key: &str, dependency: &Dependency) {
+        self.insert_value(&["dependencies"], key, format_dependency(dependency));
+    }
+
     /// Removes the normal dependency `key` on every platform.
     pub fn remove_dependency(&mut self, key: &str) {
         get_or_insert_table(&mut self.manifest, &["dependencies"]).remove(key);

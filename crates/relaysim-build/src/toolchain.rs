@@ -1,9 +1,10 @@
 //! The target triple and the rustflags, resolved from the environment and cargo's configuration files.
 
-use std::io::{self, IsTerminal};
+use std::io;
 use std::path::Path;
 use std::process::Command;
 
+use anstream::{AutoStream, ColorChoice};
 use cargo_config2::{Color, Config, PathAndArgs};
 
 use crate::BuildError;
@@ -47,7 +48,8 @@ impl Toolchain {
         }
         let rustflags = extend_rustflags(config.rustflags(target_triple.as_str())?.unwrap_or_default().flags)?;
         let runner = config.runner(target_triple.as_str())?.filter(|_| target_triple != host_triple);
-        let uses_color = io::stderr().is_terminal() && config.term.color != Some(Color::Never);
+        let uses_color =
+            config.term.color != Some(Color::Never) && AutoStream::choice(&io::stderr()) != ColorChoice::Never;
         Ok(Self { host_triple, target_triple, rustflags, uses_color, runner })
     }
 

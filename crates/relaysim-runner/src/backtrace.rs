@@ -9,9 +9,18 @@ use std::path::Path;
 
 /// Parts of a path that mark the standard library or a dependency from a registry or git.
 const EXTERNAL_PATH_MARKERS: [&str; 5] = ["/rustc/", "/rust/deps/", "/rustlib/", "/registry/src/", "/git/checkouts/"];
-/// The simulator's packages, which can be path dependencies.
-const SIMULATOR_PACKAGES: [&str; 7] =
-    ["relaysim", "relaysim-core", "relaysim-format", "relaysim-guard", "relaysim-tokio", "tokio", "tokio-real"];
+/// The simulator's packages, which can be path dependencies or vendored.
+const SIMULATOR_PACKAGES: [&str; 9] = [
+    "relaysim",
+    "relaysim-core",
+    "relaysim-format",
+    "relaysim-guard",
+    "relaysim-libc",
+    "relaysim-model",
+    "relaysim-tokio",
+    "tokio",
+    "tokio-real",
+];
 
 /// A call site in a backtrace.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,7 +69,7 @@ fn resolve_address(context: &Context<EndianSlice<'_, LittleEndian>>, address: u6
         resolved.push(SourceFrame {
             function: function.unwrap_or_else(|| "<unknown>".into()),
             location: format!("{}:{line}", path.display()),
-            is_user_code: is_user_file(file),
+            is_user_code: is_user_file(file) && !is_vendored(path),
         });
     }
     Some(resolved)
@@ -68,7 +77,7 @@ fn resolve_address(context: &Context<EndianSlice<'_, LittleEndian>>, address: u6
 
 /// Replaces a location that is missing, or inside a dependency, with the innermost frame in the user's code.
 pub(crate) fn resolve_location(build_path: &Path, failure: &mut Failure) {
-    if !failure.location.as_deref().is_some_and(is_user_file)
+    if !failure.location.as_deref().is_some_and(|location| is_user_file(location) && !is_vendored(location.as_ref()))
         && let Some(frame) =
             resolve_backtrace(build_path, &failure.backtrace).into_iter().find(|frame| frame.is_user_code)
     {
@@ -77,6 +86,13 @@ pub(crate) fn resolve_location(build_path: &Path, failure: &mut Failure) {
 }
 
 fn is_user_file(file: &str) -> bool {
+    // The directory of an unpacked package ends in its version.
+    let file = file.replace(concat!("-", env!("CARGO_PKG_VERSION"), "/src/"), "/src/");
     !EXTERNAL_PATH_MARKERS.iter().any(|marker| file.contains(marker))
         && !SIMULATOR_PACKAGES.iter().any(|package| file.contains(&format!("/{package}/src/")))
+}
+
+/// Whether `path`, which is relative for a file of the workspace, is in the default directory of `cargo vendor`.
+fn is_vendored(path: &Path) -> bool {
+    path.starts_with("vendor") || path.is_absolute() && path.iter().any(|name| name == "vendor")
 }
