@@ -5,6 +5,7 @@
 mod bench;
 mod cargo;
 mod ecosystem;
+mod installation;
 mod process;
 mod test_suite;
 mod tokio_api;
@@ -22,6 +23,8 @@ enum Task {
     TestEcosystem(ecosystem::Arguments),
     /// List the public items of the oldest and the newest tokio that the facade lacks
     CheckTokioApi,
+    /// Install the CLI from its packages and from git, and use each installation in a new crate
+    TestInstallation,
     /// Time relaysim and other simulators on the same workloads
     BenchPeers(bench::Arguments),
 }
@@ -31,6 +34,7 @@ fn main() -> ExitCode {
         Task::Test => test_suite::run_tests(),
         Task::TestEcosystem(arguments) => ecosystem::run_examples(&arguments),
         Task::CheckTokioApi => tokio_api::check_facade(),
+        Task::TestInstallation => installation::test_installation(),
         Task::BenchPeers(arguments) => bench::run_benchmarks(&arguments),
     };
     match result {

@@ -1,11 +1,12 @@
 //! `init`: adds a working simulation test, and its development dependencies, to a package.
 
 use crate::exit::{CommandError, CommandResult, ExitStatus};
+use crate::installation::find_library_source;
 use anyhow::{Context, ensure};
 use cargo_metadata::{Metadata, Package};
 use std::ffi::OsStr;
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 use std::{env, fs};
 
@@ -19,7 +20,7 @@ pub struct Arguments {
     /// Workspace member that gets the test
     #[arg(short, long, value_name = "NAME")]
     package: Option<String>,
-    /// Directory of the relaysim crate [default: the source tree that this program was built from]
+    /// Directory of the relaysim crate [default: the source from which this program was installed]
     #[arg(long, value_name = "DIRECTORY")]
     relaysim_path: Option<PathBuf>,
 }
@@ -39,16 +40,14 @@ fn initialize_package(arguments: Arguments) -> anyhow::Result<()> {
     ensure!(!has_sim_target, "package `{}` already has a test target named `sim`; nothing was changed", package.name);
 
     if !package.dependencies.iter().any(|dependency| dependency.name == "relaysim") {
-        let default_path = Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("relaysim");
-        let path = arguments.relaysim_path.unwrap_or(default_path);
-        ensure!(
-            path.join("Cargo.toml").is_file(),
-            "the relaysim crate is not at {}; pass --relaysim-path with the crates/relaysim directory of a checkout",
-            path.display()
-        );
-        add_development_dependency(package, &["relaysim".as_ref(), "--path".as_ref(), path.as_os_str()])?;
+        let path_source = |path: PathBuf| vec!["relaysim".into(), format!("--path={}", path.display())];
+        let source = arguments.relaysim_path.map(path_source).or_else(find_library_source).context(
+            "cannot find the source from which this program was installed; nothing was changed. Run \
+             `cargo add --dev relaysim` with --git, --path or --registry, then repeat this command",
+        )?;
+        add_development_dependency(package, &source)?;
     }
-    add_development_dependency(package, &["tokio".as_ref(), "--features=net,time".as_ref()])?;
+    add_development_dependency(package, &["tokio", "--features=net,time"])?;
 
     fs::create_dir_all(&test_directory)
         .and_then(|()| fs::File::create_new(&test_path)?.write_all(TEMPLATE.as_bytes()))
@@ -68,7 +67,7 @@ fn select_package<'a>(workspace: &'a Metadata, name: Option<&str>) -> anyhow::Re
     Ok(candidates[0])
 }
 
-fn add_development_dependency(package: &Package, arguments: &[&OsStr]) -> anyhow::Result<()> {
+fn add_development_dependency(package: &Package, arguments: &[impl AsRef<OsStr>]) -> anyhow::Result<()> {
     let mut command = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
     command.args(["add", "--dev", "--package", &package.name, "--manifest-path"]).arg(&package.manifest_path);
     let status = command.args(arguments).status().context("cannot run cargo")?;

@@ -1,13 +1,16 @@
 //! The command line of relaysim. Each subcommand is a module with an `Arguments` type and an `execute_command` function.
 #![forbid(unsafe_code)]
 
+mod completions;
 mod debugger;
 mod duration;
 pub mod exit;
 mod explain;
 mod export;
 mod farm;
+mod help;
 mod init;
+mod installation;
 mod log_selection;
 mod output_file;
 mod recheck;
@@ -28,7 +31,7 @@ use tracing_subscriber::prelude::*;
 
 /// Deterministic network simulation for unchanged tokio code.
 #[derive(Parser)]
-#[command(name = "relaysim", version, no_binary_name = true, after_help = exit::EXIT_CODE_HELP)]
+#[command(name = "relaysim", version, no_binary_name = true)]
 enum Command {
     /// Add tests/sim.rs, with a working test, to a package.
     Init(init::Arguments),
@@ -49,10 +52,13 @@ enum Command {
     /// Run campaigns on many machines.
     #[command(subcommand)]
     Farm(farm::Command),
+    /// Print a shell completion script for `relaysim`.
+    Completions(completions::Arguments),
 }
 
 fn execute_command(command: Command) -> CommandResult {
     match command {
+        Command::Completions(arguments) => completions::execute_command(arguments),
         Command::Farm(command) => farm::execute_command(command),
         Command::Init(arguments) => init::execute_command(arguments),
         Command::Run(arguments) => run::execute_command(*arguments),
@@ -71,7 +77,7 @@ pub fn run_command_line(program_name: &'static str, arguments: impl Iterator<Ite
     let log_layer = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).log_internal_errors(false);
     let filter = Targets::new().with_targets([("relaysim_farm", Level::INFO), ("cargo_relaysim", Level::INFO)]);
     tracing_subscriber::registry().with(log_layer.with_target(false).with_ansi(false)).with(filter).init();
-    let matches = Command::command().bin_name(program_name).get_matches_from(arguments);
+    let matches = help::add_examples(Command::command()).bin_name(program_name).get_matches_from(arguments);
     let result = Command::from_arg_matches(&matches).map(execute_command).unwrap_or_else(|error| error.exit());
     let status = result.unwrap_or_else(|error| {
         eprintln!("error: {:#}", error.cause);

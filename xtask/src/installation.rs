@@ -1,0 +1,113 @@
+//! `cargo xtask test-installation`: installs relaysim from its packages and from git, and uses it in new crates.
+//!
+//! A private cargo home replaces crates.io with a directory that holds the locked dependencies and relaysim's packages.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::{env, fs};
+
+use anyhow::{Result, ensure};
+
+use crate::cargo;
+use crate::process::{capture_stdout, run_command};
+
+const ESCAPE_TEST: &str = "#[relaysim::test]
+fn reads_real_clock(sim: &mut relaysim::Sim) {
+    sim.add_client(\"client\", async {
+        let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::DGRAM, None)?;
+        socket.set_nonblocking(true)?;
+        tokio::net::UdpSocket::from_std(socket.into())?;
+        println!(\"{:?}\", std::time::Instant::now());
+        std::io::Result::Ok(())
+    });
+}
+";
+const ESCAPE_LOCATION: &str = "tests/escape.rs:7";
+
+pub fn test_installation() -> Result<()> {
+    let directory = tempfile::TempDir::with_prefix("relaysim-installation-")?;
+    let environment = Environment { root: directory.path().to_owned() };
+    environment.create_registry()?;
+
+    environment.install_cli(&[])?;
+    environment.test_new_crate("from-registry", "relaysim = \"=")?;
+
+    // This installs the last commit, not the working tree.
+    let repository = environment.root.join("relaysim.git");
+    run_command(Command::new("git").args(["clone", "--bare"]).args([cargo::get_repository_root(), &repository]))?;
+    environment.install_cli(&["--git", &format!("file://{}", repository.display())])?;
+    environment.test_new_crate("from-git", "relaysim = { git = ")?;
+    fs::remove_dir_all(repository)?;
+    environment.test_new_crate("from-deleted-repository", "home/git/checkouts/")
+}
+
+struct Environment {
+    root: PathBuf,
+}
+
+impl Environment {
+    fn create_registry(&self) -> Result<()> {
+        let registry = self.root.join("vendor");
+        capture_stdout(
+            cargo::create_command(".").args(["vendor", "--locked", "--respect-source-config"]).arg(&registry),
+        )?;
+        let mut command = cargo::create_command(".");
+        command.args(["package", "--workspace", "--exclude=xtask", "--exclude=relaysim-farm-check"]);
+        capture_stdout(command.args(["--no-verify", "--allow-dirty", "--target-dir"]).arg(&self.root))?;
+        for entry in fs::read_dir(self.root.join("package"))? {
+            let entry = entry?;
+            let file_name = entry.file_name();
+            let Some(name) = file_name.to_str().and_then(|name| name.strip_suffix(".crate")) else { continue };
+            run_command(Command::new("tar").arg("-xf").arg(entry.path()).current_dir(&registry))?;
+            fs::write(registry.join(name).join(".cargo-checksum.json"), r#"{"files": {}}"#)?;
+            for license in ["LICENSE-APACHE", "LICENSE-MIT"] {
+                ensure!(registry.join(name).join(license).is_file(), "package {name} lacks a symlink to {license}");
+            }
+        }
+        let config = format!("[source]\ncrates-io.replace-with = \"vendor\"\nvendor.directory = {registry:?}\n");
+        fs::create_dir(self.root.join("home"))?;
+        Ok(fs::write(self.root.join("home/config.toml"), config)?)
+    }
+
+    fn create_cargo_command(&self, directory: &Path, arguments: &[&str]) -> Result<Command> {
+        let home = self.root.join("home");
+        let inherited_path = env::var_os("PATH").unwrap_or_default();
+        let search_path = env::join_paths([home.join("bin")].into_iter().chain(env::split_paths(&inherited_path)))?;
+        let mut command = Command::new(env!("CARGO"));
+        command.current_dir(directory).args(arguments).env("CARGO_HOME", home).env("PATH", search_path);
+        command.env("CARGO_TARGET_DIR", self.root.join("target")).env("CARGO_INCREMENTAL", "0");
+        command.env("CARGO_PROFILE_DEV_DEBUG", "false");
+        command.env("CARGO_PROFILE_RELAYSIM_LTO", "false").env("CARGO_PROFILE_RELAYSIM_CODEGEN_UNITS", "256");
+        Ok(command)
+    }
+
+    fn install_cli(&self, source_arguments: &[&str]) -> Result<()> {
+        let arguments = ["install", "--quiet", "--debug", "--force", "cargo-relaysim"];
+        run_command(self.create_cargo_command(&self.root, &arguments)?.args(source_arguments))
+    }
+
+    /// Checks that the template passes, and that an escape is reported at its line and replays.
+    fn test_new_crate(&self, name: &str, expected_dependency: &str) -> Result<()> {
+        run_command(&mut self.create_cargo_command(&self.root, &["new", "--lib", name])?)?;
+        let directory = self.root.join(name);
+        let run_cargo = |arguments: &[&str]| run_command(&mut self.create_cargo_command(&directory, arguments)?);
+        run_cargo(&["relaysim", "init"])?;
+        let manifest = fs::read_to_string(directory.join("Cargo.toml"))?;
+        ensure!(manifest.contains(expected_dependency), "Cargo.toml lacks {expected_dependency:?}:\n{manifest}");
+        run_cargo(&["relaysim", "run"])?;
+
+        run_cargo(&["add", "--dev", "socket2@0.6"])?;
+        fs::write(directory.join("tests/escape.rs"), ESCAPE_TEST)?;
+        let arguments = ["relaysim", "run", "--test=escape", "--seeds=0", "--message-format=json"];
+        let output = self.create_cargo_command(&directory, &arguments)?.stderr(Stdio::inherit()).output()?;
+        let verdict: serde_json::Value = serde_json::from_slice(&output.stdout)?;
+        ensure!(
+            verdict["kind"] == "real_clock" && verdict["location"] == ESCAPE_LOCATION,
+            "expected real_clock at {ESCAPE_LOCATION}, but the verdict is {verdict}"
+        );
+        let arguments = ["relaysim", "replay", verdict["bundle"].as_str().unwrap_or_default()];
+        let report = capture_stdout(&mut self.create_cargo_command(&directory, &arguments)?)?;
+        ensure!(!report.contains("/vendor/"), "the backtrace has frames of dependencies:\n{report}");
+        Ok(())
+    }
+}
