@@ -91,6 +91,12 @@ fn check_paths(run: &RecordedRun, schedule_path: &Path, bundle_path: &Path) -> R
         "the new bundle {} would overwrite the input; choose another --output",
         bundle_path.display()
     );
+    // A bundle beside its schedule is the result of an earlier `shrink`, and the two are replaced together.
+    ensure!(
+        !bundle_path.exists() || schedule_path.exists(),
+        "the new bundle would overwrite {}; delete it or choose another --output",
+        bundle_path.display()
+    );
     Ok(())
 }
 

@@ -35,3 +35,12 @@ fn input_bundle_is_never_overwritten() {
         run_subcommand("shrink", bundle, &["--output", output]).assert_exit_code(2).assert_contains("would overwrite");
     }
 }
+
+#[test]
+fn unrelated_bundle_is_never_overwritten() {
+    let project = create_project("unrelated");
+    project.write_file("other.bundle", "contents");
+    let arguments = ["shrink", &RECORDING.counter_bundle, "--output=other.toml"];
+    project.run_relaysim(&arguments).assert_exit_code(2).assert_contains("would overwrite other.bundle");
+    assert_eq!(project.read_file("other.bundle"), "contents");
+}
