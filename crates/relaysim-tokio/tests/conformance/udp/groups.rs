@@ -17,9 +17,12 @@ test_on_both! {
     }
 
     async fn multicast_arrives_only_during_membership() {
-        let group = Ipv4Addr::new(239, 77, 0, 1);
+        // Linux delivers while any socket on the machine is a member, so the sender's port makes the group unique.
+        let (sender, source) = bind_loopback!();
+        let [high_byte, low_byte] = source.port().to_be_bytes();
+        let group = Ipv4Addr::new(239, 77, high_byte, low_byte);
         let receiver = tokio::net::UdpSocket::bind((group, 0)).await.unwrap();
-        let ((sender, source), destination) = (bind_loopback!(), receiver.local_addr().unwrap());
+        let destination = receiver.local_addr().unwrap();
         let send_and_wait = async |payload: &[u8]| {
             sender.send_to(payload, destination).await.unwrap();
             tokio::time::sleep(std::time::Duration::from_millis(5)).await;
