@@ -1,0 +1,50 @@
+# Installing without a checkout
+
+## Problem
+
+Every test used relaysim by path, and `init` added a path to the tree that had compiled it. `cargo xtask
+test-installation` now installs from the output of `cargo package` and from git, into a private cargo home.
+
+The guess was that the packages would lack the overlay, templates or migrations. They did not. The faults were elsewhere:
+
+| Fault | How it showed | Fix |
+| --- | --- | --- |
+| The generated tokio package depended on `relaysim-core` by the path of its unpacked source, which cargo treats as another package | Two `Compiling relaysim-core` lines. The template, which uses no channel, still passed 100 seeds, although tokio's channels were linked to a second simulator | Copy relaysim's own dependency declaration, for `relaysim-libc` too. A second core now fails the build |
+| Vendored sources counted as the user's code | An escape was located at `vendor/relaysim-guard-0.1.0/src/failure.rs:99` | Recognize versioned directories and `vendor` |
+
+## Which dependency `init` adds
+
+| Option | Result |
+| --- | --- |
+| Always a version | Fails while the crate is unpublished, or fetches whatever owns that name |
+| Always the build's source directory | For a git or registry installation, a path into one machine's cargo cache |
+| Sources embedded in the CLI | Not built: a packaged CLI has no sibling crates to embed |
+| **The source in `cargo install`'s record** | Chosen: the CLI and the crate are one revision, and the manifest works on other machines |
+
+A second wrong guess: cargo would serve `--git URL --rev COMMIT` from its cache after the repository was deleted. It
+fetched again and failed. For a deleted local repository, `init` therefore uses the path of the cached checkout.
+
+## First use
+
+The README's first command, in a fresh clone with an empty cargo home under `taskset` on 2 cores. One run; other jobs
+kept the 32-core machine at a load average of 56 to 113, and the installation's last 5 minutes had a raised priority.
+
+| Step | Wall time | CPU time |
+| --- | --- | --- |
+| `cargo install` | 890 s | 1,306 s |
+| Building relay-chain and running 200 seeds (7 failures) | 265 s | 395 s |
+
+That is slow, and was not improved. Untried: a cargo feature for the farm's PostgreSQL, S3 and TLS dependencies, and a
+lower optimization level for the CLI's dependencies.
+
+## Rebuilds
+
+`cargo relaysim run --test sim --seeds 0` in relay-chain after changing a constant, alternately, at a load average near 75:
+
+| Profile | Wall time (s) | CPU time (s) | Mean of 40 small runs (ms) |
+| --- | --- | --- | --- |
+| Default: fat LTO, 1 codegen unit | 70, 59, 53 | 116, 99, 101 | 234, 197, 135 |
+| `lto = false`, 256 codegen units, incremental | 7.6, 4.0, 3.3 | 6.3, 6.4, 6.3 | 388, 218, 142 |
+
+The three settings were not measured separately. The manual sets them through the environment, so that a nightly job
+keeps the default.
