@@ -1,6 +1,6 @@
 //! Temporary cargo projects outside the repository.
 //!
-//! All projects share one target directory, the repository's locked versions and one set of rustflags, so their
+//! Projects share a target directory, the repository's locked versions and one set of rustflags, so their
 //! dependencies compile once. A test that changes the rustflags or tokio's features recompiles them.
 
 use std::fs;
@@ -41,6 +41,7 @@ pub fn format_client_test(name: &str, statements: &str) -> String {
 /// A package in a temporary directory whose path contains a space.
 pub struct Project {
     pub root: PathBuf,
+    pub target_directory: PathBuf,
     _directory: TempDir,
 }
 
@@ -48,7 +49,9 @@ impl Project {
     /// Creates an empty library with the manifest of [`format_manifest`]. Each test uses its own `name`.
     pub fn new(name: &str) -> Self {
         let directory = TempDir::with_prefix("relaysim fixture ").unwrap();
-        let project = Self { root: directory.path().canonicalize().unwrap().join(name), _directory: directory };
+        let root = directory.path().canonicalize().unwrap().join(name);
+        let target_directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("fixture target");
+        let project = Self { root, target_directory, _directory: directory };
         project.write_file("Cargo.toml", format_manifest(name)).write_file("src/lib.rs", "");
         project.write_file("Cargo.lock", fs::read(get_repository_root().join("Cargo.lock")).unwrap());
         // Link-time optimization would compile the dependencies again for each project, and one codegen unit would
@@ -60,9 +63,15 @@ impl Project {
 
     /// Like [`Self::new`], for a test that recompiles the dependencies and does not depend on optimizations.
     pub fn new_unoptimized(name: &str) -> Self {
-        let project = Self::new(name);
+        let project = Self::new(name).with_target_directory("unoptimized target");
         project.append_to_file(".cargo/config.toml", "opt-level = 0\n");
         project
+    }
+
+    /// Builds in the target directory `name`, so that long builds do not block the tests that use another one.
+    pub fn with_target_directory(mut self, name: &str) -> Self {
+        self.target_directory.set_file_name(name);
+        self
     }
 
     /// Writes the file at `path`, relative to the root. One leading `..` stays inside the temporary directory.
@@ -85,7 +94,7 @@ impl Project {
     pub fn create_command(&self, program: &str, arguments: &[&str]) -> Command {
         let mut command = Command::new(program);
         command.args(arguments).current_dir(&self.root);
-        command.env("CARGO_TARGET_DIR", Path::new(env!("CARGO_TARGET_TMPDIR")).join("fixture target"));
+        command.env("CARGO_TARGET_DIR", &self.target_directory);
         command.env("CARGO_TERM_COLOR", "never").env_remove("RUSTFLAGS").env_remove("CARGO_ENCODED_RUSTFLAGS");
         command
     }

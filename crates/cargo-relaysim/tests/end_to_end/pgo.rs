@@ -19,7 +19,7 @@ fn get_field_values(output: &CommandOutput, field: &str) -> Vec<Value> {
 
 #[test]
 fn profile_guided_campaign_keeps_verdicts_and_resumes() {
-    let project = Project::new("profile_guided");
+    let project = Project::new("profile_guided").with_target_directory("profile-guided target");
     project.write_file("tests/sim.rs", format_client_test("sleeps", STATEMENTS));
     let verdicts = project.run_campaign(&["--seeds=0..16"]).assert_exit_code(1).parse_verdicts();
     let failed_seed = &verdicts.iter().find(|verdict| verdict["status"] == "failed").unwrap()["seed"];
@@ -45,7 +45,7 @@ fn profile_guided_campaign_keeps_verdicts_and_resumes() {
         output
     };
     // The target directory outlives the project, and no other test uses its profiles.
-    let profile_directory = concat!(env!("CARGO_TARGET_TMPDIR"), "/fixture target/relaysim/profiles");
+    let profile_directory = &project.target_directory.join("relaysim/profiles");
     let clear_profiles = || fs::create_dir_all(profile_directory).and_then(|()| fs::remove_dir_all(profile_directory));
 
     clear_profiles().unwrap();
