@@ -36,6 +36,8 @@ fn create_campaign_command(cli_path: &Path, example: &str, seeds: &str) -> Comma
     let target_directory = env::var_os("CARGO_TARGET_DIR").map_or(root.join("target/ecosystem"), PathBuf::from);
     let mut command = Command::new(cli_path);
     command.current_dir(root.join("examples").join(example)).env("CARGO_TARGET_DIR", target_directory);
+    // The campaigns take seconds, and the builds take minutes.
+    command.env("CARGO_PROFILE_RELAYSIM_OPT_LEVEL", "1");
     command.args(["run", "--test=sim", "--fresh", "--verify=all", "--seeds", seeds]);
     command
 }
