@@ -17,7 +17,7 @@ Each seed ran twice, with equal hashes. Times are means per execution on a machi
 | `quic_echo`, quinn-proto 0.11.3 | 1,000 | 9, all at `mtud.rs:392` | 32 ms |
 | The same with `reorder=0` (5% of the seeds repeated) | 5,000 | 0 | |
 | `quic_echo`, quinn-proto 0.11.19 | 1,000 | 0 | 33 ms |
-| iroh-relay; str0m; srt-tokio | 200 each | 0; 0; 3 | 15; 37; 33 ms |
+| iroh-relay; str0m; srt-tokio | 1,000 each | 0; 0; 29 | 32; 43; 49 ms |
 
 The quinn link (1% loss, 2% reordering by up to 60 ms) was the first one tried.
 
@@ -38,7 +38,7 @@ relays have fixed addresses.
 - **A Media over QUIC group that ends without an error is complete.** With a `max_age` of 5 s, 4 of 400 seeds delivered
   a short group with a clean end. moq-net's `expired_truncates` does that on purpose for a stalled group. The check was
   kept, and `max_age` now exceeds the run, so any short group is a failure; none occurred in 1,000 seeds.
-  `max_age_seconds=5` brings the case back.
+  `max_age_seconds=5` brings the case back, in 7 of 1,000 seeds.
 - **An SRT connection fails at 2% loss only after many losses.** One is enough. In seed 67 the listener's conclusion
   response was dropped, and it answered none of the repeated requests. srt-protocol has a handler for a repeated
   handshake, but `handle_packet` first discards a packet whose destination socket ID is not its own, and the caller

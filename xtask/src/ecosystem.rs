@@ -12,7 +12,7 @@ use crate::process::{capture_stdout, run_command};
 
 const PASSING_EXAMPLES: &[&str] = &["turn-relay", "quic-relay", "control-plane", "quinn-mtu-panic/fixed"];
 
-/// Examples that expose a bug of a third-party crate in about 1% of the seeds, each with the failure's message.
+/// Examples that expose a bug of a third-party crate in 1 to 3% of the seeds, each with the failure's message.
 const FAILING_EXAMPLES: &[(&str, &str)] =
     &[("quinn-mtu-panic", "ACKs are delivered in order"), ("compatibility", "the SRT handshake failed: timed out")];
 
