@@ -7,7 +7,7 @@ print_usage() {
 Usage: replicated-stack.sh run|wait|environment --members HOST[:PORT],... [OPTION]...
 
   run          Run etcd, Patroni with PostgreSQL, and MinIO in the foreground, and restart any that exits
-  wait         Wait for a synchronous standby, and create the bucket
+  wait         Create the bucket, and wait until the stack tolerates the loss of any member
   environment  Print the variables that a coordinator needs
 
   --members LIST              Three or more members, in the same order everywhere. Each uses five ports,
@@ -25,6 +25,13 @@ USAGE
 exit_with_error() {
     echo "error: $1" >&2
     exit 2
+}
+
+require_programs() {
+    local program
+    for program in "$@"; do
+        command -v "$program" >/dev/null || exit_with_error "$program is not in --program-path or PATH"
+    done
 }
 
 readonly ETCD_CLIENT_OFFSET=0 ETCD_PEER_OFFSET=1 POSTGRESQL_OFFSET=2 PATRONI_OFFSET=3 S3_OFFSET=4
@@ -49,6 +56,49 @@ format_member_list() {
 
 call_etcd() {
     etcdctl --endpoints "$(format_member_list $ETCD_CLIENT_OFFSET http://ADDRESS)" --command-timeout 3s "$@"
+}
+
+# Sends a signed request for path $2 to the MinIO of member $1. Further arguments go to curl.
+call_minio() {
+    curl --silent --max-time 10 --aws-sigv4 aws:amz:us-east-1:s3 --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' \
+        --config - "${@:3}" "http://$(format_address "$1" $S3_OFFSET)$2" <<<"user = relaysim:$password"
+}
+
+are_drives_online() {
+    [[ $(call_minio "$1" /minio/admin/v3/info --fail | jq .backend.onlineDisks) == $((2 * ${#hosts[@]})) ]]
+}
+
+# Makes member $1 scan the bucket and, unless the dry-run flag $2 is true, restore missing shards. Sets object_count.
+# Succeeds if no object lacked a shard. Provisional bundles are exempt, because they are deleted during the scan.
+scan_objects() {
+    local path=/minio/admin/v3/heal/relaysim token page state=running item_count page_defect_count defect_count=0
+    object_count=0
+    token=$(call_minio "$1" $path --fail --data "{\"recursive\": true, \"scanMode\": 1, \"dryRun\": $2}" |
+        jq --raw-output '.clientToken | @uri') || return
+    while [[ $state == running || $state == 'not started' ]]; do
+        sleep 0.2
+        page=$(call_minio "$1" "$path?clientToken=$token" --fail --request POST | jq --raw-output '
+            [.Items[]? | select(.type == "object" and (.object | startswith("provisional/") | not))] as $items
+            | ($items | map(select(.detail != "" or any(.before.drives[]?; .state != "ok")))) as $defects
+            | "\($items | length) \($defects | length) \(.Summary)"') || return
+        read -r item_count page_defect_count state <<<"$page"
+        object_count=$((object_count + item_count)) defect_count=$((defect_count + page_defect_count))
+    done
+    ((defect_count == 0)) || echo "$defect_count of $object_count objects lacked a shard" >&2
+    [[ $state == finished && $defect_count == 0 ]]
+}
+
+# MinIO refills an empty drive, but not one that only missed writes. Losing another member would destroy those objects.
+# A scan follows each outage. The periodic scans find writes that failed without one, as on a full disk.
+run_healer() {
+    local next_scan_time=0
+    while sleep 3; do
+        if ! are_drives_online "$index"; then
+            next_scan_time=0
+        elif ((SECONDS >= next_scan_time)) && scan_objects "$index" false; then
+            next_scan_time=$((SECONDS + 20 + object_count / 50))
+        fi
+    done
 }
 
 run_etcd() {
@@ -123,7 +173,9 @@ run_minio() {
         drives+=("http://$(format_address "$member_index" $S3_OFFSET)$data_directory/member-$member_index/minio-"{0,1})
     done
     mkdir --parents "$directory"/minio-{0,1}
-    # Without a threshold, MinIO refuses directories on the root file system.
+    # Without a threshold, MinIO refuses directories on the root file system. Without MINIO_FS_OSYNC, it
+    # acknowledges an object before the rename that publishes it is durable.
+    export MINIO_FS_OSYNC=${MINIO_FS_OSYNC:-on}
     MINIO_ROOT_USER=relaysim MINIO_ROOT_PASSWORD=$password MINIO_ROOTDRIVE_THRESHOLD_SIZE=1MiB MINIO_UPDATE=off \
         MINIO_BROWSER=off exec minio server --quiet --certs-dir "$directory/minio-certificates" \
         --address "$(format_bind_address $S3_OFFSET)" "${drives[@]}"
@@ -150,43 +202,53 @@ run_member() {
     [[ $index =~ ^(0|[1-9][0-9]*)$ && $index -lt ${#hosts[@]} ]] || exit_with_error "--index must be below ${#hosts[@]}"
     [[ $data_directory =~ ^/[[:alnum:]/._-]+$ ]] ||
         exit_with_error "--data-directory must be an absolute path of letters, digits and /._-"
-    for program in etcd etcdctl patroni postgres minio; do
-        command -v "$program" >/dev/null || exit_with_error "$program is not in --program-path or PATH"
-    done
+    require_programs curl jq etcd etcdctl patroni postgres minio
     [[ -n $bind_address ]] || bind_address=$(getent ahostsv4 "${hosts[index]}" | awk 'NR == 1 { print $1 }') ||
         exit_with_error "cannot resolve ${hosts[index]}; pass --bind-address"
     directory=$data_directory/member-$index
     mkdir --parents "$directory"
     trap stop_jobs TERM INT
-    for program in etcd patroni minio; do
+    for program in etcd patroni minio healer; do
         supervise_program "$program" &
     done
     wait
 }
 
-has_synchronous_standby() {
-    curl --silent --fail --max-time 2 --output /dev/null "http://$(format_address "$1" $PATRONI_OFFSET)/synchronous"
+# Prints the number of members whose Patroni answers the health check $1 with success.
+count_patroni_members() {
+    local member_index count=0
+    for member_index in "${!hosts[@]}"; do
+        curl --silent --fail --max-time 2 --output /dev/null \
+            "http://$(format_address "$member_index" $PATRONI_OFFSET)/$1" && count=$((count + 1))
+    done
+    echo "$count"
+}
+
+is_ledger_redundant() {
+    call_etcd endpoint health &>/dev/null && (($(count_patroni_members primary) == 1)) &&
+        (($(count_patroni_members synchronous) > 0 && $(count_patroni_members replica) == ${#hosts[@]} - 1))
 }
 
 create_bucket() {
-    local status
-    status=$(curl --silent --max-time 10 --output /dev/null --write-out '%{http_code}' --request PUT \
-        --aws-sigv4 aws:amz:us-east-1:s3 --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' --config - \
-        "http://$(format_address "$1" $S3_OFFSET)/relaysim" <<<"user = relaysim:$password")
-    [[ $status == 200 || $status == 409 ]]
+    [[ $(call_minio 0 /relaysim --request PUT --output /dev/null --write-out '%{http_code}') =~ ^(200|409)$ ]]
 }
 
 wait_until_ready() {
-    local member_index
+    local cause
+    require_programs curl jq etcdctl
     while ((SECONDS < 300)); do
-        for member_index in "${!hosts[@]}"; do
-            if has_synchronous_standby "$member_index" && create_bucket "$member_index"; then
-                return
-            fi
-        done
+        if ! is_ledger_redundant; then
+            cause='etcd or PostgreSQL is not replicated on every member'
+        elif ! create_bucket; then
+            cause='the bucket is not writable'
+        elif ! are_drives_online 0 || ! scan_objects 0 true; then
+            cause='a MinIO drive is offline or lacks objects'
+        else
+            return 0
+        fi
         sleep 1
     done
-    exit_with_error "after 300 s, the stack has no synchronous standby or no writable bucket"
+    exit_with_error "after 300 s, $cause"
 }
 
 print_environment() {

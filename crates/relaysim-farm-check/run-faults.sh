@@ -23,6 +23,8 @@ readonly MEMBER_LIST=$SUBNET.10,$SUBNET.11,$SUBNET.12
 members=() coordinators=(21)
 [[ $topology == embedded ]] || members=(10 11 12) coordinators=(21 22)
 export RELAYSIM_TOKEN=token-of-the-fault-run RELAYSIM_STACK_PASSWORD=passwordOfTheFaultRun RELAYSIM_FARM=''
+# The hosts' disks are in memory, and sync(2) would flush every other file system of this machine.
+export MINIO_FS_OSYNC=off
 
 log_event() {
     echo "$(date +%s) $*" | tee --append events.log >&2
@@ -64,12 +66,9 @@ signal_host() {
     done
 }
 
-# Adds or deletes ($1) routes that drop what the hosts $3... send to host $2.
-change_partition() {
-    local host
-    for host in "${@:3}"; do
-        [[ $host == "$2" ]] || ip -netns "host-$host" route "$1" blackhole "$SUBNET.$2"
-    done
+# Adds or deletes ($1) a route that drops what host $2 sends to host $3.
+change_blackhole() {
+    [[ $2 == "$3" ]] || ip -netns "host-$2" route "$1" blackhole "$SUBNET.$3"
 }
 
 # Prints the member with the Patroni role $1, once there is one.
@@ -114,10 +113,18 @@ inject_isolate() {
     ip link set "link-$1" master switch
 }
 
-inject_partition() {
-    change_partition add "$1" "${members[@]}"
+inject_inbound_partition() {
+    local member
+    for member in "${members[@]}"; do change_blackhole add "$member" "$1"; done
     sleep "$2"
-    change_partition delete "$1" "${members[@]}"
+    for member in "${members[@]}"; do change_blackhole delete "$member" "$1"; done
+}
+
+inject_partition() {
+    local member
+    for member in "${members[@]}"; do change_blackhole add "$1" "$member"; done
+    inject_inbound_partition "$@"
+    for member in "${members[@]}"; do change_blackhole delete "$1" "$member"; done
 }
 
 # PostgreSQL's crash recovery makes commits visible that no standby has received.
