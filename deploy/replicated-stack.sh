@@ -35,6 +35,7 @@ require_programs() {
 }
 
 readonly ETCD_CLIENT_OFFSET=0 ETCD_PEER_OFFSET=1 POSTGRESQL_OFFSET=2 PATRONI_OFFSET=3 S3_OFFSET=4
+readonly PATRONI_PREFIX=/service/relaysim
 
 # Prints HOST:PORT for member index $1 and port offset $2.
 format_address() {
@@ -101,15 +102,22 @@ run_healer() {
     done
 }
 
+# A member with an empty or old disk has forgotten its votes, so it must join under a new ID. An old disk cannot be
+# recognized, so any disk counts as old while all other members are healthy. Patroni's key excludes the first start.
+needs_new_etcd_id() {
+    [[ -n $(call_etcd get $PATRONI_PREFIX/initialize --consistency s 2>/dev/null) ]] || return
+    [[ ! -d $directory/etcd/member/wal ]] ||
+        (($(call_etcd endpoint health 2>&1 | grep --count ' is healthy') == ${#hosts[@]} - 1))
+}
+
 run_etcd() {
     local peer_url cluster_state=new member_list member_id
     peer_url=http://$(format_address "$index" $ETCD_PEER_OFFSET)
-    # A member that lost its disk has forgotten its votes, so it must join under a new ID. Patroni's key proves that
-    # the cluster is past its first start.
-    if [[ ! -d $directory/etcd/member/wal && -n $(call_etcd get /service/relaysim/initialize --consistency s 2>/dev/null) ]]; then
+    if needs_new_etcd_id; then
         member_list=$(call_etcd member list)
         member_id=$(awk -F ', ' -v url="$peer_url" '$4 == url { print $1 }' <<<"$member_list")
         [[ -z $member_id ]] || call_etcd member remove "$member_id"
+        rm --recursive --force "$directory/etcd"
         call_etcd member add "member-$index" --peer-urls "$peer_url"
         cluster_state=existing
     fi
@@ -121,8 +129,15 @@ run_etcd() {
         --initial-cluster-state "$cluster_state"
 }
 
+# While its leader key lasts, Patroni would promote even an old disk. An election compares the members' logs instead.
+delete_own_leader_key() {
+    printf 'value("%s") = "member-%s"\n\ndel %s\n\n\n' $PATRONI_PREFIX/leader "$index" $PATRONI_PREFIX/leader |
+        call_etcd txn &>/dev/null
+}
+
 run_patroni() {
     local user_command=()
+    until delete_own_leader_key; do sleep 1; done
     install --directory --mode 700 "$directory/postgresql"
     if ((EUID == 0)); then
         chown "$user" "$directory/postgresql"

@@ -153,6 +153,19 @@ inject_destroy() {
     start_host "$1"
 }
 
+inject_rollback() {
+    local disk
+    disk=$(format_disk_path "$1")
+    signal_host STOP "$1"
+    tar --create --file snapshot.tar --directory "$disk" .
+    signal_host CONT "$1"
+    sleep "$2"
+    signal_host KILL "$1"
+    find "$disk" -mindepth 1 -delete
+    tar --extract --file snapshot.tar --directory "$disk"
+    start_host "$1"
+}
+
 # Waits until the stack tolerates another fault, and clients have printed further verdicts.
 wait_for_recovery() {
     local line_count deadline=$((SECONDS + 300))
