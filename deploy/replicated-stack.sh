@@ -69,12 +69,12 @@ are_drives_online() {
     [[ $(call_minio "$1" /minio/admin/v3/info --fail | jq .backend.onlineDisks) == $((2 * ${#hosts[@]})) ]]
 }
 
-# Makes member $1 scan the bucket and, unless the dry-run flag $2 is true, restore missing shards. Sets object_count.
+# Makes member $1 scan BUCKET[/PREFIX] $2 and, unless the dry-run flag $3 is true, restore shards. Sets object_count.
 # Succeeds if no object lacked a shard. Provisional bundles are exempt, because they are deleted during the scan.
 scan_objects() {
-    local path=/minio/admin/v3/heal/relaysim token page state=running item_count page_defect_count defect_count=0
+    local path=/minio/admin/v3/heal/$2 token page state=running item_count page_defect_count defect_count=0
     object_count=0
-    token=$(call_minio "$1" $path --fail --data "{\"recursive\": true, \"scanMode\": 1, \"dryRun\": $2}" |
+    token=$(call_minio "$1" "$path" --fail --data "{\"recursive\": true, \"scanMode\": 1, \"dryRun\": $3}" |
         jq --raw-output '.clientToken | @uri') || return
     while [[ $state == running || $state == 'not started' ]]; do
         sleep 0.2
@@ -96,7 +96,7 @@ run_healer() {
     while sleep 3; do
         if ! are_drives_online "$index"; then
             next_scan_time=0
-        elif ((SECONDS >= next_scan_time)) && scan_objects "$index" false; then
+        elif ((SECONDS >= next_scan_time)) && scan_objects "$index" relaysim false; then
             next_scan_time=$((SECONDS + 20 + object_count / 50))
         fi
     done
@@ -244,6 +244,11 @@ is_ledger_redundant() {
         (($(count_patroni_members synchronous) > 0 && $(count_patroni_members replica) == ${#hosts[@]} - 1))
 }
 
+# The paths differ from the healer's, because two scans of one path would each receive only a part of the results.
+is_store_redundant() {
+    are_drives_online 0 && scan_objects 0 relaysim/builds/ true && scan_objects 0 relaysim/failures/ true
+}
+
 create_bucket() {
     [[ $(call_minio 0 /relaysim --request PUT --output /dev/null --write-out '%{http_code}') =~ ^(200|409)$ ]]
 }
@@ -256,7 +261,7 @@ wait_until_ready() {
             cause='etcd or PostgreSQL is not replicated on every member'
         elif ! create_bucket; then
             cause='the bucket is not writable'
-        elif ! are_drives_online 0 || ! scan_objects 0 true; then
+        elif ! is_store_redundant; then
             cause='a MinIO drive is offline or lacks objects'
         else
             return 0

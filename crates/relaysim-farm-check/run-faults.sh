@@ -101,6 +101,13 @@ inject_kill() {
     start_host "$1"
 }
 
+inject_kill_stack() {
+    local member
+    for member in "${members[@]}"; do signal_host KILL "$member"; done
+    for member in "${members[@]}"; do [[ $member == "$1" ]] || start_host "$member"; done
+    inject_kill "$@"
+}
+
 inject_pause() {
     signal_host STOP "$1"
     sleep "$2"
