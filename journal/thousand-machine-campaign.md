@@ -1,0 +1,41 @@
+# The campaign on 1,000 machines
+
+The results are in docs/farm.md. This entry records how the campaign was sized, and what it does not show.
+
+## Rehearsals
+
+| Workers | Campaign | Result |
+| --- | --- | --- |
+| 20 | 100 full-size seeds of 50 virtual seconds, 6 restarts | 37 s; 28 failures, one group |
+| 100 | 200 full-size seeds, default build (42af97d) | 296 s; mean run 79 s; 5 failures, so the default 20 restarts make the bug rare enough |
+| 100 | 1,000 small seeds, all verified, profile-guided build (f438363) | 11 s; no mismatch |
+
+## Size
+
+50,000 seeds with 7% reruns at 72 s need about 1,100 core-hours. 722 were available once the machines had started, which
+took 245, and about half an hour of wall time. The choice was between a long campaign that is cut off and a shorter one
+that completes. A complete one shows the tail, with straggler duplication and the last reruns, so it had 14,000 seeds.
+Verification was raised from 7% to 21% of passes, to keep more than 3,000 comparisons across machines.
+
+## Faults and duration
+
+20 workers were destroyed after about 315 s, the coordinator that the client used after 435 s, and 80 workers after 555 s.
+The ledger showed exactly 100 lost workers, and the client moved to another coordinator without a message.
+
+Completed runs took 1,205,537 s in total. The target is 1.1 x (total / workers) + 120 s. With the time-weighted 927 workers
+that is 1,551 s, and the measured 1,475 s meets it. With the initial 993 it is 1,455 s, which is missed by 20 s.
+
+## Run time
+
+Passing runs took from 34 to 162 s, although seeds differ by only a few percent in deliveries. 20% were under 60 s. The
+spread is therefore the machines', and a p99 under 60 s needs the whole run to be twice as fast (speed.md).
+
+## Afterwards
+
+The remaining 893 workers ran 50,000 small `relay-chain` seeds with `all_faults=true` (4033be9, 100 sessions, triggers
+included) in 38 s. All passed, with 2,386 second runs; 12% of 688,882 faults never fired.
+
+## Not shown
+
+The members of the replicated stack were not disturbed here (farm-fault-check.md). Processor models were not recorded, and
+all machines that were inspected had the same one, so different processors are covered only by emulation.
