@@ -204,8 +204,8 @@ impl Packet {
         // The event queue has requested the first line.
         let mut offset = CACHE_LINE_SIZE;
         while offset < size_of::<PacketHeader>() + usize::from(self.length).min(MAX_PREFETCH_LENGTH) {
-            prefetch_lines(self.0.as_ptr().wrapping_byte_add(offset), 2);
-            offset += 2 * CACHE_LINE_SIZE;
+            prefetch_lines(self.0.as_ptr().wrapping_byte_add(offset), 1);
+            offset += CACHE_LINE_SIZE;
         }
     }
 

@@ -13,7 +13,7 @@
 
 use super::BoxedFuture;
 use super::table::TaskSlot;
-use super::working_set::{GROUP_LINE_COUNT, HeapScanner, WorkingSet};
+use super::working_set::{GROUP_COUNT, GROUP_LINE_COUNT, HeapScanner, WorkingSet};
 use crate::host::Incarnation;
 use crate::prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 use crate::trace::PROGRESS;
@@ -86,6 +86,8 @@ pub(crate) struct Prefetcher {
     instant_stamp: u8,
     heap_start: usize,
     working_sets: Vec<WorkingSet>,
+    /// Whether many elements of `working_sets` use their second cache line.
+    has_large_working_sets: bool,
     /// By flow, the slot of the task that its last packet woke, or 0. The length is a power of two.
     flows: Vec<u32>,
     /// Positive if readers have recently passed enough of their packets to other tasks for prediction to pay.
@@ -110,6 +112,7 @@ impl Prefetcher {
             instant_stamp: 1,
             heap_start: 0,
             working_sets: Vec::new(),
+            has_large_working_sets: false,
             flows: Vec::new(),
             prediction_credit: 0,
             is_predicting: false,
@@ -191,7 +194,10 @@ impl Prefetcher {
     #[inline(always)]
     pub(super) fn push_slot(&mut self, slots: &[TaskSlot], index: usize) {
         prefetch_lines(slots.as_ptr().wrapping_add(index), 1);
-        prefetch_lines(self.working_sets.as_ptr().wrapping_add(index), 2);
+        prefetch_lines(self.working_sets.as_ptr().wrapping_add(index), 1);
+        if self.has_large_working_sets {
+            prefetch_lines(self.working_sets.as_ptr().wrapping_add(index).wrapping_byte_add(CACHE_LINE_SIZE), 1);
+        }
         self.queue[self.pushed_count % QUEUE_CAPACITY] = index as u32;
         self.pushed_count += 1;
     }
@@ -235,6 +241,8 @@ impl Prefetcher {
             slot.hint.size = working_set.assign_lines(lines, self.heap_start) as i8;
             PROGRESS.fetch_add(1, Ordering::Relaxed);
         });
+        let large_count = slots.iter().filter(|slot| slot.hint.size > GROUP_COUNT as i8 / 2).count();
+        self.has_large_working_sets = large_count > slots.len() / 16;
     }
 }
 
