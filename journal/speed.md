@@ -65,3 +65,77 @@ linked (linking and unlinking are 3%); removing the borrow flag of the world (24
 single-threaded channel in place of tokio's, which would no longer test the user's own tokio. Running one host ahead of
 the others by the minimum link latency would give real locality, but virtual time would then advance while other hosts
 have runnable tasks.
+
+## Second pass: the benchmark workloads
+
+The variants of a row ran at once on one core of a 32-core VM at a load average of 45-130, three times. Figures are CPU
+ns per operation, set-up included; compare only within a row. Trace hashes were equal within each row.
+
+| Change | Workload | Without | With | Own gain |
+| --- | --- | --- | --- | --- |
+| Statics compared only if a host can restart, and wheel links apart from entries | `media` | 253, 276, 329 | 210, 235, 267 | 15-19% |
+| | `nightly` | 810, 835, 1,282 | 730, 774, 1,119 | 7-13% |
+| | `timers` | 22, 30, 31 | 19, 26, 28 | 10-14% |
+| One socket lookup per receive; no port hashing for a host's first port; aligned hosts and sockets | `media` | 210, 235, 267 | 205, 235, 263 | 0-2% |
+| Predicted tasks prefetched in order of arrival; a queued header before its length is read | `media` | 267, 281, 302 | 260, 274, 295 | 2%; none on `nightly` |
+| UDP futures always inlined; error branches cold; no draw for a fixed latency; headers 32 ahead | `media` | 244, 295, 318 | 228, 267, 286 | 7-10%; none on `nightly` |
+| The end of a large future, and a tick's UDP sockets, prefetched | `sockets` | 2,425, 2,454, 2,554 | 1,969, 1,997, 2,068 | 19% |
+| | `restart` | 1,170, 1,319, 1,346 | 952, 1,047, 1,129 | 16-21% |
+| | `video` | 1,633, 1,887, 2,054 | 1,593, 1,686, 1,874 | 2-11% |
+| | `nightly` | 512, 599, 832 | 498, 585, 814 | 2-3% |
+| All of the above | `relay-chain` | 2,084, 2,211, 2,319 | 2,071, 2,193, 2,297 | 1% |
+| Single cache lines prefetched, not pairs | `relay-chain` | 1,944, 2,170, 2,286 | 1,923, 2,134, 2,250 | 1-2%; noise elsewhere |
+
+The changes within a row were not timed separately. In the first, statics were 10% of both profiles.
+
+- **Wrong guess: the receive path.** Slab lookups and port hashing were prominent in instruction counts, and removing
+  them gained 2% at most. The call around the receive mattered more: std's `PollFn::poll` stayed a separate function, which
+  built a `SocketAddr` that `media` never reads.
+- **Large futures.** A task with a 1,500-byte buffer has its state after the buffer. Only the first 8 or 20 lines were
+  prefetched, so one load of the state was 17% of `sockets`.
+- **Arming 1,000,000 timers** is 75% page clearing in the kernel of that VM. A distant tick's first chunk now holds one entry,
+  which took the process from 274 to 115 MiB. On a quiet machine the fixed cost is 0.08 s, against 0.11-0.68 s at the
+  baseline and 0.09-0.12 s on tokio. Replacing a timer took 26 ns there against the baseline's 22; the cause was not found.
+
+### Does the heap scan hurt any workload?
+
+Measured before the last three changes:
+
+| Workload | Without the scan | With |
+| --- | --- | --- |
+| `nightly` | 1,002, 1,017, 1,104 | 770, 774, 843 |
+| `media` | 329, 341, 350 | 260, 274, 295 |
+| `video` | 2,202, 2,449, 2,657 | 2,155, 2,396, 2,657 |
+| `timers` | 36, 36, 54 | 36, 36, 55 |
+| `sockets` | 1,909, 2,059, 2,538 | 1,965, 2,174, 2,641 |
+| `idle` | 273, 293, 323 | 313, 323, 353 |
+
+It cost `idle` 9-15%, so a run with fewer than 1,024 tasks no longer scans. It cost `sockets` 3-6%, which led to the large
+futures above. `restart` could not be compared: it failed as `shared_static` until its adapter shared the counters.
+
+### Tried without gain
+
+Change in time, over three pairs each:
+
+| Setting | `relay-chain` | `nightly` |
+| --- | --- | --- |
+| 3 or 12 tasks ahead, not 6 | 0 to +1% | -1 to +2% |
+| 64 lines per step, not 24 | +1% | +2 to +3% |
+| Two steps between loading a slot and reading it | 0 to +2% | -1 to +1% |
+| Rescanning 8x less often; 4x more often | +1 to +2%; 0% | -1 to +1%; not run |
+| A scan threshold 4x higher | +6 to +12% | Not run |
+| Working sets of 32 lines, not 56 | 0 to +3% | Not run |
+| No shared blocks in working sets | Not run | +2 to +5% |
+| A flow table 4x smaller | Not run | +2 to +5% |
+| Prefetching the allocator's next free block (`video`: -1 to -3%) | 0 to -1% | 0% |
+
+### What stands in the way of the remaining rows
+
+- **`media`, 174 ns against 150.** Before the inlining it ran 1,670 instructions per delivery: 487 to send, 303 in the
+  two socket futures, 201 on arrival, and 180 in the two hashes. No instruction had more than 4.2% of the time. The borrow
+  flag and thread-local access are 90 instructions, random draws 66 and divisions 15; all three were left alone.
+- **`nightly`, 60 s and 2.4x against 3x.** It is bound by memory. Issuing prefetches is 15% of the profile, and the
+  workload's own loads of its per-node state are 12%. A packet that reaches a server wakes no task, so nothing predicts its
+  state. 3x needs 377 ns, a fifth less.
+- **12,000 sessions, 194 s or more against 180.** A delivery costs only 9% more than at 5,000 sessions (1,364 against
+  1,249 ns in the same round), so this is the full-size miss again.
