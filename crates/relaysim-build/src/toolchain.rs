@@ -10,7 +10,7 @@ use cargo_config2::{Color, Config, PathAndArgs};
 use crate::BuildError;
 
 /// These follow the user's flags, so they take precedence.
-const SIMULATION_RUSTFLAGS: [&str; 9] = [
+const SIMULATION_RUSTFLAGS: [&str; 10] = [
     "--cfg=relaysim",
     "--check-cfg=cfg(relaysim)",
     // The default backend finds `getrandom` with `dlsym`, which fails in a static executable.
@@ -24,6 +24,8 @@ const SIMULATION_RUSTFLAGS: [&str; 9] = [
     // Inlines SipHash and channel operations, which gains 5-8% (journal/speed.md).
     "-Cllvm-args=-inlinehint-threshold=2000",
     "-Cllvm-args=-inline-threshold=600",
+    // Merging identical calls, such as two of `abort`, erases the line that a failure reports.
+    "-Cllvm-args=-enable-tail-merge=false",
 ];
 
 pub(crate) struct Toolchain {
