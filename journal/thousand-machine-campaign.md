@@ -35,6 +35,10 @@ spread is therefore the machines', and a p99 under 60 s needs the whole run to b
 The remaining 893 workers ran 50,000 small `relay-chain` seeds with `all_faults=true` (4033be9, 100 sessions, triggers
 included) in 38 s. All passed, with 2,386 second runs; 12% of 688,882 faults never fired.
 
+On one machine, a single load generator with 10,000 connections and 8 jobs executed only 1,150 trivial seeds per second. The
+likely cause is that each child inherits and closes 10,000 descriptors. Ten generators with 1,000 connections and 2 jobs each
+reached 6,000 per second, and 3,300 over 1,000,000 seeds while a build competed for the cores.
+
 ## Not shown
 
 The members of the replicated stack were not disturbed here (farm-fault-check.md). Processor models were not recorded, and
