@@ -1,0 +1,106 @@
+# Checking the farm under faults
+
+## Problem
+
+The farm's own tests counted a client's verdicts after one fault at a time, and passed. That cannot show whether an
+acknowledged verdict was replaced, or whether a bundle outlives the next fault. The checker of docs/farm-check.md was
+written separately, from the documented promises. It found four defects, and a system call trace found a fifth. All
+concern the replicated stack. None was in the lease logic or the embedded farm, and no trace hash ever differed.
+
+## How to record
+
+| Option | Assessment |
+| --- | --- |
+| Read the ledger afterwards | Shows only the survivor of two verdicts |
+| A log in each worker and client | Shares the farm's code, is lost with its machine, and needs synchronized clocks |
+| **One proxy before all coordinators** | Chosen. One file orders every message, and the proxy can drop and repeat them |
+
+The first two were not built. The price is that a worker sees a dead coordinator as status 502, not as a refused
+connection. The test suite applies 33 corruptions to a real history, and each must violate the expected promise.
+
+All runs used `relay-chain` with `bug=true` and `--verify 20%`. Two clients submitted campaigns continuously, and the
+proxy dropped 1% of the responses and repeated 1% of the requests.
+
+## Defects
+
+**1. One lost disk destroyed reported bundles.** A member was down for 20 s and returned with its disk. Over a minute
+later another member lost its disk, and 10 of 102 bundles were gone. MinIO had written them to four of six drives, needs
+three to read, and had not restored the other two: the member held 43 of 53 bundles. Each member now starts a heal scan
+after an outage, and periodically. More parity is impossible, since MinIO allows at most half of the drives. Refusing
+writes during an outage would stop the farm.
+
+**2. `wait` returned too early.** It succeeded within seconds after a member had come back empty. The next member's loss
+then destroyed every object, while PostgreSQL survived. It now requires every etcd and PostgreSQL member, and a dry-run
+scan without a missing shard. The first version scanned the healer's path. MinIO gives both callers the same scan, so
+either could have missed results; the paths now differ.
+
+**3. A client printed 402 verdicts for 400 seeds.** Synchronous replication hides a commit only while its backend waits.
+Crash recovery made it visible on a partitioned primary, a client read it, and the failover discarded it. Each read now
+ends with a commit of `pg_logical_emit_message`, which waits for the standby and takes no lock. Deduplication in the
+client would leave a changed verdict, and a cursor beyond the new primary's revisions. The cost is that campaigns cannot
+be read without a standby. Three earlier attempts did not reproduce this, because their partition dropped only what the
+primary received, so its log still reached the standby.
+
+**4. A primary that returned with an old disk had 22 of 99 reported verdicts.** It still held the leader key, so Patroni
+promoted it, and the standbys could not follow. In another run, etcd with an old disk exited on every start. A starting
+member now deletes its own leader key, which forces an election, and joins etcd under a new ID if the others are healthy.
+
+**5. MinIO acknowledged objects before they were durable.** `strace` showed `fdatasync` of a temporary file, a rename,
+and no sync of the directory. `MINIO_FS_OSYNC=on` adds a `sync(2)`. No loss from this was observed, and the cost of the
+setting was not measured.
+
+## One machine
+
+Four workers and campaigns of 400 seeds, with `run-faults.sh` on 32 cores at a load average of about 60 to 80. The
+sequences that had failed were repeated after their fixes. These runs had no violation:
+
+| Farm | Faults | Verdicts | Lost leases | Rejected results | Bundles | Longest stall |
+| --- | --- | --- | --- | --- | --- | --- |
+| Embedded | Worker and coordinator each killed, paused, isolated and full | 800 | 28 | 29 | 34 | 20 s |
+| Replicated | The sequence of defect 1 | 2,800 | 63 | 63 | 119 | 2 s |
+| Replicated | That of defect 2, then the primary paused, partitioned, crashed and full | 4,000 | 97 | 100 | 170 | 26 s |
+| Replicated | That of defect 3 | 800 | 23 | 26 | 34 | 37 s |
+| Replicated | Three old disks, then the primary killed and full | 1,600 | 44 | 44 | 68 | 16 s |
+| Replicated | Ten isolations, kills, pauses, full and lost disks | 3,600 | 91 | 97 | 153 | 24 s |
+| Replicated | The whole stack killed twice, then defects 1 and 3 | 4,000 | 114 | 116 | 170 | 34 s |
+
+Once, before the fixes, a paused member's etcd and MinIO ended and were not restarted. The cause was not found, and four
+later pauses did not repeat it. Four unhealed bundles then got status 404 instead of 503.
+
+## Separate machines
+
+Eleven virtual machines, after all fixes: the proxies and clients, three members, two coordinators, four workers and an
+embedded coordinator. The CLI was a debug build, leases lasted 10 s, and campaigns had 600 seeds. A power loss discarded
+the unsynced writes of an ext4 data disk.
+
+| | Replicated, 7.5 minutes | Embedded, 2 minutes |
+| --- | --- | --- |
+| Power loss | All three members at once, the primary, a coordinator twice, a worker | The coordinator six times and again before the check, a worker |
+| Destroyed | The primary's machine, replaced by an empty one; a later primary's and a worker's, permanently | |
+| Partitions | The primary with crash recovery, a worker; a coordinator and a worker in one direction | A worker |
+| Pauses of 12 s | Coordinators five times, workers four times | A worker |
+| Clock steps | Primary 2 h, coordinators 1 h, workers 1 day | Coordinator 2 h, a worker 1 day |
+| Full disk | The primary's member | The coordinator twice |
+| Verdicts, and those with a rerun on another machine | 3,000, 630 | 2,400, 504 |
+| Lost leases, rejected results, unanswered results | 78, 82, 167 | 51, 51, 90 |
+| Bundles downloaded, distinct ones replayed | 120, 24, with one member still missing | 96, 24 |
+| Longest stall | 26 s | 12 s |
+| **Violations** | **0** | **0** |
+
+The first embedded run, of 8,400 verdicts, reported 8,958 violations and was set up wrongly. It used `farm up`, whose own
+worker bypasses the proxy: all 2,396 verdicts without a recorded source were that worker's. It had no violation of
+determinism, completeness, uniqueness, durability or immutability. The table shows its replacement, with the same kinds of
+faults, `farm coordinator` and three workers. That run was shorter, and nobody else has reviewed the change.
+
+In the first 35 s, the replicated farm decided 423 seeds with four workers, and the embedded one 953 with five. MinIO's
+`sync(2)` may explain the difference; that was not tested.
+
+## Not shown
+
+- An object that is written during an outage has no spare member until the heal scan. Recovery from an empty disk took
+  up to 85 s with fewer than 200 objects, and was not measured with a large bucket.
+- PostgreSQL's and etcd's own syncing: MinIO's `sync(2)` flushes their files too, so a power loss had little to discard.
+- A primary that returns with an old disk while its synchronous standby is unreachable.
+- The test suite runs one PostgreSQL and one MinIO server. Of the five fixes it covers only the third; the others need
+  `run-faults.sh`.
+- TLS, resumed or overlapping campaigns, retention and `nondeterminism` verdicts under faults; corrupted disks.
