@@ -16,7 +16,8 @@ These are single runs on 32 cores shared with other work (load 40 to 110), so on
 | The examples' tests build without LTO, in 16 codegen units | `relay_chain`: 213 s | 26 s |
 | Third-party examples use `opt-level = 1` | quic-relay: 262 s | 139 s |
 
-With five concurrent jobs, a fresh clone takes 10 minutes, 162 CPU-minutes and 16 GB. Two cores were not measured.
+With five concurrent jobs, two cold runs took 586 and 640 s, 162 and 185 CPU-minutes, and 16 GB.
+Two cores were not measured.
 
 ## Failures found
 
