@@ -16,7 +16,8 @@ Four commands ran at once, with a load average near 70 on 32 cores:
 | `trace` of one session, with debug logs | 99 | 151 | 171 MB | 3.7 MB |
 | `explain --log debug` | 105 | 156 | 99 MB | |
 
-Repeated later, the session trace took 104 s (94 CPU seconds).
+Repeated later, the session trace took 104 s (94 CPU seconds). For another seed (222 million events, a profile-guided
+build) it took 123 s at a load average of 82 and 77 s on the idle machine, with 1.8 MB of output and 148 MB of memory.
 
 Selection adds 8 to 13% to the replay, which is the floor. The selector keeps one bit per event for the selected sends
 (27 MB here); that and its reallocation are the likely source of the extra memory.
