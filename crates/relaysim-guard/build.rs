@@ -1,8 +1,14 @@
-//! Finds the mangled name of the standard library's CPU feature cache, for `src/symbols/cpu_features.rs`.
+//! Finds the mangled names of the standard library's private statics that the guard sets.
 
 use std::error::Error;
 use std::process::Command;
 use std::{env, fs};
+
+/// The environment variable to define, the prefix of the library's file name, and a part of the symbol.
+const STATICS: [(&str, &str, &str); 2] = [
+    ("RELAYSIM_CPU_FEATURE_CACHE", "libstd_detect-", "5cache5CACHE"),
+    ("RELAYSIM_PANIC_COUNT", "libstd-", "11panic_count18GLOBAL_PANIC_COUNT"),
+];
 
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed=build.rs");
@@ -12,20 +18,23 @@ fn main() -> Result<(), Box<dyn Error>> {
     let output =
         Command::new(env::var("RUSTC")?).args(["--print=target-libdir", "--target", &env::var("TARGET")?]).output()?;
     let library_directory = str::from_utf8(&output.stdout)?.trim_end();
-    for entry in fs::read_dir(library_directory)? {
-        let entry = entry?;
-        if entry.file_name().to_str().is_some_and(|name| name.starts_with("libstd_detect-") && name.ends_with(".rlib"))
-            && let Some(symbol) = find_cache_symbol(&fs::read(entry.path())?)
-        {
-            println!("cargo::rustc-env=RELAYSIM_CPU_FEATURE_CACHE={symbol}");
-            return Ok(());
-        }
+    for (variable, file_prefix, symbol_part) in STATICS {
+        println!("cargo::rustc-env={variable}={}", find_symbol(library_directory, file_prefix, symbol_part)?);
     }
-    Err(format!("cannot pin CPU features: no std_detect::detect::cache::CACHE symbol in {library_directory}").into())
+    Ok(())
 }
 
-/// Searches the archive's string tables for the name of the symbol's section.
-fn find_cache_symbol(archive: &[u8]) -> Option<&str> {
-    let strings = archive.split(|&byte| byte == 0).filter_map(|bytes| str::from_utf8(bytes).ok());
-    strings.filter_map(|string| string.strip_prefix(".bss.")).find(|symbol| symbol.contains("5cache5CACHE"))
+/// Searches the string tables of a library for the name of the symbol's section.
+fn find_symbol(library_directory: &str, file_prefix: &str, symbol_part: &str) -> Result<String, Box<dyn Error>> {
+    for entry in fs::read_dir(library_directory)? {
+        let entry = entry?;
+        if entry.file_name().to_str().is_some_and(|name| name.starts_with(file_prefix) && name.ends_with(".rlib")) {
+            let archive = fs::read(entry.path())?;
+            let names = archive.split(|&byte| byte == 0).filter_map(|string| string.strip_prefix(b".bss."));
+            if let Some(symbol) = names.flat_map(str::from_utf8).find(|symbol| symbol.contains(symbol_part)) {
+                return Ok(symbol.to_owned());
+            }
+        }
+    }
+    Err(format!("unsupported standard library: {library_directory}/{file_prefix}*.rlib lacks {symbol_part}").into())
 }

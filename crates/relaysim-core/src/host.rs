@@ -5,12 +5,13 @@
 
 use crate::host_fault::ProcessState;
 use crate::net::{Interface, SocketId};
+use crate::task::teardown::drop_dead_futures;
 use crate::task::{BoxedFuture, run_main};
 use crate::world::{World, with_world};
 use crate::{Rng, fail_run};
 use relaysim_model::{EventKind, Failure, FailureKind, HostId};
 use std::collections::BTreeSet;
-use std::panic::{AssertUnwindSafe, Location, catch_unwind};
+use std::panic::Location;
 use std::rc::Rc;
 use wildmatch::WildMatch;
 
@@ -178,11 +179,9 @@ impl crate::Sim {
 /// Ends the process of `host`, if it has one.
 ///
 /// A killed process runs no code, but its futures must be dropped to free their memory. They are dropped as the dead
-/// incarnation, which can neither send nor spawn, and a panic in that code is no failure.
+/// incarnation, which can neither send nor spawn.
 pub(crate) fn kill_process(host: HostId) {
-    for future in with_world(|world| world.end_incarnation(host)) {
-        drop(catch_unwind(AssertUnwindSafe(|| drop(future))));
-    }
+    drop_dead_futures(with_world(|world| world.end_incarnation(host)));
 }
 
 /// Borrows the world for an operation on a handle of `owner`. If another incarnation is running, the run fails.

@@ -84,6 +84,8 @@ impl World {
             is_hang = failure.kind == FailureKind::Hang;
             failure.task = self.executor.current_task.map(|task| self.describe_task(task));
             failure.notes.extend(self.describe_stale_deliveries());
+            self.annotate_teardown_failure(failure);
+            self.annotate_lock_wait(failure);
             if failure.message.len() > MAX_MESSAGE_LENGTH {
                 failure.message.truncate(failure.message.floor_char_boundary(MAX_MESSAGE_LENGTH));
                 failure.message.push_str(" [truncated]");

@@ -6,10 +6,11 @@ use crate::fault::{apply_due_faults, apply_triggered_faults};
 use crate::host::kill_process;
 use crate::invariant::{Invariant, check_invariants};
 use crate::outcome::{describe_panic, install_panic_hook, record_result};
-use crate::task::{HeapScanner, poll_runnable_tasks};
+use crate::task::{HeapScanner, poll_runnable_tasks, run_workers};
 use crate::time::to_nanoseconds;
 use crate::world::{World, enter_world, with_world};
 use relaysim_model::{Checkpoint, FailureKind, FaultSchedule, HostId, RunResult, RunSummary, TraceRecord};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
@@ -43,6 +44,8 @@ pub struct Hooks {
     pub on_finish: Option<fn(&RunSummary)>,
     /// Calls its argument with allocation redirected, so that the addresses of the code under test are unaffected.
     pub with_side_heap: Option<ScopeHook>,
+    /// Calls its argument so that a panic inside it, even an abandoned one, has no effect on other code.
+    pub with_hidden_panics: Option<ScopeHook>,
     /// Lists the statics and thread-locals of the code under test. Without it, all are shared.
     pub list_statics: Option<fn() -> Vec<crate::StaticVariable>>,
     /// Lets the executor prefetch what futures point to. It needs `with_side_heap`.
@@ -57,7 +60,7 @@ pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
         let result = catch_unwind(AssertUnwindSafe(|| {
             let mut sim = Sim::new(parameters);
             set_up(&mut sim);
-            let mut invariants = std::mem::take(&mut sim.invariants);
+            let invariants = RefCell::new(std::mem::take(&mut sim.invariants));
             if let Some(variables) = hooks.list_statics.map(|list_statics| list_statics()) {
                 sim.check_isolation_patterns(&variables);
                 with_world(|world| world.statics.track_variables(variables, world.hosts.len()));
@@ -66,7 +69,7 @@ pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
             if let Some(on_start) = hooks.on_start {
                 on_start();
             }
-            run_event_loop(timeout, &mut invariants)
+            run_workers(&|| run_event_loop(timeout, &invariants))
         }));
         record_result(result.unwrap_or_else(|payload| describe_panic(&*payload).into()));
         let (summary, host_count) = with_world(|world| (world.summary.clone(), world.hosts.len() as u32));
@@ -75,28 +78,32 @@ pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
     })
 }
 
-/// Runs tasks, triggered faults and packet filters until none has work left at `tick`.
-fn run_until_idle(tick: u64) {
+/// Runs tasks, triggered faults and packet filters until none has work left at the current tick.
+fn run_until_idle() {
     poll_runnable_tasks();
     with_world(World::send_deferred_acknowledgments);
-    while apply_triggered_faults(tick) || crate::net::apply_packet_filters() {
+    while apply_triggered_faults(get_current_tick()) || crate::net::apply_packet_filters() {
         poll_runnable_tasks();
     }
 }
 
-fn run_event_loop(timeout: Duration, invariants: &mut [Invariant]) -> RunResult {
+fn get_current_tick() -> u64 {
+    with_world(|world| world.clock.get_current_tick())
+}
+
+/// A poll that blocks returns at a later tick, and another call of this function runs meanwhile; see [`run_workers`].
+fn run_event_loop(timeout: Duration, invariants: &RefCell<Vec<Invariant>>) -> RunResult {
     let timeout_tick = with_world(|world| world.clock.round_up_to_tick(to_nanoseconds(timeout)));
-    let mut tick = 0;
     loop {
-        apply_due_faults(tick);
-        run_until_idle(tick);
-        if check_invariants(invariants) {
+        apply_due_faults(get_current_tick());
+        run_until_idle();
+        if check_invariants(&mut invariants.borrow_mut()) {
             let has_running_client = || with_world(|world| world.running_client_count > 0);
             let had_running_client = has_running_client();
-            run_until_idle(tick);
+            run_until_idle();
             // An invariant woke the last client, so no later instant checks the state that it left.
             if had_running_client && !has_running_client() {
-                check_invariants(invariants);
+                check_invariants(&mut invariants.borrow_mut());
             }
         }
         let result = with_world(|world| {
@@ -107,12 +114,12 @@ fn run_event_loop(timeout: Duration, invariants: &mut [Invariant]) -> RunResult 
                 Some(RunResult::Passed)
             } else if world.events.is_empty() && fault_tick.is_none() {
                 Some(world.describe_stall(FailureKind::Deadlock, "every task waits and no event is pending").into())
-            } else if tick == timeout_tick {
+            } else if world.clock.get_current_tick() == timeout_tick {
                 let reason = format!("the virtual time limit of {} passed", humantime::format_duration(timeout));
                 let help = "if the scenario needs more virtual time, call Sim::set_timeout";
                 Some(world.describe_stall(FailureKind::Timeout, &reason).with_help(help).into())
             } else {
-                tick = world.dispatch_next_tick(fault_tick.unwrap_or(u64::MAX).min(timeout_tick));
+                world.dispatch_next_tick(fault_tick.unwrap_or(u64::MAX).min(timeout_tick));
                 None
             }
         });
@@ -125,7 +132,7 @@ fn run_event_loop(timeout: Duration, invariants: &mut [Invariant]) -> RunResult 
 impl World {
     /// Advances to the next event, or to `limit_tick`, and handles all events of that tick before any task runs.
     #[inline(never)]
-    fn dispatch_next_tick(&mut self, limit_tick: u64) -> u64 {
+    fn dispatch_next_tick(&mut self, limit_tick: u64) {
         let tick = self.events.advance_tick(limit_tick);
         self.clock.advance_to_tick(tick);
         self.executor.start_instant(self.clock.now_ns());
@@ -140,6 +147,5 @@ impl World {
         }
         self.update_working_sets();
         self.executor.shuffle_woken_tasks();
-        tick
     }
 }

@@ -33,6 +33,14 @@ pub struct Hooks {
     pub with_host_name: fn(HostNameCallback<'_>),
     /// Serves a system call that manages the descriptor of a simulated socket. On `None` the guard decides.
     pub manage_descriptor: DescriptorHook,
+    /// Whether another simulated thread could wake the caller. If not, a futex wait fails the run with `deadlock`.
+    pub can_wait_on_futex: fn() -> bool,
+    /// Returns when the futex has been woken. `is_mutex` means that its value is that of a contended mutex.
+    pub wait_on_futex: fn(address: usize, is_mutex: bool),
+    /// Wakes waiters of the futex, and returns their number.
+    pub wake_futex: fn(address: usize, max_count: usize) -> usize,
+    /// Precedes an abort, an exit or a deadlock. It does not return if the calling process is already dead.
+    pub abandon_dead_destructor: fn(),
     /// Receives what the code under test writes to file descriptors 1 and 2. It runs on the side heap.
     pub on_output: fn(OutputStream, &[u8]),
     /// Returns a value that changes while the run advances. It must be async-signal-safe.

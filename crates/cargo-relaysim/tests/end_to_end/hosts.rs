@@ -1,4 +1,4 @@
-//! Statics, entropy and entry points, which need the symbol table and the guard of a real build.
+//! Statics, entropy, locks and destructors, which need the symbol table and the guard of a real build.
 
 use std::collections::BTreeSet;
 
@@ -6,6 +6,7 @@ use crate::fixture::Project;
 
 const SEED_COUNT: usize = 3;
 const DEPENDENCIES: &str = r#"hashbrown = "0.16"
+parking_lot = "0.12"
 rand = "0.10"
 rustls = { version = "0.23", default-features = false, features = ["ring", "std"] }
 tracing = "0.1"
@@ -18,6 +19,8 @@ fn process_state_follows_the_seed_and_the_incarnation() {
     project.append_to_file("Cargo.toml", DEPENDENCIES);
     project.write_file("src/lib.rs", include_str!("sources/hosts_library.rs"));
     project.write_file("tests/sim.rs", include_str!("sources/hosts_test.rs"));
+    project.write_file("tests/blocking/mod.rs", include_str!("sources/hosts_blocking.rs"));
+    project.write_file("tests/teardown/mod.rs", include_str!("sources/hosts_teardown.rs"));
     let output = project.run_campaign(&["--seeds", &format!("0..{SEED_COUNT}"), "--verify", "all"]);
     let verdicts = output.assert_exit_code(1).parse_verdicts();
     let list_field = |test: &str, field: &str| -> Vec<&str> {
@@ -25,7 +28,15 @@ fn process_state_follows_the_seed_and_the_incarnation() {
         test_verdicts.map(|verdict| verdict[field].as_str().unwrap_or_default()).collect()
     };
 
-    for test in ["isolated_statics", "static_of_a_host_that_never_restarts", "ordinary_crates"] {
+    for test in [
+        "isolated_statics",
+        "static_of_a_host_that_never_restarts",
+        "ordinary_crates",
+        "blocking::contended_locks",
+        "blocking::task_locals_across_a_wait",
+        "blocking::lock_across_await_on_many_threads",
+        "teardown::fatal_destructors",
+    ] {
         assert_eq!(list_field(test, "status"), ["passed"; SEED_COUNT], "{test}: {:?}", list_field(test, "message"));
     }
     for (test, expected_kind, expected_text) in [
@@ -33,6 +44,15 @@ fn process_state_follows_the_seed_and_the_incarnation() {
         ("static_initialized_by_set_up", "shared_static", "changed: hosts::SESSIONS"),
         ("shared_statics", "panic", "NEXT_ID is shared"),
         ("stack_overflow_in_main", "crash", "stack overflow"),
+        ("stack_overflow_in_a_task", "crash", "stack overflow"),
+        ("blocking::lock_across_await_on_one_thread", "deadlock", "blocked the only thread"),
+        ("blocking::lock_cycle", "deadlock", "every task waits"),
+        ("blocking::lock_of_a_dead_process", "unsupported", "a lock that a dead process may hold"),
+        ("blocking::std_channel", "unsupported", "std::thread::park()"),
+        ("blocking::several_parking_lot_waiters", "unsupported", "parking_lot"),
+        ("teardown::panic_after_abandoned_destructors", "panic", "poisoned: true, panicking: false"),
+        ("teardown::crash_in_a_dead_destructor", "unsupported", "dead process: stack overflow"),
+        ("teardown::abort_in_a_live_destructor", "crash", "abort()"),
         ("random_draws", "error", ";"),
     ] {
         let messages = list_field(test, "message");

@@ -48,6 +48,8 @@ pub(crate) struct Statics {
     swapped: Vec<TrackedVariable>,
     /// Per incarnation, the concatenated values of a prefix of `swapped`. The remainder has its initial values.
     images: Vec<Vec<u8>>,
+    /// The storage of `task_local!`, which holds a task's values while it is polled. The snapshots hold no value.
+    task_locals: Vec<TrackedVariable>,
 }
 
 impl Statics {
@@ -55,6 +57,18 @@ impl Statics {
     pub(crate) fn start_watching(&mut self) {
         self.is_watching = !self.watched.is_empty();
         self.is_active |= self.is_watching;
+    }
+
+    /// Moves the values out of the task-local variables, because the poll that set them is being suspended.
+    pub(crate) fn take_task_locals(&mut self) -> Vec<u8> {
+        let mut image = Vec::new();
+        exchange_values(&mut self.task_locals, &mut image, &[]);
+        image
+    }
+
+    /// Reverts the call of `take_task_locals` that returned `image`.
+    pub(crate) fn restore_task_locals(&mut self, image: &[u8]) {
+        exchange_values(&mut self.task_locals, &mut Vec::new(), image);
     }
 
     fn record_changes(&mut self, host: HostId, has_ended: bool) {
@@ -72,13 +86,17 @@ impl Statics {
         self.images.resize(self.images.len().max(outgoing_index.max(incoming_index) + 1), Vec::new());
         let mut outgoing_image = std::mem::take(&mut self.images[outgoing_index]);
         outgoing_image.clear();
-        let mut incoming_image = self.images[incoming_index].as_slice();
-        for TrackedVariable { variable, snapshot } in &mut self.swapped {
-            let bytes = variable.access_bytes();
-            outgoing_image.extend_from_slice(bytes);
-            bytes.copy_from_slice(incoming_image.split_off(..bytes.len()).unwrap_or(snapshot));
-        }
+        exchange_values(&mut self.swapped, &mut outgoing_image, &self.images[incoming_index]);
         self.images[outgoing_index] = outgoing_image;
+    }
+}
+
+/// Appends the values of `variables` to `outgoing_image`, and loads those of `incoming_image`, then the snapshots.
+fn exchange_values(variables: &mut [TrackedVariable], outgoing_image: &mut Vec<u8>, mut incoming_image: &[u8]) {
+    for TrackedVariable { variable, snapshot } in variables {
+        let bytes = variable.access_bytes();
+        outgoing_image.extend_from_slice(bytes);
+        bytes.copy_from_slice(incoming_image.split_off(..bytes.len()).unwrap_or(snapshot));
     }
 }
 

@@ -19,12 +19,17 @@ const PROCESS_SINGLETONS: [&str; 6] = [
     "tracing_core::dispatcher::GLOBAL_INIT",
 ];
 
+/// Ends the name of the thread-local that tokio's `task_local!` defines.
+const TASK_LOCAL_SUFFIX: &str = "::__KEY";
+
 #[derive(Clone, Copy)]
 enum Policy {
     Shared,
     Isolated,
     /// Shared, until a host that changed the variable restarts.
     Watched,
+    /// Holds a value only during a poll.
+    TaskLocal,
 }
 
 pub(super) struct Rule {
@@ -89,6 +94,7 @@ impl Statics {
             let symbol = &variable.symbol;
             let policy = match default_rules.iter().chain(&self.rules).rfind(|rule| rule.pattern.matches(&symbol.name))
             {
+                _ if symbol.is_thread_local && symbol.name.ends_with(TASK_LOCAL_SUFFIX) => Policy::TaskLocal,
                 Some(rule) if modified_names.contains(&symbol.name) => rule.modified_policy,
                 Some(rule) => rule.policy,
                 None if symbol.is_user_defined => Policy::Watched,
@@ -97,6 +103,7 @@ impl Statics {
             let track_variable = || TrackedVariable { snapshot: variable.access_bytes().into(), variable };
             match policy {
                 Policy::Shared => {}
+                Policy::TaskLocal => self.task_locals.push(track_variable()),
                 Policy::Isolated => {
                     self.unmodified.push(track_variable());
                     self.is_active = true;

@@ -2,7 +2,7 @@
 //!
 //! Tasks of an incarnation's default group carry no state. A member of another group is wrapped when it is spawned.
 
-use super::BoxedFuture;
+use super::{AbortHandle, BoxedFuture};
 use crate::host::{IncarnationId, with_owner};
 use crate::world::{World, try_with_world, with_world};
 use relaysim_model::TaskId;
@@ -83,6 +83,9 @@ impl TaskGroup {
         let _scope = self.enter_scope();
         for (_, task) in members.into_iter().flatten() {
             drop(with_world(|world| world.remove_idle_task(task)));
+            if with_world(|world| world.blocking.is_blocked(task)) {
+                AbortHandle(task).abort();
+            }
         }
     }
 

@@ -166,7 +166,7 @@ impl<T> std::fmt::Debug for JoinHandle<T> {
 
 /// Permission to cancel a task.
 #[derive(Clone, Debug)]
-pub struct AbortHandle(TaskId);
+pub struct AbortHandle(pub(super) TaskId);
 
 impl AbortHandle {
     /// Makes the scheduler drop the task's future instead of polling it again. A started blocking call continues.

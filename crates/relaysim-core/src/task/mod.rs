@@ -10,8 +10,10 @@ mod waiters;
 mod waker;
 mod working_set;
 
-pub(crate) use blocking::{BlockingState, run_main};
-pub use blocking::{block_on, call_blocking, can_block};
+pub(crate) use blocking::{BlockingState, futex, run_main, run_workers, teardown};
+pub use blocking::{
+    ThreadToken, block_in_place, block_on, call_blocking, can_block, register_thread, replace_local_set,
+};
 pub(crate) use executor::{Executor, poll_runnable_tasks};
 pub(crate) use group::TaskGroupTable;
 pub use group::{TaskGroup, TaskGroupGuard};

@@ -96,7 +96,7 @@ impl World {
 
     /// As `remove_task`, unless `task` is being polled, is in a blocking call, or belongs to another incarnation.
     pub(super) fn remove_idle_task(&mut self, task: TaskId) -> Option<BoxedFuture> {
-        let is_running = self.executor.current_task == Some(task) || self.blocking.tasks.contains(&task);
+        let is_running = self.executor.current_task == Some(task) || self.blocking.is_blocked(task);
         if is_running || self.executor.get_live_slot(task)?.owner != self.current {
             return None;
         }

@@ -117,7 +117,7 @@ pub fn encode_result(result: crate::policy::CallResult) -> isize {
 fn report_known_fault(info: &libc::siginfo_t, registers: &libc::mcontext_t) {
     // SAFETY: the kernel sets `si_addr` for `SIGSEGV`.
     let address = unsafe { info.si_addr() }.addr();
-    // The stack of a blocking call has its own guard page, which stack probes reach within one page.
+    // The stack of a coroutine has its own guard page, which stack probes reach within one page.
     if STACK_GUARD.contains(&address) || address.abs_diff(registers::read_stack_pointer(registers)) <= 4096 {
         report_stack_overflow();
     }
@@ -130,7 +130,7 @@ fn report_known_fault(info: &libc::siginfo_t, registers: &libc::mcontext_t) {
     }
 }
 
-pub fn report_stack_overflow() -> ! {
+fn report_stack_overflow() -> ! {
     fail_run(|| {
         Failure::new(FailureKind::Crash, "stack overflow")
             .with_help("look for unbounded recursion, or move large values to the heap")

@@ -12,6 +12,7 @@ pub enum Escape {
     HardwareClock,
     Sleep,
     BlockingWait,
+    UnsupportedWait,
     NameLookup,
     Thread,
     File,
@@ -28,6 +29,9 @@ impl Escape {
     #[cold]
     #[inline(never)]
     pub fn report(self, operation: impl Display) -> ! {
+        if let (Self::Abort | Self::Exit | Self::BlockingWait, Some(hooks)) = (self, crate::run::get_active_hooks()) {
+            (hooks.abandon_dead_destructor)();
+        }
         let (kind, effect, help) = self.get_description();
         fail_run(|| Failure::new(kind, format!("{operation} {effect}")).with_help(help))
     }
@@ -55,6 +59,11 @@ impl Escape {
                 Deadlock,
                 "blocked the only thread of the simulation",
                 "release std::sync locks before `.await`, and use tokio::sync to wait for another task",
+            ),
+            Self::UnsupportedWait => (
+                Unsupported,
+                "cannot be simulated",
+                "wait with a lock of std::sync, or with tokio::sync and its blocking methods (see docs/hosts.md)",
             ),
             Self::NameLookup => (
                 RealNameLookup,

@@ -2,8 +2,6 @@
 
 use super::escape::Escape;
 use super::{CallResult, entropy, inputs};
-use crate::kernel::signals::report_stack_overflow;
-use crate::memory::address_space::STACK;
 use crate::stdio::RealStream;
 use crate::{OutputStream, run, with_side_heap};
 use std::ffi::{CStr, c_int};
@@ -75,12 +73,16 @@ pub fn write_descriptor(descriptor: c_int, bytes: &[u8]) -> CallResult {
         // Only the harness may write to the real standard output.
         return RealStream(libc::STDERR_FILENO).write(bytes).map_err(|error| error.raw_os_error().unwrap_or(libc::EIO));
     };
-    // An overflow inside the hook would leave the harness unable to report it.
-    if (STACK.start..STACK.start + HOOK_STACK_SIZE).contains(&(&raw const stream).addr()) {
-        report_stack_overflow();
-    }
+    probe_hook_stack();
     with_side_heap(|| (hooks.on_output)(stream, bytes));
     Ok(bytes.len())
+}
+
+/// Overflows the stack if the hook could, because the harness cannot report an overflow inside the hook.
+#[inline(never)]
+fn probe_hook_stack() {
+    // The compiler probes each page of a large frame.
+    std::hint::black_box(&mut std::mem::MaybeUninit::<[u8; HOOK_STACK_SIZE]>::uninit());
 }
 
 /// Serves `close` and `fcntl`, which have no effect on the run's files.

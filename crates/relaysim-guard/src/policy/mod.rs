@@ -4,6 +4,7 @@ mod clock;
 pub mod entropy;
 pub mod escape;
 pub mod files;
+mod futex;
 pub mod identity;
 pub mod inputs;
 mod mappings;

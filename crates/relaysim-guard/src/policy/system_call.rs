@@ -3,7 +3,7 @@
 
 use super::clock::read_clock;
 use super::escape::Escape;
-use super::{CallResult, entropy, files, identity, inputs, mappings};
+use super::{CallResult, entropy, files, futex, identity, inputs, mappings};
 use libc::*;
 use std::ffi::CStr;
 use std::slice;
@@ -90,12 +90,7 @@ pub unsafe fn emulate_system_call(number: c_long, arguments: [usize; 4]) -> Call
             SYS_rt_sigaction => write_result(third, [0u8; KERNEL_SIGACTION_SIZE]),
             SYS_rt_sigprocmask => write_result(third, 0u64),
 
-            SYS_futex => match second as c_int & FUTEX_CMD_MASK {
-                FUTEX_WAKE | FUTEX_WAKE_BITSET => Ok(0),
-                FUTEX_WAIT | FUTEX_WAIT_BITSET if (first as *const u32).read() != third as u32 => Err(EAGAIN),
-                FUTEX_WAIT | FUTEX_WAIT_BITSET if fourth != 0 => Escape::Sleep.report("a blocking call with a timeout"),
-                _ => Escape::BlockingWait.report("a wait on a lock, condition variable or blocking channel"),
-            },
+            SYS_futex => futex::emulate_futex(first, second as c_int, third as u32, fourth != 0),
             SYS_exit | SYS_exit_group => Escape::Exit.report(format_args!("exit({})", first as c_int)),
             _ => classify_denied_call(number).report(format_args!("system call {number}")),
         }

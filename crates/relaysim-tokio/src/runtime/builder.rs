@@ -2,7 +2,7 @@
 
 use super::handle::Settings;
 use super::{Handle, Id, LocalOptions, LocalRuntime, Runtime};
-use relaysim_core::task::TaskGroup;
+use relaysim_core::task::{TaskGroup, register_thread};
 use std::io;
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -30,7 +30,7 @@ impl Builder {
         Self { is_multi_thread: false, name: None }
     }
 
-    /// Selects the multi-thread flavor. It differs only in [`Handle::runtime_flavor`].
+    /// Selects the multi-thread flavor. Its tasks can wait for a lock while others run.
     pub fn new_multi_thread() -> Self {
         Self { is_multi_thread: true, name: None }
     }
@@ -48,6 +48,7 @@ impl Builder {
         Ok(Runtime {
             handle: Handle { group: TaskGroup::new(settings.clone()), settings },
             shutdown_timeout: Duration::MAX,
+            _worker_threads: self.is_multi_thread.then(register_thread),
         })
     }
 

@@ -22,6 +22,7 @@ pub fn worker_index() -> Option<usize> {
 pub struct Runtime {
     handle: Handle,
     shutdown_timeout: Duration,
+    _worker_threads: Option<relaysim_core::task::ThreadToken>,
 }
 
 impl Drop for Runtime {

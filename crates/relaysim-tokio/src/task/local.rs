@@ -5,8 +5,9 @@
 
 use super::JoinHandle;
 use crate::runtime::{self, Runtime};
-use relaysim_core::task::{AbortHandle, TaskGroup};
+use relaysim_core::task::{AbortHandle, TaskGroup, replace_local_set};
 use slab::Slab;
+use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::fmt;
 use std::future::poll_fn;
@@ -14,16 +15,18 @@ use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-thread_local! {
-    static CURRENT_SET: RefCell<Option<Rc<SetState>>> = const { RefCell::new(None) };
+fn get_current_set() -> Option<Rc<SetState>> {
+    let state = replace_local_set(None);
+    replace_local_set(state.clone());
+    state?.downcast().ok()
 }
 
 /// Starts `future` in the current [`LocalSet`]. Outside one, the host acts as a `LocalRuntime`.
 #[track_caller]
 pub fn spawn_local<F: Future + 'static>(future: F) -> JoinHandle<F::Output> {
-    // A host that blocks while it holds a `LocalEnterGuard` leaves its set current.
+    // A task that holds a `LocalEnterGuard` across an `await` leaves its set current.
     let is_usable = |state: &Rc<SetState>| state.creator.is_none_or(TaskGroup::is_in_current_process);
-    match CURRENT_SET.with_borrow(Clone::clone).filter(is_usable) {
+    match get_current_set().filter(is_usable) {
         Some(state) => state.spawn_member(future),
         None => JoinHandle(relaysim_core::task::spawn(future)),
     }
@@ -61,7 +64,7 @@ impl SetState {
     }
 
     fn enter_context(self: &Rc<Self>) -> LocalEnterGuard {
-        LocalEnterGuard { previous: CURRENT_SET.replace(Some(self.clone())) }
+        LocalEnterGuard { previous: replace_local_set(Some(self.clone())) }
     }
 
     fn add_driver(self: &Rc<Self>) -> DriverGuard {
@@ -152,12 +155,12 @@ impl fmt::Debug for LocalSet {
 /// Restores the previous target of [`spawn_local`] when dropped.
 #[must_use]
 pub struct LocalEnterGuard {
-    previous: Option<Rc<SetState>>,
+    previous: Option<Rc<dyn Any>>,
 }
 
 impl Drop for LocalEnterGuard {
     fn drop(&mut self) {
-        CURRENT_SET.replace(self.previous.take());
+        replace_local_set(self.previous.take());
     }
 }
 

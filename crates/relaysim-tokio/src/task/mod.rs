@@ -28,12 +28,12 @@ where
     F: FnOnce() -> R + Send + 'static,
     R: Send + 'static,
 {
-    JoinHandle(relaysim_core::task::spawn(relaysim_core::task::call_blocking(|| block_in_place(function))))
+    JoinHandle(relaysim_core::task::spawn(relaysim_core::task::call_blocking(function)))
 }
 
-/// Calls `function` in the current task, exempt from the cooperative budget.
+/// Calls `function` in the current task, exempt from the cooperative budget. Other tasks run while it waits.
 pub fn block_in_place<F: FnOnce() -> R, R>(function: F) -> R {
-    relaysim_core::task::with_unconstrained_budget(function)
+    relaysim_core::task::block_in_place(function)
 }
 
 /// Returns the identifier of the current task. Panics outside a task.

@@ -67,6 +67,65 @@ test_on_both! {
         tokio::task::spawn_blocking(run_inner_runtimes).await.unwrap();
     }
 
+    async fn block_in_place_waits_and_returns_in_any_order() {
+        let run_tasks = async {
+            let (mut senders, mut tasks) = (Vec::new(), Vec::new());
+            for _ in 0..3 {
+                let (sender, receiver) = tokio::sync::oneshot::channel();
+                senders.push(Some(sender));
+                tasks.push(tokio::spawn(async { tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(receiver)) }));
+                tokio::time::sleep(DELAY).await;
+            }
+            for index in [1, 0, 2] {
+                senders[index].take().unwrap().send(index).unwrap();
+                assert_eq!((&mut tasks[index]).await.unwrap(), Ok(index));
+                tokio::time::sleep(DELAY).await;
+            }
+        };
+        tokio::task::spawn_blocking(|| tokio::runtime::Runtime::new().unwrap().block_on(run_tasks)).await.unwrap();
+    }
+
+    async fn abort_or_wake_during_block_in_place_takes_effect_after_the_poll() {
+        let run_tasks = async {
+            for is_aborted in [false, true] {
+                let (progress_sender, mut progress_receiver) = tokio::sync::mpsc::unbounded_channel();
+                let (wake_sender, wake_receiver) = tokio::sync::oneshot::channel::<()>();
+                let (release_sender, release_receiver) = tokio::sync::oneshot::channel::<()>();
+                let wait_for_release = move || {
+                    progress_sender.send("blocked").unwrap();
+                    tokio::runtime::Handle::current().block_on(release_receiver).unwrap_err();
+                    tokio::runtime::Handle::current().block_on(tokio::time::sleep(DELAY));
+                    progress_sender.send("released").unwrap();
+                };
+                let blocking_future = async { tokio::task::block_in_place(wait_for_release) };
+                let task = tokio::spawn(futures_util::future::join(wake_receiver, blocking_future));
+                assert_eq!(progress_receiver.recv().await, Some("blocked"));
+                if is_aborted { task.abort() } else { drop(wake_sender) }
+                tokio::time::sleep(DELAY).await;
+                drop(release_sender);
+                assert_eq!(task.await.is_err(), is_aborted);
+                assert_eq!(progress_receiver.recv().await, Some("released"));
+            }
+        };
+        tokio::task::spawn_blocking(|| tokio::runtime::Runtime::new().unwrap().block_on(run_tasks)).await.unwrap();
+    }
+
+    async fn runtime_shutdown_cancels_a_task_after_its_block_in_place() {
+        let run_inner_runtime = || {
+            let (outer_handle, runtime) = (tokio::runtime::Handle::current(), tokio::runtime::Runtime::new().unwrap());
+            let (start_sender, start_receiver) = tokio::sync::oneshot::channel::<()>();
+            let task = runtime.spawn(async move {
+                drop(start_sender);
+                tokio::task::block_in_place(|| outer_handle.block_on(async { tokio::time::sleep(DELAY).await }));
+                pending::<()>().await;
+            });
+            runtime.block_on(start_receiver).unwrap_err();
+            drop(runtime);
+            assert!(task.is_finished());
+        };
+        tokio::task::spawn_blocking(run_inner_runtime).await.unwrap();
+    }
+
     async fn forbidden_signal_cannot_have_a_listener() {
         use tokio::signal::unix::{SignalKind, signal};
         for signal_number in [libc::SIGKILL, libc::SIGSEGV, -1, 1000] {

@@ -51,6 +51,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
         on_finish: Some(|summary| finish_run(summary)),
         list_statics: Some(statics::list_variables),
         with_side_heap: Some(|body| guard::with_side_heap(body)),
+        with_hidden_panics: Some(guard::with_hidden_panics),
         heap_scanner: Some(relaysim_core::task::HeapScanner {
             get_heap_range: guard::get_heap_range,
             find_working_sets: guard::find_working_sets,
@@ -74,6 +75,10 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
             read_clocks,
             manage_descriptor: relaysim_libc::manage_descriptor,
             with_host_name: |callback| _ = process::with_host_name(callback),
+            can_wait_on_futex: process::can_wait_on_futex,
+            wait_on_futex: |address, is_mutex| process::wait_on_futex(address, is_mutex, guard::capture_backtrace),
+            wake_futex: process::wake_futex,
+            abandon_dead_destructor: process::abandon_dead_destructor,
             on_output: log::append_output,
             get_progress: process::get_progress,
             on_failure: report_interrupted_run,

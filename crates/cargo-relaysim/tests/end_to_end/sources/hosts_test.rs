@@ -1,3 +1,6 @@
+mod blocking;
+mod teardown;
+
 use relaysim::{Fault, Sim};
 use std::collections::{BTreeSet, HashSet};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -69,11 +72,17 @@ fn ordinary_crates(sim: &mut Sim) {
     add_restarts(sim, move || assert_eq!(epochs.lock().unwrap().len(), 3 * HOST_COUNT));
 }
 
+fn recurse_forever(depth: u64) -> u64 {
+    if depth == u64::MAX { 0 } else { std::hint::black_box([recurse_forever(depth + 1); 64])[0] }
+}
+
+#[relaysim::test]
+fn stack_overflow_in_a_task(sim: &mut Sim) {
+    sim.add_client("client", async { Err(tokio::spawn(async { recurse_forever(0) }).await) });
+}
+
 #[relaysim::test]
 fn stack_overflow_in_main(sim: &mut Sim) {
-    fn recurse_forever(depth: u64) -> u64 {
-        if depth == u64::MAX { 0 } else { std::hint::black_box([recurse_forever(depth + 1); 64])[0] }
-    }
     sim.add_client("client", async { Err(recurse_forever(0)) });
 }
 

@@ -28,6 +28,10 @@ const HOOKS: Hooks = Hooks {
         HAS_VIRTUAL_CLOCKS.load(Relaxed).then_some(reading)
     },
     manage_descriptor: |_, _| None,
+    can_wait_on_futex: || false,
+    wait_on_futex: |_, _| unreachable!("a probe has one thread"),
+    wake_futex: |_, _| 0,
+    abandon_dead_destructor: || {},
     with_host_name: |callback| callback("edge-3"),
     on_output: |_, bytes| relaysim_guard::write_stdout(&std::hint::black_box(bytes.to_vec())),
     get_progress: || REMAINING_PROGRESS.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).unwrap_or(0),

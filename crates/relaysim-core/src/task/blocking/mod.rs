@@ -1,0 +1,201 @@
+//! Synchronous code that waits while other tasks run.
+//!
+//! A blocking call has its own coroutine. Any other poll runs on the coroutine of the event loop; see `worker`.
+
+mod coroutine;
+pub(crate) mod futex;
+pub(crate) mod teardown;
+mod worker;
+
+pub(crate) use worker::run_workers;
+
+use super::executor::POLL_BUDGET;
+use super::waker::create_waker;
+use super::{BoxedFuture, get_current_id, with_unconstrained_budget};
+use crate::fail_run;
+use crate::world::{try_with_world, with_world};
+use coroutine::{CallContext, Coroutine, ResumeReason, StackKind, StackPool, ThreadState, suspend_coroutine};
+use relaysim_model::{Failure, FailureKind, TaskId};
+use rustc_hash::FxHashSet;
+use std::any::Any;
+use std::future::poll_fn;
+use std::mem::{ManuallyDrop, replace, take};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+#[derive(Default)]
+pub(crate) struct BlockingState {
+    thread: ThreadState,
+    free_stacks: StackPool,
+    /// The tasks that have their own coroutine. Like a thread, such a task cannot be aborted.
+    pub(super) tasks: FxHashSet<TaskId>,
+    workers: worker::WorkerTable,
+    futexes: futex::FutexTable,
+    thread_token: ThreadToken,
+    /// Destructors of a dead process are running.
+    is_in_teardown: bool,
+    /// A dead process had frames that were never unwound, and that may hold a lock.
+    has_leaked_frames: bool,
+}
+
+impl BlockingState {
+    /// Whether `task` is in the middle of a poll, so that its future cannot be dropped.
+    pub(super) fn is_blocked(&self, task: TaskId) -> bool {
+        self.tasks.contains(&task) || self.workers.blocked.contains_key(&task)
+    }
+}
+
+/// Represents a thread that production would have. While none exists, waiting for a lock is a deadlock.
+#[derive(Debug, Default)]
+pub struct ThreadToken(Arc<()>);
+
+/// Registers a thread until the token is dropped.
+pub fn register_thread() -> ThreadToken {
+    with_world(|world| ThreadToken(world.blocking.thread_token.0.clone()))
+}
+
+/// Replaces the `LocalSet` of the current simulated thread. Outside a run it has no effect.
+pub fn replace_local_set(mut local_set: Option<Rc<dyn Any>>) -> Option<Rc<dyn Any>> {
+    try_with_world(|world| std::mem::swap(&mut world.blocking.thread.local_set, &mut local_set)).and(local_set)
+}
+
+/// A started coroutine. Only the death of its process drops it before it has returned.
+struct BlockingCall<R>(Coroutine<R>);
+
+impl<R> Drop for BlockingCall<R> {
+    fn drop(&mut self) {
+        self.0.resume_execution(ResumeReason::Kill);
+    }
+}
+
+/// Calls `function` on its own stack. [`block_on`] can wait inside it.
+pub fn call_blocking<R: 'static>(function: impl FnOnce() -> R + 'static) -> impl Future<Output = R> {
+    let thread_token = register_thread();
+    call_on_coroutine(move || {
+        let _thread_token = thread_token;
+        block_in_place(function)
+    })
+}
+
+async fn call_on_coroutine<R: 'static>(function: impl FnOnce() -> R + 'static) -> R {
+    let task = get_current_id().expect("a blocking call is polled by a task");
+    let is_outermost = with_world(|world| world.blocking.tasks.insert(task));
+    let mut call = BlockingCall(Coroutine::new(StackKind::BlockingCall, function));
+    let output = poll_fn(|_| call.0.resume_execution(ResumeReason::Wake).map_or(Poll::Pending, Poll::Ready)).await;
+    if is_outermost {
+        with_world(|world| world.blocking.tasks.remove(&task));
+    }
+    output
+}
+
+/// Calls `function` in the current poll, exempt from its budget. [`block_on`] can wait inside it.
+pub fn block_in_place<R>(function: impl FnOnce() -> R) -> R {
+    let _thread_token = register_thread();
+    with_call_context(CallContext::Blocking, || with_unconstrained_budget(function))
+}
+
+fn with_call_context<R>(context: CallContext, function: impl FnOnce() -> R) -> R {
+    struct ContextGuard(CallContext);
+    impl Drop for ContextGuard {
+        fn drop(&mut self) {
+            with_world(|world| world.blocking.thread.context = self.0);
+        }
+    }
+    let _guard = ContextGuard(with_world(|world| replace(&mut world.blocking.thread.context, context)));
+    function()
+}
+
+/// Creates a host's main future and polls it once, as a blocking call. Later polls do not pay for a stack switch.
+pub(crate) async fn run_main<T: 'static>(create_main: impl FnOnce() -> BoxedFuture<T> + 'static) -> T {
+    let start_main = || {
+        let mut main = create_main();
+        let first_poll = main.as_mut().poll(&mut Context::from_waker(&get_current_waker()));
+        (main, first_poll)
+    };
+    let (mut main, first_poll) = call_on_coroutine(|| with_call_context(CallContext::Main, start_main)).await;
+    let mut first_poll = Some(first_poll);
+    poll_fn(move |context| first_poll.take().unwrap_or_else(|| main.as_mut().poll(context))).await
+}
+
+fn get_current_waker() -> ManuallyDrop<Waker> {
+    get_current_id().map_or_else(|| ManuallyDrop::new(Waker::noop().clone()), create_waker)
+}
+
+/// Whether [`block_on`] can wait here.
+pub fn can_block() -> bool {
+    can_suspend() && with_world(|world| world.blocking.thread.context != CallContext::Async)
+}
+
+/// Whether the caller runs inside a poll of a live task, rather than in set-up, an invariant or a waker.
+fn can_suspend() -> bool {
+    let is_in_poll = try_with_world(|world| {
+        let task = world.executor.current_task.filter(|_| !world.blocking.is_in_teardown)?;
+        Some(world.executor.get_live_slot(task)?.future.is_none())
+    });
+    is_in_poll == Some(Some(true))
+}
+
+/// Returns the output of `future`. If it has to wait where [`can_block`] is false, the run ends as `unsupported`.
+#[track_caller]
+pub fn block_on<F: Future>(future: F) -> F::Output {
+    if can_block() { wait_for_future(future) } else { poll_without_waiting(future) }
+}
+
+/// Suspends the current task until `future` completes. A kill drops `future`, and leaks the caller's frames.
+fn wait_for_future<F: Future>(future: F) -> F::Output {
+    let task = get_current_id().expect("only a task can wait");
+    let outer_budget = with_world(|world| replace(&mut world.executor.budget, POLL_BUDGET));
+    let (mut future, mut has_waited) = (pin!(Some(future)), false);
+    loop {
+        let pending_future = future.as_mut().as_pin_mut().expect("a killed call is never resumed");
+        if let Poll::Ready(output) = pending_future.poll(&mut Context::from_waker(&create_waker(task))) {
+            with_world(|world| {
+                world.executor.budget = outer_budget;
+                // The wait may have consumed an abort, or a wake that was meant for an enclosing future.
+                if world.blocking.workers.deferred_aborts.remove(&task) {
+                    world.executor.abort_task(task);
+                } else if has_waited {
+                    world.executor.wake_task(task);
+                }
+            });
+            return output;
+        }
+        has_waited = true;
+        if suspend_task() == ResumeReason::Kill {
+            with_world(|world| world.blocking.has_leaked_frames |= world.blocking.thread.context != CallContext::Main);
+            drop(catch_unwind(AssertUnwindSafe(|| future.set(None))));
+            suspend_coroutine();
+        }
+    }
+}
+
+/// Hides the task's runtime and task-local values from the tasks that run in the meantime.
+fn suspend_task() -> ResumeReason {
+    let (group, task_locals) =
+        with_world(|world| (take(&mut world.task_groups.current), world.statics.take_task_locals()));
+    let reason = suspend_coroutine();
+    if reason == ResumeReason::Wake {
+        with_world(|world| {
+            world.task_groups.current = group;
+            world.statics.restore_task_locals(&task_locals);
+        });
+    }
+    reason
+}
+
+#[track_caller]
+fn poll_without_waiting<F: Future>(future: F) -> F::Output {
+    match with_unconstrained_budget(|| pin!(future).poll(&mut Context::from_waker(Waker::noop()))) {
+        Poll::Ready(output) => output,
+        Poll::Pending if with_world(|world| !world.incarnation(world.current).is_alive) => {
+            std::panic::resume_unwind(Box::new("a destructor of a dead process blocked"))
+        }
+        Poll::Pending => fail_run(
+            Failure::new(FailureKind::Unsupported, "block_on cannot wait in an async task or the set-up function")
+                .with_help("await the future, or block inside spawn_blocking, block_in_place or Sim::add_process"),
+        ),
+    }
+}

@@ -1,0 +1,57 @@
+//! Frees the memory of a dead process. Production runs none of its destructors, so none may fail the run.
+
+use super::BlockingCall;
+use super::coroutine::{Coroutine, ResumeReason, StackKind, suspend_coroutine};
+use crate::world::{World, try_with_world, with_world};
+use relaysim_model::{Failure, FailureKind};
+use std::mem::{forget, replace};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+/// Drops `futures`, and the futures that blocked polls of the dead process wait for.
+pub(crate) fn drop_dead_futures<F: 'static>(futures: Vec<F>) {
+    with_world(World::take_dead_workers).into_iter().map(BlockingCall).for_each(drop_on_coroutine);
+    futures.into_iter().for_each(drop_on_coroutine);
+}
+
+fn drop_on_coroutine<T: 'static>(value: T) {
+    // The payload of a panic has a destructor too.
+    let drop_value = || forget(catch_unwind(AssertUnwindSafe(|| drop(value))));
+    let mut coroutine = Coroutine::new(StackKind::BlockingCall, drop_value);
+    let mut run_coroutine = || _ = coroutine.resume_execution(ResumeReason::Wake);
+    let (with_hidden_panics, group, was_in_teardown) = with_world(|world| {
+        (world.hooks.with_hidden_panics, world.task_groups.current, replace(&mut world.blocking.is_in_teardown, true))
+    });
+    match with_hidden_panics {
+        Some(with_hidden_panics) => with_hidden_panics(&mut run_coroutine),
+        None => run_coroutine(),
+    }
+    with_world(|world| (world.task_groups.current, world.blocking.is_in_teardown) = (group, was_in_teardown));
+}
+
+/// If the caller is a destructor of a dead process, leaks the rest of its task and does not return.
+pub fn abandon_dead_destructor() {
+    if try_with_world(|world| world.blocking.is_in_teardown) == Some(true) {
+        with_world(|world| {
+            world.blocking.has_leaked_frames = true;
+            world.statics.take_task_locals();
+        });
+        suspend_coroutine();
+        unreachable!("an abandoned destructor was resumed");
+    }
+}
+
+impl World {
+    /// Marks a failure in a destructor of a dead process, which could not be abandoned.
+    pub(crate) fn annotate_teardown_failure(&self, failure: &mut Failure) {
+        if !self.blocking.is_in_teardown {
+            return;
+        }
+        let note =
+            "the process had ended: the simulator ran its destructors to free memory, which production would not";
+        failure.notes.push(note.into());
+        if failure.kind == FailureKind::Crash {
+            failure.kind = FailureKind::Unsupported;
+            failure.message = format!("cannot drop the tasks of a dead process: {}", failure.message);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Lets a poll wait although it runs on the stack of the event loop, at no cost to polls that do not.
+//!
+//! A worker is a coroutine that runs the event loop. When its poll has to wait, it suspends, a placeholder occupies the
+//! task's slot, and a new worker continues the loop. When that one reaches the placeholder it is discarded, and the
+//! blocked worker finishes its poll and continues the loop.
+//!
+//! Invariant: across a poll, the event loop keeps nothing on its stack except the task and its future.
+#![allow(unsafe_code)]
+
+use super::coroutine::{Coroutine, ResumeReason, StackKind, suspend_coroutine};
+use crate::world::{World, with_world};
+use relaysim_model::{RunResult, TaskId};
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+type Worker = Coroutine<RunResult>;
+
+#[derive(Default)]
+pub(super) struct WorkerTable {
+    pub(super) blocked: BTreeMap<TaskId, Worker>,
+    /// The blocked worker to which the running one yields.
+    successor: Option<Worker>,
+    /// Tasks that were aborted while blocked. As in tokio, the poll finishes first.
+    pub(super) deferred_aborts: BTreeSet<TaskId>,
+}
+
+/// Calls `run_event_loop` once per worker, and returns the result of the call that returns.
+pub(crate) fn run_workers(run_event_loop: &dyn Fn() -> RunResult) -> RunResult {
+    // SAFETY: after this function a worker is resumed only with `Kill`, which never returns to the event loop.
+    let run_event_loop: &'static dyn Fn() -> RunResult = unsafe { std::mem::transmute(run_event_loop) };
+    let create_worker = || Worker::new(StackKind::EventLoop, run_event_loop);
+    let mut worker = create_worker();
+    loop {
+        if let Some(result) = worker.resume_execution(ResumeReason::Wake) {
+            return result;
+        }
+        if let Some(successor) = with_world(|world| world.blocking.workers.successor.take()) {
+            // SAFETY: the worker suspended in `Placeholder`, which has no size. By the invariant it owns nothing else.
+            unsafe { std::mem::replace(&mut worker, successor).recycle_stack() };
+        } else {
+            let blocked_worker = std::mem::replace(&mut worker, create_worker());
+            with_world(|world| world.store_blocked_worker(blocked_worker));
+        }
+    }
+}
+
+impl World {
+    fn store_blocked_worker(&mut self, worker: Worker) {
+        let task = self.executor.current_task.expect("only a task can wait");
+        self.executor.slots[task.index()].future = Some(Box::pin(Placeholder));
+        self.blocking.workers.blocked.insert(task, worker);
+    }
+
+    /// Removes the workers whose tasks have ended with their process.
+    pub(super) fn take_dead_workers(&mut self) -> Vec<Worker> {
+        let is_dead = |task: &TaskId, _: &mut Worker| self.executor.get_live_slot(*task).is_none();
+        self.blocking.workers.blocked.extract_if(.., is_dead).map(|(_, worker)| worker).collect()
+    }
+}
+
+/// The future in the slot of a task whose poll is blocked.
+struct Placeholder;
+
+impl Future for Placeholder {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<()> {
+        yield_to_blocked_worker(false)
+    }
+}
+
+impl Drop for Placeholder {
+    /// Outside a teardown, only the scheduler drops a placeholder, to abort the current task.
+    fn drop(&mut self) {
+        if super::can_suspend() {
+            yield_to_blocked_worker(true);
+        }
+    }
+}
+
+fn yield_to_blocked_worker(is_aborted: bool) -> ! {
+    with_world(|world| {
+        let task = world.executor.current_task.expect("the scheduler has selected the blocked task");
+        let workers = &mut world.blocking.workers;
+        workers.successor = Some(workers.blocked.remove(&task).expect("a placeholder has a worker"));
+        workers.deferred_aborts.extend(is_aborted.then_some(task));
+    });
+    suspend_coroutine();
+    unreachable!("a discarded worker was resumed")
+}
