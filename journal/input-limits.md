@@ -22,11 +22,28 @@ was wrong. Each figure is from one run of the debug CLI under `prlimit --data` o
 - Chosen for exports: decompress twice, first only for the digest. A single pass into a temporary file would write 4 GiB
   before the refusal.
 
-## Left alone
+## Schedules
 
-- A schedule of 1,000 faults parses in 29 MiB, 10,000 in 44 MiB, and 280,000, near the limit of 16 MiB, in 614 MiB.
-  A 16 MB array of zeros aborts under the 1 GiB cap. The limit stays because a profile can draw 100,000 faults.
-- `humantime` panics on a duration of exactly 2^64 s, such as `18446744073709551615s 1000ms`.
+The `toml` crate holds all tokens, all parser events and a tree before serde sees a value. 280,000 faults, near the limit
+of 16 MiB, took 614 MiB, and a 16 MB array of zeros aborted under the 1 GiB cap.
+
+| Option | Result |
+| --- | --- |
+| A lower size limit | Not tried: a profile can draw 100,000 faults, and its saved schedule must open |
+| Count delimiters, as for bundles | Not tried: whitespace and dots allocate too, and a valid file would keep its 614 MiB |
+| Parse at most 256 KiB at a time, split before a line that starts with `[[` | Chosen. FIGURES |
+
+The split ignores strings. One inside a multi-line string leaves it unterminated, which is an error and not a wrong value.
+
+## Durations
+
+humantime 2.4 carries nanoseconds only above 10^9, so `18446744073709551615s 1000ms` panics in `Duration::new`. The same
+call parsed options, schedules, bundles and a coordinator's request bodies. Its source showed a worse fault: it skips
+whitespace inside a number, so `1 30s` was 130 s. One function now passes it a term at a time, and adds the terms itself.
+`catch_unwind` would have printed the panic and left the misreading.
+
+`farm prune --older-than` alone was case-sensitive, with `6M` as six months. Lowercasing it would have deleted every
+campaign older than six minutes, so that unit is refused there.
 
 ## Fuzzing
 

@@ -1,11 +1,9 @@
-//! Durations on the command line. As in a schedule file, units are case-insensitive.
+//! Durations on the command line, which have the syntax of a schedule file.
 
-use humantime::{Duration, DurationError};
-
-pub fn parse_duration(text: &str) -> Result<Duration, DurationError> {
-    text.to_lowercase().parse()
+pub fn parse_duration(text: &str) -> anyhow::Result<humantime::Duration> {
+    relaysim_format::parse_duration(text).map(Into::into).map_err(anyhow::Error::msg)
 }
 
-pub fn parse_nanoseconds(text: &str) -> Result<u64, DurationError> {
+pub fn parse_nanoseconds(text: &str) -> anyhow::Result<u64> {
     Ok(parse_duration(text)?.as_nanos().try_into().unwrap_or(u64::MAX))
 }

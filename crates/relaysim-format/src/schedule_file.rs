@@ -1,11 +1,13 @@
 //! The TOML form of a fault schedule: one `[[fault]]` table per fault.
 
-use crate::{FaultSchedule, ScheduledFault};
+use crate::{FaultSchedule, ScheduledFault, parse_duration};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use toml::{Spanned, Table, Value};
 
 const VERSION: u32 = 1;
+/// The TOML parser allocates up to several hundred bytes per input byte, so a larger file is parsed in chunks.
+const MAX_CHUNK_BYTES: usize = 256 << 10;
 const DURATION_KEYS: &[&str] = &["at", "duration", "delay", "offset", "trigger_delay", "trigger_deadline"];
 const TRIGGER_OPTION_KEYS: &[&str] = &["trigger_host", "occurrence", "trigger_delay", "trigger_deadline"];
 
@@ -63,16 +65,42 @@ pub fn parse_schedule_with_lines(text: &str) -> Result<(FaultSchedule, Vec<usize
 }
 
 fn parse_document(text: &str) -> Result<(FaultSchedule, Vec<usize>), OffsetError> {
+    let (mut faults, mut lines) = (Vec::new(), Vec::new());
+    let (mut chunk_offset, mut previous_offset, mut line) = (0, 0, 1);
+    while chunk_offset < text.len() {
+        let chunk = find_first_chunk(&text[chunk_offset..]).map_err(|message| (chunk_offset, message))?;
+        for (offset, fault) in parse_chunk(chunk).map_err(|(offset, message)| (chunk_offset + offset, message))? {
+            line += text[previous_offset..chunk_offset + offset].matches('\n').count();
+            previous_offset = chunk_offset + offset;
+            faults.push(fault);
+            lines.push(line);
+        }
+        chunk_offset += chunk.len();
+    }
+    Ok((FaultSchedule { faults }, lines))
+}
+
+/// Returns the longest prefix of whole tables that fits in [`MAX_CHUNK_BYTES`].
+fn find_first_chunk(text: &str) -> Result<&str, String> {
+    if text.len() <= MAX_CHUNK_BYTES {
+        return Ok(text);
+    }
+    let mut line_offsets = memchr::memrchr_iter(b'\n', &text.as_bytes()[..MAX_CHUNK_BYTES]).map(|offset| offset + 1);
+    match line_offsets.find(|&offset| text[offset..].trim_start_matches([' ', '\t']).starts_with("[[")) {
+        Some(length) => Ok(&text[..length]),
+        None => Err(format!("the text up to the next `[[fault]]` exceeds the limit of {} KiB", MAX_CHUNK_BYTES >> 10)),
+    }
+}
+
+/// Returns each fault with the offset of its table.
+fn parse_chunk(chunk: &str) -> Result<Vec<(usize, ScheduledFault)>, OffsetError> {
     let document: InputDocument =
-        toml::from_str(text).map_err(|error| (error.span().map_or(0, |span| span.start), error.message().into()))?;
+        toml::from_str(chunk).map_err(|error| (error.span().map_or(0, |span| span.start), error.message().into()))?;
     if let Some(version) = document.version.filter(|version| *version.get_ref() != VERSION) {
         let message = format!("unsupported version {}; this release reads version {VERSION}", version.get_ref());
         return Err((version.span().start, message));
     }
-    let faults = document.fault.iter().map(parse_fault).collect::<Result<_, _>>()?;
-    let newline_offsets = Vec::from_iter(memchr::memchr_iter(b'\n', text.as_bytes()));
-    let find_line = |table: &FaultTable| newline_offsets.partition_point(|&offset| offset < table.span().start) + 1;
-    Ok((FaultSchedule { faults }, document.fault.iter().map(find_line).collect()))
+    document.fault.iter().map(|table| Ok((table.span().start, parse_fault(table)?))).collect()
 }
 
 fn parse_fault(table: &FaultTable) -> Result<ScheduledFault, OffsetError> {
@@ -80,7 +108,7 @@ fn parse_fault(table: &FaultTable) -> Result<ScheduledFault, OffsetError> {
     for (key, value) in table.get_ref() {
         let name = key.get_ref().to_lowercase();
         let value = normalize_value(&name, value)
-            .map_err(|cause| (key.span().start, format!("invalid `{name}` {value}: {cause}")))?;
+            .map_err(|cause| (key.span().start, format!("invalid `{name}` {:.100}: {cause}", value.to_string())))?;
         if normalized.insert(name.clone(), value).is_some() {
             return Err((key.span().start, format!("duplicate key `{name}`")));
         }
@@ -113,11 +141,7 @@ fn parse_fault(table: &FaultTable) -> Result<ScheduledFault, OffsetError> {
 fn normalize_value(key: &str, value: &Value) -> Result<Value, String> {
     match (key, value) {
         ("kind" | "signal" | "direction", Value::String(kind)) => Ok(kind.to_lowercase().into()),
-        (_, Value::String(text)) if DURATION_KEYS.contains(&key) => {
-            let text = text.to_lowercase();
-            humantime::parse_duration(&text).map_err(|error| error.to_string())?;
-            Ok(text.into())
-        }
+        (_, Value::String(text)) if DURATION_KEYS.contains(&key) => parse_duration(text).map(|_| value.clone()),
         _ if DURATION_KEYS.contains(&key) => {
             Err("expected a string with a unit, such as \"1.5s\" or \"1500 ms\"".into())
         }

@@ -15,7 +15,7 @@ pub struct Fault {
     /// A host name, or a pattern with `*` and `?`. The fault affects every match.
     pub host: String,
     /// How long the effect lasts.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub duration: Duration,
 }
 
@@ -46,7 +46,7 @@ pub enum FaultKind {
     /// See [`Fault::clock_forward`] and [`Fault::clock_backward`].
     ClockSet {
         /// The size of the step.
-        #[serde(with = "humantime_serde")]
+        #[serde(with = "crate::duration")]
         offset: Duration,
         /// The sign of the first step.
         direction: ClockDirection,
@@ -82,7 +82,7 @@ pub enum FaultKind {
     /// See [`Fault::delay`].
     Delay {
         /// The added one-way delay.
-        #[serde(with = "humantime_serde")]
+        #[serde(with = "crate::duration")]
         delay: Duration,
     },
     /// See [`Fault::nat_rebind`].
@@ -92,7 +92,7 @@ pub enum FaultKind {
     /// See [`Fault::dns_delay`].
     DnsDelay {
         /// The time added to each lookup.
-        #[serde(with = "humantime_serde")]
+        #[serde(with = "crate::duration")]
         delay: Duration,
     },
 }
@@ -130,11 +130,7 @@ impl fmt::Display for Fault {
             FaultKind::Pause => write!(formatter, "pause {host} for {duration}"),
             FaultKind::Suspend => write!(formatter, "suspend {host} for {duration}"),
             FaultKind::ClockSet { offset, direction } => {
-                write!(
-                    formatter,
-                    "clock set {direction} {} on {host} for {duration}",
-                    format_duration(offset.to_owned())
-                )
+                write!(formatter, "clock set {direction} {} on {host} for {duration}", format_duration(offset))
             }
             FaultKind::ClockDrift { ppm } => write!(formatter, "clock drift {ppm:+} ppm on {host} for {duration}"),
             FaultKind::Loss { probability } => {
@@ -163,7 +159,7 @@ impl fmt::Display for Fault {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ScheduledFault {
     /// Virtual time since the start of the run. With a trigger, the time from which events count.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "crate::duration")]
     pub at: Duration,
     /// The fault.
     #[serde(flatten)]

@@ -6,6 +6,7 @@
 //! - None may implement `PartialEq` for a primitive type, or type inference fails in other crates. `serde_json` does.
 #![forbid(unsafe_code)]
 
+mod duration;
 mod event;
 mod failure;
 mod fault;
@@ -18,6 +19,7 @@ mod static_table;
 mod summary;
 mod trigger;
 
+pub use duration::parse_duration;
 pub use event::{DropReason, EventKind, Protocol, TraceEvent};
 pub use failure::{Failure, FailureKind, TaskDescription};
 pub use fault::{Fault, FaultKind, FaultSchedule, FaultType, ScheduledFault};

@@ -18,10 +18,11 @@ pub struct Trigger {
     #[serde(default = "get_default_occurrence")]
     pub occurrence: u32,
     /// The time from the event to the start of the fault.
-    #[serde(rename = "trigger_delay", default, with = "humantime_serde")]
+    #[serde(rename = "trigger_delay", default, with = "crate::duration")]
     pub delay: Duration,
     /// The virtual time after which no event counts.
-    #[serde(rename = "trigger_deadline", default, with = "humantime_serde")]
+    #[serde(rename = "trigger_deadline", default, serialize_with = "crate::duration::serialize")]
+    #[serde(deserialize_with = "crate::duration::deserialize_option")]
     pub deadline: Option<Duration>,
 }
 

@@ -35,11 +35,18 @@ pub struct PruneArguments {
     #[command(flatten)]
     connection: ConnectionArguments,
     /// The minimum time since a campaign stopped, such as `30d`
-    #[arg(long, value_name = "DURATION")]
+    #[arg(long, value_name = "DURATION", value_parser = parse_age)]
     older_than: humantime::Duration,
     /// Also delete campaigns with failures, which can then no longer be replayed
     #[arg(long = "include-failures")]
     includes_failures: bool,
+}
+
+/// Elsewhere `M` means minutes. A user who means months here would delete recent campaigns.
+fn parse_age(text: &str) -> anyhow::Result<humantime::Duration> {
+    let mut units = text.split(|character: char| !character.is_alphabetic());
+    anyhow::ensure!(!units.any(|unit| unit == "M"), "the unit `M` is ambiguous; write `months` or `min`");
+    crate::duration::parse_duration(text)
 }
 
 pub async fn list_campaigns(arguments: ListArguments) -> CommandResult {
@@ -94,4 +101,15 @@ fn print_campaigns(campaigns: &[SubmissionProgress], format: MessageFormat) -> s
         writeln!(output, "{line}")?;
     }
     output.flush()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn age_is_case_insensitive_except_for_the_ambiguous_unit() {
+        assert_eq!(*parse_age("30D").unwrap(), Duration::from_hours(720));
+        assert!(parse_age("6M").unwrap_err().to_string().contains("ambiguous"));
+    }
 }

@@ -73,3 +73,22 @@ fn no_command_overwrites_stored_data() {
         assert!(fs::read(directory.path().join(path)).unwrap() == contents, "{path} changed");
     }
 }
+
+#[test]
+fn schedules_with_millions_of_values_are_refused_under_a_memory_limit() {
+    let directory = tempfile::tempdir().unwrap();
+    let dotted_keys = String::from_iter((0..2_000).map(|index| format!("{index}{}=1\n", ".a".repeat(60))));
+    for (text, expected) in [
+        (format!("fault = [{}]", "1,".repeat(8_000_000)), "exceeds the limit of 256 KiB"),
+        ("[[fault]]\n".repeat(1_600_000), "faults.toml:1:1: missing field"),
+        (format!("[[fault]]\n{dotted_keys}").repeat(60), "faults.toml:1:1: missing field"),
+    ] {
+        fs::write(directory.path().join("faults.toml"), text).unwrap();
+        let script = "ulimit -v 1048576 && exec \"$0\" run --schedule=faults.toml";
+        let mut command = std::process::Command::new("sh");
+        let output =
+            command.args(["-c", script, env!("CARGO_BIN_EXE_relaysim")]).current_dir(&directory).output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(2) && stderr.contains(expected), "{}: {stderr:.500}", output.status);
+    }
+}

@@ -2,7 +2,6 @@
 
 use itertools::Itertools;
 use relaysim_format::{EventKind, FaultKind, FaultSchedule, RunSummary, ScheduledFault};
-use serde_json::{Value, json};
 use std::time::Duration;
 
 /// Every single fault and pair among this many last faults is a candidate.
@@ -14,7 +13,7 @@ const START_TIME_DIVISORS: [u32; 2] = [32, 4];
 /// Faults move no earlier than this, so that they do not change from disturbing traffic to disturbing start-up.
 const MIN_START_TIME: Duration = Duration::from_secs(5);
 const MIN_CUTOFF_MARGIN: Duration = Duration::from_secs(5);
-const MIN_STRENGTH: f64 = 0.01;
+const MIN_LOSS_PROBABILITY: f64 = 0.01;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Candidate {
@@ -99,7 +98,9 @@ pub(super) fn list_weakenings(summary: &RunSummary, index: usize) -> Vec<Candida
             add_variant(Duration::ZERO, shorter, kind.clone());
             add_variant(duration - shorter, shorter, kind.clone());
         }
-        list_weaker_kinds(kind, divisor).into_iter().for_each(|weaker| add_variant(Duration::ZERO, duration, weaker));
+        if let Some(weaker) = weaken_kind(kind, divisor) {
+            add_variant(Duration::ZERO, duration, weaker);
+        }
     }
     candidates
 }
@@ -109,29 +110,20 @@ fn divide_duration(duration: Duration, divisor: u32) -> Option<Duration> {
     Some(Duration::from_millis((duration / divisor).as_millis() as u64)).filter(|quotient| !quotient.is_zero())
 }
 
-/// Divides each quantity of the serialized `kind` in turn, so a new kind of fault needs no code here.
-fn list_weaker_kinds(kind: &FaultKind, divisor: u32) -> Vec<FaultKind> {
-    let Value::Object(fields) = json!(kind) else { unreachable!("a fault serializes as a map") };
-    let weaken_field = |(name, value): (&String, &Value)| {
-        let quotient = match value {
-            Value::Number(number) if number.is_f64() => {
-                json!(Some(number.as_f64()? / f64::from(divisor)).filter(|quotient| quotient.abs() >= MIN_STRENGTH)?)
-            }
-            Value::Number(number) => {
-                json!(Some(number.as_i64()? / i64::from(divisor)).filter(|&quotient| quotient != 0)?)
-            }
-            Value::String(text) if name != "peer" => {
-                let (sign, magnitude) = text.split_at(usize::from(text.starts_with(['+', '-'])));
-                let quotient = divide_duration(humantime::parse_duration(magnitude).ok()?, divisor)?;
-                json!(format!("{sign}{}", humantime::format_duration(quotient)))
-            }
-            _ => return None,
-        };
-        let mut fields = fields.clone();
-        fields.insert(name.clone(), quotient);
-        serde_json::from_value(fields.into()).ok()
-    };
-    fields.iter().filter_map(weaken_field).collect()
+/// Divides the quantity of `kind`. Returns `None` if it has none, or if the quotient is negligible.
+fn weaken_kind(kind: &FaultKind, divisor: u32) -> Option<FaultKind> {
+    let mut kind = kind.clone();
+    match &mut kind {
+        FaultKind::Loss { probability } if *probability / f64::from(divisor) >= MIN_LOSS_PROBABILITY => {
+            *probability /= f64::from(divisor);
+        }
+        FaultKind::ClockDrift { ppm } if ppm.unsigned_abs() >= divisor => *ppm /= divisor as i32,
+        FaultKind::ClockSet { offset: delay, .. } | FaultKind::Delay { delay } | FaultKind::DnsDelay { delay } => {
+            *delay = divide_duration(*delay, divisor)?;
+        }
+        _ => return None,
+    }
+    Some(kind)
 }
 
 #[cfg(test)]
@@ -161,7 +153,7 @@ mod tests {
             (create_delay(1), None),
             (FaultKind::Partition { peer: "10s".into(), one_way: true }, None),
         ] {
-            assert_eq!(list_weaker_kinds(&kind, 2), Vec::from_iter(expected));
+            assert_eq!(weaken_kind(&kind, 2), expected);
         }
     }
 }

@@ -34,6 +34,7 @@ fn errors_name_the_line_and_the_cause() {
         ("0.2", "nan", "12:1: invalid `probability` nan"),
         ("\"10s\"", "10", "14:1: invalid `duration` 10: expected a string with a unit"),
         ("\"10s\"", "\"10 parsecs\"", "14:1: invalid `duration` \"10 parsecs\": unknown time unit"),
+        ("10s", "18446744073709551615s 1000ms", "14:1: invalid `duration`"),
         ("\"loss\"", "\"lost\"", "9:1: unknown variant `lost`"),
         ("\"loss\"", "\"isolate\"", "12:1: unknown key `probability`"),
         (
@@ -49,6 +50,22 @@ fn errors_name_the_line_and_the_cause() {
         let message = parse_schedule(&SAMPLE.replace(original, replacement)).unwrap_err().to_string();
         assert!(message.starts_with(expected), "{message:?} does not start with {expected:?}");
     }
+}
+
+#[test]
+fn a_file_of_several_chunks_keeps_its_faults_and_line_numbers() {
+    let schedule = FaultSchedule { faults: create_schedule().faults.into_iter().cycle().take(10_000).collect() };
+    let text = format_schedule(&schedule).replace('\n', "\r\n ");
+    let header_lines = (1..).zip(text.lines()).filter(|(_, line)| line.contains("[[")).map(|(number, _)| number);
+    assert!(relaysim_format::parse_schedule_with_lines(&text) == Ok((schedule, header_lines.collect())));
+    let error = parse_schedule(&format!("{text}typo = 1")).unwrap_err();
+    assert_eq!((error.line, error.column), (text.lines().count(), 2));
+}
+
+#[test]
+fn an_overflowing_duration_in_json_is_an_error() {
+    let json = serde_json::to_string(&create_schedule()).unwrap().replace("10s", "18446744073709551615s 1000ms");
+    assert!(serde_json::from_str::<FaultSchedule>(&json).unwrap_err().to_string().contains("2^64"));
 }
 
 #[test]
