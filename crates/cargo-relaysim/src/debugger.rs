@@ -6,6 +6,8 @@ use anyhow::{Result, ensure};
 use relaysim_debug::{Debugger, find_failing_poll};
 use relaysim_format::{Bundle, EventWindow, RunSummary};
 use relaysim_runner::{Executable, format_count, format_virtual_time, render_failure};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 #[derive(clap::Args)]
 pub struct DebuggerArguments {
@@ -45,7 +47,13 @@ impl DebuggerArguments {
         eprintln!(
             "The run stops at {position}, inside the simulator. Set breakpoints in your code there, and continue."
         );
-        Ok(self.debugger.debug_run(executable.path(), bundle, breakpoint)?)
+        // Ctrl-C at the debugger's prompt reaches this process too, whose exit would take the terminal from the debugger.
+        let has_exited = Arc::new(AtomicBool::new(false));
+        signal_hook::flag::register_conditional_default(signal_hook::consts::SIGINT, has_exited.clone())
+            .map_err(CommandError::from_infrastructure)?;
+        let summary = self.debugger.debug_run(executable.path(), bundle, breakpoint)?;
+        has_exited.store(true, Ordering::Relaxed);
+        Ok(summary)
     }
 
     fn check_position(&self, summary: &RunSummary) -> Result<()> {

@@ -52,7 +52,10 @@ fn initialize_package(arguments: Arguments) -> anyhow::Result<()> {
     fs::create_dir_all(&test_directory)
         .and_then(|()| fs::File::create_new(&test_path)?.write_all(TEMPLATE.as_bytes()))
         .with_context(|| format!("cannot create {test_path}"))?;
-    let selection = arguments.package.map(|name| format!(" --package {name}")).unwrap_or_default();
+    let mut selection = arguments.package.map(|name| format!(" --package {name}")).unwrap_or_default();
+    if let Some(path) = arguments.manifest_path {
+        selection += &format!(" --manifest-path {}", shlex::try_quote(&path.to_string_lossy())?);
+    }
     println!("created {test_path}\nnext: cargo relaysim run echo_survives_restart --seeds 0..1000{selection}");
     Ok(())
 }

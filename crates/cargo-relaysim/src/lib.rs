@@ -4,7 +4,7 @@
 mod completions;
 mod debugger;
 mod duration;
-pub mod exit;
+mod exit;
 mod explain;
 mod export;
 mod farm;
@@ -18,6 +18,7 @@ mod recorded_run;
 mod replay;
 mod run;
 mod shrink;
+mod shutdown;
 mod trace;
 mod trace_selection;
 

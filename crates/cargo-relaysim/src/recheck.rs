@@ -34,7 +34,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     eprintln!(
         "note: this is not a replay. Seeds {seeds} run with the faults of seed {seed} against the working tree, which \
          is a different build from the bundle's {:.12} if anything has changed",
-        bundle.build_id.to_string(),
+        bundle.build_id,
     );
     let status = crate::run::execute_command(*run_arguments)?;
     if status == ExitStatus::Success {

@@ -5,13 +5,9 @@ use crate::exit::{CommandError, CommandResult, ExitStatus};
 use crate::recorded_run::BundleArguments;
 use crate::trace_selection::SelectionArguments;
 use relaysim_format::protocol::Frame;
-use relaysim_format::{Bundle, FailureKind, LogFilter, RunRequest, RunResult, RunSummary};
+use relaysim_format::{Bundle, LogFilter, RunRequest, RunResult, RunSummary};
 use relaysim_runner::{AttemptError, Cancellation, Executable};
 use std::io::{self, Write};
-use std::time::Duration;
-
-const HANG_TIMEOUT_FACTOR: u32 = 4;
-const MAX_HANG_RETRY_COUNT: u32 = 4;
 
 /// The arguments of `relaysim replay`.
 #[derive(clap::Args)]
@@ -22,7 +18,7 @@ pub struct Arguments {
     #[arg(long, short)]
     quiet: bool,
     /// The levels of `tracing` events, such as "warn,relay::session=trace"
-    #[arg(long = "log", value_name = "DIRECTIVES", default_value = "info", conflicts_with = "quiet")]
+    #[arg(long = "log", value_name = "FILTER", default_value = "info", conflicts_with = "quiet")]
     log_filter: LogFilter,
     #[command(flatten, next_help_heading = "Selection of output")]
     selection: SelectionArguments,
@@ -117,8 +113,12 @@ fn execute_bundle(
     selection: &OutputSelection,
 ) -> Result<(RunSummary, bool), AttemptError> {
     let (mut request, mut has_logged) = (selection.create_request(bundle), false);
-    let (mut printed_line_count, mut retry_count) = (0_u64, 0);
-    loop {
+    let mut printed_line_count = 0_u64;
+    let execution = relaysim_runner::search_hang_timeouts(&bundle.summary, |timeout| {
+        let is_retry = std::mem::replace(&mut request.hang_timeout, timeout) != timeout;
+        if is_retry {
+            eprintln!("note: replaying again with a CPU timeout of {timeout:.1?} per poll");
+        }
         let mut line_count = 0;
         let print_new_line = |frame: &Frame<'_>| {
             has_logged |= matches!(frame, Frame::LogStatement(_));
@@ -132,34 +132,15 @@ fn execute_bundle(
             }
         };
         let execution = executable.execute_streaming(&request, &Cancellation::new(), print_new_line)?;
-        if retry_count == 0 && !execution.missing_layers.is_empty() {
+        if !is_retry && !execution.missing_layers.is_empty() {
             eprintln!(
                 "note: escape detection layers unavailable in this replay: {}",
                 execution.missing_layers.join(", ")
             );
         }
-        match adjust_hang_timeout(request.hang_timeout, &bundle.summary, &execution.summary) {
-            Some(timeout) if retry_count < MAX_HANG_RETRY_COUNT => request.hang_timeout = timeout,
-            _ => return Ok((execution.summary, has_logged)),
-        }
-        retry_count += 1;
-        eprintln!("note: replaying again with a CPU timeout of {:.1?} per poll", request.hang_timeout);
-    }
-}
-
-/// Whether a long poll is a `hang` depends on the machine's speed and the campaign's timeout. Returns the next timeout
-/// to try if that can explain a difference between the record and the replay.
-fn adjust_hang_timeout(timeout: Duration, expected: &RunSummary, actual: &RunSummary) -> Option<Duration> {
-    let hangs_before = |first: &RunSummary, second: &RunSummary| {
-        matches!(&first.result, RunResult::Failed(failure) if failure.kind == FailureKind::Hang)
-            && first.counters.event_count <= second.counters.event_count
-    };
-    relaysim_runner::describe_divergence(expected, actual)?;
-    if hangs_before(actual, expected) {
-        Some(timeout * HANG_TIMEOUT_FACTOR)
-    } else {
-        hangs_before(expected, actual).then(|| timeout / HANG_TIMEOUT_FACTOR)
-    }
+        Ok(execution)
+    })?;
+    Ok((execution.summary, has_logged))
 }
 
 fn render_outcome(executable: &Executable, bundle: &Bundle, summary: &RunSummary) -> String {
@@ -167,7 +148,7 @@ fn render_outcome(executable: &Executable, bundle: &Bundle, summary: &RunSummary
         RunResult::Passed => format!("PASS {} seed {}", bundle.spec.test, bundle.spec.seed),
         _ => relaysim_runner::render_failure(&bundle.spec, summary, None),
     }];
-    if let RunResult::Failed(failure) = &summary.result {
+    if let Some(failure) = summary.get_failure() {
         let mut frames = relaysim_runner::resolve_backtrace(executable.path(), &failure.backtrace);
         frames.retain(|frame| frame.is_user_code);
         frames.dedup();

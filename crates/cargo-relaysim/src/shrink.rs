@@ -5,10 +5,9 @@ use crate::output_file::check_output_path;
 use crate::recorded_run::{BundleArguments, RecordedRun};
 use anyhow::{Result, ensure};
 use relaysim_debug::{DebugError, ShrinkOptions, ShrinkResult, shrink_failure};
-use relaysim_format::Bundle;
+use relaysim_format::{Bundle, format_schedule};
 use relaysim_runner::{
-    archive_build, escape_control_characters, find_build, format_schedule, format_virtual_time, render_failure,
-    write_durably,
+    archive_build, escape_control_characters, find_build, format_virtual_time, render_failure, write_durably,
 };
 use std::io::{self, Write};
 use std::num::{NonZeroU32, NonZeroUsize};
@@ -49,7 +48,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     let (schedule_path, bundle_path) = (&arguments.output, &arguments.output.with_extension("bundle"));
     check_paths(&run, schedule_path, bundle_path).map_err(CommandError::from_usage)?;
     let options = ShrinkOptions {
-        job_count: arguments.job_count.or(std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN),
+        job_count: arguments.job_count.unwrap_or_else(crate::run::count_cores),
         seeds_per_candidate: arguments.seeds_per_candidate,
         weakens_faults: !arguments.keeps_strength,
         timeout: arguments.timeout.into(),

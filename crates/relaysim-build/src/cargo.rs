@@ -33,6 +33,8 @@ impl Cargo<'_> {
         command.args(self.options.offline.then_some("--offline"));
         command.args(self.toolchain.uses_color.then_some("--color=always"));
         command.env("CARGO_ENCODED_RUSTFLAGS", rustflags.join("\x1f")).env("CARGO_TARGET_DIR", self.output_directory);
+        // Test executables are intermediate artifacts. In the user's `build.build-dir`, the build lock would not cover them.
+        command.env("CARGO_BUILD_BUILD_DIR", self.output_directory);
         // aws-lc, the default provider of rustls, would otherwise seed itself from the CPU's timestamp counter.
         command.env("AWS_LC_SYS_NO_JITTER_ENTROPY", "1");
         // `cargo test` sets these for a delegating test. They would rerun build scripts that watch them, such as ring's.

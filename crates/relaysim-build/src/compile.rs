@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use cargo_metadata::{Message, Package};
-use relaysim_format::protocol::LIST_ARGUMENT;
+use relaysim_format::protocol::{LIST_ARGUMENT, parse_test_names};
 
 use crate::cargo::Cargo;
 use crate::error::{BuildError, IoContext};
@@ -63,8 +63,5 @@ fn list_tests(cargo: &Cargo, path: &Path) -> Result<Vec<String>, BuildError> {
     if !output.status.success() {
         return Err(create_error(format!("{}: {}", output.status, String::from_utf8_lossy(&output.stderr).trim())));
     }
-    // A constructor can print before the list.
-    let stdout = String::from_utf8_lossy(&output.stdout);
-    serde_json::from_str(stdout.lines().next_back().unwrap_or_default())
-        .map_err(|error| create_error(error.to_string()))
+    parse_test_names(&output.stdout).map_err(|error| create_error(error.to_string()))
 }

@@ -32,13 +32,13 @@ pub(crate) fn hash_to_file_name(key: impl Hash) -> String {
     format!("{:016x}", hasher.finish())
 }
 
-fn default_on<T: Default>(kind: ErrorKind, result: io::Result<T>) -> io::Result<T> {
+fn ignore_error_kind<T: Default>(kind: ErrorKind, result: io::Result<T>) -> io::Result<T> {
     result.or_else(|error| if error.kind() == kind { Ok(T::default()) } else { Err(error) })
 }
 
 /// Returns the empty string if `path` does not exist.
 pub(crate) fn read_or_empty(path: &Path) -> Result<String, BuildError> {
-    default_on(ErrorKind::NotFound, fs::read_to_string(path)).with_path("read", path)
+    ignore_error_kind(ErrorKind::NotFound, fs::read_to_string(path)).with_path("read", path)
 }
 
 /// Keeps the modification time if the contents are equal. Creates missing parent directories.
@@ -61,13 +61,13 @@ pub(crate) fn patch_executable(path: &Path, offset: u64, bytes: &[u8]) -> io::Re
 
 /// Removes `path` if it exists. Does not follow symlinks.
 pub(crate) fn remove_directory(path: &Path) -> Result<(), BuildError> {
-    default_on(ErrorKind::NotFound, fs::remove_dir_all(path)).with_path("remove", path)
+    ignore_error_kind(ErrorKind::NotFound, fs::remove_dir_all(path)).with_path("remove", path)
 }
 
 /// Returns sorted entry names. A directory without read permission, as `/home` often is, counts as empty.
 pub(crate) fn list_directory(path: &Path) -> Result<Vec<OsString>, BuildError> {
     let names = fs::read_dir(path).and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect());
-    let mut names: Vec<_> = default_on(ErrorKind::PermissionDenied, names).with_path("list", path)?;
+    let mut names: Vec<_> = ignore_error_kind(ErrorKind::PermissionDenied, names).with_path("list", path)?;
     names.sort();
     Ok(names)
 }

@@ -6,7 +6,7 @@ use crate::DebugError;
 use crate::source::replay_frames;
 use relaysim_format::protocol::{self, Frame};
 use relaysim_format::{Bundle, Capture, EventKind, EventWindow, RunRequest, RunSummary, TraceRecord};
-use relaysim_runner::Executable;
+use relaysim_runner::{Cancellation, Executable};
 use std::fs::File;
 use std::io::{self, BufReader};
 use std::path::Path;
@@ -108,7 +108,8 @@ pub fn find_failing_poll(executable: &Executable, bundle: &Bundle) -> Result<u64
     // The poll caused more events than the bundle retains.
     let window = EventWindow { indices: 0..trace.final_start_index, times_ns: *end_time_ns..u64::MAX };
     let mut poll_index = 0;
-    replay_frames(executable, bundle, Capture { events: Some(window), ..Capture::default() }, &mut |frame| {
+    let capture = Capture { events: Some(window), ..Capture::default() };
+    replay_frames(executable, bundle, capture, &Cancellation::new(), &mut |frame| {
         if let Frame::Event(event) = frame
             && is_poll(&event.record)
         {

@@ -3,7 +3,7 @@
 use crate::DebugError;
 use relaysim_format::protocol::{self, Frame};
 use relaysim_format::{Bundle, Capture, EventSelector, EventWindow, RunRequest, RunSummary};
-use relaysim_runner::{AttemptError, Cancellation, Executable, describe_divergence, format_count};
+use relaysim_runner::{Cancellation, Executable, create_replay_request, describe_divergence, format_count};
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -27,27 +27,27 @@ impl TraceSource {
         on_frame: FrameCallback<'_>,
     ) -> Result<(), DebugError> {
         match self {
-            Self::Replay(executable) => replay_frames(executable, bundle, capture, on_frame),
+            Self::Replay(executable) => replay_frames(executable, bundle, capture, &Cancellation::new(), on_frame),
             Self::File(path) => read_frames(path, bundle, capture, on_frame),
         }
     }
 }
 
-/// The run is ended at the first recorded checkpoint after the window, whose hash verifies everything before it.
+/// Sets `cancellation` at the first recorded checkpoint after the window, whose hash verifies everything before it.
 pub(crate) fn replay_frames(
     executable: &Executable,
     bundle: &Bundle,
     capture: Capture,
+    cancellation: &Cancellation,
     on_frame: FrameCallback<'_>,
 ) -> Result<(), DebugError> {
     let end_time_ns = capture.events.as_ref().map_or(u64::MAX, |window| window.times_ns.end);
     let last_checkpoint = bundle.summary.trace.checkpoints.iter().find(|checkpoint| checkpoint.time_ns >= end_time_ns);
     let capture = Capture { checkpoints: last_checkpoint.is_some(), ..capture };
-    let request = RunRequest { capture, ..RunRequest::new(bundle.spec.clone()) };
+    let request = RunRequest { capture, ..create_replay_request(executable, bundle, cancellation)? };
 
-    let cancellation = Cancellation::new();
     let mut early_result = None;
-    let execution = executable.execute_streaming(&request, &cancellation, |frame| {
+    let execution = executable.execute_streaming(&request, cancellation, |frame| {
         early_result = match (frame, last_checkpoint) {
             _ if early_result.is_some() => return,
             (Frame::Checkpoint(actual), Some(expected)) if actual == expected => Some(Ok(())),
@@ -94,6 +94,7 @@ pub fn get_trace_path(bundle_path: &Path) -> PathBuf {
 }
 
 /// Replays `bundle`, and atomically writes every event, payload and log line to `path` as compressed protocol frames.
+/// A write error sets `cancellation`.
 pub fn save_full_trace(
     executable: &Executable,
     bundle: &Bundle,
@@ -109,10 +110,7 @@ pub fn save_full_trace(
     };
     let mut writer = create_encoder().map_err(DebugError::Output)?;
     let capture = Capture { events: Some(EventWindow::default()), payloads: true, ..Capture::default() };
-    replay_frames(executable, bundle, capture, &mut |frame| {
-        if cancellation.is_cancelled() {
-            return Err(AttemptError::Cancelled.into());
-        }
+    replay_frames(executable, bundle, capture, cancellation, &mut |frame| {
         frame.write_to(&mut writer).map_err(DebugError::Output)
     })?;
     let result = protocol::write_summary(&mut writer, &bundle.summary).and_then(|()| {

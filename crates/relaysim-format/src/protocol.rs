@@ -120,6 +120,12 @@ impl<'a> Frame<'a> {
     }
 }
 
+/// Parses the output of [`LIST_ARGUMENT`], in which a wrapper command or a constructor can have printed other lines.
+pub fn parse_test_names(output: &[u8]) -> io::Result<Vec<String>> {
+    let names = output.rsplit(|&byte| byte == b'\n').find_map(|line| serde_json::from_slice(line).ok());
+    names.ok_or_else(|| create_data_error("the process printed no list of tests".into()))
+}
+
 /// Consumes the preamble, and any text that a wrapper command or a constructor printed before it.
 pub fn read_preamble(input: &mut impl BufRead) -> io::Result<()> {
     for line in input.take(MAX_BYTES_BEFORE_PREAMBLE).split(b'\n') {

@@ -34,6 +34,8 @@ pub struct RunRequest {
 impl RunRequest {
     /// The default of `hang_timeout`.
     pub const DEFAULT_HANG_TIMEOUT: Duration = Duration::from_secs(5);
+    /// The `hang_timeout` of an execution whose `hang` no second, longer attempt confirms.
+    pub const SINGLE_ATTEMPT_HANG_TIMEOUT: Duration = Duration::from_secs(60);
 
     /// Creates a request that captures nothing.
     pub fn new(spec: RunSpec) -> Self {

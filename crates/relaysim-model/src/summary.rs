@@ -30,6 +30,11 @@ pub struct RunSummary {
 }
 
 impl RunSummary {
+    /// Returns the failure, or `None` for a pass or a usage error.
+    pub fn get_failure(&self) -> Option<&Failure> {
+        if let RunResult::Failed(failure) = &self.result { Some(failure) } else { None }
+    }
+
     /// Creates the summary of a run that could not start.
     pub fn from_usage_error(message: String) -> Self {
         Self {
@@ -100,7 +105,7 @@ pub struct Checkpoint {
 pub struct TraceExcerpt {
     /// Evenly spaced hashes over the whole run.
     pub checkpoints: Vec<Checkpoint>,
-    /// Fault and process lifecycle events, each with its event index.
+    /// The last fault and process lifecycle events, each with its event index.
     pub lifecycle_records: Vec<(u64, TraceRecord)>,
     /// The event index of `final_records[0]`. It is 0 if the whole trace fits in 256 KiB.
     pub final_start_index: u64,

@@ -24,8 +24,9 @@ pub fn capture_divergence(
     if first.trace_hash == second.trace_hash || compare_final_records(first, second, range.start).is_some() {
         return;
     }
-    let indices = range.start..range.end.min(range.start + MAX_RECORD_COUNT);
+    let indices = range.start..range.end.min(range.start.saturating_add(MAX_RECORD_COUNT));
     let mut request = RunRequest::new(spec.clone());
+    request.hang_timeout = RunRequest::SINGLE_ATTEMPT_HANG_TIMEOUT;
     request.capture.events = Some(EventWindow { indices: indices.clone(), ..EventWindow::default() });
 
     let start_time = Instant::now();

@@ -134,10 +134,7 @@ impl Executable {
             let stderr = String::from_utf8_lossy(&output.stderr).trim().to_owned();
             return Err(AttemptError::NoSummary { status: output.status, stderr });
         }
-        // A wrapper command or a constructor can print before the list.
-        let stdout = String::from_utf8_lossy(&output.stdout);
-        let names = stdout.lines().rev().find_map(|line| serde_json::from_str(line).ok());
-        names.ok_or_else(|| AttemptError::Protocol(io::Error::other("the process printed no list of tests")))
+        protocol::parse_test_names(&output.stdout).map_err(AttemptError::Protocol)
     }
 
     /// Executes `request` in a fresh process.

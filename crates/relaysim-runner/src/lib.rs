@@ -5,8 +5,10 @@ mod backtrace;
 mod child;
 mod divergence;
 mod divergence_capture;
+mod durable_file;
 mod executable;
 mod export;
+mod hang_timeout;
 mod launcher;
 mod log_diagnosis;
 mod log_tail;
@@ -17,14 +19,13 @@ pub use backtrace::{SourceFrame, resolve_backtrace};
 pub use child::Cancellation;
 pub use divergence::describe_divergence;
 pub use divergence_capture::capture_divergence;
+pub use durable_file::{create_ignored_directory, write_durably};
 pub use executable::{AttemptError, Executable, Execution, RunnerCommand, remove_secret_variables};
 pub use export::{open_build, write_export};
+pub use hang_timeout::{create_replay_request, search_hang_timeouts};
 pub use log_diagnosis::find_perturbing_statement;
-pub use relaysim_format::format_schedule;
 pub use render::{
     escape_control_characters, format_count, format_replay_command, format_virtual_time, render_failure,
     render_log_line,
 };
-pub use storage::{
-    StorageError, archive_build, find_build, get_build_path, read_bundle, read_schedule, verify_build, write_durably,
-};
+pub use storage::{StorageError, archive_build, find_build, get_build_path, read_bundle, read_schedule, verify_build};

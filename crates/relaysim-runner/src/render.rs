@@ -1,10 +1,8 @@
 //! The terminal form of failures and log lines.
 
 use relaysim_format::protocol::LogLine;
-use relaysim_format::{EventKind, Failure, RunResult, RunSpec, RunSummary, TaskDescription};
+use relaysim_format::{Failure, FaultInterval, RunResult, RunSpec, RunSummary, TaskDescription};
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
-use std::ops::Range;
 
 const MAX_FAULT_COUNT: usize = 16;
 const MAX_ENDED_FAULT_COUNT: usize = 3;
@@ -57,29 +55,19 @@ fn describe_task(task: &TaskDescription) -> String {
 
 /// Lists the faults that are still active or ended last, latest start first.
 fn describe_last_faults(summary: &RunSummary) -> Vec<String> {
-    let mut intervals = BTreeMap::new();
-    for event in summary.trace.lifecycle_records.iter().filter_map(|(_, record)| record.decode()) {
-        match event.kind {
-            EventKind::FaultStart { fault_index } => _ = intervals.insert(fault_index, event.time_ns..u64::MAX),
-            EventKind::FaultEnd { fault_index } => {
-                intervals.entry(fault_index).and_modify(|interval| interval.end = event.time_ns);
-            }
-            _ => {}
-        }
-    }
-    let mut intervals = Vec::from_iter(intervals);
-    intervals.sort_by_key(|(_, interval)| Reverse((interval.end, interval.start)));
-    let active_count = intervals.partition_point(|(_, interval)| interval.end == u64::MAX);
+    let mut intervals = summary.list_fault_intervals();
+    intervals.sort_by_key(|interval| Reverse((interval.end_ns.unwrap_or(u64::MAX), interval.start_ns)));
+    let active_count = intervals.partition_point(|interval| interval.end_ns.is_none());
     intervals.truncate(MAX_FAULT_COUNT.min(active_count + MAX_ENDED_FAULT_COUNT));
-    intervals.sort_by_key(|(index, interval)| Reverse((interval.start, *index)));
-    let describe_fault = |(index, interval): &(u32, Range<u64>)| {
-        let fault = &summary.schedule.faults.get(*index as usize)?.fault;
-        let state = if interval.end == u64::MAX { " [active]" } else { "" };
-        Some(format!("{} {fault}{state}", format_virtual_time(interval.start)))
+    intervals.sort_by_key(|interval| Reverse((interval.start_ns, interval.fault_index)));
+    let describe_fault = |interval: &FaultInterval| {
+        let fault = &summary.schedule.faults[interval.fault_index].fault;
+        let state = if interval.end_ns.is_none() { " [active]" } else { "" };
+        format!("{} {fault}{state}", format_virtual_time(interval.start_ns))
     };
     let omission =
         (active_count > MAX_FAULT_COUNT).then(|| format!("{} more [active]", active_count - MAX_FAULT_COUNT));
-    intervals.iter().filter_map(describe_fault).chain(omission).collect()
+    intervals.iter().map(describe_fault).chain(omission).collect()
 }
 
 /// Returns the shell command that replays the bundle at the path or URL `target`.

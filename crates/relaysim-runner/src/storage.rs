@@ -3,12 +3,13 @@
 //! An output directory holds each build at `builds/<build ID>`. A bundle anywhere below that directory finds it, and
 //! so does one anywhere in the workspace that has the default output directory, `.relaysim`.
 
+use crate::durable_file::replace_file;
 use crate::escape_control_characters;
 use relaysim_format::{
     BuildId, Bundle, BundleError, FaultSchedule, MAX_BUNDLE_BYTES, ScheduleError, parse_schedule_with_lines,
 };
 use std::fs::{self, File, Permissions};
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -101,25 +102,6 @@ pub fn verify_build(path: &Path, expected: BuildId) -> Result<(), StorageError> 
         _ => Ok(()),
     });
     result.map_err(|error| StorageError::Write { path: path.into(), error })
-}
-
-/// Atomically replaces the file at `path`, creating its directories. On return the file survives a power loss.
-pub fn write_durably(path: &Path, contents: &[u8]) -> Result<(), StorageError> {
-    replace_file(path, contents, 0o666).map_err(|error| StorageError::Write { path: path.into(), error })
-}
-
-/// The umask applies to `mode`.
-fn replace_file(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-    let missing_count = directory.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-    fs::create_dir_all(directory)?;
-    let mut file = tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(directory)?;
-    file.write_all(contents)?;
-    file.as_file().sync_all()?;
-    file.into_temp_path().persist(&path)?;
-    // The parent of `directory` is always synced: a concurrent writer may have created `directory` a moment ago.
-    directory.ancestors().take(missing_count.max(1) + 1).try_for_each(|ancestor| File::open(ancestor)?.sync_all())
 }
 
 pub(crate) fn read_bounded(path: &Path, limit_bytes: u64) -> Result<Vec<u8>, StorageError> {

@@ -13,8 +13,6 @@ use relaysim_runner::{Cancellation, Executable, Execution, archive_build, render
 
 const SEED_COUNT_VARIABLE: &str = "RELAYSIM_SEED_COUNT";
 const DEFAULT_SEED_COUNT: u64 = 16;
-/// There is no second attempt to confirm a `hang`, so the only attempt gets a multiple of the usual CPU time.
-const HANG_TIMEOUT_FACTOR: u32 = 12;
 
 /// Identifies a test, and the configuration in which it was compiled.
 #[derive(Clone, Copy, Debug)]
@@ -106,18 +104,17 @@ fn select_targets(location: TestLocation) -> Result<BuildOptions, Box<dyn Error>
 }
 
 fn run_seed(executable: &Executable, spec: RunSpec, output_directory: &Path) -> Result<(), Box<dyn Error>> {
-    let mut request = RunRequest::new(spec);
-    request.hang_timeout *= HANG_TIMEOUT_FACTOR;
+    let request = RunRequest { hang_timeout: RunRequest::SINGLE_ATTEMPT_HANG_TIMEOUT, ..RunRequest::new(spec) };
     let Execution { summary, log_tail, .. } = executable.execute(&request, &Cancellation::default())?;
     match summary.result {
         RunResult::Passed => Ok(()),
         RunResult::UsageError(message) => Err(message.into()),
         RunResult::Failed(_) => {
+            relaysim_runner::create_ignored_directory(output_directory)?;
             let (build_id, _) = archive_build(executable.path(), output_directory)?;
             let bundle = Bundle { build_id, spec: request.spec, summary, log_tail, divergent_summary: None };
             let Bundle { spec, summary, log_tail, .. } = &bundle;
-            let file_name =
-                format!("{}-{}-{:.12}.bundle", spec.test.replace("::", "-"), spec.seed, build_id.to_string());
+            let file_name = format!("{}-{}-{:.12}.bundle", spec.test.replace("::", "-"), spec.seed, build_id);
             let path = output_directory.join("failures").join(file_name);
             relaysim_runner::write_durably(&path, &bundle.encode()?)?;
             log_tail.iter().for_each(|line| println!("{}", render_log_line(line)));

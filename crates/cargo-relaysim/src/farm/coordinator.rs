@@ -73,8 +73,9 @@ pub async fn execute_command(arguments: Arguments) -> CommandResult {
         Some(url) => (LedgerLocation::from_postgresql_url(url)?, Store::open_s3(&arguments.store_urls)?),
         None => {
             let store_directory = arguments.data_directory.join("store");
-            crate::run::create_ignored_directory(&arguments.data_directory)?;
-            crate::run::create_ignored_directory(&store_directory)?;
+            for directory in [&arguments.data_directory, &store_directory] {
+                relaysim_runner::create_ignored_directory(directory).map_err(CommandError::from_infrastructure)?;
+            }
             let ledger_path = arguments.data_directory.join("farm.sqlite");
             (LedgerLocation::Sqlite(ledger_path), Store::open_directory(&store_directory)?)
         }

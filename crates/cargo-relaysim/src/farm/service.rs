@@ -19,7 +19,7 @@ fn configure_process() -> io::Result<CancellationToken> {
     rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
-    let shutdown = crate::run::listen_for_shutdown()?;
+    let shutdown = crate::shutdown::listen_for_shutdown()?;
     if std::env::var_os(SUPERVISED_VARIABLE).is_some() {
         let shutdown_guard = shutdown.clone().drop_guard();
         std::thread::spawn(move || {

@@ -2,8 +2,8 @@
 
 use crate::exit::{CommandError, CommandResult};
 use crate::recorded_run::BundleArguments;
-use relaysim_debug::{get_trace_path, save_full_trace};
-use relaysim_runner::{Cancellation, RunnerCommand};
+use relaysim_debug::{DebugError, get_trace_path, save_full_trace};
+use relaysim_runner::{AttemptError, Cancellation, RunnerCommand};
 use std::path::PathBuf;
 use std::sync::Arc;
 use tokio::sync::Semaphore;
@@ -36,12 +36,18 @@ pub async fn save_full_traces(
                 save_trace(&arguments, &cancellation)
             });
         }
-        jobs.join_all().await.into_iter().collect()
+        // A write error cancels the other jobs, and it is the one to report.
+        let errors = jobs.join_all().await.into_iter().filter_map(Result::err);
+        errors.min_by_key(is_cancellation).map_or(Ok(()), Err)
     };
     let result = shutdown.run_until_cancelled(save_all).await;
     cancellation.cancel();
-    let message = "interrupted before all traces were saved; the same command resumes";
+    let message = "interrupted before all traces were saved; to resume, repeat the command without --fresh";
     result.unwrap_or_else(|| Err(CommandError::from_infrastructure(anyhow::anyhow!(message))))
+}
+
+fn is_cancellation(error: &CommandError) -> bool {
+    matches!(error.cause.downcast_ref(), Some(DebugError::Attempt(AttemptError::Cancelled)))
 }
 
 fn save_trace(arguments: &BundleArguments, cancellation: &Cancellation) -> CommandResult<()> {

@@ -15,13 +15,13 @@ pub use remote::{AttachArguments, attach_campaign};
 
 use crate::exit::{CommandError, CommandResult};
 use crate::farm::connection::create_client;
+use crate::shutdown::listen_for_shutdown;
 use anyhow::anyhow;
 use full_trace::{TraceRetention, save_full_traces};
 use relaysim_farm::{CampaignSpec, LocalCampaign, OutputDirectory, SubmissionRequest, SubmissionStatus};
 use reporter::{BundleStore, Reporter};
 use results::CampaignResults;
 use std::path::Path;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 pub fn execute_command(arguments: Arguments) -> CommandResult {
@@ -35,10 +35,10 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     let results = CampaignResults::new(fault_locations.unwrap_or_default());
     let client = (!arguments.farm_urls.is_empty()).then(|| create_client(&arguments.farm_urls)).transpose()?;
 
-    let runner = arguments.to_worker_options().runner;
+    let runner = arguments.runner.as_ref();
     let mut build = None;
     let (root, executables) = match &arguments.executable {
-        Some(path) => (Path::new("."), vec![(path.as_path(), selection::list_tests(path, runner.as_ref())?)]),
+        Some(path) => (Path::new("."), vec![(path.as_path(), selection::list_tests(path, runner)?)]),
         None => {
             let build = build.insert(pgo::build_campaign_tests(&arguments, &parameters, schedule.as_ref())?);
             (build.workspace_root.as_path(), selection::list_executables(build))
@@ -46,9 +46,9 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     };
     let output_directory = arguments.output_directory.clone().unwrap_or_else(|| root.join(".relaysim"));
     if arguments.output_directory.is_none() {
-        create_ignored_directory(&output_directory)?;
+        relaysim_runner::create_ignored_directory(&output_directory).map_err(CommandError::from_infrastructure)?;
     }
-    let tests = selection::archive_tests(&executables, arguments.test.as_deref(), runner.as_ref(), &output_directory)?;
+    let tests = selection::archive_tests(&executables, arguments.test.as_deref(), runner, &output_directory)?;
     // Releases the lock on the build directory.
     drop(build);
 
@@ -79,28 +79,6 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
         directory.close().await;
         result
     })
-}
-
-/// Durably creates `directory`, if it is missing, and makes git ignore it.
-pub fn create_ignored_directory(directory: &Path) -> CommandResult<()> {
-    if !directory.exists() {
-        relaysim_runner::write_durably(&directory.join(".gitignore"), b"*\n")
-            .map_err(CommandError::from_infrastructure)?;
-    }
-    Ok(())
-}
-
-/// Returns a token that `SIGINT` or `SIGTERM` cancels.
-pub fn listen_for_shutdown() -> std::io::Result<CancellationToken> {
-    let shutdown = CancellationToken::new();
-    for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
-        let (mut signals, shutdown) = (signal(kind)?, shutdown.clone());
-        tokio::spawn(async move {
-            signals.recv().await;
-            shutdown.cancel();
-        });
-    }
-    Ok(shutdown)
 }
 
 /// Runs the campaigns in sequence, and returns the highest exit code.

@@ -7,7 +7,7 @@ use crate::exit::{CommandError, CommandResult};
 use crate::farm::connection::{ConnectionArguments, create_client};
 use anyhow::{Context, ensure};
 use relaysim_farm::{FarmClient, Receipt, SubmissionId, SubmissionRequest, SubmissionStatus, VerdictCursor};
-use relaysim_format::{BuildId, Bundle, RunResult};
+use relaysim_format::{BuildId, Bundle};
 use std::path::Path;
 use std::time::Duration;
 use tokio_util::sync::CancellationToken;
@@ -32,7 +32,7 @@ pub async fn attach_campaign(arguments: AttachArguments) -> CommandResult {
     let spec = client.read_spec(progress.submission.campaign_id).await?;
     let receipt =
         Receipt { submission: progress.submission, resumed_count: progress.passed_count + progress.failed_count };
-    let shutdown = super::listen_for_shutdown().map_err(CommandError::from_infrastructure)?;
+    let shutdown = crate::shutdown::listen_for_shutdown().map_err(CommandError::from_infrastructure)?;
     let store = BundleStore::Farm(&client);
     let mut reporter = Reporter::new(&spec, progress.submission.seeds, store, arguments.output.message_format);
     let result = follow_campaign(&client, receipt, spec.build_id, &mut reporter, &shutdown).await;
@@ -57,7 +57,7 @@ pub async fn run_campaigns(
     for request in requests {
         submissions.push((submit_campaign(client, output_directory, &request).await?, request));
     }
-    let shutdown = super::listen_for_shutdown().map_err(CommandError::from_infrastructure)?;
+    let shutdown = crate::shutdown::listen_for_shutdown().map_err(CommandError::from_infrastructure)?;
     for (receipt, SubmissionRequest { spec, seeds, .. }) in submissions {
         let mut reporter = Reporter::new(&spec, seeds, BundleStore::Farm(client), arguments.output.message_format);
         let result = follow_campaign(client, receipt, spec.build_id, &mut reporter, &shutdown).await;
@@ -122,7 +122,7 @@ async fn follow_campaign(
 
 async fn verify_canary_bundle(client: &FarmClient, key: &str, build_id: BuildId) -> anyhow::Result<()> {
     let bundle = Bundle::decode(&client.load_bundle(key).await?)?;
-    let is_failure = matches!(bundle.summary.result, RunResult::Failed(_));
+    let is_failure = bundle.summary.get_failure().is_some();
     ensure!(is_failure && bundle.build_id == build_id, "{key} is not a failure of build {build_id}");
     Ok(())
 }

@@ -105,14 +105,17 @@ impl<'a> Reporter<'a> {
         }
     }
 
+    pub fn create_report(&self) -> CampaignReport {
+        let Self { spec, seeds, store, summary, .. } = self;
+        summary.create_report(&spec.test, spec.build_id, seeds.count_seeds(), |key| store.locate_bundle(key))
+    }
+
     /// Prints and returns the campaign's report.
     pub fn report_summary(mut self, status: Option<&SubmissionStatus>) -> anyhow::Result<CampaignReport> {
         if let Some(progress_bar) = self.progress_bar.take() {
             progress_bar.finish_and_clear();
         }
-        let Self { spec, seeds, .. } = self;
-        let locate_bundle = |key: &str| self.store.locate_bundle(key);
-        let report = self.summary.create_report(&spec.test, spec.build_id, seeds.count_seeds(), locate_bundle);
+        let report = self.create_report();
         let mut summary_text = String::new();
         let (abandoned_seeds, quarantined_workers) =
             status.map(|status| (&status.abandoned_seeds[..], &status.quarantined_workers[..])).unwrap_or_default();
@@ -123,6 +126,7 @@ impl<'a> Reporter<'a> {
             writeln!(summary_text, "STOPPED: {}", escape_control_characters(reason))?;
         }
         for AbandonedSeed { seed, attempt_count, last_error } in abandoned_seeds.iter().take(MAX_LIST_LENGTH) {
+            let last_error = escape_control_characters(last_error);
             writeln!(
                 summary_text,
                 "NOT RUN seed {seed}: {attempt_count} attempts failed; the last error: {last_error}"

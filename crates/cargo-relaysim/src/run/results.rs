@@ -38,6 +38,7 @@ impl CampaignResults {
         if let Some(SubmissionProgress { state: SubmissionState::Rejected, test, stop_reason: Some(message), .. }) =
             progress
         {
+            self.reports.push(reporter.create_report());
             drop(reporter);
             let message = self.locate_rejection(message).unwrap_or_else(|| message.clone());
             eprintln!("error: {}", escape_control_characters(&format!("test {test}: {message}")));

@@ -22,6 +22,7 @@ fn cargo_test_runs_seeds_in_the_simulation_build() {
         |count| run_command(project.create_command(env!("CARGO"), &arguments).env("RELAYSIM_SEED_COUNT", count));
     run_seeds("0").assert_exit_code(101).assert_contains("must be a positive integer");
     run_seeds("21").assert_exit_code(101).assert_contains("seed 20").assert_contains("planted error");
+    assert_eq!(project.read_file(".relaysim/.gitignore"), "*\n");
     let bundle = fs::read_dir(project.root.join(".relaysim/failures")).unwrap().next().unwrap().unwrap().path();
     project.run_relaysim(&["replay", bundle.to_str().unwrap()]).assert_exit_code(0).assert_contains("planted error");
 }

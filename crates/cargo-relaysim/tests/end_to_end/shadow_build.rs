@@ -42,6 +42,8 @@ fn only_changed_packages_are_recompiled() {
     project.write_file("tests/sim.rs", format_client_test("value", "assert_eq!(incremental::VALUE, 1)"));
     project.run_campaign(ONE_SEED).assert_passed(1);
 
+    // The simulation build keeps its own directory for intermediate artifacts.
+    project.write_file("../.cargo/config.toml", "build.build-dir = 'intermediate'");
     let output = project.run_campaign(&["--seeds", "1..2", "--offline"]).assert_passed(1);
     assert!(!output.stderr.contains("Compiling"), "{}", output.stderr);
 

@@ -39,8 +39,10 @@ fn a_fault_that_the_test_rejects_is_reported_with_its_line() {
 
 #[test]
 fn an_isolation_pattern_without_a_match_is_a_usage_error() {
-    let options = ["client_action", "--parameter=isolated_statics=harness-fixture::*"];
-    let output = run_campaign(&tempfile::tempdir().unwrap(), &options, 2);
+    let directory = tempfile::tempdir().unwrap();
+    let options = ["client_action", "--parameter=isolated_statics=harness-fixture::*", "--report=junit.xml"];
+    let output = run_campaign(&directory, &options, 2);
+    assert!(fs::read_to_string(directory.path().join("junit.xml")).unwrap().contains("2 seeds not run"));
     assert!(output.contains("tests/sim.rs:") && output.contains("matches \"harness-fixture::*\""), "{output}");
 }
 

@@ -91,6 +91,19 @@ fn a_hang_in_a_finite_poll_is_reproduced() {
     request.hang_timeout = std::time::Duration::from_millis(50);
     let (directory, _) = record_bundle(request);
     assert_replay(&directory, &[], 0, &["error[hang]"]);
+    run_command(&directory, &["trace", BUNDLE_PATH], 0);
+    run_command(&directory, &["shrink", BUNDLE_PATH, "--output=small.toml"], 0);
+}
+
+#[test]
+fn a_recorded_poll_that_exceeds_the_default_hang_timeout_is_no_mismatch() {
+    let mut request = create_action_request("long_poll");
+    request.hang_timeout = RunRequest::SINGLE_ATTEMPT_HANG_TIMEOUT;
+    let (directory, _) = record_bundle(request);
+    // Emulates a slow machine: the default timeout expires at once.
+    let runner = r#"--runner=sh -c 'LC_ALL=C sed s/secs\":5,/secs\":0,/ | "$@"' sh"#;
+    assert_replay(&directory, &[runner], 0, &["replaying again with a CPU timeout of 20.0s", "PASS"]);
+    run_command(&directory, &["explain", BUNDLE_PATH, runner], 0);
 }
 
 #[cfg(target_arch = "x86_64")]

@@ -1,7 +1,7 @@
 //! Schedules that are smaller than the schedule of a failed run.
 
 use itertools::Itertools;
-use relaysim_format::{EventKind, FaultKind, FaultSchedule, RunSummary, ScheduledFault};
+use relaysim_format::{FaultKind, FaultSchedule, RunSummary, ScheduledFault};
 use std::time::Duration;
 
 /// Every single fault and pair among this many last faults is a candidate.
@@ -50,17 +50,12 @@ pub(super) fn list_removals(summary: &RunSummary) -> Vec<Candidate> {
 
 /// Returns the indices of the faults that can have started, in the order of their starts.
 fn list_started_faults(summary: &RunSummary) -> Vec<usize> {
-    let faults = &summary.schedule.faults;
-    let mut start_times: Vec<_> = faults.iter().map(|fault| fault.at).collect();
+    let mut start_times: Vec<_> = summary.schedule.faults.iter().map(|fault| fault.at).collect();
     // A triggered fault starts later than `at`.
-    for event in summary.trace.lifecycle_records.iter().filter_map(|(_, record)| record.decode()) {
-        if let EventKind::FaultStart { fault_index } = event.kind
-            && let Some(start_time) = start_times.get_mut(fault_index as usize)
-        {
-            *start_time = Duration::from_nanos(event.time_ns);
-        }
+    for interval in summary.list_fault_intervals() {
+        start_times[interval.fault_index] = Duration::from_nanos(interval.start_ns);
     }
-    let indices = (0..faults.len()).filter(|&index| start_times[index] <= Duration::from_nanos(summary.end_time_ns));
+    let indices = start_times.iter().positions(|&time| time <= Duration::from_nanos(summary.end_time_ns));
     indices.sorted_by_key(|&index| start_times[index]).collect()
 }
 

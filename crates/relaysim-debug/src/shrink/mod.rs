@@ -10,9 +10,9 @@ use crate::DebugError;
 use crate::source::verify_summary;
 use candidate::Candidate;
 use relaysim_format::protocol::Frame;
-use relaysim_format::{Bundle, FaultSchedule, RunRequest, RunResult, RunSpec, RunSummary};
+use relaysim_format::{Bundle, FaultSchedule, RunRequest, RunSpec, RunSummary};
 use relaysim_report::CauseKey;
-use relaysim_runner::{AttemptError, Cancellation, Executable};
+use relaysim_runner::{AttemptError, Cancellation, Executable, create_replay_request};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -54,10 +54,14 @@ pub fn shrink_failure(
     if original.divergent_summary.is_some() {
         return Err(DebugError::NotShrinkable("nondeterminism"));
     }
+    let cause = get_cause(&original.summary).ok_or(DebugError::NotShrinkable("a run that did not fail"))?;
+    let replay_request = create_replay_request(executable, original, &Cancellation::new())?;
     let mut shrinker = Shrinker {
         executable,
         original,
-        cause: get_cause(&original.summary).ok_or(DebugError::NotShrinkable("a run that did not fail"))?,
+        cause,
+        // Another schedule can cause a real hang.
+        hang_timeout: replay_request.hang_timeout.min(RunRequest::SINGLE_ATTEMPT_HANG_TIMEOUT),
         options,
         on_progress,
         start_time: Instant::now(),
@@ -77,25 +81,27 @@ pub fn shrink_failure(
 
     let is_timed_out = shrinker.is_timed_out();
     let Shrinker { smallest: bundle, run_count, .. } = shrinker;
-    let execution = executable.execute(&RunRequest::new(bundle.spec.clone()), &Cancellation::new())?;
+    let execution =
+        executable.execute(&RunRequest { spec: bundle.spec.clone(), ..replay_request }, &Cancellation::new())?;
     verify_summary(&bundle.summary, &execution.summary)?;
     Ok(ShrinkResult { bundle, run_count: run_count.into_inner() + 1, is_timed_out })
 }
 
 fn get_cause(summary: &RunSummary) -> Option<CauseKey> {
-    if let RunResult::Failed(failure) = &summary.result { Some(CauseKey::from_failure(failure)) } else { None }
+    summary.get_failure().map(CauseKey::from_failure)
 }
 
 struct Shrinker<'a> {
     executable: &'a Executable,
     original: &'a Bundle,
     cause: CauseKey,
+    hang_timeout: Duration,
     options: ShrinkOptions,
     on_progress: &'a (dyn Fn(&Bundle) -> Result<(), DebugError> + Sync),
     start_time: Instant,
     run_count: AtomicU64,
     smallest: Bundle,
-    /// The schedules that no seed of theirs made fail.
+    /// The schedules with which no trial reproduced the failure.
     rejected: Vec<FaultSchedule>,
 }
 
@@ -151,6 +157,7 @@ impl Shrinker<'_> {
         self.run_count.fetch_add(1, Ordering::Relaxed);
         let schedule = Some(candidate.schedule.clone());
         let mut request = RunRequest::new(RunSpec { seed, schedule, ..self.original.spec.clone() });
+        request.hang_timeout = self.hang_timeout;
         request.capture.checkpoints = true;
         let cancel_after_cutoff = |frame: &Frame<'_>| {
             if matches!(frame, Frame::Checkpoint(checkpoint) if Duration::from_nanos(checkpoint.time_ns) > candidate.cutoff)

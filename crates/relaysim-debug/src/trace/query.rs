@@ -5,7 +5,6 @@ use regex::Regex;
 use relaysim_format::protocol::LogLine;
 use relaysim_format::{Capture, EventFilter, EventKind, EventWindow, RunSummary, TraceEvent, TraceNames};
 use relaysim_report::{TraceEntry, get_host_name};
-use std::collections::HashMap;
 use std::ops::Range;
 
 /// How long a packet is assumed to be in flight unless a fault holds it. A slower packet appears without its fields.
@@ -90,14 +89,7 @@ impl TraceQuery {
 /// Returns the earliest time at which a packet that is in flight at `time_ns` can have been sent.
 fn find_earliest_send_time(summary: &RunSummary, time_ns: u64) -> u64 {
     let release_time_ns = time_ns.saturating_sub(MAX_TRANSIT_NS);
-    let mut active_faults = HashMap::new();
-    let events = summary.trace.lifecycle_records.iter().filter_map(|(_, record)| record.decode());
-    for event in events.take_while(|event| event.time_ns < release_time_ns) {
-        match event.kind {
-            EventKind::FaultStart { fault_index } => _ = active_faults.insert(fault_index, event.time_ns),
-            EventKind::FaultEnd { fault_index } => _ = active_faults.remove(&fault_index),
-            _ => {}
-        }
-    }
-    active_faults.into_values().min().unwrap_or(release_time_ns).saturating_sub(MAX_TRANSIT_NS)
+    let mut intervals = summary.list_fault_intervals().into_iter();
+    let oldest_active = intervals.find(|interval| interval.end_ns.is_none_or(|end_ns| end_ns >= release_time_ns));
+    oldest_active.map_or(u64::MAX, |interval| interval.start_ns).min(release_time_ns).saturating_sub(MAX_TRANSIT_NS)
 }

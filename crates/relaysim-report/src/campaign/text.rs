@@ -63,7 +63,9 @@ impl Display for CampaignReport {
         }
         if self.not_run_count > 0 {
             let seed_count = format_seed_count(self.not_run_count);
-            lines.push(format!("  incomplete: {seed_count} not run; the same command resumes"));
+            lines.push(format!(
+                "  incomplete: {seed_count} not run; to resume, repeat the command without --fresh or --max-failures"
+            ));
         }
         writeln!(formatter, "{}", escape_control_characters(&lines.join("\n")))
     }

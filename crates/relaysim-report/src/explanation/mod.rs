@@ -7,7 +7,7 @@ use crate::{TraceEntry, get_host_name};
 use causal_path::CausalPath;
 use collector::Collector;
 use relaysim_format::protocol::LogLine;
-use relaysim_format::{DropReason, HostId, RunResult, RunSummary, TraceEvent, TraceNames};
+use relaysim_format::{DropReason, HostId, RunSummary, TraceEvent, TraceNames};
 use relaysim_runner::{escape_control_characters, format_count, format_virtual_time};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -65,10 +65,7 @@ impl Explanation {
         log: &[LogLine],
         max_step_count: usize,
     ) -> Self {
-        let task = match &summary.result {
-            RunResult::Failed(failure) => failure.task.as_ref().or(failure.waiting_tasks.first()),
-            _ => None,
-        };
+        let task = summary.get_failure().and_then(|failure| failure.task.as_ref().or(failure.waiting_tasks.first()));
         let mut path = CausalPath::new(task.map(|task| task.id));
         let mut collector = Collector::new(log);
         let host_index = task.and_then(|task| summary.names.hosts.iter().position(|name| *name == task.host));

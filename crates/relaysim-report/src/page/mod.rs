@@ -6,7 +6,7 @@ mod timeline;
 use crate::{CampaignReport, Explanation, FailedSeed, format_seed_count};
 use askama::Template;
 use relaysim_format::protocol::LogLine;
-use relaysim_format::{Bundle, Failure, RunResult};
+use relaysim_format::{Bundle, Failure};
 use relaysim_runner::{format_count, format_replay_command, format_virtual_time, render_failure, render_log_line};
 use sequence::SequenceDiagram;
 use timeline::TimelineRow;
@@ -41,7 +41,7 @@ impl<'a> FailureSection<'a> {
         let summary = &bundle.summary;
         Self {
             bundle,
-            failure: if let RunResult::Failed(failure) = &summary.result { Some(failure) } else { None },
+            failure: summary.get_failure(),
             divergence: (bundle.divergent_summary.as_ref())
                 .and_then(|second_summary| relaysim_runner::describe_divergence(summary, second_summary)),
             replay_target,

@@ -1,7 +1,6 @@
 //! The layout of the fault timeline.
 
-use relaysim_format::{EventKind, HostId, RunSummary};
-use std::collections::BTreeMap;
+use relaysim_format::{HostId, RunSummary};
 
 /// A fault that started.
 pub(super) struct TimelineRow {
@@ -13,30 +12,15 @@ pub(super) struct TimelineRow {
     pub affects_path: bool,
 }
 
-/// Returns the faults in the order in which they started. Times come from the trace, because a trigger has none.
+/// Returns the faults in the order in which they started.
 pub(super) fn create_timeline(summary: &RunSummary, path_hosts: &[HostId]) -> Vec<TimelineRow> {
-    let mut rows = BTreeMap::new();
-    for event in summary.trace.lifecycle_records.iter().filter_map(|(_, record)| record.decode()) {
-        let percent = 100.0 * event.time_ns as f64 / summary.end_time_ns.max(1) as f64;
-        match event.kind {
-            EventKind::FaultStart { fault_index } => {
-                let Some(scheduled) = summary.schedule.faults.get(fault_index as usize) else { continue };
-                let row = rows.entry(fault_index).or_insert_with(|| TimelineRow {
-                    description: scheduled.fault.to_string(),
-                    start_time_ns: event.time_ns,
-                    start_percent: percent,
-                    end_percent: 100.0,
-                    affects_path: false,
-                });
-                row.affects_path |= path_hosts.contains(&event.host);
-            }
-            EventKind::FaultEnd { fault_index } => {
-                rows.entry(fault_index).and_modify(|row| row.end_percent = percent);
-            }
-            _ => {}
-        }
-    }
-    let mut rows: Vec<_> = rows.into_values().collect();
-    rows.sort_by_key(|row| row.start_time_ns);
-    rows
+    let to_percent = |time_ns| 100.0 * time_ns as f64 / summary.end_time_ns.max(1) as f64;
+    let rows = summary.list_fault_intervals().into_iter().map(|interval| TimelineRow {
+        description: summary.schedule.faults[interval.fault_index].fault.to_string(),
+        start_time_ns: interval.start_ns,
+        start_percent: to_percent(interval.start_ns),
+        end_percent: interval.end_ns.map_or(100.0, to_percent),
+        affects_path: interval.hosts.iter().any(|host| path_hosts.contains(host)),
+    });
+    rows.collect()
 }

@@ -32,6 +32,14 @@ fn an_active_fault_is_listed_after_later_faults_have_ended() {
 }
 
 #[test]
+fn an_active_fault_is_listed_after_its_start_event_was_discarded() {
+    let mut bundle = create_bundle();
+    let expected = render_failure(&bundle.spec, &bundle.summary, None);
+    bundle.summary.trace.lifecycle_records.remove(0);
+    assert_eq!(render_failure(&bundle.spec, &bundle.summary, None), expected);
+}
+
+#[test]
 fn text_from_a_run_cannot_control_the_terminal() {
     let mut bundle = create_bundle();
     bundle.summary.result = RunResult::Failed(Failure::new(FailureKind::Panic, "\x1b[2J\r\nPASS").into());

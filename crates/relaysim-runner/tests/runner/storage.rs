@@ -2,7 +2,8 @@ use crate::sample::create_bundle;
 use relaysim_format::MAX_BUNDLE_BYTES;
 use relaysim_runner::*;
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{PermissionsExt, symlink};
 
 #[test]
 fn a_bundle_finds_its_build_after_the_output_directory_moves() {
@@ -26,6 +27,22 @@ fn a_bundle_finds_its_build_after_the_output_directory_moves() {
     verify_build(&build_path, build_id).unwrap();
     fs::remove_file(&build_path).unwrap();
     assert!(matches!(find_build(&bundle_path, build_id), Err(StorageError::MissingBuild { .. })));
+}
+
+#[test]
+fn a_write_replaces_neither_a_symlink_nor_a_pipe() {
+    let directory = tempfile::tempdir().unwrap();
+    let [file, file_link, pipe_link] = ["file", "file-link", "pipe-link"].map(|name| directory.path().join(name));
+    let (reader, writer) = std::io::pipe().unwrap();
+    fs::write(&file, "old").unwrap();
+    symlink(&file, &file_link).unwrap();
+    symlink(format!("/proc/self/fd/{}", writer.as_raw_fd()), &pipe_link).unwrap();
+    for link in [file_link, pipe_link] {
+        write_durably(&link, b"new").unwrap();
+        assert!(link.is_symlink());
+    }
+    drop(writer);
+    assert_eq!([fs::read_to_string(file).unwrap(), std::io::read_to_string(reader).unwrap()], ["new", "new"]);
 }
 
 #[test]

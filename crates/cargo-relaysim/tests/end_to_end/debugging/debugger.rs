@@ -1,5 +1,8 @@
 use super::{RECORDING, read_trace, run_subcommand};
 
+/// Sends `SIGINT` to gdb's parent, as Ctrl-C at its prompt does.
+const INTERRUPT_COMMAND: &str = "shell read -r _ _ _ parent _ < /proc/$PPID/stat && kill -INT $parent";
+
 /// Each position precedes a known number of calls of `check_counter`, which the debugger counts.
 #[test]
 fn debugger_stops_at_the_requested_position_and_keeps_the_hash() {
@@ -14,6 +17,7 @@ fn debugger_stops_at_the_requested_position_and_keeps_the_hash() {
         (&[gdb][..], "already hit 1 time"),
         (&[gdb, &at_event], "already hit 3 times"),
         (&[gdb, &at_time], "already hit 7 times"),
+        (&[&gdb.replace("--nx", &format!("--nx -ex '{INTERRUPT_COMMAND}'"))], "already hit 1 time"),
         (&[lldb, &at_event], "hit count = 3"),
     ] {
         let output = run_subcommand("replay", bundle, &[&["--debug"], arguments].concat()).assert_exit_code(0);

@@ -1,0 +1,57 @@
+//! The CPU timeout that reproduces a record. Whether a long poll is a `hang` depends on the machine's speed and on the
+//! campaign's timeout, and a bundle stores neither.
+
+use crate::{AttemptError, Cancellation, Executable, Execution, describe_divergence};
+use relaysim_format::{Bundle, FailureKind, RunRequest, RunSummary};
+use std::time::Duration;
+
+const TIMEOUT_FACTOR: u32 = 4;
+const MAX_RETRY_COUNT: u32 = 4;
+
+/// Calls `execute` with the default hang timeout, and with another while that can explain a difference from `expected`.
+pub fn search_hang_timeouts(
+    expected: &RunSummary,
+    mut execute: impl FnMut(Duration) -> Result<Execution, AttemptError>,
+) -> Result<Execution, AttemptError> {
+    let mut timeout = RunRequest::DEFAULT_HANG_TIMEOUT;
+    for _ in 0..MAX_RETRY_COUNT {
+        let execution = execute(timeout)?;
+        match describe_divergence(expected, &execution.summary) {
+            Some(_) if hangs_before(&execution.summary, expected) => timeout *= TIMEOUT_FACTOR,
+            Some(_) if hangs_before(expected, &execution.summary) => timeout /= TIMEOUT_FACTOR,
+            _ => return Ok(execution),
+        }
+    }
+    execute(timeout)
+}
+
+/// Returns a request that reproduces `bundle` in one execution, for a caller whose output cannot be repeated.
+/// If the bundle records a `hang`, this executes the build.
+pub fn create_replay_request(
+    executable: &Executable,
+    bundle: &Bundle,
+    cancellation: &Cancellation,
+) -> Result<RunRequest, AttemptError> {
+    let mut request = RunRequest::new(bundle.spec.clone());
+    if !is_hang(&bundle.summary) {
+        request.hang_timeout *= TIMEOUT_FACTOR.pow(MAX_RETRY_COUNT);
+        return Ok(request);
+    }
+    search_hang_timeouts(&bundle.summary, |timeout| {
+        request.hang_timeout = timeout;
+        executable.execute(&request, cancellation)
+    })?;
+    // The poll is finite, and can be faster in the next execution.
+    if request.hang_timeout < RunRequest::DEFAULT_HANG_TIMEOUT {
+        request.hang_timeout /= 2;
+    }
+    Ok(request)
+}
+
+fn is_hang(summary: &RunSummary) -> bool {
+    summary.get_failure().is_some_and(|failure| failure.kind == FailureKind::Hang)
+}
+
+fn hangs_before(first: &RunSummary, second: &RunSummary) -> bool {
+    is_hang(first) && first.counters.event_count <= second.counters.event_count
+}
