@@ -3,9 +3,9 @@
 use crate::duration::parse_nanoseconds;
 use crate::exit::{CommandError, CommandResult};
 use anyhow::{Result, ensure};
-use relaysim_debug::{Debugger, find_failing_poll};
+use relaysim_debug::{debug_run, find_failing_poll};
 use relaysim_format::{Bundle, EventWindow, RunSummary};
-use relaysim_runner::{Executable, format_count, format_virtual_time, render_failure};
+use relaysim_runner::{Executable, RunnerCommand, format_count, format_virtual_time, render_failure};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -23,7 +23,7 @@ pub struct DebuggerArguments {
     time_ns: Option<u64>,
     /// The command that starts gdb or lldb, such as "rust-gdb --tui".
     #[arg(long, value_name = "COMMAND", default_value = "gdb", requires = "is_enabled")]
-    debugger: Debugger,
+    debugger: RunnerCommand,
 }
 
 /// Accepts an index as traces and failure reports print it.
@@ -51,7 +51,7 @@ impl DebuggerArguments {
         let has_exited = Arc::new(AtomicBool::new(false));
         signal_hook::flag::register_conditional_default(signal_hook::consts::SIGINT, has_exited.clone())
             .map_err(CommandError::from_infrastructure)?;
-        let summary = self.debugger.debug_run(executable.path(), bundle, breakpoint)?;
+        let summary = debug_run(&self.debugger, executable.path(), bundle, breakpoint)?;
         has_exited.store(true, Ordering::Relaxed);
         Ok(summary)
     }

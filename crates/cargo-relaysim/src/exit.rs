@@ -50,7 +50,10 @@ impl From<DebugError> for CommandError {
     fn from(error: DebugError) -> Self {
         let status = match error {
             DebugError::Mismatch(_) => ExitStatus::HashMismatch,
-            DebugError::Attempt(_) | DebugError::Output(_) | DebugError::TemporaryFile(_) => ExitStatus::Incomplete,
+            DebugError::Attempt(_)
+            | DebugError::Output(_)
+            | DebugError::TemporaryFile(_)
+            | DebugError::DebuggerFailed { .. } => ExitStatus::Incomplete,
             _ => ExitStatus::Usage,
         };
         Self { status, cause: error.into() }

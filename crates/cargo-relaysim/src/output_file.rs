@@ -1,6 +1,6 @@
 //! Protects stored data from a mistyped `--output`.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use std::fs::File;
 use std::io::Read;
 use std::path::Path;
@@ -14,8 +14,9 @@ const PROTECTED_FORMATS: [(&[u8], &str); 5] = [
     (b"\x28\xb5\x2f\xfd", "a saved trace or another Zstandard file"),
 ];
 
-/// Refuses a `path` that holds a format of the output directory.
+/// Refuses a `path` that is a directory, or holds a format of the output directory.
 pub fn check_output_path(path: &Path) -> Result<()> {
+    ensure!(!path.is_dir(), "--output {} is a directory; name a file", path.display());
     let mut prefix = [0; 8];
     if path.is_file()
         && File::open(path).and_then(|mut file| file.read_exact(&mut prefix)).is_ok()

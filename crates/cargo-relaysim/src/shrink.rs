@@ -84,6 +84,11 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
 
 fn check_paths(run: &RecordedRun, schedule_path: &Path, bundle_path: &Path) -> Result<()> {
     check_output_path(schedule_path)?;
+    ensure!(
+        !schedule_path.exists() || schedule_path.is_file() && relaysim_runner::read_schedule(schedule_path).is_ok(),
+        "--output {} would overwrite a file that is not a schedule; delete it or choose another path",
+        schedule_path.display()
+    );
     ensure!(schedule_path != bundle_path, "--output names the schedule, so its extension cannot be .bundle");
     ensure!(
         !bundle_path.exists() || bundle_path.canonicalize().ok() != run.path.canonicalize().ok(),

@@ -7,7 +7,7 @@ use crate::recorded_run::BundleArguments;
 use crate::trace_selection::SelectionArguments;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::builder::PossibleValuesParser;
-use relaysim_debug::{DebugError, TraceFormat, TraceQuery, write_trace};
+use relaysim_debug::{DebugError, TraceFormat, TraceQuery, TraceTotals, write_trace};
 use relaysim_format::{AddressId, EventFilter, EventKind, RunSummary, TaskId};
 use relaysim_report::TraceEntry;
 use std::fs::File;
@@ -124,7 +124,11 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     let source = run.open_trace_source(arguments.log.is_enabled())?;
     let mut output = BufWriter::with_capacity(1 << 16, arguments.open_output().map_err(CommandError::from_usage)?);
     match write_trace(&source, &run.bundle, &query, arguments.log.to_capture(), &mut output) {
-        Ok(0) => eprintln!("note: no entry matches the selection"),
+        Ok(TraceTotals { entry_count: 0, .. }) => eprintln!("note: no entry matches the selection"),
+        Ok(TraceTotals { unknown_packet_count: count @ 1.., .. }) => eprintln!(
+            "warning: {count} entries lack their packet, which was sent too long before them, and pcapng omits them; \
+             start the window earlier, or select fewer packets"
+        ),
         Ok(_) => {}
         // A reader such as `head` has all that it needs.
         Err(DebugError::Output(error)) if error.kind() == io::ErrorKind::BrokenPipe => {}

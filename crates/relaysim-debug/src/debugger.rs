@@ -6,85 +6,67 @@ use crate::DebugError;
 use crate::source::replay_frames;
 use relaysim_format::protocol::{self, Frame};
 use relaysim_format::{Bundle, Capture, EventKind, EventWindow, RunRequest, RunSummary, TraceRecord};
-use relaysim_runner::{Cancellation, Executable};
+use relaysim_runner::{Cancellation, Executable, RunnerCommand};
 use std::fs::File;
 use std::io::{self, BufReader};
 use std::path::Path;
 use std::process::Command;
-use std::str::FromStr;
 use std::time::Duration;
 
 const BREAKPOINT_FUNCTION: &str = "relaysim_breakpoint";
 
-/// The command that starts gdb or lldb, split into words as by a shell.
-#[derive(Clone, Debug)]
-pub struct Debugger {
-    program: String,
-    arguments: Vec<String>,
-}
+/// Runs `debugger` on this process's terminal, with the run stopped at the first event in `breakpoint`.
+/// Returns the run's summary if the user continued it to its end.
+pub fn debug_run(
+    debugger: &RunnerCommand,
+    build_path: &Path,
+    bundle: &Bundle,
+    breakpoint: EventWindow,
+) -> Result<Option<RunSummary>, DebugError> {
+    // Conditional breakpoints and watchpoints slow a poll down without limit.
+    let mut request = RunRequest { hang_timeout: Duration::from_hours(24), ..RunRequest::new(bundle.spec.clone()) };
+    request.capture.breakpoint = Some(breakpoint);
+    let directory = tempfile::tempdir().map_err(DebugError::TemporaryFile)?;
+    let [input_path, output_path] = ["input", "output"].map(|name| directory.path().join(name));
+    File::create(&input_path)
+        .and_then(|mut file| protocol::write_request(&mut file, &request))
+        .map_err(DebugError::TemporaryFile)?;
 
-impl FromStr for Debugger {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let words = shlex::split(text).ok_or("the debugger command has an unterminated quotation or escape")?;
-        let (program, arguments) = words.split_first().ok_or("the debugger command is empty")?;
-        Ok(Self { program: program.clone(), arguments: arguments.to_vec() })
+    let status = create_command(debugger, &input_path, &output_path)
+        .arg(build_path)
+        .status()
+        .map_err(|error| DebugError::DebuggerUnavailable { program: debugger.program.clone(), error })?;
+    match read_summary(&output_path) {
+        Err(_) if !status.success() => Err(DebugError::DebuggerFailed { program: debugger.program.clone(), status }),
+        result => Ok(result.ok()),
     }
 }
 
-impl Debugger {
-    /// Runs the debugger on this process's terminal, with the run stopped at the first event in `breakpoint`.
-    /// Returns the run's summary if the user continued it to its end.
-    pub fn debug_run(
-        &self,
-        build_path: &Path,
-        bundle: &Bundle,
-        breakpoint: EventWindow,
-    ) -> Result<Option<RunSummary>, DebugError> {
-        // Conditional breakpoints and watchpoints slow a poll down without limit.
-        let mut request = RunRequest { hang_timeout: Duration::from_hours(24), ..RunRequest::new(bundle.spec.clone()) };
-        request.capture.breakpoint = Some(breakpoint);
-        let directory = tempfile::tempdir().map_err(DebugError::TemporaryFile)?;
-        let [input_path, output_path] = ["input", "output"].map(|name| directory.path().join(name));
-        File::create(&input_path)
-            .and_then(|mut file| protocol::write_request(&mut file, &request))
-            .map_err(DebugError::TemporaryFile)?;
-
-        self.create_command(&input_path, &output_path)
-            .arg(build_path)
-            .status()
-            .map_err(|error| DebugError::DebuggerUnavailable { program: self.program.clone(), error })?;
-        Ok(read_summary(&output_path).ok())
-    }
-
-    /// The guard handles `SIGILL`, `SIGSYS` and `SIGPROF` in every run, so the debugger passes them on silently.
-    fn create_command(&self, input_path: &Path, output_path: &Path) -> Command {
-        let quote_path =
-            |path: &Path| shlex::try_quote(&path.to_string_lossy()).expect("a path has no NUL").into_owned();
-        let (input, output, argument) = (quote_path(input_path), quote_path(output_path), protocol::RUN_ARGUMENT);
-        let is_lldb = self.program.rsplit('/').next().is_some_and(|name| name.contains("lldb"));
-        let (option, script) = if is_lldb {
-            let script = vec![
-                format!("breakpoint set --name {BREAKPOINT_FUNCTION}"),
-                format!("process launch --stop-at-entry --disable-aslr false -i {input} -o {output} -- {argument}"),
-                "process handle --stop false --notify false --pass true SIGILL SIGSYS SIGPROF".into(),
-                "continue".into(),
-            ];
-            ("--one-line", script)
-        } else {
-            let script = vec![
-                "handle SIGILL SIGSYS SIGPROF nostop noprint pass".into(),
-                format!("tbreak {BREAKPOINT_FUNCTION}"),
-                format!("run {argument} < {input} > {output}"),
-            ];
-            ("--eval-command", script)
-        };
-        let mut command = Command::new(&self.program);
-        command.args((!is_lldb).then_some("--quiet"));
-        command.args(script.iter().flat_map(|line| [option, line])).args(&self.arguments);
-        command
-    }
+/// The guard handles `SIGILL`, `SIGSYS` and `SIGPROF` in every run, so the debugger passes them on silently.
+fn create_command(debugger: &RunnerCommand, input_path: &Path, output_path: &Path) -> Command {
+    let quote_path = |path: &Path| shlex::try_quote(&path.to_string_lossy()).expect("a path has no NUL").into_owned();
+    let (input, output, argument) = (quote_path(input_path), quote_path(output_path), protocol::RUN_ARGUMENT);
+    let is_lldb = debugger.program.rsplit('/').next().is_some_and(|name| name.contains("lldb"));
+    let (option, script) = if is_lldb {
+        let script = vec![
+            format!("breakpoint set --name {BREAKPOINT_FUNCTION}"),
+            format!("process launch --stop-at-entry --disable-aslr false -i {input} -o {output} -- {argument}"),
+            "process handle --stop false --notify false --pass true SIGILL SIGSYS SIGPROF".into(),
+            "continue".into(),
+        ];
+        ("--one-line", script)
+    } else {
+        let script = vec![
+            "handle SIGILL SIGSYS SIGPROF nostop noprint pass".into(),
+            format!("tbreak {BREAKPOINT_FUNCTION}"),
+            format!("run {argument} < {input} > {output}"),
+        ];
+        ("--eval-command", script)
+    };
+    let mut command = Command::new(&debugger.program);
+    command.args((!is_lldb).then_some("--quiet"));
+    command.args(script.iter().flat_map(|line| [option, line])).args(&debugger.arguments);
+    command
 }
 
 fn read_summary(path: &Path) -> io::Result<RunSummary> {

@@ -3,6 +3,7 @@
 use relaysim_runner::AttemptError;
 use std::io;
 use std::path::PathBuf;
+use std::process::ExitStatus;
 
 /// Why an analysis has no result.
 #[derive(Debug, thiserror::Error)]
@@ -24,4 +25,6 @@ pub enum DebugError {
     TemporaryFile(io::Error),
     #[error("cannot start the debugger {program}: {error}; install it, or name another with --debugger")]
     DebuggerUnavailable { program: String, error: io::Error },
+    #[error("the debugger {program} failed ({status}) before the end of the run")]
+    DebuggerFailed { program: String, status: ExitStatus },
 }

@@ -8,9 +8,9 @@ mod shrink;
 mod source;
 mod trace;
 
-pub use debugger::{Debugger, find_failing_poll};
+pub use debugger::{debug_run, find_failing_poll};
 pub use error::DebugError;
 pub use explain::explain_failure;
 pub use shrink::{ShrinkOptions, ShrinkResult, shrink_failure};
 pub use source::{TraceSource, get_trace_path, save_full_trace};
-pub use trace::{TraceFormat, TraceQuery, write_trace};
+pub use trace::{TraceFormat, TraceQuery, TraceTotals, write_trace};

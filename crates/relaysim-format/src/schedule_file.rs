@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use toml::{Spanned, Table, Value};
 
 const VERSION: u32 = 1;
-/// The TOML parser allocates up to several hundred bytes per input byte, so a larger file is parsed in chunks.
+/// The TOML parser allocates over 1,000 bytes per input byte, so a larger file is parsed in chunks.
 const MAX_CHUNK_BYTES: usize = 256 << 10;
 const DURATION_KEYS: &[&str] = &["at", "duration", "delay", "offset", "trigger_delay", "trigger_deadline"];
 const TRIGGER_OPTION_KEYS: &[&str] = &["trigger_host", "occurrence", "trigger_delay", "trigger_deadline"];
@@ -119,7 +119,7 @@ fn parse_fault(table: &FaultTable) -> Result<ScheduledFault, OffsetError> {
     let fault: ScheduledFault = normalized.clone().try_into().map_err(|error: toml::de::Error| {
         (
             table.span().start,
-            format!("{}, in the fault with the keys [{}]", error.message(), join_keys(normalized.keys())),
+            format!("{}, in the fault with the keys [{:.300}]", error.message(), join_keys(normalized.keys())),
         )
     })?;
 

@@ -103,19 +103,23 @@ impl FaultType {
 }
 
 impl Fault {
+    pub(crate) fn new(kind: FaultKind, host: impl Into<String>, duration: Duration) -> Self {
+        Self { kind, host: host.into(), duration }
+    }
+
     /// Kills the process of `host`, and starts a new incarnation on the same address after `downtime`.
     pub fn restart(host: impl Into<String>, downtime: Duration) -> Self {
-        Self { kind: FaultKind::Restart, host: host.into(), duration: downtime }
+        Self::new(FaultKind::Restart, host, downtime)
     }
 
     /// Drops each packet to or from `host` with `probability`, in addition to the link's own loss.
     pub fn loss(host: impl Into<String>, probability: f64, duration: Duration) -> Self {
-        Self { kind: FaultKind::Loss { probability }, host: host.into(), duration }
+        Self::new(FaultKind::Loss { probability }, host, duration)
     }
 
     /// Drops every packet between `host` and other hosts.
     pub fn isolate(host: impl Into<String>, duration: Duration) -> Self {
-        Self { kind: FaultKind::Isolate, host: host.into(), duration }
+        Self::new(FaultKind::Isolate, host, duration)
     }
 }
 

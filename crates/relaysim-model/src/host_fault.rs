@@ -52,42 +52,42 @@ impl Fault {
 
     /// As [`Fault::stop`], with another signal. `tokio::signal::ctrl_c` waits for [`Signal::Sigint`].
     pub fn stop_with_signal(host: impl Into<String>, signal: Signal, duration: Duration) -> Self {
-        Self { kind: FaultKind::Stop { signal }, host: host.into(), duration }
+        Self::new(FaultKind::Stop { signal }, host, duration)
     }
 
     /// Delivers `signal` to the listeners in the process of `host`. Without a listener it has no effect.
     pub fn signal(host: impl Into<String>, signal: Signal) -> Self {
-        Self { kind: FaultKind::Signal { signal }, host: host.into(), duration: Duration::ZERO }
+        Self::new(FaultKind::Signal { signal }, host, Duration::ZERO)
     }
 
     /// Ends the process and the kernel of `host`, so that peers get no FIN, RST or ICMP error. Boots after `downtime`.
     pub fn power_loss(host: impl Into<String>, downtime: Duration) -> Self {
-        Self { kind: FaultKind::PowerLoss, host: host.into(), duration: downtime }
+        Self::new(FaultKind::PowerLoss, host, downtime)
     }
 
     /// Stops the tasks of `host`, as `SIGSTOP` does. Its clocks advance and its kernel still receives packets.
     pub fn pause(host: impl Into<String>, duration: Duration) -> Self {
-        Self { kind: FaultKind::Pause, host: host.into(), duration }
+        Self::new(FaultKind::Pause, host, duration)
     }
 
     /// Stops the tasks, the network interface and the monotonic clock of `host`. Its wall clock advances.
     pub fn suspend(host: impl Into<String>, duration: Duration) -> Self {
-        Self { kind: FaultKind::Suspend, host: host.into(), duration }
+        Self::new(FaultKind::Suspend, host, duration)
     }
 
     /// Sets the wall clock of `host` forward by `offset`, and back after `duration`.
     pub fn clock_forward(host: impl Into<String>, offset: Duration, duration: Duration) -> Self {
-        Self { kind: FaultKind::ClockSet { offset, direction: ClockDirection::Forward }, host: host.into(), duration }
+        Self::new(FaultKind::ClockSet { offset, direction: ClockDirection::Forward }, host, duration)
     }
 
     /// Sets the wall clock of `host` back by `offset`, and forward after `duration`.
     pub fn clock_backward(host: impl Into<String>, offset: Duration, duration: Duration) -> Self {
-        Self { kind: FaultKind::ClockSet { offset, direction: ClockDirection::Backward }, host: host.into(), duration }
+        Self::new(FaultKind::ClockSet { offset, direction: ClockDirection::Backward }, host, duration)
     }
 
     /// Makes all clocks of `host` run faster by `ppm` parts per million, or slower if `ppm` is negative. The
     /// accumulated offset remains after `duration`.
     pub fn clock_drift(host: impl Into<String>, ppm: i32, duration: Duration) -> Self {
-        Self { kind: FaultKind::ClockDrift { ppm }, host: host.into(), duration }
+        Self::new(FaultKind::ClockDrift { ppm }, host, duration)
     }
 }

@@ -23,16 +23,18 @@ const READ_BUFFER_BYTES: usize = 64 << 10;
 /// A command that wraps a run's process, such as `qemu-x86_64 -cpu Nehalem`. It is split into words as by a shell.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RunnerCommand {
-    program: String,
-    arguments: Vec<String>,
+    /// The first word.
+    pub program: String,
+    /// The other words.
+    pub arguments: Vec<String>,
 }
 
 impl FromStr for RunnerCommand {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let words = shlex::split(text).ok_or("the runner command has an unterminated quotation or escape")?;
-        let (program, arguments) = words.split_first().ok_or("the runner command is empty")?;
+        let words = shlex::split(text).ok_or("the command has an unterminated quotation or escape")?;
+        let (program, arguments) = words.split_first().ok_or("the command is empty")?;
         Ok(Self { program: program.clone(), arguments: arguments.to_vec() })
     }
 }

@@ -32,6 +32,15 @@ pub enum TraceFormat {
     Perfetto,
 }
 
+/// What [`write_trace`] selected.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TraceTotals {
+    /// All entries.
+    pub entry_count: u64,
+    /// The entries whose packet was sent too long ago for its addresses and payload to be known. pcapng omits them.
+    pub unknown_packet_count: u64,
+}
+
 trait EntryWriter {
     /// `payload` belongs to the entry's packet. It is empty unless payloads are captured.
     fn write_entry(&mut self, entry: &TraceEntry, payload: &[u8]) -> io::Result<()>;
@@ -41,14 +50,14 @@ trait EntryWriter {
     }
 }
 
-/// Streams the entries that `query` selects to `output`, and returns their number. `capture` supplies the log settings.
+/// Streams the entries that `query` selects to `output`. `capture` supplies the log settings.
 pub fn write_trace(
     source: &TraceSource,
     bundle: &Bundle,
     query: &TraceQuery,
     capture: Capture,
     output: &mut dyn Write,
-) -> Result<u64, DebugError> {
+) -> Result<TraceTotals, DebugError> {
     let (names, max_payload_length) = (&bundle.summary.names, query.max_payload_length);
     let mut writer: Box<dyn EntryWriter> = match query.format {
         TraceFormat::Text => Box::new(TextWriter { output, names, max_payload_length }),
@@ -56,7 +65,7 @@ pub fn write_trace(
         TraceFormat::Pcapng => Box::new(PcapngWriter::new(output, names).map_err(DebugError::Output)?),
         TraceFormat::Perfetto => Box::new(PerfettoWriter::new(output, names).map_err(DebugError::Output)?),
     };
-    let (mut packets, mut entry_count) = (PacketTable::default(), 0);
+    let (mut packets, mut totals) = (PacketTable::default(), TraceTotals::default());
     // The index after the latest streamed poll and the consecutive events that follow it.
     let mut poll_end_index = None;
     source.stream_frames(bundle, query.create_capture(&bundle.summary, capture), &mut |frame| {
@@ -73,15 +82,17 @@ pub fn write_trace(
                 if !query.includes_event(&event) {
                     return Ok(());
                 }
+                totals.unknown_packet_count +=
+                    u64::from(event.kind.get_send_index().is_some() && entry.packet.is_none());
                 (TraceEntry::Event(entry), payload)
             }
             _ => return Ok(()),
         };
-        entry_count += 1;
+        totals.entry_count += 1;
         writer.write_entry(&entry, payload).map_err(DebugError::Output)
     })?;
     writer.finish_output().map_err(DebugError::Output)?;
     drop(writer);
     output.flush().map_err(DebugError::Output)?;
-    Ok(entry_count)
+    Ok(totals)
 }

@@ -24,4 +24,5 @@ fn debugger_stops_at_the_requested_position_and_keeps_the_hash() {
         output.assert_contains(expected).assert_contains("replay matched the record");
     }
     run_subcommand("replay", bundle, &["--debug", "--at-time=1h"]).assert_exit_code(2).assert_contains("last event");
+    run_subcommand("replay", bundle, &["--debug", "--debugger=false"]).assert_exit_code(4);
 }

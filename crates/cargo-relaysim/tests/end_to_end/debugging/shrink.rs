@@ -37,10 +37,14 @@ fn input_bundle_is_never_overwritten() {
 }
 
 #[test]
-fn unrelated_bundle_is_never_overwritten() {
+fn unrelated_file_is_never_overwritten() {
     let project = create_project("unrelated");
     project.write_file("other.bundle", "contents");
     let arguments = ["shrink", &RECORDING.counter_bundle, "--output=other.toml"];
     project.run_relaysim(&arguments).assert_exit_code(2).assert_contains("would overwrite other.bundle");
     assert_eq!(project.read_file("other.bundle"), "contents");
+    for (output, expected) in [("Cargo.toml", "not a schedule"), ("src", "is a directory")] {
+        let arguments = ["shrink", &RECORDING.counter_bundle, "--output", output];
+        project.run_relaysim(&arguments).assert_exit_code(2).assert_contains(expected);
+    }
 }
