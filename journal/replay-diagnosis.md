@@ -37,3 +37,16 @@ events pass.
 
 Two of the ten deliberate defects were first wrong themselves. A false resume on a host that really was suspended gave
 another violation, and a false drift rate went unreported; that defect is now a clock step added to a printed `Instant`.
+
+## The hang timeout of a regenerated trace
+
+Only `replay` searched for the CPU timeout that reproduces a record. `trace`, `explain`, `shrink` and `--trace full` used
+5 s, although a campaign's second attempt accepts a poll of 30 s. Such a failure replayed, and its trace was a mismatch.
+
+| Option | Result |
+| --- | --- |
+| Store the campaign's timeout in the bundle | Not tried: a slower machine or an emulator still exceeds it, and old bundles lack it |
+| Retry, as `replay` does | Not tried: a trace has been written by then |
+| Decide before the execution | Chosen. A record without a `hang` gets 1,280 s, the end of replay's search, at no cost. For a `hang`, the search runs first without output, which costs at least one more execution |
+
+Trials of `shrink` get at most 60 s, because another schedule can hang for real.
