@@ -44,4 +44,4 @@ pub use outcome::fail_run;
 pub use rng::Rng;
 pub use run::{Hooks, RunOptions, run};
 pub use sim::Sim;
-pub use statics::StaticVariable;
+pub use statics::{HeapInspector, StaticVariable};

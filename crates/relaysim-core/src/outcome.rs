@@ -86,6 +86,7 @@ impl World {
             failure.notes.extend(self.describe_stale_deliveries());
             self.annotate_teardown_failure(failure);
             self.annotate_lock_wait(failure);
+            self.annotate_unwatched_statics(failure);
             if failure.message.len() > MAX_MESSAGE_LENGTH {
                 failure.message.truncate(failure.message.floor_char_boundary(MAX_MESSAGE_LENGTH));
                 failure.message.push_str(" [truncated]");

@@ -29,6 +29,7 @@ pub struct RunOptions {
 }
 
 type EventHook = fn(u64, TraceRecord, &[u8]);
+type StaticsHook = fn() -> (Vec<crate::StaticVariable>, crate::HeapInspector);
 type ScopeHook = fn(&mut dyn FnMut());
 
 /// Callbacks into the process that contains a run.
@@ -47,7 +48,7 @@ pub struct Hooks {
     /// Calls its argument so that a panic inside it, even an abandoned one, has no effect on other code.
     pub with_hidden_panics: Option<ScopeHook>,
     /// Lists the statics and thread-locals of the code under test. Without it, all are shared.
-    pub list_statics: Option<fn() -> Vec<crate::StaticVariable>>,
+    pub list_statics: Option<StaticsHook>,
     /// Lets the executor prefetch what futures point to. It needs `with_side_heap`.
     pub heap_scanner: Option<HeapScanner>,
 }
@@ -61,9 +62,9 @@ pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
             let mut sim = Sim::new(parameters);
             set_up(&mut sim);
             let invariants = RefCell::new(std::mem::take(&mut sim.invariants));
-            if let Some(variables) = hooks.list_statics.map(|list_statics| list_statics()) {
-                sim.check_isolation_patterns(&variables);
-                with_world(|world| world.statics.track_variables(variables, world.hosts.len()));
+            if let Some((variables, heap)) = hooks.list_statics.map(|list_statics| list_statics()) {
+                sim.check_static_patterns(&variables);
+                with_world(|world| world.statics.track_variables(variables, heap));
             }
             let timeout = sim.finish_set_up(schedule);
             if let Some(on_start) = hooks.on_start {

@@ -25,7 +25,7 @@ pub struct Sim {
     faults: Vec<(&'static Location<'static>, ScheduledFault)>,
     profiles: Vec<(&'static Location<'static>, FaultProfile)>,
     pub(crate) invariants: Vec<Invariant>,
-    pub(crate) isolation_patterns: Vec<(&'static Location<'static>, wildmatch::WildMatch)>,
+    pub(crate) static_patterns: Vec<(&'static Location<'static>, wildmatch::WildMatch)>,
 }
 
 impl Sim {
@@ -37,7 +37,7 @@ impl Sim {
             faults: Vec::new(),
             profiles: Vec::new(),
             invariants: Vec::new(),
-            isolation_patterns: Vec::new(),
+            static_patterns: Vec::new(),
         }
     }
 

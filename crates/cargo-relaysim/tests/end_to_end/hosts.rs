@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use crate::fixture::Project;
 
 const SEED_COUNT: usize = 3;
-const DEPENDENCIES: &str = r#"hashbrown = "0.16"
+const DEPENDENCIES: &str = r#"colorchoice = "1"
+hashbrown = "0.16"
 parking_lot = "0.12"
 rand = "0.10"
 rustls = { version = "0.23", default-features = false, features = ["ring", "std"] }
@@ -20,6 +21,7 @@ fn process_state_follows_the_seed_and_the_incarnation() {
     project.write_file("src/lib.rs", include_str!("sources/hosts_library.rs"));
     project.write_file("tests/sim.rs", include_str!("sources/hosts_test.rs"));
     project.write_file("tests/blocking/mod.rs", include_str!("sources/hosts_blocking.rs"));
+    project.write_file("tests/pointers/mod.rs", include_str!("sources/hosts_pointers.rs"));
     project.write_file("tests/teardown/mod.rs", include_str!("sources/hosts_teardown.rs"));
     let output = project.run_campaign(&["--seeds", &format!("0..{SEED_COUNT}"), "--verify", "all"]);
     let verdicts = output.assert_exit_code(1).parse_verdicts();
@@ -35,6 +37,7 @@ fn process_state_follows_the_seed_and_the_incarnation() {
         "blocking::contended_locks",
         "blocking::task_locals_across_a_wait",
         "blocking::lock_across_await_on_many_threads",
+        "pointers::only_read_by_a_dead_incarnation",
         "teardown::fatal_destructors",
     ] {
         assert_eq!(list_field(test, "status"), ["passed"; SEED_COUNT], "{test}: {:?}", list_field(test, "message"));
@@ -50,6 +53,12 @@ fn process_state_follows_the_seed_and_the_incarnation() {
         ("blocking::lock_of_a_dead_process", "unsupported", "a lock that a dead process may hold"),
         ("blocking::std_channel", "unsupported", "std::thread::park()"),
         ("blocking::several_parking_lot_waiters", "unsupported", "parking_lot"),
+        (
+            "pointers::changed_by_a_dead_incarnation",
+            "shared_static",
+            ": sim::pointers::COUNTER, sim::pointers::SESSIONS",
+        ),
+        ("pointers::watched_dependency", "shared_static", "changed: colorchoice::USER"),
         ("teardown::panic_after_abandoned_destructors", "panic", "poisoned: true, panicking: false"),
         ("teardown::crash_in_a_dead_destructor", "unsupported", "dead process: stack overflow"),
         ("teardown::abort_in_a_live_destructor", "crash", "abort()"),
@@ -59,6 +68,8 @@ fn process_state_follows_the_seed_and_the_incarnation() {
         assert_eq!(list_field(test, "kind"), [expected_kind; SEED_COUNT], "{test}: {messages:?}");
         assert!(messages.iter().all(|message| message.contains(expected_text)), "{test}: {messages:?}");
     }
+    let replay = project.run_relaysim(&["replay", list_field("pointers::unwatched_dependency", "bundle")[0]]);
+    replay.assert_exit_code(0).assert_contains("statics of dependencies: colorchoice::USER;");
     let draws = list_field("random_draws", "message");
     for (index, source) in ["select!", "HashSet", "rand"].into_iter().enumerate() {
         let values = BTreeSet::from_iter(draws.iter().map(|message| message.split(';').nth(index)));

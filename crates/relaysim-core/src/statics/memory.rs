@@ -1,7 +1,9 @@
-//! Raw access to the bytes of a static or thread-local variable.
+//! Raw access to the bytes of a static or thread-local variable, and of the heap.
 #![allow(unsafe_code)]
 
 use relaysim_model::StaticSymbol;
+use std::ops::Range;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A variable of this executable.
 pub struct StaticVariable {
@@ -20,11 +22,47 @@ impl StaticVariable {
         Self { address: std::ptr::with_exposed_provenance_mut(base.wrapping_add(symbol.address as usize)), symbol }
     }
 
+    /// Whether the variable differs from its value in the executable.
+    pub(super) fn is_modified(&self) -> bool {
+        xxh3_64(self.read_bytes()) != self.symbol.initial_hash
+    }
+
+    /// The slice must be dropped before code under test runs again.
+    #[inline]
+    pub(super) fn read_bytes(&self) -> &[u8] {
+        // SAFETY: as in `access_bytes`.
+        unsafe { std::slice::from_raw_parts(self.address, self.symbol.size as usize) }
+    }
+
     /// The slice must be dropped before code under test runs again.
     #[inline]
     pub(super) fn access_bytes(&mut self) -> &mut [u8] {
         // SAFETY: `new` guarantees the range, the loader initialized it, and no code under test runs while the world,
         // which owns `self`, is borrowed.
         unsafe { std::slice::from_raw_parts_mut(self.address, self.symbol.size as usize) }
+    }
+}
+
+/// Read access to the heap of the run.
+pub struct HeapInspector {
+    get_range: fn() -> Range<usize>,
+    pub(super) find_block_size: fn(address: usize) -> Option<usize>,
+}
+
+impl HeapInspector {
+    /// `find_block_size` returns the size, at least 16 bytes, of the block that starts at `address`, if it is known.
+    ///
+    /// # Safety
+    /// `get_range` must return addresses that stay mapped, and that only the thread of the run uses.
+    pub unsafe fn new(get_range: fn() -> Range<usize>, find_block_size: fn(address: usize) -> Option<usize>) -> Self {
+        Self { get_range, find_block_size }
+    }
+
+    /// Returns `None` outside the heap. The slice must be dropped before code under test runs again.
+    pub(super) fn read_bytes(&self, address: usize, length: usize) -> Option<&[u8]> {
+        let range = (self.get_range)();
+        // SAFETY: `new` guarantees the range, and no code under test runs while the world is borrowed.
+        (range.contains(&address) && length <= range.end - address)
+            .then(|| unsafe { std::slice::from_raw_parts(std::ptr::with_exposed_provenance(address), length) })
     }
 }

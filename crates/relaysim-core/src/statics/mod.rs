@@ -4,17 +4,16 @@
 //! switch is that incarnation's.
 
 mod memory;
+mod pointee;
 mod policy;
+mod watch;
 
-pub use memory::StaticVariable;
+pub use memory::{HeapInspector, StaticVariable};
 
 use crate::host::IncarnationId;
 use crate::world::World;
-use relaysim_model::{Failure, FailureKind, HostId};
-use std::collections::BTreeSet;
-
-/// A larger watched variable is compared only when a process ends, and any change is attributed to that process.
-const MAX_ATTRIBUTED_SIZE_BYTES: usize = 4096;
+use pointee::PointeeTracker;
+use watch::WatchedVariable;
 
 struct TrackedVariable {
     variable: StaticVariable,
@@ -24,15 +23,9 @@ struct TrackedVariable {
 
 impl TrackedVariable {
     #[inline]
-    fn has_changed(&mut self) -> bool {
-        *self.variable.access_bytes() != *self.snapshot
+    fn has_changed(&self) -> bool {
+        *self.variable.read_bytes() != *self.snapshot
     }
-}
-
-struct WatchedVariable {
-    tracked: TrackedVariable,
-    /// Indexed by host. It is allocated during set-up, so that heap addresses do not depend on `is_watching`.
-    is_changed_by: Box<[bool]>,
 }
 
 #[derive(Default)]
@@ -41,7 +34,10 @@ pub(crate) struct Statics {
     rules: Vec<policy::Rule>,
     resident: Option<IncarnationId>,
     watched: Vec<WatchedVariable>,
+    pointee_tracker: Option<PointeeTracker>,
     is_watching: bool,
+    /// The variables of dependencies that have no rule. Only a failure report reads them.
+    unwatched: Vec<StaticVariable>,
     /// Isolated variables that no incarnation has changed. They need no copies.
     unmodified: Vec<TrackedVariable>,
     /// The other isolated variables. Their snapshots are their initial values.
@@ -69,17 +65,6 @@ impl Statics {
     /// Reverts the call of `take_task_locals` that returned `image`.
     pub(crate) fn restore_task_locals(&mut self, image: &[u8]) {
         exchange_values(&mut self.task_locals, &mut Vec::new(), image);
-    }
-
-    fn record_changes(&mut self, host: HostId, has_ended: bool) {
-        for WatchedVariable { tracked, is_changed_by } in &mut self.watched {
-            if (has_ended || tracked.snapshot.len() <= MAX_ATTRIBUTED_SIZE_BYTES) && tracked.has_changed() {
-                tracked.snapshot.copy_from_slice(tracked.variable.access_bytes());
-                if let Some(is_changed) = is_changed_by.get_mut(host.0 as usize) {
-                    *is_changed = true;
-                }
-            }
-        }
     }
 
     fn swap_images(&mut self, outgoing_index: usize, incoming_index: usize) {
@@ -111,13 +96,13 @@ impl World {
 
     #[inline(never)]
     fn switch_statics(&mut self) {
+        let Some(outgoing) = self.statics.resident.replace(self.current) else {
+            return self.update_watched_variables(WatchedVariable::update_pointees);
+        };
+        let (host, has_ended) = (self.incarnation(outgoing).host, !self.incarnation(outgoing).is_alive);
+        self.update_watched_variables(|watched, tracker| watched.record_changes(host, has_ended, tracker));
         let statics = &mut self.statics;
-        let Some(outgoing) = statics.resident.replace(self.current) else { return };
-        if statics.is_watching {
-            let incarnation = &self.incarnations[outgoing.index()];
-            statics.record_changes(incarnation.host, !incarnation.is_alive);
-        }
-        while let Some(index) = statics.unmodified.iter_mut().position(TrackedVariable::has_changed) {
+        while let Some(index) = statics.unmodified.iter().position(TrackedVariable::has_changed) {
             statics.swapped.push(statics.unmodified.swap_remove(index));
         }
         if !statics.swapped.is_empty() {
@@ -125,19 +110,12 @@ impl World {
         }
     }
 
-    /// Returns the failure of a starting process, if an earlier incarnation of `host` changed a watched variable.
-    pub(crate) fn check_inherited_statics(&self, host: HostId) -> Option<Failure> {
-        let changed = self.statics.watched.iter().filter(|watched| watched.is_changed_by[host.0 as usize]);
-        let names = Vec::from_iter(BTreeSet::from_iter(changed.map(|watched| &*watched.tracked.variable.symbol.name)));
-        let first_name = names.first()?;
-        let host = self.host(host);
-        let message =
-            format!("{} restarted with statics that its dead incarnation changed: {}", host.name, names.join(", "));
-        let help = format!(
-            "call sim.isolate_statics({0:?}) to give each process its own copy, \
-             or sim.share_statics({0:?}) for test state or a constant cache",
-            first_name
-        );
-        Some(Failure::new(FailureKind::SharedStatic, message).with_help(help).with_location(host.location))
+    fn update_watched_variables(&mut self, update: impl Fn(&mut WatchedVariable, &mut PointeeTracker)) {
+        if self.statics.is_watching {
+            self.with_side_heap(|world| {
+                let tracker = world.statics.pointee_tracker.as_mut().expect("watched variables have a tracker");
+                world.statics.watched.iter_mut().for_each(|watched| update(watched, tracker));
+            });
+        }
     }
 }

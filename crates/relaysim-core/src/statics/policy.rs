@@ -1,13 +1,12 @@
 //! Assigns a policy to each variable when the set-up function has returned.
 
-use super::{StaticVariable, Statics, TrackedVariable, WatchedVariable};
+use super::{HeapInspector, PointeeTracker, StaticVariable, Statics, TrackedVariable, WatchedVariable};
 use crate::Sim;
 use crate::outcome::reject_usage;
 use crate::world::with_world;
 use std::collections::BTreeSet;
 use std::panic::Location;
 use wildmatch::WildMatch;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// Variables that a `main` function sets once. Setting a shared one again would fail.
 const PROCESS_SINGLETONS: [&str; 6] = [
@@ -19,6 +18,9 @@ const PROCESS_SINGLETONS: [&str; 6] = [
     "tracing_core::dispatcher::GLOBAL_INIT",
 ];
 
+/// The variables of these crates are CPU feature caches, random seeds and the like, which no failure report names.
+const CACHE_CRATES: &[&str] = &["ahash", "fastrand", "foldhash", "getrandom", "httparse", "memchr", "rand", "regex_automata", "ring"];
+
 /// Ends the name of the thread-local that tokio's `task_local!` defines.
 const TASK_LOCAL_SUFFIX: &str = "::__KEY";
 
@@ -28,6 +30,8 @@ enum Policy {
     Isolated,
     /// Shared, until a host that changed the variable restarts.
     Watched,
+    /// Shared, and named in the report of a failure that follows a restart.
+    Unwatched,
     /// Holds a value only during a poll.
     TaskLocal,
 }
@@ -40,12 +44,15 @@ pub(super) struct Rule {
     modified_policy: Policy,
 }
 
+fn add_rule(pattern: &str, policy: Policy, modified_policy: Policy) {
+    with_world(|world| world.statics.rules.push(Rule { pattern: WildMatch::new(pattern), policy, modified_policy }));
+}
+
 impl Sim {
     /// Declares that all hosts and incarnations may share the statics and thread-locals whose paths match `pattern`,
     /// such as `sim::DELIVERY_COUNT` or `relay::tables::*`. The last matching declaration applies.
     pub fn share_statics(&mut self, pattern: &str) {
-        let rule = Rule { pattern: WildMatch::new(pattern), policy: Policy::Shared, modified_policy: Policy::Shared };
-        with_world(|world| world.statics.rules.push(rule));
+        add_rule(pattern, Policy::Shared, Policy::Shared);
     }
 
     /// Gives each incarnation its own copy, with the initial value, of the statics and thread-locals whose paths match
@@ -57,15 +64,23 @@ impl Sim {
     /// A `pattern` that matches no variable is a usage error.
     #[track_caller]
     pub fn isolate_statics(&mut self, pattern: &str) {
-        self.isolation_patterns.push((Location::caller(), WildMatch::new(pattern)));
-        let rule =
-            Rule { pattern: WildMatch::new(pattern), policy: Policy::Isolated, modified_policy: Policy::Watched };
-        with_world(|world| world.statics.rules.push(rule));
+        self.static_patterns.push((Location::caller(), WildMatch::new(pattern)));
+        add_rule(pattern, Policy::Isolated, Policy::Watched);
+    }
+
+    /// Ends the run as `shared_static` if a host restarts after it changed a static or thread-local whose path matches
+    /// `pattern`. That is the default for the workspace's own crates. The last matching declaration applies.
+    ///
+    /// A `pattern` that matches no variable is a usage error.
+    #[track_caller]
+    pub fn watch_statics(&mut self, pattern: &str) {
+        self.static_patterns.push((Location::caller(), WildMatch::new(pattern)));
+        add_rule(pattern, Policy::Watched, Policy::Watched);
     }
 
     /// A misspelt pattern would leave the state of a dependency shared between incarnations, with no report.
-    pub(crate) fn check_isolation_patterns(&self, variables: &[StaticVariable]) {
-        for (location, pattern) in &self.isolation_patterns {
+    pub(crate) fn check_static_patterns(&self, variables: &[StaticVariable]) {
+        for (location, pattern) in &self.static_patterns {
             if !variables.iter().any(|variable| pattern.matches(&variable.symbol.name)) {
                 let help =
                     "a path starts with the crate name, with `_` for `-`; the build omits variables that never change";
@@ -77,20 +92,17 @@ impl Sim {
 
 impl Statics {
     /// Starts to watch or isolate those of `variables` that are not shared.
-    pub(crate) fn track_variables(&mut self, mut variables: Vec<StaticVariable>, host_count: usize) {
+    pub(crate) fn track_variables(&mut self, variables: Vec<StaticVariable>, heap: HeapInspector) {
+        self.pointee_tracker = Some(PointeeTracker::new(heap));
         let default_rules = PROCESS_SINGLETONS.map(|pattern| Rule {
             pattern: WildMatch::new(pattern),
             policy: Policy::Isolated,
             modified_policy: Policy::Shared,
         });
         // The optimizer can split a variable into several symbols of one name, which need one policy.
-        let mut modified_names = BTreeSet::new();
-        for variable in &mut variables {
-            if xxh3_64(variable.access_bytes()) != variable.symbol.initial_hash {
-                modified_names.insert(variable.symbol.name.clone());
-            }
-        }
-        for mut variable in variables {
+        let modified_variables = variables.iter().filter(|variable| variable.is_modified());
+        let modified_names = BTreeSet::from_iter(modified_variables.map(|variable| variable.symbol.name.clone()));
+        for variable in variables {
             let symbol = &variable.symbol;
             let policy = match default_rules.iter().chain(&self.rules).rfind(|rule| rule.pattern.matches(&symbol.name))
             {
@@ -98,20 +110,20 @@ impl Statics {
                 Some(rule) if modified_names.contains(&symbol.name) => rule.modified_policy,
                 Some(rule) => rule.policy,
                 None if symbol.is_user_defined => Policy::Watched,
-                None => Policy::Shared,
+                None if CACHE_CRATES.contains(&symbol.name.split("::").next().unwrap_or_default()) => Policy::Shared,
+                None => Policy::Unwatched,
             };
-            let track_variable = || TrackedVariable { snapshot: variable.access_bytes().into(), variable };
+            let track_variable =
+                |variable: StaticVariable| TrackedVariable { snapshot: variable.read_bytes().into(), variable };
             match policy {
                 Policy::Shared => {}
-                Policy::TaskLocal => self.task_locals.push(track_variable()),
+                Policy::TaskLocal => self.task_locals.push(track_variable(variable)),
                 Policy::Isolated => {
-                    self.unmodified.push(track_variable());
+                    self.unmodified.push(track_variable(variable));
                     self.is_active = true;
                 }
-                Policy::Watched => {
-                    let is_changed_by = vec![false; host_count].into();
-                    self.watched.push(WatchedVariable { tracked: track_variable(), is_changed_by });
-                }
+                Policy::Watched => self.watched.push(WatchedVariable::new(track_variable(variable))),
+                Policy::Unwatched => self.unwatched.push(variable),
             }
         }
     }

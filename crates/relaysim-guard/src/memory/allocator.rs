@@ -72,6 +72,11 @@ pub fn get_heap_range() -> std::ops::Range<usize> {
     inspect_run_heap(Heap::get_mapped_range)
 }
 
+/// Returns the size of the run heap's block that starts at `address`. The size of a large block is unknown.
+pub fn find_block_size(address: usize) -> Option<usize> {
+    inspect_run_heap(|heap| heap.find_small_block_size(address))
+}
+
 /// Calls `inspect`, whose allocations go to the side heap, with the run heap.
 pub(super) fn inspect_run_heap<T>(inspect: impl FnOnce(&Heap) -> T) -> T {
     let heap = &raw const RUN;

@@ -41,9 +41,21 @@ fn get_block_size(class: usize) -> usize {
 #[repr(C, align(64))]
 struct ChunkHeader {
     previous: *mut ChunkHeader,
-    /// The cache lines of each block after the header, in order. Blocks that share a line count as one.
-    line_counts: [u8; CHUNK_SIZE / CACHE_LINE_SIZE - 10],
+    /// The size class of each block after the header, in order. Blocks that share a line count as one.
+    classes: [u8; CHUNK_SIZE / CACHE_LINE_SIZE - 10],
     block_count: u16,
+}
+
+impl ChunkHeader {
+    /// Lists the address and size of each block that starts a cache line.
+    fn list_blocks(&self) -> impl Iterator<Item = (usize, usize)> {
+        let mut next_address = ptr::from_ref(self).addr() + size_of::<Self>();
+        self.classes[..self.block_count.into()].iter().map(move |&class| {
+            let (address, size) = (next_address, get_block_size(class.into()));
+            next_address += size.max(CACHE_LINE_SIZE);
+            (address, size)
+        })
+    }
 }
 
 /// The address range of a heap, mapped on demand.
@@ -116,16 +128,21 @@ impl Heap {
 
     /// Calls `visit` with the address and the number of cache lines of each small block, whether or not it is free.
     pub fn visit_small_blocks(&self, mut visit: impl FnMut(usize, u8)) {
-        let mut next_header = self.chunk_header;
-        // SAFETY: `start_chunk` initialized each header, and chunks are never freed.
-        while let Some(header) = unsafe { next_header.as_ref() } {
-            let mut address = next_header.addr() + size_of::<ChunkHeader>();
-            for &line_count in &header.line_counts[..header.block_count.into()] {
-                visit(address, line_count);
-                address += usize::from(line_count) * CACHE_LINE_SIZE;
-            }
-            next_header = header.previous;
+        for (address, size) in self.list_chunks().flat_map(ChunkHeader::list_blocks) {
+            visit(address, size.div_ceil(CACHE_LINE_SIZE) as u8);
         }
+    }
+
+    /// Returns the size of the small block that starts at `address`, whether or not it is free.
+    pub fn find_small_block_size(&self, address: usize) -> Option<usize> {
+        let chunk = self.list_chunks().find(|&chunk| address.wrapping_sub(ptr::from_ref(chunk).addr()) < CHUNK_SIZE)?;
+        let (start, size) = chunk.list_blocks().find(|(start, _)| address.wrapping_sub(*start) < CACHE_LINE_SIZE)?;
+        (address - start).is_multiple_of(size).then_some(size)
+    }
+
+    fn list_chunks(&self) -> impl Iterator<Item = &ChunkHeader> {
+        // SAFETY: `start_chunk` initialized each header, and chunks are never freed.
+        unsafe { std::iter::successors(self.chunk_header.as_ref(), |header| header.previous.as_ref()) }
     }
 
     /// Lists the addresses of the free small blocks that do not share a cache line.
@@ -227,7 +244,7 @@ impl Heap {
         }
         // SAFETY: `start_chunk` initialized the header of the current chunk, and no block overlaps it.
         let header = unsafe { &mut *self.chunk_header };
-        header.line_counts[usize::from(header.block_count)] = (reserved_size / CACHE_LINE_SIZE) as u8;
+        header.classes[usize::from(header.block_count)] = class as u8;
         header.block_count += 1;
         let start = self.chunk.start;
         self.chunk.start += reserved_size;
@@ -245,7 +262,7 @@ impl Heap {
         // SAFETY: `CHUNK_SIZE` is not zero.
         let header = unsafe { self.allocate_large(layout) }?.cast::<ChunkHeader>();
         // SAFETY: the new chunk is aligned for a header and larger than one.
-        unsafe { header.write(ChunkHeader { previous: self.chunk_header, line_counts: [0; _], block_count: 0 }) };
+        unsafe { header.write(ChunkHeader { previous: self.chunk_header, classes: [0; _], block_count: 0 }) };
         self.chunk_header = header.as_ptr();
         let start = header.as_ptr() as usize;
         self.chunk = start + size_of::<ChunkHeader>()..start + CHUNK_SIZE;

@@ -1,7 +1,7 @@
 //! Reads the table of statics that the build wrote into this executable.
 #![allow(unsafe_code)]
 
-use relaysim_core::StaticVariable;
+use relaysim_core::{HeapInspector, StaticVariable};
 use relaysim_format::{RunSummary, StaticSymbol};
 use std::cell::Cell;
 use std::ffi::CStr;
@@ -16,7 +16,7 @@ thread_local! {
 }
 
 /// Call this on the thread of the run.
-pub(super) fn list_variables() -> Vec<StaticVariable> {
+pub(super) fn list_variables() -> (Vec<StaticVariable>, HeapInspector) {
     // `black_box` keeps the compiler from assuming that the table still holds zeros.
     let json = CStr::from_bytes_until_nul(black_box(&TABLE)).expect("the table ends with a zero byte");
     let Ok(symbols) = serde_json::from_slice::<Vec<StaticSymbol>>(json.to_bytes()) else {
@@ -27,5 +27,7 @@ pub(super) fn list_variables() -> Vec<StaticVariable> {
     let anchor = THREAD_LOCAL_ANCHOR.with(|anchor| black_box(anchor).as_ptr().addr());
     // SAFETY: the build read the symbols from this executable, and omitted those of std and the simulator. Code under
     // test runs only on this thread.
-    symbols.into_iter().map(|symbol| unsafe { StaticVariable::new(symbol, anchor) }).collect()
+    let variables = symbols.into_iter().map(|symbol| unsafe { StaticVariable::new(symbol, anchor) }).collect();
+    // SAFETY: the guard never unmaps a part of the heap, and allows no other thread.
+    (variables, unsafe { HeapInspector::new(relaysim_guard::get_heap_range, relaysim_guard::find_block_size) })
 }

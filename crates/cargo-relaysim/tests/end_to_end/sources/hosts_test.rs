@@ -1,4 +1,5 @@
 mod blocking;
+mod pointers;
 mod teardown;
 
 use relaysim::{Fault, Sim};
