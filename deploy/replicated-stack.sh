@@ -65,6 +65,11 @@ call_minio() {
         --config - "${@:3}" "http://$(format_address "$1" $S3_OFFSET)$2" <<<"user = relaysim:$password"
 }
 
+# Requests path $2 from the Patroni of member $1. Further arguments go to curl.
+call_patroni() {
+    curl --silent --max-time 5 "${@:3}" "http://$(format_address "$1" $PATRONI_OFFSET)/$2"
+}
+
 are_drives_online() {
     [[ $(call_minio "$1" /minio/admin/v3/info --fail | jq .backend.onlineDisks) == $((2 * ${#hosts[@]})) ]]
 }
@@ -135,9 +140,33 @@ delete_own_leader_key() {
         call_etcd txn &>/dev/null
 }
 
+read_checkpoint_field() {
+    LC_ALL=C pg_controldata "$directory/postgresql/data" 2>/dev/null | sed --quiet "s/^Latest checkpoint's $1: *//p"
+}
+
+# Succeeds if this member was the last primary, and a standby has replayed log records that are not on this disk.
+# An election consults only the synchronous standby, so Patroni would promote this disk while that one is down.
+is_primary_disk_outdated() {
+    local timeline redo_lsn member_index lsn
+    timeline=$(read_checkpoint_field TimeLineID) && redo_lsn=$(read_checkpoint_field 'REDO location') || return
+    call_etcd get $PATRONI_PREFIX/sync --print-value-only |
+        jq --exit-status --slurp ".[0].leader != \"member-$index\"" >/dev/null && return 1
+    for member_index in "${!hosts[@]}"; do
+        lsn=$(call_patroni "$member_index" patroni | jq "select(.timeline >= $timeline).xlog.replayed_location | numbers")
+        ((${lsn:-0} > (0x${redo_lsn%/*} << 32 | 0x${redo_lsn#*/}))) || continue
+        pg_waldump --quiet --path "$directory/postgresql/data" --timeline "$timeline" --start "$redo_lsn" \
+            --end "$(printf %X/%X $((lsn >> 32)) $((lsn & 0xFFFFFFFF)))" || return 0
+    done
+    return 1
+}
+
 run_patroni() {
     local user_command=()
     until delete_own_leader_key; do sleep 1; done
+    while is_primary_disk_outdated; do
+        echo "this disk is outdated; PostgreSQL starts once another member is the primary" >&2
+        sleep 2
+    done
     install --directory --mode 700 "$directory/postgresql"
     if ((EUID == 0)); then
         chown "$user" "$directory/postgresql"
@@ -217,7 +246,7 @@ run_member() {
     [[ $index =~ ^(0|[1-9][0-9]*)$ && $index -lt ${#hosts[@]} ]] || exit_with_error "--index must be below ${#hosts[@]}"
     [[ $data_directory =~ ^/[[:alnum:]/._-]+$ ]] ||
         exit_with_error "--data-directory must be an absolute path of letters, digits and /._-"
-    require_programs curl jq etcd etcdctl patroni postgres minio
+    require_programs curl jq etcd etcdctl patroni postgres pg_controldata pg_waldump minio
     [[ -n $bind_address ]] || bind_address=$(getent ahostsv4 "${hosts[index]}" | awk 'NR == 1 { print $1 }') ||
         exit_with_error "cannot resolve ${hosts[index]}; pass --bind-address"
     directory=$data_directory/member-$index
@@ -233,8 +262,7 @@ run_member() {
 count_patroni_members() {
     local member_index count=0
     for member_index in "${!hosts[@]}"; do
-        curl --silent --fail --max-time 2 --output /dev/null \
-            "http://$(format_address "$member_index" $PATRONI_OFFSET)/$1" && count=$((count + 1))
+        call_patroni "$member_index" "$1" --fail >/dev/null && count=$((count + 1))
     done
     echo "$count"
 }

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use crate::cargo;
 use crate::process::run_command;
 
-/// Programs that the tests execute, each with the Debian package that provides it.
+/// Programs that the tests execute, each with the Debian packages that provide it.
 const PREREQUISITES: &[(&str, &str)] = &[
     ("cc", "build-essential"),
     ("addr2line", "binutils"),
@@ -19,6 +19,12 @@ const PREREQUISITES: &[(&str, &str)] = &[
     ("curl", "curl"),
     ("openssl", "openssl"),
     ("pg_ctlcluster", "postgresql"),
+    ("etcd", "etcd-server"),
+    ("etcdctl", "etcd-client"),
+    ("patroni", "patroni python3-etcd"),
+    ("ip", "iproute2"),
+    ("jq", "jq"),
+    ("strace", "strace"),
     ("gdb", "gdb"),
     ("lldb", "lldb"),
     // The version must equal the LLVM version of rustc.
@@ -75,7 +81,7 @@ fn install_prerequisites() -> Result<()> {
     let packages: Vec<&str> = PREREQUISITES
         .iter()
         .filter(|(program, _)| which::which(program).is_err())
-        .map(|(_, package)| *package)
+        .flat_map(|(_, packages)| packages.split(' '))
         .collect();
     if packages.is_empty() {
         return Ok(());

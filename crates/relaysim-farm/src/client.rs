@@ -1,6 +1,7 @@
 //! The HTTP client of a farm, with failover between its coordinators. Every request is safe to repeat.
 
 use crate::api::{self, BuildStatus, VerdictPage};
+use crate::build_archive::{MAX_COMPRESSED_BUILD_BYTES, compress_build, extract_build};
 use crate::error::format_error;
 use crate::protocol::{ExchangeRequest, ExchangeResponse};
 use crate::{
@@ -9,13 +10,14 @@ use crate::{
 };
 use bytes::Bytes;
 use relaysim_format::BuildId;
-use reqwest::{Certificate, Method, RequestBuilder, StatusCode, Url};
+use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use std::convert::identity;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
@@ -85,7 +87,7 @@ impl FarmClient {
             return Ok(false);
         }
         let path = path.to_owned();
-        let body = Bytes::from(spawn_blocking(move || api::compress_build(&path)).await??);
+        let body = Bytes::from(spawn_blocking(move || compress_build(&path)).await??);
         self.send_request(Method::PUT, &format!("/api/builds/{id}"), |request| request.body(body.clone())).await?;
         Ok(true)
     }
@@ -97,15 +99,17 @@ impl FarmClient {
         if spawn_blocking(move || relaysim_runner::verify_build(&cached_path, id)).await?.is_ok() {
             return Ok(path);
         }
-        let compressed = self.send_request(Method::GET, &format!("/api/builds/{id}"), identity).await?;
-        spawn_blocking(move || {
-            let mut contents = Vec::new();
-            api::decompress_build(&compressed, &mut contents)?;
-            relaysim_runner::write_durably(&path, &contents)?;
-            relaysim_runner::verify_build(&path, id)?;
-            Ok(path)
-        })
-        .await?
+        let directory = path.with_file_name("");
+        let create_file = || {
+            std::fs::create_dir_all(&directory)?;
+            tempfile::tempfile_in(&directory).map(tokio::fs::File::from_std)
+        };
+        let compressed = self.stream_response(Method::GET, &format!("/api/builds/{id}"), identity, create_file).await;
+        let compressed = match compressed {
+            Err(FarmError::Download(source)) => return Err(FarmError::File { path: directory, source }),
+            result => result?.into_std().await,
+        };
+        spawn_blocking(move || extract_build(compressed, id, &path).map(|()| path)).await?
     }
 
     /// Creates or resumes a submission, whose build must be uploaded.
@@ -185,13 +189,23 @@ impl FarmClient {
         })
     }
 
-    /// Returns the body of the first response that is not a transient error.
     async fn send_request(
         &self,
         method: Method,
         path: &str,
         configure: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Vec<u8>, FarmError> {
+        self.stream_response(method, path, configure, || Ok(Vec::new())).await
+    }
+
+    /// Repeats a request while it fails with a transient error. Each attempt writes the body to a new output.
+    async fn stream_response<W: AsyncWrite + Unpin>(
+        &self,
+        method: Method,
+        path: &str,
+        configure: impl Fn(RequestBuilder) -> RequestBuilder,
+        create_output: impl Fn() -> std::io::Result<W>,
+    ) -> Result<W, FarmError> {
         let start_time = Instant::now();
         let (mut retry_delay, mut next_warning_time) = (MIN_RETRY_DELAY, start_time);
         let mut index = self.url_index.load(Ordering::Relaxed);
@@ -199,16 +213,13 @@ impl FarmClient {
             let mut errors = Vec::new();
             for _ in 0..self.urls.len() {
                 let request = self.http.request(method.clone(), self.format_url_at(index, path));
-                match self.receive_response(configure(request.bearer_auth(self.token.expose_secret()))).await {
-                    Ok((status, body)) if is_transient_status(status) => {
-                        errors.push(format!("{}: {status}: {}", self.urls[index], format_body(&body)));
-                    }
-                    Ok((status, body)) => {
+                let request = configure(request.bearer_auth(self.token.expose_secret()));
+                match receive_response(request, create_output().map_err(FarmError::Download)?).await {
+                    Err(FarmError::Unavailable(message)) => errors.push(format!("{}: {message}", self.urls[index])),
+                    result => {
                         self.url_index.store(index, Ordering::Relaxed);
-                        let create_error = || FarmError::Refused { status, message: format_body(&body) };
-                        return if status.is_success() { Ok(body) } else { Err(create_error()) };
+                        return result;
                     }
-                    Err(error) => errors.push(format!("{}: {}", self.urls[index], format_error(&*error))),
                 }
                 index = (index + 1) % self.urls.len();
             }
@@ -223,28 +234,46 @@ impl FarmClient {
             retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
         }
     }
+}
 
-    async fn receive_response(&self, request: RequestBuilder) -> Result<(StatusCode, Vec<u8>), axum::BoxError> {
-        let request = request.build()?;
-        let upload_bytes = request.body().and_then(reqwest::Body::as_bytes).map_or(0, <[u8]>::len) as u64;
-        let header_timeout = RESPONSE_TIMEOUT + Duration::from_secs(upload_bytes / MIN_UPLOAD_BYTES_PER_SECOND);
-        let mut response =
-            timeout(header_timeout, self.http.execute(request)).await?.map_err(reqwest::Error::without_url)?;
-        let mut body = Vec::new();
-        while let Some(chunk) = timeout(RESPONSE_TIMEOUT, response.chunk()).await?? {
-            body.extend_from_slice(&chunk);
-            if body.len() > api::MAX_COMPRESSED_BUILD_BYTES {
-                return Err(format!("the response exceeds {} bytes", api::MAX_COMPRESSED_BUILD_BYTES).into());
-            }
-        }
-        Ok((response.status(), body))
+/// Sends `request` once. A transient error is [`FarmError::Unavailable`].
+async fn receive_response<W: AsyncWrite + Unpin>(request: RequestBuilder, output: W) -> Result<W, FarmError> {
+    let (http, request) = request.build_split();
+    let request = request.map_err(|error| FarmError::InvalidInput(format_error(&error)))?;
+    let upload_bytes = request.body().and_then(reqwest::Body::as_bytes).map_or(0, <[u8]>::len) as u64;
+    let header_timeout = RESPONSE_TIMEOUT + Duration::from_secs(upload_bytes / MIN_UPLOAD_BYTES_PER_SECOND);
+    let response = wait_for_network(header_timeout, http.execute(request)).await?;
+    let status = response.status();
+    if status.is_success() {
+        return copy_body(response, output).await;
     }
+    let message = format!("{:.1000}", String::from_utf8_lossy(&copy_body(response, Vec::new()).await?));
+    let message = relaysim_runner::escape_control_characters(&message).to_string();
+    if status.is_server_error() || [StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(&status) {
+        return Err(FarmError::Unavailable(format!("{status}: {message}")));
+    }
+    Err(FarmError::Refused { status, message })
 }
 
-fn is_transient_status(status: StatusCode) -> bool {
-    status.is_server_error() || [StatusCode::REQUEST_TIMEOUT, StatusCode::TOO_MANY_REQUESTS].contains(&status)
+async fn copy_body<W: AsyncWrite + Unpin>(mut response: Response, mut output: W) -> Result<W, FarmError> {
+    let mut byte_count = 0;
+    while let Some(chunk) = wait_for_network(RESPONSE_TIMEOUT, response.chunk()).await? {
+        byte_count += chunk.len();
+        if byte_count > MAX_COMPRESSED_BUILD_BYTES {
+            return Err(FarmError::Unavailable(format!("the response exceeds {MAX_COMPRESSED_BUILD_BYTES} bytes")));
+        }
+        output.write_all(&chunk).await.map_err(FarmError::Download)?;
+    }
+    output.flush().await.map_err(FarmError::Download)?;
+    Ok(output)
 }
 
-fn format_body(body: &[u8]) -> String {
-    relaysim_runner::escape_control_characters(&format!("{:.1000}", String::from_utf8_lossy(body))).to_string()
+async fn wait_for_network<T>(
+    duration: Duration,
+    operation: impl Future<Output = reqwest::Result<T>>,
+) -> Result<T, FarmError> {
+    match timeout(duration, operation).await {
+        Ok(result) => result.map_err(|error| FarmError::Unavailable(format_error(&error.without_url()))),
+        Err(_) => Err(FarmError::Unavailable(format!("no response within {duration:?}"))),
+    }
 }

@@ -28,6 +28,9 @@ pub enum FarmError {
         /// The operating system's error.
         source: std::io::Error,
     },
+    /// The body of a response cannot be written locally.
+    #[error("cannot save the download")]
+    Download(#[source] std::io::Error),
     /// A build cannot be written to or verified in a local directory.
     #[error(transparent)]
     Storage(#[from] relaysim_runner::StorageError),

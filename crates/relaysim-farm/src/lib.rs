@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 pub mod api;
+mod build_archive;
 mod campaign;
 mod client;
 mod error;
@@ -25,7 +26,7 @@ pub use client::FarmClient;
 pub use error::FarmError;
 pub use ledger::{
     AbandonedSeed, ExchangeCommit, LeasePolicy, Ledger, QuarantinedWorker, Receipt, Removal, RetentionPolicy,
-    SubmissionProgress, SubmissionState, SubmissionStatus, VerdictCursor, WorkerStatus,
+    SubmissionProgress, SubmissionState, SubmissionStatus, VerdictCursor, WorkerState, WorkerStatus,
 };
 pub use local::{LocalCampaign, OutputDirectory};
 pub use protocol::Coordinator;

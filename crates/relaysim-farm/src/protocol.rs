@@ -31,6 +31,8 @@ pub struct Lease {
     pub id: LeaseId,
     /// The campaign of the seed.
     pub campaign_id: CampaignId,
+    /// The digest of its spec. A ledger that was emptied or restored can reuse `campaign_id` for another spec.
+    pub spec_digest: String,
     /// Whether the seed runs twice even if it passes.
     pub is_sampled: bool,
     /// The CPU time within one poll that ends the seed's first execution.

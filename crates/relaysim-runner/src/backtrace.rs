@@ -2,9 +2,10 @@
 
 use addr2line::Context;
 use addr2line::gimli::{DwarfSections, EndianSlice, LittleEndian, SectionId};
-use object::{Object, ObjectSection};
+use object::{Object, ObjectSection, ReadCache};
 use relaysim_format::Failure;
 use std::borrow::Cow;
+use std::fs::File;
 use std::path::Path;
 
 /// Parts of a path that mark the standard library or a dependency from a registry or git.
@@ -38,14 +39,14 @@ pub fn resolve_backtrace(build_path: &Path, addresses: &[u64]) -> Vec<SourceFram
     if addresses.is_empty() {
         return Vec::new();
     }
-    let contents = std::fs::read(build_path).unwrap_or_default();
+    let Ok(contents) = File::open(build_path).map(ReadCache::new) else { return Vec::new() };
     let Some(sections) = load_sections(&contents) else { return Vec::new() };
     let dwarf = sections.borrow(|section| EndianSlice::new(section, LittleEndian));
     let Ok(context) = Context::from_dwarf(dwarf) else { return Vec::new() };
     addresses.iter().filter_map(|&address| resolve_address(&context, address)).flatten().collect()
 }
 
-fn load_sections(contents: &[u8]) -> Option<DwarfSections<Cow<'_, [u8]>>> {
+fn load_sections(contents: &ReadCache<File>) -> Option<DwarfSections<Cow<'_, [u8]>>> {
     let file = object::File::parse(contents).ok()?;
     let load_section = |id: SectionId| {
         file.section_by_name(id.name()).map_or(Ok(Cow::default()), |section| section.uncompressed_data())

@@ -96,14 +96,18 @@ async fn follow_campaign(
     reporter.report_start(&client.format_url(&format!("/campaigns/{}", id.0)), Some(receipt.resumed_count));
     let receive_verdicts = async {
         let mut cursor = VerdictCursor::default();
+        let mut stopped_status = None;
         loop {
             let page = client.read_verdicts(id, cursor).await?;
             reporter.report_verdicts(&page.verdicts)?;
             cursor = page.cursor;
-            if page.is_last {
-                let status = client.read_status(id).await?;
-                // Another command can have resumed the campaign.
-                if !status.progress.is_active() {
+            // Another command can resume the campaign, so a status is final only if no verdict follows it.
+            match stopped_status.take() {
+                _ if !page.is_last => {}
+                None => {
+                    stopped_status = Some(client.read_status(id).await?).filter(|status| !status.progress.is_active())
+                }
+                Some(status) => {
                     if let Some(key) = &status.progress.canary_bundle_key {
                         verify_canary_bundle(client, key, build_id).await.context("the canary's bundle is unusable")?;
                     }

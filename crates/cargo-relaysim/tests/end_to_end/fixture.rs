@@ -17,6 +17,24 @@ pub fn get_repository_root() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap()
 }
 
+/// A killed test process cannot delete its directories, so this also deletes those that no process has locked.
+pub fn create_temporary_directory() -> TempDir {
+    const PREFIX: &str = "relaysim-test-";
+    for entry in fs::read_dir(std::env::temp_dir()).unwrap().flatten() {
+        // An empty directory may be about to be locked.
+        if entry.file_name().to_string_lossy().starts_with(PREFIX)
+            && entry.path().read_dir().is_ok_and(|mut entries| entries.next().is_some())
+            && fs::File::open(entry.path()).is_ok_and(|file| file.try_lock().is_ok())
+        {
+            // Another user can own the directory, and another test can be deleting it.
+            let _ = fs::remove_dir_all(entry.path());
+        }
+    }
+    let directory = TempDir::with_prefix(PREFIX).unwrap();
+    Box::leak(Box::new(fs::File::open(&directory).unwrap())).lock().unwrap();
+    directory
+}
+
 /// Returns a manifest without dependencies.
 pub fn format_package(name: &str) -> String {
     format!("[package]\nname = {name:?}\nversion = \"0.1.0\"\nedition = \"2024\"\n")
@@ -48,8 +66,8 @@ pub struct Project {
 impl Project {
     /// Creates an empty library with the manifest of [`format_manifest`]. Each test uses its own `name`.
     pub fn new(name: &str) -> Self {
-        let directory = TempDir::with_prefix("relaysim fixture ").unwrap();
-        let root = directory.path().canonicalize().unwrap().join(name);
+        let directory = create_temporary_directory();
+        let root = directory.path().canonicalize().unwrap().join("with space").join(name);
         let target_directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("fixture target");
         let project = Self { root, target_directory, _directory: directory };
         project.write_file("Cargo.toml", format_manifest(name)).write_file("src/lib.rs", "");

@@ -64,7 +64,7 @@ impl Ledger {
                 response.poll_interval = MIN_POLL_INTERVAL.max(POLL_INTERVAL_PER_WORKER * live_worker_count);
             }
         }
-        transaction.connection.commit().await?;
+        transaction.commit().await?;
         Ok(ExchangeCommit { responses, obsolete_bundle_keys })
     }
 }

@@ -18,6 +18,7 @@ const STRAGGLER_MARGIN_MS: i64 = 2000;
 struct ActiveSubmission {
     id: i64,
     campaign_id: i64,
+    spec_digest: String,
     verification_ppm: i64,
     next_seed: Option<String>,
     last_seed: String,
@@ -88,6 +89,7 @@ impl Demand<'_> {
         response.leases.push(Lease {
             id: LeaseId { submission_id: job.submission_id, seed: job.seed, fencing_token: self.fencing_token },
             campaign_id: CampaignId(submission.campaign_id),
+            spec_digest: submission.spec_digest.clone(),
             is_sampled: verification_rate.includes_seed(job.seed),
             hang_timeout: Duration::from_millis(submission.hang_timeout_ms as u64),
             provisional_outcome: job.provisional_outcome.clone(),
@@ -155,7 +157,7 @@ impl WriteTransaction {
         scope: Option<SubmissionId>,
     ) -> Result<Vec<ActiveSubmission>, FarmError> {
         let mut submissions: Vec<ActiveSubmission> = sqlx::query_as(
-            "SELECT submissions.id, campaign_id, verification_ppm, next_seed, last_seed, hang_timeout_ms,
+            "SELECT submissions.id, campaign_id, spec_digest, verification_ppm, next_seed, last_seed, hang_timeout_ms,
                     timed_wall_us / NULLIF(timed_count, 0) AS mean_wall_us
              FROM submissions JOIN campaigns ON campaigns.id = campaign_id
              WHERE state = 'active' AND submissions.id = COALESCE($1, submissions.id)",

@@ -8,6 +8,7 @@
 //! - Only the database's clock expires a lease.
 
 mod canary;
+mod commit;
 mod exchange;
 mod grant;
 mod job;
@@ -25,7 +26,7 @@ pub use retention::{Removal, RetentionPolicy};
 pub use status::{AbandonedSeed, SubmissionProgress, SubmissionState, SubmissionStatus};
 pub use submission::Receipt;
 pub use verdict::VerdictCursor;
-pub use workers::WorkerStatus;
+pub use workers::{WorkerState, WorkerStatus};
 
 use crate::FarmError;
 use sqlx::any::AnyPoolOptions;
@@ -55,9 +56,11 @@ const SQLITE: Dialect = Dialect {
 
 const POSTGRESQL: Dialect = Dialect {
     // A paused or partitioned client must not keep the lock on the revision. A standby can lack commits.
+    // At a stricter isolation level, a transaction that waited for that lock would fail.
     connection_settings: "SET idle_in_transaction_session_timeout = '5s'; SET tcp_user_timeout = '10s';
         SET tcp_keepalives_idle = 5; SET tcp_keepalives_interval = 1; SET lock_timeout = '14s';
         SET synchronous_commit = on; SET client_min_messages = warning;
+        SET default_transaction_isolation = 'read committed';
         DO $$ BEGIN IF pg_is_in_recovery() THEN RAISE 'the server is a standby'; END IF; END $$",
     clock_ms_expression: "CAST(EXTRACT(EPOCH FROM clock_timestamp()) * 1000 AS BIGINT)",
 };
@@ -151,8 +154,8 @@ impl Ledger {
     /// After crash recovery, a primary shows commits that still waited for the standby, and that a failover discards.
     /// This transaction follows them in the write-ahead log and takes no lock.
     pub(crate) async fn wait_for_replication(&self) -> Result<(), FarmError> {
-        self.pool.execute("DO $$ BEGIN PERFORM pg_logical_emit_message(true, 'relaysim', ''); END $$").await?;
-        Ok(())
+        let statement = "BEGIN; DO $$ BEGIN PERFORM pg_logical_emit_message(true, 'relaysim', ''); END $$";
+        commit::commit_transaction(self.pool.begin_with(statement).await?).await
     }
 
     /// Replaces the default policy.
@@ -175,6 +178,10 @@ impl Ledger {
 }
 
 impl WriteTransaction {
+    async fn commit(self) -> Result<(), FarmError> {
+        commit::commit_transaction(self.connection).await
+    }
+
     fn get_lease_expiry_ms(&self) -> i64 {
         self.now_ms + self.policy.get_lease_ms()
     }

@@ -48,7 +48,7 @@ impl Ledger {
         transaction.insert_obsolete_prefixes(&replaced_prefixes).await?;
         let query = sqlx::query("INSERT INTO builds VALUES ($1, $2, $3)").bind(id.to_string()).bind(prefix);
         query.bind(transaction.now_ms).execute(&mut *transaction.connection).await?;
-        Ok(transaction.connection.commit().await?)
+        transaction.commit().await
     }
 
     /// Returns the prefix of a registered build.
@@ -71,7 +71,7 @@ impl Ledger {
                 query.execute(&mut *transaction.connection).await?;
             }
         }
-        transaction.connection.commit().await?;
+        transaction.commit().await?;
         Ok(removal)
     }
 
@@ -85,7 +85,7 @@ impl Ledger {
         let mut transaction = self.begin_write().await?;
         let query = sqlx::query("DELETE FROM obsolete_prefixes WHERE prefix = $1").bind(prefix);
         query.execute(&mut *transaction.connection).await?;
-        Ok(transaction.connection.commit().await?)
+        transaction.commit().await
     }
 }
 

@@ -19,7 +19,7 @@ impl Ledger {
     pub async fn submit_campaign(&self, request: &SubmissionRequest) -> Result<Submission, FarmError> {
         let mut transaction = self.begin_write().await?;
         let receipt = transaction.submit_campaign(request).await?;
-        transaction.connection.commit().await?;
+        transaction.commit().await?;
         Ok(receipt.submission)
     }
 
@@ -49,7 +49,7 @@ impl Ledger {
                 receipt
             }
         };
-        transaction.connection.commit().await?;
+        transaction.commit().await?;
         Ok(receipt)
     }
 
@@ -57,14 +57,14 @@ impl Ledger {
     pub async fn cancel_submission(&self, id: SubmissionId) -> Result<(), FarmError> {
         let mut transaction = self.begin_write().await?;
         transaction.stop_submission(id, SubmissionState::Cancelled, Some("the campaign was cancelled")).await?;
-        Ok(transaction.connection.commit().await?)
+        transaction.commit().await
     }
 
     /// Ends every lease of a submission without waiting for its expiry, for a caller that knows the holders are dead.
     pub async fn revoke_leases(&self, submission_id: SubmissionId) -> Result<(), FarmError> {
         let mut transaction = self.begin_write().await?;
         transaction.revoke_leases(submission_id).await?;
-        Ok(transaction.connection.commit().await?)
+        transaction.commit().await
     }
 
     /// Returns the spec of a campaign.

@@ -32,14 +32,28 @@ pub struct WorkerStatus {
     pub quarantine_count: i64,
 }
 
+/// The summary of a [`WorkerStatus`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumIter)]
+#[strum(serialize_all = "snake_case")]
+pub enum WorkerState {
+    /// It holds a lease.
+    Busy,
+    /// It holds no lease.
+    Idle,
+    /// An active submission excludes it.
+    Quarantined,
+    /// Its last heartbeat is older than the lease duration.
+    Lost,
+}
+
 impl WorkerStatus {
-    /// Returns `lost`, `quarantined`, `busy` or `idle`.
-    pub fn get_state_name(&self) -> &'static str {
+    /// Returns the most severe state that applies.
+    pub fn get_state(&self) -> WorkerState {
         match self {
-            Self { is_live: false, .. } => "lost",
-            Self { quarantine_count: 1.., .. } => "quarantined",
-            Self { lease_count: 1.., .. } => "busy",
-            _ => "idle",
+            Self { is_live: false, .. } => WorkerState::Lost,
+            Self { quarantine_count: 1.., .. } => WorkerState::Quarantined,
+            Self { lease_count: 1.., .. } => WorkerState::Busy,
+            _ => WorkerState::Idle,
         }
     }
 }

@@ -50,7 +50,7 @@ pub(super) async fn list_workers(state: State) -> JsonResult<Vec<WorkerStatus>> 
 }
 
 pub(super) async fn read_spec(state: State, Path(id): Path<CampaignId>) -> JsonResult<CampaignSpec> {
-    state.ledger.run_unconfirmed_operation(|ledger| async move { ledger.read_spec(id).await }).await.map(Json)
+    state.ledger.run_operation(|ledger| async move { ledger.read_spec(id).await }).await.map(Json)
 }
 
 pub(super) async fn read_status(state: State, Path(id): Path<SubmissionId>) -> JsonResult<SubmissionStatus> {

@@ -94,7 +94,7 @@ async fn commit_batches(
         }
         let start_time = Instant::now();
         let result = ledger
-            .run_unconfirmed_operation(|ledger| async move { ledger.exchange_leases(&requests, None).await })
+            .run_committing_operation(|ledger| async move { ledger.exchange_leases(&requests, None).await })
             .await;
         metrics.commit_seconds.observe(start_time.elapsed().as_secs_f64());
         match result {
@@ -105,6 +105,7 @@ async fn commit_batches(
                 commit.obsolete_bundle_keys.into_iter().for_each(|key| _ = key_sender.try_send(key));
             }
             Err(error) => {
+                metrics.error_count.inc();
                 let message = format_error(&error);
                 tracing::warn!("cannot commit {} exchanges: {message}", senders.len());
                 senders.into_iter().for_each(|sender| _ = sender.send(Err(FarmError::Unavailable(message.clone()))));

@@ -60,19 +60,20 @@ impl LedgerPool {
         &self,
         operation: impl FnOnce(Ledger) -> F,
     ) -> Result<T, FarmError> {
-        self.run_unconfirmed_operation(|ledger| async move {
-            let value = operation(ledger.clone()).await?;
-            if let Self::Postgresql { .. } = self {
+        self.run_committing_operation(|ledger| async move {
+            let result = operation(ledger.clone()).await;
+            // A replaced primary lacks newer rows, and a client does not retry after `NotFound`.
+            if let (Self::Postgresql { .. }, Ok(_) | Err(FarmError::NotFound(_))) = (self, &result) {
                 ledger.wait_for_replication().await?;
             }
-            Ok(value)
+            result
         })
         .await
     }
 
-    /// Runs an `operation` that ends with a commit, or that reads only what an acknowledged commit has named.
-    /// After a database error or a timeout, the next operation searches for the primary again.
-    pub async fn run_unconfirmed_operation<T, F: Future<Output = Result<T, FarmError>>>(
+    /// Runs an `operation` that ends with a commit. After a database error or a timeout, the next operation searches
+    /// for the primary again.
+    pub async fn run_committing_operation<T, F: Future<Output = Result<T, FarmError>>>(
         &self,
         operation: impl FnOnce(Ledger) -> F,
     ) -> Result<T, FarmError> {

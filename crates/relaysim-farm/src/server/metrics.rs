@@ -45,8 +45,8 @@ pub(super) async fn render_metrics(state: State) -> Result<impl IntoResponse, Fa
             seed_gauges.get_or_create(&labels).set(count.try_into().unwrap_or(i64::MAX));
         }
     }
-    for (name, count) in count_worker_states(&workers) {
-        worker_gauges.get_or_create(&vec![("state", name.to_owned())]).set(count as i64);
+    for (worker_state, count) in count_worker_states(&workers) {
+        worker_gauges.get_or_create(&vec![("state", worker_state.to_string())]).set(count as i64);
     }
 
     let ExchangeMetrics { request_count, error_count, commit_seconds } = state.exchange_metrics.clone();

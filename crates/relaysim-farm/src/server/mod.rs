@@ -11,8 +11,9 @@ mod pages;
 pub use authorization::Right;
 pub use ledger_pool::LedgerLocation;
 
+use crate::build_archive::MAX_COMPRESSED_BUILD_BYTES;
 use crate::error::format_error;
-use crate::{FarmError, LeasePolicy, Store, Token, api};
+use crate::{FarmError, LeasePolicy, Store, Token};
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
@@ -124,7 +125,7 @@ fn create_router(grants: &[(Token, Right)]) -> Router<Arc<ServerState>> {
         .route("/api/exchange", post(exchange::exchange_leases))
         .route("/bundles/{*key}", put(objects::upload_bundle).layer(DefaultBodyLimit::max(MAX_BUNDLE_BYTES)))
         .route_layer(require_any(&[Right::Work]));
-    let build_limit = DefaultBodyLimit::max(api::MAX_COMPRESSED_BUILD_BYTES);
+    let build_limit = DefaultBodyLimit::max(MAX_COMPRESSED_BUILD_BYTES);
     let submit_routes = Router::new()
         .route("/api/builds/{id}", put(objects::upload_build).layer(build_limit))
         .route("/api/builds/{id}/status", get(objects::read_build_status))

@@ -2,7 +2,8 @@
 
 use super::{ServerState, State, require_input};
 use crate::FarmError;
-use crate::api::{self, BuildStatus};
+use crate::api::BuildStatus;
+use crate::build_archive::{MAX_COMPRESSED_BUILD_BYTES, verify_compressed_build};
 use crate::store::{BundleKind, classify_bundle_key, format_build_key, format_digest_suffix};
 use axum::Json;
 use axum::extract::Path;
@@ -18,20 +19,14 @@ pub(super) type BuildCache = moka::future::Cache<BuildId, Bytes>;
 pub(super) fn create_build_cache() -> BuildCache {
     BuildCache::builder()
         .weigher(|_, bytes| bytes.len().try_into().unwrap_or(u32::MAX))
-        .max_capacity(api::MAX_COMPRESSED_BUILD_BYTES as u64)
+        .max_capacity(MAX_COMPRESSED_BUILD_BYTES as u64)
         .eviction_policy(moka::policy::EvictionPolicy::lru())
         .time_to_idle(Duration::from_mins(5))
         .build()
 }
 
 async fn verify_build(id: BuildId, compressed: Bytes) -> Result<(), FarmError> {
-    spawn_blocking(move || {
-        let mut hasher = blake3::Hasher::new();
-        api::decompress_build(&compressed, &mut hasher)?;
-        let actual = BuildId(hasher.finalize().into());
-        require_input(actual == id, || format!("the build's digest is {actual}, expected {id}"))
-    })
-    .await?
+    spawn_blocking(move || verify_compressed_build(&*compressed, id)).await?
 }
 
 async fn load_build(state: &ServerState, id: BuildId) -> Result<Bytes, FarmError> {

@@ -3,18 +3,21 @@
 use super::State;
 use super::objects::download_bundle;
 use crate::api::format_bundle_path;
-use crate::{CampaignSpec, FarmError, SubmissionId, SubmissionProgress, SubmissionStatus, VerdictCursor, WorkerStatus};
+use crate::{
+    CampaignSpec, FarmError, SubmissionId, SubmissionProgress, SubmissionStatus, VerdictCursor, WorkerState,
+    WorkerStatus,
+};
 use askama::Template;
 use axum::extract::Path;
 use axum::http::{HeaderMap, Uri};
 use axum::response::Html;
 use headers::HeaderMapExt;
-use itertools::Itertools;
 use relaysim_format::Bundle;
 use relaysim_report::{CampaignReport, CampaignSummary};
 use relaysim_runner::{format_count, format_replay_command};
 use std::sync::Arc;
 use std::time::Duration;
+use strum::IntoEnumIterator;
 use tokio::sync::Mutex;
 
 const MAX_CAMPAIGN_ROW_COUNT: u32 = 200;
@@ -47,7 +50,7 @@ struct CampaignPage<'a> {
 #[derive(Template)]
 #[template(path = "workers.html")]
 struct WorkersPage {
-    state_counts: [(&'static str, usize); 4],
+    state_counts: Vec<(WorkerState, usize)>,
     workers: Vec<WorkerStatus>,
 }
 
@@ -108,9 +111,9 @@ pub(super) async fn render_failure(
     tokio::task::spawn_blocking(render).await?.map(Html).map_err(|error| FarmError::InvalidInput(error.to_string()))
 }
 
-pub(super) fn count_worker_states(workers: &[WorkerStatus]) -> [(&'static str, usize); 4] {
-    let counts = workers.iter().counts_by(WorkerStatus::get_state_name);
-    ["busy", "idle", "quarantined", "lost"].map(|name| (name, counts.get(name).copied().unwrap_or(0)))
+pub(super) fn count_worker_states(workers: &[WorkerStatus]) -> Vec<(WorkerState, usize)> {
+    let count_workers = |state| workers.iter().filter(|worker| worker.get_state() == state).count();
+    WorkerState::iter().map(|state| (state, count_workers(state))).collect()
 }
 
 /// Returns the origin at which the browser reached this coordinator.

@@ -43,7 +43,8 @@ pub struct WorkerOptions {
 /// Executes the seeds that a [`Coordinator`] leases to it. Dropping it kills its executions.
 pub struct Worker<C> {
     context: Arc<AttemptContext<C>>,
-    campaigns: BTreeMap<CampaignId, Arc<CampaignCell>>,
+    /// The key includes the digest of the spec.
+    campaigns: BTreeMap<(CampaignId, String), Arc<CampaignCell>>,
     held_leases: HashMap<LeaseId, CancellationToken>,
     attempts: JoinSet<(LeaseId, AttemptResult)>,
     /// Closes when the latest attempt has its execution permit.
@@ -131,7 +132,7 @@ impl<C: Coordinator> Worker<C> {
     }
 
     fn start_attempt(&mut self, lease: Lease) {
-        let campaign = self.campaigns.entry(lease.campaign_id).or_default().clone();
+        let campaign = self.campaigns.entry((lease.campaign_id, lease.spec_digest.clone())).or_default().clone();
         if self.campaigns.len() > MAX_CACHED_CAMPAIGN_COUNT {
             self.campaigns.pop_first();
         }

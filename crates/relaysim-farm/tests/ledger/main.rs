@@ -139,7 +139,7 @@ fn all_tests_pass_on_postgresql() {
     let server = postgresql::PostgresqlServer::new();
     let output = std::process::Command::new(std::env::current_exe().unwrap())
         .args(["--skip", "all_tests_pass_on_postgresql"])
-        .env("RELAYSIM_TEST_POSTGRESQL_URL", format!("postgres://test@127.0.0.1:{}/postgres", server.port))
+        .env("RELAYSIM_TEST_POSTGRESQL_URL", server.format_url())
         .output()
         .unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));

@@ -2,6 +2,7 @@
 
 use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU16, Ordering};
@@ -23,6 +24,12 @@ pub fn find_free_port() -> u16 {
     ports.find(|port| TcpListener::bind(("127.0.0.1", *port)).is_ok()).unwrap()
 }
 
+/// Debian keeps the server's programs outside PATH.
+pub fn find_program_directory() -> Option<PathBuf> {
+    let versions = std::fs::read_dir("/usr/lib/postgresql").ok()?.flatten();
+    versions.map(|entry| entry.path().join("bin")).find(|directory| directory.join("pg_ctl").exists())
+}
+
 impl PostgresqlServer {
     pub fn new() -> Self {
         let server = Self { directory: TempDir::new().unwrap(), port: find_free_port() };
@@ -38,8 +45,14 @@ impl PostgresqlServer {
         server
     }
 
+    pub fn format_url(&self) -> String {
+        format!("postgres://test@127.0.0.1:{}/postgres", self.port)
+    }
+
     pub fn start_server(&self) {
-        let options = format!("-h 127.0.0.1 -p {} -k '' -N 500", self.port);
+        // The ledger must not depend on the server's default isolation level.
+        let options =
+            format!("-h 127.0.0.1 -p {} -k '' -N 500 -c default_transaction_isolation=serializable", self.port);
         self.run_control_command(&["start", "--log=server.log", "--timeout=600", "-o", &options]);
     }
 
@@ -49,10 +62,7 @@ impl PostgresqlServer {
     }
 
     fn create_control_command(&self) -> Command {
-        // Debian keeps the server's programs outside PATH.
-        let versions = std::fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten();
-        let program = versions.map(|entry| entry.path().join("bin/pg_ctl")).find(|path| path.exists());
-        let mut command = Command::new(program.unwrap_or("pg_ctl".into()));
+        let mut command = Command::new(find_program_directory().unwrap_or_default().join("pg_ctl"));
         command.current_dir(&self.directory).env("PGDATA", "data");
         if rustix::process::geteuid().is_root() {
             command.uid(NOBODY_ID).gid(NOBODY_ID);

@@ -56,6 +56,21 @@ fn detached_campaign_continues_and_shares_workers_until_it_is_cancelled() {
 }
 
 #[test]
+fn worker_needs_less_memory_than_the_size_of_a_build() {
+    const BUILD_BYTES: u64 = 160 << 20;
+    let mut farm = Farm::new(1);
+    let padded_path = farm.get_path("padded-build");
+    std::fs::copy(&farm.executable_path, &padded_path).unwrap();
+    std::fs::File::options().write(true).open(&padded_path).unwrap().set_len(BUILD_BYTES).unwrap();
+    farm.executable_path = padded_path;
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let worker = farm.start_worker("a", "");
+    farm.run_campaign(&["--seeds=7"]).assert_passed(1);
+    let peak_bytes = worker.read_peak_memory_bytes();
+    assert!(peak_bytes < BUILD_BYTES, "{peak_bytes}");
+}
+
+#[test]
 fn campaign_stops_at_the_failure_limit() {
     let farm = Farm::new(1);
     let _supervisor = farm.start_server(0, &["up", "--workers=2"]);

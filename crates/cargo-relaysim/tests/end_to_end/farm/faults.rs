@@ -42,6 +42,29 @@ fn late_result_of_a_paused_worker_changes_no_verdict() {
 }
 
 #[test]
+fn worker_runs_the_new_spec_when_an_empty_ledger_reuses_a_campaign_id() {
+    let farm = Farm::new(1);
+    let start_campaign = |options: &[&str]| {
+        let client = farm.start_campaign(options);
+        wait_until(|| !farm.list_campaigns().is_empty());
+        (client, farm.list_campaigns()[0]["campaign_id"].as_i64().unwrap())
+    };
+    let coordinator = farm.start_server(0, &["coordinator"]);
+    let (client, first_id) = start_campaign(&["--seeds=0"]);
+    let worker = farm.start_worker("a", "");
+    client.wait_for_exit().assert_passed(1);
+
+    // The worker's requests would advance the revision, which becomes the next campaign's ID.
+    worker.send_signal(Signal::STOP);
+    drop(coordinator);
+    let _coordinator = farm.start_server(0, &["coordinator", "--data-directory=empty"]);
+    let (client, second_id) = start_campaign(&REFERENCE_OPTIONS);
+    assert_eq!(first_id, second_id);
+    worker.send_signal(Signal::CONT);
+    assert_reference_verdicts(client.wait_for_exit());
+}
+
+#[test]
 fn stopped_run_is_a_failed_attempt() {
     let farm = Farm::new(1);
     let _coordinator = farm.start_server(0, &["coordinator"]);

@@ -1,7 +1,7 @@
 //! The processes of a farm, and the one build that all farm tests submit.
 
 use super::postgresql::find_free_port;
-use crate::fixture::{CommandOutput, Project, run_command};
+use crate::fixture::{CommandOutput, Project, create_temporary_directory, run_command};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::fs;
@@ -14,9 +14,14 @@ use tempfile::{NamedTempFile, TempDir};
 pub const TOKEN: &str = "secret-of-the-test";
 /// The options of the campaign that [`assert_reference_verdicts`] expects.
 pub const REFERENCE_OPTIONS: [&str; 2] = ["--seeds=0..200", "--parameter=failure_period=50"];
+/// Names a JSON file with the [`REFERENCE`] of the parent process.
+pub const REFERENCE_PATH_VARIABLE: &str = "RELAYSIM_TEST_REFERENCE_PATH";
 
 /// The archived build, and the verdicts of a local campaign with [`REFERENCE_OPTIONS`].
 pub static REFERENCE: LazyLock<(PathBuf, Vec<Value>)> = LazyLock::new(|| {
+    if let Some(path) = std::env::var_os(REFERENCE_PATH_VARIABLE) {
+        return serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    }
     let project = Project::new("farm");
     project.write_file("tests/sim.rs", include_str!("../sources/farm_test.rs"));
     let verdicts = project.run_campaign(&REFERENCE_OPTIONS).assert_exit_code(1).parse_verdicts();
@@ -72,6 +77,12 @@ impl Process {
         wait_until(|| self.read_output().concat().contains(expected));
     }
 
+    pub fn read_peak_memory_bytes(&self) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap();
+        let field = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+        field.unwrap().trim().parse::<u64>().unwrap() << 10
+    }
+
     pub fn send_signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
     }
@@ -89,7 +100,9 @@ impl Drop for Process {
         let _ = self.child.kill();
         let _ = self.child.wait();
         if std::thread::panicking() {
-            eprintln!("standard error of process {}:\n{:.4000}", self.child.id(), self.read_output()[1]);
+            let [_, stderr] = self.read_output();
+            let tail = &stderr[stderr.ceil_char_boundary(stderr.len().saturating_sub(4000))..];
+            eprintln!("standard error of process {}:\n{tail}", self.child.id());
         }
     }
 }
@@ -98,16 +111,18 @@ impl Drop for Process {
 pub struct Farm {
     pub directory: TempDir,
     pub addresses: Vec<String>,
+    /// The build that campaigns submit.
+    pub executable_path: PathBuf,
     pub scheme: &'static str,
     pub variables: Vec<(&'static str, String)>,
 }
 
 impl Farm {
     pub fn new(coordinator_count: usize) -> Self {
-        LazyLock::force(&REFERENCE);
+        let executable_path = REFERENCE.0.clone();
         let addresses = (0..coordinator_count).map(|_| format!("127.0.0.1:{}", find_free_port())).collect();
         let variables = vec![("RELAYSIM_TOKEN", TOKEN.to_owned())];
-        Self { directory: TempDir::new().unwrap(), addresses, scheme: "http", variables }
+        Self { directory: create_temporary_directory(), addresses, executable_path, scheme: "http", variables }
     }
 
     pub fn get_path(&self, relative_path: &str) -> PathBuf {
@@ -156,7 +171,7 @@ impl Farm {
 
     pub fn start_campaign(&self, options: &[&str]) -> Process {
         let mut command = self.create_command(&["run", "--message-format=json", "--farm", &self.format_urls()]);
-        Process::spawn(command.arg("--executable").arg(&REFERENCE.0).args(options))
+        Process::spawn(command.arg("--executable").arg(&self.executable_path).args(options))
     }
 
     pub fn run_campaign(&self, options: &[&str]) -> CommandOutput {

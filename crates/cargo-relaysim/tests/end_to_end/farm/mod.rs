@@ -9,3 +9,4 @@ mod pages;
 #[path = "../../../../relaysim-farm/tests/ledger/postgresql.rs"]
 mod postgresql;
 mod replicated;
+mod stack;

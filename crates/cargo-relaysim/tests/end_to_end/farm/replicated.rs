@@ -3,15 +3,19 @@
 use super::fixture::{Farm, Process, REFERENCE_OPTIONS, TOKEN, assert_reference_verdicts, wait_until};
 use super::postgresql::{PostgresqlServer, find_free_port};
 use crate::fixture::{get_repository_root, run_command};
+use relaysim_farm::protocol::ExchangeRequest;
 use rustix::process::Signal;
 use std::fs;
 use std::process::Command;
 
+/// Returns PATH with the directory in which `cargo xtask test` installs a missing MinIO.
+pub fn format_search_path() -> String {
+    format!("{}:{}/target/test-tools/bin", std::env::var("PATH").unwrap(), get_repository_root().display())
+}
+
 pub fn start_minio(farm: &Farm, address: &str) -> Process {
-    // `cargo xtask test` installs MinIO in this directory if PATH lacks it.
-    let tool_directory = get_repository_root().join("target/test-tools/bin");
     let mut command = Command::new("minio");
-    command.env("PATH", format!("{}:{}", std::env::var("PATH").unwrap(), tool_directory.display()));
+    command.env("PATH", format_search_path());
     command.args(["server", "--certs-dir=certificates", "--address", address, "objects"]).current_dir(&farm.directory);
     command.envs([("MINIO_ROOT_USER", "test"), ("MINIO_ROOT_PASSWORD", TOKEN)]);
     Process::spawn(command.envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off")]))
@@ -21,7 +25,7 @@ pub fn start_minio(farm: &Farm, address: &str) -> Process {
 pub fn configure_servers(farm: &mut Farm) -> (PostgresqlServer, String) {
     let (postgresql, minio_address) = (PostgresqlServer::new(), format!("127.0.0.1:{}", find_free_port()));
     farm.variables.extend([
-        ("RELAYSIM_LEDGER_URL", format!("postgres://test@127.0.0.1:{}/postgres", postgresql.port)),
+        ("RELAYSIM_LEDGER_URL", postgresql.format_url()),
         ("RELAYSIM_STORE_URL", format!("http://{minio_address}/bucket")),
         ("AWS_ACCESS_KEY_ID", "test".into()),
         ("AWS_SECRET_ACCESS_KEY", TOKEN.into()),
@@ -40,43 +44,60 @@ fn primary_without_its_synchronous_standby_reports_no_verdict() {
     farm.run_campaign(&["--seeds=1"]).assert_passed(1);
     drop(worker);
     let id = &farm.list_campaigns()[0]["id"];
-    let request_lines = [
-        format!("GET /api/campaigns/{id}/verdicts"),
-        format!("GET /api/campaigns/{id}"),
-        format!("GET /campaigns/{id}"),
+    // A replaced primary has no standby. It can lack a campaign, or have another one with the same ID.
+    let expected_statuses = [
+        (format!("GET /api/campaigns/{id}/verdicts"), 200),
+        (format!("GET /api/campaigns/{id}"), 200),
+        (format!("GET /campaigns/{id}"), 200),
+        (format!("GET /api/specs/{id}"), 200),
+        ("GET /api/campaigns/999999999".into(), 404),
+        ("POST /api/exchange".into(), 200),
     ];
-    let restart_with_standby = |name: &str| {
+    let body = serde_json::to_string(&ExchangeRequest { worker: "a".into(), ..Default::default() }).unwrap();
+    let send_request = |request_line: &str| farm.send_request(TOKEN, request_line, &["--json", &body]);
+    let create_psql_command = || {
         let mut command = Command::new("psql");
-        command.arg(format!("postgres://test@127.0.0.1:{}/postgres", postgresql.port));
-        command.arg(format!("--command=ALTER SYSTEM SET synchronous_standby_names = '{name}'"));
-        run_command(&mut command).assert_exit_code(0);
+        command.arg(postgresql.format_url());
+        command
+    };
+    let restart_with_standby = |name: &str| {
+        let option = format!("--command=ALTER SYSTEM SET synchronous_standby_names = '{name}'");
+        run_command(create_psql_command().arg(option)).assert_exit_code(0);
         postgresql.abort_server();
         postgresql.start_server();
-        wait_until(|| farm.send_request(TOKEN, &format!("GET /api/specs/{id}"), &[]).0 == 200);
     };
 
     restart_with_standby("absent");
-    for request_line in &request_lines {
-        assert_ne!(farm.send_request(TOKEN, request_line, &["--max-time", "1"]).0, 200, "{request_line}");
+    // PostgreSQL reports success for a commit whose wait is cancelled.
+    let script = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' \\watch 0.1";
+    fs::write(farm.get_path("cancel.sql"), script).unwrap();
+    let canceller = Process::spawn(create_psql_command().arg("--file").arg(farm.get_path("cancel.sql")));
+    for (request_line, _) in &expected_statuses {
+        wait_until(|| {
+            let (status, body) = send_request(request_line);
+            assert_eq!(status, 503, "{request_line}: {body}");
+            body.contains("canceling wait for synchronous replication")
+        });
     }
+    drop(canceller);
     restart_with_standby("");
-    wait_until(|| request_lines.iter().all(|request_line| farm.send_request(TOKEN, request_line, &[]).0 == 200));
+    wait_until(|| expected_statuses.iter().all(|(request_line, expected)| send_request(request_line).0 == *expected));
+    let metrics = send_request("GET /metrics").1;
+    let error_count = metrics.lines().find_map(|line| line.strip_prefix("relaysim_exchange_errors_total "));
+    assert_ne!(error_count.unwrap(), "0");
 }
 
 #[test]
 fn campaign_survives_the_loss_of_coordinators_and_outages_of_ledger_and_store() {
     let mut farm = Farm::new(3);
-    let (postgresql, minio_address) = (PostgresqlServer::new(), format!("127.0.0.1:{}", find_free_port()));
+    let (postgresql, minio_address) = configure_servers(&mut farm);
     // This socket accepts connections and never answers, like a paused server.
     let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let silent_address = silent_listener.local_addr().unwrap();
     farm.variables.extend([
         ("RELAYSIM_LEDGER_URL", format!("postgres://test@{silent_address},127.0.0.1:{}/postgres", postgresql.port)),
         ("RELAYSIM_STORE_URL", format!("http://{silent_address}/bucket/farm,http://{minio_address}/bucket/farm")),
-        ("AWS_ACCESS_KEY_ID", "test".into()),
-        ("AWS_SECRET_ACCESS_KEY", TOKEN.into()),
     ]);
-    fs::create_dir_all(farm.get_path("objects/bucket")).unwrap();
     let minio = start_minio(&farm, &minio_address);
     let coordinators = [0, 1, 2].map(|index| farm.start_server(index, &["coordinator", "--lease-duration=10s"]));
     wait_until(|| farm.send_request(TOKEN, "GET /health", &[]).0 == 200);

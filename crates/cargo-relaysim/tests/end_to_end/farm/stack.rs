@@ -1,0 +1,226 @@
+//! Three members of `deploy/replicated-stack.sh`, whose disks are lost or rolled back.
+//!
+//! In a container, a MinIO cluster needs an address other than loopback, so each test has its own network namespace.
+
+use super::fixture::{
+    Farm, Process, REFERENCE, REFERENCE_OPTIONS, REFERENCE_PATH_VARIABLE, assert_reference_verdicts, wait_until,
+};
+use super::postgresql::find_program_directory;
+use super::replicated::format_search_path;
+use crate::fixture::{create_temporary_directory, get_repository_root, run_command};
+use rustix::process::{Pid, Signal, kill_process};
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+const MEMBER_INDEXES: [u16; 3] = [0, 1, 2];
+const MEMBER_ADDRESS: &str = "192.0.2.1";
+const FIRST_PORT: u16 = 7410;
+const PORTS_PER_MEMBER: u16 = 5;
+const PATRONI_PORT_OFFSET: u16 = 3;
+/// Logs MinIO's renames and syncs. It skips each `sync(2)`, which would flush every file system of this machine.
+const MINIO_WRAPPER: &str = r#"#!/bin/sh
+PATH=${PATH#*:} exec strace --follow-forks --seccomp-bpf --signal=none --trace=/^rename,sync --inject=sync:retval=0 \
+    --output=system-calls.log minio "$@""#;
+
+/// When the test ends, the kernel kills every process of its PID namespace.
+fn rerun_test_in_namespaces() {
+    let directory = create_temporary_directory();
+    let reference_path = directory.path().join("reference.json");
+    fs::write(&reference_path, serde_json::to_vec(&*REFERENCE).unwrap()).unwrap();
+    let mut command = Command::new("unshare");
+    if !rustix::process::geteuid().is_root() {
+        command.args(["--map-current-user", "--keep-caps"]);
+    }
+    // The shell remains process 1, which must reap orphans.
+    let script = format!("ip link set lo up && ip address add {MEMBER_ADDRESS} dev lo && \"$@\"; exit");
+    command.args(["--net", "--pid", "--mount-proc", "--kill-child", "bash", "-c", &script, "bash"]);
+    command.arg(std::env::current_exe().unwrap()).args(["--exact", std::thread::current().name().unwrap()]);
+    command.env(REFERENCE_PATH_VARIABLE, reference_path).env("TMPDIR", directory.path());
+    run_command(&mut command).assert_exit_code(0).assert_contains("1 passed");
+}
+
+fn format_address(index: u16, port_offset: u16) -> String {
+    format!("{MEMBER_ADDRESS}:{}", FIRST_PORT + index * PORTS_PER_MEMBER + port_offset)
+}
+
+struct Stack {
+    directory: PathBuf,
+    processes: Vec<Process>,
+}
+
+impl Stack {
+    /// Starts the members, and makes them the ledger and the store of `farm`.
+    fn start(farm: &mut Farm) -> Self {
+        let mut stack = Self { directory: farm.get_path("").canonicalize().unwrap(), processes: Vec::new() };
+        fs::write(farm.get_path("minio"), MINIO_WRAPPER).unwrap();
+        fs::set_permissions(farm.get_path("minio"), fs::Permissions::from_mode(0o755)).unwrap();
+        MEMBER_INDEXES.into_iter().for_each(|index| stack.start_member(index));
+        stack.wait_until_redundant();
+        let environment = run_command(&mut stack.create_command("environment")).assert_exit_code(0).stdout.leak();
+        let variables = environment.lines().map(|line| line.split_once('=').unwrap());
+        farm.variables.extend(variables.map(|(name, value)| (name, value.to_owned())));
+        stack
+    }
+
+    fn get_member_directory(&self, index: u16) -> PathBuf {
+        self.directory.join(format!("member-{index}"))
+    }
+
+    fn create_command(&self, action: &str) -> Command {
+        let mut command = Command::new(get_repository_root().join("deploy/replicated-stack.sh"));
+        command.args([action, "--members", &MEMBER_INDEXES.map(|index| format_address(index, 0)).join(",")]);
+        let program_directories = std::iter::once(self.directory.clone()).chain(find_program_directory());
+        command.arg("--program-path").arg(std::env::join_paths(program_directories).unwrap());
+        command.env_clear().env("PATH", format_search_path()).env("HOME", &self.directory);
+        command.env("RELAYSIM_STACK_PASSWORD", "passwordOfTheTest");
+        command
+    }
+
+    fn start_member(&mut self, index: u16) {
+        fs::create_dir_all(self.get_member_directory(index)).unwrap();
+        let mut command = self.create_command("run");
+        command.args(["--user", "nobody", "--index", &index.to_string(), "--data-directory"]).arg(&self.directory);
+        self.processes.push(Process::spawn(command.current_dir(self.get_member_directory(index))));
+    }
+
+    #[track_caller]
+    fn wait_until_redundant(&self) {
+        run_command(&mut self.create_command("wait")).assert_exit_code(0);
+    }
+
+    /// Returns the number of processes. PostgreSQL leaves the process group, so the working directory identifies them.
+    fn signal_member(&self, index: u16, signal: Signal) -> usize {
+        let member_directory = self.get_member_directory(index);
+        (fs::read_dir("/proc").unwrap().flatten())
+            .filter(|entry| entry.path().join("cwd").read_link().is_ok_and(|path| path.starts_with(&member_directory)))
+            .filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?))
+            .filter(|process_id| kill_process(*process_id, signal).is_ok())
+            .count()
+    }
+
+    fn kill_member(&self, index: u16) {
+        // Stopping all processes first keeps one from reacting to the death of another.
+        self.signal_member(index, Signal::STOP);
+        wait_until(|| self.signal_member(index, Signal::KILL) == 0);
+    }
+
+    fn has_role(&self, index: u16, patroni_role: &str) -> bool {
+        let url = format!("http://{}/{patroni_role}", format_address(index, PATRONI_PORT_OFFSET));
+        run_command(Command::new("curl").args(["--fail", "--noproxy", "*", &url])).exit_code == Some(0)
+    }
+
+    fn find_member(&self, patroni_role: &str) -> u16 {
+        let mut found_index = None;
+        wait_until(|| {
+            found_index = MEMBER_INDEXES.into_iter().find(|&index| self.has_role(index, patroni_role));
+            found_index.is_some()
+        });
+        found_index.unwrap()
+    }
+
+    #[track_caller]
+    fn assert_every_drive_has_shards(&self, shard_paths: &[String]) {
+        for (index, drive) in MEMBER_INDEXES.into_iter().flat_map(|index| [(index, "minio-0"), (index, "minio-1")]) {
+            for path in shard_paths.iter().map(|path| self.get_member_directory(index).join(drive).join(path)) {
+                assert!(path.exists(), "{}", path.display());
+            }
+        }
+    }
+}
+
+impl Drop for Stack {
+    fn drop(&mut self) {
+        MEMBER_INDEXES.into_iter().for_each(|index| self.kill_member(index));
+    }
+}
+
+#[test]
+fn bundles_of_an_outage_are_synced_and_survive_the_loss_of_both_members_that_saved_them() {
+    if std::env::var_os(REFERENCE_PATH_VARIABLE).is_none() {
+        return rerun_test_in_namespaces();
+    }
+    let mut farm = Farm::new(1);
+    let mut stack = Stack::start(&mut farm);
+    let supervisor = farm.start_server(0, &["up", "--workers=1"]);
+    stack.kill_member(2);
+    let verdicts = assert_reference_verdicts(farm.run_campaign(&REFERENCE_OPTIONS));
+    drop(supervisor);
+    let bundle_urls = Vec::from_iter(verdicts.iter().filter_map(|verdict| verdict["bundle"].as_str()));
+    let format_shard_path = |url: &&str| format!("relaysim/{}/xl.meta", url.split_once("/bundles/").unwrap().1);
+    let shard_paths = Vec::from_iter(bundle_urls.iter().map(format_shard_path));
+    assert_eq!(shard_paths.len(), 4);
+    let system_calls = fs::read_to_string(stack.get_member_directory(0).join("system-calls.log")).unwrap();
+    for path in &shard_paths {
+        assert!(system_calls.rsplit_once(path).unwrap().1.contains(" sync("), "no sync follows the rename to {path}");
+    }
+
+    // The restart discards MinIO's own queue of incomplete writes.
+    MEMBER_INDEXES.into_iter().for_each(|index| stack.kill_member(index));
+    MEMBER_INDEXES.into_iter().for_each(|index| stack.start_member(index));
+    stack.wait_until_redundant();
+    stack.assert_every_drive_has_shards(&shard_paths);
+
+    stack.kill_member(1);
+    fs::remove_dir_all(stack.get_member_directory(1)).unwrap();
+    stack.start_member(1);
+    stack.wait_until_redundant();
+    stack.assert_every_drive_has_shards(&shard_paths);
+
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    stack.kill_member(0);
+    for url in bundle_urls {
+        // Exit code 4 means that the failover is in progress.
+        wait_until(|| farm.run_relaysim(&["replay", url]).exit_code != Some(4));
+    }
+    farm.assert_failures_replay(&verdicts);
+}
+
+#[test]
+fn primary_that_returns_with_an_old_disk_loses_no_verdict() {
+    assert_rollback_of_primary_loses_no_verdict(false);
+}
+
+#[test]
+fn primary_with_an_old_disk_waits_for_its_synchronous_standby() {
+    assert_rollback_of_primary_loses_no_verdict(true);
+}
+
+fn assert_rollback_of_primary_loses_no_verdict(kills_standby: bool) {
+    if std::env::var_os(REFERENCE_PATH_VARIABLE).is_none() {
+        return rerun_test_in_namespaces();
+    }
+    let mut farm = Farm::new(1);
+    let mut stack = Stack::start(&mut farm);
+    let supervisor = farm.start_server(0, &["up", "--workers=1"]);
+    let index = stack.find_member("primary");
+    let (member_directory, snapshot_directory) = (stack.get_member_directory(index), farm.get_path("snapshot"));
+    // A process that was forked during the signal's delivery can still delete a file.
+    wait_until(|| {
+        stack.signal_member(index, Signal::STOP);
+        let _ = fs::remove_dir_all(&snapshot_directory);
+        Command::new("cp").arg("--archive").args([&member_directory, &snapshot_directory]).status().unwrap().success()
+    });
+    stack.signal_member(index, Signal::CONT);
+    let output = farm.run_campaign(&REFERENCE_OPTIONS);
+    let id = regex::Regex::new(r"/campaigns/(\d+)").unwrap().captures(&output.stderr).unwrap()[1].to_owned();
+    assert_reference_verdicts(output);
+    drop(supervisor);
+
+    let standby_index = kills_standby.then(|| stack.find_member("synchronous"));
+    stack.kill_member(index);
+    standby_index.into_iter().for_each(|index| stack.kill_member(index));
+    fs::remove_dir_all(&member_directory).unwrap();
+    fs::rename(snapshot_directory, member_directory).unwrap();
+    stack.start_member(index);
+    if let Some(standby_index) = standby_index {
+        let process = stack.processes.last().unwrap();
+        wait_until(|| process.read_output()[1].contains("this disk is outdated") || stack.has_role(index, "primary"));
+        stack.start_member(standby_index);
+    }
+    stack.wait_until_redundant();
+    // Without a worker, no lost verdict is computed again.
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    assert_reference_verdicts(farm.run_relaysim(&["farm", "attach", &id, "--message-format=json"]));
+}

@@ -1,0 +1,47 @@
+//! The form in which a farm transfers and stores a build: a Zstandard stream.
+
+use crate::FarmError;
+use relaysim_format::BuildId;
+use std::fs::File;
+use std::io::{Read, Seek};
+use std::path::Path;
+
+pub(crate) const MAX_COMPRESSED_BUILD_BYTES: usize = 1 << 30;
+const MAX_BUILD_BYTES: u64 = 4 << 30;
+
+pub(crate) fn compress_build(path: &Path) -> Result<Vec<u8>, FarmError> {
+    let result = File::open(path).and_then(|file| zstd::encode_all(file, zstd::DEFAULT_COMPRESSION_LEVEL));
+    let compressed = result.map_err(|source| FarmError::File { path: path.into(), source })?;
+    if compressed.len() > MAX_COMPRESSED_BUILD_BYTES {
+        let message = format!("{} exceeds {MAX_COMPRESSED_BUILD_BYTES} bytes after compression", path.display());
+        return Err(FarmError::InvalidInput(message));
+    }
+    Ok(compressed)
+}
+
+/// Checks that `compressed` contains the build `expected`, and that this has at most [`MAX_BUILD_BYTES`].
+pub(crate) fn verify_compressed_build(compressed: impl Read, expected: BuildId) -> Result<(), FarmError> {
+    let result = zstd::Decoder::new(compressed).and_then(|decoder| {
+        let mut contents = decoder.take(MAX_BUILD_BYTES + 1);
+        Ok((BuildId::from_reader(&mut contents)?, contents.limit()))
+    });
+    Err(FarmError::InvalidInput(match result {
+        Ok((_, 0)) => format!("the build exceeds {MAX_BUILD_BYTES} bytes"),
+        Ok((actual, _)) if actual == expected => return Ok(()),
+        Ok((actual, _)) => format!("the build's digest is {actual}, expected {expected}"),
+        Err(error) => format!("the build is not a Zstandard stream: {error}"),
+    }))
+}
+
+/// Atomically replaces `path` with the build `expected`. A damaged stream fills neither memory nor the disk.
+pub(crate) fn extract_build(mut compressed: File, expected: BuildId, path: &Path) -> Result<(), FarmError> {
+    let convert_error = |source| FarmError::File { path: path.into(), source };
+    compressed.rewind().map_err(convert_error)?;
+    verify_compressed_build(&compressed, expected)?;
+    compressed.rewind().map_err(convert_error)?;
+    let output = tempfile::NamedTempFile::new_in(path.with_file_name("")).map_err(convert_error)?;
+    zstd::stream::copy_decode(compressed, &output).map_err(convert_error)?;
+    output.into_temp_path().persist(path).map_err(|error| convert_error(error.error))?;
+    // This also makes the file executable.
+    Ok(relaysim_runner::verify_build(path, expected)?)
+}
