@@ -6,7 +6,7 @@ use crate::recorded_run::BundleArguments;
 use crate::trace_selection::SelectionArguments;
 use relaysim_format::protocol::Frame;
 use relaysim_format::{Bundle, LogFilter, RunRequest, RunResult, RunSummary};
-use relaysim_runner::{AttemptError, Cancellation, Executable};
+use relaysim_runner::{Cancellation, Executable};
 use std::io::{self, Write};
 
 /// The arguments of `relaysim replay`.
@@ -84,7 +84,7 @@ fn replay_with_logging(
     executable: &Executable,
     bundle: &Bundle,
     selection: &OutputSelection,
-) -> Result<RunSummary, AttemptError> {
+) -> anyhow::Result<RunSummary> {
     let is_matching = |summary: &RunSummary| relaysim_runner::describe_divergence(&bundle.summary, summary).is_none();
     let (logged_summary, has_logged) = execute_bundle(executable, bundle, selection)?;
     if is_matching(&logged_summary) || !has_logged || bundle.divergent_summary.is_some() {
@@ -111,7 +111,7 @@ fn execute_bundle(
     executable: &Executable,
     bundle: &Bundle,
     selection: &OutputSelection,
-) -> Result<(RunSummary, bool), AttemptError> {
+) -> anyhow::Result<(RunSummary, bool)> {
     let (mut request, mut has_logged) = (selection.create_request(bundle), false);
     let mut printed_line_count = 0_u64;
     let execution = relaysim_runner::search_hang_timeouts(&bundle.summary, |timeout| {
@@ -140,6 +140,16 @@ fn execute_bundle(
         }
         Ok(execution)
     })?;
+    // An emulator without a vDSO does not list that layer, but it lists the others.
+    if let Some(layer) = bundle.summary.get_failure().and_then(|failure| failure.required_layer.as_ref())
+        && !execution.missing_layers.is_empty()
+        && relaysim_runner::describe_divergence(&bundle.summary, &execution.summary).is_some()
+    {
+        anyhow::bail!(
+            "the recorded failure cannot recur here: only the guard's {layer} layer detects it, and this emulator or \
+             kernel lacks that layer; replay it natively on Linux"
+        );
+    }
     Ok((execution.summary, has_logged))
 }
 

@@ -1,6 +1,6 @@
 //! Ends a run without unwinding, so that `catch_unwind` cannot hide the failure.
 
-use crate::kernel::raw;
+use crate::kernel::{layers, raw};
 use crate::run;
 use crate::stdio::RealStream;
 use relaysim_format::Failure;
@@ -31,7 +31,8 @@ pub(crate) fn fail_run(describe: impl FnOnce() -> Failure) -> ! {
     run::stop_run();
     if !HAS_FAILED.swap(true, Relaxed) {
         if let Ok(mut pending_failure) = PENDING_FAILURE.try_lock() {
-            *pending_failure = Some(describe());
+            *pending_failure =
+                Some(Failure { required_layer: layers::get_trapping_layer().map(String::from), ..describe() });
         }
         record_frames();
         if let Ok(Some(failure)) = PENDING_FAILURE.try_lock().as_deref_mut() {

@@ -200,6 +200,7 @@ const ESCAPES: &[(&str, FailureKind, &str)] = {
         ("stack_overflow_with_output", Crash, "stack overflow"),
         ("small_allocations", MemoryLimit, "100 bytes exceeded the memory limit of 64 MiB"),
         ("huge_allocation", MemoryLimit, "70368744177664 bytes"),
+        ("mprotect", MemoryLimit, "26214400 bytes exceeded the memory limit of 64 MiB"),
         ("mutex_relock", Deadlock, "lock"),
         ("loop_empty", Hang, "CPU timeout"),
         ("loop_with_allocation", Hang, "CPU timeout"),
@@ -227,8 +228,15 @@ fn escapes_are_equal_without_the_kernel_layers() {
 
 #[test]
 fn kernel_layers_end_an_escape_in_generated_code() {
-    assert_eq!(read_failure(None, "generated_getpid").kind, FailureKind::RealSyscall);
-    assert_eq!(read_failure(None, "generated_rdtsc").kind, FailureKind::RealClock);
+    for (probe, kind, layer) in [
+        ("generated_getpid", FailureKind::RealSyscall, Some("seccomp")),
+        ("generated_rdtsc", FailureKind::RealClock, Some("tsc")),
+        ("inline_vdso", FailureKind::RealClock, Some("vdso")),
+        ("inline_rdtsc", FailureKind::RealClock, None),
+    ] {
+        let failure = read_failure(None, probe);
+        assert_eq!((failure.kind, failure.required_layer.as_deref()), (kind, layer), "{probe}");
+    }
 }
 
 #[test]

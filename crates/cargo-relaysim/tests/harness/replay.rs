@@ -118,6 +118,18 @@ fn an_emulator_gives_the_same_hash_and_its_missing_layers_are_reported() {
     );
 }
 
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn a_failure_that_needs_a_missing_layer_is_no_mismatch() {
+    use relaysim_format::{Failure, FailureKind};
+    let (directory, mut bundle) = record_bundle(create_request("process_state"));
+    let failure = Failure::new(FailureKind::RealSyscall, "system call 39");
+    bundle.summary.result = Failure { required_layer: Some("seccomp".into()), ..failure }.into();
+    save_bundle(&directory, &bundle);
+    assert_replay(&directory, &["--runner", "qemu-x86_64"], 4, &["only the guard's seccomp layer detects it"]);
+    assert_replay(&directory, &[], 3, &["MISMATCH"]);
+}
+
 #[test]
 fn an_export_replays_alone_and_is_refused_when_damaged() {
     let (source_directory, _) = record_bundle(create_action_request("real_clock"));

@@ -19,7 +19,8 @@ const PROCESS_SINGLETONS: [&str; 6] = [
 ];
 
 /// The variables of these crates are CPU feature caches, random seeds and the like, which no failure report names.
-const CACHE_CRATES: &[&str] = &["ahash", "fastrand", "foldhash", "getrandom", "httparse", "memchr", "rand", "regex_automata", "ring"];
+const CACHE_CRATES: &[&str] =
+    &["ahash", "fastrand", "foldhash", "getrandom", "httparse", "memchr", "rand", "regex_automata", "ring"];
 
 /// Ends the name of the thread-local that tokio's `task_local!` defines.
 const TASK_LOCAL_SUFFIX: &str = "::__KEY";

@@ -1,7 +1,8 @@
 //! Signal handlers. They run on an alternate stack, so they also work after a stack overflow.
 
+use super::layers::{SECCOMP_LAYER, TSC_LAYER, VDSO_LAYER, find_vdso, with_trapping_layer};
 use super::raw::call_kernel;
-use super::{layers, registers, watchdog};
+use super::{registers, watchdog};
 use crate::failure::fail_run;
 use crate::memory::address_space::{READ_WRITE, SIGNAL_STACK, STACK_GUARD, map_range};
 use crate::policy::escape::Escape;
@@ -93,7 +94,7 @@ extern "C" fn handle_signal(signal: c_int, info: &libc::siginfo_t, context: &mut
     } else if signal == SIGSYS {
         let (number, arguments) = registers::read_system_call(registers);
         // SAFETY: the interrupted code passed these arguments to the kernel.
-        let result = unsafe { emulate_trapped_call(number, arguments) };
+        let result = with_trapping_layer(SECCOMP_LAYER, || unsafe { emulate_trapped_call(number, arguments) });
         registers::set_system_call_result(registers, encode_result(result));
     } else {
         #[cfg(target_arch = "x86_64")]
@@ -121,12 +122,12 @@ fn report_known_fault(info: &libc::siginfo_t, registers: &libc::mcontext_t) {
     if STACK_GUARD.contains(&address) || address.abs_diff(registers::read_stack_pointer(registers)) <= 4096 {
         report_stack_overflow();
     }
-    if layers::find_vdso().contains(&address) {
-        Escape::HardwareClock.report("a direct call into the vDSO");
+    if find_vdso().contains(&address) {
+        with_trapping_layer(VDSO_LAYER, || Escape::HardwareClock.report("a direct call into the vDSO"));
     }
     // SAFETY: `SI_KERNEL` excludes a page fault, so the processor fetched the instruction.
     if info.si_code == libc::SI_KERNEL && unsafe { registers::is_timestamp_read(registers) } {
-        Escape::HardwareClock.report("a timestamp counter instruction");
+        with_trapping_layer(TSC_LAYER, || Escape::HardwareClock.report("a timestamp counter instruction"));
     }
 }
 

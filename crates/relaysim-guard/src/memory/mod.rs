@@ -4,4 +4,5 @@ pub mod address_space;
 pub mod allocator;
 mod heap;
 pub mod heap_graph;
+pub mod range_set;
 pub mod stack;

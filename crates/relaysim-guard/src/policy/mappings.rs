@@ -2,20 +2,25 @@
 
 use super::CallResult;
 use super::escape::Escape;
-use crate::failure::abandon_attempt;
+use crate::failure::{abandon_attempt, fail_run};
 use crate::kernel::raw::call_kernel;
 use crate::memory::address_space::{MAPPINGS, map_range};
-use crate::memory::allocator::fail_allocation;
+use crate::memory::allocator::{HeapKind, fail_allocation, get_selected_heap, with_side_heap};
+use crate::memory::range_set::RangeSet;
 use crate::run;
+use relaysim_format::{Failure, FailureKind};
 use std::ffi::{c_int, c_long};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Mutex, PoisonError};
 
 /// The largest page size of the supported architectures.
 const MAPPING_ALIGNMENT: usize = 64 << 10;
+/// The smallest one.
+const CHARGE_ALIGNMENT: usize = 4 << 10;
 
 static NEXT_ADDRESS: AtomicUsize = AtomicUsize::new(MAPPINGS.start);
-/// The memory limit applies to this total separately from the heap.
-static MAPPED_BYTES: AtomicUsize = AtomicUsize::new(0);
+/// The memory limit applies to these pages separately from the heap.
+static ACCESSIBLE_PAGES: Mutex<RangeSet> = Mutex::new(RangeSet::new());
 
 pub fn create_mapping(size: usize, protection: c_int, flags: c_int) -> CallResult {
     if flags & libc::MAP_ANONYMOUS == 0 {
@@ -28,12 +33,14 @@ pub fn create_mapping(size: usize, protection: c_int, flags: c_int) -> CallResul
         return Err(libc::EINVAL);
     }
     let start = NEXT_ADDRESS.load(Relaxed);
-    let limit_bytes = run::get_options().map_or(MAPPINGS.len(), |options| options.memory_limit_bytes as usize);
-    // An inaccessible mapping only reserves addresses, as the stack of a blocking call does.
-    let charged_bytes = if protection == libc::PROT_NONE { 0 } else { size };
-    if size > MAPPINGS.end - start || MAPPED_BYTES.fetch_add(charged_bytes, Relaxed) + charged_bytes > limit_bytes {
-        fail_allocation(size, limit_bytes);
+    if size > MAPPINGS.end - start {
+        fail_run(|| {
+            let message = format!("a mapping of {size} bytes exceeded {} GiB of address space", MAPPINGS.len() >> 30);
+            Failure::new(FailureKind::MemoryLimit, message)
+                .with_help("addresses are not reused; map less, or kill fewer processes that wait in a blocking call")
+        });
     }
+    charge_pages(start, size, protection != libc::PROT_NONE);
     map_range(start..start + size, protection).unwrap_or_else(|error| abandon_attempt("map memory", &error));
     NEXT_ADDRESS.store(start + size.next_multiple_of(MAPPING_ALIGNMENT), Relaxed);
     Ok(start)
@@ -44,10 +51,25 @@ pub fn create_mapping(size: usize, protection: c_int, flags: c_int) -> CallResul
 /// # Safety
 /// `arguments` must be valid for the system call `number`.
 pub unsafe fn change_mapping(number: c_long, arguments: [usize; 4]) -> CallResult {
+    let [start, size, protection, _] = arguments;
     // SAFETY: the caller guarantees the arguments.
     unsafe { call_kernel(number, arguments) }.map_err(|error| error.raw_os_error().unwrap_or(libc::EINVAL))?;
-    if number == libc::SYS_munmap {
-        MAPPED_BYTES.store(MAPPED_BYTES.load(Relaxed).saturating_sub(arguments[1]), Relaxed);
+    if number != libc::SYS_madvise && MAPPINGS.contains(&start) {
+        charge_pages(start, size, number == libc::SYS_mprotect && protection as c_int != libc::PROT_NONE);
     }
     Ok(0)
+}
+
+/// Counts or stops counting pages. The simulator maps the stacks of its coroutines while the side heap is selected.
+fn charge_pages(start: usize, size: usize, is_accessible: bool) {
+    let is_charged = is_accessible && get_selected_heap() == HeapKind::Run;
+    let charged_bytes = with_side_heap(|| {
+        let mut pages = ACCESSIBLE_PAGES.lock().unwrap_or_else(PoisonError::into_inner);
+        pages.set_membership(start..start + size.next_multiple_of(CHARGE_ALIGNMENT), is_charged);
+        pages.get_address_count()
+    });
+    let limit_bytes = run::get_options().map_or(usize::MAX, |options| options.memory_limit_bytes as usize);
+    if charged_bytes > limit_bytes {
+        fail_allocation(size, limit_bytes);
+    }
 }

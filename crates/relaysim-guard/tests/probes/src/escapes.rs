@@ -120,6 +120,19 @@ pub fn attempt_escape(name: &str) {
             black_box(Box::leak(Box::new([1u8; 100])));
         },
         "huge_allocation" => consume_value(vec![0u8; 1 << 46]),
+        "mprotect" => unsafe {
+            let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
+            let base = libc::mmap(std::ptr::null_mut(), 1 << 30, libc::PROT_NONE, flags, -1, 0);
+            let protect_mib = |start: usize, size: usize, protection| libc::mprotect(base.add(start << 20), size << 20, protection);
+            // At most 60 MiB are accessible, and finally 40 MiB.
+            protect_mib(0, 40, libc::PROT_READ);
+            protect_mib(20, 40, libc::PROT_WRITE);
+            protect_mib(0, 10, libc::PROT_NONE);
+            libc::munmap(base.add(40 << 20), 100 << 20);
+            protect_mib(200, 30, libc::PROT_WRITE);
+            protect_mib(205, 20, libc::PROT_NONE);
+            protect_mib(300, 25, libc::PROT_WRITE);
+        },
         "mutex_relock" => {
             let mutex = Mutex::new(());
             consume_value((mutex.lock(), mutex.lock()));
