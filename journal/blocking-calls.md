@@ -14,7 +14,34 @@ Only the last was built; the others were rejected by analysis.
 | Re-enter the scheduler from `block_on` | Calls could return only in reverse order, so of two hosts' `main` functions the first could never exit |
 | Make `#[tokio::main]` expand to an async function | Changes its signature; covers neither a hand-built runtime nor `blocking_recv` |
 | Poll every task on a coroutine | Two stack switches per poll in every run |
-| A pooled coroutine (`corosensei`) for `spawn_blocking` and the first poll of a host | `block_in_place` cannot wait in a spawned task |
+| A pooled coroutine (`corosensei`) for `spawn_blocking` and the first poll of a host | `block_in_place` cannot wait in a spawned task; see the next section |
+
+## A poll that waits
+
+A `spawn_blocking` closure held a `std::sync::Mutex` across `block_on`, a task locked it, and the run ended as `deadlock`.
+Production blocks one worker for a moment. Suspending the futex wait of a blocking call is not enough, because the waiter is
+usually an ordinary task, on the scheduler's own stack. `block_in_place` has the same problem.
+
+| Option | Result |
+| --- | --- |
+| Report `unsupported` | Honest, but rejects correct programs |
+| Run the scheduler recursively from the waiter | Waits end only in reverse order |
+| Move the scheduler instead of the task (built) | The event loop is a coroutine. A poll that waits keeps that stack, and a new copy of the loop continues. No instruction is added per poll |
+
+What had to be handled:
+
+- The wait consumes wakes and aborts that were meant for the enclosing future. Both are issued again when it ends.
+- `task_local!` swaps its value into a thread-local for one poll, so two suspended polls would exchange values. The table of
+  statics locates those variables, and a suspension moves them out.
+- Letting every futex wait suspend would lose a real bug: a lock held across `.await` on a single thread. So a wait
+  suspends only while a blocking call or a multi-thread runtime exists. The count is per run, not per host, because a lock in a
+  shared static can be held by another host. The price is that one host's threads hide that deadlock in another.
+- std's and crossbeam's channels skip a receiver that has the sender's thread ID, so a suspended `recv` would never wake.
+  A wait on the thread's parker is `unsupported`. Its futex value equals that of a fully contended `RwLock`, so the guard calls
+  `unpark` and checks whether the word changed.
+- parking_lot queues a thread-local node, so a second waiter would corrupt its queue, and is `unsupported`.
+
+Separate thread-local storage per coroutine would lift the last two limits. It was not tried.
 
 ## Killing a blocked process
 
@@ -22,9 +49,10 @@ The library's default unwinds a dropped coroutine. A destructor that panics duri
 `block_on` would suspend in the middle of it. Both would be phantom failures. A kill therefore drops the awaited future under
 `catch_unwind` and leaks the synchronous frames. Their stack cannot be reused, because pinned values may live on it.
 
-The guard charged every anonymous mapping to the 2 GiB memory limit, which allows 256 stacks of 8 MiB. It now exempts
-`PROT_NONE` reservations, so the bound is its 160 GiB of address space: about 20,000 stacks. The cost is that memory which
-code under test reserves and then enables with `mprotect` is not counted. The end-to-end test uses 600 stacks.
+The guard charged every anonymous mapping to the 2 GiB memory limit, which allows 256 stacks of 8 MiB. Exempting `PROT_NONE`
+reservations fixed that, and left memory that code under test enabled with `mprotect` uncounted. The guard now counts
+accessible pages in a range set, and exempts only mappings made while the side heap is selected, as the stacks are. Their
+bound is 160 GiB of address space: about 20,000 stacks. The end-to-end test uses 600.
 
 ## Runtimes
 

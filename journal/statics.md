@@ -29,6 +29,31 @@ table holds a hash of the initial bytes to recognize this.
 The build writes the table into a reserved section after linking. It knows which crates are the user's, and no run has to
 parse and demangle a symbol table.
 
+## Behind a pointer
+
+If the set-up function or another host initialized a `LazyLock<Arc<Mutex<HashMap>>>`, a dead incarnation's insertions changed
+no byte of the static. Only the last option was built.
+
+| Option | Drawback |
+| --- | --- |
+| Report every static that owns heap memory | Fails tests whose restarted host never uses it |
+| Hash everything reachable | Cost per host switch grows with the table. The unused tail of a block holds pointers of its previous occupant, which lead to unrelated state |
+| Write-protect the pages | Blocks of all hosts share pages |
+| Compare the `Arc` and `Rc` values that the static points to directly | Misses updates in place inside a collection, boxes and nested `Arc`s |
+
+A word is taken for an `Arc` if it is the start of a small block whose first two words are plausible counts. The same test
+detects a freed block without a hook in the allocator. The counts are not compared, so a clone is no change. The allocator
+recorded only cache lines per block, which would have included the neighbour of a 32-byte `Arc<AtomicU64>`; it now records the size
+class. A false report remains possible if uninitialized bytes of the static hold the address of a live `Arc` that the
+incarnation changes and that outlives it.
+
+## Dependencies
+
+Watching them by default would fail correct programs: without LTO the builds of tcp-relay, relay-chain, turn-relay and
+control-plane list 13, 16, 22 and 30 symbols of dependencies. Among them are hyper's date cache and reqwest's random
+counter, which change repeatedly just as process state does. `watch_statics` opts in. A failure after a restart names the
+changed ones, less a list of known caches; that reads them once, at the failure.
+
 ## Wrong guesses
 
 - The comparison was meant to be inactive for a program without statics. It was active in every run: `#[relaysim::test]`

@@ -43,6 +43,8 @@ pub unsafe fn manage_descriptor(number: c_long, arguments: [usize; 5]) -> Option
             (SYS_fcntl, F_GETFL) => Ok(O_RDWR | O_NONBLOCK),
             (SYS_fcntl, F_SETFL) => set_blocking(third as c_int & O_NONBLOCK == 0),
             (SYS_ioctl, request) if request == FIONBIO as c_int => set_blocking((third as *const c_int).read() == 0),
+            (SYS_fcntl, command) => fail_unsupported(format_args!("fcntl command {command} on a socket")),
+            (SYS_ioctl, request) => fail_unsupported(format_args!("ioctl request {request:#x} on a socket")),
             (SYS_getsockname, _) => socket::write_local_address(&socket, second as _, third as _),
             (SYS_getpeername, _) => socket::write_peer_address(&socket, second as _, third as _),
             (SYS_shutdown, direction) => socket::shut_down_socket(&socket, direction),
@@ -75,9 +77,21 @@ fn convert_result<T: From<i8>>(result: io::Result<T>) -> T {
 
 /// Calls `operation` with the socket of `descriptor`. Ends the run if the call would make a blocking socket wait.
 fn with_socket<T: From<i8>>(descriptor: c_int, operation: impl FnOnce(&Socket) -> io::Result<T>) -> T {
+    with_socket_and_flags(descriptor, 0, operation)
+}
+
+/// As [`with_socket`], for a call that takes the `MSG_*` values in `flags`.
+fn with_socket_and_flags<T: From<i8>>(
+    descriptor: c_int,
+    flags: c_int,
+    operation: impl FnOnce(&Socket) -> io::Result<T>,
+) -> T {
     let Some(socket) = Socket::find(descriptor) else { return convert_result(create_error(EBADF)) };
     let result = operation(&socket).map_err(get_errno);
-    if matches!(result, Err(EAGAIN | EINPROGRESS)) && socket.with_settings(|settings| settings.is_blocking) {
+    if matches!(result, Err(EAGAIN | EINPROGRESS))
+        && flags & MSG_DONTWAIT == 0
+        && socket.with_settings(|settings| settings.is_blocking)
+    {
         relaysim_core::fail_run(
             Failure::new(FailureKind::Unsupported, "a call on a blocking socket would block the simulation")
                 .with_help("call set_nonblocking(true), and wait through a tokio::net type"),

@@ -85,6 +85,9 @@ pub(crate) fn set_option(socket: &Socket, key: OptionKey, value: &[u8]) -> io::R
     match (socket, key, find_simulated_option(key)) {
         (Socket::Udp(socket), _, (Some(option), _)) => socket.set_option(option, integer?)?,
         (Socket::Tcp(socket), _, (_, Some(option))) => socket.set_option(option, integer?)?,
+        (Socket::Udp(_), (IPPROTO_TCP, _), _) => return create_error(ENOPROTOOPT),
+        // The simulated user is not root.
+        (_, (SOL_SOCKET, SO_RCVBUFFORCE | SO_SNDBUFFORCE), _) => return create_error(EPERM),
         (Socket::Tcp(socket), (SOL_SOCKET, SO_LINGER), _) => {
             let duration = Duration::from_secs(u32::from_ne_bytes(read_field(value, 4)?).into());
             socket.set_linger((integer? != 0).then_some(duration))?;

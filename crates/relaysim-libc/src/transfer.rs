@@ -3,7 +3,7 @@
 use crate::address::{read_address, write_address};
 use crate::memory::borrow_input;
 use crate::options::is_enabled;
-use crate::{fail_unsupported, with_socket};
+use crate::{fail_unsupported, with_socket_and_flags};
 use libc::*;
 use relaysim_core::net::{ReceiveMode, Socket};
 use std::io::IoSlice;
@@ -49,10 +49,11 @@ pub unsafe fn sendmsg(descriptor: c_int, header: *const msghdr, flags: c_int) ->
     // SAFETY: the caller guarantees the header and its pointers, and `IoSlice` has the layout of `iovec`.
     let (buffers, destination, source_ip) = unsafe {
         let header = &*header;
-        let destination = (header.msg_namelen != 0).then(|| read_address(header.msg_name.cast(), header.msg_namelen));
+        let has_destination = !header.msg_name.is_null() && header.msg_namelen != 0;
+        let destination = has_destination.then(|| read_address(header.msg_name.cast(), header.msg_namelen));
         (borrow_input(header.msg_iov.cast::<IoSlice<'_>>(), header.msg_iovlen), destination, read_source_ip(header))
     };
-    with_socket(descriptor, |socket| {
+    with_socket_and_flags(descriptor, flags, |socket| {
         let socket = match socket {
             Socket::Tcp(socket) => return socket.try_write(buffers).map(usize::cast_signed),
             Socket::Udp(socket) => socket,
@@ -133,7 +134,7 @@ pub unsafe fn recvmsg(descriptor: c_int, header: *mut msghdr, flags: c_int) -> i
         length += bytes.len();
     };
     header.msg_flags = 0;
-    with_socket(descriptor, |socket| match socket {
+    with_socket_and_flags(descriptor, flags, |socket| match socket {
         Socket::Tcp(socket) => {
             check_flags(flags, MSG_PEEK);
             (header.msg_namelen, header.msg_controllen) = (0, 0);

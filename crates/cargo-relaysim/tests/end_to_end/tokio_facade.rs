@@ -50,7 +50,7 @@ fn reexported_items_end_the_run_by_name_at_the_calling_line() {
         ("real_process", "_ = tokio::process::Command::new(\"./absent\").status().await"),
         ("real_socket", "_ = tokio::net::UnixStream::pair()"),
         (
-            "unsupported",
+            "panic",
             "tokio::task::yield_now().await; \
              let lock = tokio::sync::Mutex::new(()); _ = [lock.blocking_lock(), lock.blocking_lock()]",
         ),
@@ -61,11 +61,16 @@ fn reexported_items_end_the_run_by_name_at_the_calling_line() {
         ),
     ];
     let project = Project::new("reexports");
-    let source = cases.map(|(kind, statements)| format_client_test(kind, statements)).concat();
+    let source = String::from_iter(
+        cases
+            .iter()
+            .enumerate()
+            .map(|(index, (_, statements))| format_client_test(&format!("case_{index}"), statements)),
+    );
     project.write_file("tests/sim.rs", &source);
     let verdicts = project.run_campaign(&["--seeds", "0..1"]).assert_exit_code(1).parse_verdicts();
-    for (kind, statements) in cases {
-        let verdict = verdicts.iter().find(|verdict| verdict["test"] == kind).unwrap();
+    for (index, (kind, statements)) in cases.into_iter().enumerate() {
+        let verdict = verdicts.iter().find(|verdict| verdict["test"] == format!("case_{index}")).unwrap();
         let line_number = source.lines().position(|line| line.contains(statements)).unwrap() + 1;
         assert_eq!(verdict["kind"], kind);
         assert_eq!(verdict["location"], format!("tests/sim.rs:{line_number}"), "{kind}");

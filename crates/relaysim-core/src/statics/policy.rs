@@ -18,9 +18,20 @@ const PROCESS_SINGLETONS: [&str; 6] = [
     "tracing_core::dispatcher::GLOBAL_INIT",
 ];
 
-/// The variables of these crates are CPU feature caches, random seeds and the like, which no failure report names.
-const CACHE_CRATES: &[&str] =
-    &["ahash", "fastrand", "foldhash", "getrandom", "httparse", "memchr", "rand", "regex_automata", "ring"];
+/// CPU feature caches, random generators and lock queues. They hold no process state, so no failure report names them.
+const STATELESS_VARIABLES: [&str; 11] = [
+    "*_cpuid::STORAGE",
+    "ahash::*",
+    "fastrand::*",
+    "foldhash::*",
+    "getrandom::*",
+    "httparse::*",
+    "memchr::*",
+    "parking_lot_core::*",
+    "rand::*",
+    "regex_automata::*",
+    "ring::*",
+];
 
 /// Ends the name of the thread-local that tokio's `task_local!` defines.
 const TASK_LOCAL_SUFFIX: &str = "::__KEY";
@@ -45,8 +56,14 @@ pub(super) struct Rule {
     modified_policy: Policy,
 }
 
+impl Rule {
+    fn new(pattern: &str, policy: Policy, modified_policy: Policy) -> Self {
+        Self { pattern: WildMatch::new(pattern), policy, modified_policy }
+    }
+}
+
 fn add_rule(pattern: &str, policy: Policy, modified_policy: Policy) {
-    with_world(|world| world.statics.rules.push(Rule { pattern: WildMatch::new(pattern), policy, modified_policy }));
+    with_world(|world| world.statics.rules.push(Rule::new(pattern, policy, modified_policy)));
 }
 
 impl Sim {
@@ -95,25 +112,22 @@ impl Statics {
     /// Starts to watch or isolate those of `variables` that are not shared.
     pub(crate) fn track_variables(&mut self, variables: Vec<StaticVariable>, heap: HeapInspector) {
         self.pointee_tracker = Some(PointeeTracker::new(heap));
-        let default_rules = PROCESS_SINGLETONS.map(|pattern| Rule {
-            pattern: WildMatch::new(pattern),
-            policy: Policy::Isolated,
-            modified_policy: Policy::Shared,
-        });
+        let singleton_rules = PROCESS_SINGLETONS.map(|pattern| Rule::new(pattern, Policy::Isolated, Policy::Shared));
+        let stateless_patterns = STATELESS_VARIABLES.map(WildMatch::new);
         // The optimizer can split a variable into several symbols of one name, which need one policy.
         let modified_variables = variables.iter().filter(|variable| variable.is_modified());
         let modified_names = BTreeSet::from_iter(modified_variables.map(|variable| variable.symbol.name.clone()));
         for variable in variables {
             let symbol = &variable.symbol;
-            let policy = match default_rules.iter().chain(&self.rules).rfind(|rule| rule.pattern.matches(&symbol.name))
-            {
-                _ if symbol.is_thread_local && symbol.name.ends_with(TASK_LOCAL_SUFFIX) => Policy::TaskLocal,
-                Some(rule) if modified_names.contains(&symbol.name) => rule.modified_policy,
-                Some(rule) => rule.policy,
-                None if symbol.is_user_defined => Policy::Watched,
-                None if CACHE_CRATES.contains(&symbol.name.split("::").next().unwrap_or_default()) => Policy::Shared,
-                None => Policy::Unwatched,
-            };
+            let policy =
+                match singleton_rules.iter().chain(&self.rules).rfind(|rule| rule.pattern.matches(&symbol.name)) {
+                    _ if symbol.is_thread_local && symbol.name.ends_with(TASK_LOCAL_SUFFIX) => Policy::TaskLocal,
+                    Some(rule) if modified_names.contains(&symbol.name) => rule.modified_policy,
+                    Some(rule) => rule.policy,
+                    None if symbol.is_user_defined => Policy::Watched,
+                    None if stateless_patterns.iter().any(|pattern| pattern.matches(&symbol.name)) => Policy::Shared,
+                    None => Policy::Unwatched,
+                };
             let track_variable =
                 |variable: StaticVariable| TrackedVariable { snapshot: variable.read_bytes().into(), variable };
             match policy {

@@ -86,7 +86,10 @@ fn store_output(output: Box<dyn Any>) {
 #[track_caller]
 pub fn spawn<F: Future + 'static>(future: F) -> JoinHandle<F::Output> {
     let task = spawn_boxed(Box::pin(JoinableTask { future }), Location::caller());
-    JoinHandle { abort_handle: AbortHandle(task), downcast: |output| *output.downcast().expect("the task stored it") }
+    JoinHandle {
+        abort_handle: AbortHandle(task),
+        downcast: Some(|output| *output.downcast().expect("the task stored it")),
+    }
 }
 
 /// A dead incarnation's `Drop` code spawns nothing.
@@ -108,11 +111,13 @@ fn spawn_boxed(future: super::BoxedFuture, location: &'static Location<'static>)
     })
 }
 
+type Downcast<T> = fn(Box<dyn Any>) -> T;
+
 /// The output of a task. Dropping the handle detaches the task.
 pub struct JoinHandle<T> {
     abort_handle: AbortHandle,
-    /// Avoids a `'static` bound on `T` in the implementation of `Future`.
-    downcast: fn(Box<dyn Any>) -> T,
+    /// Avoids a `'static` bound on `T` in the implementation of `Future`. It is `None` after completion.
+    downcast: Option<Downcast<T>>,
 }
 
 impl<T> Drop for JoinHandle<T> {
@@ -154,7 +159,8 @@ impl<T> Future for JoinHandle<T> {
         }
         ready!(super::poll_budget(context));
         let entry = with_world(|world| world.executor.detach_task(self.id()));
-        Poll::Ready(entry.and_then(|entry| entry.output).map(self.downcast).ok_or(Cancelled))
+        let downcast = self.get_mut().downcast.take().expect("JoinHandle polled after completion");
+        Poll::Ready(entry.and_then(|entry| entry.output).map(downcast).ok_or(Cancelled))
     }
 }
 

@@ -12,7 +12,8 @@ mod working_set;
 
 pub(crate) use blocking::{BlockingState, futex, run_main, run_workers, teardown};
 pub use blocking::{
-    ThreadToken, block_in_place, block_on, call_blocking, can_block, register_thread, replace_local_set,
+    ThreadToken, block_in_place, block_on, call_blocking, can_block, is_in_async_code, is_on_worker_thread,
+    register_thread, replace_local_set,
 };
 pub(crate) use executor::{Executor, poll_runnable_tasks};
 pub(crate) use group::TaskGroupTable;

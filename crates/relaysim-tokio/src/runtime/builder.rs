@@ -24,6 +24,17 @@ macro_rules! define_ignored_settings {
     )*};
 }
 
+macro_rules! define_ignored_counts {
+    ($(fn $name:ident($count:ty);)*) => {$(
+        /// Panics if `count` is zero, as tokio does. It has no other effect.
+        #[track_caller]
+        pub fn $name(&mut self, count: $count) -> &mut Self {
+            assert!(count > 0, concat!(stringify!($name), " cannot be 0"));
+            self
+        }
+    )*};
+}
+
 impl Builder {
     /// Selects the current-thread flavor.
     pub fn new_current_thread() -> Self {
@@ -57,15 +68,19 @@ impl Builder {
         Ok(LocalRuntime { runtime: self.build()?, not_send: PhantomData })
     }
 
+    define_ignored_counts! {
+        fn global_queue_interval(u32);
+        fn max_blocking_threads(usize);
+        fn max_io_events_per_busy_tick(usize);
+        fn max_io_events_per_tick(usize);
+        fn worker_threads(usize);
+    }
+
     define_ignored_settings! {
         fn enable_all();
         fn enable_io();
         fn enable_time();
         fn event_interval(u32);
-        fn global_queue_interval(u32);
-        fn max_blocking_threads(usize);
-        fn max_io_events_per_busy_tick(usize);
-        fn max_io_events_per_tick(usize);
         fn on_thread_park[F: Fn() + Send + Sync + 'static](F);
         fn on_thread_start[F: Fn() + Send + Sync + 'static](F);
         fn on_thread_stop[F: Fn() + Send + Sync + 'static](F);
@@ -75,6 +90,5 @@ impl Builder {
         fn thread_name(impl Into<String>);
         fn thread_name_fn[F: Fn() -> String + Send + Sync + 'static](F);
         fn thread_stack_size(usize);
-        fn worker_threads(usize);
     }
 }

@@ -79,7 +79,7 @@ impl Handle {
         task::spawn_blocking(function)
     }
 
-    /// Returns the output of `future`. Waiting in an async task, outside [`task::block_in_place`], ends the run as `unsupported`.
+    /// Returns the output of `future`. Panics in async code, outside [`task::block_in_place`].
     #[track_caller]
     pub fn block_on<F: Future>(&self, future: F) -> F::Output {
         let _context = self.enter();

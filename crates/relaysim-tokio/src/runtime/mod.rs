@@ -12,9 +12,9 @@ use std::io;
 use std::marker::PhantomData;
 use std::time::Duration;
 
-/// Returns 0 in an async task, because one worker polls all of them, and `None` in code that may block.
+/// Returns 0 in an async task, because one worker polls all of them, and `None` elsewhere.
 pub fn worker_index() -> Option<usize> {
-    relaysim_core::task::get_current_id().filter(|_| !relaysim_core::task::can_block()).map(|_| 0)
+    relaysim_core::task::is_on_worker_thread().then_some(0)
 }
 
 /// A runtime for tasks that are `Send`. Dropping it cancels them, and waits for blocking calls that have started.
@@ -33,7 +33,14 @@ impl Drop for Runtime {
         }
         let group = self.handle.group;
         group.cancel_tasks();
-        if !self.shutdown_timeout.is_zero() && group.is_in_current_process() && relaysim_core::task::can_block() {
+        if self.shutdown_timeout.is_zero() || !group.is_in_current_process() {
+            return;
+        }
+        assert!(
+            !relaysim_core::task::is_in_async_code(),
+            "cannot drop a runtime in async code; call shutdown_background"
+        );
+        if relaysim_core::task::can_block() {
             _ = self.block_on(crate::time::timeout(self.shutdown_timeout, group.wait_until_empty()));
         }
     }

@@ -31,6 +31,20 @@ test_in_shadow_build! {
         assert!(SockRef::from(&socket).nonblocking().unwrap());
     }
 
+    async fn blocking_socket_does_not_wait_with_msg_dontwait() {
+        const MSG_DONTWAIT: i32 = 0x40;
+        let socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap().into_std().unwrap();
+        socket.set_nonblocking(false).unwrap();
+        let error = SockRef::from(&socket).recv_with_flags(&mut [std::mem::MaybeUninit::uninit()], MSG_DONTWAIT).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::WouldBlock);
+    }
+
+    async fn udp_socket_refuses_a_tcp_option() {
+        const ENOPROTOOPT: i32 = 92;
+        let socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        assert_eq!(SockRef::from(&socket).set_tcp_nodelay(true).unwrap_err().raw_os_error(), Some(ENOPROTOOPT));
+    }
+
     async fn options_are_shared_with_tokio() {
         let socket = bind_socket(Type::DGRAM);
         socket.set_broadcast(true).unwrap();

@@ -1,6 +1,7 @@
 use relaysim_core::{RunOptions, Sim};
 use relaysim_model::{FailureKind, Fault, RunResult};
 use std::future::pending;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -126,6 +127,23 @@ test_on_both! {
         tokio::task::spawn_blocking(run_inner_runtime).await.unwrap();
     }
 
+    async fn blocking_or_dropping_a_runtime_panics_in_async_code() {
+        async fn assert_calls_panic() {
+            assert!(catch_unwind(|| tokio::runtime::Handle::current().block_on(async {})).is_err());
+            assert!(catch_unwind(|| drop(tokio::runtime::Runtime::new())).is_err());
+            tokio::runtime::Runtime::new().unwrap().shutdown_background();
+        }
+        tokio::spawn(assert_calls_panic()).await.unwrap();
+        tokio::task::spawn_blocking(|| tokio::runtime::Handle::current().block_on(assert_calls_panic())).await.unwrap();
+    }
+
+    async fn zero_threads_and_a_poll_after_completion_panic() {
+        assert!(catch_unwind(|| _ = tokio::runtime::Builder::new_multi_thread().worker_threads(0)).is_err());
+        let mut task = tokio::spawn(async {});
+        (&mut task).await.unwrap();
+        assert!(catch_unwind(AssertUnwindSafe(|| futures_util::FutureExt::now_or_never(task))).is_err());
+    }
+
     async fn forbidden_signal_cannot_have_a_listener() {
         use tokio::signal::unix::{SignalKind, signal};
         for signal_number in [libc::SIGKILL, libc::SIGSEGV, -1, 1000] {
@@ -181,8 +199,10 @@ fn runtime_entered_across_an_await_does_not_capture_tasks_of_other_hosts() {
     crate::assert_seeds_pass(|sim| {
         crate::add_infallible_client(sim, "owner", async {
             let runtime = tokio::runtime::Runtime::new().unwrap();
-            let _context = runtime.enter();
+            let context = runtime.enter();
             tokio::time::sleep(DELAY).await;
+            drop(context);
+            runtime.shutdown_background();
         });
         sim.add_client("other", async { tokio::spawn(tokio::time::sleep(2 * DELAY)).await });
     });
@@ -210,12 +230,12 @@ fn panic_after_a_blocking_wait_fails_the_run() {
 }
 
 #[test]
-fn async_fd_and_blocking_in_an_async_task_are_unsupported() {
+fn async_fd_is_unsupported_and_blocking_in_an_async_task_panics() {
     let async_fd = crate::run_until_failure(async { drop(tokio::io::unix::AsyncFd::new(std::io::stdout())) });
     let block_on = crate::run_until_failure(async {
         tokio::spawn(async { tokio::runtime::Handle::current().block_on(pending()) }).await.unwrap()
     });
-    assert_eq!([async_fd.kind, block_on.kind], [FailureKind::Unsupported; 2]);
+    assert_eq!([async_fd.kind, block_on.kind], [FailureKind::Unsupported, FailureKind::Panic]);
 }
 
 #[test]

@@ -22,12 +22,21 @@ pub(super) enum ResumeReason {
 /// The kind of code that is running.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum CallContext {
+    /// The future of a task, or code outside any task.
     #[default]
-    Async,
+    Task,
+    /// The future of a `block_on` call.
+    BlockOn,
     /// The entry point of a host, until its first poll returns.
     Main,
     /// A closure of `spawn_blocking` or `block_in_place`.
     Blocking,
+}
+
+impl CallContext {
+    pub(super) fn is_async(self) -> bool {
+        matches!(self, Self::Task | Self::BlockOn)
+    }
 }
 
 /// What a real thread would keep in thread-local storage.

@@ -1,6 +1,5 @@
 //! The wait queues behind contended locks and condition variables.
 
-use super::coroutine::CallContext;
 use super::{can_suspend, wait_for_future};
 use crate::world::{World, try_with_world, with_world};
 use relaysim_model::{Failure, FailureKind, TaskId};
@@ -51,7 +50,7 @@ pub fn can_wait_on_futex() -> bool {
 pub fn wait_on_futex(address: usize, is_mutex: bool, capture_backtrace: fn() -> Vec<u64>) {
     let key = with_world(|world| {
         let task = world.executor.current_task.expect("only a task can wait");
-        let backtrace = (is_mutex || world.blocking.thread.context == CallContext::Async).then(capture_backtrace);
+        let backtrace = (is_mutex || world.blocking.thread.context.is_async()).then(capture_backtrace);
         let futexes = &mut world.blocking.futexes;
         futexes.wait_count += 1;
         futexes.waiters.insert((address, futexes.wait_count), Waiter { task, backtrace });

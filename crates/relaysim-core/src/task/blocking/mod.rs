@@ -126,7 +126,17 @@ fn get_current_waker() -> ManuallyDrop<Waker> {
 
 /// Whether [`block_on`] can wait here.
 pub fn can_block() -> bool {
-    can_suspend() && with_world(|world| world.blocking.thread.context != CallContext::Async)
+    can_suspend() && !is_in_async_code()
+}
+
+/// Whether the caller is part of a future of a live process. tokio forbids blocking there.
+pub fn is_in_async_code() -> bool {
+    can_suspend() && with_world(|world| world.blocking.thread.context.is_async())
+}
+
+/// Whether a worker thread of a runtime would run the caller.
+pub fn is_on_worker_thread() -> bool {
+    can_suspend() && with_world(|world| world.blocking.thread.context == CallContext::Task)
 }
 
 /// Whether the caller runs inside a poll of a live task, rather than in set-up, an invariant or a waker.
@@ -138,9 +148,10 @@ fn can_suspend() -> bool {
     is_in_poll == Some(Some(true))
 }
 
-/// Returns the output of `future`. If it has to wait where [`can_block`] is false, the run ends as `unsupported`.
+/// Returns the output of `future`. Like tokio, it panics in async code. Outside a task it cannot wait.
 #[track_caller]
 pub fn block_on<F: Future>(future: F) -> F::Output {
+    assert!(!is_in_async_code(), "cannot block in async code; use `.await`, spawn_blocking or block_in_place");
     if can_block() { wait_for_future(future) } else { poll_without_waiting(future) }
 }
 
@@ -151,7 +162,8 @@ fn wait_for_future<F: Future>(future: F) -> F::Output {
     let (mut future, mut has_waited) = (pin!(Some(future)), false);
     loop {
         let pending_future = future.as_mut().as_pin_mut().expect("a killed call is never resumed");
-        if let Poll::Ready(output) = pending_future.poll(&mut Context::from_waker(&create_waker(task))) {
+        let poll_future = || pending_future.poll(&mut Context::from_waker(&create_waker(task)));
+        if let Poll::Ready(output) = with_call_context(CallContext::BlockOn, poll_future) {
             with_world(|world| {
                 world.executor.budget = outer_budget;
                 // The wait may have consumed an abort, or a wake that was meant for an enclosing future.
@@ -194,8 +206,8 @@ fn poll_without_waiting<F: Future>(future: F) -> F::Output {
             std::panic::resume_unwind(Box::new("a destructor of a dead process blocked"))
         }
         Poll::Pending => fail_run(
-            Failure::new(FailureKind::Unsupported, "block_on cannot wait in an async task or the set-up function")
-                .with_help("await the future, or block inside spawn_blocking, block_in_place or Sim::add_process"),
+            Failure::new(FailureKind::Unsupported, "block_on cannot wait in the set-up function or an invariant")
+                .with_help("block inside spawn_blocking, block_in_place or Sim::add_process"),
         ),
     }
 }
