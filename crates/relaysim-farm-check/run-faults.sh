@@ -15,7 +15,8 @@ fi
 topology=$1
 output_directory=$(realpath "$2")
 IFS=, read -ra faults <<<"$3"
-run_arguments=(run --message-format json --output-directory "$output_directory/local" "${@:4}")
+# The reference and the farm must run the same build, and the default of --pgo differs between them.
+run_arguments=(run --no-pgo --message-format json --output-directory "$output_directory/local" "${@:4}")
 stack_script=$(realpath "$(dirname "$0")/../../deploy/replicated-stack.sh")
 readonly SUBNET=192.0.2 WORKERS=(31 32 33 34)
 readonly MEMBER_LIST=$SUBNET.10,$SUBNET.11,$SUBNET.12

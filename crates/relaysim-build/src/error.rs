@@ -49,10 +49,12 @@ pub enum BuildError {
     #[error("cannot list the tests of {path}: {reason}")]
     ListTests { path: PathBuf, reason: String },
     #[error(
-        "{path} failed: {reason}\n--pgo needs the llvm-profdata of rustc's LLVM version: run `rustup component add \
-         llvm-tools`, or set LLVM_PROFDATA to the program's path"
+        "this rustc writes profiles of version {version}, which relaysim cannot read; update cargo-relaysim, or pass \
+         --no-pgo"
     )]
-    LlvmProfdata { path: PathBuf, reason: String },
+    UnsupportedProfileVersion { version: u32 },
+    #[error("the profile of a training run is invalid; delete target/relaysim/profiles, or pass --no-pgo")]
+    InvalidProfile,
 }
 
 /// Adds the operation and the path to an I/O error.

@@ -33,6 +33,7 @@ pub use entry_point::{Constructor, dispatch_entry_point};
 pub use failure::capture_backtrace;
 pub use kernel::layers::get_missing_layers;
 pub use kernel::raw::exit;
+pub use kernel::watchdog::restart_timer as restart_watchdog;
 pub use memory::allocator::{HeapKind, find_block_size, get_heap_range, select_heap, with_side_heap};
 pub use memory::heap_graph::find_working_sets;
 pub use options::{ClockReading, GuardOptions, Hooks, HostNameCallback, OutputStream};

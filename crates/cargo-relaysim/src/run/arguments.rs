@@ -56,11 +56,14 @@ pub struct Arguments {
     /// Run every seed again, instead of resuming the campaign with the same build, test, parameters and schedule
     #[arg(long = "fresh")]
     pub is_fresh: bool,
-    /// Optimize the build with a profile of the first seed; compiles twice, so use it for long campaigns
-    // Off by default, because it needs llvm-tools and each edit recompiles every dependency. For the gain, see
-    // journal/profile-guided-builds.md.
+    /// Optimize the build with the profile of a training run, which compiles twice [default: on with --farm]
+    // Off by default for local campaigns, because each edit recompiles every dependency. It pays after some
+    // core-minutes of runs. For the gain, see journal/profile-guided-builds.md.
     #[arg(long = "pgo", conflicts_with = "executable")]
-    pub uses_pgo: bool,
+    enables_pgo: bool,
+    /// Build without profile-guided optimization, for a short campaign on a farm
+    #[arg(long = "no-pgo", overrides_with = "enables_pgo")]
+    disables_pgo: bool,
     /// The CPU time within one poll that ends a first attempt; `hang` needs a second attempt, six times as long
     #[arg(long, value_name = "DURATION", value_parser = parse_hang_timeout)]
     #[arg(default_value_t = RunRequest::DEFAULT_HANG_TIMEOUT.into())]
@@ -117,6 +120,10 @@ impl Arguments {
             }
         }
         Ok(parameters)
+    }
+
+    pub fn uses_pgo(&self) -> bool {
+        !self.disables_pgo && (self.enables_pgo || !self.farm_urls.is_empty())
     }
 
     pub fn to_worker_options(&self) -> WorkerOptions {

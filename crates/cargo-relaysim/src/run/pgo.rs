@@ -1,23 +1,27 @@
-//! `run --pgo`: trains an instrumented build on the first seed of each selected test.
+//! Profile-guided optimization: trains an instrumented build on each selected test.
 
 use super::{Arguments, selection};
 use crate::exit::{CommandError, CommandResult};
 use anyhow::Context;
 use relaysim_build::{Build, InstrumentedBuild};
 use relaysim_format::protocol::Frame;
-use relaysim_format::{FaultSchedule, RunRequest, RunSpec};
+use relaysim_format::{FaultSchedule, RunRequest, RunResult, RunSpec};
 use relaysim_runner::{Cancellation, Executable, escape_control_characters, get_build_path, write_durably};
 use std::collections::BTreeMap;
 
-/// Returns the build for the campaigns: profile-guided with `--pgo`, and otherwise the default build.
+/// The training seeds start at 0 whatever `--seeds` is, so that other seeds extend the same campaign.
+const MAX_TRAINING_SEED: u64 = 3;
+
+/// Returns the build for the campaigns: profile-guided with `--pgo` or `--farm`, and otherwise the default build.
 pub fn build_campaign_tests(
     arguments: &Arguments,
     parameters: &BTreeMap<String, String>,
     schedule: Option<&FaultSchedule>,
 ) -> CommandResult<Build> {
-    if !arguments.uses_pgo {
+    if !arguments.uses_pgo() {
         return relaysim_build::build_tests(&arguments.build_options).map_err(CommandError::from_usage);
     }
+    eprintln!("note: a profile-guided build compiles twice; for a short campaign, pass --no-pgo");
     let mut instrumented = InstrumentedBuild::create(&arguments.build_options).map_err(CommandError::from_usage)?;
     let archive_directory = tempfile::tempdir_in(&instrumented.profile_directory)
         .context("cannot create a directory for the instrumented build")
@@ -25,14 +29,13 @@ pub fn build_campaign_tests(
     let (filter, runner) = (arguments.test.as_deref(), arguments.to_worker_options().runner);
     let executables = selection::list_executables(&instrumented.build);
     for test in selection::archive_tests(&executables, filter, runner.as_ref(), archive_directory.path())? {
-        let (name, seed) = (escape_control_characters(&test.name).to_string(), arguments.seeds.first());
-        let spec = RunSpec { test: test.name, seed, parameters: parameters.clone(), schedule: schedule.cloned() };
+        let name = escape_control_characters(&test.name).to_string();
+        let spec = RunSpec { test: test.name, seed: 0, parameters: parameters.clone(), schedule: schedule.cloned() };
         let profile_path = instrumented.add_training_run(test.build_id, &spec);
         if !profile_path.exists() {
-            eprintln!("    Training {name} on seed {seed}");
             let executable = Executable::new(get_build_path(archive_directory.path(), test.build_id));
             let request = RunRequest { hang_timeout: arguments.hang_timeout.into(), ..RunRequest::new(spec) };
-            let profile = collect_profile(&executable.with_runner(runner.clone()), &request);
+            let profile = collect_profile(&executable.with_runner(runner.clone()), request);
             // An empty profile is cached too: a later success would change the build ID, and restart the campaign.
             write_durably(&profile_path, &profile).map_err(CommandError::from_infrastructure)?;
         }
@@ -44,17 +47,24 @@ pub fn build_campaign_tests(
     instrumented.build_optimized_tests().map_err(CommandError::from_usage)
 }
 
-/// Returns the raw profile of a run with any result, or no bytes if the process ended without a summary.
-fn collect_profile(executable: &Executable, request: &RunRequest) -> Vec<u8> {
-    let mut profile = Vec::new();
-    let result = executable.execute_streaming(request, &Cancellation::default(), |frame| {
-        if let Frame::Profile(chunk) = frame {
-            profile.extend_from_slice(chunk);
+/// Returns the raw profile of the first training seed that does not fail, or else of the last one. Returns no bytes if
+/// a process ends without a summary.
+fn collect_profile(executable: &Executable, mut request: RunRequest) -> Vec<u8> {
+    loop {
+        eprintln!("    Training {} on seed {}", escape_control_characters(&request.spec.test), request.spec.seed);
+        let mut profile = Vec::new();
+        let result = executable.execute_streaming(&request, &Cancellation::default(), |frame| {
+            if let Frame::Profile(chunk) = frame {
+                profile.extend_from_slice(chunk);
+            }
+        });
+        match result.map(|execution| execution.summary.result) {
+            Ok(RunResult::Failed(_)) if request.spec.seed < MAX_TRAINING_SEED => request.spec.seed += 1,
+            Ok(_) => return profile,
+            Err(error) => {
+                eprintln!("warning: the training run failed: {error}");
+                return Vec::new();
+            }
         }
-    });
-    if let Err(error) = result {
-        eprintln!("warning: the training run failed: {error}");
-        profile.clear();
     }
-    profile
 }

@@ -1,8 +1,9 @@
 //! Profile-guided builds.
 
+use crate::farm::fixture::{Farm, TOKEN};
 use crate::fixture::{CommandOutput, Project, format_client_test, run_command};
 use serde_json::Value;
-use std::{env, fs};
+use std::fs;
 
 /// Fails for about half of the seeds, after a loop that the profile marks as hot.
 const STATEMENTS: &str = r#"
@@ -21,23 +22,12 @@ fn get_field_values(output: &CommandOutput, field: &str) -> Vec<Value> {
 fn profile_guided_campaign_keeps_verdicts_and_resumes() {
     let project = Project::new("profile_guided").with_target_directory("profile-guided target");
     project.write_file("tests/sim.rs", format_client_test("sleeps", STATEMENTS));
-    let verdicts = project.run_campaign(&["--seeds=0..16"]).assert_exit_code(1).parse_verdicts();
-    let failed_seed = &verdicts.iter().find(|verdict| verdict["status"] == "failed").unwrap()["seed"];
-    // The training seed fails.
-    let seeds_option = format!("--seeds={failed_seed}..32");
-    let expected = project.run_campaign(&[&seeds_option]).assert_exit_code(1);
-    assert!(get_field_values(&expected, "status").contains(&"passed".into()));
+    let expected = project.run_campaign(&["--seeds=0..32"]).assert_exit_code(1);
+    let passed_seed = get_field_values(&expected, "status").iter().position(|status| status == "passed").unwrap();
 
-    let run_with_pgo = |llvm_profdata: &str, extra_arguments: &[&str]| {
-        let mut command = project.create_relaysim_command(&["run", "--pgo", "--message-format=json", &seeds_option]);
-        run_command(command.args(extra_arguments).env("LLVM_PROFDATA", llvm_profdata))
-    };
-    let output = run_with_pgo("./missing-program", &[]).assert_exit_code(2);
-    output.assert_contains("./missing-program").assert_contains("rustup component add llvm-tools");
-
-    let llvm_profdata = env::var("LLVM_PROFDATA").unwrap_or_else(|_| "llvm-profdata-22".into());
     let check_campaign = |extra_arguments: &[&str], is_resumed: bool| {
-        let output = run_with_pgo(&llvm_profdata, extra_arguments).assert_exit_code(1);
+        let mut command = project.create_relaysim_command(&["run", "--message-format=json", "--seeds=0..32"]);
+        let output = run_command(command.args(extra_arguments).env("RELAYSIM_TOKEN", TOKEN)).assert_exit_code(1);
         for field in ["seed", "status", "trace_hash"] {
             assert_eq!(get_field_values(&output, field), get_field_values(&expected, field), "{field}");
         }
@@ -49,16 +39,30 @@ fn profile_guided_campaign_keeps_verdicts_and_resumes() {
     let clear_profiles = || fs::create_dir_all(profile_directory).and_then(|()| fs::remove_dir_all(profile_directory));
 
     clear_profiles().unwrap();
-    let output = check_campaign(&[], false).assert_contains(&format!("Training sleeps on seed {failed_seed}"));
+    let output = check_campaign(&["--pgo"], false);
+    assert_eq!(output.stderr.matches("Training sleeps").count(), passed_seed.min(3) + 1, "{}", output.stderr);
     assert!(!output.stderr.contains("warning"), "{}", output.stderr);
     output.assert_contains("Compiling profile_guided");
-    let output = check_campaign(&[], true);
+    let output = check_campaign(&["--pgo"], true);
     assert!(!output.stderr.contains("Training") && !output.stderr.contains("Compiling"), "{}", output.stderr);
+
+    // The build depends neither on the seeds nor on the cache.
+    let build_ids = get_field_values(&output, "build_id");
+    clear_profiles().unwrap();
+    let output = project.run_campaign(&["--pgo", "--seeds=7"]).assert_contains("Training sleeps on seed 0");
+    assert_eq!(get_field_values(&output, "build_id"), build_ids[..1]);
+
+    let farm = Farm::new(1);
+    let _server = farm.start_server(0, &["up", "--workers=1"]);
+    let farm_option = format!("--farm=http://{}", farm.addresses[0]);
+    assert_eq!(get_field_values(&check_campaign(&[&farm_option], false), "build_id"), build_ids);
+    let output = check_campaign(&[&farm_option, "--no-pgo"], false);
+    assert_eq!(get_field_values(&output, "build_id"), get_field_values(&expected, "build_id"));
 
     // A killed training run leaves no profile, so the campaign of the default build resumes, with or without the runner.
     clear_profiles().unwrap();
     project.write_file("runner.sh", "[ \"$2\" = --relaysim-run ] && kill -KILL $$\nexec \"$@\"");
-    check_campaign(&["--runner=sh runner.sh"], true).assert_contains("the training run failed");
-    check_campaign(&[], true).assert_contains("test sleeps has no profile");
+    check_campaign(&["--pgo", "--runner=sh runner.sh"], true).assert_contains("the training run failed");
+    check_campaign(&["--pgo"], true).assert_contains("test sleeps has no profile");
     assert_eq!(fs::read_dir(project.root.join(".relaysim/builds")).unwrap().count(), 2);
 }

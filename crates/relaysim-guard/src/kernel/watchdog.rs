@@ -23,6 +23,13 @@ pub fn start_timer(cpu_timeout: Duration) {
     set_interval((cpu_timeout / CHECKS_PER_TIMEOUT).max(MIN_INTERVAL));
 }
 
+/// Postpones the next check by a whole interval.
+pub fn restart_timer() {
+    if let Some(options) = run::get_options() {
+        start_timer(options.hang_cpu_timeout);
+    }
+}
+
 fn set_interval(interval: Duration) {
     let interval = libc::timeval { tv_sec: interval.as_secs() as i64, tv_usec: interval.subsec_micros().into() };
     let timer = libc::itimerval { it_interval: interval, it_value: interval };
@@ -37,10 +44,8 @@ pub fn check_progress() {
     let Some(hooks) = run::get_active_hooks() else { return };
     let progress = (hooks.get_progress)();
     if LAST_PROGRESS.swap(progress, Relaxed) != progress {
-        if STALLED_CHECK_COUNT.swap(0, Relaxed) >= CHECKS_PER_TIMEOUT
-            && let Some(options) = run::get_options()
-        {
-            start_timer(options.hang_cpu_timeout);
+        if STALLED_CHECK_COUNT.swap(0, Relaxed) >= CHECKS_PER_TIMEOUT {
+            restart_timer();
         }
     } else if STALLED_CHECK_COUNT.fetch_add(1, Relaxed) + 1 >= CHECKS_PER_TIMEOUT {
         if get_selected_heap() == HeapKind::Side && STALLED_CHECK_COUNT.load(Relaxed) < MAX_DEFERRED_CHECK_COUNT {

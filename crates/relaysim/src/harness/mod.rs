@@ -61,7 +61,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
     let log_filter = capture.log_filter.clone();
     capture::install_hooks(capture, &mut hooks);
     #[cfg(relaysim_instrumented)]
-    hooks.on_checkpoint.replace(training::enforce_event_limit);
+    hooks.on_checkpoint.replace(training::handle_checkpoint);
     let run_options = RunOptions { seed: spec.seed, parameters: spec.parameters, schedule: spec.schedule, hooks };
     let guard_options = GuardOptions {
         seed: spec.seed,

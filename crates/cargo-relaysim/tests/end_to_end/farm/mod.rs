@@ -3,7 +3,7 @@
 mod access;
 mod commands;
 mod faults;
-mod fixture;
+pub mod fixture;
 mod history;
 mod pages;
 #[path = "../../../../relaysim-farm/tests/ledger/postgresql.rs"]

@@ -2,22 +2,28 @@
 //!
 //! Each build has its own cargo target directory, so neither invalidates the other or the default build.
 
-use std::path::{Path, PathBuf};
-use std::process::Command;
-use std::{env, fs};
+mod indexed_profile;
+mod raw_profile;
+#[cfg(test)]
+mod tests;
 
-use cargo_config2::Config;
+use std::fs;
+use std::path::PathBuf;
+
 use relaysim_format::{BuildId, RunSpec};
 
+use self::indexed_profile::Profile;
 use crate::error::{BuildError, IoContext};
 use crate::filesystem::{create_canonical_directory, hash_to_file_name};
 use crate::{Build, BuildOptions, build_tests, build_variant};
 
-/// `__llvm_profile_write_buffer` omits value profiles. Without this flag in the instrumented build, llvm-profdata rejects
-/// the profile as truncated. Without it in the optimized build, LLVM expects value profiles.
-const DISABLE_VALUE_PROFILING: &str = "-Cllvm-args=-disable-vp";
-const INSTRUMENTATION_RUSTFLAGS: [&str; 3] =
-    ["--cfg=relaysim_instrumented", "-Cprofile-generate", DISABLE_VALUE_PROFILING];
+const INSTRUMENTATION_RUSTFLAGS: [&str; 4] = [
+    "--cfg=relaysim_instrumented",
+    "-Cprofile-generate",
+    "-Cllvm-args=-enable-name-compression=false",
+    // The size of the static pool of value counters. The runtime drops values when it is exhausted.
+    "-Cllvm-args=-vp-counters-per-site=8",
+];
 
 /// A build whose runs emit a raw LLVM profile. Holds the build directory's lock.
 #[derive(Debug)]
@@ -27,18 +33,15 @@ pub struct InstrumentedBuild<'a> {
     /// The cache of profiles.
     pub profile_directory: PathBuf,
     options: &'a BuildOptions,
-    llvm_profdata: PathBuf,
     raw_profile_paths: Vec<PathBuf>,
 }
 
 impl<'a> InstrumentedBuild<'a> {
-    /// Checks that `llvm-profdata` runs, and then builds the tests that `options` selects.
+    /// Builds the tests that `options` selects.
     pub fn create(options: &'a BuildOptions) -> Result<Self, BuildError> {
-        let llvm_profdata = find_llvm_profdata()?;
-        run_llvm_profdata(Command::new(&llvm_profdata).arg("--version"))?;
         let build = build_variant(options, "instrumented", &INSTRUMENTATION_RUSTFLAGS)?;
         let profile_directory = create_canonical_directory(&build.build_directory.join("profiles"))?;
-        Ok(Self { build, profile_directory, options, llvm_profdata, raw_profile_paths: Vec::new() })
+        Ok(Self { build, profile_directory, options, raw_profile_paths: Vec::new() })
     }
 
     /// Adds a training run, and returns the path of its raw profile.
@@ -60,48 +63,27 @@ impl<'a> InstrumentedBuild<'a> {
         let profile_flag = format!("-Cprofile-use={}", profile_path.display());
         // The instrumented build has printed the source's warnings. LLVM would add some for the harness's training code
         // and for functions that had not returned when training ended.
-        build_variant(self.options, "optimized", &[&profile_flag, DISABLE_VALUE_PROFILING, "-Awarnings"])
+        build_variant(self.options, "optimized", &[&profile_flag, "-Awarnings"])
     }
 
     /// The merged profile is named after its contents, so cargo recompiles only when they change.
     fn merge_profiles(&self) -> Result<Option<PathBuf>, BuildError> {
-        let mut input_paths = Vec::new();
+        let mut profile = Profile::default();
         for path in &self.raw_profile_paths {
-            if path.metadata().with_path("read", path)?.len() > 0 {
-                input_paths.push(path);
+            let bytes = fs::read(path).with_path("read", path)?;
+            if !bytes.is_empty() {
+                raw_profile::add_raw_profile(&mut profile, &bytes)?;
             }
         }
-        if input_paths.is_empty() {
+        if profile.is_empty() {
             return Ok(None);
         }
-        let temporary_path = self.profile_directory.join("merged.tmp");
-        let mut command = Command::new(&self.llvm_profdata);
-        run_llvm_profdata(command.args(["merge", "--num-threads=1", "-o"]).arg(&temporary_path).args(input_paths))?;
-        let contents = fs::read(&temporary_path).with_path("read", &temporary_path)?;
+        let contents = profile.to_bytes();
         let path = self.profile_directory.join(hash_to_file_name(&contents)).with_extension("profdata");
         // Cargo also tracks the profile's modification time.
-        if fs::read(&path).ok() != Some(contents) {
-            fs::rename(&temporary_path, &path).with_path("write", &path)?;
+        if fs::read(&path).ok().as_ref() != Some(&contents) {
+            fs::write(&path, contents).with_path("write", &path)?;
         }
         Ok(Some(path))
     }
-}
-
-/// Returns `LLVM_PROFDATA`, or else the path at which rustup's `llvm-tools` component installs the program.
-fn find_llvm_profdata() -> Result<PathBuf, BuildError> {
-    if let Some(path) = env::var_os("LLVM_PROFDATA").filter(|path| !path.is_empty()) {
-        return Ok(path.into());
-    }
-    let mut command = Command::from(Config::load()?.rustc());
-    let output = command.arg("--print=target-libdir").output().with_path("run", command.get_program())?;
-    Ok(Path::new(String::from_utf8_lossy(&output.stdout).trim_end()).with_file_name("bin/llvm-profdata"))
-}
-
-fn run_llvm_profdata(command: &mut Command) -> Result<(), BuildError> {
-    let reason = match command.output() {
-        Ok(output) if output.status.success() => return Ok(()),
-        Ok(output) => format!("{}: {}", output.status, String::from_utf8_lossy(&output.stderr).trim()),
-        Err(error) => error.to_string(),
-    };
-    Err(BuildError::LlvmProfdata { path: command.get_program().into(), reason })
 }

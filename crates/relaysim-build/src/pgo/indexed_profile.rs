@@ -1,0 +1,161 @@
+//! The sum of training runs, and its encoding as the indexed profile that `-Cprofile-use` reads.
+//!
+//! The file has a header, a summary, the buckets of a hash table of function names, and the offsets of those buckets.
+//! LLVM reads every earlier version of this format, so the version that is written need not follow rustc's.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use md5::{Digest, Md5};
+
+const MAGIC: u64 = u64::from_le_bytes(*b"\xfflprofi\x81");
+/// The last version without optional sections.
+const VERSION: u64 = 7;
+const MD5_HASH_TYPE: u64 = 0;
+const HEADER_SIZE: usize = 40;
+/// Millionths of the total count. The optimizer derives its thresholds for hot and cold code from these percentiles.
+const SUMMARY_CUTOFFS: [u64; 16] = [
+    10_000, 100_000, 200_000, 300_000, 400_000, 500_000, 600_000, 700_000, 800_000, 900_000, 950_000, 990_000, 999_000,
+    999_900, 999_990, 999_999,
+];
+/// The targets of indirect calls, and the sizes of memory operations.
+pub(super) const VALUE_KIND_COUNT: usize = 2;
+
+/// How often each value occurred at one instruction.
+pub(super) type ValueSite = BTreeMap<u64, u64>;
+
+#[derive(Debug, PartialEq)]
+pub(super) struct FunctionProfile {
+    pub counts: Vec<u64>,
+    pub value_sites: [Vec<ValueSite>; VALUE_KIND_COUNT],
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub(super) struct Profile {
+    /// The high half of the version field, which describes the instrumentation.
+    pub variant_flags: u64,
+    /// By name, then by control flow hash: crates with different settings can instantiate the same generic function.
+    functions: BTreeMap<Vec<u8>, BTreeMap<u64, FunctionProfile>>,
+}
+
+/// Returns the hash by which LLVM refers to a function's name.
+pub(super) fn hash_name(name: &[u8]) -> u64 {
+    u128::from_le_bytes(Md5::digest(name).into()) as u64
+}
+
+impl Profile {
+    pub fn add_function(&mut self, name: &[u8], control_flow_hash: u64, function: FunctionProfile) {
+        match self.functions.entry(name.to_owned()).or_default().entry(control_flow_hash) {
+            Entry::Vacant(entry) => _ = entry.insert(function),
+            Entry::Occupied(entry) => entry.into_mut().add_counts(&function),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.functions.is_empty()
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let bucket_count = self.functions.len().next_power_of_two();
+        let mut buckets = vec![Vec::new(); bucket_count];
+        for (name, variants) in &self.functions {
+            buckets[hash_name(name) as usize % bucket_count].push((name, variants));
+        }
+        let mut body = self.encode_summary();
+        let mut bucket_offsets = Vec::new();
+        for bucket in buckets {
+            // LLVM iterates over the buckets in sequence, and does not expect an empty one.
+            if bucket.is_empty() {
+                bucket_offsets.push(0);
+                continue;
+            }
+            bucket_offsets.push((HEADER_SIZE + body.len()) as u64);
+            body.extend((bucket.len() as u16).to_le_bytes());
+            for (name, variants) in bucket {
+                let data = Vec::from_iter(variants.iter().flat_map(|(&hash, function)| function.encode_record(hash)));
+                body.extend(encode_words(&[hash_name(name), name.len() as u64, data.len() as u64]));
+                body.extend(name.iter().chain(&data));
+            }
+        }
+        pad_to_word(&mut body);
+        let header = [MAGIC, VERSION | self.variant_flags, 0, MD5_HASH_TYPE, (HEADER_SIZE + body.len()) as u64];
+        let table_header = [bucket_count as u64, self.functions.len() as u64];
+        [encode_words(&header), body, encode_words(&table_header), encode_words(&bucket_offsets)].concat()
+    }
+
+    fn encode_summary(&self) -> Vec<u8> {
+        let functions = Vec::from_iter(self.functions.values().flat_map(BTreeMap::values));
+        let max_first_count = functions.iter().filter_map(|function| function.counts.first()).max();
+        let max_other_count = functions.iter().flat_map(|function| function.counts.iter().skip(1)).max();
+        let mut counts = Vec::from_iter(functions.iter().flat_map(|function| &function.counts).copied());
+        counts.sort_unstable_by_key(|&count| Reverse(count));
+        let total_count = counts.iter().sum();
+
+        // The first two words are the numbers of the totals and of the percentiles that follow.
+        let mut words = vec![6, SUMMARY_CUTOFFS.len() as u64, functions.len() as u64, counts.len() as u64];
+        words.extend([max_first_count, counts.first(), max_other_count].map(|count| count.unwrap_or(&0)));
+        words.push(total_count);
+        let mut groups = counts.chunk_by(u64::eq);
+        let (mut sum, mut min_count, mut counter_count) = (0, 0, 0);
+        for cutoff in SUMMARY_CUTOFFS {
+            while u128::from(sum) < u128::from(total_count) * u128::from(cutoff) / 1_000_000 {
+                let group = groups.next().expect("the groups add up to `total_count`");
+                min_count = group[0];
+                counter_count += group.len() as u64;
+                sum += min_count * group.len() as u64;
+            }
+            words.extend([cutoff, min_count, counter_count]);
+        }
+        encode_words(&words)
+    }
+}
+
+impl FunctionProfile {
+    fn add_counts(&mut self, other: &Self) {
+        for (count, other_count) in self.counts.iter_mut().zip(&other.counts) {
+            *count += other_count;
+        }
+        for (sites, other_sites) in self.value_sites.iter_mut().zip(&other.value_sites) {
+            for (site, other_site) in sites.iter_mut().zip(other_sites) {
+                for (&value, count) in other_site {
+                    *site.entry(value).or_default() += count;
+                }
+            }
+        }
+    }
+
+    fn encode_record(&self, control_flow_hash: u64) -> Vec<u8> {
+        let kinds = (0..).zip(&self.value_sites).filter(|(_, sites)| !sites.is_empty());
+        let kinds = Vec::from_iter(kinds.map(|(kind, sites)| encode_value_sites(kind, sites)));
+        let value_data = kinds.concat();
+        let mut bytes = encode_words(&[control_flow_hash, self.counts.len() as u64]);
+        bytes.extend(encode_words(&self.counts));
+        bytes.extend([8 + value_data.len() as u32, kinds.len() as u32].map(u32::to_le_bytes).as_flattened());
+        bytes.extend(value_data);
+        bytes
+    }
+}
+
+fn encode_value_sites(kind: u32, sites: &[ValueSite]) -> Vec<u8> {
+    let mut bytes = [kind, sites.len() as u32].map(u32::to_le_bytes).concat();
+    let mut words = Vec::new();
+    for site in sites {
+        // The optimizer reads only the first values of a site, so the most frequent ones come first.
+        let mut values = Vec::from_iter(site.iter().map(|(&value, &count)| [value, count]));
+        values.sort_by_key(|&[_, count]| Reverse(count));
+        values.truncate(u8::MAX.into());
+        bytes.push(values.len() as u8);
+        words.extend(values.as_flattened());
+    }
+    pad_to_word(&mut bytes);
+    [bytes, encode_words(&words)].concat()
+}
+
+fn encode_words(words: &[u64]) -> Vec<u8> {
+    words.iter().flat_map(|word| word.to_le_bytes()).collect()
+}
+
+fn pad_to_word(bytes: &mut Vec<u8>) {
+    bytes.resize(bytes.len().next_multiple_of(8), 0);
+}
