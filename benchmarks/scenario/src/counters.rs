@@ -16,10 +16,12 @@ pub enum Counter {
     TimedOut,
     /// Starts of the host that is restarted.
     Started,
+    /// Subscriptions that a relay has registered.
+    Subscribed,
 }
 
 thread_local! {
-    static COUNTERS: [Cell<u64>; 5] = const { [const { Cell::new(0) }; 5] };
+    static COUNTERS: [Cell<u64>; 6] = const { [const { Cell::new(0) }; 6] };
 }
 
 #[inline]

@@ -21,13 +21,19 @@ pub enum Workload {
     Sockets,
     Framed,
     Restart,
+    Quic,
 }
 
 use Workload::*;
 
 impl Workload {
-    pub fn uses_tcp(self) -> bool {
-        matches!(self, Tcp | TcpBulk | Framed)
+    /// Returns the test target of `benchmarks/relaysim` that contains the workload.
+    pub fn get_test_target(self) -> &'static str {
+        match self {
+            Nightly | Media | Timers | Idle | Video | Sockets | Restart => "udp",
+            Tcp | TcpBulk | Framed => "tcp",
+            Quic => "quic",
+        }
     }
 
     pub fn is_supported_by(self, backend: Backend) -> bool {
@@ -43,6 +49,7 @@ impl Workload {
             Nightly | Media | Idle | Video | Sockets | Restart => "delivery",
             Timers => "timer",
             Tcp | TcpBulk | Framed => "round_trip",
+            Quic => "frame",
         }
     }
 
@@ -53,6 +60,7 @@ impl Workload {
             Timers => run_length * 1_000_000,
             Tcp | TcpBulk => run_length * 16 * 500,
             Framed => run_length * (400 * 50 + 19_600 * 5),
+            Quic => run_length * 25 * 2_000,
         }
     }
 
@@ -70,7 +78,7 @@ impl Workload {
             (Idle, _) => 10_000,
             (Tcp, _) => 200,
             (TcpBulk, _) => 20,
-            (Video | Sockets | Framed, _) => 10,
+            (Video | Sockets | Framed | Quic, _) => 10,
             (Restart, _) => 40,
         }
     }

@@ -9,6 +9,8 @@ pub use tokio::time::{Instant, interval_at, sleep, sleep_until, timeout};
 use turmoil_net::HostId;
 pub use turmoil_net::shim::tokio::net::{TcpListener, TcpStream, UdpSocket};
 
+pub use crate::quic_runtime::bind_quic_endpoint;
+
 pub const SOCKET_CALL_DELAY_NS: u64 = 0;
 
 #[derive(Clone, Copy)]

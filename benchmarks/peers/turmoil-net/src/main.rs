@@ -6,10 +6,12 @@
 #![forbid(unsafe_code)]
 
 mod backend;
+mod quic_runtime;
 #[path = "../../../workloads"]
 mod workloads {
     mod counted_socket;
     pub mod framed;
+    pub mod quic;
     pub mod relay_chain;
     pub mod restart;
     pub mod sockets;
@@ -42,6 +44,7 @@ fn main() {
         ("sockets", sockets::build_scenario),
         ("framed", framed::build_scenario),
         ("restart", restart::build_scenario),
+        ("quic", quic::build_scenario),
     ]);
     let config = KernelConfig::default().send_buf_cap(1 << 24).recv_buf_cap(1 << 24).retx_threshold(1000);
     let mut network = Net::with_config(config);
