@@ -26,8 +26,17 @@ fn overlay_and_dependent_crates_conform_with_the_newest_tokio() {
     project.append_to_file("Cargo.toml", "tokio-util = { version = \"0.7\", features = [\"full\"] }\n");
     project.append_to_file("Cargo.toml", "futures-util = { version = \"0.3\", features = [\"sink\"] }\n");
     project.append_to_file("Cargo.toml", "socket2 = { version = \"0.6\", features = [\"all\"] }\n");
+    for (name, package, version) in [
+        ("quinn-udp-0-5", "quinn-udp", "0.5"),
+        ("quinn-udp-0-6", "quinn-udp", "0.6"),
+        ("noq-udp", "noq-udp", "1"),
+        ("moq-noq-udp", "moq-noq-udp", "1"),
+    ] {
+        let line = format!("{name} = {{ package = {package:?}, version = {version:?}, default-features = false }}\n");
+        project.append_to_file("Cargo.toml", &line);
+    }
     project.run_cargo(&["update", "tokio"]).assert_exit_code(0);
-    assert_conformance_tests_pass(&project, &["overlay", "descriptor", "ecosystem"]);
+    assert_conformance_tests_pass(&project, &["overlay", "descriptor", "ecosystem", "quinn_udp"]);
 }
 
 #[test]

@@ -53,6 +53,7 @@ macro_rules! test_in_simulator {
 mod descriptor;
 mod ecosystem;
 mod overlay;
+mod quinn_udp;
 mod runtime;
 mod signatures;
 mod task;

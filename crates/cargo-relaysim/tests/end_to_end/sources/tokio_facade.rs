@@ -4,6 +4,10 @@ macro_rules! test_in_shadow_build {
     ($(async fn $name:ident() $body:block)*) => {$(
         #[relaysim::test]
         fn $name(sim: &mut relaysim::Sim) {
+            // quinn-udp reads `std::time::Instant`. The other modules must pass without virtual std clocks.
+            if module_path!().ends_with("quinn_udp") {
+                sim.virtualize_std_clocks();
+            }
             sim.add_client("client", async {
                 $body;
                 Ok::<(), ()>(())
