@@ -120,6 +120,20 @@ fn results_do_not_depend_on_the_cpu_model() {
     ["floats", "cpu_features", "regex", "cpuid", "native_cpuid"].into_iter().for_each(assert_reproducible);
 }
 
+/// Nehalem lacks these instructions. The control is qemu's implementation of them.
+#[test]
+fn aes_instructions_work_on_every_cpu_model() {
+    let expected = read_output(&mut create_command(&UNGUARDED, Some("Haswell"), "aes"), 0);
+    assert_eq!(observe_everywhere(&GUARDED, "aes"), [&*expected; 4]);
+}
+
+#[test]
+fn cpu_without_ssse3_abandons_the_attempt_instead_of_reporting_a_crash() {
+    let output = create_command(&GUARDED, Some("qemu64"), "aes").output().unwrap();
+    assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("cannot execute SSSE3 or SSE4.1"), "{output:?}");
+}
+
 #[test]
 fn served_calls_return_the_specified_values() {
     for (probe, expected) in [

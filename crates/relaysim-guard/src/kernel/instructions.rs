@@ -48,11 +48,11 @@ pub fn arm_traps() -> io::Result<()> {
     }
 }
 
-/// Executes the instruction that raised `SIGILL`. Returns false if it is not one of the traps.
+/// Executes the instruction that raised `SIGILL`. Returns false if the run's processor lacks it too.
 pub fn emulate_instruction(registers: &mut mcontext_t) -> bool {
     let address = registers.gregs[REG_RIP as usize] as usize;
     if get_sites().binary_search_by_key(&address, |&site| site as usize).is_err() {
-        return false;
+        return super::aes_emulation::emulate_instruction(registers);
     }
     // SAFETY: each listed instruction has at least two bytes.
     match unsafe { (address as *const u8).add(1).read() } {
@@ -79,23 +79,25 @@ macro_rules! encode_features {
     ($($feature:literal = $bit:literal),+) => { 0 $(| (cfg!(target_feature = $feature) as u32) << $bit)+ };
 }
 
-/// Returns EAX, EBX, ECX and EDX of a processor that has only the features of the build, and never `rdrand` or `rdseed`.
+/// Returns EAX, EBX, ECX and EDX of a processor that has AES-NI and the build's features, but no `rdrand` or `rdseed`.
 fn describe_cpu(leaf: u32, subleaf: u32) -> [u32; 4] {
     const FAMILY_6: u32 = 6 << 8;
     /// One logical processor, with cache lines of 64 bytes.
     const TOPOLOGY: u32 = 1 << 16 | 8 << 8;
     /// FPU, CX8, CMOV, MMX, FXSR, SSE and SSE2.
     const BASELINE: u32 = 1 | 1 << 8 | 1 << 15 | 0xf << 23;
+    /// PCLMULQDQ and AES-NI, and SSE3, SSSE3 and SSE4.1, without which libraries do not use them.
+    const CRYPTOGRAPHY: u32 = 1 << 1 | 1 << 25 | 1 | 1 << 9 | 1 << 19;
     /// SYSCALL, NX and long mode.
     const EXTENDED_BASELINE: u32 = 1 << 11 | 1 << 20 | 1 << 29;
     match (leaf, subleaf) {
         (0, _) => [7, u32::from_le_bytes(*b"Genu"), u32::from_le_bytes(*b"ntel"), u32::from_le_bytes(*b"ineI")],
         (1, _) => {
             let features = encode_features! {
-                "sse3" = 0, "pclmulqdq" = 1, "ssse3" = 9, "fma" = 12, "cmpxchg16b" = 13, "sse4.1" = 19, "sse4.2" = 20,
-                "movbe" = 22, "popcnt" = 23, "aes" = 25, "avx" = 26, "avx" = 27, "avx" = 28, "f16c" = 29
+                "fma" = 12, "cmpxchg16b" = 13, "sse4.2" = 20, "movbe" = 22, "popcnt" = 23,
+                "avx" = 26, "avx" = 27, "avx" = 28, "f16c" = 29
             };
-            [FAMILY_6, TOPOLOGY, features, BASELINE]
+            [FAMILY_6, TOPOLOGY, CRYPTOGRAPHY | features, BASELINE]
         }
         (7, 0) => [0, encode_features! { "bmi1" = 3, "avx2" = 5, "bmi2" = 8, "adx" = 19, "sha" = 29 }, 0, 0],
         (0x8000_0000, _) => [0x8000_0001, 0, 0, 0],

@@ -1,6 +1,8 @@
 //! The guard's use of the real kernel.
 
 #[cfg(target_arch = "x86_64")]
+mod aes_emulation;
+#[cfg(target_arch = "x86_64")]
 pub mod instructions;
 pub mod layers;
 pub mod raw;

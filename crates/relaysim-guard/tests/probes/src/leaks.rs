@@ -76,6 +76,7 @@ pub fn observe_leak(name: &str) -> Option<String> {
         "auxiliary_random" => &unsafe { *(libc::getauxval(libc::AT_RANDOM) as *const [u8; 16]) },
         "auxiliary_path" => &unsafe { CStr::from_ptr(libc::getauxval(libc::AT_EXECFN) as _) },
         "cpuid" => &[0, 1, 7, 0x8000_0002].map(std::arch::x86_64::__cpuid),
+        "aes" => &crate::aes::execute_aes_instructions(),
         "native_cpuid" => &read_native_cpu_features(),
         "interfaces" => {
             let interfaces = if_addrs::get_if_addrs().unwrap().into_iter();

@@ -3,6 +3,7 @@
 //! It prints the probe's output and result, or a last line with the failure as JSON. Built without `cfg(relaysim)`, it
 //! runs the probe unguarded, as a control.
 
+mod aes;
 mod escapes;
 mod leaks;
 
