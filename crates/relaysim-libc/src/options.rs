@@ -112,7 +112,15 @@ pub(crate) fn set_option(socket: &Socket, key: OptionKey, value: &[u8]) -> io::R
                 let forbids_fragments = matches!(integer?.cast_signed(), IP_PMTUDISC_DO | IP_PMTUDISC_PROBE);
                 socket.set_option(SocketOption::DontFragment, forbids_fragments.into())?;
             }
-            socket.with_settings(|settings| settings.options.insert(key, value.to_vec()));
+            let is_enabled = value.iter().any(|&byte| byte != 0);
+            socket.with_settings(|settings| {
+                match key {
+                    (IPPROTO_IP, IP_PKTINFO) => settings.reports_ipv4_destination = is_enabled,
+                    (IPPROTO_IPV6, IPV6_RECVPKTINFO) => settings.reports_ipv6_destination = is_enabled,
+                    _ => {}
+                }
+                settings.options.insert(key, value.to_vec());
+            });
         }
     }
     Ok(0)
@@ -167,9 +175,4 @@ fn get_option(socket: &Socket, key: OptionKey) -> io::Result<Option<Vec<u8>>> {
         }
     };
     Ok(Some(integer.to_ne_bytes().into()))
-}
-
-/// Whether a stored Boolean option is on.
-pub(crate) fn is_enabled(socket: &Socket, key: OptionKey) -> bool {
-    socket.with_settings(|settings| settings.options.get(&key).is_some_and(|value| value.iter().any(|&byte| byte != 0)))
 }

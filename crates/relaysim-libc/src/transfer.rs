@@ -2,7 +2,6 @@
 
 use crate::address::{read_address, write_address};
 use crate::memory::borrow_input;
-use crate::options::is_enabled;
 use crate::{fail_unsupported, with_socket_and_flags};
 use libc::*;
 use relaysim_core::net::{ReceiveMode, Socket};
@@ -193,13 +192,13 @@ unsafe fn scatter_bytes(mut bytes: &[u8], buffers: &[iovec], mut offset: usize) 
 unsafe fn write_destination_ip(socket: &Socket, header: &mut msghdr, ip: IpAddr) {
     let interface_index = if ip.to_canonical().is_loopback() { 1 } else { 2 };
     match ip {
-        IpAddr::V4(ip) if is_enabled(socket, (IPPROTO_IP, IP_PKTINFO)) => {
+        IpAddr::V4(ip) if socket.with_settings(|settings| settings.reports_ipv4_destination) => {
             let address = in_addr { s_addr: ip.to_bits().to_be() };
             let information = in_pktinfo { ipi_ifindex: interface_index, ipi_spec_dst: address, ipi_addr: address };
             // SAFETY: the caller guarantees the control buffer.
             unsafe { write_control_message(header, IPPROTO_IP, IP_PKTINFO, information) }
         }
-        IpAddr::V6(ip) if is_enabled(socket, (IPPROTO_IPV6, IPV6_RECVPKTINFO)) => {
+        IpAddr::V6(ip) if socket.with_settings(|settings| settings.reports_ipv6_destination) => {
             let information =
                 in6_pktinfo { ipi6_addr: in6_addr { s6_addr: ip.octets() }, ipi6_ifindex: interface_index as _ };
             // SAFETY: the caller guarantees the control buffer.

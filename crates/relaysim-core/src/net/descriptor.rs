@@ -6,13 +6,14 @@
 use super::{SocketId, TcpSocket, TcpSocketId, UdpSocket};
 use crate::host::IncarnationId;
 use crate::world::{World, try_with_world, with_world};
+use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::os::fd::RawFd;
 
 /// Exceeds the kernel's default limit on descriptors, so no number names a real file.
 const FIRST_DESCRIPTOR: RawFd = 1 << 30;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum SocketKey {
     Udp(SocketId),
     Tcp(TcpSocketId),
@@ -23,6 +24,10 @@ pub(super) enum SocketKey {
 pub struct DescriptorSettings {
     /// Whether `O_NONBLOCK` is clear.
     pub is_blocking: bool,
+    /// Whether `IP_PKTINFO` is on. Every receive reads it, so it is a copy of the entry in `options`.
+    pub reports_ipv4_destination: bool,
+    /// The same for `IPV6_RECVPKTINFO`.
+    pub reports_ipv6_destination: bool,
     /// The values of options that the network does not interpret, by level and name.
     pub options: BTreeMap<(i32, i32), Vec<u8>>,
 }
@@ -36,9 +41,9 @@ struct Entry {
 
 #[derive(Default)]
 pub(super) struct DescriptorTable {
-    entries: BTreeMap<RawFd, Entry>,
+    entries: FxHashMap<RawFd, Entry>,
     /// A dead incarnation's socket index can be reused while its references exist, so the owner is part of the key.
-    descriptors: BTreeMap<(SocketKey, usize), RawFd>,
+    descriptors: FxHashMap<(SocketKey, usize), RawFd>,
     created_count: RawFd,
 }
 

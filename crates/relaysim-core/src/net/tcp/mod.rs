@@ -35,7 +35,7 @@ use std::collections::BTreeSet;
 /// Fewer sockets stay in the cache.
 const MIN_PREFETCHED_SOCKET_COUNT: usize = 256;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct TcpSocketId(pub(crate) u32);
 
 #[repr(align(64))]
