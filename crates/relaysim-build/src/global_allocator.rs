@@ -8,25 +8,19 @@ use cargo_metadata::Metadata;
 use crate::error::{BuildError, IoContext};
 use crate::filesystem;
 use crate::mirror::Mirror;
+use crate::workspace::list_source_files;
 
 const ATTRIBUTE: &str = "global_allocator";
 /// It has the length of [`ATTRIBUTE`], so source locations are unchanged.
 const REPLACEMENT: &str = "allow(dead_code)";
 
-/// Rewrites the root file of each target, and the files in each member's `src` and `tests` directories.
+/// Rewrites the source files of each member.
 pub(crate) fn disable_global_allocators(mirror: &Mirror, workspace: &Metadata) -> Result<(), BuildError> {
-    for package in &workspace.packages {
-        let directory = package.manifest_path.as_std_path().parent().expect("a manifest path has a parent");
-        let trees = ["src", "tests"].map(|name| walkdir::WalkDir::new(directory.join(name)).into_iter());
-        let entries = trees.into_iter().flat_map(|tree| tree.filter_entry(|entry| entry.file_name() != "target"));
-        let sources = entries.flatten().map(walkdir::DirEntry::into_path);
-        let roots = package.targets.iter().map(|target| path_clean::clean(&target.src_path));
-        for path in sources.chain(roots).filter(|path| path.extension().is_some_and(|extension| extension == "rs")) {
-            // The compiler reports a source file that is unreadable.
-            let source = fs::read_to_string(&path).unwrap_or_default();
-            if source.contains(ATTRIBUTE) {
-                replace_file(mirror, &path, &rewrite_source(&source))?;
-            }
+    for path in workspace.packages.iter().flat_map(list_source_files) {
+        // The compiler reports a source file that is unreadable.
+        let source = fs::read_to_string(&path).unwrap_or_default();
+        if source.contains(ATTRIBUTE) {
+            replace_file(mirror, &path, &rewrite_source(&source))?;
         }
     }
     Ok(())

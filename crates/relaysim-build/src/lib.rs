@@ -8,6 +8,7 @@
 //! | `mirror/` | Symlinks to the user's files, and rewritten manifests. Exists only during a build |
 //! | `facades/` | The generated packages that replace tokio, socket2 and quinn-udp |
 //! | `state/` | Resolved lock files and the patch configuration, per workspace |
+//! | `wrappers/` | The rustc wrapper for workspace members |
 //! | `output/` | Cargo's target directory |
 //! | `instrumented/`, `optimized/`, `profiles/` | The target directories and profiles of profile-guided builds |
 #![forbid(unsafe_code)]
@@ -29,6 +30,7 @@ mod profile;
 mod resolve;
 mod static_table;
 mod toolchain;
+mod ub_checks;
 mod workspace;
 
 use std::fs::File;
@@ -74,7 +76,7 @@ pub struct TestExecutable {
 ///
 /// Blocks while another [`Build`] of the same target directory exists, in any process.
 pub fn build_tests(options: &BuildOptions) -> Result<Build, BuildError> {
-    build_variant(options, "output", &[])
+    build_variant(options, "output", &toolchain::INLINING_RUSTFLAGS)
 }
 
 /// Builds with `extra_rustflags`. Cargo's target directory is `output_name`, below `target/relaysim`.
@@ -111,7 +113,11 @@ fn build_variant(options: &BuildOptions, output_name: &str, extra_rustflags: &[&
 
     let user_packages = workspace::list_user_packages(&original_graph, &patches);
     mirror.edit_manifest(workspace_root, |manifest| profile::add_profile(manifest, &user_packages))?;
-    let mut executables = compile::compile_tests(&cargo, &packages, &patch_config)?;
+    // sccache refuses to run an unknown wrapper.
+    let has_ub_checks =
+        toolchain.has_wrapper || ub_checks::requires_ub_checks(workspace_root, &original_graph, &user_packages)?;
+    let wrapper = if has_ub_checks { None } else { Some(ub_checks::write_wrapper(&build_directory)?) };
+    let mut executables = compile::compile_tests(&cargo, &packages, &patch_config, wrapper.as_deref())?;
     let user_crates = (original_graph.packages.iter())
         .filter(|package| user_packages.contains(package.name.as_str()))
         .flat_map(|package| package.targets.iter().map(|target| target.name.replace('-', "_")))

@@ -35,6 +35,11 @@ pub(crate) fn add_profile(manifest: &mut Table, user_packages: &BTreeSet<&str>) 
     }
 }
 
+/// Returns whether the user's root manifest sets `debug-assertions` in `[profile.relaysim]`, for any package.
+pub(crate) fn sets_debug_assertions(mut manifest: Table) -> bool {
+    get_or_insert_table(&mut manifest, &["profile", PROFILE_NAME]).to_string().contains("debug-assertions")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -10,7 +10,7 @@ use cargo_config2::{Color, Config, PathAndArgs};
 use crate::BuildError;
 
 /// These follow the user's flags, so they take precedence.
-const SIMULATION_RUSTFLAGS: [&str; 10] = [
+const SIMULATION_RUSTFLAGS: [&str; 8] = [
     "--cfg=relaysim",
     "--check-cfg=cfg(relaysim)",
     // The default backend finds `getrandom` with `dlsym`, which fails in a static executable.
@@ -21,11 +21,16 @@ const SIMULATION_RUSTFLAGS: [&str; 10] = [
     "-Clink-arg=-Wl,--allow-multiple-definition",
     // The guard forbids threads, so atomic operations can be plain ones.
     "-Cpasses=lower-atomic",
-    // Inlines SipHash and channel operations, which gains 5-8% (journal/speed.md).
-    "-Cllvm-args=-inlinehint-threshold=2000",
-    "-Cllvm-args=-inline-threshold=600",
     // Merging identical calls, such as two of `abort`, erases the line that a failure reports.
     "-Cllvm-args=-enable-tail-merge=false",
+];
+
+/// For a build without a profile. These inline SipHash and channel operations (journal/compiler-settings.md).
+pub(crate) const INLINING_RUSTFLAGS: [&str; 3] = [
+    "-Cllvm-args=-inlinehint-threshold=6000",
+    "-Cllvm-args=-inline-threshold=600",
+    // LLVM's default for `#[cold]` functions, which the previous flag would replace.
+    "-Cllvm-args=-inlinecold-threshold=45",
 ];
 
 pub(crate) struct Toolchain {
@@ -33,6 +38,8 @@ pub(crate) struct Toolchain {
     /// Always passed as `--target`, which keeps `rustflags` away from build scripts and procedural macros.
     pub target_triple: String,
     pub rustflags: Vec<String>,
+    /// Whether `build.rustc-wrapper` or `build.rustc-workspace-wrapper` is set.
+    pub has_wrapper: bool,
     /// Cargo cannot decide this itself, because its stderr is a pipe.
     pub uses_color: bool,
     /// `target.<triple>.runner`, when cross-compiling.
@@ -52,7 +59,8 @@ impl Toolchain {
         let runner = config.runner(target_triple.as_str())?.filter(|_| target_triple != host_triple);
         let uses_color =
             config.term.color != Some(Color::Never) && AutoStream::choice(&io::stderr()) != ColorChoice::Never;
-        Ok(Self { host_triple, target_triple, rustflags, uses_color, runner })
+        let has_wrapper = config.build.rustc_wrapper.is_some() || config.build.rustc_workspace_wrapper.is_some();
+        Ok(Self { host_triple, target_triple, rustflags, has_wrapper, uses_color, runner })
     }
 
     /// Returns a command that runs an executable of the target.

@@ -1,7 +1,7 @@
 //! The user's workspace, and the selection of its packages.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use cargo_metadata::{Metadata, MetadataCommand, Package};
 
@@ -41,6 +41,16 @@ pub(crate) fn select_packages<'a>(
 
 fn join_names(packages: &[&Package]) -> String {
     packages.iter().map(|package| package.name.as_str()).collect::<Vec<_>>().join(", ")
+}
+
+/// Returns the root file of each target, and the Rust files in the `src` and `tests` directories.
+pub(crate) fn list_source_files(package: &Package) -> impl Iterator<Item = PathBuf> {
+    let directory = package.manifest_path.as_std_path().parent().expect("a manifest path has a parent");
+    let trees = ["src", "tests"].map(|name| walkdir::WalkDir::new(directory.join(name)).into_iter());
+    let entries = trees.into_iter().flat_map(|tree| tree.filter_entry(|entry| entry.file_name() != "target"));
+    let sources = entries.flatten().map(walkdir::DirEntry::into_path);
+    let roots = package.targets.iter().map(|target| path_clean::clean(&target.src_path));
+    sources.chain(roots).filter(|path| path.extension().is_some_and(|extension| extension == "rs"))
 }
 
 /// Returns the names of the workspace members and of the path dependencies, except relaysim's and the patched ones.

@@ -35,6 +35,22 @@ fn user_code_has_debug_assertions_and_overflow_checks() {
 }
 
 #[test]
+fn undefined_behavior_is_checked_only_in_a_workspace_with_unsafe_code() {
+    let project = Project::new("ub_checks");
+    let statements = "let mut bytes = vec![1u8; 8]; std::hint::black_box(&mut bytes)";
+    let check_program = |last_statement: &str, expected_message: &str| {
+        project.write_file("tests/sim.rs", format_client_test("checks", &format!("{statements}; {last_statement}")));
+        let verdicts =
+            project.run_campaign(ONE_SEED).assert_exit_code(1).assert_contains(expected_message).parse_verdicts();
+        let build = fs::read(project.root.join(".relaysim/builds").join(verdicts[0]["build_id"].as_str().unwrap()));
+        String::from_utf8_lossy(&build.unwrap()).contains("unsafe precondition")
+    };
+    assert!(!check_program("bytes.extend_from_within(..); debug_assert!(bytes[9] == 0, \"planted\")", "planted"));
+    assert!(!check_program("bytes[0] += 255", "attempt to add with overflow"));
+    assert!(check_program("let _ = unsafe { bytes.get_unchecked(8) }", "unsafe precondition"));
+}
+
+#[test]
 fn only_changed_packages_are_recompiled() {
     let project = Project::new("incremental");
     // Without `rerun-if-changed`, cargo fingerprints every file of the package.

@@ -8,6 +8,9 @@ use std::sync::Mutex;
 /// The message of the panic with which std aborts after a destructor has panicked during unwinding.
 const CLEANUP_PANIC_MESSAGE: &str = "panic in a destructor during cleanup";
 
+/// Starts the message of the panic with which std aborts when it detects undefined behavior.
+const UB_CHECK_MESSAGE_PREFIX: &str = "unsafe precondition(s) violated";
+
 /// The latest panics, newest first.
 static RECENT_PANICS: Mutex<[Option<Failure>; 3]> = Mutex::new([const { None }; 3]);
 
@@ -33,11 +36,15 @@ pub(super) fn take_latest_backtrace() -> Vec<u64> {
     RECENT_PANICS.try_lock().ok().and_then(|mut panics| Some(panics[0].take()?.backtrace)).unwrap_or_default()
 }
 
-/// Returns the panic that was unwinding, if a destructor's panic is now aborting the process.
+/// Returns the panic that is aborting the process: a failed check for undefined behavior, or the panic that was
+/// unwinding when a destructor panicked.
 ///
-/// This is common: the first panic poisons a lock, and a destructor then unwraps that lock.
+/// The latter is common: the first panic poisons a lock, and a destructor then unwraps that lock.
 pub(super) fn take_aborted_panic() -> Option<Failure> {
     let [abort, in_destructor, original] = std::mem::take(&mut *RECENT_PANICS.try_lock().ok()?);
+    if abort.as_ref()?.message.starts_with(UB_CHECK_MESSAGE_PREFIX) {
+        return abort;
+    }
     abort.filter(|abort| abort.message == CLEANUP_PANIC_MESSAGE)?;
     let mut original = original?;
     original.notes.push(format!("a destructor then panicked, which aborted the process: {}", in_destructor?.message));
