@@ -37,6 +37,7 @@ pub(crate) struct PacketHeader {
     pub(super) sender: IncarnationId,
     /// The incarnation to which it was sent, or `NONE` if the destination had no process.
     pub(super) addressee: IncarnationId,
+    /// For TCP, the index of the socket that will probably receive the packet.
     pub(crate) flow: FlowKey,
     pub(super) length: u16,
     pub(super) protocol: Protocol,

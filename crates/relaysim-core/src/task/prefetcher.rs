@@ -64,7 +64,7 @@ impl SlotHint {
 
 /// A hash that identifies a flow.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct FlowKey(u32);
+pub(crate) struct FlowKey(pub(crate) u32);
 
 /// The flows of the packets that wait for one reader, as a circular list in order of arrival.
 ///

@@ -51,6 +51,7 @@ impl World {
         socket.route = route;
         socket.local = socket.local.with_address(route.source.address, &self.network.addresses);
         self.network.tcp.connections.insert(ConnectionKey::new(route), id);
+        self.network.tcp.exchange_peer_hints(id);
         self.update_connection(id, |connection, effects| {
             connection.set_initial_state(initial_sequence, segment_size, splitter);
             connection.start_handshake(peer_syn, effects);

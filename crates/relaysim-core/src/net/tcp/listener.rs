@@ -49,7 +49,7 @@ impl World {
             if let Some(reset) = create_reset(&header) {
                 // The reset is addressed to the segment's sender, so that a later incarnation never receives it.
                 let addressee = self.resolve_incarnation(packet.sender, route.destination_host);
-                self.send_segment(route, crate::host::IncarnationId::NONE, addressee, reset);
+                self.send_segment(route, TcpSocketId(0), crate::host::IncarnationId::NONE, addressee, reset);
             }
             return;
         };

@@ -18,12 +18,12 @@ pub use options::TcpOption;
 pub use socket::TcpSocket;
 
 use super::binding::LocalAddress;
-use super::packet::{OutgoingSegment, Packet};
+use super::packet::{OutgoingSegment, Packet, PacketHeader};
 use super::route::Route;
 use crate::event::Event;
 use crate::host::IncarnationId;
 use crate::prefetch::{CACHE_LINE_SIZE, prefetch_lines};
-use crate::task::WaiterList;
+use crate::task::{FlowKey, WaiterList};
 use crate::wheel::EntryHandle;
 use crate::world::World;
 use connection::{Connection, Effects, NEVER, State};
@@ -43,6 +43,8 @@ struct SocketState {
     connection: Connection,
     /// Until the socket connects, only the source host and port are valid.
     route: Route,
+    /// A guess of the socket at the other end, which spares that host the search of `TcpTable::connections`.
+    peer_hint: TcpSocketId,
     readers: WaiterList,
     writers: WaiterList,
     /// The deadline for which `timer_entry` was scheduled, or `NEVER` if there is no entry.
@@ -94,10 +96,38 @@ impl TcpTable {
         &mut self.sockets[id.0 as usize]
     }
 
+    #[inline(always)]
+    fn find_connection(&self, packet: &Packet) -> Option<TcpSocketId> {
+        let (key, hint) = (ConnectionKey::new(packet.reverse_route()), TcpSocketId(packet.flow.0));
+        let socket = self.sockets.get(hint.0 as usize).filter(|socket| socket.connection.state == State::Established);
+        if socket.is_some_and(|socket| ConnectionKey::new(socket.route) == key) {
+            debug_assert_eq!(self.connections.get(&key), Some(&hint));
+            return Some(hint);
+        }
+        std::hint::cold_path();
+        self.connections.get(&key).copied()
+    }
+
+    /// Makes a new socket and its peer each other's hint. Address translation hides the peer.
+    fn exchange_peer_hints(&mut self, id: TcpSocketId) {
+        let route = self.socket(id).route;
+        let peer_route = Route {
+            source: route.destination,
+            destination: route.source,
+            source_host: route.destination_host,
+            ..route
+        };
+        if let Some(&peer) = self.connections.get(&ConnectionKey::new(peer_route)) {
+            (self.socket_mut(id).peer_hint, self.socket_mut(peer).peer_hint) = (peer, id);
+        }
+    }
+
     #[inline]
     fn prefetch_socket(&self, id: TcpSocketId) {
-        if self.sockets.len() >= MIN_PREFETCHED_SOCKET_COUNT {
-            prefetch_lines(self.socket(id), size_of::<SocketState>().div_ceil(CACHE_LINE_SIZE));
+        if self.sockets.len() >= MIN_PREFETCHED_SOCKET_COUNT
+            && let Some(socket) = self.sockets.get(id.0 as usize)
+        {
+            prefetch_lines(socket, size_of::<SocketState>().div_ceil(CACHE_LINE_SIZE));
         }
     }
 }
@@ -109,6 +139,7 @@ impl World {
         let id = TcpSocketId(self.network.tcp.sockets.insert(SocketState {
             connection,
             route: Route { source: endpoint, destination: endpoint, source_host: host, destination_host: host },
+            peer_hint: TcpSocketId(0),
             readers: WaiterList::default(),
             writers: WaiterList::default(),
             timer_ns: NEVER,
@@ -162,12 +193,12 @@ impl World {
                 socket.timer_entry = self.events.schedule(tick, Event::TcpTimer(id));
             }
         }
-        let (route, owner, state) = (socket.route, socket.owner, socket.connection.state);
+        let (route, peer_hint, owner, state) = (socket.route, socket.peer_hint, socket.owner, socket.connection.state);
         if !tcp.effects.packets.is_empty() {
             let mut packets = std::mem::take(&mut tcp.effects.packets);
             let addressee = self.get_addressee(route.destination_host);
             let sender = self.resolve_incarnation(owner, route.source_host);
-            packets.drain(..).for_each(|packet| self.send_segment(route, sender, addressee, packet));
+            packets.drain(..).for_each(|packet| self.send_segment(route, peer_hint, sender, addressee, packet));
             self.network.tcp.effects.packets = packets;
         }
         if state != previous_state || state == State::Closed {
@@ -185,13 +216,14 @@ impl World {
     fn send_segment(
         &mut self,
         route: Route,
+        peer_hint: TcpSocketId,
         sender: IncarnationId,
         addressee: IncarnationId,
         segment: OutgoingSegment,
     ) {
         let OutgoingSegment { packet, payload_hash } = segment;
         let header = self.record_hashed_send(Protocol::Tcp, route, sender, addressee, packet.payload(), payload_hash);
-        self.transmit_owned_packet(header, packet);
+        self.transmit_owned_packet(PacketHeader { flow: FlowKey(peer_hint.0), ..header }, packet);
     }
 
     /// Lets the next operation aggregate segments, if it has several to send and the path treats them all alike.
@@ -210,10 +242,8 @@ impl World {
         let tcp = &self.network.tcp;
         if tcp.sockets.len() >= MIN_PREFETCHED_SOCKET_COUNT {
             self.events.visit_due_packets(|packet| {
-                if packet.protocol == Protocol::Tcp
-                    && let Some(&id) = tcp.connections.get(&ConnectionKey::new(packet.reverse_route()))
-                {
-                    tcp.prefetch_socket(id);
+                if packet.protocol == Protocol::Tcp {
+                    tcp.prefetch_socket(TcpSocketId(packet.flow.0));
                 }
             });
         }
@@ -221,7 +251,7 @@ impl World {
 
     #[inline(never)]
     pub(super) fn receive_segment(&mut self, packet: Packet) {
-        let Some(&id) = self.network.tcp.connections.get(&ConnectionKey::new(packet.reverse_route())) else {
+        let Some(id) = self.network.tcp.find_connection(&packet) else {
             return self.receive_unmatched_segment(&packet);
         };
         let socket = self.network.tcp.socket(id);
