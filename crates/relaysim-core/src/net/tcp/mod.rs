@@ -170,6 +170,8 @@ impl World {
         output
     }
 
+    /// Inlined, so that the flags of `Effects` stay in registers. Only the usual effects are handled here.
+    #[inline(always)]
     fn apply_effects(&mut self, id: TcpSocketId, previous_state: State) {
         let tcp = &mut self.network.tcp;
         let socket = &mut tcp.sockets[id.0 as usize];
@@ -180,29 +182,48 @@ impl World {
         if std::mem::take(&mut tcp.effects.wakes_writers) {
             socket.writers.wake_all(&mut self.executor);
         }
+        let (deadline_ns, state) = (socket.connection.get_deadline_ns(), socket.connection.state);
         // Without a deadline the entry is cancelled, which costs less than loading a cold socket when it expires.
-        let deadline_ns = socket.connection.get_deadline_ns();
         if deadline_ns < socket.timer_ns || deadline_ns == NEVER {
-            // The entries of the current tick have left the queue.
-            if (self.clock.now_ns() + 1..NEVER).contains(&socket.timer_ns) {
-                self.events.cancel(socket.timer_entry);
-            }
-            socket.timer_ns = deadline_ns.max(self.clock.now_ns() + 1);
-            if deadline_ns != NEVER {
-                let tick = self.clock.round_up_to_tick(socket.timer_ns);
-                socket.timer_entry = self.events.schedule(tick, Event::TcpTimer(id));
-            }
+            self.replace_timer_entry(id, deadline_ns);
         }
-        let (route, peer_hint, owner, state) = (socket.route, socket.peer_hint, socket.owner, socket.connection.state);
-        if !tcp.effects.packets.is_empty() {
-            let mut packets = std::mem::take(&mut tcp.effects.packets);
-            let addressee = self.get_addressee(route.destination_host);
-            let sender = self.resolve_incarnation(owner, route.source_host);
-            packets.drain(..).for_each(|packet| self.send_segment(route, peer_hint, sender, addressee, packet));
-            self.network.tcp.effects.packets = packets;
+        match self.network.tcp.effects.packets.len() {
+            0 => {}
+            1 => self.send_last_packet(id),
+            _ => self.send_all_packets(id),
         }
         if state != previous_state || state == State::Closed {
             self.apply_state_change(id, previous_state);
+        }
+    }
+
+    #[inline(never)]
+    fn replace_timer_entry(&mut self, id: TcpSocketId, deadline_ns: u64) {
+        let socket = self.network.tcp.socket_mut(id);
+        // The entries of the current tick have left the queue.
+        if (self.clock.now_ns() + 1..NEVER).contains(&socket.timer_ns) {
+            self.events.cancel(socket.timer_entry);
+        }
+        socket.timer_ns = deadline_ns.max(self.clock.now_ns() + 1);
+        if deadline_ns != NEVER {
+            let tick = self.clock.round_up_to_tick(socket.timer_ns);
+            socket.timer_entry = self.events.schedule(tick, Event::TcpTimer(id));
+        }
+    }
+
+    #[inline(never)]
+    fn send_last_packet(&mut self, id: TcpSocketId) {
+        let &SocketState { route, peer_hint, owner, .. } = self.network.tcp.socket(id);
+        let segment = self.network.tcp.effects.packets.pop().expect("the operation produced a packet");
+        let addressee = self.get_addressee(route.destination_host);
+        self.send_segment(route, peer_hint, self.resolve_incarnation(owner, route.source_host), addressee, segment);
+    }
+
+    #[inline(never)]
+    fn send_all_packets(&mut self, id: TcpSocketId) {
+        self.network.tcp.effects.packets.reverse();
+        while !self.network.tcp.effects.packets.is_empty() {
+            self.send_last_packet(id);
         }
     }
 
@@ -212,7 +233,7 @@ impl World {
         if owner == IncarnationId::NONE { self.get_addressee(host) } else { owner }
     }
 
-    #[inline]
+    #[inline(always)]
     fn send_segment(
         &mut self,
         route: Route,
@@ -276,8 +297,9 @@ impl World {
     #[inline]
     pub(crate) fn send_deferred_acknowledgments(&mut self) {
         while let Some(id) = self.network.tcp.deferring_sockets.pop() {
-            if self.network.tcp.sockets.contains(id.0 as usize) && self.summary.is_none() {
-                self.update_connection(id, Connection::send_deferred_acknowledgment);
+            let socket = self.network.tcp.sockets.get(id.0 as usize);
+            if socket.is_some_and(|socket| socket.connection.has_deferred_acknowledgment()) && self.summary.is_none() {
+                self.update_connection(id, Connection::send_acknowledgment);
             }
         }
     }

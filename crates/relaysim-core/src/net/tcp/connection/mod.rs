@@ -138,10 +138,11 @@ impl Connection {
         self.send_control(self.sender.unacknowledged, flags, effects);
     }
 
-    fn send_acknowledgment(&mut self, effects: &mut Effects) {
+    pub(super) fn send_acknowledgment(&mut self, effects: &mut Effects) {
         self.send_control(self.sender.next, SegmentHeader::ACK, effects);
     }
 
+    #[inline(never)]
     fn send_control(&mut self, sequence: u64, flags: u8, effects: &mut Effects) {
         let header = self.receiver.create_header(sequence, flags, effects);
         effects.packets.push(Packet::create_segment(&header, [&[], &[]]));

@@ -214,11 +214,10 @@ impl Connection {
         std::mem::take(&mut self.receiver.is_split)
     }
 
-    /// Sends an acknowledgment that [`Effects::defers_acknowledgment`] announced, unless a reply has carried it.
-    pub(in crate::net::tcp) fn send_deferred_acknowledgment(&mut self, effects: &mut Effects) {
-        if self.receiver.unacknowledged_length > self.sender.segment_size && self.state != State::Closed {
-            self.send_acknowledgment(effects);
-        }
+    /// Whether no reply has carried the acknowledgment that [`Effects::defers_acknowledgment`] announced.
+    #[inline]
+    pub(in crate::net::tcp) fn has_deferred_acknowledgment(&self) -> bool {
+        self.receiver.unacknowledged_length > self.sender.segment_size && self.state != State::Closed
     }
 
     /// The `recv` system call. It passes at most `max_length` bytes to `copy`, in parts.
