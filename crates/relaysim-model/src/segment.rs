@@ -47,7 +47,10 @@ impl SegmentHeader {
         bytes[8..16].copy_from_slice(&self.acknowledgment.to_le_bytes());
         let window_and_flags = self.window | u32::from(self.flags) << 24;
         let words = [window_and_flags, self.sack_offsets[0], self.sack_offsets[1], self.timestamp, self.timestamp_echo];
-        bytes[16..].copy_from_slice(words.map(u32::to_le_bytes).as_flattened());
+        // Copying the array whole would load it right after narrower stores, which defeats store forwarding.
+        for (target, word) in bytes[16..].as_chunks_mut().0.iter_mut().zip(words) {
+            *target = word.to_le_bytes();
+        }
         bytes
     }
 
