@@ -7,8 +7,6 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use md5::{Digest, Md5};
-
 const MAGIC: u64 = u64::from_le_bytes(*b"\xfflprofi\x81");
 /// The last version without optional sections.
 const VERSION: u64 = 7;
@@ -41,7 +39,7 @@ pub(super) struct Profile {
 
 /// Returns the hash by which LLVM refers to a function's name.
 pub(super) fn hash_name(name: &[u8]) -> u64 {
-    u128::from_le_bytes(Md5::digest(name).into()) as u64
+    u128::from_le_bytes(md5::compute(name).0) as u64
 }
 
 impl Profile {
