@@ -3,8 +3,10 @@
 use crate::Sim;
 use crate::world::{World, try_with_world, with_world};
 use relaysim_model::{EventKind, HostId, TriggerEvent};
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::panic::Location;
+use wildmatch::WildMatch;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Every verdict lists the markers of its run, so their number and length are limited.
@@ -17,6 +19,8 @@ pub(crate) struct Markers {
     pub(crate) reach_counts: BTreeMap<String, u64>,
     /// The markers that a log message reaches by containing their name.
     log_markers: Vec<String>,
+    /// The result of `Hooks::list_marker_patterns`.
+    source_patterns: OnceCell<Vec<String>>,
 }
 
 impl Sim {
@@ -64,7 +68,7 @@ pub fn observe_log_message(message: &str) {
     });
 }
 
-pub(crate) fn check_marker_name(name: &str) -> Result<(), String> {
+fn check_marker_name(name: &str) -> Result<(), String> {
     if !(1..=MAX_NAME_LENGTH).contains(&name.len()) {
         return Err(format!("a marker name has {} bytes, expected 1 to {MAX_NAME_LENGTH}", name.len()));
     }
@@ -85,7 +89,21 @@ impl World {
         incarnation.is_alive.then_some(incarnation.host)
     }
 
-    fn register_marker(&mut self, name: &str) -> Result<(), String> {
+    /// Returns why no run of this build can reach the marker `name`.
+    pub(crate) fn check_marker_exists(&self, name: &str) -> Result<(), String> {
+        check_marker_name(name)?;
+        let Some(list_patterns) = self.hooks.list_marker_patterns else { return Ok(()) };
+        let patterns = self.markers.source_patterns.get_or_init(list_patterns).iter().chain(&self.markers.log_markers);
+        if patterns.clone().any(|pattern| WildMatch::new(pattern).matches(name)) {
+            return Ok(());
+        }
+        Err(format!(
+            "no call of reach_marker or Sim::declare_log_marker has the name {name:?}; the markers are {:?}",
+            Vec::from_iter(patterns)
+        ))
+    }
+
+    pub(crate) fn register_marker(&mut self, name: &str) -> Result<(), String> {
         if self.markers.reach_counts.contains_key(name) {
             return Ok(());
         }

@@ -47,6 +47,8 @@ pub struct Hooks {
     pub with_side_heap: Option<ScopeHook>,
     /// Calls its argument so that a panic inside it, even an abandoned one, has no effect on other code.
     pub with_hidden_panics: Option<ScopeHook>,
+    /// Lists patterns that cover every name that the build can pass to `reach_marker`. Without it, any name is valid.
+    pub list_marker_patterns: Option<fn() -> Vec<String>>,
     /// Lists the statics and thread-locals of the code under test. Without it, all are shared.
     pub list_statics: Option<StaticsHook>,
     /// Lets the executor prefetch what futures point to. It needs `with_side_heap`.
@@ -108,7 +110,7 @@ fn run_event_loop(timeout: Duration, invariants: &RefCell<Vec<Invariant>>) -> Ru
             }
         }
         let result = with_world(|world| {
-            let fault_tick = world.faults.get_next_tick();
+            let fault_tick = world.plan_next_fault_tick();
             if let Some(summary) = &world.summary {
                 Some(summary.result.clone())
             } else if world.running_client_count == 0 {

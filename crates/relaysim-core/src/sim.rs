@@ -1,6 +1,6 @@
 //! The set-up interface of a test.
 
-use crate::fault::Burst;
+use crate::fault::FaultPlan;
 use crate::host::{Host, IncarnationId, MainFactory};
 use crate::invariant::Invariant;
 use crate::outcome::{end_run, reject_usage};
@@ -166,14 +166,18 @@ impl Sim {
                 reject_usage(location, message);
             }
         }
-        let bursts = with_world(|world| world.with_side_heap(|world| self.plan_bursts(world)))
+        let plans = with_world(|world| world.with_side_heap(|world| self.draw_fault_plans(world)))
             .unwrap_or_else(|(location, message)| reject_usage(location, message));
+        // A saved schedule omits the triggers that started no fault, but its run must observe the same events.
+        for trigger in self.profiles.iter().flat_map(|(_, profile)| &profile.triggers) {
+            with_world(|world| world.watch_event(&trigger.event));
+        }
         let install = |world: &mut World| match replacement_schedule {
             Some(schedule) => world.install_faults(schedule, Vec::new()),
             None => {
                 let mut faults: Vec<_> = self.faults.iter().map(|(_, fault)| fault.clone()).collect();
                 faults.sort_by_key(|fault| fault.at);
-                world.install_faults(FaultSchedule { faults }, bursts)
+                world.install_faults(FaultSchedule { faults }, plans)
             }
         };
         if let Err(message) = with_world(|world| world.with_side_heap(install)) {
@@ -181,13 +185,13 @@ impl Sim {
         }
     }
 
-    fn plan_bursts(&self, world: &World) -> Result<Vec<Burst>, (&'static Location<'static>, String)> {
-        let mut bursts = Vec::new();
-        for (index, (location, profile)) in self.profiles.iter().enumerate() {
-            let rng = Rng::from_name(world.seed, &format!("faults/{index}"));
-            bursts.extend(profile.plan_bursts(world, self.timeout, rng).map_err(|message| (*location, message))?);
-        }
-        Ok(bursts)
+    fn draw_fault_plans(&self, world: &World) -> Result<Vec<FaultPlan>, (&'static Location<'static>, String)> {
+        let profiles = self.profiles.iter().enumerate();
+        profiles
+            .map(|(index, (location, profile))| {
+                profile.draw_plan(world, self.timeout, index).map_err(|message| (*location, message))
+            })
+            .collect()
     }
 }
 

@@ -1,12 +1,11 @@
 //! Starts and ends the faults of a schedule. Faults on one host may overlap in any way.
 
-use super::Burst;
+use super::generator::{FaultPlan, Generator};
 use super::trigger::{PendingTrigger, TriggerAction};
 use crate::host_fault::apply_host_fault;
 use crate::time::to_nanoseconds;
 use crate::world::{World, with_world};
 use relaysim_model::{EventKind, Fault, FaultKind, FaultSchedule, HostId, ScheduledFault};
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -29,47 +28,21 @@ pub(crate) struct FaultInjector {
     started_count: u32,
     /// By tick, fault index and `is_end`.
     transitions: BTreeMap<(u64, u32, bool), Transition>,
-    /// The bursts without a trigger, each with its tick. The next is last.
-    timed_bursts: Vec<(u64, Burst)>,
+    pub(super) generator: Generator,
     pub(super) triggers: Vec<PendingTrigger>,
     pub(crate) has_log_trigger: bool,
-    /// For each host, the other end of the latest packet sent by it or to it. Empty in a run without bursts.
-    latest_peers: Vec<HostId>,
 }
 
 impl FaultInjector {
-    pub(crate) fn get_next_tick(&self) -> Option<u64> {
-        let transition_tick = self.transitions.first_key_value().map(|(&(tick, ..), _)| tick);
-        transition_tick.into_iter().chain(self.timed_bursts.last().map(|&(tick, _)| tick)).min()
-    }
-
     #[inline(always)]
     pub(crate) fn record_path(&mut self, source: HostId, destination: HostId) {
-        if (destination.0 as usize) < self.latest_peers.len() && source != destination {
-            self.latest_peers[destination.0 as usize] = source;
-            self.latest_peers[source.0 as usize] = destination;
-        }
-    }
-
-    pub(super) fn get_latest_peer(&self, host: HostId) -> Option<HostId> {
-        self.latest_peers.get(host.0 as usize).copied().filter(|&peer| peer != HostId::NONE)
-    }
-
-    fn pop_transition(&mut self, tick: u64) -> Option<Transition> {
-        let transition = self.transitions.first_entry().filter(|entry| entry.key().0 <= tick)?.remove();
-        self.started_count += u32::from(!transition.is_end);
-        Some(transition)
+        self.generator.record_path(source, destination);
     }
 }
 
-/// Applies the transitions of `tick`. They follow the tick's arrivals and precede its polls.
+/// Applies the faults of `tick`. They follow the tick's arrivals and precede its polls.
 pub(crate) fn apply_due_faults(tick: u64) {
-    with_world(|world| {
-        while let Some((_, burst)) = world.faults.timed_bursts.pop_if(|(burst_tick, _)| *burst_tick <= tick) {
-            world.with_side_heap(|world| world.start_burst(&burst, burst.at, HostId::NONE));
-        }
-    });
-    while let Some(transition) = with_world(|world| world.faults.pop_transition(tick)) {
+    while let Some(transition) = with_world(|world| world.pop_transition(tick)) {
         for &host in &transition.fault.hosts {
             with_world(|world| world.apply_transition(&transition, host));
             apply_host_fault(&transition.fault.kind, host, transition.is_end);
@@ -78,9 +51,9 @@ pub(crate) fn apply_due_faults(tick: u64) {
 }
 
 impl World {
-    /// Adds the faults of `schedule` and `bursts`, or returns why a fault is invalid.
-    pub(crate) fn install_faults(&mut self, schedule: FaultSchedule, bursts: Vec<Burst>) -> Result<(), String> {
-        if !bursts.is_empty() || schedule.faults.iter().any(|scheduled| scheduled.fault.kind.ends_process()) {
+    /// Adds the faults of `schedule` and `plans`, or returns why a fault is invalid.
+    pub(crate) fn install_faults(&mut self, schedule: FaultSchedule, plans: Vec<FaultPlan>) -> Result<(), String> {
+        if !plans.is_empty() || schedule.faults.iter().any(|scheduled| scheduled.fault.kind.ends_process()) {
             self.statics.start_watching();
         }
         for (index, scheduled) in schedule.faults.into_iter().enumerate() {
@@ -91,16 +64,7 @@ impl World {
                 None => self.enqueue_transitions(index, Duration::ZERO),
             }
         }
-        if !bursts.is_empty() {
-            self.faults.latest_peers = vec![HostId::NONE; self.hosts.len()];
-        }
-        for burst in bursts {
-            match burst.trigger.clone() {
-                Some(trigger) => self.add_trigger(burst.at, trigger, TriggerAction::StartBurst(burst)),
-                None => self.faults.timed_bursts.push((self.clock.round_up_to_tick(to_nanoseconds(burst.at)), burst)),
-            }
-        }
-        self.faults.timed_bursts.sort_by_key(|&(tick, _)| Reverse(tick));
+        plans.into_iter().for_each(|plan| self.install_plan(plan));
         Ok(())
     }
 
@@ -110,11 +74,32 @@ impl World {
             .map_err(|message| format!("{fault}: {message}"))
     }
 
-    pub(super) fn start_burst(&mut self, burst: &Burst, start_time: Duration, source: HostId) {
-        for scheduled in burst.draw_faults(self, start_time, source) {
-            self.faults.schedule.faults.push(scheduled);
-            self.enqueue_transitions(self.faults.schedule.faults.len() - 1, start_time);
+    /// Returns the tick of the next start or end of a fault. Call it at the end of every instant.
+    #[inline]
+    pub(crate) fn plan_next_fault_tick(&mut self) -> Option<u64> {
+        self.complete_packet_watches();
+        let transition_tick = self.faults.transitions.first_key_value().map(|(&(tick, ..), _)| tick);
+        transition_tick.into_iter().chain(self.faults.generator.get_next_tick()).min()
+    }
+
+    /// A generated fault has the highest index, so it follows the other transitions of its tick in a saved schedule too.
+    fn pop_transition(&mut self, tick: u64) -> Option<Transition> {
+        loop {
+            if let Some(entry) = self.faults.transitions.first_entry().filter(|entry| entry.key().0 <= tick) {
+                let transition = entry.remove();
+                self.faults.started_count += u32::from(!transition.is_end);
+                self.faults.generator.transition_time = Duration::from_nanos(self.clock.now_ns());
+                return Some(transition);
+            }
+            if !self.generate_due_fault(tick) {
+                return None;
+            }
         }
+    }
+
+    pub(super) fn add_generated_fault(&mut self, scheduled: ScheduledFault, event_time: Duration) {
+        self.faults.schedule.faults.push(scheduled);
+        self.enqueue_transitions(self.faults.schedule.faults.len() - 1, event_time);
     }
 
     /// Enqueues the start and end of the fault at `index`. `event_time` applies only if it has a trigger.
@@ -130,17 +115,10 @@ impl World {
         }
     }
 
-    /// Returns the schedule, including the bursts that have not started, and the number of faults that never fired.
+    /// Returns the schedule, including the generated faults that have not started, and the number of faults that never fired.
     pub(crate) fn summarize_faults(&self) -> (FaultSchedule, u32) {
-        let timed_bursts = self.faults.timed_bursts.iter().rev().map(|(_, burst)| burst);
-        let triggered_bursts = self.faults.triggers.iter().filter_map(|trigger| match &trigger.action {
-            TriggerAction::StartBurst(burst) => Some(burst),
-            TriggerAction::StartFault(_) => None,
-        });
         let mut schedule = self.faults.schedule.clone();
-        for burst in timed_bursts.chain(triggered_bursts) {
-            schedule.faults.extend(burst.draw_faults(self, burst.at, HostId::NONE));
-        }
+        schedule.faults.extend(self.list_pending_faults());
         let unfired_count = schedule.faults.len() as u32 - self.faults.started_count;
         (schedule, unfired_count)
     }

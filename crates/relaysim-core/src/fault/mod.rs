@@ -1,14 +1,16 @@
 //! Generating faults and applying them.
 //!
-//! A profile plans bursts during set-up. A burst becomes faults of the schedule when it starts, because only then are
-//! its hosts known. All state here is on the side heap, so a run with its own saved schedule has the same addresses.
+//! A profile plans bursts during set-up. A fault joins the schedule when it starts, because only then are its hosts
+//! and time known. All state here is on the side heap, so a run with its own saved schedule has the same addresses.
 
 mod burst;
+mod generator;
 mod injector;
+mod mix;
 mod profile;
 mod trigger;
 
-pub(crate) use burst::Burst;
+pub(crate) use generator::FaultPlan;
 pub(crate) use injector::{FaultInjector, apply_due_faults};
 pub use profile::FaultProfile;
 pub(crate) use trigger::apply_triggered_faults;

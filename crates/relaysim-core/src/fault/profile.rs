@@ -1,23 +1,22 @@
 //! Faults drawn from the seed. journal/fault-profile.md has the measurements behind each distribution.
 
-use super::burst::{Burst, FaultMix, choose_item};
+use super::burst::Burst;
+use super::generator::FaultPlan;
+use super::mix::{FaultMix, choose_item};
 use crate::Rng;
 use crate::time::to_nanoseconds;
 use crate::world::World;
 use relaysim_model::{FaultType, Trigger};
 use std::ops::RangeInclusive;
-use std::rc::Rc;
 use std::time::Duration;
 
 const MAX_BURST_COUNT: u32 = 10_000;
 const MAX_FAULTS_PER_BURST: u64 = 10;
 const DEFAULT_MAX_DURATION_MS: u64 = 10_000;
-/// The probability that a burst after the first waits for a trigger, if the profile has any.
-const TRIGGER_PROBABILITY: f64 = 0.5;
 
 /// Generates bursts of overlapping faults, each on one host and the peer of its latest packet.
 ///
-/// Each seed draws its own subset of fault types, their weights and the number of bursts.
+/// Each seed draws the number of bursts. Half of the seeds also draw a weighted subset of the fault types.
 ///
 /// ```
 /// # use relaysim_core::FaultProfile;
@@ -36,7 +35,7 @@ pub struct FaultProfile {
     window: Option<RangeInclusive<Duration>>,
     max_duration: Option<Duration>,
     burst_count: RangeInclusive<u32>,
-    triggers: Vec<Trigger>,
+    pub(crate) triggers: Vec<Trigger>,
     is_independent: bool,
 }
 
@@ -84,7 +83,7 @@ impl FaultProfile {
         Self { burst_count, ..self }
     }
 
-    /// Adds a trigger. Half of the bursts after the first wait for one of the profile's triggers.
+    /// Adds a trigger. After the start of a burst, its next event starts faults on the path of the event's host.
     pub fn trigger(mut self, trigger: Trigger) -> Self {
         self.triggers.push(trigger);
         self
@@ -98,7 +97,13 @@ impl FaultProfile {
         Self { is_independent: true, ..self }
     }
 
-    pub(crate) fn plan_bursts(&self, world: &World, timeout: Duration, mut rng: Rng) -> Result<Vec<Burst>, String> {
+    pub(crate) fn draw_plan(
+        &self,
+        world: &World,
+        timeout: Duration,
+        profile_index: usize,
+    ) -> Result<FaultPlan, String> {
+        let mut rng = Rng::from_name(world.seed, &format!("faults/{profile_index}"));
         let window = self.window.clone().unwrap_or(Duration::ZERO..=timeout / 2);
         self.check_options(world, &window)?;
         let start_ms = to_nanoseconds(*window.start()).div_ceil(1_000_000);
@@ -110,7 +115,7 @@ impl FaultProfile {
 
         let burst_count = rng.draw_between((*self.burst_count.start()).into(), (*self.burst_count.end()).into());
         let mut fault_counts: Vec<_> = (0..burst_count).map(|_| rng.draw_between(1, MAX_FAULTS_PER_BURST)).collect();
-        let hosts = world.match_hosts(&self.hosts)?;
+        let mut hosts = world.match_hosts(&self.hosts)?;
         let mut fault_types = self.fault_types.clone();
         fault_types.retain(|&fault_type| hosts.iter().any(|&host| world.is_applicable(fault_type, host)));
         if fault_types.is_empty() {
@@ -121,25 +126,34 @@ impl FaultProfile {
         }
         if self.is_independent {
             fault_counts = vec![1; fault_counts.iter().sum::<u64>() as usize];
-        } else {
+        } else if rng.draw_bool(0.5) {
             fault_types = draw_weighted_subset(&fault_types, &mut rng);
         }
 
-        let mix = Rc::new(FaultMix::new(world, hosts, fault_types, max_duration_ms, end_ms));
-        let deadline = Some(Duration::from_millis(last_start_ms));
-        let mut bursts: Vec<Burst> = Vec::new();
+        hosts.retain(|&host| fault_types.iter().any(|&fault_type| world.is_applicable(fault_type, host)));
+
+        let timed_count: u64 = fault_counts.iter().sum();
+        let mut bursts = Vec::new();
         for fault_count in fault_counts {
-            let can_trigger = !self.is_independent && !self.triggers.is_empty() && !bursts.is_empty();
-            // Most triggers are consequences of a fault, so they count events from the time of another burst.
-            let (at, trigger) = if can_trigger && rng.draw_bool(TRIGGER_PROBABILITY) {
-                let trigger = Trigger { deadline, ..choose_item(&self.triggers, &mut rng).clone() };
-                (choose_item(&bursts, &mut rng).at, Some(trigger))
-            } else {
-                (Duration::from_millis(rng.draw_between(start_ms, last_start_ms)), None)
-            };
-            bursts.push(Burst { at, trigger, fault_count, mix: mix.clone(), rng: rng.derive_stream(1) });
+            let reserved_ms = (max_duration_ms / 4 * (fault_count - 1)).min((last_start_ms - start_ms) * 3 / 4);
+            let start_time = Duration::from_millis(rng.draw_between(start_ms, last_start_ms - reserved_ms));
+            bursts.push(Burst::new(profile_index, start_time, fault_count, rng.derive_stream(1)));
         }
-        Ok(bursts)
+        let idle_triggers = if self.is_independent { Vec::new() } else { self.triggers.clone() };
+        // Keeps faults available for an event that occurs late and without a preceding fault.
+        if !idle_triggers.is_empty() && bursts.len() > 1 && rng.draw_bool(0.25) {
+            bursts[0].next_time = Duration::from_millis(last_start_ms);
+        }
+        let (end_time, is_independent) = (Duration::from_millis(end_ms), self.is_independent);
+        Ok(FaultPlan {
+            mix: FaultMix { hosts, fault_types, max_duration_ms, end_time, is_independent },
+            bursts,
+            idle_triggers,
+            arm_time: rng.draw_bool(0.5).then_some(Duration::from_millis(start_ms)),
+            timed_count,
+            movable_count: (2 * timed_count).div_ceil(3),
+            rng,
+        })
     }
 
     fn check_options(&self, world: &World, window: &RangeInclusive<Duration>) -> Result<(), String> {

@@ -1,6 +1,7 @@
 //! Faults and bursts that wait for a marker or a log message.
 
-use super::{Burst, apply_due_faults};
+use super::burst::TriggerCause;
+use super::injector::apply_due_faults;
 use crate::world::{World, with_world};
 use relaysim_model::{HostId, Trigger, TriggerEvent};
 use std::ops::RangeInclusive;
@@ -9,7 +10,10 @@ use std::time::Duration;
 pub(super) enum TriggerAction {
     /// Holds an index into the schedule.
     StartFault(usize),
-    StartBurst(Burst),
+    StartBurst {
+        profile_index: usize,
+        trigger: Trigger,
+    },
 }
 
 pub(super) struct PendingTrigger {
@@ -21,7 +25,7 @@ pub(super) struct PendingTrigger {
     remaining_count: u32,
     /// The host of the latest counted event.
     source: HostId,
-    pub(super) action: TriggerAction,
+    action: TriggerAction,
 }
 
 impl World {
@@ -31,14 +35,23 @@ impl World {
             return Err("the trigger's occurrence is 0; the first is 1".to_owned());
         }
         if let TriggerEvent::Marker(name) = &trigger.event {
-            crate::marker::check_marker_name(name)?;
+            self.check_marker_exists(name)?;
         }
         trigger.host.as_deref().map(|pattern| self.match_hosts(pattern)).transpose()
     }
 
+    /// Enables the `tracing` events, or declares the marker, of a valid trigger.
+    pub(crate) fn watch_event(&mut self, event: &TriggerEvent) {
+        match event {
+            TriggerEvent::Log(_) => self.faults.has_log_trigger = true,
+            // Beyond the limit on markers, `reach_marker` reports the error.
+            TriggerEvent::Marker(name) => _ = self.register_marker(name),
+        }
+    }
+
     /// Counts the events of a valid `trigger` from virtual time `start_time`.
     pub(super) fn add_trigger(&mut self, start_time: Duration, trigger: Trigger, action: TriggerAction) {
-        self.faults.has_log_trigger |= matches!(trigger.event, TriggerEvent::Log(_));
+        self.watch_event(&trigger.event);
         self.faults.triggers.push(PendingTrigger {
             hosts: self.resolve_trigger(&trigger).expect("the trigger was checked"),
             event: trigger.event,
@@ -69,12 +82,21 @@ impl World {
         let now = Duration::from_nanos(self.clock.now_ns());
         let due_triggers: Vec<_> =
             self.faults.triggers.extract_if(.., |trigger| trigger.remaining_count == 0).collect();
-        for trigger in due_triggers {
-            match trigger.action {
+        for PendingTrigger { action, window, source, .. } in due_triggers {
+            match action {
                 TriggerAction::StartFault(index) => self.enqueue_transitions(index, now),
-                TriggerAction::StartBurst(burst) => self.start_burst(&burst, now, trigger.source),
+                TriggerAction::StartBurst { profile_index, trigger } => {
+                    let cause = TriggerCause { trigger, arm_time: *window.start(), event_time: now };
+                    self.start_triggered_burst(profile_index, cause, source);
+                }
             }
         }
+    }
+
+    pub(super) fn remove_profile_triggers(&mut self, index: usize) {
+        self.faults.triggers.retain(
+            |trigger| !matches!(trigger.action, TriggerAction::StartBurst { profile_index, .. } if profile_index == index),
+        );
     }
 }
 

@@ -26,6 +26,11 @@ pub(crate) struct Resolver {
 }
 
 impl Resolver {
+    /// Whether `host` has looked up a name.
+    pub(crate) fn has_served(&self, host: HostId) -> bool {
+        self.host_streams.contains_key(&host)
+    }
+
     pub(crate) fn add_host(&mut self, name: &str, host: HostId) -> Result<(), String> {
         let key = validate_name(name)?;
         if self.hosts.len() == MAX_HOST_COUNT {

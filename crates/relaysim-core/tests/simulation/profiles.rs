@@ -23,6 +23,7 @@ fn run_pairs(seed: u64, profile: FaultProfile, schedule: Option<FaultSchedule>) 
                 OK
             });
         }
+        sim.set_resolution(ms(1) / [1, 1, 8][seed as usize % 3]);
         sim.add_nat("client-0", Nat::new(NatType::Symmetric));
         sim.generate_faults(profile);
     })
@@ -35,8 +36,9 @@ fn create_profile(hosts: &str) -> FaultProfile {
 #[test]
 fn saved_schedule_reproduces_triggered_and_unfired_bursts() {
     let (mut triggered_count, mut unfired_count) = (0, 0);
-    for seed in 0..100 {
-        let profile = create_profile("*").window(ms(0)..=ms(15_000));
+    for seed in 0..400 {
+        let window = ms(0)..=ms([3, 150, 15_000, 30_000][seed as usize % 4]);
+        let profile = create_profile("*").trigger(Trigger::marker("received")).window(window);
         let original = run_pairs(seed, profile.clone(), None);
         assert_passed(&original);
         assert_eq!(run_pairs(seed, profile, Some(original.schedule.clone())), original, "seed {seed}");
@@ -86,7 +88,9 @@ fn seeds_cover_every_type_with_different_subsets() {
 #[test]
 fn burst_stays_on_one_path_that_carries_traffic() {
     for seed in 0..100 {
-        let faults = run_pairs(seed, create_profile("*").burst_count(1..=1), None).schedule.faults;
+        // A trigger would start a second burst.
+        let profile = FaultProfile::new("*").window(ms(1_000)..=ms(8_000)).burst_count(1..=1);
+        let faults = run_pairs(seed, profile, None).schedule.faults;
         let pair_suffix = faults[0].fault.host.chars().last().unwrap();
         for entry in &faults {
             assert!(entry.fault.host.ends_with(pair_suffix), "seed {seed}: {faults:?}");
@@ -94,6 +98,34 @@ fn burst_stays_on_one_path_that_carries_traffic() {
                 assert!(peer.ends_with(pair_suffix) && *peer != entry.fault.host, "seed {seed}: {faults:?}");
             }
         }
+    }
+}
+
+#[test]
+fn trigger_without_an_event_leaves_no_fault_unfired() {
+    for seed in 0..50 {
+        let summary = run_pairs(seed, create_profile("*").trigger(Trigger::marker("unreachable")), None);
+        assert_eq!((summary.unfired_fault_count, summary.markers["unreachable"]), (0, 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn faults_start_while_a_packet_is_in_flight() {
+    // These types do not shift the requests, which are sent at multiples of 100 ms with a resolution of 1 ms.
+    let profile = FaultProfile::new("*").window(ms(1_000)..=ms(8_000)).only([FaultType::Isolate, FaultType::Restart]);
+    let faults =
+        Vec::from_iter((0..150).step_by(3).flat_map(|seed| run_pairs(seed, profile.clone(), None).schedule.faults));
+    let in_flight_count = faults.iter().filter(|fault| fault.at.as_millis() % 100 == 1).count();
+    assert!(in_flight_count * 5 > faults.len(), "{in_flight_count} of {} faults", faults.len());
+}
+
+#[test]
+fn unobservable_types_are_rare() {
+    let faults = Vec::from_iter((0..200).flat_map(|seed| run_pairs(seed, create_profile("*"), None).schedule.faults));
+    let count_type =
+        |fault_type| faults.iter().filter(|entry| FaultType::from(&entry.fault.kind) == fault_type).count();
+    for fault_type in [FaultType::Signal, FaultType::ClockSet, FaultType::DnsFailure] {
+        assert!(2 * count_type(fault_type) < count_type(FaultType::Loss), "{fault_type:?}");
     }
 }
 
