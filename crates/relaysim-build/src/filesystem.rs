@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use filetime::FileTime;
+use object::{Object, ObjectSection};
 
 use crate::error::{BuildError, IoContext};
 
@@ -57,6 +58,19 @@ pub(crate) fn patch_executable(path: &Path, offset: u64, bytes: &[u8]) -> io::Re
     drop(file);
     // Waits for each child of another thread that inherited the descriptor, and would cause `ETXTBSY`.
     File::open(path)?.lock_shared()
+}
+
+/// Fills a section of the executable at `path`, whose contents are `bytes`, with `table` and at least one zero byte.
+pub(crate) fn write_section(path: &Path, bytes: &[u8], section_name: &str, mut table: Vec<u8>) -> io::Result<()> {
+    let (offset, capacity) = (object::File::parse(bytes).map_err(io::Error::other)?)
+        .section_by_name(section_name)
+        .and_then(|section| section.file_range())
+        .ok_or_else(|| io::Error::other(format!("the executable has no section {section_name}")))?;
+    if table.len() as u64 >= capacity {
+        return Err(io::Error::other(format!("the list has {} bytes; the limit is {capacity}", table.len())));
+    }
+    table.resize(capacity as usize, 0);
+    if bytes[offset as usize..].starts_with(&table) { Ok(()) } else { patch_executable(path, offset, &table) }
 }
 
 /// Removes `path` if it exists. Does not follow symlinks.

@@ -23,6 +23,7 @@ mod generated_package;
 mod global_allocator;
 mod instruction_sites;
 mod manifest;
+mod marker_table;
 mod mirror;
 mod options;
 mod pgo;
@@ -117,13 +118,17 @@ fn build_variant(options: &BuildOptions, output_name: &str, extra_rustflags: &[&
     let has_ub_checks =
         toolchain.has_wrapper || ub_checks::requires_ub_checks(workspace_root, &original_graph, &user_packages)?;
     let wrapper = if has_ub_checks { None } else { Some(ub_checks::write_wrapper(&build_directory)?) };
-    let mut executables = compile::compile_tests(&cargo, &packages, &patch_config, wrapper.as_deref())?;
+    let (mut executables, mut artifacts) =
+        compile::compile_tests(&cargo, &packages, &patch_config, wrapper.as_deref())?;
+    artifacts.retain(|artifact| marker_table::can_reach_markers(artifact, &original_graph, &user_packages));
     let user_crates = (original_graph.packages.iter())
         .filter(|package| user_packages.contains(package.name.as_str()))
         .flat_map(|package| package.targets.iter().map(|target| target.name.replace('-', "_")))
         .collect();
     for TestExecutable { path, .. } in &mut executables {
         static_table::write_static_table(path, &user_crates).with_path("list the statics of", &*path)?;
+        marker_table::write_marker_table(path, &artifacts, &mirror.map_path(workspace_root))
+            .with_path("list the markers of", &*path)?;
         if is_dynamic {
             *path = dynamic_linking::archive_libraries(path).with_path("archive the libraries of", &*path)?;
         }

@@ -33,10 +33,6 @@ const MACRO_VARIABLE_SUFFIXES: [&str; 3] = ["::__CALLSITE", "::CALLSITE", "::__I
 pub(crate) fn write_static_table(path: &Path, user_crates: &BTreeSet<String>) -> io::Result<()> {
     let bytes = fs::read(path)?;
     let file = object::File::parse(&*bytes).map_err(io::Error::other)?;
-    let (offset, capacity) = file
-        .section_by_name(SECTION_NAME)
-        .and_then(|section| section.file_range())
-        .ok_or_else(|| io::Error::other(format!("the executable has no section {SECTION_NAME}")))?;
     let mut symbols = list_symbols(&file, user_crates)
         .ok_or_else(|| io::Error::other("the executable has no symbol table; do not strip it"))?;
     for (prefix, setter_name) in SINGLETON_SETTERS {
@@ -44,15 +40,7 @@ pub(crate) fn write_static_table(path: &Path, user_crates: &BTreeSet<String>) ->
             symbols.retain(|symbol| !symbol.name.starts_with(prefix));
         }
     }
-    let mut table = serde_json::to_vec(&symbols)?;
-    if table.len() as u64 >= capacity {
-        return Err(io::Error::other(format!("the list of {} statics exceeds {capacity} bytes", symbols.len())));
-    }
-    table.resize(capacity as usize, 0);
-    if bytes[offset as usize..].starts_with(&table) {
-        return Ok(());
-    }
-    crate::filesystem::patch_executable(path, offset, &table)
+    crate::filesystem::write_section(path, &bytes, SECTION_NAME, serde_json::to_vec(&symbols)?)
 }
 
 fn list_symbols(file: &object::File<'_>, user_crates: &BTreeSet<String>) -> Option<Vec<StaticSymbol>> {

@@ -15,6 +15,11 @@ fn campaign_counts_markers_and_its_schedules_give_the_same_hashes() {
         "unreachable: never reached\n  even seed: 3 seeds\n  datagram 39: 6 seeds\n  received: 6 seeds\n",
     );
 
+    let run_with_marker = |name| project.run_relaysim(&["run", "--seeds=0..1", &format!("--parameter=marker={name}")]);
+    run_with_marker("empty datagram").assert_exit_code(1).assert_contains("empty datagram: never reached");
+    let output = run_with_marker("recieved").assert_exit_code(2).assert_contains("tests/sim.rs:");
+    output.assert_contains(r#"has the name "recieved"; the markers are ["empty datagram", "even seed", "received", "#);
+
     let (mut schedules, mut has_fired_log_trigger) = (String::new(), false);
     for verdict in project.run_campaign(&["--seeds", "0..6"]).parse_verdicts() {
         assert_eq!(verdict["markers"]["datagram 39"], 11);

@@ -1,4 +1,4 @@
-use relaysim::{FaultProfile, Sim, Trigger, reach_marker};
+use relaysim::{Fault, FaultProfile, Sim, Trigger, reach_marker};
 use std::io;
 use std::time::Duration;
 use tokio::net::UdpSocket;
@@ -6,7 +6,9 @@ use tokio::net::UdpSocket;
 async fn run_server() -> io::Result<()> {
     let socket = UdpSocket::bind("0.0.0.0:7000").await?;
     loop {
-        socket.recv_from(&mut [0; 64]).await?;
+        if socket.recv_from(&mut [0; 64]).await?.0 == 0 {
+            reach_marker("empty datagram");
+        }
         reach_marker("received");
     }
 }
@@ -32,6 +34,9 @@ fn triggered_bursts(sim: &mut Sim) {
     sim.add_client("client", run_client(sim.seed() % 2 == 0));
     sim.declare_marker("unreachable");
     sim.declare_log_marker("datagram 39");
+    if let Some(name) = sim.get_parameter::<String>("marker") {
+        sim.schedule_fault_after(Trigger::marker(name), Duration::ZERO, Fault::restart("server", Duration::ZERO));
+    }
     let profile = FaultProfile::new("*").window(Duration::from_secs(1)..=Duration::from_secs(3)).burst_count(4..=4);
     sim.generate_faults(profile.trigger(Trigger::marker("received")).trigger(Trigger::log("sent datagram")));
 }
