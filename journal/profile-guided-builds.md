@@ -64,3 +64,29 @@ avoid that, but the build ID would then depend on the history of edits.
   value site. The table's PGO builds were made that way. Both builds now have the flag.
 - Three warnings remained: two hash mismatches in harness functions, which differ under `cfg(relaysim_instrumented)`, and
   one for a function that never returns. Users cannot act on them, so the optimized build has `-Awarnings`.
+
+## Making it the default on a farm
+
+A farm executes one build for hours, but PGO could not be a default: it needed the `llvm-profdata` of rustc's LLVM
+version, which a plain toolchain lacks.
+
+| Option | Result |
+| --- | --- |
+| Use PGO only where the tool exists | The speed and the build ID would depend on what is installed |
+| The `llvm_profparser` crate | Reads profiles, but cannot write one, and brings nom and others into each user's build |
+| **A reader of raw versions 10 and 11, and a writer of indexed version 7** | About 200 lines. LLVM reads old indexed versions, so only the reader follows rustc |
+
+A test merges two profiles both ways, and rustc emits identical LLVM IR with either result. Raw version 11 belongs to
+LLVM 23, for which no rustc was available: its layout follows `llvm_profparser`'s description, and has not been run.
+
+Two things had made the build ID unstable, which a default cannot afford:
+
+- **The training seed** was the campaign's first, so `--seeds 100..200` did not extend the campaign of `0..100`. Training
+  now starts at seed 0, and tries up to seed 3 while runs fail, since an early failure leaves the hot code untrained.
+- **The watchdog's checks** were counted. Excluding its functions by name would miss those that it shares with the run.
+  The training run now restarts the timer at each trace checkpoint, so it fires only if the run stalls. Two full-size
+  trainings on a machine with a load average near 90 gave identical raw profiles, and the campaign resumed. The profile
+  can still differ between CPU models, because the payload hash selects its vector instructions at run time.
+
+A clean profile-guided build of `relay-chain` takes about 570 CPU seconds on that machine, against 240 to 330 for the default
+build. compiler-settings.md has the gain.

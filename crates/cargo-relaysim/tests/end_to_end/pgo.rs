@@ -31,6 +31,10 @@ fn profile_guided_campaign_keeps_verdicts_and_resumes() {
         for field in ["seed", "status", "trace_hash"] {
             assert_eq!(get_field_values(&output, field), get_field_values(&expected, field), "{field}");
         }
+        let list_locations = |output: &CommandOutput| {
+            Vec::from_iter(output.parse_verdicts().iter().map(|verdict| verdict["location"].clone()))
+        };
+        assert_eq!(list_locations(&output), list_locations(&expected));
         assert!(get_field_values(&output, "resumed").iter().all(|value| *value == is_resumed), "{}", output.stdout);
         output
     };

@@ -5,7 +5,6 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"\xfflprofi\x81");
 /// The last version without optional sections.
@@ -17,24 +16,15 @@ const SUMMARY_CUTOFFS: [u64; 16] = [
     10_000, 100_000, 200_000, 300_000, 400_000, 500_000, 600_000, 700_000, 800_000, 900_000, 950_000, 990_000, 999_000,
     999_900, 999_990, 999_999,
 ];
-/// The targets of indirect calls, and the sizes of memory operations.
-pub(super) const VALUE_KIND_COUNT: usize = 2;
+/// A record's value profiles: two 32-bit fields, for a size of 8 bytes and no value kinds.
+const EMPTY_VALUE_PROFILES: u64 = 8;
 
-/// How often each value occurred at one instruction.
-pub(super) type ValueSite = BTreeMap<u64, u64>;
-
-#[derive(Debug, PartialEq)]
-pub(super) struct FunctionProfile {
-    pub counts: Vec<u64>,
-    pub value_sites: [Vec<ValueSite>; VALUE_KIND_COUNT],
-}
-
-#[derive(Debug, Default, PartialEq)]
+#[derive(Debug, Default)]
 pub(super) struct Profile {
     /// The high half of the version field, which describes the instrumentation.
     pub variant_flags: u64,
-    /// By name, then by control flow hash: crates with different settings can instantiate the same generic function.
-    functions: BTreeMap<Vec<u8>, BTreeMap<u64, FunctionProfile>>,
+    /// Counts by name, then by control flow hash: crates with different settings can instantiate one generic function.
+    functions: BTreeMap<Vec<u8>, BTreeMap<u64, Vec<u64>>>,
 }
 
 /// Returns the hash by which LLVM refers to a function's name.
@@ -43,10 +33,11 @@ pub(super) fn hash_name(name: &[u8]) -> u64 {
 }
 
 impl Profile {
-    pub fn add_function(&mut self, name: &[u8], control_flow_hash: u64, function: FunctionProfile) {
-        match self.functions.entry(name.to_owned()).or_default().entry(control_flow_hash) {
-            Entry::Vacant(entry) => _ = entry.insert(function),
-            Entry::Occupied(entry) => entry.into_mut().add_counts(&function),
+    pub fn add_function(&mut self, name: &[u8], control_flow_hash: u64, counts: Vec<u64>) {
+        let totals = self.functions.entry(name.to_owned()).or_default().entry(control_flow_hash).or_default();
+        totals.resize(counts.len(), 0);
+        for (total, count) in totals.iter_mut().zip(counts) {
+            *total += count;
         }
     }
 
@@ -71,12 +62,12 @@ impl Profile {
             bucket_offsets.push((HEADER_SIZE + body.len()) as u64);
             body.extend((bucket.len() as u16).to_le_bytes());
             for (name, variants) in bucket {
-                let data = Vec::from_iter(variants.iter().flat_map(|(&hash, function)| function.encode_record(hash)));
+                let data = Vec::from_iter(variants.iter().flat_map(|(&hash, counts)| encode_record(hash, counts)));
                 body.extend(encode_words(&[hash_name(name), name.len() as u64, data.len() as u64]));
                 body.extend(name.iter().chain(&data));
             }
         }
-        pad_to_word(&mut body);
+        body.resize(body.len().next_multiple_of(8), 0);
         let header = [MAGIC, VERSION | self.variant_flags, 0, MD5_HASH_TYPE, (HEADER_SIZE + body.len()) as u64];
         let table_header = [bucket_count as u64, self.functions.len() as u64];
         [encode_words(&header), body, encode_words(&table_header), encode_words(&bucket_offsets)].concat()
@@ -84,9 +75,9 @@ impl Profile {
 
     fn encode_summary(&self) -> Vec<u8> {
         let functions = Vec::from_iter(self.functions.values().flat_map(BTreeMap::values));
-        let max_first_count = functions.iter().filter_map(|function| function.counts.first()).max();
-        let max_other_count = functions.iter().flat_map(|function| function.counts.iter().skip(1)).max();
-        let mut counts = Vec::from_iter(functions.iter().flat_map(|function| &function.counts).copied());
+        let max_first_count = functions.iter().filter_map(|counts| counts.first()).max();
+        let max_other_count = functions.iter().flat_map(|counts| counts.iter().skip(1)).max();
+        let mut counts = Vec::from_iter(functions.iter().copied().flatten().copied());
         counts.sort_unstable_by_key(|&count| Reverse(count));
         let total_count = counts.iter().sum();
 
@@ -109,51 +100,10 @@ impl Profile {
     }
 }
 
-impl FunctionProfile {
-    fn add_counts(&mut self, other: &Self) {
-        for (count, other_count) in self.counts.iter_mut().zip(&other.counts) {
-            *count += other_count;
-        }
-        for (sites, other_sites) in self.value_sites.iter_mut().zip(&other.value_sites) {
-            for (site, other_site) in sites.iter_mut().zip(other_sites) {
-                for (&value, count) in other_site {
-                    *site.entry(value).or_default() += count;
-                }
-            }
-        }
-    }
-
-    fn encode_record(&self, control_flow_hash: u64) -> Vec<u8> {
-        let kinds = (0..).zip(&self.value_sites).filter(|(_, sites)| !sites.is_empty());
-        let kinds = Vec::from_iter(kinds.map(|(kind, sites)| encode_value_sites(kind, sites)));
-        let value_data = kinds.concat();
-        let mut bytes = encode_words(&[control_flow_hash, self.counts.len() as u64]);
-        bytes.extend(encode_words(&self.counts));
-        bytes.extend([8 + value_data.len() as u32, kinds.len() as u32].map(u32::to_le_bytes).as_flattened());
-        bytes.extend(value_data);
-        bytes
-    }
-}
-
-fn encode_value_sites(kind: u32, sites: &[ValueSite]) -> Vec<u8> {
-    let mut bytes = [kind, sites.len() as u32].map(u32::to_le_bytes).concat();
-    let mut words = Vec::new();
-    for site in sites {
-        // The optimizer reads only the first values of a site, so the most frequent ones come first.
-        let mut values = Vec::from_iter(site.iter().map(|(&value, &count)| [value, count]));
-        values.sort_by_key(|&[_, count]| Reverse(count));
-        values.truncate(u8::MAX.into());
-        bytes.push(values.len() as u8);
-        words.extend(values.as_flattened());
-    }
-    pad_to_word(&mut bytes);
-    [bytes, encode_words(&words)].concat()
+fn encode_record(control_flow_hash: u64, counts: &[u64]) -> Vec<u8> {
+    encode_words(&[&[control_flow_hash, counts.len() as u64], counts, &[EMPTY_VALUE_PROFILES]].concat())
 }
 
 fn encode_words(words: &[u64]) -> Vec<u8> {
     words.iter().flat_map(|word| word.to_le_bytes()).collect()
-}
-
-fn pad_to_word(bytes: &mut Vec<u8>) {
-    bytes.resize(bytes.len().next_multiple_of(8), 0);
 }

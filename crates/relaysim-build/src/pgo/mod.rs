@@ -17,12 +17,26 @@ use crate::error::{BuildError, IoContext};
 use crate::filesystem::{create_canonical_directory, hash_to_file_name};
 use crate::{Build, BuildOptions, build_tests, build_variant};
 
+/// `__llvm_profile_write_buffer` omits value profiles, and they gain nothing (journal/compiler-settings.md).
+const DISABLE_VALUE_PROFILING: &str = "-Cllvm-args=-disable-vp";
 const INSTRUMENTATION_RUSTFLAGS: [&str; 4] = [
     "--cfg=relaysim_instrumented",
     "-Cprofile-generate",
     "-Cllvm-args=-enable-name-compression=false",
-    // The size of the static pool of value counters. The runtime drops values when it is exhausted.
-    "-Cllvm-args=-vp-counters-per-site=8",
+    DISABLE_VALUE_PROFILING,
+];
+
+/// The thresholds also inline cold calls, because one that borrows a local, such as a hasher, keeps that local in
+/// memory on the hot path (journal/compiler-settings.md).
+const OPTIMIZATION_RUSTFLAGS: [&str; 6] = [
+    DISABLE_VALUE_PROFILING,
+    "-Cllvm-args=-hot-callsite-threshold=10000",
+    "-Cllvm-args=-inline-cold-callsite-threshold=1000",
+    "-Cllvm-args=-inlinecold-threshold=1000",
+    "-Cllvm-args=-inlinehint-threshold=1000",
+    // The instrumented build has printed the source's warnings. LLVM would add some for the harness's training code
+    // and for functions that had not returned when training ended.
+    "-Awarnings",
 ];
 
 /// A build whose runs emit a raw LLVM profile. Holds the build directory's lock.
@@ -61,9 +75,7 @@ impl<'a> InstrumentedBuild<'a> {
         drop(self.build);
         let Some(profile_path) = profile_path else { return build_tests(self.options) };
         let profile_flag = format!("-Cprofile-use={}", profile_path.display());
-        // The instrumented build has printed the source's warnings. LLVM would add some for the harness's training code
-        // and for functions that had not returned when training ended.
-        build_variant(self.options, "optimized", &[&profile_flag, "-Awarnings"])
+        build_variant(self.options, "optimized", &[&[profile_flag.as_str()][..], &OPTIMIZATION_RUSTFLAGS].concat())
     }
 
     /// The merged profile is named after its contents, so cargo recompiles only when they change.

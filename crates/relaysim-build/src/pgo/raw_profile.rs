@@ -1,15 +1,13 @@
 //! Decodes the raw profile that LLVM's profiler runtime writes in a 64-bit, little-endian process.
 //!
-//! Its sections are: header, binary IDs, function records, counters, function names and value profiles.
+//! Its sections are: header, binary IDs, function records, counters and function names.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 
-use super::indexed_profile::{FunctionProfile, Profile, VALUE_KIND_COUNT, ValueSite, hash_name};
+use super::indexed_profile::{Profile, hash_name};
 use crate::BuildError;
 
 const MAGIC: u64 = u64::from_be_bytes(*b"\xfflprofr\x81");
-/// The index of the value kind whose values are function addresses.
-const INDIRECT_CALL_KIND: usize = 0;
 
 /// What differs between format versions.
 struct Layout {
@@ -23,9 +21,7 @@ struct FunctionRecord {
     control_flow_hash: u64,
     /// The address of the first counter, minus the address of this record.
     counter_distance: u64,
-    address: u64,
     counter_count: u64,
-    has_value_sites: bool,
 }
 
 /// Adds the counts of the raw profile in `bytes` to `profile`.
@@ -56,21 +52,11 @@ fn add_functions(profile: &mut Profile, mut reader: Reader, layout: &Layout) -> 
     reader.read_bytes(counter_padding)?;
     let names = read_names(Reader(reader.read_padded_bytes(names_size)?))?;
 
-    // A function whose address is never taken has the address 0, which no call site records.
-    let name_hashes: HashMap<_, _> = records.iter().map(|record| (record.address, record.name_hash)).collect();
     for (index, record) in (0..).zip(&records) {
         let offset = record.counter_distance.wrapping_add(index * layout.record_size).wrapping_sub(section_distance);
         let mut counters = Reader(counter_section.get(offset as usize..)?);
         let counts = (0..record.counter_count).map(|_| counters.read_integer(8)).collect::<Option<_>>()?;
-        let mut value_sites = if record.has_value_sites { read_value_sites(&mut reader)? } else { Default::default() };
-        for site in &mut value_sites[INDIRECT_CALL_KIND] {
-            for (address, count) in std::mem::take(site) {
-                // LLVM counts all calls of uninstrumented functions under the hash 0.
-                *site.entry(name_hashes.get(&address).copied().unwrap_or(0)).or_default() += count;
-            }
-        }
-        let function = FunctionProfile { counts, value_sites };
-        profile.add_function(names.get(&record.name_hash)?, record.control_flow_hash, function);
+        profile.add_function(names.get(&record.name_hash)?, record.control_flow_hash, counts);
     }
     reader.0.is_empty().then_some(())
 }
@@ -81,10 +67,9 @@ fn read_record(reader: &mut Reader, layout: &Layout) -> Option<FunctionRecord> {
     if layout.has_uniform_counters {
         reader.read_integer(8)?;
     }
-    let [_, address, _] = reader.read_words()?;
+    let [_bitmap, _function_address, _values] = reader.read_words()?;
     let counter_count = reader.read_integer(4)?;
-    let has_value_sites = reader.read_integer(2 * VALUE_KIND_COUNT as u64)? != 0;
-    Some(FunctionRecord { name_hash, control_flow_hash, counter_distance, address, counter_count, has_value_sites })
+    Some(FunctionRecord { name_hash, control_flow_hash, counter_distance, counter_count })
 }
 
 /// Returns the names by their hashes. The section has one uncompressed list of names per LLVM module.
@@ -96,19 +81,6 @@ fn read_names(mut reader: Reader<'_>) -> Option<HashMap<u64, &[u8]>> {
         names.extend(reader.read_bytes(size)?.split(|&byte| byte == 1).map(|name| (hash_name(name), name)));
     }
     Some(names)
-}
-
-fn read_value_sites(reader: &mut Reader) -> Option<[Vec<ValueSite>; VALUE_KIND_COUNT]> {
-    let mut sites: [Vec<ValueSite>; VALUE_KIND_COUNT] = Default::default();
-    let (_size, kind_count) = (reader.read_integer(4)?, reader.read_integer(4)?);
-    for _ in 0..kind_count {
-        let (kind, site_count) = (reader.read_integer(4)?, reader.read_integer(4)?);
-        for &value_count in reader.read_padded_bytes(site_count)? {
-            let site = (0..value_count).map(|_| reader.read_words().map(|[value, count]| (value, count)));
-            sites.get_mut(kind as usize)?.push(site.collect::<Option<BTreeMap<_, _>>>()?);
-        }
-    }
-    Some(sites)
 }
 
 struct Reader<'a>(&'a [u8]);

@@ -5,19 +5,15 @@ use std::path::Path;
 use std::process::Command;
 
 use super::raw_profile::add_raw_profile;
-use super::{INSTRUMENTATION_RUSTFLAGS, Profile};
+use super::{DISABLE_VALUE_PROFILING, INSTRUMENTATION_RUSTFLAGS, Profile};
 
-/// Has branches, indirect calls and copies whose frequencies depend on the number of arguments.
+/// Has branches whose frequencies depend on the number of arguments.
 const PROGRAM: &str = "
-    use std::hint::black_box;
     fn main() {
-        let functions: [fn(usize) -> usize; 2] = [|value| value + 1, |value| value * 3];
-        let mut buffer = [0u8; 64];
         for index in 0..10_000 * std::env::args().count() {
-            let is_rare = usize::from(index % 7 == 0);
-            black_box(black_box(functions[1 - is_rare])(index));
-            buffer.copy_within(..black_box(3 + is_rare), 8);
-            black_box(&mut buffer);
+            if index % 7 == 0 {
+                std::hint::black_box(index.to_string());
+            }
         }
     }";
 
@@ -54,12 +50,12 @@ fn merged_profile_gives_the_same_code_as_that_of_llvm_profdata() {
     run_command(Command::new("llvm-profdata-22").args(["merge", "-o=expected", "0.profraw", "1.profraw"]), directory);
 
     let [actual, expected] = ["-Cprofile-use=actual", "-Cprofile-use=expected"].map(|flag| {
-        let arguments = ["main.rs", "-O", "-Ccodegen-units=1", "--emit=llvm-ir=-", flag];
+        let arguments = ["main.rs", "-O", "-Ccodegen-units=1", "--emit=llvm-ir=-", DISABLE_VALUE_PROFILING, flag];
         run_command(Command::new("rustc").args(arguments), directory)
     });
     assert_eq!(actual, expected);
-    // The copy has 3 bytes for 6 of 7 indices, in runs with 10,000 and 20,000 indices.
-    for text in ["i64 30000, i64 3, i64 25713", "if.true.direct_targ", "DetailedSummary"] {
+    // The condition is false for 6 of 7 indices, in runs with 10,000 and 20,000 indices.
+    for text in ["i32 4287, i32 25713", "DetailedSummary"] {
         assert!(actual.contains(text), "the code lacks {text}:\n{actual}");
     }
 }
