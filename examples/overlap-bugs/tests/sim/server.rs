@@ -4,7 +4,7 @@ use crate::bug::Bug;
 use crate::wire::{Request, Response, receive_message, send_message};
 use relaysim::reach_marker;
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -19,6 +19,8 @@ const RECOVERY_DURATION: Duration = Duration::from_millis(100);
 pub struct Disk {
     epoch: Cell<u64>,
     pub log_lengths: RefCell<BTreeMap<usize, u64>>,
+    /// The logs whose last record a crash destroys.
+    unsynced_logs: RefCell<BTreeSet<usize>>,
 }
 
 struct Connection {
@@ -33,6 +35,9 @@ struct Server {
 }
 
 pub async fn run_server(disk: Rc<Disk>, bug: Bug) -> io::Result<()> {
+    for client_index in disk.unsynced_logs.take() {
+        disk.log_lengths.borrow_mut().entry(client_index).and_modify(|log_length| *log_length -= 1);
+    }
     if disk.epoch.replace(disk.epoch.get() + 1) > 0 {
         recover_logs(&disk, bug).await?;
     }
@@ -73,6 +78,10 @@ impl Server {
             return None;
         }
         if source != connection.address {
+            if self.bug == Bug::NestedMigration {
+                let is_expected = |address| address == source || address == connection.address;
+                assert!(connection.challenged_address.is_none_or(is_expected), "a migration is already in progress");
+            }
             let is_new_address = connection.challenged_address.replace(source) != Some(source);
             if is_new_address {
                 reach_marker("address changed");
@@ -81,6 +90,14 @@ impl Server {
         }
         let mut log_lengths = self.disk.log_lengths.borrow_mut();
         let log_length = log_lengths.entry(client_index).or_default();
+        if let (Bug::UnsyncedRewrite, Request::Append { index }) = (self.bug, request) {
+            let mut unsynced_logs = self.disk.unsynced_logs.borrow_mut();
+            if index == *log_length {
+                unsynced_logs.remove(&client_index);
+            } else if index + 1 == *log_length {
+                unsynced_logs.insert(client_index);
+            }
+        }
         *log_length += u64::from(request == Request::Append { index: *log_length });
         let value = if request == Request::Connect { self.disk.epoch.get() } else { *log_length };
         Some(Response::Success { request, value })
