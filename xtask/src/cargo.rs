@@ -20,6 +20,16 @@ pub fn create_command(directory: &str) -> Command {
     command
 }
 
+/// Makes the builds below `command` cheap, at the expense of its runs. See journal/continuous-integration.md.
+pub fn minimize_build_time(command: &mut Command, optimization_level: u8) -> &mut Command {
+    command.env("CARGO_PROFILE_RELAYSIM_OPT_LEVEL", optimization_level.to_string()).envs([
+        ("CARGO_PROFILE_RELAYSIM_LTO", "off"),
+        ("CARGO_PROFILE_RELAYSIM_CODEGEN_UNITS", "16"),
+        ("CARGO_PROFILE_DEV_DEBUG", "false"),
+        ("CARGO_INCREMENTAL", "0"),
+    ])
+}
+
 /// Builds the CLI and returns the path of `cargo-relaysim`.
 ///
 /// The selection equals that of `cargo test --workspace`. Another one enables other features, so cargo would compile the

@@ -10,6 +10,7 @@ use serde_json::{Deserializer, Value};
 use crate::cargo;
 use crate::process::{capture_stdout, run_command};
 
+const DEFAULT_SEEDS: &str = "0..16";
 const PASSING_EXAMPLES: &[&str] = &["turn-relay", "quic-relay", "control-plane", "quinn-mtu-panic/fixed"];
 
 /// Examples that expose a bug of a third-party crate in 1 to 3% of the seeds, each with the failure's message.
@@ -19,7 +20,7 @@ const FAILING_EXAMPLES: &[(&str, &str)] =
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The seeds of each passing example. Each seed runs twice
-    #[arg(long, default_value = "0..16")]
+    #[arg(long, default_value = DEFAULT_SEEDS)]
     seeds: String,
 }
 
@@ -36,8 +37,8 @@ fn create_campaign_command(cli_path: &Path, example: &str, seeds: &str) -> Comma
     let target_directory = env::var_os("CARGO_TARGET_DIR").map_or(root.join("target/ecosystem"), PathBuf::from);
     let mut command = Command::new(cli_path);
     command.current_dir(root.join("examples").join(example)).env("CARGO_TARGET_DIR", target_directory);
-    // The campaigns take seconds, and the builds take minutes.
-    command.env("CARGO_PROFILE_RELAYSIM_OPT_LEVEL", "1");
+    // For a few seeds, optimization takes more time than it saves.
+    cargo::minimize_build_time(&mut command, if seeds == DEFAULT_SEEDS { 0 } else { 1 });
     command.args(["run", "--test=sim", "--fresh", "--verify=all", "--seeds", seeds]);
     command
 }

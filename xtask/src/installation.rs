@@ -2,14 +2,14 @@
 //!
 //! A private cargo home replaces crates.io with a directory that holds the locked dependencies and relaysim's packages.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::{env, fs};
 
 use anyhow::{Result, ensure};
 
 use crate::cargo;
-use crate::process::{capture_stdout, run_command};
+use crate::process::{capture_stdout, prepend_to_search_path, run_command};
 
 const ESCAPE_TEST: &str = "#[relaysim::test]
 fn reads_real_clock(sim: &mut relaysim::Sim) {
@@ -71,13 +71,10 @@ impl Environment {
 
     fn create_cargo_command(&self, directory: &Path, arguments: &[&str]) -> Result<Command> {
         let home = self.root.join("home");
-        let inherited_path = env::var_os("PATH").unwrap_or_default();
-        let search_path = env::join_paths([home.join("bin")].into_iter().chain(env::split_paths(&inherited_path)))?;
+        let search_path = prepend_to_search_path(home.join("bin"))?;
         let mut command = Command::new(env!("CARGO"));
         command.current_dir(directory).args(arguments).env("CARGO_HOME", home).env("PATH", search_path);
-        command.env("CARGO_TARGET_DIR", self.root.join("target")).env("CARGO_INCREMENTAL", "0");
-        command.env("CARGO_PROFILE_DEV_DEBUG", "false");
-        command.env("CARGO_PROFILE_RELAYSIM_LTO", "false").env("CARGO_PROFILE_RELAYSIM_CODEGEN_UNITS", "256");
+        cargo::minimize_build_time(&mut command, 0).env("CARGO_TARGET_DIR", self.root.join("target"));
         Ok(command)
     }
 

@@ -1,8 +1,17 @@
 //! Child processes whose failure is an error that names the command.
 
+use std::env;
+use std::ffi::OsString;
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
+
+/// Returns `PATH` with `directory` first.
+pub fn prepend_to_search_path(directory: PathBuf) -> Result<OsString> {
+    let inherited_path = env::var_os("PATH").unwrap_or_default();
+    Ok(env::join_paths([directory].into_iter().chain(env::split_paths(&inherited_path)))?)
+}
 
 /// Runs `command` with inherited standard streams.
 pub fn run_command(command: &mut Command) -> Result<()> {

@@ -1,7 +1,6 @@
 //! `cargo xtask test`: every test in the repository.
 
-use std::env;
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsStr;
 use std::io::{self, Write};
 use std::process::{Command, Output};
 use std::thread;
@@ -9,7 +8,7 @@ use std::thread;
 use anyhow::{Context, Result, ensure};
 
 use crate::cargo;
-use crate::process::run_command;
+use crate::process::{prepend_to_search_path, run_command};
 
 /// Programs that the tests execute, each with the Debian packages that provide it.
 const PREREQUISITES: &[(&str, &str)] = &[
@@ -42,7 +41,8 @@ const TEST_ARGUMENTS: [&str; 3] = ["test", "--workspace", "--no-fail-fast"];
 pub fn run_tests() -> Result<()> {
     install_prerequisites()?;
     install_minio()?;
-    let search_path = build_cli_search_path()?;
+    // An installed version of the CLI must not be tested.
+    let search_path = prepend_to_search_path(cargo::build_cli()?.with_file_name(""))?;
     // Both halves spend most of their time in builds that use few cores, so they run concurrently.
     thread::scope(|scope| {
         let user_tests = scope.spawn(|| USER_WORKSPACES.map(|workspace| test_user_workspace(workspace, &search_path)));
@@ -64,17 +64,7 @@ pub fn run_tests() -> Result<()> {
 fn test_user_workspace(workspace: &str, search_path: &OsStr) -> io::Result<Output> {
     let mut command = cargo::create_command(workspace);
     command.env("CARGO_TARGET_DIR", cargo::get_repository_root().join("target/user-workspaces"));
-    // The runs are short, so the default profile's link-time optimization would cost more than it saves.
-    command.env("CARGO_PROFILE_RELAYSIM_LTO", "false").env("CARGO_PROFILE_RELAYSIM_CODEGEN_UNITS", "16");
-    command.args(TEST_ARGUMENTS).env("PATH", search_path).output()
-}
-
-/// Builds the CLI and returns `PATH` with its directory first, so that an installed version is not tested.
-fn build_cli_search_path() -> Result<OsString> {
-    let mut cli_directory = cargo::build_cli()?;
-    cli_directory.pop();
-    let inherited_path = env::var_os("PATH").unwrap_or_default();
-    Ok(env::join_paths([cli_directory].into_iter().chain(env::split_paths(&inherited_path)))?)
+    cargo::minimize_build_time(&mut command, 1).args(TEST_ARGUMENTS).env("PATH", search_path).output()
 }
 
 fn install_prerequisites() -> Result<()> {

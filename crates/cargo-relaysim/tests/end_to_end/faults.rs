@@ -7,7 +7,7 @@ use crate::fixture::Project;
 
 #[test]
 fn campaign_counts_markers_and_its_schedules_give_the_same_hashes() {
-    let project = Project::new_unoptimized("triggered-faults");
+    let project = Project::new("triggered-faults");
     project.append_to_file("Cargo.toml", "tracing = \"0.1\"\n");
     project.write_file("tests/sim.rs", include_str!("sources/faults_test.rs"));
     let output = project.run_relaysim(&["run", "--seeds", "0..6"]).assert_exit_code(1);

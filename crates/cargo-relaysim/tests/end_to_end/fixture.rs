@@ -66,30 +66,26 @@ pub struct Project {
 impl Project {
     /// Creates an empty library with the manifest of [`format_manifest`]. Each test uses its own `name`.
     pub fn new(name: &str) -> Self {
+        Self::with_optimization_level(name, 0)
+    }
+
+    /// Like [`Self::new`], for a test that optimizations can break. Its builds take several times as long.
+    pub fn new_optimized(name: &str) -> Self {
+        Self::with_optimization_level(name, 3)
+    }
+
+    fn with_optimization_level(name: &str, level: u8) -> Self {
         let directory = create_temporary_directory();
         let root = directory.path().canonicalize().unwrap().join("with space").join(name);
-        let target_directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("fixture target");
+        let target_directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("fixture target {level}"));
         let project = Self { root, target_directory, _directory: directory };
         project.write_file("Cargo.toml", format_manifest(name)).write_file("src/lib.rs", "");
         project.write_file("Cargo.lock", fs::read(get_repository_root().join("Cargo.lock")).unwrap());
         // Link-time optimization would compile the dependencies again for each project, and one codegen unit would
         // leave the other cores idle while every test waits for the build lock. `tests/harness` keeps both defaults.
         let config = format!("build.rustflags = {RUSTFLAGS:?}\n[profile.relaysim]\nlto = false\ncodegen-units = 16\n");
-        project.write_file(".cargo/config.toml", config);
+        project.write_file(".cargo/config.toml", format!("{config}opt-level = {level}\n"));
         project
-    }
-
-    /// Like [`Self::new`], for a test that recompiles the dependencies and does not depend on optimizations.
-    pub fn new_unoptimized(name: &str) -> Self {
-        let project = Self::new(name).with_target_directory("unoptimized target");
-        project.append_to_file(".cargo/config.toml", "opt-level = 0\n");
-        project
-    }
-
-    /// Builds in the target directory `name`, so that long builds do not block the tests that use another one.
-    pub fn with_target_directory(mut self, name: &str) -> Self {
-        self.target_directory.set_file_name(name);
-        self
     }
 
     /// Writes the file at `path`, relative to the root. One leading `..` stays inside the temporary directory.

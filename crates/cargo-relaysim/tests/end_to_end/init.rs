@@ -4,7 +4,7 @@ use crate::fixture::{Project, format_manifest, format_package};
 
 #[test]
 fn init_adds_a_passing_test_to_a_package_without_dependencies() {
-    let project = Project::new_unoptimized("init-empty");
+    let project = Project::new("init-empty");
     project.write_file("Cargo.toml", format_package("init-empty"));
     project.run_relaysim(&["run"]).assert_exit_code(2).assert_contains("cargo relaysim init");
     project.run_relaysim(&["init"]).assert_exit_code(0);

@@ -20,7 +20,7 @@ fn get_field_values(output: &CommandOutput, field: &str) -> Vec<Value> {
 
 #[test]
 fn profile_guided_campaign_keeps_verdicts_and_resumes() {
-    let project = Project::new("profile_guided").with_target_directory("profile-guided target");
+    let project = Project::new_optimized("profile_guided");
     project.write_file("tests/sim.rs", format_client_test("sleeps", STATEMENTS));
     let expected = project.run_campaign(&["--seeds=0..32"]).assert_exit_code(1);
     let passed_seed = get_field_values(&expected, "status").iter().position(|status| status == "passed").unwrap();

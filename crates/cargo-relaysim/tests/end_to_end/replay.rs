@@ -58,7 +58,7 @@ fn a_declared_input_is_part_of_the_build() {
 
 #[test]
 fn a_dynamically_linked_build_replays_without_its_shared_library() {
-    let project = Project::new_unoptimized("shared-library");
+    let project = Project::new("shared-library");
     project.append_to_file("Cargo.toml", "[package.metadata.relaysim]\ndynamic-linking = true\n");
     let compile_library = |body: &str| {
         project.write_file("codec.c", format!("#include <stdlib.h>\nlong draw_value(void) {{ return {body}; }}"));

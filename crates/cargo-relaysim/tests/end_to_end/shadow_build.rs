@@ -36,7 +36,7 @@ fn user_code_has_debug_assertions_and_overflow_checks() {
 
 #[test]
 fn undefined_behavior_is_checked_only_in_a_workspace_with_unsafe_code() {
-    let project = Project::new("ub_checks");
+    let project = Project::new_optimized("ub_checks");
     let statements = "let mut bytes = vec![1u8; 8]; std::hint::black_box(&mut bytes)";
     let check_program = |last_statement: &str, expected_message: &str| {
         project.write_file("tests/sim.rs", format_client_test("checks", &format!("{statements}; {last_statement}")));
@@ -115,7 +115,7 @@ fn an_outdated_or_missing_lock_file_is_not_written() {
 
 #[test]
 fn diagnostics_and_backtraces_name_the_original_files() {
-    let project = Project::new("locations");
+    let project = Project::new_optimized("locations");
     project.write_file("src/lib.rs", "pub fn read_clock() {\n    undefined_function();\n}");
     project.write_file("tests/sim.rs", format_client_test("escapes", "locations::read_clock()"));
     let output = project.run_campaign(ONE_SEED).assert_exit_code(2).assert_contains("--> src/lib.rs:2:5");

@@ -22,7 +22,7 @@ fn assert_conformance_tests_pass(project: &Project, module_names: &[&str]) {
 
 #[test]
 fn overlay_and_dependent_crates_conform_with_the_newest_tokio() {
-    let project = Project::new_unoptimized("conformance");
+    let project = Project::new("conformance");
     project.append_to_file("Cargo.toml", "tokio-util = { version = \"0.7\", features = [\"full\"] }\n");
     project.append_to_file("Cargo.toml", "futures-util = { version = \"0.3\", features = [\"sink\"] }\n");
     project.append_to_file("Cargo.toml", "socket2 = { version = \"0.6\", features = [\"all\"] }\n");
@@ -41,7 +41,7 @@ fn overlay_and_dependent_crates_conform_with_the_newest_tokio() {
 
 #[test]
 fn overlay_conforms_with_the_oldest_supported_tokio() {
-    let project = Project::new_unoptimized("oldest_conformance");
+    let project = Project::new("oldest_conformance");
     let manifest = project.read_file("Cargo.toml").replace("version = \"1\"", "version = \"=1.38.2\"");
     project.write_file("Cargo.toml", manifest).run_cargo(&["update", "tokio"]).assert_exit_code(0);
     assert!(project.read_file("Cargo.lock").contains("name = \"tokio\"\nversion = \"1.38.2\""));
@@ -69,7 +69,7 @@ fn reexported_items_end_the_run_by_name_at_the_calling_line() {
              tokio::spawn(async move { while receiver.recv().await.is_none() {} }).await?",
         ),
     ];
-    let project = Project::new("reexports");
+    let project = Project::new_optimized("reexports");
     let source = String::from_iter(
         cases
             .iter()
@@ -95,7 +95,7 @@ fn descriptors_do_not_let_real_sockets_or_blocking_calls_in() {
         ("unknown_option", "unsupported", "socket2::SockRef::from(&socket).set_freebind(true)?"),
         ("blocking", "unsupported", "socket.set_nonblocking(false)?; socket2::SockRef::from(&socket).peek_sender()?"),
     ];
-    let project = Project::new_unoptimized("descriptors");
+    let project = Project::new("descriptors");
     project.append_to_file("Cargo.toml", "socket2 = { version = \"0.5\", features = [\"all\"] }\n");
     let source = cases.map(|(name, _, statements)| format_client_test(name, &format!("{bind}; {statements}"))).concat();
     project.write_file("tests/sim.rs", &source);

@@ -89,7 +89,7 @@ fn build_script_compiles_c_from_outside_the_root_and_uses_the_real_tokio() {
 
 #[test]
 fn facade_wraps_the_fork_that_the_user_patched_in() {
-    let project = Project::new_unoptimized("tokio-fork");
+    let project = Project::new("tokio-fork");
     create_tokio_fork(&project);
     project.append_to_file("Cargo.toml", "[patch.crates-io]\ntokio.path = \"../tokio\"");
     let statements = format!("assert!(tokio::sync::IS_FORK); {SLEEP_STATEMENT}");

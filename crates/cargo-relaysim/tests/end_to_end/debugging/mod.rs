@@ -44,7 +44,7 @@ static RECORDING: LazyLock<Recording> = LazyLock::new(|| {
 });
 
 fn create_project(name: &str) -> Project {
-    let project = Project::new(name);
+    let project = Project::new_optimized(name);
     project.append_to_file("Cargo.toml", "tracing = { version = \"0.1\", default-features = false }\n");
     project.write_file("tests/sim.rs", include_str!("../sources/debugging_test.rs"));
     project
