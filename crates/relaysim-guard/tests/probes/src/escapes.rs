@@ -123,7 +123,8 @@ pub fn attempt_escape(name: &str) {
         "mprotect" => unsafe {
             let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
             let base = libc::mmap(std::ptr::null_mut(), 1 << 30, libc::PROT_NONE, flags, -1, 0);
-            let protect_mib = |start: usize, size: usize, protection| libc::mprotect(base.add(start << 20), size << 20, protection);
+            let protect_mib =
+                |start: usize, size: usize, protection| libc::mprotect(base.add(start << 20), size << 20, protection);
             // At most 60 MiB are accessible, and finally 40 MiB.
             protect_mib(0, 40, libc::PROT_READ);
             protect_mib(20, 40, libc::PROT_WRITE);
