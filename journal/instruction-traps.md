@@ -33,7 +33,7 @@ executions of an empty run, on a 32-core virtual machine at a load average of 75
 | 2 | 1,339 µs | 1,618 µs |
 | 3 | 1,521 µs | 1,773 µs |
 
-That is 0.27 ms per run. Cryptography also loses AES-NI unless the build enables it; that cost was not measured. The
+That is 0.27 ms per run. Cryptography also lost AES-NI, which [doubled the time of QUIC](quic-speed.md) until `cpuid` reported it. The
 core's own vectorized hash would have lost AVX2, so it now detects the CPU before the guard is armed.
 
 ## Constructors

@@ -54,3 +54,48 @@ against turmoil's best of 2,416, so 2x is barely attainable. In the final profil
 costs about twice what it does in `tcp`. The guess is that each copy evicts the simulator's state from the 48 KiB L1
 cache; the VM has no performance counters to confirm it. Not tried: a free list for packets above the allocator's 4 KiB
 size classes (4.5% of the profile).
+
+## Second pass
+
+The goal was 3x the fastest peer on `tcp` and `tcp_bulk`. This VM has AVX-512 and a 1 MiB L2 cache. Variants ran at once
+on one core, five rounds per series, at a load average of 50-120. The table gives the range of the change in CPU time
+over all rounds. Trace hashes were equal, except in the last row.
+
+| Change | `tcp` | `tcp_bulk` | `framed` | Kept |
+| --- | --- | --- | --- | --- |
+| A segment names its receiving socket, which replaces the table search | -7 to +2% | -2 to +3% | -6 to +2% | Yes |
+| The usual effects inlined; a deferred acknowledgment checked before the update | -2 to +1% | -3 to +2% | -11 to -1% | Yes |
+| The segment header encoded word by word | -2 to -3% | See below | -2 to +6% | Yes |
+| With it, a free list of 32 large packets | | -5 to +1% | | No: it served one size only |
+| A separate instance of the write path for one buffer; a lazy split length | +3 to +5% | -3 to 0% | | No |
+| The header hashed from registers by another function | 0 to +1% | -2 to +2% | | No |
+
+One executable takes about 300 ns per `tcp` round trip at some times and 590 at others. The guess is that another tenant
+then uses the core's second hardware thread. The socket hint gained 4-7% in the fast state and nothing in the slow one:
+it removes latency, but only 22 of 4,443 instructions. turmoil slows down less, so the ratio depends on the state too.
+Together with the removal of std's precondition checks, in ns per round trip:
+
+| Workload | Before | After | turmoil | Ratio |
+| --- | --- | --- | --- | --- |
+| `tcp` | 323, 334, 460, 595, 599 | 293, 298, 426, 554, 551 | 1,225, 1,218, 1,287, 1,588, 1,562 | 2.8-4.2x |
+| `tcp_bulk`, 7 rounds | 1,920-2,965 | 1,845-2,851 | 2,542-3,913 | 1.3-1.5x |
+
+`tcp` has no peak left: of 4,377 instructions per round trip, the largest inlined function has 176.
+
+### Why `tcp_bulk` cannot reach 3x
+
+The 48 application buffers and 32 unacknowledged packets are 1.3 MB, more than the L2 cache. A loop with that footprint
+and nothing else, median of 61, in two series. turmoil took 2,900 ns in the same minute as an earlier series of this loop.
+
+| Work per round trip | ns |
+| --- | --- |
+| Four `memcpy` calls | 1,254; 1,157 |
+| Two of them fused with the hash, as in the simulator | 1,489; 1,361 |
+| The same, with all buffers aligned | 1,437; 1,325 |
+| The same, with `prefetchw` ahead of the stores | 1,512; 1,378 |
+| Hash, then `memcpy` | 1,753; 1,647 |
+| `memcpy`, then hash | 1,838; 1,715 |
+| Fused, and a packet freed when it is read instead of when it is acknowledged | 1,309; 1,236 |
+
+The copies alone allow 2.4x, and with the hash 2.0x, before any TCP. They are 55-61% of the profile. The last row
+would lose the bytes of a spurious retransmission, which the trace hashes and shows.
