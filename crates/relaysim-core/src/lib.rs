@@ -14,6 +14,7 @@
 //! ```
 #![deny(unsafe_code)]
 
+mod calendar;
 mod event;
 mod fault;
 mod host;

@@ -10,6 +10,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub struct Rng(u64);
 
 impl Rng {
+    /// A source of constants.
+    pub(crate) const FIXED: Self = Self(0);
+
     /// The stream whose initial state is XXH3-64 of `name`, seeded with `seed`.
     pub(crate) fn from_name(seed: u64, name: &str) -> Self {
         Self(xxh3_64_with_seed(name.as_bytes(), seed))
@@ -23,9 +26,9 @@ impl Rng {
 
     /// Draws 64 bits.
     #[inline]
-    pub fn next_u64(&mut self) -> u64 {
+    pub const fn next_u64(&mut self) -> u64 {
         self.0 = self.0.wrapping_add(0xa076_1d64_78bd_642f);
-        let product = u128::from(self.0) * u128::from(self.0 ^ 0xe703_7ed1_a0b4_28db);
+        let product = self.0 as u128 * (self.0 ^ 0xe703_7ed1_a0b4_28db) as u128;
         product as u64 ^ (product >> 64) as u64
     }
 

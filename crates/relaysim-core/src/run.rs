@@ -5,6 +5,7 @@ use crate::event::Event;
 use crate::fault::{apply_due_faults, apply_triggered_faults};
 use crate::host::kill_process;
 use crate::invariant::{Invariant, check_invariants};
+use crate::net::Packet;
 use crate::outcome::{describe_panic, install_panic_hook, record_result};
 use crate::task::{HeapScanner, poll_runnable_tasks, run_workers};
 use crate::time::to_nanoseconds;
@@ -14,6 +15,9 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
+
+/// How many packets before its arrival a header is prefetched.
+const HEADER_PREFETCH_DISTANCE: usize = 48;
 
 /// The inputs of a run, besides its set-up function.
 #[derive(Default)]
@@ -115,7 +119,7 @@ fn run_event_loop(timeout: Duration, invariants: &RefCell<Vec<Invariant>>) -> Ru
                 Some(summary.result.clone())
             } else if world.running_client_count == 0 {
                 Some(RunResult::Passed)
-            } else if world.events.is_empty() && fault_tick.is_none() {
+            } else if world.executor.deadline_count == 0 && !world.events.has_definite_event() && fault_tick.is_none() {
                 Some(world.describe_stall(FailureKind::Deadlock, "every task waits and no event is pending").into())
             } else if world.clock.get_current_tick() == timeout_tick {
                 let reason = format!("the virtual time limit of {} passed", humantime::format_duration(timeout));
@@ -136,19 +140,38 @@ impl World {
     /// Advances to the next event, or to `limit_tick`, and handles all events of that tick before any task runs.
     #[inline(never)]
     fn dispatch_next_tick(&mut self, limit_tick: u64) {
+        self.reschedule_alarms();
         let tick = self.events.advance_tick(limit_tick);
         self.clock.advance_to_tick(tick);
         self.executor.start_instant(self.clock.now_ns());
-        self.prefetch_tcp_sockets();
-        self.prefetch_udp_sockets();
+        self.events.due_packets.iter().take(HEADER_PREFETCH_DISTANCE + 1).for_each(Packet::prefetch_header);
         while let Some(event) = self.events.pop_due() {
             match event {
-                Event::Arrival(packet) => self.receive_packet(packet),
+                Event::Alarm(slot_index) => self.record_expired_alarm(slot_index),
                 Event::TcpTimer(socket) => self.expire_tcp_timer(socket),
                 Event::Timer(target) => self.expire_timer(target),
             }
         }
+        if !self.events.due_packets.is_empty() {
+            self.receive_due_packets();
+        }
+        self.expire_deadlines();
         self.update_working_sets();
         self.executor.shuffle_woken_tasks();
+    }
+
+    #[inline(never)]
+    fn receive_due_packets(&mut self) {
+        self.prefetch_tcp_sockets();
+        self.prefetch_udp_sockets();
+        self.prefetch_predicted_tasks();
+        let mut packets = std::mem::take(&mut self.events.due_packets);
+        let mut remaining = packets.drain(..);
+        while let Some(packet) = remaining.next() {
+            remaining.as_slice().get(HEADER_PREFETCH_DISTANCE).inspect(|packet| packet.prefetch_header());
+            self.receive_packet(packet);
+        }
+        drop(remaining);
+        self.events.due_packets = packets;
     }
 }

@@ -1,9 +1,10 @@
 //! The trace hash, and the bounded part of the trace that a run retains.
 //!
-//! Records are hashed in blocks: `hash = XXH3-128(previous hash, XXH3-128(block))`, starting from 0. The buffer holds
+//! Records are hashed in blocks: each is reduced to 128 bytes and chained with XXH3-128, from 0. The buffer holds
 //! the whole trace until it is full; from then on its last `RING_LENGTH` records are a ring that stays in cache.
 
 use crate::Hooks;
+use crate::net::hashing_copy::reduce_with_widest_vectors;
 use relaysim_model::{Checkpoint, TraceExcerpt, TraceHash, TraceRecord};
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -141,7 +142,9 @@ impl Trace {
             return previous_hash;
         }
         let block = &self.buffer[get_position(start)..][..length as usize];
-        TraceHash(xxh3_128(bytemuck::bytes_of(&[previous_hash.0, xxh3_128(bytemuck::cast_slice(block))])))
+        let (stripes, last_record) = bytemuck::cast_slice(block).as_chunks();
+        let sums_hash = xxh3_128(bytemuck::bytes_of(&reduce_with_widest_vectors(stripes, |_, _| {})));
+        TraceHash(xxh3_128(bytemuck::bytes_of(&[previous_hash.0, sums_hash, xxh3_128(last_record), length.into()])))
     }
 
     fn get_prefix(&self, event_count: u64) -> TracePrefix {

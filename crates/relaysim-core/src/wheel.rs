@@ -16,6 +16,7 @@ const SLOTS_PER_LEVEL: usize = 1 << LEVEL_BITS;
 const LEVEL_COUNT: usize = u64::BITS.div_ceil(LEVEL_BITS) as usize;
 const BLOCK_LENGTH: usize = 16;
 const PREFETCHED_CHUNKS_PER_STEP: usize = 4;
+const PREFETCHED_TICK_COUNT: usize = 4;
 /// Chunk 0 is never linked, and its mask is full.
 const NO_CHUNK: u32 = 0;
 
@@ -56,6 +57,17 @@ pub(crate) struct EntryHandle(u32);
 impl EntryHandle {
     /// The position of no entry.
     pub(crate) const NONE: Self = Self(u32::MAX);
+
+    /// Stores `value`, which must be below 16, as a handle that `insert` never returns.
+    #[inline]
+    pub(crate) fn from_spare_value(value: u8) -> Self {
+        Self(NO_CHUNK << 4 | u32::from(value))
+    }
+
+    #[inline]
+    pub(crate) fn to_spare_value(self) -> Option<u8> {
+        (self.0 >> 4 == NO_CHUNK).then_some(self.0 as u8)
+    }
 }
 
 pub(crate) struct TimerWheel {
@@ -92,7 +104,8 @@ impl TimerWheel {
         }
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
+    #[cfg(test)]
+    fn is_empty(&self) -> bool {
         self.word_bitmap == [0; LEVEL_COUNT]
     }
 
@@ -173,6 +186,28 @@ impl TimerWheel {
             self.open_chunks[slot] = OpenChunk::default();
         }
         self.clear_slot(slot);
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_open_chunk(&self, tick: u64) {
+        prefetch_lines(&self.open_chunks[tick as usize % SLOTS_PER_LEVEL], 1);
+    }
+
+    /// Follows the lists of the next ticks, each one link further than at the previous tick.
+    #[inline]
+    pub(crate) fn prefetch_next_ticks(&self) {
+        for distance in 1..=PREFETCHED_TICK_COUNT {
+            let mut index = self.heads[(self.tick as usize).wrapping_add(distance) % SLOTS_PER_LEVEL];
+            for _ in distance..PREFETCHED_TICK_COUNT {
+                let chunk = &self.chunks[index as usize];
+                if distance == 1 {
+                    prefetch_lines(self.blocks.as_ptr().wrapping_add(chunk.range.block_index as usize), 2);
+                    prefetch_lines(&self.masks[index as usize], 1);
+                }
+                index = chunk.next;
+            }
+            prefetch_lines(&self.chunks[index as usize], 1);
+        }
     }
 
     /// The level is that of the most significant digit in which `tick` differs from the current tick.

@@ -16,7 +16,8 @@ use crate::trace::Trace;
 use crate::{Hooks, Rng};
 use relaysim_model::{EventKind, HostId, RunCounters, RunSummary, TraceEvent};
 use slab::Slab;
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
+use std::ptr::NonNull;
 
 pub(crate) struct World {
     pub(crate) seed: u64,
@@ -94,35 +95,48 @@ impl World {
 }
 
 thread_local! {
-    static WORLD: Cell<*const RefCell<World>> = const { Cell::new(std::ptr::null()) };
+    /// Points to the local of an `enter_world` call further up this thread's stack.
+    static WORLD: Cell<Option<NonNull<World>>> = const { Cell::new(None) };
+    /// `WORLD`, unless it is borrowed. One load therefore replaces the two checks of a `RefCell` behind a pointer.
+    static UNBORROWED_WORLD: Cell<Option<NonNull<World>>> = const { Cell::new(None) };
 }
 
 /// Makes `world` the state of this thread's run while `body` executes, then drops it.
-pub(crate) fn enter_world<T>(world: World, body: impl FnOnce() -> T) -> T {
+pub(crate) fn enter_world<T>(mut world: World, body: impl FnOnce() -> T) -> T {
     struct ExitGuard;
     impl Drop for ExitGuard {
         fn drop(&mut self) {
-            WORLD.set(std::ptr::null());
+            WORLD.set(None);
+            UNBORROWED_WORLD.set(None);
         }
     }
 
     assert!(!is_run_active(), "a simulation cannot be started inside another");
-    let world = RefCell::new(world);
     let _guard = ExitGuard;
-    WORLD.set(&world);
+    WORLD.set(Some(NonNull::from(&mut world)));
+    UNBORROWED_WORLD.set(WORLD.get());
     body()
 }
 
 pub(crate) fn is_run_active() -> bool {
-    !WORLD.get().is_null()
+    WORLD.get().is_some()
 }
 
 /// Borrows the world. Returns `None` outside a run, or if it is already borrowed.
 #[inline(always)]
 pub(crate) fn try_with_world<T>(operation: impl FnOnce(&mut World) -> T) -> Option<T> {
-    // SAFETY: a non-null pointer refers to the local of an `enter_world` call further up this thread's stack.
-    let world = unsafe { WORLD.get().as_ref() }?;
-    Some(operation(&mut *world.try_borrow_mut().ok()?))
+    struct Borrow(NonNull<World>);
+    impl Drop for Borrow {
+        #[inline(always)]
+        fn drop(&mut self) {
+            UNBORROWED_WORLD.set(Some(self.0));
+        }
+    }
+
+    let mut borrow = Borrow(UNBORROWED_WORLD.get()?);
+    UNBORROWED_WORLD.set(None);
+    // SAFETY: the world is alive, and its pointer is unavailable to other callers until `borrow` is dropped.
+    Some(operation(unsafe { borrow.0.as_mut() }))
 }
 
 #[inline(always)]
@@ -135,6 +149,6 @@ pub(crate) fn with_world<T>(operation: impl FnOnce(&mut World) -> T) -> T {
 /// # Safety
 /// Code that holds a borrow must never resume.
 pub(crate) unsafe fn inspect_interrupted_world<T>(operation: impl FnOnce(Option<&World>) -> T) -> T {
-    // SAFETY: the pointer is valid as in `try_with_world`, and the caller guarantees that no borrow is used again.
-    operation(unsafe { WORLD.get().as_ref().map(|world| &*world.as_ptr()) })
+    // SAFETY: the world is alive, and the caller guarantees that no borrow is used again.
+    operation(WORLD.get().map(|world| unsafe { world.as_ref() }))
 }

@@ -31,6 +31,12 @@ pub(super) fn is_broadcast(ip: IpAddr) -> bool {
     matches!(ip, IpAddr::V4(ip) if matches!(ip.octets(), [10 | 127 | 255, 255, 255, 255]))
 }
 
+/// The host whose first IPv4 address is `ip`, if that host exists. Those addresses are consecutive.
+#[inline(always)]
+pub(super) fn get_primary_address_owner(ip: Ipv4Addr) -> HostId {
+    HostId(ip.to_bits().wrapping_sub(FIRST_IPV4_ADDRESS.to_bits()))
+}
+
 pub(super) fn is_group_address(ip: IpAddr) -> bool {
     ip.is_multicast() || is_broadcast(ip)
 }
@@ -45,13 +51,18 @@ pub(super) struct InternedAddress {
 #[derive(Default)]
 pub(crate) struct AddressTable {
     addresses: Vec<IpAddr>,
-    /// The first IPv4 address of each host. They are consecutive, so finding one needs no hashing.
-    primary_addresses: Vec<AddressId>,
+    /// A compact copy of `addresses`. It has `None` for an IPv6 address.
+    ipv4_addresses: Vec<Option<u32>>,
     ipv4_entries: FxHashMap<u32, InternedAddress>,
     ipv6_entries: FxHashMap<Ipv6Addr, InternedAddress>,
 }
 
 impl AddressTable {
+    #[inline]
+    pub(super) fn get_ipv4(&self, address: AddressId) -> Option<Ipv4Addr> {
+        self.ipv4_addresses[address.0 as usize].map(Ipv4Addr::from_bits)
+    }
+
     #[inline]
     pub(super) fn get_ip(&self, address: AddressId) -> IpAddr {
         self.addresses[address.0 as usize]
@@ -81,7 +92,6 @@ impl World {
         let ipv4 = Ipv4Addr::from_bits(FIRST_IPV4_ADDRESS.to_bits() + host.0);
         let ipv6 = Ipv6Addr::from_bits(FIRST_IPV6_ADDRESS.to_bits() + u128::from(host.0));
         let ipv4 = self.define_address(ipv4.into(), host).id;
-        self.network.addresses.primary_addresses.push(ipv4);
         Interface {
             ipv4,
             ipv6: self.define_address(ipv6.into(), host).id,
@@ -106,10 +116,10 @@ impl World {
     #[inline(always)]
     pub(super) fn intern_address(&mut self, ip: IpAddr) -> InternedAddress {
         if let IpAddr::V4(ip) = ip
-            && let host_index = ip.to_bits().wrapping_sub(FIRST_IPV4_ADDRESS.to_bits())
-            && let Some(&id) = self.network.addresses.primary_addresses.get(host_index as usize)
+            && let owner = get_primary_address_owner(ip)
+            && let Some(host) = self.hosts.get(owner.0 as usize)
         {
-            return InternedAddress { id, owner: HostId(host_index) };
+            return InternedAddress { id: host.interface.ipv4, owner };
         }
         self.intern_other_address(ip)
     }
@@ -124,6 +134,7 @@ impl World {
         let table = &mut self.network.addresses;
         let entry = InternedAddress { id: AddressId(table.addresses.len() as u32), owner };
         table.addresses.push(ip);
+        table.ipv4_addresses.push(if let IpAddr::V4(ip) = ip { Some(ip.to_bits()) } else { None });
         match ip {
             IpAddr::V4(ip) => table.ipv4_entries.insert(ip.to_bits(), entry),
             IpAddr::V6(ip) => table.ipv6_entries.insert(ip, entry),

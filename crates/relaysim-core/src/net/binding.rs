@@ -42,7 +42,7 @@ impl LocalAddress {
     pub(super) fn accepts(self, address: AddressId, addresses: &AddressTable) -> bool {
         match self.address {
             Some(local_address) => local_address == address,
-            None if addresses.get_ip(address).is_ipv4() => self.accepts_ipv4,
+            None if addresses.get_ipv4(address).is_some() => self.accepts_ipv4,
             None => self.accepts_ipv6,
         }
     }

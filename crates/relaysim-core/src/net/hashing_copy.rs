@@ -10,11 +10,18 @@ use std::mem::MaybeUninit;
 const MIN_REDUCED_LENGTH: usize = 1024;
 const LANE_COUNT: usize = 8;
 const STRIPE_LENGTH: usize = 8 * LANE_COUNT;
-const KEY_INCREMENT: u64 = 0x9e37_79b9_7f4a_7c15;
+/// One key for each stripe of the longest payload.
+static KEYS: [u64; 1024] = {
+    let (mut keys, mut rng, mut index) = ([0; _], crate::Rng::FIXED, 0);
+    while index < keys.len() {
+        (keys[index], index) = (rng.next_u64(), index + 1);
+    }
+    keys
+};
 
 type LaneSums = [[u64; LANE_COUNT]; 2];
 
-type TargetStripe = [MaybeUninit<u8>; STRIPE_LENGTH];
+type Stripe = [u8; STRIPE_LENGTH];
 
 /// Initializes all of `target` from `source`, and returns a hash of every byte. Panics if their lengths differ.
 #[inline(always)]
@@ -29,21 +36,21 @@ pub(super) fn copy_and_hash(source: &[u8], target: &mut [MaybeUninit<u8>]) -> u6
 #[inline(never)]
 fn copy_and_hash_stripes(source: &[u8], target: &mut [MaybeUninit<u8>]) -> u64 {
     assert_eq!(source.len(), target.len());
-    let ((stripes, remainder), (target_stripes, target_remainder)) = (source.as_chunks(), target.as_chunks_mut());
-    let sums_hash = hash_payload(bytemuck::bytes_of(&reduce_with_widest_vectors(stripes, target_stripes)));
+    let ((stripes, remainder), (target_stripes, target_remainder)) =
+        (source.as_chunks(), target.as_chunks_mut::<STRIPE_LENGTH>());
+    let copy_stripe = move |index: usize, stripe: &Stripe| _ = target_stripes[index].write_copy_of_slice(stripe);
+    let sums_hash = hash_payload(bytemuck::bytes_of(&reduce_with_widest_vectors(stripes, copy_stripe)));
     hash_payload(bytemuck::bytes_of(&[sums_hash, copy_and_hash(remainder, target_remainder)]))
 }
 
-/// Copies `stripes`. Returns, per lane, the sum of its words and their NH hash, whose key differs for each position.
+/// Visits each stripe with its index. Returns, per lane, the sum of its words and their NH hash, whose key differs for each position.
 ///
 /// The sum changes with any one word, and NH detects words that move or whose changes cancel.
 #[inline(always)]
-fn reduce_stripes(stripes: &[[u8; STRIPE_LENGTH]], targets: &mut [TargetStripe]) -> LaneSums {
+pub(crate) fn reduce_stripes(stripes: &[Stripe], mut visit: impl FnMut(usize, &Stripe)) -> LaneSums {
     let [mut word_sums, mut product_sums] = LaneSums::default();
-    let mut key = 0u64;
-    for (stripe, target) in stripes.iter().zip(targets) {
-        target.write_copy_of_slice(stripe);
-        key = key.wrapping_add(KEY_INCREMENT);
+    for (index, (stripe, key)) in stripes.iter().zip(&KEYS[..stripes.len()]).enumerate() {
+        visit(index, stripe);
         for (lane, bytes) in stripe.as_chunks().0.iter().enumerate() {
             let word = u64::from_le_bytes(*bytes);
             word_sums[lane] = word_sums[lane].wrapping_add(word);
@@ -65,22 +72,21 @@ pub fn detect_vector_extensions() {
 }
 
 #[cfg(target_arch = "x86_64")]
-fn reduce_with_widest_vectors(stripes: &[[u8; STRIPE_LENGTH]], targets: &mut [TargetStripe]) -> LaneSums {
+pub(crate) fn reduce_with_widest_vectors(stripes: &[Stripe], visit: impl FnMut(usize, &Stripe)) -> LaneSums {
     /// Defines `reduce_stripes` for one vector type. The compiler would vectorize it across stripes, with gathers.
     macro_rules! define_reduction {
         ($name:ident, $feature:literal, $vector:ty, $splat:ident, $add:ident, $xor:ident, $shift:ident, $multiply:ident) => {
             #[target_feature(enable = $feature)]
-            fn $name(stripes: &[[u8; STRIPE_LENGTH]], targets: &mut [TargetStripe]) -> LaneSums {
+            fn $name(stripes: &[Stripe], mut visit: impl FnMut(usize, &Stripe)) -> LaneSums {
                 use std::arch::x86_64::*;
-                type Stripe = [$vector; STRIPE_LENGTH / size_of::<$vector>()];
-                let [mut word_sums, mut product_sums]: [Stripe; 2] = bytemuck::Zeroable::zeroed();
-                let mut key = $splat(0);
-                for (&stripe, target) in stripes.iter().zip(targets) {
-                    target.write_copy_of_slice(&stripe);
+                type Vectors = [$vector; STRIPE_LENGTH / size_of::<$vector>()];
+                let [mut word_sums, mut product_sums]: [Vectors; 2] = bytemuck::Zeroable::zeroed();
+                for (index, (&stripe, key)) in stripes.iter().zip(&KEYS[..stripes.len()]).enumerate() {
+                    visit(index, &stripe);
                     // Without the fence, the compiler moves the copy to a separate pass.
                     std::sync::atomic::compiler_fence(std::sync::atomic::Ordering::SeqCst);
-                    key = $add(key, $splat(KEY_INCREMENT.cast_signed()));
-                    for (index, words) in bytemuck::cast::<_, Stripe>(stripe).into_iter().enumerate() {
+                    let key = $splat(key.cast_signed());
+                    for (index, words) in bytemuck::cast::<_, Vectors>(stripe).into_iter().enumerate() {
                         let keyed = $xor(words, key);
                         word_sums[index] = $add(word_sums[index], words);
                         product_sums[index] = $add(product_sums[index], $multiply(keyed, $shift::<32>(keyed)));
@@ -101,17 +107,17 @@ fn reduce_with_widest_vectors(stripes: &[[u8; STRIPE_LENGTH]], targets: &mut [Ta
 
     if avx512::get() {
         // SAFETY: the CPU and the kernel support AVX-512F.
-        unsafe { reduce_with_avx512(stripes, targets) }
+        unsafe { reduce_with_avx512(stripes, visit) }
     } else if avx2::get() {
         // SAFETY: the CPU and the kernel support AVX2.
-        unsafe { reduce_with_avx2(stripes, targets) }
+        unsafe { reduce_with_avx2(stripes, visit) }
     } else {
-        reduce_stripes(stripes, targets)
+        reduce_stripes(stripes, visit)
     }
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-use reduce_stripes as reduce_with_widest_vectors;
+pub(crate) use reduce_stripes as reduce_with_widest_vectors;
 
 #[cfg(test)]
 mod tests {
@@ -128,10 +134,10 @@ mod tests {
 
     #[test]
     fn vector_width_does_not_change_the_result() {
-        let (mut data, mut target) = ([0; 4099], [[MaybeUninit::uninit(); STRIPE_LENGTH]; 64]);
+        let mut data = [0; 4099];
         crate::Rng::from_name(1, "data").fill_bytes(&mut data);
         let source = data[3..].as_chunks().0;
-        assert_eq!(reduce_with_widest_vectors(source, &mut target), reduce_stripes(source, &mut target));
+        assert_eq!(reduce_with_widest_vectors(source, |_, _| {}), reduce_stripes(source, |_, _| {}));
     }
 
     #[test]

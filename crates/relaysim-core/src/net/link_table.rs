@@ -8,7 +8,7 @@ use crate::Rng;
 use crate::world::World;
 use rustc_hash::FxHashMap;
 
-const SEQUENCE_COUNTER_COUNT: usize = 1024;
+const SEQUENCE_COUNTER_COUNT: usize = 256;
 const RECENT_RULE_COUNT: usize = 64;
 
 /// Identifies the set of patterns that a host matches. Class 0 matches none.
@@ -36,11 +36,9 @@ pub(super) struct LinkTable {
 
 pub(super) struct PacketStreams {
     packet_rng: Rng,
-    /// Packets sent at `sequence_time_ns`, by a hash of the link. Links that collide only skip sequence numbers.
-    sequence_counters: [u32; SEQUENCE_COUNTER_COUNT],
-    /// One bit per counter that is valid. The others stand for 0.
-    used_counters: [u64; SEQUENCE_COUNTER_COUNT / 64],
-    sequence_time_ns: u64,
+    /// By a hash of the link, the time of its last packet plus the packets since then. Links that collide only skip
+    /// sequence numbers.
+    sequence_counters: [u64; SEQUENCE_COUNTER_COUNT],
 }
 
 impl LinkTable {
@@ -90,28 +88,16 @@ impl LinkTable {
 
 impl PacketStreams {
     pub(super) fn new(seed: u64) -> Self {
-        Self {
-            packet_rng: Rng::from_name(seed, "packets"),
-            sequence_counters: [0; _],
-            used_counters: [0; _],
-            sequence_time_ns: 0,
-        }
+        Self { packet_rng: Rng::from_name(seed, "packets"), sequence_counters: [0; _] }
     }
 
     /// Returns the random stream of the next packet from `source` to `destination`.
     #[inline(always)]
     pub(super) fn create_packet_rng(&mut self, source: &Interface, destination: &Interface, now_ns: u64) -> Rng {
-        if self.sequence_time_ns != now_ns {
-            self.sequence_time_ns = now_ns;
-            self.used_counters = [0; _];
-        }
         let link_key = source.link_key ^ destination.link_key.rotate_left(31);
-        let counter_index = link_key as usize % SEQUENCE_COUNTER_COUNT;
-        let counter = &mut self.sequence_counters[counter_index];
-        let (word, bit) = (&mut self.used_counters[counter_index / 64], 1 << (counter_index % 64));
-        *counter = std::hint::select_unpredictable(*word & bit == 0, 0, *counter).wrapping_add(1);
-        *word |= bit;
-        self.packet_rng.derive_stream(link_key ^ now_ns).derive_stream((*counter).into())
+        let counter = &mut self.sequence_counters[link_key as usize % SEQUENCE_COUNTER_COUNT];
+        *counter = now_ns.max(*counter + 1);
+        self.packet_rng.derive_stream(link_key.wrapping_add(*counter))
     }
 }
 

@@ -7,7 +7,7 @@ use crate::prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 use crate::task::FlowKey;
 use relaysim_model::{AddressId, Endpoint, HostId, Protocol, SegmentHeader};
 use std::alloc::{self, Layout};
-use std::mem::{ManuallyDrop, MaybeUninit};
+use std::mem::MaybeUninit;
 use std::ops::Deref;
 use std::ptr::NonNull;
 
@@ -32,7 +32,7 @@ pub(crate) struct PacketHeader {
     pub(super) source_port: u16,
     pub(super) destination_port: u16,
     pub(super) source_host: HostId,
-    pub(super) destination_host: HostId,
+    pub(crate) destination_host: HostId,
     /// The incarnation that sent the packet, or `NONE` for a kernel.
     pub(super) sender: IncarnationId,
     /// The incarnation to which it was sent, or `NONE` if the destination had no process.
@@ -47,6 +47,27 @@ pub(crate) struct PacketHeader {
 const _: () = assert!(size_of::<PacketHeader>() == 56);
 
 impl PacketHeader {
+    /// The header of a packet that has not been sent.
+    #[inline(always)]
+    fn new(protocol: Protocol, length: u16) -> Self {
+        Self {
+            send_index: 0,
+            scheduled_ns: 0,
+            source_address: AddressId(0),
+            destination_address: AddressId(0),
+            source_port: 0,
+            destination_port: 0,
+            source_host: HostId(0),
+            destination_host: HostId(0),
+            sender: IncarnationId::NONE,
+            addressee: IncarnationId::NONE,
+            flow: FlowKey::default(),
+            length,
+            protocol,
+            mode: PacketMode::Unicast,
+        }
+    }
+
     #[inline]
     pub(super) fn source(&self) -> Endpoint {
         Endpoint { address: self.source_address, port: self.source_port }
@@ -131,25 +152,25 @@ impl Packet {
         }
     }
 
+    /// Returns a UDP packet, whose addresses [`Self::with_header`] sets, and the hash of `payload`.
+    #[inline(always)]
+    pub(super) fn create_datagram(payload: &[u8]) -> (Self, u64) {
+        let (header, mut payload_hash) = (PacketHeader::new(Protocol::Udp, payload.len() as u16), 0);
+        // SAFETY: the copy initializes the whole payload, or panics if the lengths differ.
+        let packet = unsafe {
+            Self::allocate(
+                header,
+                #[inline(always)]
+                |target| payload_hash = copy_and_hash(payload, target),
+            )
+        };
+        (packet, payload_hash)
+    }
+
     /// Creates a TCP packet whose data is the concatenation of `parts`.
     #[inline(always)]
     pub(super) fn create_segment(segment_header: &SegmentHeader, parts: [&[u8]; 2]) -> OutgoingSegment {
-        let header = PacketHeader {
-            send_index: 0,
-            scheduled_ns: 0,
-            source_address: AddressId(0),
-            destination_address: AddressId(0),
-            source_port: 0,
-            destination_port: 0,
-            source_host: HostId(0),
-            destination_host: HostId(0),
-            sender: IncarnationId::NONE,
-            addressee: IncarnationId::NONE,
-            flow: FlowKey::default(),
-            length: (SegmentHeader::LENGTH + parts[0].len() + parts[1].len()) as u16,
-            protocol: Protocol::Tcp,
-            mode: PacketMode::Unicast,
-        };
+        let header = PacketHeader::new(Protocol::Tcp, (SegmentHeader::LENGTH + parts[0].len() + parts[1].len()) as u16);
         let mut payload_hash = 0;
         let initialize_payload = |target: &mut [MaybeUninit<u8>]| {
             let (header_target, data_target) = target.split_at_mut(SegmentHeader::LENGTH);
@@ -181,6 +202,12 @@ impl Packet {
     }
 
     #[inline]
+    pub(super) fn set_scheduled_time(&mut self, scheduled_ns: u64) {
+        // SAFETY: only `self` can read the header.
+        unsafe { self.0.as_mut() }.scheduled_ns = scheduled_ns;
+    }
+
+    #[inline]
     pub(super) fn share_payload(&self) -> SharedPayload {
         assert!(self.protocol == Protocol::Tcp, "only a TCP packet has a reference count");
         let count = get_reference_count(self.0, self.length);
@@ -196,31 +223,19 @@ impl Packet {
     }
 
     #[inline]
-    pub(super) fn prefetch_header(&self) {
+    pub(crate) fn prefetch_header(&self) {
         prefetch_lines(self.0.as_ptr(), 1);
     }
 
     #[inline]
     pub(crate) fn prefetch_payload(&self) {
-        // The event queue has requested the first line.
-        let mut offset = CACHE_LINE_SIZE;
-        while offset < size_of::<PacketHeader>() + usize::from(self.length).min(MAX_PREFETCH_LENGTH) {
-            prefetch_lines(self.0.as_ptr().wrapping_byte_add(offset), 1);
-            offset += CACHE_LINE_SIZE;
+        // The header's line has been read. Four lines cover most datagrams without a loop, whose exit is mispredicted.
+        let last_offset = size_of::<PacketHeader>() + usize::from(self.length).min(MAX_PREFETCH_LENGTH) - 1;
+        let prefetch_offset = |offset: usize| prefetch_lines(self.0.as_ptr().wrapping_byte_add(offset), 1);
+        if last_offset < 5 * CACHE_LINE_SIZE {
+            return (1..=4).for_each(|quarter| prefetch_offset(quarter * (last_offset / 4)));
         }
-    }
-
-    #[inline]
-    pub(crate) fn into_address(self) -> usize {
-        ManuallyDrop::new(self).0.as_ptr().expose_provenance()
-    }
-
-    /// # Safety
-    /// `address` must come from `into_address`, and be used once.
-    #[inline]
-    pub(crate) unsafe fn from_address(address: usize) -> Self {
-        // SAFETY: `into_address` returned the address of a live allocation.
-        Self(unsafe { NonNull::new_unchecked(std::ptr::with_exposed_provenance_mut(address)) })
+        (1..=last_offset / CACHE_LINE_SIZE).for_each(|line| prefetch_offset(line * CACHE_LINE_SIZE));
     }
 }
 
@@ -257,5 +272,50 @@ impl Drop for SharedPayload {
     fn drop(&mut self) {
         // SAFETY: `share_payload` counted this reference to a TCP packet of this length.
         unsafe { release_allocation(self.allocation, self.length, Protocol::Tcp) }
+    }
+}
+
+/// Delivered packets in order of arrival. The `scheduled_ns` of each is replaced by the address of the next, or by 0.
+#[derive(Default)]
+pub(super) struct PacketQueue {
+    first: Option<Packet>,
+    /// Meaningful only if `first` is set.
+    last: Option<NonNull<PacketHeader>>,
+}
+
+impl PacketQueue {
+    #[inline(always)]
+    pub(super) fn front(&self) -> Option<&Packet> {
+        self.first.as_ref()
+    }
+
+    #[inline(always)]
+    pub(super) fn is_empty(&self) -> bool {
+        self.first.is_none()
+    }
+
+    #[inline(always)]
+    pub(super) fn push_back(&mut self, mut packet: Packet) {
+        packet.set_scheduled_time(0);
+        match (self.last.replace(packet.0), &mut self.first) {
+            (Some(mut last), Some(_)) => {
+                let address = std::mem::ManuallyDrop::new(packet).0.as_ptr().expose_provenance();
+                // SAFETY: the queue is not empty, so it owns `last`.
+                unsafe { last.as_mut() }.scheduled_ns = address as u64;
+            }
+            (_, first) => *first = Some(packet),
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn pop_front(&mut self) -> Option<Packet> {
+        let next = std::ptr::with_exposed_provenance_mut(self.front()?.scheduled_ns as usize);
+        std::mem::replace(&mut self.first, NonNull::new(next).map(Packet))
+    }
+}
+
+impl Drop for PacketQueue {
+    fn drop(&mut self) {
+        while self.pop_front().is_some() {}
     }
 }

@@ -1,6 +1,6 @@
 //! Choosing the source address and the destination host of a packet, for UDP and TCP alike.
 
-use super::address::{AddressTable, InternedAddress, is_broadcast, is_group_address};
+use super::address::{AddressTable, InternedAddress, get_primary_address_owner, is_broadcast, is_group_address};
 use super::binding::LocalAddress;
 use super::errno::Errno;
 use super::packet::PacketHeader;
@@ -72,6 +72,28 @@ impl World {
         })
     }
 
+    /// The result of `find_route` in the usual case: to the first IPv4 address of a host, from that of `host`.
+    #[inline(always)]
+    pub(super) fn find_direct_route(
+        &self,
+        host: HostId,
+        local: LocalAddress,
+        local_port: u16,
+        destination_ip: Ipv4Addr,
+        destination_port: u16,
+    ) -> Option<Route> {
+        let destination_host = get_primary_address_owner(destination_ip);
+        let source = Endpoint { address: self.host(host).interface.ipv4, port: local_port };
+        let destination =
+            Endpoint { address: self.hosts.get(destination_host.0 as usize)?.interface.ipv4, port: destination_port };
+        (local.accepts_ipv4 && local.address.is_none_or(|address| address == source.address)).then_some(Route {
+            source,
+            destination,
+            source_host: host,
+            destination_host,
+        })
+    }
+
     /// Returns the source address and the destination, where either is a loopback or unspecified address.
     #[inline(never)]
     fn find_loopback_route(
@@ -106,6 +128,9 @@ impl AddressTable {
     /// An IPv6 socket sees IPv4 addresses in their mapped form.
     #[inline(always)]
     pub(super) fn to_socket_address(&self, endpoint: Endpoint, is_ipv6_socket: bool) -> SocketAddr {
+        if let Some(ip) = self.get_ipv4(endpoint.address).filter(|_| !is_ipv6_socket) {
+            return (ip, endpoint.port).into();
+        }
         match self.get_ip(endpoint.address) {
             IpAddr::V4(ip) if is_ipv6_socket => (ip.to_ipv6_mapped(), endpoint.port).into(),
             ip => (ip, endpoint.port).into(),

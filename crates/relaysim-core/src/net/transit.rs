@@ -3,7 +3,6 @@
 use super::link::Transit;
 use super::packet::{Packet, PacketHeader, PacketMode};
 use super::route::Route;
-use crate::event::Event;
 use crate::host::IncarnationId;
 use crate::world::World;
 use relaysim_model::{DropReason, EventKind, HostId, Protocol};
@@ -31,20 +30,8 @@ impl World {
         addressee: IncarnationId,
         payload: &[u8],
     ) {
-        let header = self.record_send(protocol, route, sender, addressee, payload);
+        let header = self.record_hashed_send(protocol, route, sender, addressee, payload, hash_payload(payload));
         self.transmit_packet(header, payload);
-    }
-
-    #[inline(always)]
-    pub(super) fn record_send(
-        &mut self,
-        protocol: Protocol,
-        route: Route,
-        sender: IncarnationId,
-        addressee: IncarnationId,
-        payload: &[u8],
-    ) -> PacketHeader {
-        self.record_hashed_send(protocol, route, sender, addressee, payload, hash_payload(payload))
     }
 
     #[inline(always)]
@@ -79,25 +66,31 @@ impl World {
         }
     }
 
-    #[inline(always)]
     pub(super) fn transmit_packet(&mut self, header: PacketHeader, payload: &[u8]) {
-        match self.draw_plain_transit(header.source_host, header.destination_host) {
-            Some(Ok(transit)) => self.schedule_transit(header, transit, payload),
-            Some(Err(reason)) => self.record_drop(&header, reason),
-            None => self.transmit_on_slow_path(header, payload),
+        self.transmit_addressed_packet(Packet::new(header, payload));
+    }
+
+    #[inline(always)]
+    pub(super) fn transmit_owned_packet(&mut self, header: PacketHeader, packet: Packet) {
+        self.transmit_addressed_packet(packet.with_header(header));
+    }
+
+    /// A single arrival over a plain link reuses the allocation of `packet`.
+    #[inline(always)]
+    pub(super) fn transmit_addressed_packet(&mut self, packet: Packet) {
+        match self.draw_plain_transit(packet.source_host, packet.destination_host) {
+            Some(Ok(Transit { delay_ns, duplicate_offset_ns: None })) => self.schedule_arrival(packet, delay_ns),
+            transit => self.transmit_copies(packet, transit),
         }
     }
 
-    /// As `transmit_packet`, but a single arrival over a plain link reuses the allocation of `packet`.
-    #[inline(always)]
-    pub(super) fn transmit_owned_packet(&mut self, header: PacketHeader, packet: Packet) {
-        match self.draw_plain_transit(header.source_host, header.destination_host) {
-            Some(Ok(transit)) if transit.duplicate_offset_ns.is_none() => {
-                self.schedule_arrival(header, transit.delay_ns, |header| packet.with_header(header));
-            }
-            Some(Ok(transit)) => self.schedule_transit(header, transit, packet.payload()),
-            Some(Err(reason)) => self.record_drop(&header, reason),
-            None => self.transmit_on_slow_path(header, packet.payload()),
+    #[cold]
+    #[inline(never)]
+    fn transmit_copies(&mut self, packet: Packet, transit: Option<Result<Transit, DropReason>>) {
+        match transit {
+            Some(Ok(transit)) => self.schedule_transit(*packet, transit, packet.payload()),
+            Some(Err(reason)) => self.record_drop(&packet, reason),
+            None => self.transmit_on_slow_path(*packet, packet.payload()),
         }
     }
 
@@ -127,25 +120,19 @@ impl World {
         Some(link.draw_transit(latency_ns, &mut rng))
     }
 
-    #[inline(always)]
     pub(super) fn schedule_transit(&mut self, header: PacketHeader, transit: Transit, payload: &[u8]) {
-        self.schedule_arrival(header, transit.delay_ns, |header| Packet::new(header, payload));
+        self.schedule_arrival(Packet::new(header, payload), transit.delay_ns);
         if let Some(offset_ns) = transit.duplicate_offset_ns {
-            self.schedule_arrival(header, transit.delay_ns + offset_ns, |header| Packet::new(header, payload));
+            self.schedule_arrival(Packet::new(header, payload), transit.delay_ns + offset_ns);
         }
     }
 
     /// Every packet takes at least one tick, so that an exchange over loopback lets time advance.
     #[inline(always)]
-    fn schedule_arrival(
-        &mut self,
-        header: PacketHeader,
-        delay_ns: u64,
-        create_packet: impl FnOnce(PacketHeader) -> Packet,
-    ) {
+    fn schedule_arrival(&mut self, mut packet: Packet, delay_ns: u64) {
         let scheduled_ns = self.clock.now_ns() + delay_ns.max(1);
-        let packet = create_packet(PacketHeader { scheduled_ns, ..header });
-        self.events.schedule(self.clock.round_up_to_tick(scheduled_ns), Event::Arrival(packet));
+        packet.set_scheduled_time(scheduled_ns);
+        self.events.schedule_packet(self.clock.round_up_to_tick(scheduled_ns), packet);
     }
 
     #[inline]

@@ -1,15 +1,14 @@
 //! The seeded scheduler.
 //!
-//! Invariants:
-//! - A slot has at most one entry in the two queues, exactly when its bit in `queued_bitmap` is set.
-//! - Any runnable task can be polled next. The tasks that a tick's events woke are shuffled in advance, so that their
-//!   memory can be prefetched; each step draws between the next of those and the tasks that have been woken since.
+//! Invariant: a slot has at most one entry in the run queue, exactly when its bit in `queued_bitmap` is set.
 
 use super::BoxedFuture;
 use super::join::JoinEntry;
-use super::prefetcher::{ArrivalList, FlowKey, Prefetcher};
+use super::prefetcher::{Prefetcher, prefetch_slot};
+use super::run_queue::RunQueue;
 use super::table::TaskSlot;
 use super::waker::{create_waker, get_waker_task};
+use crate::prefetch::prefetch_lines;
 use crate::world::{World, with_world};
 use crate::{Rng, fail_run};
 use relaysim_model::{EventKind, Failure, FailureKind, SiteId, TaskId};
@@ -19,10 +18,8 @@ use std::task::{Context, Poll, Waker};
 
 /// Ready socket, timer and channel operations per poll, as in tokio.
 pub(super) const POLL_BUDGET: u32 = 128;
-/// The most tasks as which the shuffled queue counts in a draw. Up to this length, the draw is uniform over all tasks.
-const MAX_SHUFFLED_WEIGHT: usize = 8;
-/// How many shuffled tasks are prefetched in advance.
-const PREFETCH_DISTANCE: usize = 6;
+/// The most polls between two checks for a livelock.
+const MAX_CHECK_INTERVAL: u64 = 4096;
 /// Added to the livelock limit per task slot, so that the limit scales with the scenario.
 const LIVELOCK_POLLS_PER_TASK: u64 = 100;
 
@@ -37,10 +34,42 @@ pub(super) enum PendingWake {
 
 #[derive(Clone, Copy)]
 struct Runnable {
-    task: TaskId,
+    /// A task identifier, which has 60 bits, and `ABORT_BIT`.
+    bits: u64,
     cause_index: u64,
-    wake: PendingWake,
-    arrivals: ArrivalList,
+}
+
+impl Runnable {
+    const ABORT_BIT: u64 = 1 << 63;
+
+    #[inline(always)]
+    fn new(task: TaskId, wake: PendingWake, cause_index: u64) -> Self {
+        Self { bits: task.0 | if wake == PendingWake::Abort { Self::ABORT_BIT } else { 0 }, cause_index }
+    }
+
+    #[inline(always)]
+    fn get_task(self) -> TaskId {
+        TaskId(self.bits & !Self::ABORT_BIT)
+    }
+
+    #[inline(always)]
+    fn is_aborted(self) -> bool {
+        self.bits & Self::ABORT_BIT != 0
+    }
+
+    /// Adds the wakes that `slot` received while this entry was queued. Returns `None` if no live task was woken.
+    #[inline(always)]
+    fn merge_later_wakes(self, slot: &mut TaskSlot) -> Option<Self> {
+        let is_live = slot.generation == self.get_task().generation();
+        if is_live && slot.pending_wake == PendingWake::None {
+            return Some(self);
+        }
+        std::hint::cold_path();
+        let later_wake = std::mem::replace(&mut slot.pending_wake, PendingWake::None);
+        let wake = if is_live && self.is_aborted() { PendingWake::Abort } else { later_wake };
+        let task = TaskId::new(self.get_task().index() as u32, slot.generation);
+        (wake != PendingWake::None).then_some(Self::new(task, wake, self.cause_index))
+    }
 }
 
 /// An operation on a foreign waker, which can run arbitrary code and so waits until the world is not borrowed.
@@ -51,18 +80,23 @@ enum DeferredCall {
 
 pub(crate) struct Executor {
     pub(super) slots: Vec<TaskSlot>,
+    /// Per slot, the low bits of its latest owner, so that a search for tasks reads few slots.
+    pub(super) latest_owners: Vec<u16>,
     pub(super) free_slots: Vec<u32>,
     pub(super) joins: FxHashMap<TaskId, JoinEntry>,
     pub(crate) prefetcher: Prefetcher,
-    /// The tasks that were runnable at the start of the instant. The next is last.
-    shuffled_queue: Vec<Runnable>,
-    run_queue: Vec<Runnable>,
+    /// The timers in all slots.
+    pub(crate) deadline_count: usize,
+    /// The indices of the slots whose alarm expired at this instant.
+    pub(super) expired_alarms: Vec<u32>,
+    run_queue: RunQueue<Runnable>,
     pub(super) queued_bitmap: Vec<u64>,
     deferred_calls: Vec<DeferredCall>,
     root_rng: Rng,
-    instant_rng: Rng,
     pub(super) instant_ns: u64,
+    /// The polls of this instant, including the next `polls_until_check`.
     instant_poll_count: u64,
+    polls_until_check: u64,
     pub(crate) livelock_poll_limit: u64,
     pub(super) budget: u32,
     /// Set by a trigger, so that its fault starts before the next poll.
@@ -79,16 +113,18 @@ impl Executor {
         Self {
             slots: Vec::new(),
             joins: FxHashMap::default(),
+            latest_owners: Vec::new(),
             free_slots: Vec::new(),
-            shuffled_queue: Vec::new(),
-            run_queue: Vec::new(),
-            prefetcher: Prefetcher::new(),
+            deadline_count: 0,
+            expired_alarms: Vec::new(),
+            run_queue: RunQueue::new(rng.derive_stream(0)),
+            prefetcher: Prefetcher::default(),
             queued_bitmap: Vec::new(),
             deferred_calls: Vec::new(),
-            instant_rng: rng.derive_stream(0),
             root_rng: rng,
             instant_ns: 0,
-            instant_poll_count: 0,
+            instant_poll_count: 1,
+            polls_until_check: 1,
             livelock_poll_limit: 1_000_000,
             budget: POLL_BUDGET,
             is_interrupted: false,
@@ -99,18 +135,17 @@ impl Executor {
         }
     }
 
-    /// Each instant has its own stream, so that one more poll does not change the order at later instants.
     pub(crate) fn start_instant(&mut self, time_ns: u64) {
-        assert!(!self.has_runnable_task() && self.deferred_calls.is_empty(), "time advanced while a task was runnable");
-        self.instant_rng = self.root_rng.derive_stream(time_ns);
+        assert!(self.run_queue.is_empty() && self.deferred_calls.is_empty(), "time advanced while a task was runnable");
         self.instant_ns = time_ns;
-        self.instant_poll_count = 0;
+        (self.instant_poll_count, self.polls_until_check) = (1, 1);
         self.prefetcher.start_instant();
     }
 
     #[inline(always)]
     pub(crate) fn wake_task(&mut self, task: TaskId) {
-        self.prefetcher.record_wake(&self.slots, task);
+        prefetch_slot(&self.slots, task.index());
+        self.prefetcher.record_wake(task);
         self.enqueue_task(task, PendingWake::Poll);
     }
 
@@ -120,13 +155,15 @@ impl Executor {
         let (word, bit) = (&mut self.queued_bitmap[task.index() / 64], 1 << (task.index() % 64));
         if *word & bit == 0 {
             *word |= bit;
-            self.run_queue.push(Runnable {
-                task,
-                cause_index: self.cause_index,
-                wake,
-                arrivals: ArrivalList::default(),
-            });
-        } else if let Some(slot) = self.get_live_slot(task) {
+            self.run_queue.push(Runnable::new(task, wake, self.cause_index));
+        } else {
+            self.record_later_wake(task, wake);
+        }
+    }
+
+    #[cold]
+    fn record_later_wake(&mut self, task: TaskId, wake: PendingWake) {
+        if let Some(slot) = self.get_live_slot(task) {
             slot.pending_wake = slot.pending_wake.max(wake);
         }
     }
@@ -155,121 +192,87 @@ impl Executor {
 
     pub(crate) fn abort_task(&mut self, task: TaskId) {
         if task.index() < self.slots.len() {
-            self.prefetcher.push_slot(&self.slots, task.index());
+            prefetch_lines(&self.slots[task.index()], 1);
             self.enqueue_task(task, PendingWake::Abort);
         }
     }
 
-    #[inline(always)]
-    fn has_runnable_task(&self) -> bool {
-        self.run_queue.len() + self.shuffled_queue.len() > 0
-    }
-
-    /// Associates a packet's flow with the reader of its socket, which is the last woken task if `woke_reader` is set.
-    #[inline(always)]
-    pub(crate) fn record_arrival(&mut self, socket_index: u32, flow: FlowKey, woke_reader: bool) {
-        let new_position = woke_reader.then(|| self.run_queue.len().wrapping_sub(1));
-        if let Some(position) = self.prefetcher.track_reader(socket_index, new_position)
-            && let Some(reader) = self.run_queue.get_mut(position)
-        {
-            self.prefetcher.append_arrival(&mut reader.arrivals, flow);
-        }
-    }
-
+    /// Each instant has its own stream, so that one more poll does not change the order at later instants.
     pub(crate) fn shuffle_woken_tasks(&mut self) {
-        std::mem::swap(&mut self.run_queue, &mut self.shuffled_queue);
-        for position in 1..self.shuffled_queue.len() {
-            self.shuffled_queue.swap(position, self.instant_rng.draw_below(position as u64 + 1) as usize);
-        }
-        self.prefetcher.discard_queue();
-        (0..PREFETCH_DISTANCE.min(self.shuffled_queue.len()))
-            .for_each(|distance| self.prefetch_shuffled_task(distance));
+        self.run_queue.start_instant(self.root_rng.derive_stream(self.instant_ns));
     }
 
-    #[inline(always)]
-    fn prefetch_shuffled_task(&mut self, distance: usize) {
-        if let Some(runnable) = self.shuffled_queue.iter().nth_back(distance) {
-            self.prefetcher.push_reader(&self.slots, runnable.task, runnable.arrivals);
-        }
-    }
-
-    /// Removes the next entry from the queues. Returns `None` if its task has ended.
-    #[inline(always)]
-    fn choose_runnable(&mut self) -> Option<Runnable> {
-        self.prefetcher.start_poll();
-        let total_weight = self.run_queue.len() + self.shuffled_queue.len().min(MAX_SHUFFLED_WEIGHT);
-        let position = self.instant_rng.draw_below(total_weight as u64) as usize;
-        let runnable @ Runnable { task, wake, .. } = if position < self.run_queue.len() {
-            self.run_queue.swap_remove(position)
-        } else {
-            self.prefetch_shuffled_task(PREFETCH_DISTANCE);
-            self.shuffled_queue.pop()?
-        };
-        self.queued_bitmap[task.index() / 64] &= !(1 << (task.index() % 64));
-        let slot = &mut self.slots[task.index()];
-        let later_wake = std::mem::replace(&mut slot.pending_wake, PendingWake::None);
-        if slot.generation == task.generation() {
-            return Some(Runnable { wake: wake.max(later_wake), ..runnable });
-        }
-        std::hint::cold_path();
-        let task = TaskId::new(task.index() as u32, slot.generation);
-        (later_wake != PendingWake::None).then_some(Runnable { task, wake: later_wake, ..runnable })
+    /// Returns whether this instant has exceeded its poll limit. If not, schedules the next check.
+    #[cold]
+    fn check_livelock(&mut self) -> bool {
+        self.run_queue.compact();
+        let poll_limit = self.livelock_poll_limit.saturating_add(LIVELOCK_POLLS_PER_TASK * self.slots.len() as u64);
+        let Some(remaining_count) = poll_limit.checked_sub(self.instant_poll_count) else { return true };
+        self.polls_until_check = remaining_count.min(MAX_CHECK_INTERVAL) + 1;
+        self.instant_poll_count += self.polls_until_check;
+        false
     }
 }
 
-/// What the scheduler does next.
-enum Step {
-    Poll { task: TaskId, future: BoxedFuture, is_aborted: bool },
-    Call(DeferredCall),
+/// Why the scheduler does not poll a task next.
+enum Interruption {
+    DeferredCall,
     Livelock,
     Idle,
 }
 
 impl World {
     #[inline(always)]
-    fn start_next_step(&mut self) -> Step {
-        let executor = &mut self.executor;
-        if self.summary.is_some() | executor.is_interrupted {
-            return Step::Idle;
+    fn start_next_poll(&mut self) -> Result<(Runnable, BoxedFuture), Interruption> {
+        if self.summary.is_some() || self.executor.is_interrupted {
+            return Err(Interruption::Idle);
         }
-        if let Some(call) = executor.deferred_calls.pop() {
-            return Step::Call(call);
+        if !self.executor.deferred_calls.is_empty() {
+            return Err(Interruption::DeferredCall);
         }
-        let Runnable { task, cause_index, wake, .. } = loop {
-            let executor = &mut self.executor;
-            if !executor.has_runnable_task() {
-                executor.current_task = None;
-                return Step::Idle;
-            }
-            if let Some(runnable) = executor.choose_runnable() {
-                let owner = executor.slots[runnable.task.index()].owner;
-                if !self.incarnation(owner).is_paused {
-                    break runnable;
+        let (runnable, slot, owner) = loop {
+            let Executor { run_queue, prefetcher, slots, queued_bitmap, .. } = &mut self.executor;
+            let (all_slots, incarnations) = (slots.as_mut_slice(), self.incarnations.as_ptr());
+            let prefetch_tasks = move |entries: &[Runnable]| {
+                for entry in entries {
+                    let slot = &mut all_slots[entry.get_task().index()];
+                    prefetch_lines(incarnations.wrapping_add(slot.owner.index()), 1);
+                    prefetcher.prefetch_task(slot, entry.is_aborted());
                 }
-                self.park_task(owner, runnable.task, runnable.wake == PendingWake::Abort);
+            };
+            let Some(entry) = run_queue.pop(prefetch_tasks) else {
+                self.executor.current_task = None;
+                return Err(Interruption::Idle);
+            };
+            let index = entry.get_task().index();
+            queued_bitmap[index / 64] &= !(1 << (index % 64));
+            let slot = &mut slots[index];
+            if let Some(runnable) = entry.merge_later_wakes(slot) {
+                let (owner_id, owner) = (slot.owner, &self.incarnations[slot.owner.index()]);
+                if !owner.is_paused {
+                    break (runnable, slot, owner);
+                }
+                self.park_task(owner_id, runnable.get_task(), runnable.is_aborted());
             }
         };
+        let (task, cause_index, host) = (runnable.get_task(), runnable.cause_index, owner.host);
+        let event = EventKind::Poll { incarnation: owner.number, task, site: slot.site, cause_index };
+        let future = slot.future.take().expect("a runnable task has a future");
+        self.current = slot.owner;
         let executor = &mut self.executor;
+        executor.prefetcher.start_poll();
         executor.current_task = Some(task);
         executor.budget = POLL_BUDGET;
-        executor.instant_poll_count += 1;
-        if executor.instant_poll_count.saturating_sub(executor.livelock_poll_limit)
-            > LIVELOCK_POLLS_PER_TASK * executor.slots.len() as u64
-        {
-            return Step::Livelock;
+        executor.polls_until_check -= 1;
+        if executor.polls_until_check == 0 && executor.check_livelock() {
+            executor.slots[task.index()].future = Some(future);
+            return Err(Interruption::Livelock);
         }
-        let slot = &mut executor.slots[task.index()];
-        let future = slot.future.take().expect("a runnable task has a future");
-        let (site, is_aborted) = (slot.site, wake == PendingWake::Abort);
-        self.current = slot.owner;
-        self.load_statics();
         self.counters.poll_count += 1;
-        let owner = self.incarnation(self.current);
-        let event = EventKind::Poll { incarnation: owner.number, task, site, cause_index };
-        self.executor.cause_index = self.record_event(owner.host, event, &[]);
+        self.executor.cause_index = self.record_event(host, event, &[]);
         self.trace.start_step();
-        self.continue_prefetching();
-        Step::Poll { task, future, is_aborted }
+        self.load_statics();
+        Ok((runnable, future))
     }
 }
 
@@ -277,23 +280,34 @@ impl World {
 #[inline(never)]
 pub(crate) fn poll_runnable_tasks() {
     loop {
-        match with_world(World::start_next_step) {
-            Step::Poll { task, mut future, is_aborted } => {
-                if is_aborted || future.as_mut().poll(&mut Context::from_waker(&create_waker(task))).is_ready() {
+        match with_world(World::start_next_poll) {
+            Ok((runnable, mut future)) => {
+                let task = runnable.get_task();
+                let waker = create_waker(task);
+                if runnable.is_aborted() || future.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
                     drop(future);
                     with_world(|world| world.remove_task(task));
                 } else {
-                    with_world(|world| world.executor.slots[task.index()].future = Some(future));
+                    // The previous value is `None`.
+                    with_world(|world| std::mem::forget(world.executor.slots[task.index()].future.replace(future)));
                 }
             }
-            Step::Call(DeferredCall::Wake { waker, cause_index }) => {
-                with_world(|world| world.executor.cause_index = cause_index);
-                waker.wake();
-            }
-            Step::Call(DeferredCall::Drop(waker)) => drop(waker),
-            Step::Livelock => report_livelock(),
-            Step::Idle => return,
+            Err(Interruption::DeferredCall) => make_deferred_call(),
+            Err(Interruption::Livelock) => report_livelock(),
+            Err(Interruption::Idle) => return,
         }
+    }
+}
+
+#[inline(never)]
+fn make_deferred_call() {
+    match with_world(|world| world.executor.deferred_calls.pop()) {
+        Some(DeferredCall::Wake { waker, cause_index }) => {
+            with_world(|world| world.executor.cause_index = cause_index);
+            waker.wake();
+        }
+        Some(DeferredCall::Drop(waker)) => drop(waker),
+        None => {}
     }
 }
 

@@ -1,10 +1,13 @@
 //! Tasks and their executor.
 
 mod blocking;
+mod deadlines;
 mod executor;
+mod flow_table;
 mod group;
 mod join;
 mod prefetcher;
+mod run_queue;
 mod table;
 mod waiters;
 mod waker;
@@ -16,10 +19,10 @@ pub use blocking::{
     register_thread, replace_local_set,
 };
 pub(crate) use executor::{Executor, poll_runnable_tasks};
+pub(crate) use flow_table::FlowKey;
 pub(crate) use group::TaskGroupTable;
 pub use group::{TaskGroup, TaskGroupGuard};
 pub use join::{AbortHandle, Cancelled, JoinHandle, spawn};
-pub(crate) use prefetcher::FlowKey;
 pub(crate) use waiters::WaiterList;
 pub(crate) use waker::get_waker_task;
 pub use working_set::HeapScanner;

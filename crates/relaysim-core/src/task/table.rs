@@ -2,16 +2,19 @@
 //!
 //! Invariant: a slot's generation changes when its task ends, so a stale identifier never names the slot's next task.
 
+use super::deadlines::Deadlines;
 use super::executor::PendingWake;
 use super::join::JoinInterest;
 use super::prefetcher::SlotHint;
+use super::working_set::WorkingSet;
 use super::{BoxedFuture, Executor};
 use crate::host::IncarnationId;
 use crate::world::World;
 use relaysim_model::{EventKind, HostId, SiteId, TaskDescription, TaskId};
 use std::panic::Location;
 
-#[repr(align(32))]
+/// A short-lived task uses only the first of the two cache lines.
+#[repr(C, align(128))]
 pub(super) struct TaskSlot {
     /// `None` if the slot is free, or its task is being polled.
     pub(super) future: Option<BoxedFuture>,
@@ -22,9 +25,11 @@ pub(super) struct TaskSlot {
     pub(super) pending_wake: PendingWake,
     pub(super) join_interest: JoinInterest,
     pub(super) hint: SlotHint,
+    pub(super) deadlines: Deadlines,
+    pub(super) working_set: WorkingSet,
 }
 
-const _: () = assert!(size_of::<TaskSlot>() == 32);
+const _: () = assert!(size_of::<TaskSlot>() == 128 && std::mem::offset_of!(TaskSlot, working_set) <= 64);
 
 impl Executor {
     #[inline]
@@ -42,7 +47,10 @@ impl Executor {
             pending_wake: PendingWake::None,
             join_interest: JoinInterest::Detached,
             hint: SlotHint::default(),
+            deadlines: Deadlines::EMPTY,
+            working_set: WorkingSet::default(),
         });
+        self.latest_owners.push(0);
         self.queued_bitmap.resize(self.slots.len().div_ceil(64), 0);
         self.slots.len() as u32 - 1
     }
@@ -56,8 +64,9 @@ impl World {
         let executor = &mut self.executor;
         let index = executor.free_slots.pop().unwrap_or_else(|| executor.add_slot());
         let slot = &mut executor.slots[index as usize];
-        slot.hint = SlotHint::new(&future);
+        slot.hint = SlotHint::default();
         (slot.future, slot.owner, slot.site) = (Some(future), self.current, site);
+        executor.latest_owners[index as usize] = self.current.index() as u16;
         let task = TaskId::new(index, slot.generation);
         executor.enqueue_task(task, PendingWake::Poll);
         let owner = &mut self.incarnations[self.current.index()];
@@ -84,10 +93,11 @@ impl World {
         let slot = executor.get_live_slot(task)?;
         slot.generation += 1;
         (slot.owner, slot.pending_wake) = (IncarnationId::NONE, PendingWake::None);
-        let future = slot.future.take();
+        let (future, deadline_count) = (slot.future.take(), slot.deadlines.clear());
         if std::mem::replace(&mut slot.join_interest, JoinInterest::Detached) == JoinInterest::Registered {
             executor.wake_joiner(task);
         }
+        executor.deadline_count -= deadline_count;
         if task.generation() + 1 < TaskId::MAX_GENERATION {
             executor.free_slots.push(task.index() as u32);
         }
@@ -106,7 +116,9 @@ impl World {
     /// Scans the slots: a list per incarnation would cost every spawn and exit several cache misses.
     pub(crate) fn list_tasks(&self, owner: IncarnationId) -> Vec<TaskId> {
         let (first_index, last_index) = self.incarnation(owner).slot_bounds;
-        let slots = (first_index..=last_index).map(|index| (index, &self.executor.slots[index as usize]));
+        let indices = (first_index..last_index + 1)
+            .filter(|&index| self.executor.latest_owners[index as usize] == owner.index() as u16);
+        let slots = indices.map(|index| (index, &self.executor.slots[index as usize]));
         slots.filter(|(_, slot)| slot.owner == owner).map(|(index, slot)| TaskId::new(index, slot.generation)).collect()
     }
 

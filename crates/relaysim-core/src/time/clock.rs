@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+const DEFAULT_RESOLUTION_NS: u64 = 1_000_000;
+
 /// Virtual time since the start of the run. It is always a whole number of ticks.
 pub(crate) struct Clock {
     now_ns: u64,
@@ -11,7 +13,7 @@ pub(crate) struct Clock {
 
 impl Default for Clock {
     fn default() -> Self {
-        Self { now_ns: 0, tick: 0, resolution_ns: 1_000_000 }
+        Self { now_ns: 0, tick: 0, resolution_ns: DEFAULT_RESOLUTION_NS }
     }
 }
 
@@ -31,7 +33,11 @@ impl Clock {
     /// The first tick at or after `time_ns`.
     #[inline]
     pub(crate) fn round_up_to_tick(&self, time_ns: u64) -> u64 {
-        time_ns.div_ceil(self.resolution_ns)
+        // Division by a constant is a multiplication.
+        match self.resolution_ns {
+            DEFAULT_RESOLUTION_NS if time_ns > 0 => (time_ns - 1) / DEFAULT_RESOLUTION_NS + 1,
+            resolution_ns => time_ns.div_ceil(resolution_ns),
+        }
     }
 
     #[inline]

@@ -62,7 +62,7 @@ pub struct Timer {
     target: Option<PackedTarget>,
     /// The tick of `event`, or 0 if none was scheduled or it was cancelled.
     event_tick: u64,
-    /// `EntryHandle::NONE` until the first poll or reset.
+    /// `EntryHandle::NONE` until the first poll or reset. A spare value is an index into the deadlines of the target.
     event: EntryHandle,
     /// The incarnation that created the timer. For a timer of the set-up function, the first to poll or reset it.
     owner: IncarnationId,
@@ -130,6 +130,7 @@ impl Timer {
             }
             let task = get_waker_task(waker);
             match self.target.map(PackedTarget::to_target) {
+                None if let Some(task) = task => self.set_target(world, TimerTarget::Task(task)),
                 _ if self.is_event_misplaced(world) => self.register_waker(world, waker),
                 Some(TimerTarget::Task(registered)) if task == Some(registered) => {}
                 Some(TimerTarget::Foreign(index)) if world.foreign_timers[index as usize].waker.will_wake(waker) => {}
@@ -150,6 +151,7 @@ impl Timer {
         !world.host_clocks.is_empty() && self.event_tick != world.get_expiry_tick(self.deadline_ns)
     }
 
+    #[inline(never)]
     fn register_waker(&mut self, world: &mut World, waker: &Waker) {
         self.deregister_waker(world);
         let target = get_waker_task(waker).map(TimerTarget::Task).unwrap_or_else(|| {
@@ -157,6 +159,11 @@ impl Timer {
             let timer = ForeignTimer { waker: waker.clone(), task, owner: world.current };
             TimerTarget::Foreign(world.foreign_timers.insert(timer) as u32)
         });
+        self.set_target(world, target);
+    }
+
+    #[inline(always)]
+    fn set_target(&mut self, world: &mut World, target: TimerTarget) {
         self.target = Some(PackedTarget::new(target));
         self.schedule_event(world, target);
     }
@@ -167,26 +174,35 @@ impl Timer {
         self.release_target(world);
     }
 
-    #[inline]
+    #[inline(always)]
     fn schedule_event(&mut self, world: &mut World, target: TimerTarget) {
         if self.deadline_ns != u64::MAX {
             world.counters.timer_count += 1;
-            self.event_tick = world.get_expiry_tick(self.deadline_ns);
-            self.event = world.events.schedule(self.event_tick, Event::Timer(target));
+            let tick = world.get_expiry_tick(self.deadline_ns);
+            self.event_tick = tick;
+            self.event = match target {
+                TimerTarget::Task(task) if let Some(index) = world.add_deadline(task, tick) => {
+                    EntryHandle::from_spare_value(index)
+                }
+                _ => world.queue_timer(tick, target),
+            };
         }
     }
 
     #[inline]
     fn cancel_event(&mut self, world: &mut World) {
         if std::mem::take(&mut self.event_tick) > world.clock.get_current_tick() {
-            world.events.cancel(self.event);
+            match (self.event.to_spare_value(), self.target.map(PackedTarget::to_target)) {
+                (Some(index), Some(TimerTarget::Task(task))) => world.remove_deadline(task, index),
+                _ => world.events.cancel(self.event),
+            }
         }
     }
 
     #[inline]
     fn release_target(&mut self, world: &mut World) {
         if let Some(TimerTarget::Foreign(index)) = self.target.take().map(PackedTarget::to_target) {
-            world.executor.defer_drop(world.foreign_timers.remove(index as usize).waker);
+            world.remove_foreign_timer(index);
         }
     }
 }
@@ -201,6 +217,16 @@ impl Drop for Timer {
 }
 
 impl World {
+    #[inline(never)]
+    fn remove_foreign_timer(&mut self, index: u32) {
+        self.executor.defer_drop(self.foreign_timers.remove(index as usize).waker);
+    }
+
+    #[inline(never)]
+    fn queue_timer(&mut self, tick: u64, target: TimerTarget) -> EntryHandle {
+        self.events.schedule(tick, Event::Timer(target))
+    }
+
     /// Wakes everything that may wait for a timer of `owner`.
     pub(crate) fn wake_timer_waiters(&mut self, owner: IncarnationId) {
         self.list_tasks(owner).into_iter().for_each(|task| self.executor.wake_task(task));

@@ -133,3 +133,66 @@ fn stalled_runs_are_named() {
     assert_eq!(get_failure(&livelock).kind, FailureKind::Livelock);
     assert_eq!(get_failure(&livelock).task.as_ref().unwrap().host, "client");
 }
+
+#[test]
+fn timers_of_one_task_fire_at_their_own_ticks_under_random_resets() {
+    for seed in 0..50 {
+        assert_passed(&run_seed(seed, |sim| {
+            let mut rng = sim.create_rng("resets");
+            sim.add_client("client", async move {
+                let mut timers = Vec::from_iter((0..=seed % 7).map(|index| create_timer(ms(index))));
+                for _ in 0..200 {
+                    let expected_ns = timers.iter().map(|timer| timer.deadline_ns()).min().unwrap() + 1_000_000;
+                    let mut poll_count = 0;
+                    poll_fn(|context| {
+                        poll_count += 1;
+                        let polls = timers.iter_mut().map(|timer| timer.poll_elapsed(context));
+                        if polls.filter(Poll::is_ready).count() > 0 { Poll::Ready(()) } else { Poll::Pending }
+                    })
+                    .await;
+                    assert_eq!((get_monotonic_ns(), poll_count), (expected_ns, 2));
+                    for timer in &mut timers {
+                        let delay_ms = rng.draw_below(30);
+                        match rng.draw_below(if timer.is_elapsed() { 2 } else { 6 }) {
+                            0 => timer.reset(get_monotonic_ns() + delay_ms * 1_000_000),
+                            1 => *timer = create_timer(ms(delay_ms)),
+                            _ => {}
+                        }
+                    }
+                }
+                OK
+            });
+        }));
+    }
+}
+
+#[test]
+fn cancelled_timer_does_not_postpone_a_deadlock() {
+    let summary = run_client(0, async {
+        poll_fn(|context| Poll::Ready(create_timer(ms(5_000)).poll_elapsed(context).is_pending())).await;
+        pending().await
+    });
+    assert_eq!((get_failure(&summary).kind, summary.end_time_ns), (FailureKind::Deadlock, 0));
+}
+
+#[test]
+fn timer_that_outlives_its_task_does_not_affect_the_next_task_of_the_slot() {
+    assert_passed(&run_client(0, async {
+        let create_started_timer = |context: &mut std::task::Context<'_>| {
+            let mut timer = create_timer(ms(5));
+            assert!(timer.poll_elapsed(context).is_pending());
+            timer
+        };
+        let timers = spawn(poll_fn(move |context| Poll::Ready([(); 2].map(|()| create_started_timer(context)))));
+        let [dropped_timer, _expiring_timer] = timers.await.unwrap();
+        let (mut timer, mut poll_count) = (create_timer(ms(10)), 0);
+        let next_task = spawn(poll_fn(move |context| {
+            poll_count += 1;
+            timer.poll_elapsed(context).map(|()| poll_count)
+        }));
+        sleep(ms(1)).await;
+        drop(dropped_timer);
+        assert_eq!(next_task.await, Ok(2));
+        OK
+    }));
+}

@@ -1,11 +1,12 @@
 //! A single-threaded heap whose addresses depend only on the sequence of calls.
 //!
-//! Small blocks have no header and are recycled through one LIFO free list per size class. The classes are 16 bytes,
-//! 32 bytes and each multiple of the cache line, so a block occupies the fewest lines that its size allows. New blocks
-//! of all classes come from one chunk, so objects that are created together are adjacent. `talc` manages the chunks
-//! and all other blocks.
+//! Small blocks have no header and are recycled through one LIFO free list per size class and alignment. A block has
+//! 32 bytes or whole cache lines, so a block occupies the fewest lines that its size allows. The
+//! alignment separates byte buffers and packets from longer-lived objects, which keeps them on few pages. New blocks
+//! come from one chunk, so objects that are created together are adjacent. `talc` manages the chunks and all other blocks.
 
 use super::address_space::{READ_WRITE, map_range, request_huge_pages};
+use super::hash_tables::HashTableRegistry;
 use crate::failure::abandon_attempt;
 use std::alloc::Layout;
 use std::ops::Range;
@@ -14,7 +15,11 @@ use talc::{OomHandler, Span, Talc};
 
 pub const CACHE_LINE_SIZE: usize = 64;
 const MAX_SMALL_SIZE: usize = 4096;
-const CLASS_COUNT: usize = 2 + MAX_SMALL_SIZE / CACHE_LINE_SIZE;
+const MIN_BLOCK_SIZE: usize = 32;
+const CLASS_COUNT: usize = MAX_SMALL_SIZE / MIN_BLOCK_SIZE;
+const ALIGNMENT_COUNT: usize = CACHE_LINE_SIZE.ilog2() as usize + 1;
+/// Byte buffers and packets are created in runs of this size.
+const RUN_SIZE: usize = 4096;
 const CHUNK_SIZE: usize = 64 << 10;
 const HUGE_PAGE_SIZE: usize = 2 << 20;
 /// An upper bound on the bytes that `talc` writes after a block: its tag and the header of the next gap.
@@ -26,15 +31,34 @@ const GROWTH_OVERHEAD: usize = 4096;
 #[inline(always)]
 fn find_size_class(layout: Layout) -> Option<usize> {
     let last_offset = layout.size().max(layout.align()) - 1;
-    (last_offset < MAX_SMALL_SIZE && layout.align() <= CACHE_LINE_SIZE).then_some(if last_offset < 32 {
-        last_offset / 16
-    } else {
-        2 + last_offset / CACHE_LINE_SIZE
-    })
+    (last_offset < MAX_SMALL_SIZE && layout.align() <= CACHE_LINE_SIZE).then_some(last_offset / MIN_BLOCK_SIZE)
+}
+
+#[inline(always)]
+fn get_alignment_index(layout: Layout) -> usize {
+    layout.align().trailing_zeros() as usize
 }
 
 fn get_block_size(class: usize) -> usize {
-    if class < 2 { 16 << class } else { (class - 1) * CACHE_LINE_SIZE }
+    if class == 0 { MIN_BLOCK_SIZE } else { ((class + 1) * MIN_BLOCK_SIZE).next_multiple_of(CACHE_LINE_SIZE) }
+}
+
+#[inline(always)]
+#[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
+pub fn prefetch_line(address: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch does not access memory observably and never faults.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
+    }
+}
+
+/// A buffer that is freed without being read has often left the cache, and the next allocation fills it.
+#[inline(always)]
+fn prefetch_block(block: *const u8, size: usize) {
+    for offset in [CACHE_LINE_SIZE, size / 2 + CACHE_LINE_SIZE / 2, size - 1] {
+        prefetch_line(block.wrapping_add(offset));
+    }
 }
 
 /// The start of a chunk. Blocks never change their size, so recording it costs an allocation nothing after the first.
@@ -93,11 +117,12 @@ impl OomHandler for Region {
 #[repr(C, align(64))]
 pub struct Heap {
     /// The first word of a free block points to the next one.
-    free_lists: [*mut u8; CLASS_COUNT],
+    free_lists: [[*mut u8; CLASS_COUNT]; ALIGNMENT_COUNT],
     /// The unused part of the current chunk, in whole cache lines.
     chunk: Range<usize>,
     chunk_header: *mut ChunkHeader,
     talc: Talc<Region>,
+    pub hash_tables: HashTableRegistry,
 }
 
 impl Heap {
@@ -105,10 +130,11 @@ impl Heap {
     pub const fn new(range: Range<usize>) -> Self {
         let region = Region { mapped_end: range.start, zeroed_start: range.start, span: Span::empty(), range };
         Self {
-            free_lists: [ptr::null_mut(); CLASS_COUNT],
+            free_lists: [[ptr::null_mut(); _]; _],
             chunk: 0..0,
             chunk_header: ptr::null_mut(),
             talc: Talc::new(region),
+            hash_tables: HashTableRegistry::new(),
         }
     }
 
@@ -149,7 +175,8 @@ impl Heap {
     pub fn list_free_blocks(&self) -> impl Iterator<Item = usize> {
         // SAFETY: `block` is on a free list, which cannot change while `self` is borrowed.
         let get_next = |block: &NonNull<u8>| NonNull::new(unsafe { block.cast().read() });
-        let lists = self.free_lists[2..].iter().map(move |&head| std::iter::successors(NonNull::new(head), get_next));
+        let heads = self.free_lists.iter().flat_map(|heads| &heads[1..]);
+        let lists = heads.map(move |&head| std::iter::successors(NonNull::new(head), get_next));
         lists.flatten().map(|block| block.addr().get())
     }
 
@@ -164,9 +191,11 @@ impl Heap {
     pub unsafe fn allocate(&mut self, layout: Layout) -> Option<NonNull<u8>> {
         // SAFETY: the caller guarantees the size.
         let Some(class) = find_size_class(layout) else { return unsafe { self.allocate_large(layout) } };
-        let Some(block) = NonNull::new(self.free_lists[class]) else { return self.allocate_from_chunk(class) };
+        let head = &mut self.free_lists[get_alignment_index(layout)][class];
+        let Some(block) = NonNull::new(*head) else { return self.refill_free_list(get_alignment_index(layout), class) };
         // SAFETY: `block` is on a free list, so its first word is the next pointer.
-        self.free_lists[class] = unsafe { block.cast().read() };
+        *head = unsafe { block.cast().read() };
+        prefetch_line(*head);
         Some(block)
     }
 
@@ -195,7 +224,12 @@ impl Heap {
         // SAFETY: `layout` selects the path that allocated `block`.
         unsafe {
             match find_size_class(layout) {
-                Some(class) => self.push_free_block(class, block.as_ptr()),
+                Some(class) => {
+                    self.push_free_block(get_alignment_index(layout), class, block.as_ptr());
+                    if layout.align() == 1 && layout.size() > CACHE_LINE_SIZE {
+                        prefetch_block(block.as_ptr(), layout.size());
+                    }
+                }
                 None => self.deallocate_large(block, layout),
             }
         }
@@ -228,30 +262,33 @@ impl Heap {
     }
 
     #[inline(always)]
-    unsafe fn push_free_block(&mut self, class: usize, block: *mut u8) {
+    unsafe fn push_free_block(&mut self, alignment_index: usize, class: usize, block: *mut u8) {
+        let head = &mut self.free_lists[alignment_index][class];
         // SAFETY: the caller passes an unused block of `class`, which holds an aligned pointer.
-        unsafe { block.cast::<*mut u8>().write(self.free_lists[class]) };
-        self.free_lists[class] = block;
+        unsafe { block.cast::<*mut u8>().write(*head) };
+        *head = block;
     }
 
     #[cold]
     #[inline(never)]
-    fn allocate_from_chunk(&mut self, class: usize) -> Option<NonNull<u8>> {
+    fn refill_free_list(&mut self, alignment_index: usize, class: usize) -> Option<NonNull<u8>> {
         let block_size = get_block_size(class);
-        let reserved_size = block_size.max(CACHE_LINE_SIZE);
-        if self.chunk.len() < reserved_size {
+        let unit_size = block_size.max(CACHE_LINE_SIZE);
+        if self.chunk.len() < unit_size {
             self.start_chunk()?;
         }
+        let is_buffer = [0, ALIGNMENT_COUNT - 1].contains(&alignment_index);
+        let unit_count = if is_buffer { RUN_SIZE.min(self.chunk.len()) / unit_size } else { 1 };
         // SAFETY: `start_chunk` initialized the header of the current chunk, and no block overlaps it.
         let header = unsafe { &mut *self.chunk_header };
-        header.classes[usize::from(header.block_count)] = class as u8;
-        header.block_count += 1;
+        header.classes[header.block_count.into()..][..unit_count].fill(class as u8);
+        header.block_count += unit_count as u16;
         let start = self.chunk.start;
-        self.chunk.start += reserved_size;
+        self.chunk.start += unit_count * unit_size;
         let mut spare_address = self.chunk.start - block_size;
         while spare_address > start {
-            // SAFETY: the address lies in the cache line that was just reserved, at a multiple of `block_size`.
-            unsafe { self.push_free_block(class, spare_address as *mut u8) };
+            // SAFETY: the address lies in the range that was just reserved, at a multiple of `block_size`.
+            unsafe { self.push_free_block(alignment_index, class, spare_address as *mut u8) };
             spare_address -= block_size;
         }
         NonNull::new(start as *mut u8)
@@ -273,11 +310,16 @@ impl Heap {
     unsafe fn allocate_large(&mut self, layout: Layout) -> Option<NonNull<u8>> {
         // SAFETY: the caller guarantees that the size is not zero.
         let block = unsafe { self.talc.malloc(layout) }.ok()?;
+        self.hash_tables.record_block(block.addr().get(), layout);
         Some(self.mark_dirty(block, layout.size()))
     }
 
     #[inline(never)]
     unsafe fn deallocate_large(&mut self, block: NonNull<u8>, layout: Layout) {
+        if self.hash_tables.forget_block(block.addr().get(), layout) {
+            // SAFETY: `block` is still allocated. The heap scan would take its entries for live ones.
+            unsafe { block.write_bytes(0, layout.size()) };
+        }
         // SAFETY: the caller guarantees that `talc` allocated `block` with `layout`.
         unsafe { self.talc.free(block, layout) }
     }

@@ -3,7 +3,8 @@
 //! Any word that holds a heap address counts as a pointer, so the result is only a hint for prefetching.
 
 use super::allocator::inspect_run_heap;
-use super::heap::{CACHE_LINE_SIZE, Heap};
+use super::hash_tables::HashTable;
+use super::heap::{CACHE_LINE_SIZE, Heap, prefetch_line};
 use std::ops::Range;
 
 const MAX_LINE_COUNT: usize = 56;
@@ -45,22 +46,35 @@ struct HeapGraph {
     lines: Vec<LineInfo>,
     /// Sorted pairs of a node's first line and the word index of an array element that points to it.
     array_references: Vec<(u32, u32)>,
+    /// Sorted by address.
+    hash_tables: Vec<HashTable>,
 }
 
 /// Calls `visit` once per root, in order, with the addresses of the cache lines around the block with those addresses.
-pub fn find_working_sets(roots: &[Range<usize>], visit: &mut dyn FnMut(&mut [usize])) {
+pub fn find_working_sets(roots: &[Range<usize>], visit: &mut dyn FnMut(&[usize])) {
     inspect_run_heap(|heap| HeapGraph::scan_heap(heap, roots)).visit_working_sets(roots, visit);
 }
 
+/// Estimates the entries that large hash tables have moved by growing.
+pub fn count_moved_entries() -> usize {
+    inspect_run_heap(|heap| heap.hash_tables.freed_bucket_count)
+}
+
+fn prefetch_root(root: Option<&Range<usize>>) {
+    let addresses = root.cloned().unwrap_or_default().step_by(CACHE_LINE_SIZE).take(MAX_BLOCK_LINE_COUNT.into());
+    addresses.for_each(|address| prefetch_line(address as *const u8));
+}
+
 impl HeapGraph {
-    fn visit_working_sets(&self, roots: &[Range<usize>], visit: &mut dyn FnMut(&mut [usize])) {
+    fn visit_working_sets(&self, roots: &[Range<usize>], visit: &mut dyn FnMut(&[usize])) {
         let (mut nodes, mut addresses) = (Vec::new(), Vec::new());
-        for root in roots {
+        for (index, root) in roots.iter().enumerate() {
+            prefetch_root(roots.get(index + 4));
             self.collect_nodes(root, &mut nodes);
             addresses.clear();
             let lines = nodes.drain(..).flat_map(|(node, _)| node).take(MAX_LINE_COUNT);
             addresses.extend(lines.map(|line| self.start + line * CACHE_LINE_SIZE));
-            visit(&mut addresses);
+            visit(&addresses);
         }
     }
 
@@ -71,17 +85,21 @@ impl HeapGraph {
             let block = &mut lines[(address - range.start) / CACHE_LINE_SIZE..];
             (0..line_count).zip(block).for_each(|(offset, line)| *line = LineInfo { offset, line_count, ..*line });
         });
-        let mut graph = Self { start: range.start, lines, array_references: Vec::new() };
+        let mut graph = Self {
+            start: range.start,
+            lines,
+            array_references: Vec::new(),
+            hash_tables: heap.hash_tables.list_tables(),
+        };
         for address in heap.list_free_blocks().chain(roots.iter().map(|root| root.start)) {
             if let Some(node) = graph.find_node(address) {
                 graph.lines[node.start].is_excluded = true;
             }
         }
         let mut targets = Vec::new();
-        for root in roots {
-            targets.extend(
-                graph.list_root_nodes(root).flat_map(|node| graph.list_targets(node)).map(|target| target.start),
-            );
+        for (index, root) in roots.iter().enumerate() {
+            prefetch_root(roots.get(index + 2));
+            targets.extend(graph.list_root_targets(root).map(|target| target.start));
             targets.sort_unstable();
             targets.dedup();
             for line in targets.drain(..) {
@@ -89,9 +107,14 @@ impl HeapGraph {
             }
         }
         for line in (0..graph.lines.len()).filter(|&line| graph.lines[line].is_in_array()) {
+            let info = graph.lines[line];
+            if info.line_count > 0 && graph.lines[line - usize::from(info.offset)].is_excluded {
+                continue;
+            }
             for word in line * 8..line * 8 + 8 {
                 if let Some(target) = graph.follow_pointer(word)
                     && (1..=MAX_PRIVATE_ROOT_COUNT).contains(&graph.lines[target.start].root_count)
+                    && !graph.is_in_vacant_entry(word)
                 {
                     graph.array_references.push((target.start as u32, word as u32));
                 }
@@ -142,6 +165,10 @@ impl HeapGraph {
         (node.start * 8..node.end * 8).filter_map(|word| self.follow_pointer(word))
     }
 
+    fn list_root_targets(&self, root: &Range<usize>) -> impl Iterator<Item = Node> {
+        self.list_root_nodes(root).flat_map(|node| self.list_targets(node))
+    }
+
     /// Appends the nodes around `root` with their distance from it, the most promising first.
     fn collect_nodes(&self, root: &Range<usize>, nodes: &mut Vec<(Node, u8)>) {
         nodes.extend(self.list_root_nodes(root).map(|node| (node, 0)));
@@ -172,10 +199,29 @@ impl HeapGraph {
         let start = self.array_references.partition_point(|&(line, _)| (line as usize) < first_line);
         let references =
             self.array_references[start..].iter().take_while(move |&&(line, _)| line as usize == first_line);
-        // An entry's key precedes the pointer.
-        references
-            .take(MAX_REFERRING_ELEMENT_COUNT)
-            .map(|&(_, word)| word.saturating_sub(5) as usize / 8..word as usize / 8 + 1)
+        references.take(MAX_REFERRING_ELEMENT_COUNT).flat_map(|&(_, word)| {
+            // An entry's key precedes the pointer.
+            let element = word.saturating_sub(5) as usize / 8..word as usize / 8 + 1;
+            std::iter::once(element).chain(self.find_control_lines(word as usize))
+        })
+    }
+
+    /// Returns the heap offset of the control byte of the hash table entry that contains `word`.
+    fn find_control_byte(&self, word: usize) -> Option<usize> {
+        let address = self.start + word * 8;
+        let table_index = self.hash_tables.partition_point(|table| table.start <= address).checked_sub(1)?;
+        Some(self.hash_tables[table_index].find_control_byte(address)? - self.start)
+    }
+
+    fn is_in_vacant_entry(&self, word: usize) -> bool {
+        self.find_control_byte(word).is_some_and(|offset| self.read_word(offset / 8).to_ne_bytes()[offset % 8] >= 0x80)
+    }
+
+    /// Returns the control bytes that a lookup of the hash table entry that contains `word` reads first.
+    fn find_control_lines(&self, word: usize) -> Option<Node> {
+        let offset = self.find_control_byte(word)?;
+        // A probe reads 16 bytes, and usually starts at most 2 bytes before the entry's.
+        Some((offset - 2) / CACHE_LINE_SIZE..(offset + 15) / CACHE_LINE_SIZE + 1)
     }
 }
 
@@ -222,7 +268,7 @@ mod tests {
     fn list_working_sets(heap: &Heap, addresses: &[usize], line_count: usize) -> Vec<BTreeSet<usize>> {
         let roots = &Vec::from_iter(addresses.iter().map(|&start| start..start + line_count * CACHE_LINE_SIZE));
         let mut working_sets = Vec::new();
-        let mut add_working_set = |lines: &mut [usize]| working_sets.push(lines.iter().copied().collect());
+        let mut add_working_set = |lines: &[usize]| working_sets.push(lines.iter().copied().collect());
         HeapGraph::scan_heap(heap, roots).visit_working_sets(roots, &mut add_working_set);
         working_sets
     }

@@ -2,6 +2,7 @@
 
 pub mod address_space;
 pub mod allocator;
+mod hash_tables;
 mod heap;
 pub mod heap_graph;
 pub mod range_set;

@@ -25,6 +25,24 @@ test_in_shadow_build! {
         assert_eq!(count_ready_polls().await, 128);
     }
 
+    async fn channel_keeps_the_order_and_drops_unread_messages() {
+        let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+        let (token, mut sent_count, mut received_count) = (std::sync::Arc::new(()), 0, 0);
+        for (send_count, receive_count) in [(1, 1), (3, 1), (2, 4), (1, 0), (100, 101), (5, 2)] {
+            for _ in 0..send_count {
+                sender.send((sent_count, token.clone())).unwrap();
+                sent_count += 1;
+            }
+            for _ in 0..receive_count {
+                assert_eq!(receiver.try_recv().unwrap().0, received_count);
+                received_count += 1;
+            }
+            assert_eq!(receiver.len(), sent_count - received_count);
+        }
+        drop(receiver);
+        assert_eq!(std::sync::Arc::strong_count(&token), 1);
+    }
+
     async fn pending_operation_is_not_charged() {
         let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
         let mut cx = std::task::Context::from_waker(std::task::Waker::noop());

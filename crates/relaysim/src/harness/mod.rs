@@ -56,6 +56,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
         with_hidden_panics: Some(guard::with_hidden_panics),
         heap_scanner: Some(relaysim_core::task::HeapScanner {
             get_heap_range: guard::get_heap_range,
+            count_moved_entries: guard::count_moved_entries,
             find_working_sets: guard::find_working_sets,
         }),
         ..Hooks::default()

@@ -13,7 +13,7 @@ pub use socket::UdpSocket;
 
 use super::binding::{LocalAddress, PortTable};
 use super::errno::Errno;
-use super::packet::{Packet, PacketHeader, PacketMode};
+use super::packet::{Packet, PacketHeader, PacketMode, PacketQueue};
 use super::route::Route;
 use crate::host::IncarnationId;
 use crate::prefetch::prefetch_lines;
@@ -21,13 +21,10 @@ use crate::task::WaiterList;
 use crate::world::World;
 use relaysim_model::{DropReason, HostId};
 use rustc_hash::FxHashMap;
-use slab::Slab;
-use std::collections::VecDeque;
 use std::num::NonZeroU16;
 
 /// Linux charges a receive buffer for a datagram's metadata too.
 const DATAGRAM_OVERHEAD: u32 = 768;
-const PREFETCHED_DATAGRAM_COUNT: usize = 4;
 /// Fewer sockets stay in the cache.
 const MIN_PREFETCHED_SOCKET_COUNT: usize = 1024;
 
@@ -36,7 +33,7 @@ pub(crate) struct SocketId(u32);
 
 #[repr(align(64))]
 struct SocketState {
-    queue: VecDeque<Packet>,
+    queue: PacketQueue,
     readers: WaiterList,
     queued_size: u32,
     receive_buffer_size: u32,
@@ -63,11 +60,7 @@ impl SocketState {
         if let Some(packet) = self.queue.pop_front() {
             self.queued_size = self.queued_size.wrapping_sub(get_charged_size(&packet));
         }
-        if let Some(packet) = self.queue.get(PREFETCHED_DATAGRAM_COUNT - 1) {
-            // `prefetch_payload` reads the header, which may have left the cache since the packet arrived.
-            self.queue.get(2 * PREFETCHED_DATAGRAM_COUNT - 2).inspect(|packet| packet.prefetch_header());
-            packet.prefetch_payload();
-        }
+        self.queue.front().inspect(|packet| prefetch_lines(&***packet, 4));
     }
 }
 
@@ -78,7 +71,9 @@ fn get_charged_size(header: &PacketHeader) -> u32 {
 
 #[derive(Default)]
 pub(super) struct UdpTable {
-    sockets: Slab<SocketState>,
+    /// The state of a closed socket stays until its identifier is reused.
+    sockets: Vec<SocketState>,
+    free_sockets: Vec<SocketId>,
     ports: PortTable<SocketId>,
     /// The options that have been set.
     options: FxHashMap<SocketId, FxHashMap<SocketOption, u32>>,
@@ -87,6 +82,20 @@ pub(super) struct UdpTable {
 }
 
 impl UdpTable {
+    #[inline(always)]
+    fn prefetch_socket(&self, socket: SocketId) {
+        prefetch_lines(self.sockets.as_ptr().wrapping_add(socket.0 as usize), 2);
+    }
+
+    fn insert_socket(&mut self, state: SocketState) -> SocketId {
+        let Some(socket) = self.free_sockets.pop() else {
+            self.sockets.push(state);
+            return SocketId(self.sockets.len() as u32 - 1);
+        };
+        *self.socket_mut(socket) = state;
+        socket
+    }
+
     #[inline]
     fn socket(&self, socket: SocketId) -> &SocketState {
         &self.sockets[socket.0 as usize]
@@ -105,8 +114,8 @@ impl World {
         if !incarnation.is_alive {
             return Err(Errno::AddressNotAvailable);
         }
-        let socket = SocketId(self.network.udp.sockets.insert(SocketState {
-            queue: VecDeque::new(),
+        let socket = self.network.udp.insert_socket(SocketState {
+            queue: PacketQueue::default(),
             readers: WaiterList::default(),
             queued_size: 0,
             receive_buffer_size: SocketOption::ReceiveBufferSize.get_default(),
@@ -119,7 +128,7 @@ impl World {
             local: LocalAddress::wildcard(is_ipv6, false),
             local_port: 0,
             connection: None,
-        }) as u32);
+        });
         incarnation.udp_sockets.insert(socket);
         Ok(socket)
     }
@@ -150,7 +159,9 @@ impl World {
 
     pub(crate) fn close_udp_socket(&mut self, socket: SocketId) {
         let udp = &mut self.network.udp;
-        let mut state = udp.sockets.remove(socket.0 as usize);
+        let state = &mut udp.sockets[socket.0 as usize];
+        udp.free_sockets.push(socket);
+        state.queue = PacketQueue::default();
         state.readers.wake_all(&mut self.executor);
         self.incarnations[state.owner.index()].udp_sockets.remove(&socket);
         udp.ports.remove(state.host, state.local_port, socket);
@@ -196,7 +207,7 @@ impl World {
         }
         self.events.visit_due_packets(|packet| {
             if let [socket, ..] = *udp.ports.get_sockets(packet.destination_host, packet.destination_port) {
-                prefetch_lines(udp.socket(socket), 2);
+                udp.prefetch_socket(socket);
             }
         });
     }
@@ -234,19 +245,14 @@ impl World {
         if state.queued_size >= state.receive_buffer_size && !is_draining {
             return self.record_drop(&packet, DropReason::ReceiveBufferFull);
         }
-        if state.queue.len() < PREFETCHED_DATAGRAM_COUNT {
-            packet.prefetch_payload();
-        }
+        packet.prefetch_payload();
         self.record_delivery(&packet);
         let state = self.network.udp.socket_mut(socket);
         state.queued_size = state.queued_size.wrapping_add(get_charged_size(&packet));
         state.has_read_readiness = true;
-        let flow = packet.flow;
         state.queue.push_back(packet);
-        let had_reader = state.readers.wake_all(&mut self.executor);
-        if had_reader {
+        if state.readers.wake_all(&mut self.executor) {
             state.reader_wake_ns = self.clock.now_ns();
         }
-        self.executor.record_arrival(socket.0, flow, had_reader);
     }
 }

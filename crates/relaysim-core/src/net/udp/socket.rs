@@ -5,7 +5,7 @@ use crate::host::{IncarnationId, with_owner};
 use crate::net::address::{is_broadcast, is_group_address};
 use crate::net::descriptor::SocketKey;
 use crate::net::errno::Errno;
-use crate::net::packet::PacketHeader;
+use crate::net::packet::{Packet, PacketHeader, PacketMode};
 use crate::net::route::Route;
 use crate::outcome::reject_usage;
 use crate::world::{World, try_with_world, with_world};
@@ -128,17 +128,36 @@ impl UdpSocket {
     /// forwarding (journal/network-fast-path.md).
     #[inline(never)]
     fn send_to_ipv4(&self, payload: &[u8], ip_bits: u32, port: u16) -> io::Result<usize> {
-        Ok(self.with_open_socket(|world| {
-            world.send_datagram(self.id, payload, Some((Ipv4Addr::from_bits(ip_bits), port).into()), None)
-        })??)
+        let ip = Ipv4Addr::from_bits(ip_bits);
+        if payload.len() <= MAX_IPV4_PAYLOAD_LENGTH && port != 0 {
+            let (packet, payload_hash) = Packet::create_datagram(payload);
+            let is_sent = self.with_open_socket(
+                #[inline(always)]
+                |world| {
+                    let state = world.network.udp.socket(self.id);
+                    let route = world.find_direct_route(state.host, state.local, state.local_port, ip, port)?;
+                    let (mode, is_ready) = (state.send_mode, state.local_port != 0 && state.pending_error.is_none());
+                    is_ready.then(
+                        #[inline(always)]
+                        || world.transmit_datagram(self, route, mode, packet, payload_hash),
+                    )
+                },
+            );
+            if is_sent?.is_some() {
+                return Ok(payload.len());
+            }
+        }
+        cold_path();
+        self.try_send_from(payload, (ip, port).into(), None)
     }
 
     #[inline(never)]
     fn send_to_peer(&self, payload: &[u8]) -> io::Result<usize> {
-        Ok(self.with_open_socket(|world| world.send_datagram(self.id, payload, None, None))??)
+        Ok(self.with_open_socket(|world| world.send_datagram(self, payload, None, None))??)
     }
 
     /// Sends a datagram to `destination`. `source_ip` overrides the source address, as `IP_PKTINFO` does.
+    #[inline(never)]
     pub fn try_send_from(
         &self,
         payload: &[u8],
@@ -146,7 +165,7 @@ impl UdpSocket {
         source_ip: Option<IpAddr>,
     ) -> io::Result<usize> {
         let source_ip = source_ip.filter(|ip| !ip.to_canonical().is_unspecified());
-        Ok(self.with_open_socket(|world| world.send_datagram(self.id, payload, Some(destination), source_ip))??)
+        Ok(self.with_open_socket(|world| world.send_datagram(self, payload, Some(destination), source_ip))??)
     }
 }
 
@@ -162,11 +181,12 @@ impl World {
     #[inline(always)]
     fn send_datagram(
         &mut self,
-        socket: SocketId,
+        handle: &UdpSocket,
         payload: &[u8],
         destination: Option<SocketAddr>,
         source_ip: Option<IpAddr>,
     ) -> Result<usize, Errno> {
+        let socket = handle.id;
         let route = match destination {
             Some(destination) if destination.port() == 0 => {
                 cold_path();
@@ -187,15 +207,32 @@ impl World {
             cold_path();
             return Err(error);
         }
-        let (mode, owner, addressee) = (state.send_mode, state.owner, self.get_addressee(route.destination_host));
-        let header = PacketHeader { mode, ..self.record_send(Protocol::Udp, route, owner, addressee, payload) };
-        if route.destination_host == HostId::NONE && is_group_address(get_ip(self)) {
-            cold_path();
-            self.transmit_group_datagram(socket, header, payload);
-        } else {
-            self.transmit_packet(header, payload);
-        }
+        let (mode, (packet, payload_hash)) = (state.send_mode, Packet::create_datagram(payload));
+        self.transmit_datagram(handle, route, mode, packet, payload_hash);
         Ok(payload.len())
+    }
+
+    #[inline(always)]
+    fn transmit_datagram(
+        &mut self,
+        socket: &UdpSocket,
+        route: Route,
+        mode: PacketMode,
+        packet: Packet,
+        payload_hash: u64,
+    ) {
+        let addressee = self.get_addressee(route.destination_host);
+        let header =
+            self.record_hashed_send(Protocol::Udp, route, socket.owner, addressee, packet.payload(), payload_hash);
+        let packet = packet.with_header(PacketHeader { mode, ..header });
+        if route.destination_host == HostId::NONE
+            && is_group_address(self.network.addresses.get_ip(route.destination.address))
+        {
+            cold_path();
+            self.transmit_group_datagram(socket.id, *packet, packet.payload());
+        } else {
+            self.transmit_addressed_packet(packet);
+        }
     }
 
     #[inline(always)]

@@ -1,0 +1,130 @@
+//! The first few timers of each task, stored in its slot. See journal/task-deadlines.md.
+//!
+//! Most timers are cancelled and replaced by later ones. The event queue therefore holds one alarm per slot, which
+//! stays when a timer is cancelled or the task ends, and the slot's timers are examined when it expires.
+//!
+//! Invariant: between instants, a slot with timers has a pending alarm at or before the earliest of them.
+
+use super::prefetcher::prefetch_slot;
+use crate::event::Event;
+use crate::time::TimerTarget;
+use crate::wheel::EntryHandle;
+use crate::world::World;
+use relaysim_model::TaskId;
+
+const CAPACITY: usize = 4;
+/// The processor drops most of a longer burst of prefetches.
+const PREFETCH_DISTANCE: usize = 32;
+const NO_ALARM: u64 = u64::MAX;
+
+#[repr(C, packed(4))]
+pub(super) struct Deadlines {
+    /// From the alarm's expiry to the end of that instant, this is the current tick.
+    alarm_tick: u64,
+    alarm: EntryHandle,
+    /// The low bits of each timer's tick. 0 marks an unused element.
+    ticks: [u32; CAPACITY],
+    /// Reading all of `ticks` after a store to one element would defeat store forwarding.
+    timer_count: u32,
+}
+
+impl Deadlines {
+    pub(super) const EMPTY: Self =
+        Self { alarm_tick: NO_ALARM, alarm: EntryHandle::NONE, ticks: [0; CAPACITY], timer_count: 0 };
+
+    /// Removes the timers that outlive the slot's task, and returns their number.
+    #[inline]
+    pub(super) fn clear(&mut self) -> usize {
+        if self.timer_count == 0 {
+            return 0;
+        }
+        std::hint::cold_path();
+        self.ticks = [0; CAPACITY];
+        std::mem::take(&mut self.timer_count) as usize
+    }
+}
+
+impl World {
+    /// Returns the index of the new timer, or `None` if the slot cannot store it.
+    #[inline(always)]
+    pub(crate) fn add_deadline(&mut self, task: TaskId, tick: u64) -> Option<u8> {
+        if tick as u32 == 0 || tick - self.clock.get_current_tick() > u32::MAX.into() {
+            return None;
+        }
+        let deadlines = &mut self.executor.get_live_slot(task)?.deadlines;
+        if deadlines.timer_count as usize == CAPACITY {
+            return None;
+        }
+        let index = deadlines.ticks.iter().position(|&tick| tick == 0)?;
+        deadlines.ticks[index] = tick as u32;
+        deadlines.timer_count += 1;
+        if tick < deadlines.alarm_tick {
+            self.advance_alarm(task.index() as u32, tick);
+        }
+        self.executor.deadline_count += 1;
+        Some(index as u8)
+    }
+
+    #[inline(always)]
+    pub(crate) fn remove_deadline(&mut self, task: TaskId, index: u8) {
+        if let Some(slot) = self.executor.get_live_slot(task) {
+            slot.deadlines.ticks[usize::from(index) % CAPACITY] = 0;
+            slot.deadlines.timer_count -= 1;
+            self.executor.deadline_count -= 1;
+        }
+    }
+
+    #[inline(never)]
+    fn advance_alarm(&mut self, slot_index: u32, tick: u64) {
+        let deadlines = &mut self.executor.slots[slot_index as usize].deadlines;
+        if deadlines.alarm_tick != NO_ALARM {
+            self.events.cancel_alarm(deadlines.alarm);
+        }
+        deadlines.alarm_tick = tick;
+        deadlines.alarm = self.events.schedule(tick, Event::Alarm(slot_index));
+    }
+
+    #[inline]
+    pub(crate) fn record_expired_alarm(&mut self, slot_index: u32) {
+        if self.executor.expired_alarms.len() < PREFETCH_DISTANCE {
+            prefetch_slot(&self.executor.slots, slot_index as usize);
+        }
+        self.executor.expired_alarms.push(slot_index);
+    }
+
+    /// Expires the due timers of the slots in `expired_alarms`.
+    pub(crate) fn expire_deadlines(&mut self) {
+        let current_tick = self.clock.get_current_tick() as u32;
+        for position in 0..self.executor.expired_alarms.len() {
+            if let Some(&later_index) = self.executor.expired_alarms.get(position + PREFETCH_DISTANCE) {
+                prefetch_slot(&self.executor.slots, later_index as usize);
+            }
+            let slot_index = self.executor.expired_alarms[position];
+            let slot = &mut self.executor.slots[slot_index as usize];
+            let (task, ticks) = (TaskId::new(slot_index, slot.generation), slot.deadlines.ticks);
+            slot.deadlines.ticks = ticks.map(|tick| if tick == current_tick { 0 } else { tick });
+            let due_count = ticks.into_iter().filter(|&tick| tick == current_tick && tick != 0).count();
+            slot.deadlines.timer_count -= due_count as u32;
+            self.executor.deadline_count -= due_count;
+            (0..due_count).for_each(|_| self.expire_timer(TimerTarget::Task(task)));
+        }
+    }
+
+    /// Called after the instant's tasks have run, because they usually add the timer that expires next.
+    pub(crate) fn reschedule_alarms(&mut self) {
+        let next_tick = self.clock.get_current_tick() + 1;
+        for &slot_index in &self.executor.expired_alarms {
+            let deadlines = &mut self.executor.slots[slot_index as usize].deadlines;
+            let ticks = deadlines.ticks.into_iter().filter(|&tick| tick != 0);
+            let delay = ticks.map(|tick| tick.wrapping_sub(next_tick as u32)).min();
+            deadlines.alarm_tick = delay.map_or(NO_ALARM, |delay| next_tick + u64::from(delay));
+            self.events.prefetch_tick(deadlines.alarm_tick);
+        }
+        for slot_index in self.executor.expired_alarms.drain(..) {
+            let deadlines = &mut self.executor.slots[slot_index as usize].deadlines;
+            if deadlines.alarm_tick != NO_ALARM {
+                deadlines.alarm = self.events.schedule(deadlines.alarm_tick, Event::Alarm(slot_index));
+            }
+        }
+    }
+}

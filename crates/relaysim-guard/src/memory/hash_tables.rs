@@ -1,0 +1,90 @@
+//! Recognizes the allocations of large `HashMap`s, so that an entry's control byte can be prefetched with the entry.
+//!
+//! A table is a power of two of entries in reverse order, one control byte per entry, and one group of control bytes.
+//! A wrong guess costs only a useless prefetch.
+
+use std::alloc::Layout;
+
+/// Also the alignment of a table.
+const GROUP_SIZE: usize = 16;
+const MIN_BUCKET_COUNT: usize = 128;
+const CAPACITY: usize = 2039;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HashTable {
+    pub start: usize,
+    bucket_count: u32,
+    entry_size: u32,
+}
+
+impl HashTable {
+    const NONE: Self = Self { start: 0, bucket_count: 0, entry_size: 0 };
+
+    /// An entry that holds a pointer has an even size, so the size of the table determines its number of buckets.
+    fn recognize(start: usize, layout: Layout) -> Option<Self> {
+        let size = u32::try_from(layout.size().checked_sub(GROUP_SIZE + 1)? + 1).ok()?;
+        let bucket_count = 1 << size.trailing_zeros();
+        let entry_size = size / bucket_count - 1;
+        let is_table = layout.align() == GROUP_SIZE && bucket_count as usize >= MIN_BUCKET_COUNT && entry_size > 0;
+        is_table.then_some(Self { start, bucket_count, entry_size })
+    }
+
+    /// Returns the address of the control byte of the entry that contains `address`.
+    pub fn find_control_byte(self, address: usize) -> Option<usize> {
+        let entries = self.start..self.start + (self.bucket_count * self.entry_size) as usize;
+        entries.contains(&address).then(|| entries.end + (entries.end - 1 - address) / self.entry_size as usize)
+    }
+}
+
+/// Direct-mapped by address. Of two tables that collide, it keeps the larger.
+pub struct HashTableRegistry {
+    tables: [HashTable; CAPACITY],
+    pub freed_bucket_count: usize,
+}
+
+impl HashTableRegistry {
+    pub const fn new() -> Self {
+        Self { tables: [HashTable::NONE; _], freed_bucket_count: 0 }
+    }
+
+    pub fn record_block(&mut self, start: usize, layout: Layout) {
+        if let Some(table) = HashTable::recognize(start, layout) {
+            let entry = &mut self.tables[start % CAPACITY];
+            *entry = std::cmp::max_by_key(*entry, table, |table| table.bucket_count);
+        }
+    }
+
+    /// Returns whether the block was a known table.
+    pub fn forget_block(&mut self, start: usize, layout: Layout) -> bool {
+        let is_known = HashTable::recognize(start, layout).is_some_and(|table| table == self.tables[start % CAPACITY]);
+        if is_known {
+            self.freed_bucket_count +=
+                std::mem::replace(&mut self.tables[start % CAPACITY], HashTable::NONE).bucket_count as usize;
+        }
+        is_known
+    }
+
+    /// Returns the tables in order of their addresses.
+    pub fn list_tables(&self) -> Vec<HashTable> {
+        let mut tables = Vec::from_iter(self.tables.iter().copied().filter(|&table| table != HashTable::NONE));
+        tables.sort_unstable();
+        tables
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn control_bytes_follow_the_entries_in_reverse_order() {
+        let (start, layout) = (0x10000, Layout::from_size_align(256 * 49 + GROUP_SIZE, GROUP_SIZE).unwrap());
+        let mut registry = HashTableRegistry::new();
+        registry.record_block(start, layout);
+        let (table, end) = (registry.list_tables()[0], start + 256 * 48);
+        let control_bytes = [start - 1, start, end - 49, end - 48, end].map(|address| table.find_control_byte(address));
+        assert_eq!(control_bytes, [None, Some(end + 255), Some(end + 1), Some(end), None]);
+        registry.forget_block(start, layout);
+        assert!(registry.list_tables().is_empty());
+    }
+}
