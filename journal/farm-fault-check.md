@@ -16,7 +16,7 @@ concern the replicated stack. None was in the lease logic or the embedded farm, 
 | **One proxy before all coordinators** | Chosen. One file orders every message, and the proxy can drop and repeat them |
 
 The first two were not built. The price is that a worker sees a dead coordinator as status 502, not as a refused
-connection. The test suite applies 33 corruptions to a real history, and each must violate the expected promise.
+connection. The test suite applies 37 corruptions to a real history, and each must violate the expected promise.
 
 All runs used `relay-chain` with `bug=true` and `--verify 20%`. Two clients submitted campaigns continuously, and the
 proxy dropped 1% of the responses and repeated 1% of the requests.

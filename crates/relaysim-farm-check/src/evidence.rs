@@ -2,6 +2,8 @@
 
 use crate::history::{Call, read_history, read_json_lines};
 use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, stream};
+use itertools::Itertools;
 use serde::Deserialize;
 use serde_json::Value;
 use std::collections::BTreeMap;
@@ -26,6 +28,9 @@ pub struct EvidenceSources {
     /// The program that replays the failures
     #[arg(long = "relaysim", value_name = "PROGRAM", default_value = "relaysim")]
     pub relaysim_path: PathBuf,
+    /// A test whose executions may differ, and which therefore has no reference
+    #[arg(long = "nondeterministic", value_name = "TEST")]
+    pub nondeterministic_test: Option<String>,
     /// The JSON output of each `run --farm` or `farm attach` command
     #[arg(value_name = "CLIENT_OUTPUT", required = true)]
     pub client_output_paths: Vec<PathBuf>,
@@ -36,6 +41,8 @@ pub struct EvidenceSources {
 pub struct Campaign {
     /// The ID in its receipt.
     pub id: i64,
+    /// Submissions with the same value here share their verdicts.
+    pub shared_id: i64,
     /// The submitted build, test, parameters and schedule.
     pub spec: Value,
     /// The submitted seeds.
@@ -44,6 +51,8 @@ pub struct Campaign {
     pub status: Value,
     /// All verdicts, in commit order.
     pub verdicts: Vec<Value>,
+    /// Whether the farm no longer has it. `status` and `verdicts` are then those that clients read.
+    pub is_removed: bool,
 }
 
 impl Campaign {
@@ -61,6 +70,8 @@ pub struct Evidence {
     pub calls: Vec<Call>,
     /// The lines of the reference campaign.
     pub reference: Vec<Value>,
+    /// See [`EvidenceSources`].
+    pub nondeterministic_test: Option<String>,
     /// The lines that each client printed.
     pub client_outputs: BTreeMap<PathBuf, Vec<Value>>,
     /// The acknowledged submissions.
@@ -69,22 +80,22 @@ pub struct Evidence {
     pub build_digests: BTreeMap<String, Result<String, String>>,
     /// The digest of each downloaded bundle, by key.
     pub bundle_digests: BTreeMap<String, Result<String, String>>,
-    /// The standard output of `relaysim replay`, by bundle digest.
+    /// The exit status and the output of `relaysim replay`, by bundle digest.
     pub replay_outputs: BTreeMap<String, Result<String, String>>,
 }
 
 /// Reads the files of `sources` and the farm's final state, and replays each distinct bundle from its URL.
 pub async fn collect_evidence(sources: &EvidenceSources, token: &str) -> Result<Evidence> {
-    let http = reqwest::Client::builder().no_proxy().timeout(RETRY_TIMEOUT).build()?;
-    let farm = FarmReader { http, sources, token };
+    let farm = FarmReader { http: crate::http::create_client()?, sources, token };
     let (calls, reference) = (read_history(&sources.history_path)?, read_json_lines(&sources.reference_path)?);
     let campaigns = farm.read_campaigns(&calls).await?;
-    let mut evidence = Evidence { calls, reference, campaigns, ..Evidence::default() };
+    let nondeterministic_test = sources.nondeterministic_test.clone();
+    let mut evidence = Evidence { calls, reference, nondeterministic_test, campaigns, ..Evidence::default() };
     for path in &sources.client_output_paths {
         evidence.client_outputs.insert(path.clone(), read_json_lines(path)?);
     }
-    let cache_directory = tempfile::tempdir()?;
-    for campaign in &evidence.campaigns {
+    let mut keys_by_digest = BTreeMap::new();
+    for campaign in evidence.campaigns.iter().filter(|campaign| !campaign.is_removed) {
         let build_id = campaign.spec["build_id"].as_str().context("a spec has no build_id")?;
         if !evidence.build_digests.contains_key(build_id) {
             let build = farm.read_body(&format!("/api/builds/{build_id}")).await;
@@ -93,20 +104,29 @@ pub async fn collect_evidence(sources: &EvidenceSources, token: &str) -> Result<
         }
         for key in campaign.list_bundle_keys() {
             let digest = compute_digest(farm.read_body(&format!("/bundles/{key}")).await);
-            if let Ok(digest) = &digest
-                && !evidence.replay_outputs.contains_key(digest)
-            {
-                let output = farm.replay_bundle(key, cache_directory.path()).await;
-                evidence.replay_outputs.insert(digest.clone(), output.map_err(|error| format!("{error:#}")));
-            }
+            keys_by_digest.extend(digest.clone().map(|digest| (digest, key)));
             evidence.bundle_digests.insert(key.to_owned(), digest);
         }
     }
+    let cache_directory = tempfile::tempdir()?;
+    let replays = stream::iter(keys_by_digest).map(async |(digest, key)| {
+        (digest, farm.replay_bundle(key, cache_directory.path()).await.map_err(|error| format!("{error:#}")))
+    });
+    evidence.replay_outputs = replays.buffer_unordered(std::thread::available_parallelism()?.get()).collect().await;
     Ok(evidence)
 }
 
 fn compute_digest(download: Result<Vec<u8>>) -> Result<String, String> {
     download.map(|bytes| blake3::hash(&bytes).to_string()).map_err(|error| format!("{error:#}"))
+}
+
+/// Returns the last status and the distinct verdicts that clients read of campaign `id`.
+fn restore_campaign(calls: &[Call], id: i64) -> (Value, Vec<Value>) {
+    let list_bodies =
+        |path: String| calls.iter().filter_map(move |call| Some(&call.match_success("GET", &path)?.1.body));
+    let pages = list_bodies(format!("/api/campaigns/{id}/verdicts")).filter_map(|page| page["verdicts"].as_array());
+    let status = list_bodies(format!("/api/campaigns/{id}")).next_back().cloned().unwrap_or_default();
+    (status, pages.flatten().unique().cloned().collect())
 }
 
 struct FarmReader<'a> {
@@ -120,16 +140,23 @@ impl FarmReader<'_> {
         let mut submissions = BTreeMap::new();
         for (request, response) in calls.iter().filter_map(|call| call.match_success("POST", "/api/campaigns")) {
             let submission = &response.body["submission"];
-            ensure!(submission["id"] == submission["campaign_id"], "{submission} shares its verdicts; pass --fresh");
-            submissions.insert(i64::deserialize(&submission["id"])?, &request.body);
+            let shared_id = i64::deserialize(&submission["campaign_id"])?;
+            submissions.insert(i64::deserialize(&submission["id"])?, (shared_id, &request.body));
         }
         ensure!(!submissions.is_empty(), "the history has no acknowledged submission");
         let mut campaigns = Vec::new();
-        for (id, request) in submissions {
+        let listing: Vec<Value> = serde_json::from_slice(&self.read_body("/api/campaigns?limit=1000000").await?)?;
+        for (id, (shared_id, request)) in submissions {
             let seeds = request["seeds"].as_str().and_then(parse_seeds).context("a submission has invalid seeds")?;
-            let status = serde_json::from_slice(&self.read_body(&format!("/api/campaigns/{id}")).await?)?;
-            let verdicts = self.read_verdicts(id).await?;
-            campaigns.push(Campaign { id, spec: request["spec"].clone(), seeds, status, verdicts });
+            let is_removed = listing.iter().all(|status| status["id"] != id);
+            let (status, verdicts) = if is_removed {
+                restore_campaign(calls, id)
+            } else {
+                let status = self.read_body(&format!("/api/campaigns/{id}")).await?;
+                (serde_json::from_slice(&status)?, self.read_verdicts(id).await?)
+            };
+            let spec = request["spec"].clone();
+            campaigns.push(Campaign { id, shared_id, spec, seeds, status, verdicts, is_removed });
         }
         Ok(campaigns)
     }
@@ -152,7 +179,7 @@ impl FarmReader<'_> {
         let deadline = Instant::now() + RETRY_TIMEOUT;
         loop {
             let request = self.http.get(format!("{}{target}", self.sources.farm_url));
-            let response = request.bearer_auth(self.token).send().await?;
+            let response = request.bearer_auth(self.token).timeout(RETRY_TIMEOUT).send().await?;
             let (status, body) = (response.status(), response.bytes().await?);
             if status != 503 || Instant::now() >= deadline {
                 ensure!(status == 200, "GET {target}: {status}: {}", String::from_utf8_lossy(&body));
@@ -167,8 +194,8 @@ impl FarmReader<'_> {
         command.args(["replay", "--quiet", &format!("{}/bundles/{key}", self.sources.farm_url)]);
         let output = command.env("RELAYSIM_TOKEN", self.token).env("XDG_CACHE_HOME", cache_directory).output().await?;
         let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
-        ensure!(output.status.success(), "{}: {stdout}{stderr}", output.status);
-        Ok(stdout.into_owned())
+        ensure!(matches!(output.status.code(), Some(0 | 3)), "{}: {stdout}{stderr}", output.status);
+        Ok(format!("{}\n{stdout}{stderr}", output.status))
     }
 }
 

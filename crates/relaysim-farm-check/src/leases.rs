@@ -1,6 +1,6 @@
 //! The leases and results in the history's exchanges, by campaign and seed.
 
-use crate::history::Call;
+use crate::{Call, Campaign};
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde_json::Value;
@@ -53,6 +53,17 @@ pub(crate) struct SeedHistory<'a> {
 }
 
 pub(crate) type SeedHistories<'a> = BTreeMap<(i64, u64), SeedHistory<'a>>;
+
+/// Returns the histories of `seed` in all of `campaigns` that share the verdicts of `campaign`.
+pub(crate) fn list_shared_histories<'a>(
+    histories: &'a SeedHistories<'a>,
+    campaigns: &[Campaign],
+    campaign: &Campaign,
+    seed: u64,
+) -> Vec<&'a SeedHistory<'a>> {
+    let sharing_campaigns = campaigns.iter().filter(|other| other.shared_id == campaign.shared_id);
+    sharing_campaigns.filter_map(|other| histories.get(&(other.id, seed))).collect()
+}
 
 pub(crate) fn index_exchanges(calls: &[Call]) -> Result<SeedHistories<'_>> {
     let mut histories = SeedHistories::new();

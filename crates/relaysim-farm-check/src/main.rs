@@ -3,8 +3,14 @@
 #![forbid(unsafe_code)]
 
 use anyhow::{Context, Result};
+use axum_server::tls_rustls::RustlsConfig;
 use clap::Parser;
-use relaysim_farm_check::{EvidenceSources, Proxy, collect_evidence, compute_statistics, find_violations};
+use itertools::Itertools;
+use relaysim_farm_check::trace::check_trace;
+use relaysim_farm_check::{
+    EvidenceSources, Proxy, collect_evidence, compute_statistics, find_violations, read_json_lines,
+};
+use serde_json::Value;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use tokio::net::TcpListener;
@@ -21,12 +27,20 @@ enum Command {
         /// The probability of duplicating a request, and that of dropping its response
         #[arg(long, value_name = "PROBABILITY", default_value_t = 0.0)]
         fault_probability: f64,
+        /// Serve HTTPS with the certificate chain and private key in this PEM file
+        #[arg(long = "tls-identity", value_name = "FILE")]
+        tls_identity_path: Option<PathBuf>,
         /// One route per coordinator
         #[arg(value_name = "LISTEN_ADDRESS=COORDINATOR_URL", required = true)]
         routes: Vec<String>,
     },
     /// Check a history after every campaign has finished. The token is read from RELAYSIM_TOKEN
     Check(EvidenceSources),
+    /// Check the output of `relaysim trace --format json`, and count its events
+    CheckTrace {
+        #[arg(value_name = "FILE")]
+        trace_path: PathBuf,
+    },
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -39,16 +53,31 @@ async fn main() -> ExitCode {
 
 async fn execute_command(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Record { history_path, fault_probability, routes } => {
+        Command::Record { history_path, fault_probability, tls_identity_path, routes } => {
             let proxy = Proxy::new(&history_path, fault_probability)?;
             let mut servers = JoinSet::new();
             for route in routes {
                 let (address, url) = route.split_once('=').with_context(|| format!("route {route:?} has no `=`"))?;
                 let listener = TcpListener::bind(address).await.with_context(|| format!("cannot bind {address}"))?;
-                servers.spawn(proxy.clone().serve_route(listener, url.trim_end_matches('/').to_owned()));
+                let url = url.trim_end_matches('/').to_owned();
+                if let Some(path) = &tls_identity_path {
+                    let config = RustlsConfig::from_pem_file(path, path).await.context("cannot load --tls-identity")?;
+                    servers.spawn(proxy.clone().serve_tls_route(listener, url, config));
+                } else {
+                    servers.spawn(proxy.clone().serve_route(listener, url));
+                }
             }
             servers.join_next().await.expect("clap requires a route")??;
             Ok(ExitCode::SUCCESS)
+        }
+        Command::CheckTrace { trace_path } => {
+            let entries: Vec<Value> = read_json_lines(&trace_path)?;
+            anyhow::ensure!(!entries.is_empty(), "{} has no events", trace_path.display());
+            let result =
+                check_trace(&entries).inspect_err(|(violation, entry)| println!("VIOLATION {violation:?}: {entry}"));
+            let counts = entries.iter().filter_map(|entry| entry["type"].as_str()).counts();
+            counts.iter().sorted().for_each(|(name, count)| println!("{name}: {count}"));
+            Ok(ExitCode::from(u8::from(result.is_err())))
         }
         Command::Check(sources) => {
             let token = std::env::var("RELAYSIM_TOKEN").context("cannot read RELAYSIM_TOKEN")?;

@@ -8,6 +8,7 @@ use axum::extract::DefaultBodyLimit;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode};
+use axum_server::tls_rustls::RustlsConfig;
 use serde_json::Value;
 use std::fs::File;
 use std::io::Write;
@@ -34,14 +35,29 @@ impl Proxy {
     /// Creates the file `history_path`. With `fault_probability` each, a request is duplicated or its response is lost.
     pub fn new(history_path: &Path, fault_probability: f64) -> Result<Self> {
         let file = File::create_new(history_path).with_context(|| format!("cannot create {}", history_path.display()));
-        let http = reqwest::Client::builder().no_proxy().build()?;
+        let http = crate::http::create_client()?;
         Ok(Self { http, history: Arc::new(Mutex::new((file?, 0))), fault_probability })
     }
 
     /// Forwards every request on `listener` to `coordinator_url`.
     pub async fn serve_route(self, listener: TcpListener, coordinator_url: String) -> std::io::Result<()> {
+        axum::serve(listener, self.create_router(coordinator_url)).await
+    }
+
+    /// Like [`Self::serve_route`], with HTTPS on `listener`.
+    pub async fn serve_tls_route(
+        self,
+        listener: TcpListener,
+        coordinator_url: String,
+        config: RustlsConfig,
+    ) -> std::io::Result<()> {
+        let server = axum_server::from_tcp_rustls(listener.into_std()?, config)?;
+        server.serve(self.create_router(coordinator_url).into_make_service()).await
+    }
+
+    fn create_router(self, coordinator_url: String) -> Router {
         let handler = move |parts: Parts, body: Bytes| self.handle_request(coordinator_url, parts, body);
-        axum::serve(listener, Router::new().fallback(handler).layer(DefaultBodyLimit::disable())).await
+        Router::new().fallback(handler).layer(DefaultBodyLimit::disable())
     }
 
     async fn handle_request(self, url: String, parts: Parts, body: Bytes) -> Result<Reply, (StatusCode, String)> {
@@ -60,13 +76,15 @@ impl Proxy {
     }
 
     async fn forward_request(&self, url: &str, parts: Parts, body: Bytes) -> reqwest::Result<Reply> {
-        let (method, target) = (parts.method.to_string(), parts.uri.to_string());
+        // In HTTP/2, the URI includes the proxy's address.
+        let target = parts.uri.path_and_query().map_or("/".into(), ToString::to_string);
+        let (method, url) = (parts.method.to_string(), format!("{url}{target}"));
         let idempotency_key = parts.headers.get("idempotency-key").and_then(|key| key.to_str().ok()).map(String::from);
         let summary = summarize_body(&parts.headers, &body);
         let request_index = self
             .append_entry(|index| Entry::Request(Request { index, method, target, idempotency_key, body: summary }));
 
-        let request = self.http.request(parts.method, format!("{url}{}", parts.uri)).headers(parts.headers);
+        let request = self.http.request(parts.method, url).headers(parts.headers);
         let response = request.body(body).send().await?;
         let (status, headers) = (response.status(), response.headers().clone());
         let bytes = response.bytes().await?;

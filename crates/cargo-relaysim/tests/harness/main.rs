@@ -1,6 +1,7 @@
 //! Tests of the harness inside a run, and of `relaysim replay`, on one shadow build of `fixtures/harness`.
 
 mod environments;
+mod escapes;
 mod fixture;
 mod invalid_input;
 mod logging;
@@ -8,4 +9,3 @@ mod nondeterminism;
 mod promises;
 mod protocol;
 mod replay;
-mod trace_checker;

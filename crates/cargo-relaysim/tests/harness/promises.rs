@@ -2,15 +2,15 @@
 
 use crate::fixture::{create_request, execute_request};
 use crate::replay::{BUNDLE_PATH, record_bundle, run_command, save_bundle};
-use crate::trace_checker::{Violation, check_trace};
+use relaysim_farm_check::trace::{Violation, check_trace};
 use relaysim_format::{Bundle, RunRequest, RunResult};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 
 const FAULT_KIND_COUNT: usize = 16;
 
-fn generate_traces() -> impl Iterator<Item = (Bundle, Vec<Value>)> {
-    let (directory, mut bundle) = record_bundle(create_request("scenarios::random::traffic_under_faults"));
+fn generate_traces(test: &str) -> impl Iterator<Item = (Bundle, Vec<Value>)> {
+    let (directory, mut bundle) = record_bundle(create_request(&format!("scenarios::random::{test}")));
     (0..).map(move |seed| {
         bundle.spec.seed = seed;
         bundle.summary = execute_request(&RunRequest::new(bundle.spec.clone())).summary;
@@ -27,7 +27,7 @@ fn generate_traces() -> impl Iterator<Item = (Bundle, Vec<Value>)> {
 fn random_scenarios_keep_the_promises_about_time_and_incarnations() {
     let seed_count = std::env::var("RELAYSIM_CHECKED_SEED_COUNT").map_or(40, |text| text.parse().unwrap());
     let (mut fault_kinds, mut stale_protocols, mut event_count) = (BTreeSet::new(), BTreeSet::new(), 0);
-    for (Bundle { spec, summary, .. }, entries) in generate_traces().take(seed_count) {
+    for (Bundle { spec, summary, .. }, entries) in generate_traces("traffic_under_faults").take(seed_count) {
         if let Err((violation, entry)) = check_trace(&entries) {
             panic!("seed {}: {violation:?} at {entry}", spec.seed);
         }
@@ -44,6 +44,14 @@ fn random_scenarios_keep_the_promises_about_time_and_incarnations() {
     println!("checked {event_count} events of {seed_count} seeds");
     assert!(fault_kinds.len() >= FAULT_KIND_COUNT, "{fault_kinds:?}");
     assert!(stale_protocols.contains("udp") && stale_protocols.contains("tcp"), "{stale_protocols:?}");
+}
+
+/// Only a run of this size orders its tasks in batches, and scans its heap.
+#[test]
+fn thousands_of_tasks_keep_the_promises_about_time_and_incarnations() {
+    let (_, entries) = generate_traces("sessions_under_faults").next().unwrap();
+    assert_eq!(check_trace(&entries), Ok(()));
+    assert!(entries.iter().filter(|entry| entry["type"] == "spawn" && entry["time_ns"] == 0).count() > 2_000);
 }
 
 /// Returns the index of the first entry from `start` that has all fields of `pattern`.
@@ -113,7 +121,7 @@ fn the_checker_reports_each_deliberate_defect() {
         SpuriousResume,
         MonotonicClockJumped,
     ];
-    for (_, entries) in generate_traces().take(40) {
+    for (_, entries) in generate_traces("traffic_under_faults").take(40) {
         remaining.retain(|&expected| {
             let mut entries = entries.clone();
             let Some(()) = insert_defect(&mut entries, expected) else { return true };

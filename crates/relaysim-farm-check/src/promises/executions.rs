@@ -27,6 +27,12 @@ pub(super) fn summarize_outcome(outcome: &Value) -> Value {
     ])
 }
 
+/// Returns the two trace hashes in the message of a `nondeterminism` failure.
+pub(super) fn parse_divergent_hashes(outcome: &Value) -> Option<(&str, &str)> {
+    let message = outcome["failure"]["message"].as_str().filter(|_| outcome["failure"]["kind"] == "nondeterminism")?;
+    message.split("with hash ").skip(1).filter_map(|text| text.get(..32)).collect_tuple()
+}
+
 pub(super) fn check_executions(evidence: &Evidence, histories: &SeedHistories, violations: &mut Violations) {
     for campaign in &evidence.campaigns {
         let id = campaign.id;
@@ -37,7 +43,8 @@ pub(super) fn check_executions(evidence: &Evidence, histories: &SeedHistories, v
             history.reports.iter().filter_map(|report| Some((Some(*seed), report.get_outcome()?)))
         });
         let final_outcomes = campaign.verdicts.iter().map(|verdict| (verdict["seed"].as_u64(), &verdict["outcome"]));
-        for (seed, outcome) in sent_outcomes.chain(final_outcomes) {
+        let is_deterministic = campaign.spec["test"].as_str() != evidence.nondeterministic_test.as_deref();
+        for (seed, outcome) in sent_outcomes.chain(final_outcomes).filter(|_| is_deterministic) {
             let (actual, expected) = (summarize_outcome(outcome), reference.get(&seed).unwrap_or(&Value::Null));
             violations.check_promise(Promise::Determinism, actual == *expected, || {
                 format!("campaign {id} seed {}: {} got {actual}, expected {expected}", json!(seed), outcome["worker"])

@@ -16,9 +16,9 @@ pub enum Promise {
     Determinism,
     /// Every campaign finishes with a verdict for each seed, and with its canary's bundle.
     Completeness,
-    /// No seed has two verdicts, and no two are acknowledged.
+    /// No seed has two verdicts, even in overlapping campaigns, and no campaign acknowledges two.
     Uniqueness,
-    /// A verdict that was acknowledged to a worker is the final one.
+    /// A verdict that was acknowledged to a worker is the final one, unless an overlapping campaign was first.
     Durability,
     /// Every verdict is a result that a worker sent and the ledger did not reject.
     Provenance,
@@ -38,6 +38,8 @@ pub enum Promise {
     SaveOrder,
     /// Every reported bundle and build downloads unchanged, and replays with the verdict's hash.
     Replay,
+    /// A campaign disappears only after a request to prune it, and with failures only if that request includes them.
+    Retention,
 }
 
 /// Evidence against a promise.
@@ -68,10 +70,11 @@ pub fn find_violations(evidence: &Evidence) -> anyhow::Result<Vec<Violation>> {
         fencing::check_leases(&format!("campaign {id} seed {seed}"), history, &mut violations);
     }
     for campaign in &evidence.campaigns {
-        verdicts::check_campaign(campaign, &histories, &mut violations);
-        reads::check_reads(&evidence.calls, campaign, &histories, &mut violations)?;
+        verdicts::check_campaign(&evidence.campaigns, campaign, &histories, &mut violations);
+        reads::check_reads(evidence, campaign, &histories, &mut violations)?;
     }
     reads::check_client_outputs(evidence, &mut violations);
     storage::check_objects(evidence, &histories, &mut violations);
+    storage::check_removals(evidence, &mut violations);
     Ok(violations.0)
 }

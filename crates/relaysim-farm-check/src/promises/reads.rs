@@ -3,7 +3,7 @@
 use super::executions::{summarize_line, summarize_outcome};
 use super::{Promise, Violations};
 use crate::evidence::format_cursor;
-use crate::leases::{SeedHistories, get_array};
+use crate::leases::{SeedHistories, get_array, list_shared_histories};
 use crate::{Call, Campaign, Evidence, Request, Response};
 use anyhow::Result;
 use itertools::Itertools;
@@ -12,24 +12,28 @@ use serde_json::Value;
 use std::collections::HashMap;
 
 pub(super) fn check_reads(
-    calls: &[Call],
+    evidence: &Evidence,
     campaign: &Campaign,
     histories: &SeedHistories,
     violations: &mut Violations,
 ) -> Result<()> {
     let id = campaign.id;
     let (mut send_indexes, mut acceptance_indexes) = (Vec::new(), Vec::new());
-    for (_, history) in histories.range((id, 0)..=(id, u64::MAX)) {
-        let reports = history.reports.iter().filter(|report| report.result["verdict"].is_object());
+    for seed in campaign.seeds.clone() {
+        let histories = list_shared_histories(histories, &evidence.campaigns, campaign, seed);
+        let reports =
+            histories.iter().flat_map(|history| &history.reports).filter(|report| report.result["verdict"].is_object());
         send_indexes.extend(reports.clone().map(|report| report.request_index).min());
         acceptance_indexes.extend(reports.filter_map(|report| report.acceptance_index).min());
     }
     send_indexes.sort_unstable();
     acceptance_indexes.sort_unstable();
     let cursor_offsets = ["", "revision=0&seed=0"].map(|query| (query.to_owned(), 0)).into();
-    let mut checker = ReadChecker { campaign, send_indexes, acceptance_indexes, cursor_offsets, violations };
+    let resume_index = find_last_resume(&evidence.calls, id).unwrap_or(0);
+    let mut checker =
+        ReadChecker { campaign, resume_index, send_indexes, acceptance_indexes, cursor_offsets, violations };
     let (status_path, page_path) = (format!("/api/campaigns/{id}"), format!("/api/campaigns/{id}/verdicts"));
-    for call in calls {
+    for call in &evidence.calls {
         if let Some((request, response)) = call.match_success("GET", &page_path) {
             checker.check_page(request, response)?;
         } else if let Some((request, response)) = call.match_success("GET", &status_path) {
@@ -43,8 +47,18 @@ pub(super) fn check_reads(
     Ok(())
 }
 
+/// Returns the index of the last receipt for campaign `id`, if that campaign was ever cancelled.
+fn find_last_resume(calls: &[Call], id: i64) -> Option<usize> {
+    let cancel_path = format!("/api/campaigns/{id}/cancel");
+    let later_calls = calls.iter().skip_while(|call| call.request.target != cancel_path);
+    let receipts = later_calls.filter_map(|call| Some(call.match_success("POST", "/api/campaigns")?.1));
+    receipts.filter(|response| response.body["submission"]["id"] == id).map(|response| response.index).max()
+}
+
 struct ReadChecker<'a> {
     campaign: &'a Campaign,
+    /// Before this history index, a stopped campaign can still get verdicts.
+    resume_index: usize,
     /// The sorted history indexes at which each seed's verdict was first sent.
     send_indexes: Vec<usize>,
     /// The same for its acknowledgment.
@@ -65,7 +79,7 @@ impl ReadChecker<'_> {
         });
         if let Some(range) = range {
             self.cursor_offsets.insert(format_cursor(&response.body["cursor"]), range.end);
-            let is_last = response.body["is_last"] == true;
+            let is_last = response.body["is_last"] == true && request.index >= self.resume_index;
             // A page that is not empty can be followed by further verdicts.
             let start_index = if page.is_empty() { request.index } else { 0 };
             self.check_count(start_index, response, range.end, is_last);
@@ -76,7 +90,8 @@ impl ReadChecker<'_> {
     fn check_totals(&mut self, request: &Request, response: &Response, status: &Value) -> Result<()> {
         let failed_count = usize::deserialize(&status["failed_count"])?;
         let count = usize::deserialize(&status["passed_count"])? + failed_count;
-        self.check_count(request.index, response, count, status["state"] != "active");
+        let is_resumable = status["state"] == "cancelled" && request.index < self.resume_index;
+        self.check_count(request.index, response, count, status["state"] != "active" && !is_resumable);
         let prefix = self.campaign.verdicts.iter().take(count);
         let expected_count = prefix.filter(|verdict| !verdict["outcome"]["failure"].is_null()).count();
         self.violations.check_promise(Promise::Immutability, failed_count == expected_count, || {
@@ -104,7 +119,9 @@ pub(super) fn check_client_outputs(evidence: &Evidence, violations: &mut Violati
             let pairs = lines.iter().zip(&campaign.verdicts);
             (pairs.take_while(|(line, verdict)| is_line_of_verdict(line, verdict)).count(), campaign.verdicts.len())
         });
-        let (match_count, verdict_count) = matches.max().unwrap_or_default();
+        let (match_count, verdict_count) = matches
+            .max_by_key(|&(match_count, verdict_count)| (match_count, verdict_count == lines.len()))
+            .unwrap_or_default();
         let is_equal = [match_count, verdict_count, lines.len()].iter().all_equal();
         violations.check_promise(Promise::ClientOutput, is_equal, || {
             let (path, line_count) = (path.display(), lines.len());

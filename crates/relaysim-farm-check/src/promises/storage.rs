@@ -1,5 +1,6 @@
 //! Builds and bundles: saved before they are named, and unchanged afterwards.
 
+use super::executions::parse_divergent_hashes;
 use super::{Promise, Violations};
 use crate::Evidence;
 use crate::leases::SeedHistories;
@@ -14,7 +15,7 @@ pub(super) fn check_objects(evidence: &Evidence, histories: &SeedHistories, viol
     let calls = evidence.calls.iter().filter_map(|call| call.match_success("PUT", &call.request.target));
     let uploads = calls.map(|(request, response)| (&*request.target, (response.index, &request.body))).into_group_map();
     check_save_order(evidence, histories, &uploads, violations);
-    for campaign in &evidence.campaigns {
+    for campaign in evidence.campaigns.iter().filter(|campaign| !campaign.is_removed) {
         let build_id = campaign.spec["build_id"].as_str().unwrap_or_default();
         let digest = evidence.build_digests.get(build_id);
         violations.check_promise(Promise::Replay, digest == Some(&Ok(build_id.to_owned())), || {
@@ -27,6 +28,17 @@ pub(super) fn check_objects(evidence: &Evidence, histories: &SeedHistories, viol
         for (key, outcome) in verdicts.filter(|(_, outcome)| !outcome["failure"].is_null()).chain(canary) {
             check_replay(evidence, &uploads, key.as_str().unwrap_or_default(), outcome, violations);
         }
+    }
+}
+
+pub(super) fn check_removals(evidence: &Evidence, violations: &mut Violations) {
+    let requests = evidence.calls.iter().map(|call| &call.request).filter(|request| request.target == "/api/prune");
+    for campaign in evidence.campaigns.iter().filter(|campaign| campaign.is_removed) {
+        let has_failure = campaign.verdicts.iter().any(|verdict| !verdict["outcome"]["failure"].is_null());
+        let is_requested = requests.clone().any(|request| !has_failure || request.body["keeps_failures"] == false);
+        violations.check_promise(Promise::Retention, is_requested, || {
+            format!("campaign {} is missing, and no request pruned it", campaign.id)
+        });
     }
 }
 
@@ -59,9 +71,18 @@ fn check_replay(evidence: &Evidence, uploads: &Uploads, key: &str, outcome: &Val
     });
     if let Some(digest) = digest {
         let output = evidence.replay_outputs.get(digest);
-        let expected = format!("matched the record: trace hash {}", outcome["trace_hash"].as_str().unwrap_or("null"));
-        violations.check_promise(Promise::Replay, matches!(output, Some(Ok(text)) if text.contains(&expected)), || {
+        let expected = list_expected_replay_texts(outcome);
+        let is_match = matches!(output, Some(Ok(text)) if expected.iter().all(|part| text.contains(part)));
+        violations.check_promise(Promise::Replay, is_match, || {
             format!("the replay of {key} gave {output:?}, expected {expected:?}")
         });
+    }
+}
+
+fn list_expected_replay_texts(outcome: &Value) -> Vec<String> {
+    let hash = outcome["trace_hash"].as_str().unwrap_or("null");
+    match parse_divergent_hashes(outcome) {
+        Some((first, second)) => ["exit status: 3", "records two executions", first, second].map(String::from).into(),
+        None => vec!["exit status: 0".into(), format!("matched the record: trace hash {hash}")],
     }
 }

@@ -1,49 +1,73 @@
 //! The final verdicts, compared with the submitted seeds and with what workers sent.
 
+use super::executions::parse_divergent_hashes;
 use super::{Promise, Violations};
 use crate::Campaign;
-use crate::leases::{Report, SeedHistories, SeedHistory};
+use crate::leases::{Report, SeedHistories, SeedHistory, list_shared_histories};
 use itertools::Itertools;
 use serde_json::Value;
 
-pub(super) fn check_campaign(campaign: &Campaign, histories: &SeedHistories, violations: &mut Violations) {
+pub(super) fn check_campaign(
+    campaigns: &[Campaign],
+    campaign: &Campaign,
+    histories: &SeedHistories,
+    violations: &mut Violations,
+) {
     let Campaign { id, status, .. } = campaign;
     let is_finished = status["state"] == "finished" && status["canary_bundle_key"].is_string();
     violations.check_promise(Promise::Completeness, is_finished, || format!("campaign {id} has the status {status}"));
     let mut verdicts_by_seed = campaign.verdicts.iter().into_group_map_by(|verdict| verdict["seed"].as_u64());
-    let empty_history = SeedHistory::default();
+    for other in campaigns.iter().filter(|other| other.shared_id == campaign.shared_id && other.id < *id) {
+        let is_shared =
+            |verdict: &Value| verdicts_by_seed.get(&verdict["seed"].as_u64()).is_none_or(|own| *own == [verdict]);
+        violations.check_promise(Promise::Uniqueness, other.verdicts.iter().all(is_shared), || {
+            format!("campaigns {id} and {} have different verdicts for one seed", other.id)
+        });
+    }
     for seed in campaign.seeds.clone() {
         let verdicts = verdicts_by_seed.remove(&Some(seed)).unwrap_or_default();
-        let history = histories.get(&(*id, seed)).unwrap_or(&empty_history);
-        check_seed(&format!("campaign {id} seed {seed}"), &verdicts, history, violations);
+        let histories = list_shared_histories(histories, campaigns, campaign, seed);
+        check_seed(&format!("campaign {id} seed {seed}"), &verdicts, &histories, violations);
     }
     violations.check_promise(Promise::Provenance, verdicts_by_seed.is_empty(), || {
         format!("campaign {id} has verdicts outside its range: {:?}", verdicts_by_seed.keys())
     });
 }
 
-fn check_seed(subject: &str, verdicts: &[&Value], history: &SeedHistory, violations: &mut Violations) {
-    let reports = history.reports.iter().filter(|report| !report.is_rejected && report.result["verdict"].is_object());
-    let accepted_reports = reports.clone().filter(|report| report.acceptance_index.is_some()).collect_vec();
+/// `histories` has one element for each campaign that ran the seed.
+fn check_seed(subject: &str, verdicts: &[&Value], histories: &[&SeedHistory], violations: &mut Violations) {
+    let reports =
+        histories.iter().flat_map(|history| list_verdict_reports(history).map(move |report| (*history, report)));
+    let count_accepted =
+        |history| list_verdict_reports(history).filter(|report| report.acceptance_index.is_some()).count();
+    let accepted_count = histories.iter().copied().map(count_accepted).max().unwrap_or(0);
     violations.check_promise(Promise::Completeness, !verdicts.is_empty(), || format!("{subject} has no verdict"));
-    violations.check_promise(Promise::Uniqueness, verdicts.len() <= 1 && accepted_reports.len() <= 1, || {
-        format!("{subject} has {} listed and {} acknowledged verdicts", verdicts.len(), accepted_reports.len())
+    violations.check_promise(Promise::Uniqueness, verdicts.len() <= 1 && accepted_count <= 1, || {
+        format!("{subject} has {} listed and {accepted_count} acknowledged verdicts", verdicts.len())
     });
-    for report in accepted_reports {
-        violations.check_promise(Promise::Durability, verdicts.contains(&&report.result["verdict"]), || {
+    let is_final = |report: &Report| verdicts.contains(&&report.result["verdict"]);
+    for (history, report) in reports.clone().filter(|(_, report)| report.acceptance_index.is_some()) {
+        let mut competitors = reports.clone().filter(|(other_history, _)| !std::ptr::eq(*other_history, history));
+        let is_preceded =
+            competitors.any(|(_, other)| is_final(other) && !report.is_accepted_before(other.request_index));
+        violations.check_promise(Promise::Durability, is_final(report) || is_preceded, || {
             format!("{subject}: the acknowledged verdict of request {} is lost or changed", report.request_index)
         });
     }
     for verdict in verdicts {
-        let source = reports.clone().find(|report| report.result["verdict"] == **verdict);
+        let source = reports.clone().find(|(_, report)| report.result["verdict"] == **verdict);
         violations.check_promise(Promise::Provenance, source.is_some(), || {
             format!("{subject}: no worker sent {verdict} with a current lease")
         });
-        let is_verified = source.is_none_or(|report| has_required_rerun(history, report));
+        let is_verified = source.is_none_or(|(history, report)| has_required_rerun(history, report));
         violations.check_promise(Promise::Verification, is_verified, || {
             format!("{subject}: no earlier execution confirms {verdict}")
         });
     }
+}
+
+fn list_verdict_reports<'a>(history: &'a SeedHistory<'a>) -> impl Iterator<Item = &'a Report<'a>> + Clone {
+    history.reports.iter().filter(|report| !report.is_rejected && report.result["verdict"].is_object())
 }
 
 fn has_required_rerun(history: &SeedHistory, report: &Report) -> bool {
@@ -51,9 +75,13 @@ fn has_required_rerun(history: &SeedHistory, report: &Report) -> bool {
     let needs_rerun = !verdict["outcome"]["failure"].is_null()
         || !verdict["compared_worker"].is_null()
         || history.grants.iter().any(|grant| grant.lease["is_sampled"] == true);
+    let (outcome, divergent_hashes) = (&verdict["outcome"], parse_divergent_hashes(&verdict["outcome"]));
+    // A `nondeterminism` verdict reports the first execution, and any other verdict the second.
+    let first_worker = if divergent_hashes.is_some() { &outcome["worker"] } else { &verdict["compared_worker"] };
     let is_first_execution = |other: &Report| {
         let is_provisional = other.result["provisional"].is_object() && !other.is_rejected;
-        is_provisional && other.token < report.token && *other.worker == verdict["compared_worker"]
+        let has_same_hash = other.get_outcome().is_some_and(|first| first["trace_hash"] == outcome["trace_hash"]);
+        is_provisional && has_same_hash && other.token < report.token && other.worker == first_worker
     };
     !needs_rerun || history.reports.iter().any(is_first_execution)
 }

@@ -16,6 +16,7 @@ const CORRUPTIONS: &[Corruption] = &[
     (Completeness, |evidence| evidence.campaigns[0].status["canary_bundle_key"] = Value::Null),
     (Uniqueness, |evidence| evidence.campaigns[0].verdicts.extend_from_within(..1)),
     (Uniqueness, accept_failure_twice),
+    (Uniqueness, |evidence| evidence.campaigns[1].verdicts[0]["total_wall_seconds"] = 0.into()),
     (Durability, |evidence| {
         accept_failure_twice(evidence);
         get_failure(evidence)["outcome"]["worker"] = "other".into();
@@ -25,6 +26,10 @@ const CORRUPTIONS: &[Corruption] = &[
     (Verification, |evidence| {
         let results = list_results(evidence).filter(|pair| pair[1]["provisional"].is_object());
         results.for_each(|pair| pair[1] = "released".into());
+    }),
+    (Verification, |evidence| {
+        let results = list_results(evidence).filter(|pair| pair[1]["provisional"].is_object());
+        results.for_each(|pair| pair[1]["provisional"]["outcome"]["trace_hash"] = "0".into());
     }),
     (Fencing, accept_failure_twice),
     (Fencing, |evidence| append_leases(evidence, &[2, 1], &[])),
@@ -54,6 +59,12 @@ const CORRUPTIONS: &[Corruption] = &[
     (Replay, |evidence| *evidence.bundle_digests.values_mut().next_back().unwrap() = Ok("0".into())),
     (Replay, |evidence| *evidence.replay_outputs.values_mut().next().unwrap() = Err("exit status: 3".into())),
     (Replay, |evidence| get_failure(evidence)["outcome"]["trace_hash"] = "f".repeat(32).into()),
+    (Replay, |evidence| {
+        let message =
+            format!("with hash {0}, with hash {0}", get_failure(evidence)["outcome"]["trace_hash"].as_str().unwrap());
+        get_failure(evidence)["outcome"]["failure"] = json!({ "kind": "nondeterminism", "message": message });
+    }),
+    (Retention, |evidence| evidence.campaigns[0].is_removed = true),
 ];
 
 pub fn assert_corruptions_are_detected(original: &Evidence) {

@@ -24,6 +24,8 @@ struct RecordedFarm<'a> {
     coordinators: Vec<Process>,
     workers: Vec<Process>,
     clients: Vec<Process>,
+    /// The total of all campaigns.
+    seed_count: usize,
 }
 
 impl<'a> RecordedFarm<'a> {
@@ -38,7 +40,8 @@ impl<'a> RecordedFarm<'a> {
             coordinators.push(farm.start_server(index, &COORDINATOR_ARGUMENTS));
         }
         let farm_option = format!("--farm={}", urls.join(","));
-        let mut this = Self { farm, runtime, farm_option, coordinators, workers: Vec::new(), clients: Vec::new() };
+        let mut this =
+            Self { farm, runtime, farm_option, coordinators, workers: Vec::new(), clients: Vec::new(), seed_count: 0 };
         this.workers = (0..3).map(|_| this.start_worker()).collect();
         this.wait_for_progress();
         this
@@ -50,13 +53,20 @@ impl<'a> RecordedFarm<'a> {
 
     /// Starts a campaign and returns at its first verdict, so that the next fault finds the farm under load.
     fn wait_for_progress(&mut self) {
-        let mut command = self.farm.create_command(&["run", "--message-format=json", "--fresh", &self.farm_option]);
-        let client = Process::spawn(command.args(REFERENCE_OPTIONS).arg("--executable").arg(&REFERENCE.0));
+        self.start_client(&[&["--fresh"], &REFERENCE_OPTIONS[..]].concat(), REFERENCE.1.len());
+    }
+
+    fn start_client(&mut self, options: &[&str], seed_count: usize) {
+        let mut command = self.farm.create_command(&["run", "--message-format=json", &self.farm_option]);
+        let client = Process::spawn(command.args(options).arg("--executable").arg(&REFERENCE.0));
         client.wait_for_text("\"verdict\"");
         self.clients.push(client);
+        self.seed_count += seed_count;
     }
 
     fn inject_process_faults(&mut self) {
+        // This campaign shares the verdicts of the first.
+        self.start_client(&["--seeds=40..180", REFERENCE_OPTIONS[1]], 140);
         self.workers[0].send_signal(Signal::KILL);
         self.workers[0] = self.start_worker();
         self.wait_for_progress();
@@ -87,12 +97,13 @@ impl<'a> RecordedFarm<'a> {
             history_path: self.farm.get_path("history.jsonl"),
             reference_path: write_file("reference", REFERENCE.1.iter().map(|line| line.to_string() + "\n").collect()),
             farm_url: format!("http://{}", self.farm.addresses[0]),
+            nondeterministic_test: None,
             relaysim_path: env!("CARGO_BIN_EXE_relaysim").into(),
         };
         let evidence = self.runtime.block_on(collect_evidence(&sources, TOKEN)).unwrap();
         let (violations, statistics) = (find_violations(&evidence).unwrap(), compute_statistics(&evidence).unwrap());
         assert!(violations.is_empty(), "{violations:#?}");
-        assert_eq!(statistics["verdicts"], sources.client_output_paths.len() * REFERENCE.1.len());
+        assert_eq!(statistics["verdicts"], self.seed_count);
         assert!(statistics["calls_failed"] > 0 && statistics["bundles_replayed"] > 1, "{statistics:?}");
         evidence
     }

@@ -1,6 +1,7 @@
 //! Checks the promises about virtual time and incarnations against the output of `relaysim trace --format json`.
 //!
-//! It uses no relaysim crate, and derives the state of each host from the events alone.
+//! It derives the state of each host from the events alone. It knows the links and the log lines of the scenarios in
+//! `cargo-relaysim/tests/fixtures/harness/tests/scenarios/random.rs`.
 
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -10,17 +11,28 @@ const MIN_LATENCY_NS: u64 = 5_000_000;
 /// Allows for rounding at each change of a clock's rate.
 const CLOCK_TOLERANCE_NS: f64 = 1_000.0;
 
+/// A broken promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Violation {
+    /// An index is out of sequence, or names no earlier event.
     MissingEvent,
+    /// An event has an earlier time than its predecessor.
     TimeMovedBackward,
+    /// A packet arrived before its scheduled time, or sooner than its link allows.
     EarlyDelivery,
+    /// A woken task was not polled at that instant.
     TimeAdvancedWhileRunnable,
+    /// A task was polled after its process had ended.
     TaskOfDeadIncarnation,
+    /// A timer expired after its process had ended.
     TimerOfDeadIncarnation,
+    /// A packet was delivered although its addressee had ended.
     PacketForDeadIncarnation,
+    /// A task of a paused or suspended host was polled.
     PollWhileStopped,
+    /// A host resumed without having stopped, or a clock step woke a task.
     SpuriousResume,
+    /// A logged `elapsed_ns=` differs from the time for which the host was not suspended.
     MonotonicClockJumped,
 }
 

@@ -1,0 +1,14 @@
+#![cfg(target_arch = "x86_64")]
+
+use crate::fixture::{create_request, execute_request};
+
+#[test]
+fn each_escape_ends_the_run_with_the_kind_that_the_scenario_announced() {
+    let mut request = create_request("scenarios::escapes::escape_by_seed");
+    for seed in 0..12 {
+        request.spec.seed = seed;
+        let execution = execute_request(&request);
+        let kind = execution.summary.get_failure().map(|failure| failure.kind.to_string());
+        assert_eq!(Vec::from_iter(execution.log_tail.into_iter().map(|line| Some(line.text))), [kind], "seed {seed}");
+    }
+}
