@@ -12,19 +12,40 @@ known during set-up. A saved schedule must still give the same hash, and stay va
 | Draw both hosts during set-up | Measured: 1.1 to 2.6 times fewer failures with 12 hosts (fault-profile.md) |
 | Placeholders such as `$peer` in the schedule | Not built. The type is drawn before the host is known, so a restart can select a client, and the file does not say what happened |
 | Find the peer in the trace's ring buffer | Not built. The ring has 1,024 events, so in a large run the packet is often gone |
-| Draw a burst's faults when it starts, and append them to the schedule | Chosen. It costs one branch per packet, and two stores in a run with a profile |
+| Draw a burst's faults when it starts, and append them to the schedule | The first design. A later fault cannot depend on a packet, or on whether its host is up |
+| Draw each fault when it starts | Chosen. It costs one branch per packet, and a call in a run with a profile |
 
 ## What the same hash requires
 
 - The injector allocates only on the side heap. A trigger stops the executor with a flag: an entry in its queue of
   deferred calls would allocate on the run's heap.
-- A burst's first fault has no offset, so both runs visit the same ticks and stop after the same poll.
-- The summary expands the bursts that never started. They count as unfired, and the saved schedule has the same
-  pending faults and log triggers as the run.
+- Each tick that the generator requests starts a fault, and each trigger that stops the executor is saved with one.
+  Both runs therefore visit the same ticks and stop after the same poll.
+- A fault that waits for a packet starts in the next tick, so the schedule needs only its time.
+- The summary draws the faults that never started, and counts them as unfired.
+- A profile's triggers enable `tracing` events under `--schedule` too, because the schedule omits unused triggers.
 
-Tests compare whole summaries for 100 seeds, and hashes under the guard with heap addresses in the payloads.
+Tests compare whole summaries for 400 seeds, and hashes under the guard with heap addresses in the payloads.
 
 ## Deadlines
 
 Shrinking removes faults, which can delay a marker. Its fault could then start in the quiet period, and fail a recovery
 check for a reason that the profile excludes. Each generated trigger therefore has a `trigger_deadline`.
+
+## A misspelt marker
+
+`Trigger::marker("recieved")` gave a passing campaign. The rule must not reject a marker that is only rarely reached.
+
+| Option | Outcome |
+| --- | --- |
+| No seed reached the marker | Not built. A correct test would fail with few seeds, or with one |
+| The marker must be declared | Not built. It breaks existing tests, and one misspelt list often feeds both calls |
+| The name must occur in the executable | Not built. The misspelt literal is in the executable too |
+| A reached marker has a similar name | Not built. `shard 1` and `shard 2` are similar |
+| Make `reach_marker` a macro that registers its name | Not built. It changes the interface |
+| List the arguments of `reach_marker` in the compiled sources | Chosen |
+
+The build tokenizes the files in rustc's dependency information, for the local packages and those that depend on
+relaysim, and writes the list into the executable. A run checks its triggers during set-up, so the error has a location
+and is the same on a farm. An argument that the scan cannot evaluate becomes `*`: a missed error is preferred to a
+rejected correct test. In that case the report still lists the marker as `never reached`.
