@@ -100,12 +100,15 @@ impl Prefetcher {
         let slots = Vec::from_iter(slots.iter_mut().filter(|slot| includes_all || !slot.hint.has_working_set));
         let roots = Vec::from_iter(slots.iter().map(|slot| slot.future.as_ref().map_or(0..0, get_future_addresses)));
         let mut entries = slots.into_iter().zip(&roots);
-        (scanner.find_working_sets)(&roots, &mut |lines| {
-            let Some((slot, root)) = entries.next() else { return };
-            slot.working_set.assign_lines(lines, root, self.heap_start);
-            slot.hint.has_working_set = true;
-            PROGRESS.fetch_add(1, Ordering::Relaxed);
-        });
+        (scanner.find_working_sets)(
+            &roots,
+            &mut |lines| {
+                let Some((slot, root)) = entries.next() else { return };
+                slot.working_set.assign_lines(lines, root, self.heap_start);
+                slot.hint.has_working_set = true;
+            },
+            || _ = PROGRESS.fetch_add(1, Ordering::Relaxed),
+        );
     }
 }
 

@@ -19,9 +19,10 @@ pub struct HeapScanner {
     /// Estimates the entries that large hash tables have moved by growing, since the run started.
     pub count_moved_entries: fn() -> usize,
     /// Calls the visitor once per root, in order, with the addresses of the cache lines around that block.
-    pub find_working_sets: fn(roots: &[Range<usize>], visitor: LineVisitor<'_>),
+    pub find_working_sets: ScanFunction,
 }
 
+type ScanFunction = fn(roots: &[Range<usize>], visitor: LineVisitor<'_>, report_progress: fn());
 type LineVisitor<'a> = &'a mut dyn FnMut(&[usize]);
 
 #[inline(always)]

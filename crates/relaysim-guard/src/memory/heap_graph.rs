@@ -48,11 +48,14 @@ struct HeapGraph {
     array_references: Vec<(u32, u32)>,
     /// Sorted by address.
     hash_tables: Vec<HashTable>,
+    report_progress: fn(),
 }
 
 /// Calls `visit` once per root, in order, with the addresses of the cache lines around the block with those addresses.
-pub fn find_working_sets(roots: &[Range<usize>], visit: &mut dyn FnMut(&[usize])) {
-    inspect_run_heap(|heap| HeapGraph::scan_heap(heap, roots)).visit_working_sets(roots, visit);
+///
+/// Calls `report_progress` regularly, so that a long scan is not taken for a hang.
+pub fn find_working_sets(roots: &[Range<usize>], visit: &mut dyn FnMut(&[usize]), report_progress: fn()) {
+    inspect_run_heap(|heap| HeapGraph::scan_heap(heap, roots, report_progress)).visit_working_sets(roots, visit);
 }
 
 /// Estimates the entries that large hash tables have moved by growing.
@@ -69,6 +72,7 @@ impl HeapGraph {
     fn visit_working_sets(&self, roots: &[Range<usize>], visit: &mut dyn FnMut(&[usize])) {
         let (mut nodes, mut addresses) = (Vec::new(), Vec::new());
         for (index, root) in roots.iter().enumerate() {
+            (self.report_progress)();
             prefetch_root(roots.get(index + 4));
             self.collect_nodes(root, &mut nodes);
             addresses.clear();
@@ -78,7 +82,9 @@ impl HeapGraph {
         }
     }
 
-    fn scan_heap(heap: &Heap, roots: &[Range<usize>]) -> Self {
+    fn scan_heap(heap: &Heap, roots: &[Range<usize>], report_progress: fn()) -> Self {
+        // The compiler would otherwise merge the calls of a loop.
+        let report_progress = std::hint::black_box(report_progress);
         let range = heap.get_used_range();
         let mut lines = vec![LineInfo::default(); range.len() / CACHE_LINE_SIZE];
         heap.visit_small_blocks(|address, line_count| {
@@ -90,6 +96,7 @@ impl HeapGraph {
             lines,
             array_references: Vec::new(),
             hash_tables: heap.hash_tables.list_tables(),
+            report_progress,
         };
         for address in heap.list_free_blocks().chain(roots.iter().map(|root| root.start)) {
             if let Some(node) = graph.find_node(address) {
@@ -98,6 +105,7 @@ impl HeapGraph {
         }
         let mut targets = Vec::new();
         for (index, root) in roots.iter().enumerate() {
+            report_progress();
             prefetch_root(roots.get(index + 2));
             targets.extend(graph.list_root_targets(root).map(|target| target.start));
             targets.sort_unstable();
@@ -107,6 +115,9 @@ impl HeapGraph {
             }
         }
         for line in (0..graph.lines.len()).filter(|&line| graph.lines[line].is_in_array()) {
+            if line.is_multiple_of(1024) {
+                report_progress();
+            }
             let info = graph.lines[line];
             if info.line_count > 0 && graph.lines[line - usize::from(info.offset)].is_excluded {
                 continue;
@@ -269,7 +280,7 @@ mod tests {
         let roots = &Vec::from_iter(addresses.iter().map(|&start| start..start + line_count * CACHE_LINE_SIZE));
         let mut working_sets = Vec::new();
         let mut add_working_set = |lines: &[usize]| working_sets.push(lines.iter().copied().collect());
-        HeapGraph::scan_heap(heap, roots).visit_working_sets(roots, &mut add_working_set);
+        HeapGraph::scan_heap(heap, roots, || {}).visit_working_sets(roots, &mut add_working_set);
         working_sets
     }
 
