@@ -100,7 +100,7 @@ Design D has all of these:
 | E + r: a third of the weight for later crashes | 268 | 479 | 751 | 162 | 37 | 4 | 1 |
 | E + p, c, u, o and s: subsets in half of the seeds | 283 | 722 | 728 | 223 | 53 | 5 | 2 |
 | E + p (half), o, r, s | 346 | 454 | 871 | 163 | 48 | 2 | 4 |
-| **F**: E + u, s, triggers take from the next burst; with p | 727 | 683 | 1085 | 109 | 58 | 15 | 2 |
+| F + p, where **F** is E + u, s, and triggers take from the next burst | 727 | 683 | 1085 | 109 | 58 | 15 | 2 |
 | F + p, r | 299 | 700 | 850 | 176 | 57 | 9 | 1 |
 | F + p without triggers | 306 | 605 | 447 | 62 | 27 | 10 | 0 |
 | F + p without triggers, at most 8 packets | 303 | 629 | 528 | 63 | 28 | 8 | 0 |
@@ -116,7 +116,7 @@ and 14 and 5 with every type.
 - More faults per trigger were expected to help, and hurt. The likely cause is masking: a second crash erases the state
   that the first fault corrupted. For the same reason c and r double `single_challenge`, but they cost 2.5x elsewhere.
 - Packet offsets gain 1.6x where the window is a round trip, and lose 1.7x where it is a local timer. Both kinds stay.
-- Subsets of types never won. They stay in half of the seeds, because only they produce runs without a masking type.
+- Subsets of types never won beyond noise. They stay in half of the seeds, because only they give runs without a masking type.
 - p gains up to 1.4x on one bug, but no other. It was rejected because it makes four faults on one path rare.
 
 The frozen generator (4d8a15e) is F + o. Three choices cost a little here, for bugs that this example lacks: a
