@@ -10,6 +10,7 @@ use relaysim_farm::{
 };
 use relaysim_format::{BuildId, FaultSchedule, Outcome, RunCounters, TraceHash, Verdict};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 use tempfile::TempDir;
 
@@ -20,7 +21,7 @@ const EXPIRED_LEASES: LeasePolicy = LeasePolicy { lease_duration: Duration::ZERO
 struct Fixture {
     ledger: Ledger,
     url: String,
-    _directory: TempDir,
+    directory: Arc<TempDir>,
 }
 
 impl Fixture {
@@ -42,7 +43,17 @@ impl Fixture {
                 (Ledger::open_sqlite(&path).await, format!("sqlite:{encoded_path}"))
             }
         };
-        Self { ledger: ledger.unwrap().with_policy(policy), url, _directory: directory }
+        Self { ledger: ledger.unwrap().with_policy(policy), url, directory: directory.into() }
+    }
+
+    /// Opens the same ledger as another process would.
+    async fn connect_again(&self, policy: LeasePolicy) -> Self {
+        let ledger = if self.url.starts_with("sqlite:") {
+            Ledger::open_sqlite(&self.directory.path().join("ledger.sqlite")).await
+        } else {
+            Ledger::connect_postgresql(&self.url).await
+        };
+        Self { ledger: ledger.unwrap().with_policy(policy), url: self.url.clone(), directory: self.directory.clone() }
     }
 
     async fn submit_seeds(&self, seeds: &str) -> Submission {
@@ -149,7 +160,9 @@ fn all_tests_pass_on_postgresql() {
 async fn concurrent_workers_lease_each_seed_once() {
     let fixture = Fixture::new(LONG_LEASES).await;
     let submission = fixture.submit_seeds("0..3000").await;
-    let workers = ["a", "b", "c", "d"].map(|worker| fixture.pass_available_seeds(worker));
+    let other_fixture = fixture.connect_again(LONG_LEASES).await;
+    let workers = [(&fixture, "a"), (&fixture, "b"), (&other_fixture, "c"), (&other_fixture, "d")]
+        .map(|(fixture, worker)| fixture.pass_available_seeds(worker));
     let mut leased_seeds = futures_util::future::join_all(workers).await.concat();
     leased_seeds.sort();
     assert_eq!(leased_seeds, Vec::from_iter(0..3000));
