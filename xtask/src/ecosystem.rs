@@ -10,7 +10,6 @@ use serde_json::{Deserializer, Value};
 use crate::cargo;
 use crate::process::{capture_stdout, run_command};
 
-const DEFAULT_SEEDS: &str = "0..16";
 const PASSING_EXAMPLES: &[&str] = &["turn-relay", "quic-relay", "control-plane", "quinn-mtu-panic/fixed"];
 
 /// Examples that expose a bug of a third-party crate in 1 to 3% of the seeds, each with the failure's message.
@@ -20,7 +19,7 @@ const FAILING_EXAMPLES: &[(&str, &str)] =
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The seeds of each passing example. Each seed runs twice
-    #[arg(long, default_value = DEFAULT_SEEDS)]
+    #[arg(long, default_value = "0..16")]
     seeds: String,
 }
 
@@ -37,8 +36,8 @@ fn create_campaign_command(cli_path: &Path, example: &str, seeds: &str) -> Comma
     let target_directory = env::var_os("CARGO_TARGET_DIR").map_or(root.join("target/ecosystem"), PathBuf::from);
     let mut command = Command::new(cli_path);
     command.current_dir(root.join("examples").join(example)).env("CARGO_TARGET_DIR", target_directory);
-    // For a few seeds, optimization takes more time than it saves.
-    cargo::minimize_build_time(&mut command, if seeds == DEFAULT_SEEDS { 0 } else { 1 });
+    // No check needs a backtrace, and line tables take a seventh of the CPU time.
+    cargo::minimize_build_time(&mut command, 1).env("CARGO_PROFILE_RELAYSIM_DEBUG", "false");
     command.args(["run", "--test=sim", "--fresh", "--verify=all", "--seeds", seeds]);
     command
 }
