@@ -46,8 +46,11 @@ promoted it, and the standbys could not follow. In another run, etcd with an old
 member now deletes its own leader key, which forces an election, and joins etcd under a new ID if the others are healthy.
 
 **5. MinIO acknowledged objects before they were durable.** `strace` showed `fdatasync` of a temporary file, a rename,
-and no sync of the directory. `MINIO_FS_OSYNC=on` adds a `sync(2)`. No loss from this was observed, and the cost of the
-setting was not measured.
+and no sync of the directory. `MINIO_FS_OSYNC=on` adds a `sync(2)`. No loss from this was observed. farm-assumptions.md has its cost,
+and a sixth defect.
+
+`farm::stack` in the end-to-end tests runs three real members. With fix 1, 2, 4 or 5 removed from the script, one of its
+tests failed; the etcd half of fix 4 was not removed separately. `farm::replicated` covers fix 3.
 
 ## One machine
 
@@ -100,7 +103,4 @@ In the first 35 s, the replicated farm decided 423 seeds with four workers, and 
 - An object that is written during an outage has no spare member until the heal scan. Recovery from an empty disk took
   up to 85 s with fewer than 200 objects, and was not measured with a large bucket.
 - PostgreSQL's and etcd's own syncing: MinIO's `sync(2)` flushes their files too, so a power loss had little to discard.
-- A primary that returns with an old disk while its synchronous standby is unreachable.
-- The test suite runs one PostgreSQL and one MinIO server. Of the five fixes it covers only the third; the others need
-  `run-faults.sh`.
 - TLS, resumed or overlapping campaigns, retention and `nondeterminism` verdicts under faults; corrupted disks.

@@ -1,0 +1,78 @@
+# What the farm assumes about its servers
+
+## Problem
+
+The fault check finds only what its faults provoke. This review compared the code with the manuals of PostgreSQL 15 and
+SQLite, and with the source of PostgreSQL's `syncrep.c`, Patroni 4.1, MinIO, sqlx 0.9.1 and object_store 0.14.
+
+## Wrong assumptions
+
+Each has a test, and the first, third, fourth and fifth tests were seen to fail without their fix.
+
+| Assumption | Fact | Fix |
+| --- | --- | --- |
+| A successful `COMMIT` is on the standby | A cancel request ends the wait with a warning, and the commit succeeds | A warning during a commit is an error |
+| A spec and a 404 need no confirmation | A replaced primary lacks newer campaigns, and can have another one with the same ID | Both wait for the standby |
+| The isolation level is read committed | It is a server setting. At a stricter one, a second coordinator's write fails with 40001 | Each connection sets it |
+| A campaign's ID names one spec forever | An emptied ledger reuses IDs. A worker that outlived it ran the old spec and reported wrong verdicts | Leases carry the spec's digest, which is part of the cache key |
+| An election compares all members' logs | Patroni compares only the last primary and the synchronous standby, and tolerates a lag of 1 MiB. With that standby down, a primary with an old disk promoted itself, and neither standby could follow | The last primary does not start while a standby has replayed records that its disk lacks |
+
+### Detecting a cancelled commit
+
+| Option | Assessment |
+| --- | --- |
+| Commit a second time | Whatever cancels slow statements cancels both |
+| Compare with `pg_stat_replication` | Needs a monitoring role, and a parser for `synchronous_standby_names` |
+| **Observe the warning** | Chosen. sqlx exposes it only through `tracing`, so each commit runs under its own subscriber. Its cost was not measured |
+
+### Refusing an old disk
+
+Only the last option was built.
+
+| Option | Assessment |
+| --- | --- |
+| `maximum_lag_on_failover: 0` | Also refuses a synchronous standby that lacks only unacknowledged records |
+| Wait until the synchronous standby answers | A power loss that destroys that one machine would stop the farm |
+| Wait until any standby answers | Delays an intact primary after a full restart, so a standby with an old disk could win |
+| **`pg_waldump` up to each answering standby's position** | Chosen. It waits only on evidence |
+
+An old disk is still accepted if no member with newer data answers, or if it is the synchronous standby's and the primary
+is lost at the same time. Both are two simultaneous faults.
+
+## Assumptions that hold
+
+- The ledger uses no `SKIP LOCKED`. One row lock orders all writers, so revisions become visible in order.
+- `clock_timestamp()` is the current time, not the start of a transaction that waited for the lock.
+- Before 15.13, a commit just after a start could skip the wait. The manual therefore names a minimum release.
+- sqlx rolls back a `BEGIN` whose future is dropped, as happens when a client disconnects.
+- SQLite syncs each commit with `synchronous = FULL` in WAL mode, and applies a whole `RETURNING` statement in its first
+  step. The bundled 3.54.1 has the fix for the WAL reset race. WAL mode does not work on a network file system.
+- With `MINIO_FS_OSYNC`, MinIO syncs before its rename function returns.
+
+## The cost of MinIO's sync
+
+Three servers with two drives each shared one ext4 disk with compilers, at a load average of 70 to 87 on 32 cores.
+Objects had 28 kB. The settings alternated three times, with 20 uploads singly and 96 with 16 at a time.
+
+| Setting | Median latency, singly | Slowest, singly | Objects/s, 16 at a time |
+| --- | --- | --- | --- |
+| No sync | 20, 23, 40 ms | 74 ms | 71, 129, 134 |
+| **`MINIO_FS_OSYNC=on`** | 29, 39, 63 ms | 610 ms | 54, 54, 59 |
+| `chattr +D` on the drives | 23, 28, 41 ms | 113 ms | 33, 45, 48 |
+
+The sync roughly halves the throughput. Synchronous directories, expected to be cheaper, were slower under concurrency.
+A night at 35 verdicts/s with 7% verification and 4% failures writes about 5 objects/s, and one in which every seed fails
+about 70. Separate machines were not measured.
+
+## Memory of a download
+
+A worker held the compressed and the decompressed build in memory. After streaming both, a worker with a build of 160 MiB
+still peaked at 216 MiB, because resolving the canary's backtrace read the whole file. It now reads only the debug
+sections, and a test requires a peak below the build's size.
+
+## Left as they are
+
+- object_store limits a request to 30 s, so a build of 1 GiB needs 36 MB/s between the coordinator and S3.
+- A coordinator holds each compressed build in memory while it receives or serves it.
+- A backend that waits for a standby does not notice that its client left. By the source, a long outage of both standbys
+  can therefore use up `max_connections` until one returns. That was not tested.
