@@ -156,6 +156,7 @@ impl World {
             self.receive_due_packets();
         }
         self.expire_deadlines();
+        self.refresh_table_entries();
         self.update_working_sets();
         self.executor.shuffle_woken_tasks();
     }

@@ -34,7 +34,9 @@ pub use failure::capture_backtrace;
 pub use kernel::layers::get_missing_layers;
 pub use kernel::raw::exit;
 pub use kernel::watchdog::restart_timer as restart_watchdog;
-pub use memory::allocator::{HeapKind, find_block_size, get_heap_range, select_heap, with_side_heap};
+pub use memory::allocator::{
+    HeapKind, find_block_size, get_heap_range, refresh_table_entries, select_heap, with_side_heap,
+};
 pub use memory::heap_graph::{count_moved_entries, find_working_sets};
 pub use options::{ClockReading, GuardOptions, Hooks, HostNameCallback, OutputStream};
 pub use panic_state::with_hidden_panics;

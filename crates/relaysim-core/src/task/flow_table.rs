@@ -6,7 +6,7 @@
 use crate::prefetch::prefetch_lines;
 use relaysim_model::HostId;
 
-const BUCKETS_PER_TASK: usize = 4;
+const BUCKETS_PER_TASK: usize = 8;
 /// The bits of a key that an entry stores. Its other bits are the index of a slot.
 const TAG_MASK: u32 = 0xff << 24;
 

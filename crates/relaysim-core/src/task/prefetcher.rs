@@ -26,6 +26,7 @@ const SCANNED_BYTES_PER_UNSERVED_POLL: usize = 512;
 const SCANNED_BYTES_PER_POLL: usize = 3;
 /// The same for a poll whose hash table entry has moved since.
 const SCANNED_BYTES_PER_OUTDATED_POLL: usize = 128;
+const EVENTS_PER_TABLE_REFRESH: u64 = 512;
 const MAX_PACKETS_PER_WAKE: i64 = 8;
 
 /// What the prefetcher knows about the task of a slot.
@@ -53,6 +54,8 @@ pub(crate) struct Prefetcher {
     scanned_moved_entry_count: usize,
     /// The polls of tasks that are older than one instant and have no working set, since the last scan.
     unserved_poll_count: usize,
+    /// The number of events, in units of `EVENTS_PER_TABLE_REFRESH`, at the last refresh.
+    refresh_index: u64,
 }
 
 #[inline(always)]
@@ -161,6 +164,17 @@ impl World {
                     slot.working_set.prefetch(prefetcher.heap_start);
                 }
             }
+        }
+    }
+
+    #[inline]
+    pub(crate) fn refresh_table_entries(&mut self) {
+        let index = self.trace.event_count() / EVENTS_PER_TABLE_REFRESH;
+        if std::mem::replace(&mut self.executor.prefetcher.refresh_index, index) != index
+            && self.executor.slots.len() >= MIN_TASK_COUNT
+            && let Some(scanner) = self.hooks.heap_scanner
+        {
+            (scanner.refresh_table_entries)();
         }
     }
 

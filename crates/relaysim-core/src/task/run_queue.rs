@@ -1,19 +1,21 @@
 //! The seeded order in which runnable tasks are polled.
 //!
-//! Memory can be prefetched only for a task that is known in advance. Most tasks of a busy instant therefore wait in
-//! `ordered`, whose next entries are made final in batches. The others wait in `unordered`, from which each step can draw
-//! any. Every poll can wake into `unordered`, so every order is possible. Among up to `MAX_UNIFORM_LENGTH` runnable
-//! tasks, the draw is uniform (journal/run-queue.md).
+//! Memory can be prefetched only for a task that is known in advance. Such tasks wait in `ordered`, whose next entries
+//! are made final in batches. The others wait in `unordered`, from which each step can draw any.
+//!
+//! An instant that starts with few tasks, and a seeded part of the others, wakes into `unordered`, so any runnable task
+//! can be next. The remaining instants wake into `ordered`, and so run in shuffled waves (journal/run-queue.md).
 
 use crate::Rng;
 
+/// Among up to this many runnable tasks, the draw is uniform.
 const MAX_UNIFORM_LENGTH: usize = 8;
 /// Prefetches that are issued together overlap their page walks.
 const BATCH_LENGTH: usize = 8;
 /// The final entries that remain when the next batch is made final.
 const MIN_LOOKAHEAD: usize = 3;
-/// One batch in this many wakes into `unordered`.
-const UNORDERED_BATCH_INTERVAL: u64 = 16;
+/// One busy instant in this many wakes into `unordered`.
+const UNORDERED_INSTANT_INTERVAL: u64 = 16;
 
 pub(super) struct RunQueue<T> {
     ordered: Vec<T>,
@@ -64,6 +66,8 @@ impl<T: Copy> RunQueue<T> {
             std::mem::swap(&mut self.ordered, &mut self.unordered);
         }
         (self.next_index, self.draw_index, self.final_end, self.shuffled_end, self.rng) = (0, 0, 0, 0, rng);
+        self.pushes_ordered =
+            self.ordered.len() > MAX_UNIFORM_LENGTH && self.rng.draw_below(UNORDERED_INSTANT_INTERVAL) > 0;
     }
 
     /// Removes the next entry. Passes entries that will follow soon to `prefetch`.
@@ -93,8 +97,6 @@ impl<T: Copy> RunQueue<T> {
                 self.shuffle_new_entries();
             }
             let batch = self.final_end..self.shuffled_end.min(self.final_end + BATCH_LENGTH);
-            self.pushes_ordered =
-                ordered_length > MAX_UNIFORM_LENGTH && self.rng.next_u64() > u64::MAX / UNORDERED_BATCH_INTERVAL;
             (self.final_end, self.draw_index) =
                 (batch.end, batch.end.saturating_sub(MIN_LOOKAHEAD).max(self.next_index + 1));
             prefetch(&self.ordered[batch]);
@@ -160,7 +162,7 @@ mod tests {
     #[test]
     fn busy_instant_runs_each_task_once_and_reverses_every_race() {
         let (mut immediate_count, mut overtake_count, mut reversal_count) = (0, 0, 0);
-        for seed in 0..4_000 {
+        for seed in 0..20_000 {
             let mut order = draw_order(seed, 50, 50);
             let [first, second, first_woken, second_woken] =
                 [0, 1, 50, 51].map(|task| order.iter().position(|&other| other == task).unwrap());
@@ -171,6 +173,6 @@ mod tests {
             assert!(order.into_iter().eq(0..100));
         }
         let counts = [immediate_count, overtake_count, reversal_count];
-        assert!(immediate_count > 10 && overtake_count > 50 && reversal_count > 800, "{counts:?}");
+        assert!(immediate_count > 40 && overtake_count > 300 && reversal_count > 8_000, "{counts:?}");
     }
 }

@@ -18,6 +18,8 @@ pub struct HeapScanner {
     pub get_heap_range: fn() -> Range<usize>,
     /// Estimates the entries that large hash tables have moved by growing, since the run started.
     pub count_moved_entries: fn() -> usize,
+    /// Prefetches a part of the short-lived entries of large hash tables.
+    pub refresh_table_entries: fn(),
     /// Calls the visitor once per root, in order, with the addresses of the cache lines around that block.
     pub find_working_sets: ScanFunction,
 }

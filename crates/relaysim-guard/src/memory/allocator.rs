@@ -77,6 +77,13 @@ pub fn find_block_size(address: usize) -> Option<usize> {
     inspect_run_heap(|heap| heap.find_small_block_size(address))
 }
 
+/// Prefetches a part of the short-lived entries of the run's hash tables.
+pub fn refresh_table_entries() {
+    let heap = &raw mut RUN;
+    // SAFETY: one thread executes, and it is not inside the allocator.
+    unsafe { (*heap).hash_tables.refresh_entries() }
+}
+
 /// Calls `inspect`, whose allocations go to the side heap, with the run heap.
 pub(super) fn inspect_run_heap<T>(inspect: impl FnOnce(&Heap) -> T) -> T {
     let heap = &raw const RUN;

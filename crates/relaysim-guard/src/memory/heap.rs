@@ -241,6 +241,10 @@ impl Heap {
         // SAFETY: the caller guarantees `new_size`, and that `block` is live with `layout`.
         unsafe {
             let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
+            if layout.size() > MAX_SMALL_SIZE {
+                // A real table is never reallocated.
+                self.hash_tables.forget_block(block.addr().get(), layout);
+            }
             match (find_size_class(layout), find_size_class(new_layout)) {
                 (Some(old_class), Some(new_class)) if old_class == new_class => Some(block),
                 (None, None) if new_size <= layout.size() => {
@@ -310,7 +314,8 @@ impl Heap {
     unsafe fn allocate_large(&mut self, layout: Layout) -> Option<NonNull<u8>> {
         // SAFETY: the caller guarantees that the size is not zero.
         let block = unsafe { self.talc.malloc(layout) }.ok()?;
-        self.hash_tables.record_block(block.addr().get(), layout);
+        // SAFETY: the heap is never unmapped.
+        unsafe { self.hash_tables.record_block(block.addr().get(), layout) };
         Some(self.mark_dirty(block, layout.size()))
     }
 

@@ -241,7 +241,7 @@ impl HeapGraph {
 /// # Safety
 /// `address` must be mapped and aligned.
 #[inline(always)]
-unsafe fn load_word(address: usize) -> usize {
+pub(super) unsafe fn load_word(address: usize) -> usize {
     let word;
     // SAFETY: the caller guarantees the address, and the instruction only reads it.
     unsafe {
