@@ -35,3 +35,8 @@ and write its first byte.
 The free lists give the whole measured gain. Huge pages were expected to win the last column, but gave both its best and
 its worst free-list run. They stay because of the prototype's result for dependent loads over 128 MiB (228 ns against
 477 ns), and need a comparison on a full-size run on an idle machine.
+
+## Later changes
+
+Free lists are now kept per alignment and per 32 bytes of size, and the 16-byte class is gone. That makes the class one shift, and
+keeps packets and byte buffers on their own pages (speed.md).

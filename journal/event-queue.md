@@ -32,3 +32,8 @@ three alternating runs, on a shared 32-core EPYC VM at load average 40, so only 
 The second row is the design's weak case, and worse than expected. The table that finds a tick's open chunk has 4,096
 entries, so deadlines scattered at random over 30,000 ticks evict each other and nearly every timer gets its own chunk.
 Linking and unlinking then miss as an intrusive list does. Timeouts with a constant delay, the usual kind, share chunks.
+
+## Later changes
+
+Most timers have since moved to their task's slot (task-deadlines.md). Packets that arrive within 512 ticks are never cancelled,
+and now wait in one vector per tick, so their chunks no longer mix with long-lived ones.

@@ -12,7 +12,7 @@ prefetch 353 ns.
 | --- | --- |
 | Shuffle a batch, and put newly woken tasks in the next batch (the prototype) | Cannot produce "a, a's child, b", so it hides races |
 | Draw the next few tasks ahead, and prefetch those | A woken task cannot overtake the drawn ones |
-| **Prefetch every task when it is woken, and draw uniformly at each step** | Chosen. A tick has about 150 events, so all runnable futures fit in L2 |
+| **Prefetch every task when it is woken, and draw uniformly at each step** | Chosen at first; see run-queue.md. A tick has about 150 events, so all runnable futures fit in L2 |
 
 A waker is the task's slot index and generation, so cloning it is free. Waking sets a bit and does not read the slot,
 which would be a miss. That allows one trap: a stale waker sets the bit, and the slot's new task then loses its wake.

@@ -52,7 +52,7 @@ These were measured only in instructions per delivery, or only together with the
 | 2 slots per channel block | 1,383, 1,843, 1,231, 1,233, 1,549, 1,564 against 1,243, 1,851, 1,112, 1,278, 1,515, 1,698 with 4 |
 | `prefetchnta`, to keep working sets out of L2 | 1,647, 1,592, 2,347 against 1,645, 1,585, 2,344 |
 
-## What stands in the way
+## What remained after the first pass
 
 In the last profile, no single instruction has more than 4.3% of the time. The largest are loads from the application's
 own hash tables whose address depends on a SipHash of the packet: the entry of the retransmit table (4.3%) and the
@@ -129,7 +129,7 @@ Change in time, over three pairs each:
 | A flow table 4x smaller | Not run | +2 to +5% |
 | Prefetching the allocator's next free block (`video`: -1 to -3%) | 0 to -1% | 0% |
 
-### What stands in the way of the remaining rows
+### What remained after the second pass
 
 - **`media`, 174 ns against 150.** Before the inlining it ran 1,670 instructions per delivery: 487 to send, 303 in the
   two socket futures, 201 on arrival, and 180 in the two hashes. No instruction had more than 4.2% of the time. The borrow
@@ -139,3 +139,67 @@ Change in time, over three pairs each:
   state. 3x needs 377 ns, a fifth less.
 - **12,000 sessions, 194 s or more against 180.** A delivery costs only 9% more than at 5,000 sessions (1,364 against
   1,249 ns in the same round), so this is the full-size miss again.
+
+## Third pass: waves, deadlines and pages
+
+At 6ae8ab3 the p99 on farm machines was twice the target. By then those machines were AMD EPYC family 26 instead of 25. They ran
+a 100-session test at 640 ns per delivery and the full size at 1,250, so memory was half of the time.
+
+Variants were switched by a flag in one executable where possible, and interleaved on one core in slices of 60 ms.
+
+### The pages are small
+
+A pointer chase over 256 cache lines took 1.2-2.5 ns per load when they were adjacent, and 3.2-5.8 ns with one line per 4 KiB
+of a single huge page, on 7 of 8 machines. With 6,000 lines it took 5-9 against 16-41 ns. The hosts evidently back the guest with
+small pages, so `MADV_HUGEPAGE` does not extend the TLB's reach. A prefetch that misses the TLB also stalls, so prefetches are now
+issued in batches, whose page walks overlap. After a burst of 256 lines or more, about a tenth are lost.
+
+### Each change
+
+Full-size `relay-chain` for 60 or 120 virtual seconds.
+
+| Change | Own gain |
+| --- | --- |
+| A channel's first message in the channel (channel-storage.md) | 13-15% |
+| Waves (run-queue.md), timers in slots (task-deadlines.md), a calendar queue for packets, working sets in the slot, free lists per alignment, one draw per plain packet, a vector hash of trace blocks | 17-18% together |
+| Of those, switched off singly: waves; flow prediction | 14%; 13-15% |
+| Scans of only the new tasks, control bytes in working sets (hash-table-prefetch.md), a socket queue linked through its packets | 3-4% together |
+| Prefetching a freed byte buffer, which the next allocation fills | 1-6% |
+| Prefetching the allocator's next free block | 1% |
+| Prefetching the next ticks' wheel chunks and packet list | 1-3% |
+| Refreshing short-lived hash table entries (hash-table-prefetch.md) | 4% |
+| Free order per instant (run-queue.md) | About 2% |
+| Compiler settings (compiler-settings.md) | 5% |
+| A profile-guided build, now the default on a farm (profile-guided-builds.md) | 6-14% |
+| **All, against the default build of 6ae8ab3**, 20 pairs | **1.87x (1.62-2.00)** |
+
+The trace hash first reduces a 4 KiB block to eight sums and eight NH hashes, as XXH3's own loop does, but with the widest vectors
+of the machine: 39 instead of 96 instructions per delivery with AVX2. Any change of one word changes the result. Two blocks that
+differ only by a swap within one lane collide with a probability of about 2^-32.
+
+### Tried without gain
+
+| Attempt | Change in time |
+| --- | --- |
+| Loads instead of prefetches for predicted tasks, so that none is lost | +1%; `nightly` +7% |
+| Prefetching a predicted task's future at the start of the tick; only its first line | +3%; +2% |
+| Prefetching a working set again just before the poll | 0% |
+| Prefetching or refreshing each packet's host and socket | 0 to -2%, within noise |
+| Only the 5 used lines of the relay's 15-line future, hard-coded to find the upper bound | -1% |
+| Removing names and stale buffer pointers, about 40% of a working set | +1%; `sockets` +21 to +27% |
+| Runs of new blocks for every size class; free lists of their own for futures | 0 to +1%; 0% |
+| Delaying the release of a cold buffer until its prefetch has arrived | 0% |
+| Prefetching what an aborted future points to: hard-coded; by scanning its words | -2.6%; -1%, not kept |
+| Copying a cached `SocketAddr` on receive, to avoid a failed store forward | The readers went from 4.8% to 8.0% of the profile: the compiler made five misaligned copies |
+| Full scans a third as often; scans of new tasks four times as often | +1%; 0% |
+
+The main wrong guess was that superfluous prefetches cost much. Three attempts to trim them gained at most 1%.
+
+### What stands in the way of the goals
+
+A delivery now takes about 3,150 instructions, and touches 36 cache lines and 5 pages that a 256 KiB cache and a 1,024-entry TLB
+do not hold (callgrind). With 50 busy sessions, which fit in L2, the farm machines took 330-560 ns per delivery, against 590-850 at
+full size. A mean of 20 s needs 340 ns, so removing every miss would not reach it. The core is about 40% of the profile, and no
+instruction of it has more than 2.5%.
+
+quic-speed.md and tcp-speed.md cover the two workloads that are bound by other code.

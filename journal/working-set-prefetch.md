@@ -48,10 +48,15 @@ any, 125-197 ns. An earlier test had shown 0.5 ns per prefetch, which was believ
 This was expected to win clearly, and lost. A tick moves about 400 KB through a 1 MiB L2 cache that is shared with another
 tenant's hardware thread, and even the 13 KB table of incarnations missed. Lines loaded a tick early were often gone.
 
-**C: paced, a few polls ahead** (chosen). The tasks that a tick wakes are shuffled in advance, so the executor knows the
+**C: paced, a few polls ahead** (6ae8ab3). The tasks that a tick wakes are shuffled in advance, so the executor knows the
 next readers, and prefetches the sixth with the tasks that its packets will wake. Each step draws between the next shuffled
 task and the tasks woken since, so any runnable task can still be next, and the draw is uniform up to 8 shuffled tasks.
 This replaces the always-uniform draw of scheduling-and-random-streams.md.
 
 C's row is confounded: that build also compared statics at every change of host, which was 17% of its `nightly` profile
 and has since been switched off for builds without statics.
+
+**D: in batches** (current). C cost 450 instructions per delivery for its lists and pacing. D predicts a whole tick's packets in
+three tight loops, but prefetches only what the reader touches: about 9 lines per task instead of 28, which stay in L2. The future
+follows a few polls before the task runs (run-queue.md). A working set is one cache line beside the slot. The flow table has two
+ways and a tag, because collisions were most of the wrong predictions; four times as many buckets gained a further 1-2%.
