@@ -1,7 +1,8 @@
 use crate::scenario::*;
 use relaysim_core::net::{Nat, NatType};
 use relaysim_core::{FaultProfile, RunOptions, reach_marker, run};
-use relaysim_model::{EventKind, FaultKind, FaultSchedule, FaultType, RunResult, RunSummary, Trigger};
+use relaysim_model::{EventKind, FaultKind, FaultSchedule, FaultType, RunResult, RunSummary, ScheduledFault, Trigger};
+use std::collections::BTreeMap;
 
 /// Three independent pairs, in which `client-N` sends to `server-N` for 10 s.
 fn run_pairs(seed: u64, profile: FaultProfile, schedule: Option<FaultSchedule>) -> RunSummary {
@@ -85,20 +86,40 @@ fn seeds_cover_every_type_with_different_subsets() {
     }
 }
 
+fn assert_single_path(seed: u64, faults: &[ScheduledFault]) {
+    let pair_suffix = faults[0].fault.host.chars().last().unwrap();
+    for entry in faults {
+        assert!(entry.fault.host.ends_with(pair_suffix), "seed {seed}: {faults:?}");
+        if let FaultKind::Partition { peer, .. } | FaultKind::Hold { peer, .. } = &entry.fault.kind {
+            assert!(peer.ends_with(pair_suffix) && *peer != entry.fault.host, "seed {seed}: {faults:?}");
+        }
+    }
+}
+
 #[test]
 fn burst_stays_on_one_path_that_carries_traffic() {
     for seed in 0..100 {
         // A trigger would start a second burst.
         let profile = FaultProfile::new("*").window(ms(1_000)..=ms(8_000)).burst_count(1..=1);
-        let faults = run_pairs(seed, profile, None).schedule.faults;
-        let pair_suffix = faults[0].fault.host.chars().last().unwrap();
-        for entry in &faults {
-            assert!(entry.fault.host.ends_with(pair_suffix), "seed {seed}: {faults:?}");
-            if let FaultKind::Partition { peer, .. } | FaultKind::Hold { peer, .. } = &entry.fault.kind {
-                assert!(peer.ends_with(pair_suffix) && *peer != entry.fault.host, "seed {seed}: {faults:?}");
-            }
+        assert_single_path(seed, &run_pairs(seed, profile, None).schedule.faults);
+    }
+}
+
+#[test]
+fn each_burst_of_a_profile_with_a_trigger_stays_on_one_path() {
+    let mut triggered_successor_count = 0;
+    for seed in 0..100 {
+        // The faults of a triggered burst share the time from which their trigger counts events.
+        let mut bursts = BTreeMap::<_, Vec<_>>::new();
+        for entry in run_pairs(seed, create_profile("*").burst_count(1..=1), None).schedule.faults {
+            bursts.entry(entry.trigger.is_some().then_some(entry.at)).or_default().push(entry);
+        }
+        for (arm_time, faults) in bursts {
+            assert_single_path(seed, &faults);
+            triggered_successor_count += arm_time.map_or(0, |_| faults.len() - 1);
         }
     }
+    assert!(triggered_successor_count > 0, "no triggered burst has more than one fault");
 }
 
 #[test]
