@@ -9,6 +9,7 @@ mod interfaces;
 mod malloc;
 mod math;
 mod served;
+mod unwind_tables;
 
 use crate::memory::allocator::Allocator;
 
