@@ -5,9 +5,12 @@ use addr2line::gimli::{DwarfSections, EndianSlice, LittleEndian, SectionId};
 use object::{Object, ObjectSection, ReadCache};
 use relaysim_format::Failure;
 use std::borrow::Cow;
+use std::collections::HashMap;
 use std::fs::File;
 use std::path::Path;
+use std::sync::{Arc, Mutex};
 
+const MAX_CACHED_BACKTRACE_COUNT: usize = 1024;
 /// Parts of a path that mark the standard library or a dependency from a registry or git.
 const EXTERNAL_PATH_MARKERS: [&str; 5] = ["/rustc/", "/rust/deps/", "/rustlib/", "/registry/src/", "/git/checkouts/"];
 /// The simulator's packages, which can be path dependencies or vendored.
@@ -76,13 +79,43 @@ fn resolve_address(context: &Context<EndianSlice<'_, LittleEndian>>, address: u6
     Some(resolved)
 }
 
-/// Replaces a location that is missing, or inside a dependency, with the innermost frame in the user's code.
-pub(crate) fn resolve_location(build_path: &Path, failure: &mut Failure) {
-    if !failure.location.as_deref().is_some_and(|location| is_user_file(location) && !is_vendored(location.as_ref()))
-        && let Some(frame) =
-            resolve_backtrace(build_path, &failure.backtrace).into_iter().find(|frame| frame.is_user_code)
-    {
-        failure.location = Some(frame.location);
+/// The user's call site for each backtrace of one build, so that equal failures parse its DWARF sections once.
+/// Clones share the entries.
+#[derive(Clone, Debug, Default)]
+pub struct LocationCache(Arc<Mutex<UserLocations>>);
+
+/// `None` is a backtrace without a frame in the user's code.
+type UserLocations = HashMap<Vec<u64>, Option<String>>;
+
+impl LocationCache {
+    /// Replaces a location that is missing, or inside a dependency, with the innermost frame in the user's code.
+    pub(crate) fn resolve_location(&self, build_path: &Path, failure: &mut Failure) {
+        if !failure
+            .location
+            .as_deref()
+            .is_some_and(|location| is_user_file(location) && !is_vendored(location.as_ref()))
+            && let Some(location) = self.find_user_location(build_path, &failure.backtrace)
+        {
+            failure.location = Some(location);
+        }
+    }
+
+    fn find_user_location(&self, build_path: &Path, backtrace: &[u64]) -> Option<String> {
+        let lock_entries = || self.0.lock().expect("no holder of the lock panics");
+        if let Some(location) = lock_entries().get(backtrace) {
+            return location.clone();
+        }
+        let frames = resolve_backtrace(build_path, backtrace);
+        // A read error also gives no frames, and can be transient.
+        if frames.is_empty() {
+            return None;
+        }
+        let location = frames.into_iter().find(|frame| frame.is_user_code).map(|frame| frame.location);
+        let mut entries = lock_entries();
+        if entries.len() < MAX_CACHED_BACKTRACE_COUNT {
+            entries.insert(backtrace.to_vec(), location.clone());
+        }
+        location
     }
 }
 
@@ -96,4 +129,30 @@ fn is_user_file(file: &str) -> bool {
 /// Whether `path`, which is relative for a file of the workspace, is in the default directory of `cargo vendor`.
 fn is_vendored(path: &Path) -> bool {
     path.starts_with("vendor") || path.is_absolute() && path.iter().any(|name| name == "vendor")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use object::ObjectSymbol;
+
+    #[test]
+    fn cache_retains_resolved_backtraces_but_no_read_error() {
+        let build_path = std::env::current_exe().unwrap();
+        let missing_path = build_path.with_extension("missing");
+        let contents = ReadCache::new(File::open(&build_path).unwrap());
+        let file = object::File::parse(&contents).unwrap();
+        let backtraces = ["11is_vendored", "12is_user_file"].map(|name| {
+            let symbols = file.symbols().filter(|symbol| symbol.name().unwrap().contains(name));
+            Vec::from_iter(symbols.map(|symbol| symbol.address()))
+        });
+        let cache = LocationCache::default();
+        let find_locations = |path| backtraces.each_ref().map(|backtrace| cache.find_user_location(path, backtrace));
+
+        assert_eq!(find_locations(&missing_path), [None, None]);
+        let locations = find_locations(&build_path);
+        assert!(locations.iter().all(|location| location.as_ref().unwrap().contains("src/backtrace.rs:")));
+        assert_ne!(locations[0], locations[1]);
+        assert_eq!(find_locations(&missing_path), locations);
+    }
 }

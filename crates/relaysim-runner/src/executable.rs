@@ -1,6 +1,6 @@
 //! The runner's end of the run protocol.
 
-use crate::backtrace::resolve_location;
+use crate::backtrace::LocationCache;
 use crate::child::{Cancellation, SupervisedChild};
 use crate::escape_control_characters;
 use crate::launcher::Launcher;
@@ -99,6 +99,7 @@ pub struct Executable {
     path: PathBuf,
     runner: Option<RunnerCommand>,
     launcher: Arc<OnceLock<Launcher>>,
+    location_cache: LocationCache,
     /// Removes a build that was unpacked from an export.
     _temporary_file: Option<Arc<TempPath>>,
 }
@@ -107,7 +108,13 @@ impl Executable {
     /// Refers to the build at `path`.
     pub fn new(path: impl Into<PathBuf>) -> Self {
         // A bare file name would be searched in PATH.
-        Self { path: Path::new(".").join(path.into()), runner: None, launcher: Arc::default(), _temporary_file: None }
+        Self {
+            path: Path::new(".").join(path.into()),
+            runner: None,
+            launcher: Arc::default(),
+            location_cache: LocationCache::default(),
+            _temporary_file: None,
+        }
     }
 
     pub(crate) fn from_reader(mut contents: impl io::Read) -> io::Result<Self> {
@@ -121,6 +128,11 @@ impl Executable {
     /// Sets the command that wraps each process.
     pub fn with_runner(self, runner: Option<RunnerCommand>) -> Self {
         Self { runner, ..self }
+    }
+
+    /// Shares `location_cache` with other instances, which must refer to the same build.
+    pub fn with_location_cache(self, location_cache: LocationCache) -> Self {
+        Self { location_cache, ..self }
     }
 
     /// The path of the build.
@@ -169,7 +181,7 @@ impl Executable {
         let mut execution = output.ok_or(AttemptError::NoSummary { status, stderr })?;
         execution.wall_time = start_time.elapsed();
         if let RunResult::Failed(failure) = &mut execution.summary.result {
-            resolve_location(&self.path, failure);
+            self.location_cache.resolve_location(&self.path, failure);
         }
         Ok(execution)
     }

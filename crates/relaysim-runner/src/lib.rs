@@ -15,7 +15,7 @@ mod log_tail;
 mod render;
 mod storage;
 
-pub use backtrace::{SourceFrame, resolve_backtrace};
+pub use backtrace::{LocationCache, SourceFrame, resolve_backtrace};
 pub use child::Cancellation;
 pub use divergence::describe_divergence;
 pub use divergence_capture::capture_divergence;

@@ -7,7 +7,7 @@ use crate::protocol::{AttemptResult, Coordinator, Lease, ProvisionalOutcome};
 use crate::store::{format_failure_key, format_provisional_key};
 use crate::{CampaignSpec, FarmError};
 use relaysim_format::{Bundle, BundleError, FailureCause, FailureKind, Outcome, RunRequest, Verdict};
-use relaysim_runner::{AttemptError, Cancellation, Executable};
+use relaysim_runner::{AttemptError, Cancellation, Executable, LocationCache};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
@@ -16,8 +16,13 @@ use tokio_util::sync::CancellationToken;
 /// The factor by which a rerun's hang timeout exceeds the first execution's.
 const RERUN_HANG_TIMEOUT_FACTOR: u32 = 6;
 
-/// A campaign's spec, fetched by the first attempt that needs it.
-pub(super) type CampaignCell = OnceCell<CampaignSpec>;
+/// What the attempts of one campaign share.
+#[derive(Default)]
+pub(super) struct CampaignCache {
+    /// Fetched by the first attempt that needs it.
+    spec: OnceCell<CampaignSpec>,
+    locations: LocationCache,
+}
 
 /// What all attempts of a worker share.
 pub(super) struct AttemptContext<C> {
@@ -29,7 +34,7 @@ pub(super) struct AttemptContext<C> {
 
 pub(super) struct Attempt<C> {
     pub context: Arc<AttemptContext<C>>,
-    pub campaign: Arc<CampaignCell>,
+    pub campaign: Arc<CampaignCache>,
     pub lease: Lease,
     pub cancellation: CancellationToken,
 }
@@ -108,9 +113,12 @@ impl<C: Coordinator> Attempt<C> {
 
     async fn execute_seed(&self) -> Result<(Bundle, Duration, Vec<String>), InfrastructureError> {
         let AttemptContext { coordinator, options, .. } = &*self.context;
-        let campaign_spec = self.campaign.get_or_try_init(|| coordinator.fetch_spec(self.lease.campaign_id)).await?;
+        let campaign_spec =
+            self.campaign.spec.get_or_try_init(|| coordinator.fetch_spec(self.lease.campaign_id)).await?;
         let build_path = coordinator.fetch_build(campaign_spec.build_id).await?;
-        let executable = Executable::new(build_path).with_runner(options.runner.clone());
+        let executable = Executable::new(build_path)
+            .with_runner(options.runner.clone())
+            .with_location_cache(self.campaign.locations.clone());
         let spec = campaign_spec.to_run_spec(self.lease.id.seed);
         let factor = if self.lease.provisional_outcome.is_some() { RERUN_HANG_TIMEOUT_FACTOR } else { 1 };
         let hang_timeout = self.lease.hang_timeout.saturating_mul(factor);

@@ -11,7 +11,7 @@ use crate::protocol::{
     PREFETCH_DURATION,
 };
 use crate::{CampaignId, FarmError};
-use attempt::{Attempt, AttemptContext, CampaignCell};
+use attempt::{Attempt, AttemptContext, CampaignCache};
 use relaysim_runner::RunnerCommand;
 use std::collections::{BTreeMap, HashMap};
 use std::num::NonZeroUsize;
@@ -44,7 +44,7 @@ pub struct WorkerOptions {
 pub struct Worker<C> {
     context: Arc<AttemptContext<C>>,
     /// The key includes the digest of the spec.
-    campaigns: BTreeMap<(CampaignId, String), Arc<CampaignCell>>,
+    campaigns: BTreeMap<(CampaignId, String), Arc<CampaignCache>>,
     held_leases: HashMap<LeaseId, CancellationToken>,
     attempts: JoinSet<(LeaseId, AttemptResult)>,
     /// Closes when the latest attempt has its execution permit.
