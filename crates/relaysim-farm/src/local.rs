@@ -156,14 +156,6 @@ impl Coordinator for LocalCoordinator {
         self.directory.store.save_object(key, bytes).await
     }
 
-    async fn copy_bundle(&self, source_key: &str, key: &str, bytes: Vec<u8>) -> Result<(), FarmError> {
-        match self.directory.store.copy_object(source_key, key).await {
-            Ok(()) => Ok(()),
-            // An earlier submission saved `key`, or the file system has no hard links.
-            Err(_) => self.save_bundle(key, bytes).await,
-        }
-    }
-
     async fn load_bundle(&self, key: &str) -> Result<Option<Vec<u8>>, FarmError> {
         self.directory.store.load_object(key).await
     }

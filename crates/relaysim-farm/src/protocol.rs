@@ -119,16 +119,6 @@ pub trait Coordinator: Send + Sync + 'static {
     /// Returns after `bytes` is durable under `key`.
     fn save_bundle(&self, key: &str, bytes: Vec<u8>) -> impl Future<Output = Result<(), FarmError>> + Send;
 
-    /// Like [`save_bundle`](Self::save_bundle), for `bytes` that are already durable under `source_key`.
-    fn copy_bundle(
-        &self,
-        _source_key: &str,
-        key: &str,
-        bytes: Vec<u8>,
-    ) -> impl Future<Output = Result<(), FarmError>> + Send {
-        self.save_bundle(key, bytes)
-    }
-
     /// Returns the bundle saved under `key`, or `None` if it does not exist.
     fn load_bundle(&self, key: &str) -> impl Future<Output = Result<Option<Vec<u8>>, FarmError>> + Send;
 }

@@ -66,14 +66,6 @@ impl Store {
         .await
     }
 
-    /// Returns after the object under `source_key` is also durable under the unused `key`. A directory uses a hard link.
-    pub(crate) async fn copy_object(&self, source_key: &str, key: &str) -> Result<(), FarmError> {
-        self.run_operation(|Endpoint(objects)| async move {
-            objects.copy_if_not_exists(&source_key.into(), &key.into()).await
-        })
-        .await
-    }
-
     /// Returns the object under `key`, or `None` if it does not exist.
     pub async fn load_object(&self, key: &str) -> Result<Option<Vec<u8>>, FarmError> {
         self.run_operation(|Endpoint(objects)| async move {

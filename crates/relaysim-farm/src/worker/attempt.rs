@@ -182,26 +182,12 @@ impl<C: Coordinator> Attempt<C> {
     /// For a failure, returns only after `bundle` is durable.
     async fn save_failure(&self, mut verdict: Verdict, bundle: &Bundle) -> Result<AttemptResult, InfrastructureError> {
         if verdict.outcome.failure.is_some() {
-            let coordinator = &self.context.coordinator;
-            let (source_key, bytes) = match self.load_equal_bundle(bundle).await {
-                Some((source_key, bytes)) => (Some(source_key), bytes),
-                None => (None, bundle.encode()?),
-            };
-            let prefix = coordinator.format_failure_prefix(self.lease.campaign_id);
+            let bytes = bundle.encode()?;
+            let prefix = self.context.coordinator.format_failure_prefix(self.lease.campaign_id);
             let key = verdict.bundle_key.insert(format_failure_key(&prefix, &bundle.spec.test, verdict.seed, &bytes));
-            match source_key {
-                Some(source_key) => coordinator.copy_bundle(source_key, key, bytes).await?,
-                None => coordinator.save_bundle(key, bytes).await?,
-            }
+            self.context.coordinator.save_bundle(key, bytes).await?;
         }
         Ok(AttemptResult::Verdict(verdict))
-    }
-
-    /// Returns the key and the bytes of the provisional bundle, if it is a local file that decodes to `bundle`.
-    async fn load_equal_bundle(&self, bundle: &Bundle) -> Option<(&str, Vec<u8>)> {
-        let key = &self.lease.provisional_outcome.as_ref().filter(|_| self.context.options.is_local)?.bundle_key;
-        let bytes = self.context.coordinator.load_bundle(key).await.ok()??;
-        (Bundle::decode(&bytes).ok()? == *bundle).then_some((key, bytes))
     }
 }
 
