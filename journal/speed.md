@@ -192,6 +192,7 @@ differ only by a swap within one lane collide with a probability of about 2^-32.
 | Prefetching what an aborted future points to: hard-coded; by scanning its words | -2.6%; -1%, not kept |
 | Copying a cached `SocketAddr` on receive, to avoid a failed store forward | The readers went from 4.8% to 8.0% of the profile: the compiler made five misaligned copies |
 | Full scans a third as often; scans of new tasks four times as often | +1%; 0% |
+| Four of the small ideas together, one of which skips predictions for packet sizes that never wake a task | -1%, not kept |
 
 The main wrong guess was that superfluous prefetches cost much. Three attempts to trim them gained at most 1%.
 
