@@ -2,8 +2,9 @@
 
 use crate::FarmError;
 use relaysim_format::BuildId;
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::{Read, Seek};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 pub(crate) const MAX_COMPRESSED_BUILD_BYTES: usize = 1 << 30;
@@ -39,9 +40,32 @@ pub(crate) fn extract_build(mut compressed: File, expected: BuildId, path: &Path
     compressed.rewind().map_err(convert_error)?;
     verify_compressed_build(&compressed, expected)?;
     compressed.rewind().map_err(convert_error)?;
-    let output = tempfile::NamedTempFile::new_in(path.with_file_name("")).map_err(convert_error)?;
+    // Another process that shares the directory can execute `path` as soon as it is replaced.
+    let output =
+        tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempfile_in(path.with_file_name(""));
+    let output = output.map_err(convert_error)?;
     zstd::stream::copy_decode(compressed, &output).map_err(convert_error)?;
     output.into_temp_path().persist(path).map_err(|error| convert_error(error.error))?;
-    // This also makes the file executable.
     Ok(relaysim_runner::verify_build(path, expected)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn build_stays_executable_while_it_is_replaced() {
+        let (directory, contents) = (tempfile::tempdir().unwrap(), vec![0; 4 << 20]);
+        let (path, compressed) = (directory.path().join("build"), tempfile::tempfile().unwrap());
+        zstd::stream::copy_encode(&*contents, &compressed, 1).unwrap();
+        let id = BuildId::compute(&contents);
+        let replace_build = || extract_build(compressed.try_clone().unwrap(), id, &path).unwrap();
+        replace_build();
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| (0..10).for_each(|_| replace_build()));
+            while !writer.is_finished() {
+                assert_ne!(path.metadata().unwrap().permissions().mode() & 0o100, 0);
+            }
+        });
+    }
 }
