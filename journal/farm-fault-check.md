@@ -98,9 +98,53 @@ faults, `farm coordinator` and three workers. That run was shorter, and nobody e
 In the first 35 s, the replicated farm decided 423 seeds with four workers, and the embedded one 953 with five. MinIO's
 `sync(2)` may explain the difference; that was not tested.
 
+## All five guarantees on separate machines
+
+The runs above cover only determinism and verdicts. The checker then gained shared campaigns, retention,
+`nondeterminism`, HTTPS and the trace checker, and both farms ran again on 16 virtual machines. Every connection to the
+proxy or a coordinator used TLS, and leases lasted 10 s. Seven client loops ran concurrently on each farm:
+
+- `relay-chain` from source, with the profile-guided build that `--farm` makes by default.
+- Two overlapping ranges of `relay-chain`. One client was killed and started again, every other time after `farm cancel`.
+- Three loops for the fixture tests of docs/farm-check.md, also profile-guided.
+- A new build per iteration, with a passing campaign. Every other build also had a failing one.
+- `farm prune --older-than 45s`, every 2 s.
+
+| | Replicated, 14 minutes | Embedded, 6 minutes |
+| --- | --- | --- |
+| Machines | Three members, two coordinators, six workers | A coordinator, three workers |
+| Power loss | All members at once, the primary, both coordinators, all workers | The coordinator six times and again before the check, all workers |
+| Killed; paused | A worker and a coordinator; those and the primary | The coordinator; it and a worker |
+| Destroyed | The primary's machine, replaced by an empty one. Permanently: the synchronous standby's, a coordinator's and a worker's | |
+| Old disk | A standby, with its disk from when it was the primary | |
+| Partitions | The primary with crash recovery, a worker, a coordinator from the stack and in one direction | A worker, the coordinator in one direction |
+| Clock steps | Primary 2 h, a coordinator 1 h, a worker 1 day | Coordinator 2 h, a worker 1 day |
+| Full disk | The primary's member, a worker | The coordinator, a worker |
+| Campaigns; sharing verdicts; cancelled and resumed | 200; 111; 5 | 142; 83; 4 |
+| Verdicts, counted per campaign; `nondeterminism` | 8,704; 20 | 6,741; 26 |
+| Lost leases, rejected results, unanswered results | 276, 315, 718 | 234, 224, 146 |
+| Pruned campaigns and builds | 38, 19 | 20, 10 |
+| Distinct bundles replayed on another machine | 1,351 | 1,032 |
+| Escapes, all with the expected kind | 696 | 504 |
+| Traces checked; those with thousands of tasks | 527; 62 | 425; 50 |
+| Process exits and clock steps in those traces | 3,899, 380 | 3,163, 304 |
+| Longest stall under load | 24 s | 15 s |
+| **Violations** | **1** | **0** |
+
+**The violation: a replay ended with "Permission denied".** A downloaded build was renamed into the cache, hashed, and only
+then made executable. Meanwhile, another process that had verified its own copy executed the new one. It showed only
+because the checker now replays concurrently. The file is now created executable. Among 600 replays, 12 at a time with an
+empty cache, 2 failed before the fix and none after it. That alone is weak evidence, so a unit test watches the file's
+mode during ten replacements, and fails without the fix.
+
+With the fix, the same history had no violation. The embedded farm then ran the fixed program for 933 more verdicts,
+with power losses and a partition, and had none either. 39 of the bundles also replayed outside the farm, natively and
+under qemu-user as Nehalem.
+
 ## Not shown
 
 - An object that is written during an outage has no spare member until the heal scan. Recovery from an empty disk took
   up to 85 s with fewer than 200 objects, and was not measured with a large bucket.
 - PostgreSQL's and etcd's own syncing: MinIO's `sync(2)` flushes their files too, so a power loss had little to discard.
-- TLS, resumed or overlapping campaigns, retention and `nondeterminism` verdicts under faults; corrupted disks.
+- Corrupted disks, TLS to PostgreSQL or S3, and `hang` verdicts, quarantine or fairness under faults.
+- Workers with different CPUs: all were AMD EPYC with AVX-512.
