@@ -17,7 +17,6 @@ These are single runs on 32 cores shared with other work (load 40 to 110), so on
 | Third-party examples use `opt-level = 1` | quic-relay: 262 s | 139 s |
 
 With five concurrent jobs, two cold runs took 586 and 640 s, 162 and 185 CPU-minutes, and 16 GB.
-Two cores were not measured.
 
 ## Failures found
 
@@ -30,3 +29,32 @@ Two cores were not measured.
   socket on the machine is a member of the group. The group now derives from the sender's port.
 - Linting with `--manifest-path` failed: cargo reads `.cargo/config.toml` from the working directory, and madsim needs
   its flags.
+
+## CPU time
+
+Sampling every process showed no single cause. A fixture's own crate compiles in about a second. The cost is its
+dependencies, which cargo builds again for each set of features: the lint job compiled `syn` 18 times, and the
+unoptimized fixtures compiled the simulator 6 times.
+
+These are single runs. Load changes CPU time by more than most of the changes do: with equal settings, the third-party
+examples took 40 CPU-minutes alone and 55 during CI.
+
+| Change | Result |
+| --- | --- |
+| Fixtures use level 0 unless optimization can break their test | Little. Optimized fixtures still need two builds of the simulator |
+| The profile-guided fixture shares the optimized target directory | One build fewer, about 2 CPU-minutes |
+| The examples' tests at level 0 | Runs took longer than the builds had. They use level 1 instead of 3 |
+| Third-party examples at level 0 | Stopped after 57 CPU-minutes, because a run takes 3 to 19 times as long |
+| Level 0 only for their 16-seed campaigns | 51 CPU-minutes against 47 at level 1, since two levels share no dependency. Removed; commit 6494df0 has it |
+| Third-party examples without line tables | 40 CPU-minutes against 47, and 2.7 GB against 3.8 |
+
+In total, the changes at best paid for the 41 tests that were added meanwhile.
+
+| From a fresh clone | Before | After |
+| --- | --- | --- |
+| `.ci/run` | 162 and 185 CPU-minutes | 157 CPU-minutes |
+| `cargo xtask test` on 2 cores | 39 min 30 s, 67 CPU-minutes, 11 GB | 40 min 50 s, 72 CPU-minutes, 9.8 GB |
+| The README's first command on 2 cores, which these changes do not affect | 14 min 18 s | 16 min 48 s |
+
+Temporary projects were left behind only by killed test processes. Each directory is now locked, and the next test
+deletes those without a lock.
