@@ -5,8 +5,9 @@
 The worst bugs need two or three faults on one path within a few round trips. The target was to find five such bugs ten
 times sooner, at the median, than the same number of independent, uniformly timed faults, and each within a core-hour.
 
-**The median gain is 9.9x in core-seconds (95% interval 9.0 to 10.9), so the target is not shown to be met.** It is 19x
-in seeds. Two held-out bugs gain 2.7x and 167x. The slowest of nine bugs takes 6.5 core-seconds.
+**The median gain is 10.7x in core-seconds (95% interval 9.6 to 11.8). The same generator measured 9.9x (9.0 to 10.9) on
+the earlier executor. Both intervals contain 10, so the gain is at the target, and not shown to exceed it.** It is 20x in
+seeds. Two held-out bugs gain 2.6x and 169x. The slowest of nine bugs takes 5.0 core-seconds.
 
 ## Method
 
@@ -123,7 +124,7 @@ The frozen generator (4d8a15e) is F + o. Three choices cost a little here, for b
 quarter of the triggered bursts have 2 or 3 faults, half of the trigger delays are not zero, and a quarter of the seeds
 keep one burst until the end of the window, for an event that no fault precedes.
 
-## Result
+## First measurement
 
 `unsynced_rewrite` and `nested_migration` were written after the freeze, committed before their first run (4ade52a),
 and measured once. They add no marker, but the existing "address changed" marks the window of `nested_migration`.
@@ -144,6 +145,7 @@ A full disk ended a first attempt within the first round of `in_place_recovery`.
 | `unsynced_rewrite` (held out) | 618 / 40,000: 0.522 | 764 / 10,000: 0.115 | 425 / 10,000: 0.192 | 2.9, 2.9, 3.2, 2.1 |
 | `nested_migration` (held out) | 7 / 40,000: 37.9 | 117 / 10,000: 0.586 | 326 / 10,000: 0.228 | 276, 279, 156, 99 |
 
+The median gain was 9.9x (9.0 to 10.9), and 19x in seeds. The held-out bugs gained 2.7x and 167x.
 No failing seed had fewer than two fired faults, and without a bug every fault fired.
 
 - `missing_timeout` sets the median. It fails 39% of the seeds, 19 times the control's rate. The second run and the
@@ -153,6 +155,36 @@ No failing seed had fewer than two fired faults, and without a bug every fault f
 - Triggers cost 1.7x on `unsynced_rewrite`, whose state has no marker.
 - The gain should grow with the number of hosts and the length of the window, which dilute only the control. That was
   not measured.
+
+## Second measurement
+
+After the rewrite of the executor and [the work on failures](failure-cost.md), the measurement was repeated once, at
+e50dae6. The generator, the control, the bugs, the first seed and the seed counts were unchanged. Each round took the next
+quarter of the seeds, with 12 jobs, at a load average of 16 to 62. Each of the 120 commands includes a fixed cost, which
+was 1.3 core-seconds for a command with one seed.
+
+| Bug | Independent | Bursts | Bursts and triggers | Gain with triggers in each round |
+| --- | --- | --- | --- | --- |
+| None | 0 / 10,000 | 0 / 10,000 | 0 / 10,000 | |
+| `in_place_recovery` | 92 / 40,000: 2.93 | 1,382 / 10,000: 0.066 | 2,550 / 10,000: 0.040 | 58, 79, 122, 58 |
+| `fatal_lookup` | 545 / 10,000: 0.143 | 2,074 / 10,000: 0.049 | 2,461 / 10,000: 0.044 | 3.2, 3.5, 3.6, 2.8 |
+| `missing_timeout` | 391 / 20,000: 0.383 | 2,212 / 10,000: 0.047 | 3,870 / 10,000: 0.036 | 11.5, 12.9, 10.0, 8.9 |
+| `single_challenge` | 176 / 40,000: 1.62 | 208 / 10,000: 0.364 | 315 / 10,000: 0.255 | 6.6, 6.0, 5.3, 7.9 |
+| `wall_clock_recovery` | 18 / 40,000: 15.2 | 105 / 10,000: 0.644 | 190 / 10,000: 0.360 | 48, 60, 30, 40 |
+| `stale_epoch` | 42 / 40,000: 5.83 | 51 / 10,000: 1.29 | 41 / 10,000: 1.59 | 3.4, 2.3, 5.0, 4.6 |
+| `orphan_confirmation` | 0 / 40,000 in 252 s | 3 / 10,000: 23 | 14 / 10,000: 5.0 | |
+| `unsynced_rewrite` (held out) | 613 / 40,000: 0.443 | 774 / 10,000: 0.105 | 436 / 10,000: 0.173 | 3.5, 2.5, 2.3, 2.2 |
+| `nested_migration` (held out) | 7 / 40,000: 38.2 | 111 / 10,000: 0.626 | 327 / 10,000: 0.227 | 251, 309, 159, 101 |
+
+The median, again `missing_timeout`, rose from 9.9x to 10.7x. None of the difference comes from the generator:
+
+| Source | Share of the 0.8 | Evidence |
+| --- | --- | --- |
+| Sampling: a seed has another task order, and the control failed 391 seeds instead of 403 | 0.3 | The gain in seeds rose from 19.3x to 19.8x |
+| Cheaper failures | 0.3 | Adding the removed 1.0 to 1.25 ms to each failure of both sides gives 10.4x |
+| The executor's cost and the machine's load | 0.2 | The remainder |
+
+The whole difference is smaller than the interval, and much smaller than the spread between rounds.
 
 ## No phantom failure
 
@@ -168,6 +200,8 @@ of 0.14 core-seconds per seed. tcp-relay needs no parameters.
 | relay-chain | First | 5,000 with working log triggers | 0 | 15% |
 | relay-chain | Second | 50,000, of which 47,519 reached "reconnect started" | 0 | 0 |
 | tcp-relay | Second | 50,000 | 0 | 0 |
+| relay-chain | Second, at e50dae6 | 50,000, of which 47,518 reached "reconnect started" | 0 | 0 |
+| tcp-relay | Second, at e50dae6 | 50,000 | 0 | 0 |
 
 The saved schedules of 150 failures of overlap-bugs, with 1,127 triggered faults, and of 85 failures of tcp-relay with
 its planted bug all gave the hash of the original run.
