@@ -80,6 +80,14 @@ fn primary_without_its_synchronous_standby_reports_no_verdict() {
         });
     }
     drop(canceller);
+    // Without a cancellation, the coordinator must keep waiting for the standby.
+    for (request_line, _) in &expected_statuses {
+        wait_until(|| {
+            let (status, body) = farm.send_request(TOKEN, request_line, &["--json", &body, "--max-time", "1"]);
+            assert!(matches!(status, 0 | 503), "{request_line}: {status} {body}");
+            status == 0
+        });
+    }
     restart_with_standby("");
     wait_until(|| expected_statuses.iter().all(|(request_line, expected)| send_request(request_line).0 == *expected));
     let metrics = send_request("GET /metrics").1;
