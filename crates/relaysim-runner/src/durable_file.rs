@@ -24,6 +24,8 @@ pub(crate) fn replace_file(path: &Path, contents: &[u8], mode: u32) -> io::Resul
     let path = match path.metadata() {
         Ok(metadata) if metadata.is_file() => path.canonicalize()?,
         Ok(_) => return fs::write(path, contents),
+        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+        Err(_) if path.is_symlink() => return replace_file(&path.with_file_name(path.read_link()?), contents, mode),
         Err(_) => std::path::absolute(path)?,
     };
     let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
@@ -33,7 +35,7 @@ pub(crate) fn replace_file(path: &Path, contents: &[u8], mode: u32) -> io::Resul
     file.write_all(contents)?;
     file.as_file().sync_all()?;
     file.into_temp_path().persist(&path)?;
-    // The parent of an existing `directory` is synced too, because a concurrent writer can have just created `directory`.
+    // The parent of an existing `directory` is synced too, because a concurrent writer can have just created it.
     for (depth, ancestor) in directory.ancestors().enumerate().take(missing_count.max(1) + 1) {
         match File::open(ancestor) {
             // `/home` often lacks read permission.

@@ -46,6 +46,18 @@ fn a_write_replaces_neither_a_symlink_nor_a_pipe() {
 }
 
 #[test]
+fn a_write_creates_the_target_of_a_dangling_symlink_and_refuses_a_loop() {
+    let directory = tempfile::tempdir().unwrap();
+    let [dangling_link, loop_link] = ["dangling-link", "loop-link"].map(|name| directory.path().join(name));
+    symlink("reports/latest", &dangling_link).unwrap();
+    symlink("loop-link", &loop_link).unwrap();
+    write_durably(&dangling_link, b"new").unwrap();
+    assert!(dangling_link.is_symlink());
+    assert_eq!(fs::read(directory.path().join("reports/latest")).unwrap(), b"new");
+    assert!(write_durably(&loop_link, b"new").is_err() && loop_link.is_symlink());
+}
+
+#[test]
 fn oversized_files_are_refused() {
     let file = tempfile::NamedTempFile::new().unwrap();
     file.as_file().set_len(MAX_BUNDLE_BYTES as u64 + 1).unwrap();
