@@ -25,6 +25,9 @@ Each has a test, and the first, third, fourth and fifth tests were seen to fail 
 | Compare with `pg_stat_replication` | Needs a monitoring role, and a parser for `synchronous_standby_names` |
 | **Observe the warning** | Chosen. sqlx exposes it only through `tracing`, so each commit runs under its own subscriber. Its cost was not measured |
 
+A test that only cancels the waits is too weak: a coordinator that answered after 700 ms without a standby passed that
+part. The test therefore also sends each request without a cancellation, and requires no answer for 1 s.
+
 ### Refusing an old disk
 
 Only the last option was built.
@@ -48,6 +51,39 @@ is lost at the same time. Both are two simultaneous faults.
 - SQLite syncs each commit with `synchronous = FULL` in WAL mode, and applies a whole `RETURNING` statement in its first
   step. The bundled 3.54.1 has the fix for the WAL reset race. WAL mode does not work on a network file system.
 - With `MINIO_FS_OSYNC`, MinIO syncs before its rename function returns.
+
+## S3
+
+The sources are AWS's API reference as packaged in botocore 1.29.27, and the consistency model in
+[AWS's workshop](https://disaster-recovery.workshop.aws/en/services/storage/s3.html). The farm has run only against MinIO.
+
+| Assumption | Result |
+| --- | --- |
+| A successful `PutObject` stored the whole object, and no reader sees a part | Holds |
+| A read or a listing reflects every earlier write and deletion | Holds. A compatible store must promise it too, or a saved bundle can appear missing |
+| Concurrent writes to one key are harmless | Holds. The last one wins, and different contents never share a key |
+| One request deletes 1,000 keys, and a missing key is no error | Holds. object_store sends the required `Content-MD5` |
+| A missing object gives 404 | **Only with `s3:ListBucket`**, and 403 otherwise. The manual now names the permission |
+| A deletion frees the space | **Not in a versioned bucket**, where it adds a delete marker. The manual now says so |
+| A 404 means that the key is missing | object_store maps every 404 to `NotFound`, so a read from a deleted bucket reports a missing object. Left, because writes and `/health` fail then |
+
+## Linux
+
+The source is man-pages 6.03.
+
+| Assumption | Page | Result |
+| --- | --- | --- |
+| `poll` without requested events returns when a pipe loses its reader, which ends an orphaned run | poll(2) | Holds: `POLLERR` |
+| Output remains readable after `POLLHUP` | poll(2) | Holds |
+| A child of `farm up` reads the end of its input when the supervisor dies | pipe(7) | Holds |
+| `PR_SET_PDEATHSIG` is no substitute for these pipes | prctl(2) | Holds. A wrapper's `fork` clears it, and it follows the parent's thread, not its process |
+| `waitid` with `WNOWAIT` reports one stop repeatedly and reaps nothing | wait(2) | Holds |
+| The process group that the runner kills is the run's | wait(2), kill(2) | Holds. Its leader is reaped only afterwards, so the ID is not reused |
+| Ctrl-C does not reach another process group | setpgid(2) | Holds |
+| The runner detects a stopped run | wait(2) | **Only for its own child.** Behind a `--runner` that forks, a run that alone is stopped is not detected. Left, and not tested |
+| Syncing a file, renaming it and syncing its directory is atomic and durable | fsync(2), rename(2) | Holds. Each temporary file is in its target's directory, so `EXDEV` cannot occur |
+| A build cannot be executed while any process has it open for writing | execve(2) | Holds: `ETXTBSY`, which the runner retries |
+| `write_durably` never replaces a symlink | rename(2) | **Wrong for a dangling one**, which counted as a missing file. It now creates the target. Its test failed without the fix |
 
 ## The cost of MinIO's sync
 
