@@ -32,8 +32,8 @@ pub fn minimize_build_time(command: &mut Command, optimization_level: u8) -> &mu
 
 /// Builds the CLI and returns the path of `cargo-relaysim`.
 ///
-/// The selection equals that of `cargo test --workspace`. Another one enables other features, so cargo would compile the
-/// dependencies again and replace the executable while tests use it.
+/// The selection equals that of `cargo test --workspace`. Another one enables other features, so cargo would compile
+/// the dependencies again and replace the executable while tests use it.
 pub fn build_cli() -> Result<PathBuf> {
     build_binary(".", "cargo-relaysim", &["--workspace", "--tests"])
 }

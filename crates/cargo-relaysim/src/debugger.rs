@@ -47,7 +47,7 @@ impl DebuggerArguments {
         eprintln!(
             "The run stops at {position}, inside the simulator. Set breakpoints in your code there, and continue."
         );
-        // Ctrl-C at the debugger's prompt reaches this process too, whose exit would take the terminal from the debugger.
+        // Ctrl-C in the debugger reaches this process too, whose exit would take the terminal from the debugger.
         let has_exited = Arc::new(AtomicBool::new(false));
         signal_hook::flag::register_conditional_default(signal_hook::consts::SIGINT, has_exited.clone())
             .map_err(CommandError::from_infrastructure)?;

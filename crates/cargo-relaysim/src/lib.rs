@@ -1,4 +1,4 @@
-//! The command line of relaysim. Each subcommand is a module with an `Arguments` type and an `execute_command` function.
+//! The command line of relaysim. Each subcommand is a module with `Arguments` and `execute_command`.
 #![forbid(unsafe_code)]
 
 mod completions;

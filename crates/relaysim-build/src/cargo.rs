@@ -33,11 +33,11 @@ impl Cargo<'_> {
         command.args(self.options.offline.then_some("--offline"));
         command.args(self.toolchain.uses_color.then_some("--color=always"));
         command.env("CARGO_ENCODED_RUSTFLAGS", rustflags.join("\x1f")).env("CARGO_TARGET_DIR", self.output_directory);
-        // Test executables are intermediate artifacts. In the user's `build.build-dir`, the build lock would not cover them.
+        // Test executables are intermediate artifacts, and the build lock does not cover the user's `build.build-dir`.
         command.env("CARGO_BUILD_BUILD_DIR", self.output_directory);
         // aws-lc, the default provider of rustls, would otherwise seed itself from the CPU's timestamp counter.
         command.env("AWS_LC_SYS_NO_JITTER_ENTROPY", "1");
-        // `cargo test` sets these for a delegating test. They would rerun build scripts that watch them, such as ring's.
+        // `cargo test` sets these for a delegating test. They would rerun build scripts that watch them, like ring's.
         for name in env::vars_os().filter_map(|(name, _)| name.into_string().ok()) {
             if name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_") || name == "OUT_DIR" {
                 command.env_remove(name);

@@ -58,9 +58,9 @@ pub(crate) fn rewrite_paths(manifest: &mut Table, directory: &Path, map_path: im
 
 /// Makes cargo recompile the package if its artifacts came from another directory.
 ///
-/// Cargo identifies a member by its path relative to the workspace root. With a shared `CARGO_TARGET_DIR` it accepts the
-/// newer artifacts of another checkout as fresh, so a campaign would test that checkout's code. Lint levels are part of
-/// the fingerprint, and rustc ignores clippy's.
+/// Cargo identifies a member by its path relative to the workspace root. With a shared `CARGO_TARGET_DIR` it accepts
+/// the newer artifacts of another checkout as fresh, so a campaign would test that checkout's code. Lint levels are
+/// part of the fingerprint, and rustc ignores clippy's.
 pub(crate) fn add_directory_to_fingerprint(manifest: &mut Table, directory: &Path) {
     let lint = format!("directory_{}", hash_to_file_name(directory));
     if manifest.contains_key("workspace") {

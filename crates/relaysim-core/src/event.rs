@@ -123,7 +123,7 @@ impl EventQueue {
         self.tick
     }
 
-    /// Calls `visit` with each packet of the current tick that has not been handled.
+    /// Calls `visit` with each of `due_packets`.
     #[inline]
     pub(crate) fn visit_due_packets(&self, visit: impl FnMut(&Packet)) {
         self.due_packets.iter().for_each(visit);

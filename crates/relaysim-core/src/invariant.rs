@@ -55,7 +55,7 @@ impl Sim {
     }
 }
 
-/// Checks the invariants that are due. Returns whether there was one, because it may have woken a task or reached a marker.
+/// Checks the due invariants. Returns whether there was one, because it may have woken a task or reached a marker.
 #[inline]
 pub(crate) fn check_invariants(invariants: &mut [Invariant]) -> bool {
     invariants.iter_mut().fold(false, |has_checked, invariant| invariant.check_if_due() | has_checked)

@@ -1,6 +1,6 @@
 //! An independent checker of a farm. It knows only the HTTP interface and the CLI's JSON output.
 //!
-//! One [`Proxy`] stands before all coordinators, so its history orders every request and response without a clock.
+//! One [`Proxy`] forwards to all coordinators, so its history orders every request and response without a clock.
 //! [`collect_evidence`] adds the farm's final state, and [`find_violations`] checks each [`Promise`]. [`trace`] checks
 //! the events of one run.
 

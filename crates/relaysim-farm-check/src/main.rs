@@ -38,6 +38,7 @@ enum Command {
     Check(EvidenceSources),
     /// Check the output of `relaysim trace --format json`, and count its events
     CheckTrace {
+        /// The whole trace of a scenario whose only log lines are `elapsed_ns=N`
         #[arg(value_name = "FILE")]
         trace_path: PathBuf,
     },

@@ -12,7 +12,7 @@ const MIN_LATENCY_NS: u64 = 5_000_000;
 const CLOCK_TOLERANCE_NS: f64 = 1_000.0;
 
 /// A broken promise.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
 pub enum Violation {
     /// An index is out of sequence, or names no earlier event.
     MissingEvent,
@@ -60,13 +60,13 @@ struct Checker<'a> {
     start_indices: BTreeMap<&'a str, usize>,
 }
 
-/// Returns the first violation, with the entry at which it shows.
+/// Returns the first violation, with the entry at which it occurs.
 pub fn check_trace(entries: &[Value]) -> Result<(), (Violation, &Value)> {
     let mut checker = Checker::default();
     entries.iter().try_for_each(|entry| checker.check_entry(entry).map_err(|violation| (violation, entry)))
 }
 
-fn require(condition: bool, violation: Violation) -> Result<(), Violation> {
+fn check_condition(condition: bool, violation: Violation) -> Result<(), Violation> {
     if condition { Ok(()) } else { Err(violation) }
 }
 
@@ -81,13 +81,13 @@ impl<'a> Checker<'a> {
         let (kind, host_name) = (entry["type"].as_str().unwrap(), entry["host"].as_str().unwrap_or_default());
         let (index, task) = (self.events.len(), entry["task"].to_string());
         if kind != "log" {
-            require(entry["index"] == index, MissingEvent)?;
+            check_condition(entry["index"] == index, MissingEvent)?;
             self.events.push(entry);
         }
         let host = self.hosts.entry(host_name).or_default();
         match kind {
             "process_start" => {
-                require(host.live_incarnation.is_none(), TaskOfDeadIncarnation)?;
+                check_condition(host.live_incarnation.is_none(), TaskOfDeadIncarnation)?;
                 (host.live_incarnation, host.elapsed_ns) = (entry["incarnation"].as_u64(), None);
                 self.start_indices.insert(host_name, index);
             }
@@ -98,8 +98,8 @@ impl<'a> Checker<'a> {
             }
             "process_pause" => host.is_paused = true,
             "host_suspend" => host.is_suspended = true,
-            "process_resume" => require(std::mem::take(&mut host.is_paused), SpuriousResume)?,
-            "host_resume" => require(std::mem::take(&mut host.is_suspended), SpuriousResume)?,
+            "process_resume" => check_condition(std::mem::take(&mut host.is_paused), SpuriousResume)?,
+            "host_resume" => check_condition(std::mem::take(&mut host.is_suspended), SpuriousResume)?,
             "clock_drift" => host.drift_ppm = entry["ppm"].as_f64().unwrap(),
             "spawn" => {
                 self.task_owners.insert(task.clone(), (host_name, host.live_incarnation));
@@ -108,24 +108,27 @@ impl<'a> Checker<'a> {
             "timer" => {
                 let &(owner_name, incarnation) = self.task_owners.get(&task).ok_or(TimerOfDeadIncarnation)?;
                 let owner = self.hosts.entry(owner_name).or_default();
-                require(owner.live_incarnation == incarnation, TimerOfDeadIncarnation)?;
+                check_condition(owner.live_incarnation == incarnation, TimerOfDeadIncarnation)?;
                 owner.runnable_tasks.insert(task);
             }
             "poll" => {
                 let is_owned = self.task_owners.get(&task) == Some(&(host_name, host.live_incarnation));
-                require(is_owned && entry["incarnation"].as_u64() == host.live_incarnation, TaskOfDeadIncarnation)?;
-                require(!host.is_paused && !host.is_suspended, PollWhileStopped)?;
+                check_condition(
+                    is_owned && entry["incarnation"].as_u64() == host.live_incarnation,
+                    TaskOfDeadIncarnation,
+                )?;
+                check_condition(!host.is_paused && !host.is_suspended, PollWhileStopped)?;
                 host.runnable_tasks.remove(&task);
                 let cause = self.get_event(entry, "cause_index")?;
-                require(cause["time_ns"] == self.time_ns, TimeAdvancedWhileRunnable)?;
-                require(cause["type"] != "clock_set", SpuriousResume)?;
+                check_condition(cause["time_ns"] == self.time_ns, TimeAdvancedWhileRunnable)?;
+                check_condition(cause["type"] != "clock_set", SpuriousResume)?;
             }
             "delivery" => self.check_delivery(entry, host_name)?,
             "log" => {
                 let text = entry["text"].as_str().unwrap();
                 let actual_ns: f64 = text.strip_prefix("elapsed_ns=").unwrap().parse().unwrap();
                 let expected_ns = *host.elapsed_ns.get_or_insert(0.0);
-                require((actual_ns - expected_ns).abs() <= CLOCK_TOLERANCE_NS, MonotonicClockJumped)?;
+                check_condition((actual_ns - expected_ns).abs() <= CLOCK_TOLERANCE_NS, MonotonicClockJumped)?;
             }
             _ => {}
         }
@@ -136,7 +139,7 @@ impl<'a> Checker<'a> {
         let step_ns = time_ns.checked_sub(self.time_ns).ok_or(Violation::TimeMovedBackward)?;
         self.time_ns = time_ns;
         for host in self.hosts.values_mut().filter(|host| step_ns > 0 && !host.is_suspended) {
-            require(host.is_paused || host.runnable_tasks.is_empty(), Violation::TimeAdvancedWhileRunnable)?;
+            check_condition(host.is_paused || host.runnable_tasks.is_empty(), Violation::TimeAdvancedWhileRunnable)?;
             host.elapsed_ns = host.elapsed_ns.map(|elapsed| elapsed + step_ns as f64 * (1.0 + host.drift_ppm / 1e6));
         }
         Ok(())
@@ -146,12 +149,12 @@ impl<'a> Checker<'a> {
         let send = self.get_event(delivery, "send_index")?;
         let latency_ns = if send["host"] == host_name { 1 } else { MIN_LATENCY_NS };
         let valid_times_ns = read_number(send, "time_ns") + latency_ns..=self.time_ns;
-        require(valid_times_ns.contains(&read_number(delivery, "scheduled_ns")), Violation::EarlyDelivery)?;
+        check_condition(valid_times_ns.contains(&read_number(delivery, "scheduled_ns")), Violation::EarlyDelivery)?;
 
         let send_index = read_number(send, "index") as usize;
         let mut lifetimes = self.ended_lifetimes.get(host_name).into_iter().flatten();
         let is_stale = lifetimes.any(|&(start_index, exit_index)| (start_index..exit_index).contains(&send_index));
-        require(!is_stale, Violation::PacketForDeadIncarnation)
+        check_condition(!is_stale, Violation::PacketForDeadIncarnation)
     }
 
     fn get_event(&self, entry: &Value, index_key: &str) -> Result<&'a Value, Violation> {

@@ -38,7 +38,7 @@ pub fn write_stdout(bytes: &[u8]) {
     RealStream(libc::STDOUT_FILENO).write_all(bytes).unwrap_or_else(|error| abandon_attempt("write to stdout", &error));
 }
 
-/// Waits until standard output has no reader, and exits. Unlike `PR_SET_PDEATHSIG`, this works behind a wrapper process.
+/// Exits once standard output has no reader. Unlike `PR_SET_PDEATHSIG`, this works behind a wrapper process.
 pub(crate) fn exit_with_runner() -> ! {
     let mut request = libc::pollfd { fd: libc::STDOUT_FILENO, events: 0, revents: 0 };
     // SAFETY: `request` outlives the call.

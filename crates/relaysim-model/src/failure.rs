@@ -86,7 +86,7 @@ pub struct Failure {
     pub waiting_tasks: Vec<TaskDescription>,
     /// Code addresses in the build, innermost frame first.
     pub backtrace: Vec<u64>,
-    /// The kernel layer of the guard that detected the failure. Where that layer is missing, the failure does not recur.
+    /// The kernel layer of the guard that detected the failure. Without that layer, the failure does not recur.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub required_layer: Option<String>,
 }

@@ -57,7 +57,7 @@ fn viewers_receive_every_frame_once(sim: &mut Sim) {
     sim.set_link("*", "*", Link::new().latency(ms(2)..=ms(20)));
     sim.set_link("viewer-*", "edge-*", access_link.bandwidth(2_000_000, 30_000).corrupt(0.001));
     sim.add_nat("viewer-*", Nat::new(NatType::PortRestricted));
-    // Every viewer is still receiving when the last fault ends. It then has time for the whole stream, and to reconnect.
+    // Every viewer is still receiving when the last fault ends. It then has time for the whole stream and to reconnect.
     let stream_duration = FRAME_COUNT * FRAME_INTERVAL;
     sim.generate_faults(FaultProfile::new("*").window(Duration::ZERO..=stream_duration));
     sim.set_timeout(3 * stream_duration);

@@ -63,7 +63,7 @@ fn profile_guided_campaign_keeps_verdicts_and_resumes() {
     let output = check_campaign(&[&farm_option, "--no-pgo"], false);
     assert_eq!(get_field_values(&output, "build_id"), get_field_values(&expected, "build_id"));
 
-    // A killed training run leaves no profile, so the campaign of the default build resumes, with or without the runner.
+    // A killed training run leaves no profile, so the default build's campaign resumes, with or without the runner.
     clear_profiles().unwrap();
     project.write_file("runner.sh", "[ \"$2\" = --relaysim-run ] && kill -KILL $$\nexec \"$@\"");
     check_campaign(&["--pgo", "--runner=sh runner.sh"], true).assert_contains("the training run failed");

@@ -6,6 +6,7 @@ use relaysim_farm_check::trace::{Violation, check_trace};
 use relaysim_format::{Bundle, RunRequest, RunResult};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
+use strum::VariantArray;
 
 const FAULT_KIND_COUNT: usize = 16;
 
@@ -62,12 +63,12 @@ fn find_entry(entries: &[Value], start: usize, pattern: Value) -> Option<usize> 
 
 /// Returns an entry of type `earlier` in a host's first incarnation, and one of type `later` after its restart.
 fn find_across_restart(entries: &[Value], earlier: &str, later: &str) -> Option<(Value, usize)> {
-    let restart = find_entry(entries, 0, json!({"type": "process_start", "incarnation": 2}))?;
-    let host = &entries[restart]["host"];
-    let exit = find_entry(entries, 0, json!({"type": "process_exit", "host": host}))?;
-    let earlier = find_entry(&entries[..exit], 0, json!({"type": earlier, "host": host}))?;
+    let restart_index = find_entry(entries, 0, json!({"type": "process_start", "incarnation": 2}))?;
+    let host = &entries[restart_index]["host"];
+    let exit_index = find_entry(entries, 0, json!({"type": "process_exit", "host": host}))?;
+    let earlier_index = find_entry(&entries[..exit_index], 0, json!({"type": earlier, "host": host}))?;
     let pattern = if later == "timer" { json!({"type": later}) } else { json!({"type": later, "host": host}) };
-    Some((entries[earlier].clone(), find_entry(entries, restart, pattern)?))
+    Some((entries[earlier_index].clone(), find_entry(entries, restart_index, pattern)?))
 }
 
 /// Returns `None` if the trace lacks the events that the defect needs.
@@ -108,19 +109,7 @@ fn insert_defect(entries: &mut [Value], violation: Violation) -> Option<()> {
 
 #[test]
 fn the_checker_reports_each_deliberate_defect() {
-    use Violation::*;
-    let mut remaining = vec![
-        MissingEvent,
-        TimeMovedBackward,
-        EarlyDelivery,
-        TimeAdvancedWhileRunnable,
-        TaskOfDeadIncarnation,
-        TimerOfDeadIncarnation,
-        PacketForDeadIncarnation,
-        PollWhileStopped,
-        SpuriousResume,
-        MonotonicClockJumped,
-    ];
+    let mut remaining = Violation::VARIANTS.to_vec();
     for (_, entries) in generate_traces("traffic_under_faults").take(40) {
         remaining.retain(|&expected| {
             let mut entries = entries.clone();

@@ -82,7 +82,7 @@ impl World {
         transition_tick.into_iter().chain(self.faults.generator.get_next_tick()).min()
     }
 
-    /// A generated fault has the highest index, so it follows the other transitions of its tick in a saved schedule too.
+    /// A generated fault has the highest index, so it follows its tick's other transitions in a saved schedule too.
     fn pop_transition(&mut self, tick: u64) -> Option<Transition> {
         loop {
             if let Some(entry) = self.faults.transitions.first_entry().filter(|entry| entry.key().0 <= tick) {
@@ -115,7 +115,7 @@ impl World {
         }
     }
 
-    /// Returns the schedule, including the generated faults that have not started, and the number of faults that never fired.
+    /// Returns the schedule, including the pending generated faults, and the number of faults that never fired.
     pub(crate) fn summarize_faults(&self) -> (FaultSchedule, u32) {
         let mut schedule = self.faults.schedule.clone();
         schedule.faults.extend(self.list_pending_faults());

@@ -43,7 +43,7 @@ fn copy_and_hash_stripes(source: &[u8], target: &mut [MaybeUninit<u8>]) -> u64 {
     hash_payload(bytemuck::bytes_of(&[sums_hash, copy_and_hash(remainder, target_remainder)]))
 }
 
-/// Visits each stripe with its index. Returns, per lane, the sum of its words and their NH hash, whose key differs for each position.
+/// Visits each stripe with its index. Returns, per lane, the sum of its words and their NH hash, keyed by that index.
 ///
 /// The sum changes with any one word, and NH detects words that move or whose changes cancel.
 #[inline(always)]

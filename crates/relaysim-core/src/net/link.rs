@@ -32,8 +32,8 @@ pub struct Link {
     reorder_probability: f64,
     max_reorder_delay_ns: u64,
     duplicate_probability: f64,
-    /// A packet whose first draw is below the first value is lost. Below the second it is reordered, and below the third
-    /// it is only duplicated.
+    /// A packet whose first draw is below the first value is lost. Below the second it is reordered, and below the
+    /// third it is only duplicated.
     thresholds: [u64; 3],
     /// `None` for a plain link.
     pub(super) impairments: Option<Impairments>,

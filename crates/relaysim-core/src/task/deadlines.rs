@@ -74,6 +74,7 @@ impl World {
         }
     }
 
+    /// Moves the slot's alarm to the earlier `tick`.
     #[inline(never)]
     fn advance_alarm(&mut self, slot_index: u32, tick: u64) {
         let deadlines = &mut self.executor.slots[slot_index as usize].deadlines;

@@ -1,7 +1,7 @@
 //! Loads a task's memory into the cache before it is needed. See journal/working-set-prefetch.md.
 //!
-//! At the start of a tick, the prefetcher loads the working sets of the tasks that the arriving packets are predicted to
-//! wake, because the readers of the sockets touch those first. A few polls before a task runs, it loads the rest.
+//! At the start of a tick, the prefetcher loads the working sets of the tasks that the arriving packets are predicted
+//! to wake, because the readers of the sockets touch those first. A few polls before a task runs, it loads the rest.
 //!
 //! Invariant: nothing here affects a result, or allocates on the run heap.
 
@@ -42,7 +42,7 @@ pub(crate) struct Prefetcher {
     instant_stamp: u8,
     heap_start: usize,
     flows: FlowTable,
-    /// Positive if readers have recently passed enough of their packets to other tasks for prediction to pay.
+    /// Positive if readers have recently passed enough of their packets to other tasks for prediction to save time.
     prediction_credit: i64,
     /// The flow of the packet that the current poll received last.
     received_flow: Option<FlowKey>,

@@ -112,7 +112,7 @@ impl<T: Copy> RunQueue<T> {
         Some(self.rng.draw_below(total_weight as u64) as usize).filter(|&index| index < self.unordered.len())
     }
 
-    /// Tasks that the same number of wakes separates from the start of the instant stay together. They run similar code.
+    /// Tasks with the same wake depth in this instant stay together, because they run similar code.
     fn shuffle_new_entries(&mut self) {
         self.shuffled_end = self.ordered.len();
         let entries = &mut self.ordered[self.final_end..];

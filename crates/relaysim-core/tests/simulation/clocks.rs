@@ -7,7 +7,7 @@ use std::future::pending;
 
 const HOUR_MS: i64 = 3_600_000;
 
-/// Sleeps for 10 s under `faults`, which start at 1 s. Returns the virtual, monotonic and wall milliseconds that passed.
+/// Sleeps for 10 s under `faults`, which start at 1 s. Returns the elapsed virtual, monotonic and wall milliseconds.
 fn measure_sleep(faults: &[Fault]) -> [i64; 3] {
     let (sender, receiver) = std::sync::mpsc::channel();
     let summary = run_seed(0, |sim| {

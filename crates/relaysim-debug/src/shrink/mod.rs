@@ -166,7 +166,7 @@ impl Shrinker<'_> {
             }
         };
         let execution = match self.executable.execute_streaming(&request, cancellation, cancel_after_cutoff) {
-            // A run can end before the cancellation takes effect, and accepting it would make the result depend on load.
+            // A run can end before the cancellation takes effect. Accepting it would make the result depend on load.
             _ if cancellation.is_cancelled() => return Ok(None),
             result => result?,
         };

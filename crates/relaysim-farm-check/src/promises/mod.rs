@@ -55,8 +55,8 @@ pub struct Violation {
 struct Violations(Vec<Violation>);
 
 impl Violations {
-    fn check_promise(&mut self, promise: Promise, is_kept: bool, format_message: impl FnOnce() -> String) {
-        self.0.extend((!is_kept).then(|| Violation { promise, message: format_message() }));
+    fn check_promise(&mut self, promise: Promise, is_satisfied: bool, format_message: impl FnOnce() -> String) {
+        self.0.extend((!is_satisfied).then(|| Violation { promise, message: format_message() }));
     }
 }
 

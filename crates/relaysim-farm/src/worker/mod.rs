@@ -152,7 +152,7 @@ impl<C: Coordinator> Worker<C> {
         });
     }
 
-    /// Collects results until the next exchange is due: after `timeout`, or when half of the prefetched leases are used.
+    /// Collects results until the next exchange is due: after `timeout`, or when half the prefetched leases are used.
     async fn collect_batch(&mut self, timeout: Duration) {
         let mut deadline = Instant::now() + timeout;
         while timeout_at(deadline, self.collect_result()).await.is_ok() {

@@ -36,7 +36,7 @@ pub fn arm_traps() -> io::Result<()> {
     let (Some(&first), Some(&last)) = (sites.first(), sites.last()) else { return Ok(()) };
     let start = first as usize / PAGE_SIZE * PAGE_SIZE;
     let length = last as usize + 1 - start;
-    // SAFETY: the range is code and stays executable. Each site starts an instruction that `emulate_instruction` handles.
+    // SAFETY: the range stays executable code. Each site starts an instruction that `emulate_instruction` handles.
     unsafe {
         call_kernel(libc::SYS_mprotect, [start, length, (PROT_READ | PROT_WRITE | PROT_EXEC) as usize])?;
         for address in sites.iter().map(|&address| address as usize) {

@@ -55,7 +55,7 @@ struct TrackedTable {
     table: HashTable,
     /// The occupied buckets at the last sweep.
     sample: [u64; SAMPLE_WORD_COUNT],
-    /// Positive if entries are short-lived enough for refreshing them to pay.
+    /// Positive if entries are short-lived enough for refreshing them to save time.
     credit: i32,
 }
 

@@ -1,9 +1,9 @@
 //! A single-threaded heap whose addresses depend only on the sequence of calls.
 //!
 //! Small blocks have no header and are recycled through one LIFO free list per size class and alignment. A block has
-//! 32 bytes or whole cache lines, so a block occupies the fewest lines that its size allows. The
-//! alignment separates byte buffers and packets from longer-lived objects, which keeps them on few pages. New blocks
-//! come from one chunk, so objects that are created together are adjacent. `talc` manages the chunks and all other blocks.
+//! 32 bytes or whole cache lines, so a block occupies the fewest lines that its size allows. The alignment separates
+//! byte buffers and packets from longer-lived objects, which keeps them on few pages. New blocks come from one chunk,
+//! so objects that are created together are adjacent. `talc` manages the chunks and all other blocks.
 
 use super::address_space::{READ_WRITE, map_range, request_huge_pages};
 use super::hash_tables::HashTableRegistry;
@@ -322,7 +322,7 @@ impl Heap {
     #[inline(never)]
     unsafe fn deallocate_large(&mut self, block: NonNull<u8>, layout: Layout) {
         if self.hash_tables.forget_block(block.addr().get(), layout) {
-            // SAFETY: `block` is still allocated. The heap scan would take its entries for live ones.
+            // SAFETY: `block` is still allocated. The heap scan would treat its entries as live.
             unsafe { block.write_bytes(0, layout.size()) };
         }
         // SAFETY: the caller guarantees that `talc` allocated `block` with `layout`.

@@ -51,9 +51,9 @@ struct HeapGraph {
     report_progress: fn(),
 }
 
-/// Calls `visit` once per root, in order, with the addresses of the cache lines around the block with those addresses.
+/// Calls `visit` once per root, in order, with the addresses of the cache lines around that root.
 ///
-/// Calls `report_progress` regularly, so that a long scan is not taken for a hang.
+/// Calls `report_progress` regularly, so that a long scan is not reported as a hang.
 pub fn find_working_sets(roots: &[Range<usize>], visit: &mut dyn FnMut(&[usize]), report_progress: fn()) {
     inspect_run_heap(|heap| HeapGraph::scan_heap(heap, roots, report_progress)).visit_working_sets(roots, visit);
 }

@@ -38,7 +38,7 @@ fn find_real_pthread_create() -> CreateThread {
 /// Runs `body`, which must end the process, on a thread whose stack is [`STACK`].
 pub fn run_on_fixed_stack<F: FnOnce() + Send>(body: F) -> ! {
     extern "C" fn start_thread<F: FnOnce()>(body: *mut c_void) -> *mut c_void {
-        // SAFETY: a byte is read in one access, and `sched_yield` takes no argument. The build lowers atomic operations.
+        // SAFETY: a byte is read in one access. `sched_yield` takes no argument. The build lowers atomic operations.
         unsafe {
             while !(&raw const IS_MAIN_THREAD_IDLE).read_volatile() {
                 let _ = call_kernel(libc::SYS_sched_yield, []);

@@ -99,8 +99,8 @@ pub unsafe fn emulate_system_call(number: c_long, arguments: [usize; 4]) -> Call
 
 /// Handles a system call instruction that seccomp trapped, such as one in a shared library or in generated code.
 ///
-/// Without seccomp, as under an emulator, the instruction reaches the kernel. So a run may continue only if the kernel's
-/// result is as reproducible as the emulated one.
+/// Without seccomp, as under an emulator, the instruction reaches the kernel. So a run may continue only if the
+/// kernel's result is as reproducible as the emulated one.
 ///
 /// # Safety
 /// `arguments` must be valid for the system call `number`.

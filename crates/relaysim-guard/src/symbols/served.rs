@@ -1,7 +1,7 @@
 //! Functions whose arguments the policy examines.
 //!
-//! On x86-64 and AArch64 Linux, integer and pointer arguments are passed in the same registers whether or not a function
-//! is variadic, and a callee may declare more of them than the caller passes.
+//! On x86-64 and AArch64 Linux, integer and pointer arguments are passed in the same registers whether or not a
+//! function is variadic, and a callee may declare more of them than the caller passes.
 
 use crate::policy::system_call::emulate_system_call;
 use crate::policy::{CallResult, entropy, files, identity, inputs};

@@ -18,7 +18,8 @@ pub enum Bug {
     StaleEpoch,
     /// An address confirmation assumes a connection. Needs a NAT rebinding, a restart and a delayed confirmation.
     OrphanConfirmation,
-    /// A duplicate append rewrites its record without a sync. Needs a retransmission, and a crash before the next append.
+    /// A duplicate append rewrites its record without a sync. Needs a retransmission, and a crash before the next
+    /// append.
     UnsyncedRewrite,
     /// Only one address can await confirmation. Needs a second NAT rebinding during the challenge of the first.
     NestedMigration,

@@ -9,8 +9,8 @@ fn supervisor_restarts_killed_processes_and_none_outlives_it() {
     let farm = Farm::new(1);
     let supervisor = farm.start_server(0, &["up", "--workers=2", "--lease-duration=3s"]);
     // A file in place of the directory keeps every failure from getting its verdict.
-    let blocking_file = farm.get_path(".relaysim-farm/store/failures");
-    fs::write(&blocking_file, "").unwrap();
+    let blocking_path = farm.get_path(".relaysim-farm/store/failures");
+    fs::write(&blocking_path, "").unwrap();
     let client = farm.start_campaign(&REFERENCE_OPTIONS);
     supervisor.wait_for_text("cannot save failures/");
     let campaign = farm.list_campaigns().remove(0);
@@ -20,7 +20,7 @@ fn supervisor_restarts_killed_processes_and_none_outlives_it() {
     let process_ids = Vec::from_iter(log.lines().filter_map(|line| line.split_once("has process ID ")?.1.parse().ok()));
     assert_eq!(process_ids.len(), 3);
     process_ids.into_iter().for_each(|id| kill_process(Pid::from_raw(id).unwrap(), Signal::KILL).unwrap());
-    fs::remove_file(blocking_file).unwrap();
+    fs::remove_file(blocking_path).unwrap();
     farm.assert_failures_replay(&assert_reference_verdicts(client.wait_for_exit()));
 
     drop(supervisor);

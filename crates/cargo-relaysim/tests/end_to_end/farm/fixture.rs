@@ -191,7 +191,7 @@ impl Farm {
         }
     }
 
-    /// Sends `METHOD PATH` to the last coordinator. Returns the status and the body.
+    /// Sends `METHOD PATH` to the last coordinator. Returns the status, or 0 without a response, and the body.
     pub fn send_request(&self, token: &str, request_line: &str, curl_options: &[&str]) -> (u16, String) {
         let (method, path) = request_line.split_once(' ').unwrap();
         let mut command = Command::new("curl");

@@ -43,7 +43,7 @@ struct SocketState {
     connection: Connection,
     /// Until the socket connects, only the source host and port are valid.
     route: Route,
-    /// A guess of the socket at the other end, which spares that host the search of `TcpTable::connections`.
+    /// A guess of the socket at the other end, which saves that host a lookup in `TcpTable::connections`.
     peer_hint: TcpSocketId,
     readers: WaiterList,
     writers: WaiterList,

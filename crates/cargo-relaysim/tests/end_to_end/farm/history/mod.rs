@@ -43,7 +43,7 @@ impl<'a> RecordedFarm<'a> {
         let mut this =
             Self { farm, runtime, farm_option, coordinators, workers: Vec::new(), clients: Vec::new(), seed_count: 0 };
         this.workers = (0..3).map(|_| this.start_worker()).collect();
-        this.wait_for_progress();
+        this.start_fresh_campaign();
         this
     }
 
@@ -51,8 +51,8 @@ impl<'a> RecordedFarm<'a> {
         Process::spawn(&mut self.farm.create_command(&["farm", "worker", "--jobs=1", &self.farm_option]))
     }
 
-    /// Starts a campaign and returns at its first verdict, so that the next fault finds the farm under load.
-    fn wait_for_progress(&mut self) {
+    /// Starts a campaign and returns at its first verdict, so that the next fault occurs under load.
+    fn start_fresh_campaign(&mut self) {
         self.start_client(&[&["--fresh"], &REFERENCE_OPTIONS[..]].concat(), REFERENCE.1.len());
     }
 
@@ -69,14 +69,14 @@ impl<'a> RecordedFarm<'a> {
         self.start_client(&["--seeds=40..180", REFERENCE_OPTIONS[1]], 140);
         self.workers[0].send_signal(Signal::KILL);
         self.workers[0] = self.start_worker();
-        self.wait_for_progress();
+        self.start_fresh_campaign();
         pause_process(&self.workers[1]);
-        self.wait_for_progress();
+        self.start_fresh_campaign();
         drop(self.coordinators.remove(0));
         self.coordinators.insert(0, self.farm.start_server(0, &COORDINATOR_ARGUMENTS));
-        self.wait_for_progress();
+        self.start_fresh_campaign();
         pause_process(&self.coordinators[0]);
-        self.wait_for_progress();
+        self.start_fresh_campaign();
     }
 
     fn wait_for_coordinator_text(&self, expected: &str) {
@@ -133,7 +133,7 @@ fn farm_on_postgresql_and_s3_passes_the_check() {
     postgresql.abort_server();
     recorded_farm.wait_for_coordinator_text("no PostgreSQL primary");
     postgresql.start_server();
-    recorded_farm.wait_for_progress();
+    recorded_farm.start_fresh_campaign();
     drop(minio);
     std::thread::sleep(FAULT_DURATION);
     let _minio = start_minio(&farm, &minio_address);
