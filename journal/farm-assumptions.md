@@ -106,6 +106,14 @@ A worker held the compressed and the decompressed build in memory. After streami
 still peaked at 216 MiB, because resolving the canary's backtrace read the whole file. It now reads only the debug
 sections, and a test requires a peak below the build's size.
 
+## Barriers and prefetched leases
+
+The test of coordinator, ledger and store outages blocks seeds 50, 100 and 150, and releases each after the verdict of
+the previous one. With one job per worker it stalled once. The ledger showed why: two workers were blocked on seed 100
+and its duplicate, and had prefetched both leases for the rerun of seed 50. A real run ends or times out, so there a
+prefetched lease is only delayed. The test's workers now have three jobs, so one is always free. Its faults and
+assertions are unchanged.
+
 ## Left as they are
 
 - object_store limits a request to 30 s, so a build of 1 GiB needs 36 MB/s between the coordinator and S3.
