@@ -7,7 +7,7 @@ use crate::host::kill_process;
 use crate::invariant::{Invariant, check_invariants};
 use crate::net::Packet;
 use crate::outcome::{describe_panic, install_panic_hook, record_result};
-use crate::task::{HeapScanner, poll_runnable_tasks, run_workers};
+use crate::task::{HeapScanner, PREDICTION_BATCH_LENGTH, poll_runnable_tasks, run_workers};
 use crate::time::to_nanoseconds;
 use crate::world::{World, enter_world, with_world};
 use relaysim_model::{Checkpoint, FailureKind, FaultSchedule, HostId, RunResult, RunSummary, TraceRecord};
@@ -165,12 +165,16 @@ impl World {
     fn receive_due_packets(&mut self) {
         self.prefetch_tcp_sockets();
         self.prefetch_udp_sockets();
-        self.prefetch_predicted_tasks();
         let mut packets = std::mem::take(&mut self.events.due_packets);
         let mut remaining = packets.drain(..);
-        while let Some(packet) = remaining.next() {
-            remaining.as_slice().get(HEADER_PREFETCH_DISTANCE).inspect(|packet| packet.prefetch_header());
-            self.receive_packet(packet);
+        while remaining.len() > 0 {
+            self.predict_woken_tasks(remaining.as_slice());
+            for _ in 0..PREDICTION_BATCH_LENGTH {
+                let Some(packet) = remaining.next() else { break };
+                remaining.as_slice().get(HEADER_PREFETCH_DISTANCE).inspect(|packet| packet.prefetch_header());
+                self.prefetch_predicted_task();
+                self.receive_packet(packet);
+            }
         }
         drop(remaining);
         self.events.due_packets = packets;

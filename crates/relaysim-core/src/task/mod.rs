@@ -23,6 +23,7 @@ pub(crate) use flow_table::FlowKey;
 pub(crate) use group::TaskGroupTable;
 pub use group::{TaskGroup, TaskGroupGuard};
 pub use join::{AbortHandle, Cancelled, JoinHandle, spawn};
+pub(crate) use prefetcher::PREDICTION_BATCH_LENGTH;
 pub(crate) use waiters::WaiterList;
 pub(crate) use waker::get_waker_task;
 pub use working_set::HeapScanner;

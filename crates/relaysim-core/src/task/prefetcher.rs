@@ -8,14 +8,16 @@
 use super::flow_table::{FlowKey, FlowTable};
 use super::table::TaskSlot;
 use super::working_set::{HeapScanner, get_future_addresses, prefetch_future};
+use crate::net::Packet;
 use crate::prefetch::prefetch_lines;
 use crate::trace::PROGRESS;
 use crate::world::World;
 use relaysim_model::{HostId, TaskId};
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 /// Predictions for this many packets are made together, so that their cache misses overlap.
-const PREDICTION_BATCH_LENGTH: usize = 128;
+pub(crate) const PREDICTION_BATCH_LENGTH: usize = 256;
 /// A smaller heap stays in the L2 cache.
 const MIN_HEAP_SIZE: usize = 2 << 20;
 /// The working sets of fewer tasks stay in the L2 cache too.
@@ -37,11 +39,24 @@ pub(super) struct SlotHint {
     instant_stamp: u8,
 }
 
+struct Predictions {
+    slot_indices: [u32; PREDICTION_BATCH_LENGTH],
+    /// The elements of `slot_indices` that have not been prefetched.
+    pending: Range<usize>,
+}
+
+impl Default for Predictions {
+    fn default() -> Self {
+        Self { slot_indices: [0; _], pending: 0..0 }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Prefetcher {
     instant_stamp: u8,
     heap_start: usize,
     flows: FlowTable,
+    predictions: Predictions,
     /// Positive if readers have recently passed enough of their packets to other tasks for prediction to save time.
     prediction_credit: i64,
     /// The flow of the packet that the current poll received last.
@@ -130,40 +145,46 @@ impl World {
         prefetcher.prediction_credit -= 1;
     }
 
-    /// Prefetches the working sets of the tasks that the current tick's packets are predicted to wake.
+    /// Predicts the tasks that the first `PREDICTION_BATCH_LENGTH` of `packets` will wake.
     #[inline]
-    pub(crate) fn prefetch_predicted_tasks(&mut self) {
+    pub(crate) fn predict_woken_tasks(&mut self, packets: &[Packet]) {
         let prefetcher = &mut self.executor.prefetcher;
         prefetcher.prediction_credit = prefetcher.prediction_credit.clamp(-1000, 1000);
         if prefetcher.prediction_credit > 0 && !prefetcher.flows.is_empty() {
-            self.predict_due_packets();
+            self.predict_batch(&packets[..packets.len().min(PREDICTION_BATCH_LENGTH)]);
         }
     }
 
     #[inline(never)]
-    fn predict_due_packets(&mut self) {
-        let (prefetcher, slots) = (&mut self.executor.prefetcher, self.executor.slots.as_mut_slice());
-        let mut slot_indices = [0; PREDICTION_BATCH_LENGTH];
-        for packets in self.events.due_packets.chunks(PREDICTION_BATCH_LENGTH) {
-            for packet in packets {
-                prefetcher.flows.prefetch_bucket(packet.flow);
-                prefetch_lines(self.hosts.as_ptr().wrapping_add(packet.destination_host.0 as usize), 1);
-            }
-            let mut slot_count = 0;
-            for packet in packets {
-                // A branch on the prediction would often be mispredicted.
-                let prediction = prefetcher.flows.predict_slot(packet.flow);
-                slot_indices[slot_count % PREDICTION_BATCH_LENGTH] = prediction.unwrap_or(0);
-                prefetch_slot(slots, prediction.unwrap_or(0) as usize);
-                slot_count += usize::from(prediction.is_some());
-            }
-            prefetcher.served_poll_count += slot_count;
-            for &index in &slot_indices[..slot_count] {
-                if let Some(slot) = slots.get_mut(index as usize).filter(|slot| slot.hint.has_working_set) {
-                    slot.hint.instant_stamp = prefetcher.instant_stamp;
-                    slot.working_set.prefetch(prefetcher.heap_start);
-                }
-            }
+    fn predict_batch(&mut self, packets: &[Packet]) {
+        let prefetcher = &mut self.executor.prefetcher;
+        for packet in packets {
+            prefetcher.flows.prefetch_bucket(packet.flow);
+            prefetch_lines(self.hosts.as_ptr().wrapping_add(packet.destination_host.0 as usize), 1);
+        }
+        let mut slot_count = 0;
+        for packet in packets {
+            // A branch on the prediction would often be mispredicted.
+            let prediction = prefetcher.flows.predict_slot(packet.flow);
+            prefetcher.predictions.slot_indices[slot_count % PREDICTION_BATCH_LENGTH] = prediction.unwrap_or(0);
+            prefetch_slot(&self.executor.slots, prediction.unwrap_or(0) as usize);
+            slot_count += usize::from(prediction.is_some());
+        }
+        prefetcher.served_poll_count += slot_count;
+        prefetcher.predictions.pending = 0..slot_count;
+    }
+
+    /// Prefetches the working set of one predicted task. A machine with busy memory would drop most of a longer burst.
+    #[inline(always)]
+    pub(crate) fn prefetch_predicted_task(&mut self) {
+        let Prefetcher { predictions, instant_stamp, heap_start, .. } = &mut self.executor.prefetcher;
+        if let Some(index) = predictions.pending.next()
+            && let slot_index = predictions.slot_indices[index % PREDICTION_BATCH_LENGTH]
+            && let Some(slot) = self.executor.slots.get_mut(slot_index as usize)
+            && slot.hint.has_working_set
+        {
+            slot.hint.instant_stamp = *instant_stamp;
+            slot.working_set.prefetch(*heap_start);
         }
     }
 
