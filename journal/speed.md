@@ -196,11 +196,37 @@ differ only by a swap within one lane collide with a probability of about 2^-32.
 
 The main wrong guess was that superfluous prefetches cost much. Three attempts to trim them gained at most 1%.
 
+### The slowest machines
+
+A campaign at 67520e7 had a mean of 41 s but a p99 of 62.9 s, from about ten persistently slow machines of 200. The fastest run took
+16.5 s. On the slowest machine, loads of lines that had been prefetched were about 17% of the profile, so it was losing prefetches
+that typical machines kept. Every earlier comparison had run on typical machines, and had therefore optimized the mean.
+
+Change in time, by the machine's speed without the change:
+
+| Attempt | 6 machines under 720 ns | 6 machines over 900 ns |
+| --- | --- | --- |
+| Prefetch the predicted working sets twice | -1 to +5% | -7 to +1% |
+| **Prefetch one of them per arriving packet** | -5 to +1% | **-2 to -13%** |
+| That, and prefetch each task again two polls ahead | +3 to +12% | -11 to +4% |
+
+Loads instead of prefetches were 5-16% slower on slow machines too. Only the second row is kept.
+
 ### What stands in the way of the goals
 
 A delivery now takes about 3,150 instructions, and touches 36 cache lines and 5 pages that a 256 KiB cache and a 1,024-entry TLB
 do not hold (callgrind). With 50 busy sessions, which fit in L2, the farm machines took 330-560 ns per delivery, against 590-850 at
 full size. A mean of 20 s needs 340 ns, so removing every miss would not reach it. The core is about 40% of the profile, and no
 instruction of it has more than 2.5%.
+
+On family 26, `nightly` became about 20-30% faster than at 6ae8ab3 and `media` 10-24%. The benchmark machine of
+docs/performance.md has family 25, where their ratios to the baseline moved from 1.22x to 1.51x and from 1.82x to 1.74x, and that
+of `sockets` fell from 1.62x to 1.31x. Family 25 loses more of a burst of prefetches, which is the likely cause; this pass was not
+tuned or profiled there.
+
+- **`nightly`.** The workload's own loads of its per-node state are 15% of the profile. A packet that reaches a server wakes no
+  task, so nothing predicts its state.
+- **`media`.** Sending is 28% of the profile, arrival 12%, the payload hash 8% and copying 6%. No instruction of the simulator has
+  more than 2.7%. The fastest peer computes no hash.
 
 quic-speed.md and tcp-speed.md cover the two workloads that are bound by other code.
