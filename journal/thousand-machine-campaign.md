@@ -27,7 +27,7 @@ that is 1,551 s, and the measured 1,475 s meets it. With the initial 993 it is 1
 
 ## Run time
 
-Passing runs took from 34 to 162 s, although seeds differ by only a few percent in deliveries. 20% were under 60 s. The
+Passing runs took from 34 to 162 s, with a mean of 72 s and a p99 of 117 s, although seeds differ by only a few percent in deliveries. 20% were under 60 s. The
 spread is therefore the machines', and a p99 under 60 s needs the whole run to be twice as fast (speed.md).
 
 ## Afterwards
@@ -43,3 +43,18 @@ reached 6,000 per second, and 3,300 over 1,000,000 seeds while a build competed 
 
 The members of the replicated stack were not disturbed here (farm-fault-check.md). Processor models were not recorded, and
 all machines that were inspected had the same one, so different processors are covered only by emulation.
+
+## After the third pass of speed work
+
+50,000 seeds would now take about 600 core-hours, and starting 1,000 machines about 200 more. That did not fit the remaining
+allowance, so the run time was measured on 200 machines, all of family 26. The processors of the large campaign were not recorded, so
+its times are not directly comparable.
+
+| Commit | Campaign | Passing runs |
+| --- | --- | --- |
+| 67520e7 | 200 workers, of which 20 and a coordinator were destroyed. Cancelled at 2,004 of 4,000 verdicts, to profile the slow machines | Mean 41.2 s, p99 62.9 s, maximum 90 s. On the 180 surviving workers, p99 62.6 s |
+| cba92a4 | The same 180 workers, 4,000 seeds, no faults | Mean 40.4 s, p99 60.2 s, maximum 71 s |
+
+The one change between them was chosen on these same machines (speed.md). The second p99 stood at 59.2 s after 2,700 passes, so it
+is within noise of the target, on either side. The campaign was not repeated. The two builds gave equal hashes for all 2,004 common
+seeds.
