@@ -15,6 +15,7 @@
 
 mod cargo;
 mod compile;
+mod debug_types;
 mod dynamic_linking;
 mod error;
 mod facade;
@@ -29,6 +30,7 @@ mod options;
 mod pgo;
 mod profile;
 mod resolve;
+mod state_layout;
 mod static_table;
 mod toolchain;
 mod ub_checks;
@@ -113,7 +115,8 @@ fn build_variant(options: &BuildOptions, output_name: &str, extra_rustflags: &[&
     facade::verify_patches(&patches, &resolver.resolve_patched(&patch_config)?)?;
 
     let user_packages = workspace::list_user_packages(&original_graph, &patches);
-    mirror.edit_manifest(workspace_root, |manifest| profile::add_profile(manifest, &user_packages))?;
+    let typed_packages = static_table::list_packages_with_heap_statics(&original_graph, &user_packages);
+    mirror.edit_manifest(workspace_root, |manifest| profile::add_profile(manifest, &user_packages, &typed_packages))?;
     // sccache refuses to run an unknown wrapper.
     let has_ub_checks =
         toolchain.has_wrapper || ub_checks::requires_ub_checks(workspace_root, &original_graph, &user_packages)?;

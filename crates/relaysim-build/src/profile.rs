@@ -9,7 +9,9 @@ use crate::manifest::get_or_insert_table;
 pub(crate) const PROFILE_NAME: &str = "relaysim";
 
 /// Adds `[profile.relaysim]` to the root manifest. Values that the user has set there take precedence.
-pub(crate) fn add_profile(manifest: &mut Table, user_packages: &BTreeSet<&str>) {
+///
+/// `typed_packages` get full debug information, which has the types of their statics.
+pub(crate) fn add_profile(manifest: &mut Table, user_packages: &BTreeSet<&str>, typed_packages: &[&str]) {
     let profile = get_or_insert_table(manifest, &["profile", PROFILE_NAME]);
     for check in ["debug-assertions", "overflow-checks"] {
         if !profile.contains_key(check) {
@@ -17,6 +19,9 @@ pub(crate) fn add_profile(manifest: &mut Table, user_packages: &BTreeSet<&str>) 
                 get_or_insert_table(profile, &["package", name]).entry(check).or_insert(true.into());
             }
         }
+    }
+    for name in typed_packages {
+        get_or_insert_table(profile, &["package", name]).entry("debug").or_insert("full".into());
     }
     let defaults = toml! {
         inherits = "release"
@@ -52,12 +57,13 @@ mod tests {
             overflow-checks = false
             package.codec.debug-assertions = false
         };
-        add_profile(&mut manifest, &["codec", "relay"].into());
+        add_profile(&mut manifest, &["codec", "relay"].into(), &["relay"]);
         let profile = &manifest["profile"]["relaysim"];
         assert_eq!(profile["opt-level"], 1.into());
         assert_eq!(profile["debug"], "line-tables-only".into());
         let expected = toml! {
             codec.debug-assertions = false
+            relay.debug = "full"
             relay.debug-assertions = true
         };
         assert_eq!(profile["package"], expected.into());

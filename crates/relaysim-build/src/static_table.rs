@@ -5,8 +5,13 @@ use std::fs;
 use std::io;
 use std::path::Path;
 
+use cargo_metadata::Metadata;
 use object::{Object, ObjectSection, ObjectSymbol, SymbolKind};
 use relaysim_format::StaticSymbol;
+
+use crate::debug_types::DebugTypes;
+use crate::state_layout::build_layouts;
+use crate::workspace::list_source_files;
 
 const SECTION_NAME: &str = ".relaysim_statics";
 const ANCHOR_NAME: &str = "relaysim::harness::statics::THREAD_LOCAL_ANCHOR";
@@ -29,12 +34,38 @@ const SINGLETON_SETTERS: [(&str, &str); 2] = [("log::", "set_logger"), ("tracing
 /// Macros of `tracing` and `inventory` define these in the calling crate. They are nodes of process-wide lists.
 const MACRO_VARIABLE_SUFFIXES: [&str; 3] = ["::__CALLSITE", "::CALLSITE", "::__INVENTORY"];
 
+/// Lists those of `user_packages` whose sources declare a static or thread-local that may own heap memory.
+pub(crate) fn list_packages_with_heap_statics<'a>(graph: &'a Metadata, user_packages: &BTreeSet<&str>) -> Vec<&'a str> {
+    let has_heap_static = |path| fs::read_to_string(path).is_ok_and(|source| declares_heap_static(&source));
+    (graph.packages.iter())
+        .filter(|package| user_packages.contains(package.name.as_str()))
+        .filter(|package| list_source_files(package).into_iter().any(has_heap_static))
+        .map(|package| package.name.as_str())
+        .collect()
+}
+
+/// A false match, as in a comment, only makes the build larger.
+fn declares_heap_static(source: &str) -> bool {
+    let is_inline_word = |word: &str| {
+        let is_type_name = word.starts_with(char::is_uppercase) && word.contains(char::is_lowercase);
+        !is_type_name
+            || word == "Cell"
+            || ["AtomicBool", "AtomicI", "AtomicU"].iter().any(|name| word.starts_with(name))
+    };
+    source.match_indices("static ").filter(|(index, _)| !source[..*index].ends_with('\'')).any(|(index, _)| {
+        let declaration = source[index..].split('=').next().and_then(|text| text.split_once(':'));
+        declaration.is_some_and(|(prefix, type_name)| {
+            matches!(Vec::from_iter(prefix.split_whitespace())[..], [_, _] | [_, "mut" | "ref", _])
+                && !type_name.split(|character: char| !character.is_alphanumeric()).all(is_inline_word)
+        })
+    })
+}
+
 /// Writes the table into the executable at `path`, unless it is already there.
 pub(crate) fn write_static_table(path: &Path, user_crates: &BTreeSet<String>) -> io::Result<()> {
     let bytes = fs::read(path)?;
     let file = object::File::parse(&*bytes).map_err(io::Error::other)?;
-    let mut symbols = list_symbols(&file, user_crates)
-        .ok_or_else(|| io::Error::other("the executable has no symbol table; do not strip it"))?;
+    let mut symbols = list_symbols(&file, user_crates)?;
     for (prefix, setter_name) in SINGLETON_SETTERS {
         if memchr::memmem::find(&bytes, setter_name.as_bytes()).is_none() {
             symbols.retain(|symbol| !symbol.name.starts_with(prefix));
@@ -43,16 +74,27 @@ pub(crate) fn write_static_table(path: &Path, user_crates: &BTreeSet<String>) ->
     crate::filesystem::write_section(path, &bytes, SECTION_NAME, serde_json::to_vec(&symbols)?)
 }
 
-fn list_symbols(file: &object::File<'_>, user_crates: &BTreeSet<String>) -> Option<Vec<StaticSymbol>> {
+fn list_symbols(file: &object::File<'_>, user_crates: &BTreeSet<String>) -> io::Result<Vec<StaticSymbol>> {
     let mut symbols: Vec<_> = file.symbols().filter_map(|symbol| read_symbol(file, &symbol, user_crates)).collect();
-    let anchor_address = symbols.iter().find(|symbol| symbol.name == ANCHOR_NAME)?.address;
+    let anchor = symbols.iter().find(|symbol| symbol.name == ANCHOR_NAME);
+    let anchor_address =
+        anchor.ok_or_else(|| io::Error::other("the executable has no symbol table; do not strip it"))?.address;
     symbols.retain(|symbol| !is_always_shared(&symbol.name));
+    if symbols.iter().any(|symbol| symbol.is_user_defined) {
+        let types = DebugTypes::from_executable(file).map_err(io::Error::other)?;
+        for symbol in &mut symbols {
+            let type_id = types.variables.get(&(symbol.is_thread_local, symbol.address));
+            if let Some(&type_id) = type_id.filter(|&&id| types.get_size(id) == Some(symbol.size as usize)) {
+                symbol.layouts = build_layouts(&types, type_id, user_crates);
+            }
+        }
+    }
     for symbol in symbols.iter_mut().filter(|symbol| symbol.is_thread_local) {
         symbol.address = symbol.address.wrapping_sub(anchor_address);
     }
     symbols.sort_by_key(|symbol| (symbol.is_thread_local, symbol.address));
     symbols.dedup_by_key(|symbol| (symbol.is_thread_local, symbol.address));
-    Some(symbols)
+    Ok(symbols)
 }
 
 /// Returns `None` unless `symbol` is a writable Rust variable.
@@ -81,6 +123,7 @@ fn read_symbol(
         is_thread_local: symbol.kind() == SymbolKind::Tls,
         is_user_defined: user_crates.contains(get_crate_name(&name)),
         name,
+        layouts: Vec::new(),
     })
 }
 
@@ -111,6 +154,20 @@ fn is_always_shared(name: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_static_that_can_own_heap_memory_needs_its_type() {
+        for (source, expected) in [
+            ("pub static TABLE: LazyLock<Table> = LazyLock::new(create_table);", true),
+            ("lazy_static! { static ref TABLE:\n Table = create_table(); }", true),
+            ("static COUNTS: [atomic::AtomicU64; HOST_COUNT] = Default::default();", false),
+            ("thread_local!(static COUNT: Cell<u32> = Cell::new(0));", false),
+            ("fn send(name: &'static str, packet: Packet) {}", false),
+            ("// A static route has this form: Route", false),
+        ] {
+            assert_eq!(declares_heap_static(source), expected, "{source}");
+        }
+    }
 
     #[test]
     fn names_are_paths_as_written_in_source() {

@@ -6,9 +6,13 @@ use crate::fixture::Project;
 
 const SEED_COUNT: usize = 3;
 const DEPENDENCIES: &str = r#"colorchoice = "1"
+dashmap = "6"
 hashbrown = "0.16"
+lazy_static = "1"
+once_cell = "1"
 parking_lot = "0.12"
 rand = "0.10"
+regex = { version = "1", default-features = false, features = ["std"] }
 rustls = { version = "0.23", default-features = false, features = ["ring", "std"] }
 tracing = "0.1"
 tracing-subscriber = "0.3"
@@ -21,6 +25,7 @@ fn process_state_follows_the_seed_and_the_incarnation() {
     project.write_file("src/lib.rs", include_str!("sources/hosts_library.rs"));
     project.write_file("tests/sim.rs", include_str!("sources/hosts_test.rs"));
     project.write_file("tests/blocking/mod.rs", include_str!("sources/hosts_blocking.rs"));
+    project.write_file("tests/heap_state/mod.rs", include_str!("sources/hosts_heap_state.rs"));
     project.write_file("tests/pointers/mod.rs", include_str!("sources/hosts_pointers.rs"));
     project.write_file("tests/teardown/mod.rs", include_str!("sources/hosts_teardown.rs"));
     let output = project.run_campaign(&["--seeds", &format!("0..{SEED_COUNT}"), "--verify", "all"]);
@@ -37,12 +42,15 @@ fn process_state_follows_the_seed_and_the_incarnation() {
         "blocking::contended_locks",
         "blocking::task_locals_across_a_wait",
         "blocking::lock_across_await_on_many_threads",
+        "heap_state::updated_by_another_host",
         "pointers::only_read_by_a_dead_incarnation",
         "teardown::fatal_destructors",
     ] {
         assert_eq!(list_field(test, "status"), ["passed"; SEED_COUNT], "{test}: {:?}", list_field(test, "message"));
     }
+    let heap_statics = "BOXED DASH_MAP DEQUE ENUMS LARGE LEAKED NESTED SERVICE THREAD_LOCAL TOKIO TREE";
     for (test, expected_kind, expected_text) in [
+        ("heap_state::updated_in_place", "shared_static", &*heap_statics.replace(' ', ", sim::heap_state::")),
         ("undeclared_statics", "shared_static", "changed: hosts::NEXT_ID, hosts::REQUEST_COUNT, hosts::SESSIONS"),
         ("static_initialized_by_set_up", "shared_static", "changed: hosts::SESSIONS"),
         ("shared_statics", "panic", "NEXT_ID is shared"),

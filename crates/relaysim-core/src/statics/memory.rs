@@ -3,6 +3,7 @@
 
 use relaysim_model::StaticSymbol;
 use std::ops::Range;
+use std::sync::Once;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A variable of this executable.
@@ -41,6 +42,14 @@ impl StaticVariable {
         // which owns `self`, is borrowed.
         unsafe { std::slice::from_raw_parts_mut(self.address, self.symbol.size as usize) }
     }
+}
+
+/// Returns the bytes of a completed `Once`, which differ between versions of std.
+pub(super) fn get_completed_once_bytes() -> [u8; size_of::<Once>()] {
+    static COMPLETED: Once = Once::new();
+    COMPLETED.call_once(|| {});
+    // SAFETY: a `Once` is one integer or pointer, and nothing writes to a completed one.
+    unsafe { std::mem::transmute_copy(&COMPLETED) }
 }
 
 /// Read access to the heap of the run.

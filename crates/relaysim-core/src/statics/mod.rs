@@ -6,6 +6,7 @@
 mod memory;
 mod pointee;
 mod policy;
+mod state_hash;
 mod watch;
 
 pub use memory::{HeapInspector, StaticVariable};
@@ -97,7 +98,7 @@ impl World {
     #[inline(never)]
     fn switch_statics(&mut self) {
         let Some(outgoing) = self.statics.resident.replace(self.current) else {
-            return self.update_watched_variables(WatchedVariable::update_pointees);
+            return self.update_watched_variables(WatchedVariable::record_initial_state);
         };
         let (host, has_ended) = (self.incarnation(outgoing).host, !self.incarnation(outgoing).is_alive);
         self.update_watched_variables(|watched, tracker| watched.record_changes(host, has_ended, tracker));

@@ -1,7 +1,8 @@
 //! The `Arc` and `Rc` values to which a watched variable points.
 //!
-//! There is no type information, and padding can hold a stale address. So a word counts as a pointer only while it is
-//! the start of a heap block that begins with two reference counts, and pointers inside that block are not followed.
+//! This needs no type information, so it covers trait objects and the variables of dependencies. Padding can hold a
+//! stale address, so a word counts as a pointer only while it is the start of a heap block that begins with two
+//! reference counts, and pointers inside that block are not followed.
 
 use super::memory::HeapInspector;
 use relaysim_model::HostId;
@@ -21,7 +22,7 @@ pub(super) struct Pointee {
 }
 
 pub(super) struct PointeeTracker {
-    heap: HeapInspector,
+    pub(super) heap: HeapInspector,
     /// Caches `find_block_size`, which scans the heap's chunks.
     block_sizes: FxHashMap<usize, Option<usize>>,
 }

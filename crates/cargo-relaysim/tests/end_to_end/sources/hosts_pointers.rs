@@ -11,7 +11,7 @@ static SESSIONS: LazyLock<Arc<Mutex<HashMap<u32, u32>>>> = LazyLock::new(Arc::de
 static COUNTER: RwLock<Option<Arc<AtomicU64>>> = RwLock::new(None);
 
 /// Adds a host that calls `action` after `DELAY / divisor`, and keeps the result.
-fn add_host<T>(sim: &mut Sim, name: &str, divisor: u32, action: impl Fn() -> T + Clone + 'static) {
+pub fn add_host<T>(sim: &mut Sim, name: &str, divisor: u32, action: impl Fn() -> T + Clone + 'static) {
     sim.add_host(name, move || {
         let action = action.clone();
         async move {

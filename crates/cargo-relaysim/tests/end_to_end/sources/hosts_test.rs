@@ -1,4 +1,5 @@
 mod blocking;
+mod heap_state;
 mod pointers;
 mod teardown;
 
