@@ -80,7 +80,7 @@ The source is man-pages 6.03.
 | `waitid` with `WNOWAIT` reports one stop repeatedly and reaps nothing | wait(2) | Holds |
 | The process group that the runner kills is the run's | wait(2), kill(2) | Holds. Its leader is reaped only afterwards, so the ID is not reused |
 | Ctrl-C does not reach another process group | setpgid(2) | Holds |
-| The runner detects a stopped run | wait(2) | **Only for its own child.** Behind a `--runner` that forks, a run that alone is stopped is not detected. Left, and not tested |
+| The runner detects a stopped run | wait(2) | **Only for its own child.** Fixed: it also reads the state of each descendant in `/proc`, with a test. A run that a daemon starts, as for `docker run`, is no descendant |
 | Syncing a file, renaming it and syncing its directory is atomic and durable | fsync(2), rename(2) | Holds. Each temporary file is in its target's directory, so `EXDEV` cannot occur |
 | A build cannot be executed while any process has it open for writing | execve(2) | Holds: `ETXTBSY`, which the runner retries |
 | `write_durably` never replaces a symlink | rename(2) | **Wrong for a dangling one**, which counted as a missing file. It now creates the target. Its test failed without the fix |

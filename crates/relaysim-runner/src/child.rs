@@ -1,5 +1,6 @@
 //! A child process whose three pipes one thread serves.
 
+use crate::process_tree::find_stopped_descendant;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process_group, waitid};
 use std::io::{self, Read, Write};
@@ -75,10 +76,12 @@ impl<'a> SupervisedChild<'a> {
         let _ = kill_process_group(Pid::from_child(&self.child), Signal::KILL);
     }
 
-    /// A stopped child uses no CPU time, so its own watchdog never fires.
+    /// A stopped run uses no CPU time, so its own watchdog never fires. A wrapper can start the run as a descendant.
     fn is_stopped(&self) -> io::Result<bool> {
         let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-        Ok(waitid(WaitId::Pid(Pid::from_child(&self.child)), options)?.is_some_and(|status| status.stopped()))
+        let child = Pid::from_child(&self.child);
+        Ok(waitid(WaitId::Pid(child), options)?.is_some_and(|status| status.stopped())
+            || find_stopped_descendant(child).is_some())
     }
 
     /// Returns the readiness of standard input, output and error.

@@ -12,6 +12,7 @@ mod hang_timeout;
 mod launcher;
 mod log_diagnosis;
 mod log_tail;
+mod process_tree;
 mod render;
 mod storage;
 

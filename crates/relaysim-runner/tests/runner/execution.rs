@@ -73,6 +73,15 @@ fn cancellation_kills_the_process() {
 }
 
 #[test]
+fn a_stopped_run_behind_a_forking_runner_is_a_failed_attempt() {
+    let (_directory, executable) = create_build("kill -STOP $$", &[]);
+    // The run is the grandchild of the first `timeout`.
+    let executable = executable.with_runner(Some("timeout 600 timeout --foreground 600".parse().unwrap()));
+    let error = execute_build(&executable).unwrap_err();
+    assert!(error.to_string().contains("a signal stopped the process"), "{error}");
+}
+
+#[test]
 fn the_log_tail_keeps_only_the_last_lines() {
     let lines: Vec<_> = (0..1_000).map(|index| create_log_line(&format!("{index:1000}"))).collect();
     let mut frames: Vec<_> = lines.iter().cloned().map(Frame::Log).collect();
