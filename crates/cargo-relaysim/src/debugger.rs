@@ -1,5 +1,6 @@
 //! `relaysim replay --debug`: replays under gdb or lldb.
 
+use crate::diagnostic::print_diagnostic;
 use crate::duration::parse_nanoseconds;
 use crate::exit::{CommandError, CommandResult};
 use anyhow::{Result, ensure};
@@ -43,8 +44,8 @@ impl DebuggerArguments {
             breakpoint.indices.start = self.event_index.map_or_else(|| find_failing_poll(executable, bundle), Ok)?;
             format!("event {}", format_count(breakpoint.indices.start))
         };
-        eprintln!("{}", render_failure(&bundle.spec, &bundle.summary, None));
-        eprintln!(
+        print_diagnostic!("{}", render_failure(&bundle.spec, &bundle.summary, None));
+        print_diagnostic!(
             "The run stops at {position}, inside the simulator. Set breakpoints in your code there, and continue."
         );
         // Ctrl-C in the debugger reaches this process too, whose exit would take the terminal from the debugger.

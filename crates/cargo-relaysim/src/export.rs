@@ -1,5 +1,6 @@
 //! `relaysim export`: writes a bundle and its build as one file.
 
+use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult, ExitStatus};
 use crate::output_file::check_output_path;
 use crate::recorded_run::BundleArguments;
@@ -25,6 +26,6 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     relaysim_runner::write_export(&arguments.output, &run.bundle, run.open_executable()?.path())
         .map_err(CommandError::from_infrastructure)?;
     let command = relaysim_runner::format_replay_command(&arguments.output.to_string_lossy());
-    eprintln!("exported the bundle with its build; on another machine, run: {command}");
+    print_diagnostic!("exported the bundle with its build; on another machine, run: {command}");
     Ok(ExitStatus::Success)
 }

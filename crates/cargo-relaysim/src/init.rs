@@ -56,7 +56,10 @@ fn initialize_package(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(path) = arguments.manifest_path {
         selection += &format!(" --manifest-path {}", shlex::try_quote(&path.to_string_lossy())?);
     }
-    println!("created {test_path}\nnext: cargo relaysim run echo_survives_restart --seeds 0..1000{selection}");
+    let _ = writeln!(
+        std::io::stdout(),
+        "created {test_path}\nnext: cargo relaysim run echo_survives_restart --seeds 0..1000{selection}"
+    );
     Ok(())
 }
 

@@ -1,8 +1,11 @@
 //! The command line of relaysim. Each subcommand is a module with `Arguments` and `execute_command`.
 #![forbid(unsafe_code)]
+// These macros panic if the stream is closed or full.
+#![deny(clippy::print_stderr, clippy::print_stdout)]
 
 mod completions;
 mod debugger;
+mod diagnostic;
 mod duration;
 mod exit;
 mod explain;
@@ -23,6 +26,7 @@ mod trace;
 mod trace_selection;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
+use diagnostic::print_diagnostic;
 use exit::CommandResult;
 use std::ffi::OsString;
 use std::process::ExitCode;
@@ -81,7 +85,7 @@ pub fn run_command_line(program_name: &'static str, arguments: impl Iterator<Ite
     let matches = help::add_examples(Command::command()).bin_name(program_name).get_matches_from(arguments);
     let result = Command::from_arg_matches(&matches).map(execute_command).unwrap_or_else(|error| error.exit());
     let status = result.unwrap_or_else(|error| {
-        eprintln!("error: {:#}", error.cause);
+        print_diagnostic!("error: {:#}", error.cause);
         error.status
     });
     ExitCode::from(status as u8)

@@ -1,5 +1,6 @@
 //! `relaysim recheck`: runs a bundle's seed and schedule, and the neighbouring seeds, against the working tree.
 
+use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::recorded_run::BundleArguments;
 use clap::Parser;
@@ -31,14 +32,14 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     run_arguments.recorded_schedule = Some(bundle.summary.schedule);
     run_arguments.runner = run_arguments.runner.or(arguments.bundle.runner);
 
-    eprintln!(
+    print_diagnostic!(
         "note: this is not a replay. Seeds {seeds} run with the faults of seed {seed} against the working tree, which \
          is a different build from the bundle's {:.12} if anything has changed",
         bundle.build_id,
     );
     let status = crate::run::execute_command(*run_arguments)?;
     if status == ExitStatus::Success {
-        eprintln!(
+        print_diagnostic!(
             "note: the failure did not recur. A different build can order events differently, so confirm the fix with \
              a full campaign"
         );

@@ -1,6 +1,7 @@
 //! `relaysim replay`: executes a bundle's archived build and compares the outcome with the record.
 
 use crate::debugger::DebuggerArguments;
+use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult, ExitStatus};
 use crate::recorded_run::BundleArguments;
 use crate::trace_selection::SelectionArguments;
@@ -96,7 +97,7 @@ fn replay_with_logging(
             relaysim_runner::find_perturbing_statement(executable, selection.create_request(bundle), &summary)?;
         // The difference did not recur, so the run is nondeterministic.
         let Some(location) = location else { return Ok(logged_summary) };
-        eprintln!(
+        print_diagnostic!(
             "warning: the arguments of the log statement at {} change the run, so the output above is not that of the \
              recorded run. The result below is from a replay without logging.\n  help: remove the side effect, such as \
              creating a HashMap or drawing a random number, or disable the statement with --log TARGET=off",
@@ -117,7 +118,7 @@ fn execute_bundle(
     let execution = relaysim_runner::search_hang_timeouts(&bundle.summary, |timeout| {
         let is_retry = std::mem::replace(&mut request.hang_timeout, timeout) != timeout;
         if is_retry {
-            eprintln!("note: replaying again with a CPU timeout of {timeout:.1?} per poll");
+            print_diagnostic!("note: replaying again with a CPU timeout of {timeout:.1?} per poll");
         }
         let mut line_count = 0;
         let print_new_line = |frame: &Frame<'_>| {
@@ -133,23 +134,14 @@ fn execute_bundle(
         };
         let execution = executable.execute_streaming(&request, &Cancellation::new(), print_new_line)?;
         if !is_retry && !execution.missing_layers.is_empty() {
-            eprintln!(
+            print_diagnostic!(
                 "note: escape detection layers unavailable in this replay: {}",
                 execution.missing_layers.join(", ")
             );
         }
         Ok(execution)
     })?;
-    // An emulator without a vDSO does not list that layer, but it lists the others.
-    if let Some(layer) = bundle.summary.get_failure().and_then(|failure| failure.required_layer.as_ref())
-        && !execution.missing_layers.is_empty()
-        && relaysim_runner::describe_divergence(&bundle.summary, &execution.summary).is_some()
-    {
-        anyhow::bail!(
-            "the recorded failure cannot recur here: only the guard's {layer} layer detects it, and this emulator or \
-             kernel lacks that layer; replay it natively on Linux"
-        );
-    }
+    execution.check_required_layer(&bundle.summary)?;
     Ok((execution.summary, has_logged))
 }
 

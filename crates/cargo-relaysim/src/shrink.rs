@@ -1,5 +1,6 @@
 //! `relaysim shrink`: writes a smaller schedule with the same failure, and its bundle.
 
+use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult, ExitStatus};
 use crate::output_file::check_output_path;
 use crate::recorded_run::{BundleArguments, RecordedRun};
@@ -57,7 +58,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     let start_time = Instant::now();
     // Each improvement is saved at once, so an interruption loses nothing.
     let save_progress = |bundle: &Bundle| {
-        eprintln!("[{:>6.1}s] {}", start_time.elapsed().as_secs_f64(), describe_failure(bundle));
+        print_diagnostic!("[{:>6.1}s] {}", start_time.elapsed().as_secs_f64(), describe_failure(bundle));
         save_failure(bundle, executable.path(), schedule_path, bundle_path)
             .map_err(|error| DebugError::Output(io::Error::other(error)))
     };

@@ -1,5 +1,6 @@
 //! `relaysim trace`: regenerates a part of a recorded run.
 
+use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult, ExitStatus};
 use crate::log_selection::LogSelection;
 use crate::output_file::check_output_path;
@@ -124,8 +125,8 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     let source = run.open_trace_source(arguments.log.is_enabled())?;
     let mut output = BufWriter::with_capacity(1 << 16, arguments.open_output().map_err(CommandError::from_usage)?);
     match write_trace(&source, &run.bundle, &query, arguments.log.to_capture(), &mut output) {
-        Ok(TraceTotals { entry_count: 0, .. }) => eprintln!("note: no entry matches the selection"),
-        Ok(TraceTotals { unknown_packet_count: count @ 1.., .. }) => eprintln!(
+        Ok(TraceTotals { entry_count: 0, .. }) => print_diagnostic!("note: no entry matches the selection"),
+        Ok(TraceTotals { unknown_packet_count: count @ 1.., .. }) => print_diagnostic!(
             "warning: {count} entries lack their packet, which was sent too long before them, and pcapng omits them; \
              start the window earlier, or select fewer packets"
         ),

@@ -1,7 +1,7 @@
 //! Invocations of cargo in the mirror.
 
 use std::env;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread;
@@ -54,7 +54,8 @@ impl Cargo<'_> {
         let output = thread::scope(|scope| {
             scope.spawn(|| {
                 for line in stderr.split(b'\n').map_while(Result::ok) {
-                    eprintln!("{}", self.mirror.restore_paths(&String::from_utf8_lossy(&line)));
+                    let _ =
+                        writeln!(std::io::stderr(), "{}", self.mirror.restore_paths(&String::from_utf8_lossy(&line)));
                 }
             });
             child.wait_with_output().with_path("wait for", command.get_program())

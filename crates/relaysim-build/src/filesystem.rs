@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -21,7 +21,7 @@ pub(crate) fn lock_directory(directory: &Path) -> Result<File, BuildError> {
     let path = directory.join("lock");
     let file = File::create(&path).with_path("create", &path)?;
     if file.try_lock().is_err() {
-        eprintln!("    Blocking waiting for file lock on {}", directory.display());
+        let _ = writeln!(std::io::stderr(), "    Blocking waiting for file lock on {}", directory.display());
         file.lock().with_path("lock", &path)?;
     }
     Ok(file)

@@ -12,6 +12,8 @@
 //! | `output/` | Cargo's target directory |
 //! | `instrumented/`, `optimized/`, `profiles/` | The target directories and profiles of profile-guided builds |
 #![forbid(unsafe_code)]
+// These macros panic if the stream is closed or full.
+#![deny(clippy::print_stderr, clippy::print_stdout)]
 
 mod cargo;
 mod compile;

@@ -39,7 +39,7 @@ pub(crate) fn list_packages_with_heap_statics<'a>(graph: &'a Metadata, user_pack
     let has_heap_static = |path| fs::read_to_string(path).is_ok_and(|source| declares_heap_static(&source));
     (graph.packages.iter())
         .filter(|package| user_packages.contains(package.name.as_str()))
-        .filter(|package| list_source_files(package).into_iter().any(has_heap_static))
+        .filter(|package| list_source_files(package).any(has_heap_static))
         .map(|package| package.name.as_str())
         .collect()
 }

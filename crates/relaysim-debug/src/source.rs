@@ -3,7 +3,7 @@
 use crate::DebugError;
 use relaysim_format::protocol::{self, Frame};
 use relaysim_format::{Bundle, Capture, EventSelector, EventWindow, RunRequest, RunSummary};
-use relaysim_runner::{Cancellation, Executable, create_replay_request, describe_divergence, format_count};
+use relaysim_runner::{Cancellation, Executable, Execution, create_replay_request, describe_divergence, format_count};
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -62,7 +62,7 @@ pub(crate) fn replay_frames(
             cancellation.cancel();
         }
     });
-    early_result.unwrap_or_else(|| verify_summary(&bundle.summary, &execution?.summary))
+    early_result.unwrap_or_else(|| verify_execution(&bundle.summary, &execution?))
 }
 
 fn read_frames(path: &Path, bundle: &Bundle, capture: Capture, on_frame: FrameCallback<'_>) -> Result<(), DebugError> {
@@ -84,7 +84,12 @@ fn read_frames(path: &Path, bundle: &Bundle, capture: Capture, on_frame: FrameCa
     }
 }
 
-pub(crate) fn verify_summary(expected: &RunSummary, actual: &RunSummary) -> Result<(), DebugError> {
+pub(crate) fn verify_execution(expected: &RunSummary, execution: &Execution) -> Result<(), DebugError> {
+    execution.check_required_layer(expected)?;
+    verify_summary(expected, &execution.summary)
+}
+
+fn verify_summary(expected: &RunSummary, actual: &RunSummary) -> Result<(), DebugError> {
     describe_divergence(expected, actual).map_or(Ok(()), |divergence| Err(DebugError::Mismatch(divergence)))
 }
 

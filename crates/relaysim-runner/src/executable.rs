@@ -2,9 +2,9 @@
 
 use crate::backtrace::LocationCache;
 use crate::child::{Cancellation, SupervisedChild};
-use crate::escape_control_characters;
 use crate::launcher::Launcher;
 use crate::log_tail::LogTail;
+use crate::{describe_divergence, escape_control_characters};
 use relaysim_format::protocol::{self, Frame, LogLine};
 use relaysim_format::{RunRequest, RunResult, RunSummary};
 use std::ffi::OsString;
@@ -52,7 +52,21 @@ pub struct Execution {
     pub wall_time: Duration,
 }
 
-/// An attempt that produced no summary. It is no verdict on the seed.
+impl Execution {
+    /// Returns an error if a missing guard layer explains why this execution differs from `expected`.
+    pub fn check_required_layer(&self, expected: &RunSummary) -> Result<(), AttemptError> {
+        // An emulator without a vDSO does not list that layer, but it lists the others.
+        if let Some(layer) = expected.get_failure().and_then(|failure| failure.required_layer.clone())
+            && !self.missing_layers.is_empty()
+            && describe_divergence(expected, &self.summary).is_some()
+        {
+            return Err(AttemptError::MissingLayer(layer));
+        }
+        Ok(())
+    }
+}
+
+/// An attempt that produced no usable summary. It is no verdict on the seed.
 #[derive(Debug, thiserror::Error)]
 pub enum AttemptError {
     /// The [`Cancellation`] was set.
@@ -76,6 +90,13 @@ pub enum AttemptError {
         /// The build's architecture.
         architecture: &'static str,
     },
+    /// The run lacked the guard layer that detected the recorded failure.
+    #[error(
+        "the recorded failure cannot recur here: only the guard's {} layer detects it, and this emulator or kernel \
+         lacks that layer; replay it natively on Linux",
+        escape_control_characters(.0)
+    )]
+    MissingLayer(String),
     /// The process ended early, for example by `SIGKILL`.
     #[error("the process ended without a result ({status}){}", format_stderr(.stderr))]
     NoSummary {

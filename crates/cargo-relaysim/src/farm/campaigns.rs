@@ -72,7 +72,7 @@ pub async fn prune_campaigns(arguments: PruneArguments) -> CommandResult {
         campaign_count += removal.submission_ids.len();
         build_count += removal.build_count;
         if removal.is_complete {
-            println!("Deleted campaigns: {campaign_count}; deleted builds: {build_count}");
+            let _ = writeln!(std::io::stdout(), "Deleted campaigns: {campaign_count}; deleted builds: {build_count}");
             return Ok(ExitStatus::Success);
         }
     }

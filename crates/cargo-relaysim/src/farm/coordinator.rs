@@ -88,7 +88,8 @@ pub async fn execute_command(arguments: Arguments) -> CommandResult {
         tls_files: arguments.tls_certificate.zip(arguments.tls_key),
     };
     let scheme = if options.tls_files.is_some() { "https" } else { "http" };
-    let server = serve_farm(listener, options, || println!("{READY_PREFIX}{scheme}://{address}"));
+    let server =
+        serve_farm(listener, options, || _ = writeln!(std::io::stdout(), "{READY_PREFIX}{scheme}://{address}"));
     shutdown.run_until_cancelled(server).await.transpose()?;
     Ok(ExitStatus::Success)
 }

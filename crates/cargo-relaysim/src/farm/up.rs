@@ -7,6 +7,7 @@ use crate::exit::{CommandError, CommandResult, ExitStatus};
 use anyhow::{Context, anyhow};
 use relaysim_farm::{Token, Url};
 use std::io;
+use std::io::Write;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::Path;
 use std::process::Stdio;
@@ -69,7 +70,7 @@ pub async fn execute_command(Arguments { worker_count, worker_url, mut coordinat
         };
         worker_tasks.spawn(supervise_process(format!("worker {name}"), spawn_worker, shutdown.clone()));
     }
-    println!("{READY_PREFIX}{scheme}://{}", coordinator.listen);
+    let _ = writeln!(std::io::stdout(), "{READY_PREFIX}{scheme}://{}", coordinator.listen);
 
     shutdown.cancelled().await;
     // The workers need the coordinator to release their leases.

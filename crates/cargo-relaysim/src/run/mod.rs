@@ -13,6 +13,7 @@ mod selection;
 pub use arguments::{Arguments, MessageFormat, count_cores, parse_job_count};
 pub use remote::{AttachArguments, attach_campaign};
 
+use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult};
 use crate::farm::connection::create_client;
 use crate::shutdown::listen_for_shutdown;
@@ -29,7 +30,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     let schedule = arguments.schedule.as_deref().map(relaysim_runner::read_schedule);
     let (schedule, fault_locations) = schedule.transpose().map_err(CommandError::from_usage)?.unzip();
     if schedule.as_ref().is_some_and(|schedule| schedule.faults.is_empty()) {
-        eprintln!("note: the --schedule file has no [[fault]] table, so the seeds run without faults");
+        print_diagnostic!("note: the --schedule file has no [[fault]] table, so the seeds run without faults");
     }
     let schedule = schedule.or(arguments.recorded_schedule.clone());
     let results = CampaignResults::new(fault_locations.unwrap_or_default());
@@ -112,7 +113,8 @@ async fn run_campaign(
     reporter: &mut Reporter<'_>,
     shutdown: &CancellationToken,
 ) -> anyhow::Result<Option<SubmissionStatus>> {
-    let on_contention = || eprintln!("Waiting for another process that runs the campaign of {}", request.spec.test);
+    let on_contention =
+        || print_diagnostic!("Waiting for another process that runs the campaign of {}", request.spec.test);
     let Some(campaign) = shutdown.run_until_cancelled(LocalCampaign::open(directory, request, on_contention)).await
     else {
         return Ok(None);

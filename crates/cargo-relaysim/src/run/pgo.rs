@@ -1,6 +1,7 @@
 //! Profile-guided optimization: trains an instrumented build on each selected test.
 
 use super::{Arguments, selection};
+use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult};
 use anyhow::Context;
 use relaysim_build::{Build, InstrumentedBuild};
@@ -21,7 +22,7 @@ pub fn build_campaign_tests(
     if !arguments.uses_pgo() {
         return relaysim_build::build_tests(&arguments.build_options).map_err(CommandError::from_usage);
     }
-    eprintln!("note: a profile-guided build compiles twice; for a short campaign, pass --no-pgo");
+    print_diagnostic!("note: a profile-guided build compiles twice; for a short campaign, pass --no-pgo");
     let mut instrumented = InstrumentedBuild::create(&arguments.build_options).map_err(CommandError::from_usage)?;
     let archive_directory = tempfile::tempdir_in(&instrumented.profile_directory)
         .context("cannot create a directory for the instrumented build")
@@ -40,7 +41,7 @@ pub fn build_campaign_tests(
             write_durably(&profile_path, &profile).map_err(CommandError::from_infrastructure)?;
         }
         if profile_path.metadata().is_ok_and(|metadata| metadata.len() == 0) {
-            eprintln!("warning: test {name} has no profile; delete {} to train again", profile_path.display());
+            print_diagnostic!("warning: test {name} has no profile; delete {} to train again", profile_path.display());
         }
     }
     drop(archive_directory);
@@ -51,7 +52,11 @@ pub fn build_campaign_tests(
 /// a process ends without a summary.
 fn collect_profile(executable: &Executable, mut request: RunRequest) -> Vec<u8> {
     loop {
-        eprintln!("    Training {} on seed {}", escape_control_characters(&request.spec.test), request.spec.seed);
+        print_diagnostic!(
+            "    Training {} on seed {}",
+            escape_control_characters(&request.spec.test),
+            request.spec.seed
+        );
         let mut profile = Vec::new();
         let result = executable.execute_streaming(&request, &Cancellation::default(), |frame| {
             if let Frame::Profile(chunk) = frame {
@@ -62,7 +67,7 @@ fn collect_profile(executable: &Executable, mut request: RunRequest) -> Vec<u8> 
             Ok(RunResult::Failed(_)) if request.spec.seed < MAX_TRAINING_SEED => request.spec.seed += 1,
             Ok(_) => return profile,
             Err(error) => {
-                eprintln!("warning: the training run failed: {error}");
+                print_diagnostic!("warning: the training run failed: {error}");
                 return Vec::new();
             }
         }

@@ -3,6 +3,7 @@
 use super::arguments::{Arguments, OutputArguments};
 use super::reporter::{BundleStore, Reporter};
 use super::results::CampaignResults;
+use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult};
 use crate::farm::connection::{ConnectionArguments, create_client};
 use anyhow::{Context, ensure};
@@ -51,7 +52,7 @@ pub async fn run_campaigns(
 ) -> CommandResult {
     let workers = client.clone().with_retry_timeout(FIRST_CONTACT_TIMEOUT).list_workers().await?;
     if !workers.iter().any(|worker| worker.is_live) {
-        eprintln!("The farm has no live worker; seeds will run when one connects");
+        print_diagnostic!("The farm has no live worker; seeds will run when one connects");
     }
     let mut submissions = Vec::new();
     for request in requests {
@@ -74,7 +75,7 @@ async fn submit_campaign(
     let build_id = request.spec.build_id;
     loop {
         if client.upload_build(build_id, &relaysim_runner::get_build_path(output_directory, build_id)).await? {
-            eprintln!("Uploaded build {build_id:.12}");
+            print_diagnostic!("Uploaded build {build_id:.12}");
         }
         match client.submit_campaign(request).await {
             // `farm prune` deleted the build between the two requests.
@@ -119,7 +120,9 @@ async fn follow_campaign(
     let result = shutdown.run_until_cancelled(receive_verdicts).await;
     if result.is_none() {
         let operands = format!("{} --farm {}", id.0, client.format_url(""));
-        eprintln!("\nThe campaign continues. Follow it with `relaysim farm attach {operands}`, or use `farm cancel`.");
+        print_diagnostic!(
+            "\nThe campaign continues. Follow it with `relaysim farm attach {operands}`, or use `farm cancel`."
+        );
     }
     result.transpose()
 }

@@ -2,6 +2,7 @@
 
 use super::arguments::MessageFormat;
 use super::json::JsonLine;
+use crate::diagnostic::print_diagnostic;
 use crate::farm::download::load_bundle;
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -60,12 +61,14 @@ impl<'a> Reporter<'a> {
     /// Announces the campaign and shows the progress bar. `resumed_count` defaults to the verdicts reported so far.
     pub fn report_start(&mut self, executor_description: &str, resumed_count: Option<u64>) {
         let Self { spec, seeds, .. } = *self;
-        eprintln!("Running {}: seeds {seeds}, build {:.12}, {executor_description}", spec.test, spec.build_id);
+        print_diagnostic!("Running {}: seeds {seeds}, build {:.12}, {executor_description}", spec.test, spec.build_id);
         let resumed_count = resumed_count.unwrap_or(self.summary.count_verdicts());
         self.resumed_count = resumed_count;
         if resumed_count > 0 {
             let (resumed_count, seed_count) = (format_count(resumed_count), format_seed_count(seeds.count_seeds()));
-            eprintln!("Resuming: {resumed_count} of {seed_count} already have a verdict (--fresh runs them again)");
+            print_diagnostic!(
+                "Resuming: {resumed_count} of {seed_count} already have a verdict (--fresh runs them again)"
+            );
         }
         let style = ProgressStyle::with_template(PROGRESS_TEMPLATE).expect("the template is valid");
         let progress_bar = ProgressBar::new(seeds.count_seeds().try_into().unwrap_or(u64::MAX))
@@ -136,7 +139,7 @@ impl<'a> Reporter<'a> {
         match self.format {
             MessageFormat::Human => write_stdout(&summary_text)?,
             MessageFormat::Json => {
-                eprint!("{summary_text}");
+                print_diagnostic!("{}", summary_text.trim_end());
                 for seed in abandoned_seeds {
                     let line = JsonLine::NotRun { test: &self.spec.test, seed };
                     write_stdout(&(serde_json::to_string(&line)? + "\n"))?;

@@ -2,6 +2,7 @@
 
 use super::arguments::OutputArguments;
 use super::reporter::Reporter;
+use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult, ExitStatus};
 use relaysim_farm::{SubmissionProgress, SubmissionState, SubmissionStatus};
 use relaysim_format::{FailureKind, FaultSchedule};
@@ -41,7 +42,7 @@ impl CampaignResults {
             self.reports.push(reporter.create_report());
             drop(reporter);
             let message = self.locate_rejection(message).unwrap_or_else(|| message.clone());
-            eprintln!("error: {}", escape_control_characters(&format!("test {test}: {message}")));
+            print_diagnostic!("error: {}", escape_control_characters(&format!("test {test}: {message}")));
             self.exit_statuses.push(ExitStatus::Usage);
             return Ok(());
         }

@@ -126,7 +126,11 @@ fn a_failure_that_needs_a_missing_layer_is_no_mismatch() {
     let failure = Failure::new(FailureKind::RealSyscall, "system call 39");
     bundle.summary.result = Failure { required_layer: Some("seccomp".into()), ..failure }.into();
     save_bundle(&directory, &bundle);
-    assert_replay(&directory, &["--runner", "qemu-x86_64"], 4, &["only the guard's seccomp layer detects it"]);
+    for command in [&["replay"][..], &["trace"], &["explain"], &["shrink", "--output=shrunk.toml"]] {
+        let output = run_command(&directory, &[command, &[BUNDLE_PATH, "--runner=qemu-x86_64"]].concat(), 4);
+        assert!(output.contains("only the guard's seccomp layer detects it"), "{command:?}: {output}");
+    }
+    assert!(!directory.path().join("shrunk.toml").exists());
     assert_replay(&directory, &[], 3, &["MISMATCH"]);
 }
 

@@ -7,7 +7,7 @@ mod candidate;
 mod search;
 
 use crate::DebugError;
-use crate::source::verify_summary;
+use crate::source::verify_execution;
 use candidate::Candidate;
 use relaysim_format::protocol::Frame;
 use relaysim_format::{Bundle, FaultSchedule, RunRequest, RunSpec, RunSummary};
@@ -56,6 +56,10 @@ pub fn shrink_failure(
     }
     let cause = get_cause(&original.summary).ok_or(DebugError::NotShrinkable("a run that did not fail"))?;
     let replay_request = create_replay_request(executable, original, &Cancellation::new())?;
+    // Without the layer no trial could fail, and the escape would take effect in each.
+    if original.summary.get_failure().is_some_and(|failure| failure.required_layer.is_some()) {
+        executable.execute(&replay_request, &Cancellation::new())?.check_required_layer(&original.summary)?;
+    }
     let mut shrinker = Shrinker {
         executable,
         original,
@@ -83,7 +87,7 @@ pub fn shrink_failure(
     let Shrinker { smallest: bundle, run_count, .. } = shrinker;
     let execution =
         executable.execute(&RunRequest { spec: bundle.spec.clone(), ..replay_request }, &Cancellation::new())?;
-    verify_summary(&bundle.summary, &execution.summary)?;
+    verify_execution(&bundle.summary, &execution)?;
     Ok(ShrinkResult { bundle, run_count: run_count.into_inner() + 1, is_timed_out })
 }
 
