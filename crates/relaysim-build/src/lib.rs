@@ -32,6 +32,7 @@ mod options;
 mod pgo;
 mod profile;
 mod resolve;
+mod source_literals;
 mod state_layout;
 mod static_table;
 mod toolchain;

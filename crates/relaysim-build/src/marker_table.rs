@@ -13,14 +13,15 @@ const SECTION_NAME: &str = ".relaysim_markers";
 const FUNCTION_NAME: &str = "reach_marker";
 const ANY_NAME: &str = "*";
 
-/// Writes the patterns into the executable at `path`, which is one of `artifacts`.
+/// Writes the patterns, a zero byte and the literals into the executable at `path`, which is one of `artifacts`.
 ///
 /// `root` is the working directory of the compiler. If a source cannot be read, the table accepts every name.
 pub(crate) fn write_marker_table(path: &Path, artifacts: &[Artifact], root: &Path) -> io::Result<()> {
     let is_linked = |artifact: &&Artifact| artifact.executable.as_ref().is_none_or(|executable| executable == path);
-    let sources = read_sources(artifacts.iter().filter(is_linked), root);
-    let patterns = sources.ok().and_then(|sources| list_patterns(&sources));
-    let table = serde_json::to_vec(&patterns.unwrap_or_else(|| [ANY_NAME.to_owned()].into()))?;
+    let sources = read_sources(artifacts.iter().filter(is_linked), root).ok();
+    let patterns = sources.as_deref().and_then(list_patterns).unwrap_or_else(|| [ANY_NAME.to_owned()].into());
+    let literals = crate::source_literals::list_literals(&sources.unwrap_or_default());
+    let table = [serde_json::to_vec(&patterns)?, serde_json::to_vec(&literals)?].join(&0);
     crate::filesystem::write_section(path, &fs::read(path)?, SECTION_NAME, table)
 }
 
@@ -138,11 +139,11 @@ fn collect_constant_values(stream: TokenStream, name: &str, values: &mut Vec<Str
     Some(())
 }
 
-fn is_punctuation(token: &TokenTree, characters: &str) -> bool {
+pub(crate) fn is_punctuation(token: &TokenTree, characters: &str) -> bool {
     matches!(token, TokenTree::Punct(punctuation) if characters.contains(punctuation.as_char()))
 }
 
-fn parse_string(token: &TokenTree) -> Option<String> {
+pub(crate) fn parse_string(token: &TokenTree) -> Option<String> {
     syn::parse2::<syn::LitStr>(token.clone().into()).ok().map(|literal| literal.value())
 }
 

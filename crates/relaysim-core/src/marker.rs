@@ -18,7 +18,7 @@ const MAX_NAME_LENGTH: usize = 256;
 pub(crate) struct Markers {
     pub(crate) reach_counts: BTreeMap<String, u64>,
     /// The markers that a log message reaches by containing their name.
-    log_markers: Vec<String>,
+    pub(crate) log_markers: Vec<String>,
     /// The result of `Hooks::list_marker_patterns`.
     source_patterns: OnceCell<Vec<String>>,
 }
@@ -101,6 +101,13 @@ impl World {
             "no call of reach_marker or Sim::declare_log_marker has the name {name:?}; the markers are {:?}",
             Vec::from_iter(patterns)
         ))
+    }
+
+    /// Whether `name` is the exact argument of a call of `reach_marker`.
+    pub(crate) fn has_marker_call(&self, name: &String) -> bool {
+        self.hooks
+            .list_marker_patterns
+            .is_some_and(|list| self.markers.source_patterns.get_or_init(list).contains(name))
     }
 
     pub(crate) fn register_marker(&mut self, name: &str) -> Result<(), String> {

@@ -8,7 +8,7 @@ use crate::task::BoxedFuture;
 use crate::time::to_nanoseconds;
 use crate::world::{World, with_world};
 use crate::{FaultProfile, Rng};
-use relaysim_model::{EventKind, Fault, FaultSchedule, HostId, RunResult, ScheduledFault, Trigger};
+use relaysim_model::{EventKind, Fault, FaultSchedule, HostId, RunResult, ScheduledFault, Trigger, TriggerEvent};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Debug, Display};
@@ -24,6 +24,7 @@ pub struct Sim {
     timeout: Duration,
     faults: Vec<(&'static Location<'static>, ScheduledFault)>,
     profiles: Vec<(&'static Location<'static>, FaultProfile)>,
+    pub(crate) optional_events: Vec<TriggerEvent>,
     pub(crate) invariants: Vec<Invariant>,
     pub(crate) static_patterns: Vec<(&'static Location<'static>, wildmatch::WildMatch)>,
 }
@@ -36,6 +37,7 @@ impl Sim {
             timeout: Duration::from_secs(600),
             faults: Vec::new(),
             profiles: Vec::new(),
+            optional_events: Vec::new(),
             invariants: Vec::new(),
             static_patterns: Vec::new(),
         }
@@ -159,6 +161,13 @@ impl Sim {
         Ok(())
     }
 
+    pub(crate) fn list_triggers(&self) -> impl Iterator<Item = (&'static Location<'static>, &Trigger)> {
+        let fault_triggers = self.faults.iter().map(|(location, fault)| (*location, fault.trigger.as_slice()));
+        let profile_triggers = self.profiles.iter().map(|(location, profile)| (*location, &profile.triggers[..]));
+        (fault_triggers.chain(profile_triggers))
+            .flat_map(|(location, triggers)| std::iter::repeat(location).zip(triggers))
+    }
+
     /// Allocates only on the side heap, so a run with its own saved schedule has the same addresses.
     fn install_faults(&self, replacement_schedule: Option<FaultSchedule>) {
         for (location, scheduled) in &self.faults {
@@ -172,6 +181,10 @@ impl Sim {
         for trigger in self.profiles.iter().flat_map(|(_, profile)| &profile.triggers) {
             with_world(|world| world.watch_event(&trigger.event));
         }
+        with_world(|world| {
+            world.faults.unconfirmed_triggers =
+                world.with_side_heap(|world| self.list_unconfirmed_triggers(world, replacement_schedule.as_ref()));
+        });
         let install = |world: &mut World| match replacement_schedule {
             Some(schedule) => world.install_faults(schedule, Vec::new()),
             None => {

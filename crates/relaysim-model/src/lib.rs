@@ -31,4 +31,4 @@ pub use record::TraceRecord;
 pub use segment::SegmentHeader;
 pub use static_table::{StateLayout, StatePart, StaticSymbol};
 pub use summary::{Checkpoint, DivergentEvent, RunCounters, RunResult, RunSummary, TraceExcerpt, TraceNames};
-pub use trigger::{Trigger, TriggerEvent};
+pub use trigger::{Trigger, TriggerEvent, UnconfirmedTriggers};

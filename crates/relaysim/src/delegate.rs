@@ -8,7 +8,7 @@ use std::num::NonZeroU64;
 use std::path::Path;
 
 use relaysim_build::{BuildOptions, build_tests, read_workspace};
-use relaysim_format::{Bundle, RunRequest, RunResult, RunSpec};
+use relaysim_format::{Bundle, RunRequest, RunResult, RunSpec, RunSummary, UnconfirmedTriggers};
 use relaysim_runner::{Cancellation, Executable, Execution, archive_build, render_failure, render_log_line};
 
 const SEED_COUNT_VARIABLE: &str = "RELAYSIM_SEED_COUNT";
@@ -62,10 +62,14 @@ fn run_test(location: TestLocation) -> Result<(), Box<dyn Error>> {
     }
 
     for executable in &executables {
+        let mut unconfirmed_triggers = UnconfirmedTriggers::default();
         for seed in 0..seed_count {
             let spec =
                 RunSpec { test: location.test_name.into(), seed, parameters: Default::default(), schedule: None };
-            run_seed(executable, spec, &output_directory)?;
+            unconfirmed_triggers.add_run(&run_seed(executable, spec, &output_directory)?.unconfirmed_triggers);
+        }
+        if let errors @ [_, ..] = &unconfirmed_triggers.list_errors()[..] {
+            return Err(errors.join("\n").into());
         }
     }
     println!("seeds 0..{seed_count} passed");
@@ -103,11 +107,11 @@ fn select_targets(location: TestLocation) -> Result<BuildOptions, Box<dyn Error>
     Ok(options)
 }
 
-fn run_seed(executable: &Executable, spec: RunSpec, output_directory: &Path) -> Result<(), Box<dyn Error>> {
+fn run_seed(executable: &Executable, spec: RunSpec, output_directory: &Path) -> Result<RunSummary, Box<dyn Error>> {
     let request = RunRequest { hang_timeout: RunRequest::SINGLE_ATTEMPT_HANG_TIMEOUT, ..RunRequest::new(spec) };
     let Execution { summary, log_tail, .. } = executable.execute(&request, &Cancellation::default())?;
     match summary.result {
-        RunResult::Passed => Ok(()),
+        RunResult::Passed => Ok(summary),
         RunResult::UsageError(message) => Err(message.into()),
         RunResult::Failed(_) => {
             relaysim_runner::create_ignored_directory(output_directory)?;

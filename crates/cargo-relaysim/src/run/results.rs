@@ -28,6 +28,12 @@ impl CampaignResults {
         Some(format!("{}: {cause}", self.fault_locations.get(index)?))
     }
 
+    fn report_usage_error(&mut self, test: &str, message: &str) {
+        let message = self.locate_rejection(message).unwrap_or_else(|| message.to_owned());
+        print_diagnostic!("error: {}", escape_control_characters(&format!("test {test}: {message}")));
+        self.exit_statuses.push(ExitStatus::Usage);
+    }
+
     /// Prints the end of a campaign. `result` is `Ok(None)` if the command was interrupted without a status.
     pub fn add_campaign(
         &mut self,
@@ -41,9 +47,7 @@ impl CampaignResults {
         {
             self.reports.push(reporter.create_report());
             drop(reporter);
-            let message = self.locate_rejection(message).unwrap_or_else(|| message.clone());
-            print_diagnostic!("error: {}", escape_control_characters(&format!("test {test}: {message}")));
-            self.exit_statuses.push(ExitStatus::Usage);
+            self.report_usage_error(test, message);
             return Ok(());
         }
         if result.as_ref().is_err_and(anyhow::Error::is::<std::io::Error>) {
@@ -53,6 +57,7 @@ impl CampaignResults {
         let state = progress.map(|progress| progress.state);
         let report = reporter.report_summary(status);
         let report = result.and(report).map_err(CommandError::from_infrastructure)?;
+        report.trigger_errors.iter().for_each(|message| self.report_usage_error(&report.test, message));
         self.exit_statuses.push(get_exit_status(&report, state));
         self.reports.push(report);
         Ok(())

@@ -40,3 +40,31 @@ fn campaign_counts_markers_and_its_schedules_give_the_same_hashes() {
     assert!(schedules.contains("on_marker = \"received\""), "{schedules}");
     assert!(has_fired_log_trigger, "{schedules}");
 }
+
+#[test]
+fn trigger_needs_its_text_in_the_sources_or_in_a_run() {
+    let project = Project::new("trigger-spelling");
+    project.append_to_file("Cargo.toml", "tracing = \"0.1\"\n");
+    project.write_file("tests/sim.rs", include_str!("sources/faults_spelling.rs"));
+    let run_with_triggers = |name: &str, arguments: &[&str]| {
+        project.run_relaysim(&[&["run", &format!("--parameter=triggers={name}")], arguments].concat())
+    };
+    run_with_triggers("rare", &["--seeds=0..4"]).assert_exit_code(0);
+    run_with_triggers("computed", &["--seeds=0..4"]).assert_exit_code(0);
+    run_with_triggers("computed", &["--seeds=0..3"]).assert_exit_code(2).assert_contains("allow_unmatched_trigger");
+    let output = run_with_triggers("misspelt", &["--seeds=0..4", "--report=report.xml"]).assert_exit_code(2);
+    for event in [r#"log message "reconect""#, r#"marker "at lats""#, r#"marker "rare""#, r#"marker "shard 7 mvoed""#] {
+        let is_expected = |line: &str| line.starts_with("error: test spelling: tests/sim.rs:") && line.contains(event);
+        assert!(output.stderr.lines().any(is_expected), "{event}: {}", output.stderr);
+    }
+    assert!(project.read_file("report.xml").contains("unmatched triggers"));
+
+    let run_with_schedule = |text: &str| {
+        let fault = "at = '0s'\nkind = 'restart'\nhost = 'server'\nduration = '1s'";
+        project.write_file("schedule.toml", format!("[[fault]]\non_log = '{text}'\n{fault}"));
+        run_with_triggers("computed", &["--seeds=0..3", "--schedule=schedule.toml"])
+    };
+    run_with_schedule("entered TimedOut").assert_exit_code(0);
+    run_with_schedule("reconnect").assert_exit_code(0);
+    run_with_schedule("reconect").assert_exit_code(2).assert_contains("schedule.toml:1: no seed had the log message");
+}

@@ -1,6 +1,7 @@
 //! Starts and ends the faults of a schedule. Faults on one host may overlap in any way.
 
 use super::generator::{FaultPlan, Generator};
+use super::spelling::UnconfirmedTrigger;
 use super::trigger::{PendingTrigger, TriggerAction};
 use crate::host_fault::apply_host_fault;
 use crate::time::to_nanoseconds;
@@ -30,6 +31,7 @@ pub(crate) struct FaultInjector {
     transitions: BTreeMap<(u64, u32, bool), Transition>,
     pub(super) generator: Generator,
     pub(super) triggers: Vec<PendingTrigger>,
+    pub(crate) unconfirmed_triggers: Vec<UnconfirmedTrigger>,
     pub(crate) has_log_trigger: bool,
 }
 

@@ -8,6 +8,7 @@ mod generator;
 mod injector;
 mod mix;
 mod profile;
+mod spelling;
 mod trigger;
 
 pub(crate) use generator::FaultPlan;

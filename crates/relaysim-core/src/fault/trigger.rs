@@ -65,6 +65,9 @@ impl World {
     /// Counts an event of `source` for each trigger that `is_match` accepts.
     pub(crate) fn count_trigger_event(&mut self, source: HostId, is_match: impl Fn(&TriggerEvent) -> bool) {
         let now = Duration::from_nanos(self.clock.now_ns());
+        for trigger in &mut self.faults.unconfirmed_triggers {
+            trigger.has_occurred = trigger.has_occurred || is_match(&trigger.event);
+        }
         for trigger in &mut self.faults.triggers {
             if trigger.remaining_count > 0
                 && trigger.window.contains(&now)

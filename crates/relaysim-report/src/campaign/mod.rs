@@ -38,6 +38,8 @@ pub struct CampaignReport {
     pub wall_seconds: Option<RunTimePercentiles>,
     /// The coverage markers, rarest first.
     pub markers: Vec<MarkerCoverage>,
+    /// If every seed passed: an error for each trigger whose text is neither in the sources nor in any seed's events.
+    pub trigger_errors: Vec<String>,
     /// The failures by cause, most frequent first.
     pub failure_groups: Vec<FailureGroup>,
 }

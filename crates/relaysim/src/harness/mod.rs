@@ -51,6 +51,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
         on_start: Some(subscriber::enable_watched_events),
         on_finish: Some(|summary| finish_run(summary)),
         list_marker_patterns: Some(markers::list_patterns),
+        list_source_literals: Some(markers::list_literals),
         list_statics: Some(statics::list_variables),
         with_side_heap: Some(|body| guard::with_side_heap(body)),
         with_hidden_panics: Some(guard::with_hidden_panics),
