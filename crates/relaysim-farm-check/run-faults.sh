@@ -18,7 +18,15 @@ IFS=, read -ra faults <<<"$3"
 # The reference and the farm must run the same build, and the default of --pgo differs between them.
 run_arguments=(run --no-pgo --message-format json --output-directory "$output_directory/local" "${@:4}")
 stack_script=$(realpath "$(dirname "$0")/../../deploy/replicated-stack.sh")
-readonly SUBNET=192.0.2 WORKERS=(31 32 33 34)
+faulty_runner=$(realpath "$(dirname "$0")/faulty-runner.sh")
+readonly SUBNET=192.0.2
+# The --runner of each additional worker, by host.
+runners=()
+[[ -z ${MIXED_WORKERS:-} ]] || runners=(
+    [35]="qemu-x86_64 -cpu Nehalem" [36]="qemu-x86_64 -cpu max" [37]=false
+    [38]="'$faulty_runner' '.spec += {test: \"relaysim-canary\", parameters: {}}'"
+)
+readonly WORKERS=(31 32 33 34 "${!runners[@]}")
 readonly MEMBER_LIST=$SUBNET.10,$SUBNET.11,$SUBNET.12
 # A host is named by the last byte of its address.
 members=() coordinators=(21)
@@ -56,6 +64,7 @@ start_host() {
         2?) command=(relaysim farm coordinator --listen "$SUBNET.$1:7400" --data-directory "$disk" --lease-duration 6s) ;;
         3?) command=(env "TMPDIR=$disk" relaysim farm worker --jobs 1 --name "worker-$1") ;;
     esac
+    [[ ! -v runners[$1] ]] || command+=(--runner "${runners[$1]}")
     # The loop replaces systemd's Restart=always.
     (ip netns exec "host-$1" sh -c 'while true; do "$@"; sleep 1; done' sh "${command[@]}" &>>"host-$1.log" &)
 }
@@ -113,6 +122,13 @@ inject_pause() {
     signal_host STOP "$1"
     sleep "$2"
     signal_host CONT "$1"
+}
+
+inject_pause_healthy_workers() {
+    local host
+    for host in "${WORKERS[@]:0:6}"; do signal_host STOP "$host"; done
+    sleep "$2"
+    for host in "${WORKERS[@]:0:6}"; do signal_host CONT "$host"; done
 }
 
 inject_isolate() {
@@ -254,6 +270,6 @@ wait "${client_ids[@]}"
 inject_kill 21 1
 RELAYSIM_FARM=http://$SUBNET.21:7400
 until relaysim farm list &>/dev/null; do sleep 1; done
-relaysim-farm-check check --history history.jsonl --reference reference.jsonl --farm "$RELAYSIM_FARM" client-*.jsonl |
-    tee check.log
+relaysim-farm-check check --history history.jsonl --reference reference.jsonl --farm "$RELAYSIM_FARM" \
+    --faulty-worker worker-38 client-*.jsonl | tee check.log
 ! grep VIOLATION events.log

@@ -1,6 +1,6 @@
 //! Everything that the promises are checked against. The farm's part is read after the faults have ended.
 
-use crate::history::{Call, read_history, read_json_lines};
+use crate::history::{Call, Request, Response, read_history, read_json_lines};
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use itertools::Itertools;
@@ -31,6 +31,9 @@ pub struct EvidenceSources {
     /// A test whose executions may differ, and which therefore has no reference
     #[arg(long = "nondeterministic", value_name = "TEST")]
     pub nondeterministic_test: Option<String>,
+    /// A worker that was set up to report wrong outcomes. Can be repeated
+    #[arg(long = "faulty-worker", value_name = "NAME")]
+    pub faulty_workers: Vec<String>,
     /// The JSON output of each `run --farm` or `farm attach` command
     #[arg(value_name = "CLIENT_OUTPUT", required = true)]
     pub client_output_paths: Vec<PathBuf>,
@@ -56,6 +59,10 @@ pub struct Campaign {
 }
 
 impl Campaign {
+    pub(crate) fn list_quarantined_workers(&self) -> impl Iterator<Item = &Value> {
+        self.status["quarantined_workers"].as_array().into_iter().flatten().map(|entry| &entry["worker"])
+    }
+
     /// Returns the keys of the canary's bundle and of every failure's.
     pub(crate) fn list_bundle_keys(&self) -> impl Iterator<Item = &str> {
         let keys = self.verdicts.iter().map(|verdict| &verdict["bundle_key"]);
@@ -72,6 +79,8 @@ pub struct Evidence {
     pub reference: Vec<Value>,
     /// See [`EvidenceSources`].
     pub nondeterministic_test: Option<String>,
+    /// See [`EvidenceSources`].
+    pub faulty_workers: Vec<String>,
     /// The lines that each client printed.
     pub client_outputs: BTreeMap<PathBuf, Vec<Value>>,
     /// The acknowledged submissions.
@@ -84,6 +93,22 @@ pub struct Evidence {
     pub replay_outputs: BTreeMap<String, Result<String, String>>,
 }
 
+impl Evidence {
+    pub(crate) fn is_faulty(&self, worker: &Value) -> bool {
+        self.faulty_workers.iter().any(|name| worker == name)
+    }
+
+    /// Returns the acknowledged submissions of campaign `id`.
+    pub(crate) fn list_receipts(&self, id: i64) -> impl Iterator<Item = (&Request, &Response)> {
+        let calls = self.calls.iter().filter_map(|call| call.match_success("POST", "/api/campaigns"));
+        calls.filter(move |(_, response)| response.body["submission"]["id"] == id)
+    }
+
+    pub(crate) fn is_resubmitted(&self, id: i64) -> bool {
+        !self.list_receipts(id).map(|(request, _)| &request.idempotency_key).all_equal()
+    }
+}
+
 /// Reads the files of `sources` and the farm's final state, and replays each distinct bundle from its URL.
 pub async fn collect_evidence(sources: &EvidenceSources, token: &str) -> Result<Evidence> {
     let farm = FarmReader { http: crate::http::create_client()?, sources, token };
@@ -91,6 +116,7 @@ pub async fn collect_evidence(sources: &EvidenceSources, token: &str) -> Result<
     let campaigns = farm.read_campaigns(&calls).await?;
     let nondeterministic_test = sources.nondeterministic_test.clone();
     let mut evidence = Evidence { calls, reference, nondeterministic_test, campaigns, ..Evidence::default() };
+    evidence.faulty_workers.clone_from(&sources.faulty_workers);
     for path in &sources.client_output_paths {
         evidence.client_outputs.insert(path.clone(), read_json_lines(path)?);
     }

@@ -5,6 +5,7 @@ use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde_json::Value;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 #[derive(Deserialize)]
 struct LeaseId {
@@ -54,6 +55,14 @@ pub(crate) struct SeedHistory<'a> {
 
 pub(crate) type SeedHistories<'a> = BTreeMap<(i64, u64), SeedHistory<'a>>;
 
+/// Returns the seeds of campaign `id` with their histories, in ascending order.
+pub(crate) fn list_seed_histories<'a>(
+    histories: &'a SeedHistories<'a>,
+    id: i64,
+) -> impl Iterator<Item = (u64, &'a SeedHistory<'a>)> {
+    histories.range((id, 0)..=(id, u64::MAX)).map(|((_, seed), history)| (*seed, history))
+}
+
 /// Returns the histories of `seed` in all of `campaigns` that share the verdicts of `campaign`.
 pub(crate) fn list_shared_histories<'a>(
     histories: &'a SeedHistories<'a>,
@@ -94,6 +103,10 @@ fn index_exchange<'a>(call: &'a Call, histories: &mut SeedHistories<'a>) -> Resu
         histories.entry((submission_id, seed)).or_default().reports.push(report);
     }
     Ok(())
+}
+
+pub(crate) fn parse_duration(value: &Value) -> Option<Duration> {
+    Duration::deserialize(value).ok()
 }
 
 pub(crate) fn get_array<'a>(object: &'a Value, field: &str) -> Result<&'a [Value]> {

@@ -1,7 +1,9 @@
 //! Counts that show which situations a history contains. A check of a history without faults proves little.
 
 use crate::leases::index_exchanges;
-use crate::{Evidence, Response};
+use crate::promises::fairness::list_choices;
+use crate::promises::hangs::is_hang;
+use crate::{Campaign, Evidence, Response};
 use itertools::Itertools;
 use std::collections::{BTreeMap, HashSet};
 
@@ -26,9 +28,17 @@ pub fn compute_statistics(evidence: &Evidence) -> anyhow::Result<BTreeMap<&'stat
         ("campaigns", evidence.campaigns.len()),
         ("campaigns_removed", evidence.campaigns.iter().filter(|campaign| campaign.is_removed).count()),
         ("campaigns_sharing", evidence.campaigns.iter().filter(|campaign| campaign.shared_id != campaign.id).count()),
+        ("campaign_choices_compared", list_choices(evidence, &histories).len()),
+        ("quarantines", evidence.campaigns.iter().flat_map(Campaign::list_quarantined_workers).count()),
         ("leases", histories.values().map(|history| history.grants.len()).sum()),
         ("leases_lost", lost_leases.count()),
         ("results", reports().count()),
+        (
+            "results_provisional_hang",
+            reports()
+                .filter(|report| report.acceptance_index.is_some() && is_hang(&report.result["provisional"]["outcome"]))
+                .count(),
+        ),
         ("results_rejected", reports().filter(|report| report.is_rejected).count()),
         ("results_unanswered", unanswered_reports.count()),
         ("verdicts", verdicts().count()),
@@ -36,6 +46,7 @@ pub fn compute_statistics(evidence: &Evidence) -> anyhow::Result<BTreeMap<&'stat
             "verdicts_nondeterminism",
             verdicts().filter(|verdict| verdict["outcome"]["failure"]["kind"] == "nondeterminism").count(),
         ),
+        ("verdicts_hang", verdicts().filter(|verdict| is_hang(&verdict["outcome"])).count()),
         ("verdicts_rerun", verdicts().filter(|verdict| verdict["compared_worker"].is_string()).count()),
         ("verdicts_rerun_on_same_worker", same_worker_reruns.count()),
         ("bundles_downloaded", evidence.bundle_digests.values().flatten().count()),

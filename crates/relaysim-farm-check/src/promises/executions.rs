@@ -1,8 +1,9 @@
 //! The comparison of every execution, accepted or not, with the reference campaign.
 
+use super::hangs::is_hang;
 use super::{Promise, Violations};
 use crate::Evidence;
-use crate::leases::SeedHistories;
+use crate::leases::{SeedHistories, list_seed_histories};
 use itertools::Itertools;
 use serde_json::{Value, json};
 use std::collections::HashMap;
@@ -33,16 +34,46 @@ pub(super) fn parse_divergent_hashes(outcome: &Value) -> Option<(&str, &str)> {
     message.split("with hash ").skip(1).filter_map(|text| text.get(..32)).collect_tuple()
 }
 
+/// Returns whether `verdict` is a mismatch in which a faulty worker took part.
+fn is_detected_fault(evidence: &Evidence, verdict: &Value) -> bool {
+    verdict["outcome"]["failure"]["kind"] == "nondeterminism"
+        && (evidence.is_faulty(&verdict["outcome"]["worker"]) || evidence.is_faulty(&verdict["compared_worker"]))
+}
+
+/// Returns whether `verdict` is a faulty worker's pass that ran once. `Verification` checks that it was not sampled.
+fn is_undetectable_fault(evidence: &Evidence, verdict: &Value) -> bool {
+    let outcome = &verdict["outcome"];
+    let is_only_execution = verdict["total_wall_seconds"] == outcome["wall_seconds"];
+    evidence.is_faulty(&outcome["worker"]) && outcome["failure"].is_null() && is_only_execution
+}
+
+/// Returns whether `outcome` is a hang in a poll that the reference, with the summary `expected`, completed.
+fn is_interrupted(outcome: &Value, expected: Option<&Value>) -> bool {
+    let Some([_, _, _, event_count, kind, ..]) = expected.and_then(Value::as_array).map(Vec::as_slice) else {
+        return false;
+    };
+    let ordering = outcome["counters"]["event_count"].as_u64().cmp(&event_count.as_u64());
+    is_hang(outcome) && (ordering.is_lt() || (ordering.is_eq() && kind != "hang"))
+}
+
 pub(super) fn check_executions(evidence: &Evidence, histories: &SeedHistories, violations: &mut Violations) {
     for campaign in &evidence.campaigns {
         let id = campaign.id;
         let has_spec = |line: &&Value| ["build_id", "test"].iter().all(|field| line[field] == campaign.spec[field]);
         let lines = evidence.reference.iter().filter(has_spec);
         let reference: HashMap<_, _> = lines.map(|line| (line["seed"].as_u64(), summarize_line(line))).collect();
-        let sent_outcomes = histories.range((id, 0)..=(id, u64::MAX)).flat_map(|((_, seed), history)| {
-            history.reports.iter().filter_map(|report| Some((Some(*seed), report.get_outcome()?)))
+        let reports = list_seed_histories(histories, id)
+            .flat_map(|(seed, history)| history.reports.iter().map(move |report| (Some(seed), report)));
+        let sent_outcomes = reports.filter_map(|(seed, report)| {
+            let is_exempt = evidence.is_faulty(report.worker)
+                || is_detected_fault(evidence, &report.result["verdict"])
+                || is_interrupted(&report.result["provisional"]["outcome"], reference.get(&seed));
+            Some((seed, report.get_outcome().filter(|_| !is_exempt)?))
         });
-        let final_outcomes = campaign.verdicts.iter().map(|verdict| (verdict["seed"].as_u64(), &verdict["outcome"]));
+        let verdicts = campaign.verdicts.iter();
+        let verdicts = verdicts
+            .filter(|verdict| !is_detected_fault(evidence, verdict) && !is_undetectable_fault(evidence, verdict));
+        let final_outcomes = verdicts.map(|verdict| (verdict["seed"].as_u64(), &verdict["outcome"]));
         let is_deterministic = campaign.spec["test"].as_str() != evidence.nondeterministic_test.as_deref();
         for (seed, outcome) in sent_outcomes.chain(final_outcomes).filter(|_| is_deterministic) {
             let (actual, expected) = (summarize_outcome(outcome), reference.get(&seed).unwrap_or(&Value::Null));

@@ -1,7 +1,10 @@
 //! The promises, and the pure functions that check them.
 
 mod executions;
+pub(crate) mod fairness;
 mod fencing;
+pub(crate) mod hangs;
+mod quarantine;
 mod reads;
 mod storage;
 mod verdicts;
@@ -40,6 +43,12 @@ pub enum Promise {
     Replay,
     /// A campaign disappears only after a request to prune it, and with failures only if that request includes them.
     Retention,
+    /// A hang is reported only after its timeout, and never overrules a completed execution.
+    Hang,
+    /// A worker is quarantined if it fails or is contradicted on 10 consecutive seeds, and never without a cause.
+    Quarantine,
+    /// An idle core goes to the campaign with the fewest leases.
+    Fairness,
 }
 
 /// Evidence against a promise.
@@ -67,12 +76,16 @@ pub fn find_violations(evidence: &Evidence) -> anyhow::Result<Vec<Violation>> {
     executions::check_executions(evidence, &histories, &mut violations);
     fencing::check_receipts(evidence, &histories, &mut violations);
     for ((id, seed), history) in &histories {
-        fencing::check_leases(&format!("campaign {id} seed {seed}"), history, &mut violations);
+        let subject = format!("campaign {id} seed {seed}");
+        fencing::check_leases(&subject, history, &mut violations);
+        hangs::check_hangs(evidence, &subject, history, &mut violations);
     }
     for campaign in &evidence.campaigns {
         verdicts::check_campaign(&evidence.campaigns, campaign, &histories, &mut violations);
+        quarantine::check_quarantines(evidence, campaign, &histories, &mut violations);
         reads::check_reads(evidence, campaign, &histories, &mut violations)?;
     }
+    fairness::check_choices(evidence, &histories, &mut violations);
     reads::check_client_outputs(evidence, &mut violations);
     storage::check_objects(evidence, &histories, &mut violations);
     storage::check_removals(evidence, &mut violations);

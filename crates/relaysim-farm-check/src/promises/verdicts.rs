@@ -1,6 +1,7 @@
 //! The final verdicts, compared with the submitted seeds and with what workers sent.
 
 use super::executions::parse_divergent_hashes;
+use super::hangs::{get_hang_timeout_seconds, is_hang};
 use super::{Promise, Violations};
 use crate::Campaign;
 use crate::leases::{Report, SeedHistories, SeedHistory, list_shared_histories};
@@ -72,8 +73,15 @@ fn list_verdict_reports<'a>(history: &'a SeedHistory<'a>) -> impl Iterator<Item 
 
 fn has_required_rerun(history: &SeedHistory, report: &Report) -> bool {
     let verdict = &report.result["verdict"];
+    let grant = history.grants.iter().find(|grant| grant.token == report.token);
+    let earlier = grant.map_or(&Value::Null, |grant| &grant.lease["provisional_outcome"]["outcome"]);
+    if *earlier == verdict["outcome"] && !is_hang(earlier) {
+        // A completed execution is the verdict if the second one hangs.
+        let min_seconds = get_hang_timeout_seconds(history, report.token);
+        return verdict["compared_worker"].is_null() && verdict["total_wall_seconds"].as_f64() >= min_seconds;
+    }
     let needs_rerun = !verdict["outcome"]["failure"].is_null()
-        || !verdict["compared_worker"].is_null()
+        || (!verdict["compared_worker"].is_null() && !is_hang(earlier))
         || history.grants.iter().any(|grant| grant.lease["is_sampled"] == true);
     let (outcome, divergent_hashes) = (&verdict["outcome"], parse_divergent_hashes(&verdict["outcome"]));
     // A `nondeterminism` verdict reports the first execution, and any other verdict the second.

@@ -1,7 +1,7 @@
 //! Each corruption of real evidence must violate the promise beside it.
 
 use relaysim_farm_check::Promise::{self, *};
-use relaysim_farm_check::{Call, Evidence, find_violations};
+use relaysim_farm_check::{Call, Campaign, Evidence, find_violations};
 use serde_json::{Value, json};
 
 type Corruption = (Promise, fn(&mut Evidence));
@@ -65,6 +65,17 @@ const CORRUPTIONS: &[Corruption] = &[
         get_failure(evidence)["outcome"]["failure"] = json!({ "kind": "nondeterminism", "message": message });
     }),
     (Retention, |evidence| evidence.campaigns[0].is_removed = true),
+    (Hang, |evidence| {
+        let outcome = &mut get_sent_failure(evidence)[1]["verdict"]["outcome"];
+        (outcome["failure"]["kind"], outcome["wall_seconds"]) = ("hang".into(), 1000.into());
+    }),
+    (Hang, |evidence| {
+        let pair = list_results(evidence).find(|pair| pair[1]["provisional"].is_object()).unwrap();
+        pair[1]["provisional"]["outcome"] = json!({ "failure": { "kind": "hang" }, "wall_seconds": 4.9 });
+    }),
+    (Quarantine, |evidence| evidence.campaigns[0].status["quarantined_workers"] = json!([{ "worker": "healthy" }])),
+    (Quarantine, |evidence| append_attempts(evidence, 10, json!({ "failed": "disk error" }))),
+    (Fairness, append_starved_campaign),
 ];
 
 pub fn assert_corruptions_are_detected(original: &Evidence) {
@@ -75,9 +86,10 @@ pub fn assert_corruptions_are_detected(original: &Evidence) {
         let is_detected = violations.iter().any(|violation| violation.promise == *expected);
         assert!(is_detected, "corruption {index} must violate {expected:?}: {violations:#?}");
     }
-    // The first lease of a straggler stays current beside its duplicate.
+    // The first lease of a straggler stays current beside its duplicate, and 9 failed attempts need no quarantine.
     let mut evidence = original.clone();
     append_leases(&mut evidence, &[1, 2], &[1]);
+    append_attempts(&mut evidence, 9, json!({ "failed": "disk error" }));
     assert!(find_violations(&evidence).unwrap().is_empty());
 }
 
@@ -119,8 +131,9 @@ fn append_call(evidence: &mut Evidence, request_line: &str, request_body: Value,
 }
 
 fn append_exchange(evidence: &mut Evidence, results: Value, leases: Value) {
-    let request = json!({ "worker": "appended", "results": results });
-    append_call(evidence, "POST /api/exchange", request, json!({ "leases": leases, "stale_leases": [] }));
+    let request = json!({ "worker": "appended", "results": results, "requested_lease_count": 1, "prefetch_count": 0 });
+    let response = json!({ "leases": leases, "stale_leases": [], "lease_duration": { "secs": 30, "nanos": 0 } });
+    append_call(evidence, "POST /api/exchange", request, response);
 }
 
 fn accept_failure_twice(evidence: &mut Evidence) {
@@ -137,6 +150,23 @@ fn append_leases(evidence: &mut Evidence, granted_tokens: &[i64], accepted_token
     for token in accepted_tokens {
         append_exchange(evidence, json!([[create_id(token), "released"]]), json!([]));
     }
+}
+
+/// Leases `seed_count` further seeds of the first campaign one at a time, and then ends each with `result`.
+fn append_attempts(evidence: &mut Evidence, seed_count: u64, result: Value) {
+    let id = evidence.campaigns[0].id;
+    let ids = (0..seed_count).map(|offset| json!({ "submission_id": id, "seed": 1000 + offset, "fencing_token": 1 }));
+    ids.clone().for_each(|id| append_exchange(evidence, json!([]), json!([{ "id": id }])));
+    ids.for_each(|id| append_exchange(evidence, json!([[id, result]]), json!([])));
+}
+
+/// Appends a campaign that gets its first lease only after another campaign got two.
+fn append_starved_campaign(evidence: &mut Evidence) {
+    let id = i64::MAX;
+    evidence.campaigns.push(Campaign { id, ..evidence.campaigns[0].clone() });
+    append_call(evidence, "POST /api/campaigns", Value::Null, json!({ "submission": { "id": id } }));
+    append_attempts(evidence, 2, "released".into());
+    append_exchange(evidence, json!([]), json!([{ "id": { "submission_id": id, "seed": 0, "fencing_token": 1 } }]));
 }
 
 fn delay_uploads(evidence: &mut Evidence, path_prefix: &str) {

@@ -98,6 +98,7 @@ impl<'a> RecordedFarm<'a> {
             reference_path: write_file("reference", REFERENCE.1.iter().map(|line| line.to_string() + "\n").collect()),
             farm_url: format!("http://{}", self.farm.addresses[0]),
             nondeterministic_test: None,
+            faulty_workers: Vec::new(),
             relaysim_path: env!("CARGO_BIN_EXE_relaysim").into(),
         };
         let evidence = self.runtime.block_on(collect_evidence(&sources, TOKEN)).unwrap();
