@@ -29,6 +29,8 @@ With five concurrent jobs, two cold runs took 586 and 640 s, 162 and 185 CPU-min
   socket on the machine is a member of the group. The group now derives from the sender's port.
 - Linting with `--manifest-path` failed: cargo reads `.cargo/config.toml` from the working directory, and madsim needs
   its flags.
+- A stale lock file passed, because the first build updated it. `--locked` in the lint job would race with the other jobs'
+  builds, so `cargo metadata --locked` checks all 13 workspaces before any job starts. That takes 5 s with a warm cache.
 
 ## CPU time
 
