@@ -9,4 +9,5 @@ mod pages;
 #[path = "../../../../relaysim-farm/tests/ledger/postgresql.rs"]
 mod postgresql;
 mod replicated;
+mod resumption;
 mod stack;
