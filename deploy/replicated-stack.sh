@@ -35,7 +35,7 @@ require_programs() {
 }
 
 readonly ETCD_CLIENT_OFFSET=0 ETCD_PEER_OFFSET=1 POSTGRESQL_OFFSET=2 PATRONI_OFFSET=3 S3_OFFSET=4
-readonly PATRONI_PREFIX=/service/relaysim
+readonly PATRONI_PREFIX=/service/relaysim GENERATION_PREFIX=/relaysim/generation
 
 # Prints HOST:PORT for member index $1 and port offset $2.
 format_address() {
@@ -107,10 +107,50 @@ run_healer() {
     done
 }
 
-# A member with an empty or old disk has forgotten its votes, so it must join under a new ID. An old disk cannot be
-# recognized, so any disk counts as old while all other members are healthy. Patroni's key excludes the first start.
+# Sets published_generation from etcd, and then disk_generation. Arguments go to etcdctl. Fails if etcd does not answer.
+# A generation is synced to the disk before it is published, so only an old or empty disk has the lower one.
+read_generations() {
+    published_generation=$(call_etcd get "$GENERATION_PREFIX/member-$index" --print-value-only "$@" 2>/dev/null) || return
+    published_generation=${published_generation:-0}
+    disk_generation=$(grep --no-messages --line-regexp '[1-9][0-9]*' "$directory/generation") || disk_generation=0
+    [[ $published_generation =~ ^[0-9]+$ ]]
+}
+
+report_outdated_disk() {
+    echo "this disk is outdated: $directory/generation has $disk_generation, and etcd has $published_generation; $1" >&2
+}
+
+# Succeeds if Patroni cannot promote this member. The primary adds a member to this key only after it has caught up.
+is_excluded_from_election() {
+    call_etcd get $PATRONI_PREFIX/sync --print-value-only |
+        jq --exit-status --slurp "all(.[0] | .leader, .sync_standby; . != \"member-$index\")" >/dev/null
+}
+
+advance_generation() {
+    local generation
+    read_generations || return
+    ((disk_generation >= published_generation)) || is_excluded_from_election || return
+    generation=$(((disk_generation > published_generation ? disk_generation : published_generation) + 1))
+    # Overwriting one sector is atomic, and succeeds on a full disk.
+    dd of="$directory/generation" conv=notrunc status=none <<<"$generation" && sync "$directory/generation" "$directory" &&
+        call_etcd put "$GENERATION_PREFIX/member-$index" "$generation" &>/dev/null
+}
+
+run_generation_counter() {
+    while true; do
+        advance_generation || true
+        sleep 1
+    done
+}
+
+# A member with an empty or old disk has forgotten its votes, so it must join under a new ID. The generation misses a very
+# recent copy, so any disk counts as old while all other members are healthy. Patroni's key excludes the first start.
 needs_new_etcd_id() {
     [[ -n $(call_etcd get $PATRONI_PREFIX/initialize --consistency s 2>/dev/null) ]] || return
+    if read_generations --consistency s && ((disk_generation < published_generation)); then
+        report_outdated_disk 'etcd starts once the other members have a quorum'
+        return 0
+    fi
     [[ ! -d $directory/etcd/member/wal ]] ||
         (($(call_etcd endpoint health 2>&1 | grep --count ' is healthy') == ${#hosts[@]} - 1))
 }
@@ -119,6 +159,8 @@ run_etcd() {
     local peer_url cluster_state=new member_list member_id
     peer_url=http://$(format_address "$index" $ETCD_PEER_OFFSET)
     if needs_new_etcd_id; then
+        # This read needs a quorum. Without one, etcd could log the removal and apply it at any later time.
+        call_etcd get $PATRONI_PREFIX/initialize >/dev/null
         member_list=$(call_etcd member list)
         member_id=$(awk -F ', ' -v url="$peer_url" '$4 == url { print $1 }' <<<"$member_list")
         [[ -z $member_id ]] || call_etcd member remove "$member_id"
@@ -160,9 +202,20 @@ is_primary_disk_outdated() {
     return 1
 }
 
+wait_for_current_generation() {
+    while true; do
+        if read_generations; then
+            ((disk_generation < published_generation)) || return 0
+            report_outdated_disk 'PostgreSQL starts once it cannot be elected'
+        fi
+        sleep 2
+    done
+}
+
 run_patroni() {
     local user_command=()
     until delete_own_leader_key; do sleep 1; done
+    wait_for_current_generation
     while is_primary_disk_outdated; do
         echo "this disk is outdated; PostgreSQL starts once another member is the primary" >&2
         sleep 2
@@ -252,7 +305,7 @@ run_member() {
     directory=$data_directory/member-$index
     mkdir --parents "$directory"
     trap stop_jobs TERM INT
-    for program in etcd patroni minio healer; do
+    for program in generation_counter etcd patroni minio healer; do
         supervise_program "$program" &
     done
     wait

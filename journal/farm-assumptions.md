@@ -39,8 +39,14 @@ Only the last option was built.
 | Wait until any standby answers | Delays an intact primary after a full restart, so a standby with an old disk could win |
 | **`pg_waldump` up to each answering standby's position** | Chosen. It waits only on evidence |
 
-An old disk is still accepted if no member with newer data answers, or if it is the synchronous standby's and the primary
-is lost at the same time. Both are two simultaneous faults.
+This check needs a standby with newer data that answers, and covers only the primary's disk. old-disks.md has the
+other cases.
+
+### A status after the last page
+
+A client read a cancelled campaign's last page, and then its status. If another command resumed and finished the campaign
+in between, the client ended without those verdicts. It now reads another page after the status. The test delays the
+status request in a proxy until the resumed campaign has finished, and fails without the fix.
 
 ## Assumptions that hold
 

@@ -11,6 +11,7 @@ mod canary;
 mod commit;
 mod exchange;
 mod grant;
+mod high_water_mark;
 mod job;
 mod quarantine;
 mod retention;
@@ -21,6 +22,7 @@ mod verdict;
 mod workers;
 
 pub use exchange::ExchangeCommit;
+pub(crate) use high_water_mark::HighWaterMark;
 pub use quarantine::QuarantinedWorker;
 pub use retention::{Removal, RetentionPolicy};
 pub use status::{AbandonedSeed, SubmissionProgress, SubmissionState, SubmissionStatus};
@@ -94,6 +96,7 @@ pub struct Ledger {
     pool: AnyPool,
     /// Queues this process's writers in order. SQLite's busy handler polls, so it can starve one.
     write_lock: Arc<Mutex<()>>,
+    high_water_mark: HighWaterMark,
     clock_ms_expression: &'static str,
     policy: LeasePolicy,
 }
@@ -104,6 +107,7 @@ struct WriteTransaction {
     revision: i64,
     now_ms: i64,
     policy: LeasePolicy,
+    high_water_mark: HighWaterMark,
     _write_guard: OwnedMutexGuard<()>,
 }
 
@@ -112,33 +116,39 @@ impl Ledger {
     pub async fn open_sqlite(path: &Path) -> Result<Self, FarmError> {
         let path =
             percent_encoding::percent_encode(path.as_os_str().as_encoded_bytes(), percent_encoding::NON_ALPHANUMERIC);
-        Self::connect_database(&format!("sqlite:{path}?mode=rwc"), &SQLITE).await?.migrate_schema().await
+        Self::connect_database(&format!("sqlite:{path}?mode=rwc"), &SQLITE, HighWaterMark::default())
+            .await?
+            .migrate_schema()
+            .await
     }
 
     /// Connects to the PostgreSQL database at `url`, and creates the ledger's tables if they are missing.
     pub async fn connect_postgresql(url: &str) -> Result<Self, FarmError> {
-        Self::connect_primary(url).await?.migrate_schema().await
+        Self::connect_primary(url, HighWaterMark::default()).await?.migrate_schema().await
     }
 
-    /// Fails if the PostgreSQL server at `url` is a standby.
-    pub(crate) async fn connect_primary(url: &str) -> Result<Self, FarmError> {
-        Self::connect_database(url, &POSTGRESQL).await
+    /// Fails if the PostgreSQL server at `url` is a standby, or its ledger is older than `high_water_mark`.
+    pub(crate) async fn connect_primary(url: &str, high_water_mark: HighWaterMark) -> Result<Self, FarmError> {
+        Self::connect_database(url, &POSTGRESQL, high_water_mark).await
     }
 
-    async fn connect_database(url: &str, dialect: &'static Dialect) -> Result<Self, FarmError> {
+    async fn connect_database(
+        url: &str,
+        dialect: &'static Dialect,
+        high_water_mark: HighWaterMark,
+    ) -> Result<Self, FarmError> {
         sqlx::any::install_default_drivers();
         // The pool retries a failed connection and then reports only its own timeout, without the cause.
         let mut connection = AnyConnection::connect(url).await?;
-        connection.execute(dialect.connection_settings).await?;
+        prepare_connection(&mut connection, dialect, high_water_mark.clone()).await?;
         connection.close().await?;
+        let pool_mark = high_water_mark.clone();
         let pool = AnyPoolOptions::new()
-            .after_connect(|connection, _| {
-                Box::pin(async { connection.execute(dialect.connection_settings).await.map(drop) })
-            })
+            .after_connect(move |connection, _| Box::pin(prepare_connection(connection, dialect, pool_mark.clone())))
             .connect(url)
             .await?;
         let (clock_ms_expression, policy) = (dialect.clock_ms_expression, LeasePolicy::default());
-        Ok(Self { pool, write_lock: Arc::default(), clock_ms_expression, policy })
+        Ok(Self { pool, write_lock: Arc::default(), high_water_mark, clock_ms_expression, policy })
     }
 
     pub(crate) async fn migrate_schema(self) -> Result<Self, FarmError> {
@@ -173,13 +183,25 @@ impl Ledger {
         let mut connection = self.pool.begin().await?;
         let sql = format!("UPDATE ledger SET revision = revision + 1 RETURNING revision, {}", self.clock_ms_expression);
         let (revision, now_ms) = sqlx::query_as(AssertSqlSafe(sql)).fetch_one(&mut *connection).await?;
-        Ok(WriteTransaction { connection, revision, now_ms, policy: self.policy, _write_guard })
+        let high_water_mark = self.high_water_mark.clone();
+        Ok(WriteTransaction { connection, revision, now_ms, policy: self.policy, high_water_mark, _write_guard })
     }
+}
+
+async fn prepare_connection(
+    connection: &mut AnyConnection,
+    dialect: &Dialect,
+    high_water_mark: HighWaterMark,
+) -> sqlx::Result<()> {
+    connection.execute(dialect.connection_settings).await?;
+    high_water_mark.check_ledger(connection).await
 }
 
 impl WriteTransaction {
     async fn commit(self) -> Result<(), FarmError> {
-        commit::commit_transaction(self.connection).await
+        commit::commit_transaction(self.connection).await?;
+        self.high_water_mark.record_commit(self.revision);
+        Ok(())
     }
 
     fn get_lease_expiry_ms(&self) -> i64 {

@@ -1,6 +1,7 @@
 //! A coordinator's connection to the ledger, which follows PostgreSQL's primary.
 
 use crate::error::format_error;
+use crate::ledger::HighWaterMark;
 use crate::{FarmError, LeasePolicy, Ledger};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -39,6 +40,7 @@ pub(super) enum LedgerPool {
     Postgresql {
         urls: Vec<String>,
         policy: LeasePolicy,
+        high_water_mark: HighWaterMark,
         primary: moka::future::Cache<(), Ledger>,
     },
 }
@@ -49,8 +51,9 @@ impl LedgerPool {
         match location {
             LedgerLocation::Sqlite(path) => Ok(Self::Sqlite(Ledger::open_sqlite(&path).await?.with_policy(policy))),
             LedgerLocation::Postgresql(urls) => {
-                connect_primary(&urls, policy).await?.migrate_schema().await?.close().await;
-                Ok(Self::Postgresql { urls, policy, primary: moka::future::Cache::builder().build() })
+                let high_water_mark = HighWaterMark::default();
+                connect_primary(&urls, policy, &high_water_mark).await?.migrate_schema().await?.close().await;
+                Ok(Self::Postgresql { urls, policy, high_water_mark, primary: moka::future::Cache::builder().build() })
             }
         }
     }
@@ -77,11 +80,11 @@ impl LedgerPool {
         &self,
         operation: impl FnOnce(Ledger) -> F,
     ) -> Result<T, FarmError> {
-        let (urls, policy, primary) = match self {
+        let (urls, policy, high_water_mark, primary) = match self {
             Self::Sqlite(ledger) => return operation(ledger.clone()).await,
-            Self::Postgresql { urls, policy, primary } => (urls, *policy, primary),
+            Self::Postgresql { urls, policy, high_water_mark, primary } => (urls, *policy, high_water_mark, primary),
         };
-        let ledger = primary.try_get_with((), Box::pin(connect_primary(urls, policy))).await;
+        let ledger = primary.try_get_with((), Box::pin(connect_primary(urls, policy, high_water_mark))).await;
         let ledger = ledger.map_err(|error| FarmError::Unavailable(error.to_string()))?;
         let result = timeout(OPERATION_TIMEOUT, operation(ledger)).await.unwrap_or_else(|_| {
             Err(FarmError::Unavailable(format!("the ledger did not respond within {OPERATION_TIMEOUT:?}")))
@@ -93,10 +96,15 @@ impl LedgerPool {
     }
 }
 
-async fn connect_primary(urls: &[String], policy: LeasePolicy) -> Result<Ledger, FarmError> {
+async fn connect_primary(
+    urls: &[String],
+    policy: LeasePolicy,
+    high_water_mark: &HighWaterMark,
+) -> Result<Ledger, FarmError> {
     let mut attempts = FuturesUnordered::new();
     for (url, host_number) in urls.iter().zip(1..) {
-        attempts.push(async move { (host_number, timeout(CONNECT_TIMEOUT, Ledger::connect_primary(url)).await) });
+        let attempt = Ledger::connect_primary(url, high_water_mark.clone());
+        attempts.push(async move { (host_number, timeout(CONNECT_TIMEOUT, attempt).await) });
     }
     let mut errors = Vec::new();
     // A URL can contain a password, so messages identify a host by its position.

@@ -12,7 +12,7 @@ use tempfile::TempDir;
 const NOBODY_ID: u32 = 65534;
 
 pub struct PostgresqlServer {
-    directory: TempDir,
+    pub directory: TempDir,
     pub port: u16,
 }
 

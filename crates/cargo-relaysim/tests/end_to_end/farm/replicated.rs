@@ -96,6 +96,34 @@ fn primary_without_its_synchronous_standby_reports_no_verdict() {
 }
 
 #[test]
+fn coordinator_refuses_a_ledger_that_lost_confirmed_commits() {
+    let mut farm = Farm::new(1);
+    let (postgresql, minio_address) = configure_servers(&mut farm);
+    let _minio = start_minio(&farm, &minio_address);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let restart_after_script = |script: &str| {
+        postgresql.abort_server();
+        run_command(Command::new("sh").args(["-c", script]).current_dir(&postgresql.directory)).assert_exit_code(0);
+        postgresql.start_server();
+    };
+    restart_after_script("cp --archive data old-data");
+    let worker = farm.start_worker("a", "");
+    farm.run_campaign(&["--seeds=1"]).assert_passed(1);
+    drop(worker);
+    let id = farm.list_campaigns()[0]["id"].to_string();
+
+    restart_after_script("mv data new-data && mv old-data data");
+    wait_until(|| {
+        let (status, body) = farm.send_request(TOKEN, &format!("GET /api/campaigns/{id}"), &[]);
+        assert_eq!(status, 503, "{body}");
+        body.contains("the ledger has revision 0, but revision")
+    });
+
+    restart_after_script("mv data old-data && mv new-data data");
+    farm.run_relaysim(&["farm", "attach", &id, "--message-format=json"]).assert_passed(1);
+}
+
+#[test]
 fn campaign_survives_the_loss_of_coordinators_and_outages_of_ledger_and_store() {
     let mut farm = Farm::new(3);
     let (postgresql, minio_address) = configure_servers(&mut farm);

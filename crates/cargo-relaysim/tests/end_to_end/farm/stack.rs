@@ -9,15 +9,18 @@ use super::postgresql::find_program_directory;
 use super::replicated::format_search_path;
 use crate::fixture::{create_temporary_directory, get_repository_root, run_command};
 use rustix::process::{Pid, Signal, kill_process};
+use std::collections::BTreeMap;
 use std::fs;
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 const MEMBER_INDEXES: [u16; 3] = [0, 1, 2];
 const MEMBER_ADDRESS: &str = "192.0.2.1";
 const FIRST_PORT: u16 = 7410;
 const PORTS_PER_MEMBER: u16 = 5;
+const ETCD_PEER_PORT_OFFSET: u16 = 1;
 const PATRONI_PORT_OFFSET: u16 = 3;
 /// Logs MinIO's renames and syncs. It skips each `sync(2)`, which would flush every file system of this machine.
 const MINIO_WRAPPER: &str = r#"#!/bin/sh
@@ -45,15 +48,24 @@ fn format_address(index: u16, port_offset: u16) -> String {
     format!("{MEMBER_ADDRESS}:{}", FIRST_PORT + index * PORTS_PER_MEMBER + port_offset)
 }
 
+/// Returns the number of processes. PostgreSQL leaves the process group, so the working directory identifies them.
+fn signal_processes(working_directory: &Path, signal: Signal) -> usize {
+    (fs::read_dir("/proc").unwrap().flatten())
+        .filter(|entry| entry.path().join("cwd").read_link().is_ok_and(|path| path.starts_with(working_directory)))
+        .filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?))
+        .filter(|process_id| kill_process(*process_id, signal).is_ok())
+        .count()
+}
+
 struct Stack {
     directory: PathBuf,
-    processes: Vec<Process>,
+    processes: BTreeMap<u16, Process>,
 }
 
 impl Stack {
     /// Starts the members, and makes them the ledger and the store of `farm`.
     fn start(farm: &mut Farm) -> Self {
-        let mut stack = Self { directory: farm.get_path("").canonicalize().unwrap(), processes: Vec::new() };
+        let mut stack = Self { directory: farm.get_path("").canonicalize().unwrap(), processes: BTreeMap::new() };
         fs::write(farm.get_path("minio"), MINIO_WRAPPER).unwrap();
         fs::set_permissions(farm.get_path("minio"), fs::Permissions::from_mode(0o755)).unwrap();
         MEMBER_INDEXES.into_iter().for_each(|index| stack.start_member(index));
@@ -82,7 +94,7 @@ impl Stack {
         fs::create_dir_all(self.get_member_directory(index)).unwrap();
         let mut command = self.create_command("run");
         command.args(["--user", "nobody", "--index", &index.to_string(), "--data-directory"]).arg(&self.directory);
-        self.processes.push(Process::spawn(command.current_dir(self.get_member_directory(index))));
+        self.processes.insert(index, Process::spawn(command.current_dir(self.get_member_directory(index))));
     }
 
     #[track_caller]
@@ -90,14 +102,8 @@ impl Stack {
         run_command(&mut self.create_command("wait")).assert_exit_code(0);
     }
 
-    /// Returns the number of processes. PostgreSQL leaves the process group, so the working directory identifies them.
     fn signal_member(&self, index: u16, signal: Signal) -> usize {
-        let member_directory = self.get_member_directory(index);
-        (fs::read_dir("/proc").unwrap().flatten())
-            .filter(|entry| entry.path().join("cwd").read_link().is_ok_and(|path| path.starts_with(&member_directory)))
-            .filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?))
-            .filter(|process_id| kill_process(*process_id, signal).is_ok())
-            .count()
+        signal_processes(&self.get_member_directory(index), signal)
     }
 
     fn kill_member(&self, index: u16) {
@@ -118,6 +124,46 @@ impl Stack {
             found_index.is_some()
         });
         found_index.unwrap()
+    }
+
+    fn find_members(&self) -> [u16; 3] {
+        ["primary", "synchronous", "asynchronous"].map(|patroni_role| self.find_member(patroni_role))
+    }
+
+    fn get_snapshot_directory(&self) -> PathBuf {
+        self.directory.join("snapshot")
+    }
+
+    /// Copies the disk of a running member, and returns after the member has published a later generation.
+    fn save_snapshot(&self, index: u16) {
+        let directories = [self.get_member_directory(index), self.get_snapshot_directory()];
+        // A process that was forked during the signal's delivery can still delete a file.
+        wait_until(|| {
+            self.signal_member(index, Signal::STOP);
+            let _ = fs::remove_dir_all(self.get_snapshot_directory());
+            Command::new("cp").arg("--archive").args(&directories).status().unwrap().success()
+        });
+        self.signal_member(index, Signal::CONT);
+        wait_until(|| {
+            let [generation, snapshot_generation]: [u64; 2] = (directories.each_ref())
+                .map(|directory| fs::read_to_string(directory.join("generation")).unwrap().trim().parse().unwrap());
+            generation >= snapshot_generation + 2
+        });
+    }
+
+    fn start_from_snapshot(&mut self, index: u16) {
+        fs::remove_dir_all(self.get_member_directory(index)).unwrap();
+        fs::rename(self.get_snapshot_directory(), self.get_member_directory(index)).unwrap();
+        self.start_member(index);
+    }
+
+    /// Asserts that a member logs `expected_message` repeatedly, without becoming the primary.
+    #[track_caller]
+    fn assert_member_waits(&self, index: u16, expected_message: &str) {
+        wait_until(|| {
+            assert!(!self.has_role(index, "primary"), "member {index} was promoted with an old disk");
+            self.processes[&index].read_output()[1].matches(expected_message).count() >= 2
+        });
     }
 
     #[track_caller]
@@ -179,48 +225,90 @@ fn bundles_of_an_outage_are_synced_and_survive_the_loss_of_both_members_that_sav
 
 #[test]
 fn primary_that_returns_with_an_old_disk_loses_no_verdict() {
-    assert_rollback_of_primary_loses_no_verdict(false);
+    assert_rollback_loses_no_verdict(|farm, stack| {
+        let primary_index = stack.find_member("primary");
+        stack.save_snapshot(primary_index);
+        let campaign_id = run_reference_campaign(farm);
+        stack.kill_member(primary_index);
+        stack.start_from_snapshot(primary_index);
+        campaign_id
+    });
 }
 
 #[test]
 fn primary_with_an_old_disk_waits_for_its_synchronous_standby() {
-    assert_rollback_of_primary_loses_no_verdict(true);
+    assert_rollback_loses_no_verdict(|farm, stack| {
+        let [primary_index, standby_index, _] = stack.find_members();
+        stack.save_snapshot(primary_index);
+        let campaign_id = run_reference_campaign(farm);
+        [primary_index, standby_index].into_iter().for_each(|index| stack.kill_member(index));
+        // With the last generation, only the asynchronous standby's log shows that the snapshot is old.
+        let generation_path = stack.get_member_directory(primary_index).join("generation");
+        fs::copy(generation_path, stack.get_snapshot_directory().join("generation")).unwrap();
+        stack.start_from_snapshot(primary_index);
+        stack.assert_member_waits(primary_index, "PostgreSQL starts once another member is the primary");
+        stack.start_member(standby_index);
+        campaign_id
+    });
 }
 
-fn assert_rollback_of_primary_loses_no_verdict(kills_standby: bool) {
+#[test]
+fn primary_with_an_old_disk_waits_although_no_running_member_has_the_verdicts() {
+    assert_rollback_loses_no_verdict(|farm, stack| {
+        let [primary_index, standby_index, asynchronous_index] = stack.find_members();
+        stack.save_snapshot(primary_index);
+        // Its MinIO continues, because an object needs the shards of two members.
+        signal_processes(&stack.get_member_directory(asynchronous_index).join("postgresql"), Signal::STOP);
+        let campaign_id = run_reference_campaign(farm);
+        MEMBER_INDEXES.into_iter().for_each(|index| stack.kill_member(index));
+        stack.start_member(asynchronous_index);
+        stack.start_from_snapshot(primary_index);
+        stack.assert_member_waits(primary_index, "PostgreSQL starts once it cannot be elected");
+        stack.start_member(standby_index);
+        campaign_id
+    });
+}
+
+#[test]
+fn synchronous_standby_with_an_old_disk_waits_for_the_primary() {
+    assert_rollback_loses_no_verdict(|farm, stack| {
+        let [primary_index, standby_index, asynchronous_index] = stack.find_members();
+        stack.save_snapshot(standby_index);
+        let campaign_id = run_reference_campaign(farm);
+        [primary_index, standby_index].into_iter().for_each(|index| stack.kill_member(index));
+        stack.start_from_snapshot(standby_index);
+        stack.assert_member_waits(standby_index, "etcd exited");
+        assert!(TcpStream::connect(format_address(standby_index, ETCD_PEER_PORT_OFFSET)).is_err());
+
+        // A restarted etcd answers no read before it has a quorum, so the old disk's etcd starts too.
+        stack.kill_member(asynchronous_index);
+        wait_until(|| TcpStream::connect(format_address(standby_index, ETCD_PEER_PORT_OFFSET)).is_ok());
+        stack.start_member(asynchronous_index);
+        stack.assert_member_waits(standby_index, "PostgreSQL starts once it cannot be elected");
+        stack.start_member(primary_index);
+        campaign_id
+    });
+}
+
+/// Returns the campaign's ID. No coordinator or worker remains.
+fn run_reference_campaign(farm: &Farm) -> String {
+    let _supervisor = farm.start_server(0, &["up", "--workers=1"]);
+    let output = farm.run_campaign(&REFERENCE_OPTIONS);
+    let id = regex::Regex::new(r"/campaigns/(\d+)").unwrap().captures(&output.stderr).unwrap()[1].to_owned();
+    assert_reference_verdicts(output);
+    id
+}
+
+/// `run_scenario` must leave every member running, and return the result of [`run_reference_campaign`].
+fn assert_rollback_loses_no_verdict(run_scenario: impl FnOnce(&Farm, &mut Stack) -> String) {
     if std::env::var_os(REFERENCE_PATH_VARIABLE).is_none() {
         return rerun_test_in_namespaces();
     }
     let mut farm = Farm::new(1);
     let mut stack = Stack::start(&mut farm);
-    let supervisor = farm.start_server(0, &["up", "--workers=1"]);
-    let index = stack.find_member("primary");
-    let (member_directory, snapshot_directory) = (stack.get_member_directory(index), farm.get_path("snapshot"));
-    // A process that was forked during the signal's delivery can still delete a file.
-    wait_until(|| {
-        stack.signal_member(index, Signal::STOP);
-        let _ = fs::remove_dir_all(&snapshot_directory);
-        Command::new("cp").arg("--archive").args([&member_directory, &snapshot_directory]).status().unwrap().success()
-    });
-    stack.signal_member(index, Signal::CONT);
-    let output = farm.run_campaign(&REFERENCE_OPTIONS);
-    let id = regex::Regex::new(r"/campaigns/(\d+)").unwrap().captures(&output.stderr).unwrap()[1].to_owned();
-    assert_reference_verdicts(output);
-    drop(supervisor);
-
-    let standby_index = kills_standby.then(|| stack.find_member("synchronous"));
-    stack.kill_member(index);
-    standby_index.into_iter().for_each(|index| stack.kill_member(index));
-    fs::remove_dir_all(&member_directory).unwrap();
-    fs::rename(snapshot_directory, member_directory).unwrap();
-    stack.start_member(index);
-    if let Some(standby_index) = standby_index {
-        let process = stack.processes.last().unwrap();
-        wait_until(|| process.read_output()[1].contains("this disk is outdated") || stack.has_role(index, "primary"));
-        stack.start_member(standby_index);
-    }
+    let campaign_id = run_scenario(&farm, &mut stack);
     stack.wait_until_redundant();
     // Without a worker, no lost verdict is computed again.
     let _coordinator = farm.start_server(0, &["coordinator"]);
-    assert_reference_verdicts(farm.run_relaysim(&["farm", "attach", &id, "--message-format=json"]));
+    assert_reference_verdicts(farm.run_relaysim(&["farm", "attach", &campaign_id, "--message-format=json"]));
 }
