@@ -34,9 +34,35 @@ client and the ledger's file each had 4,000 verdicts.
 A seed that kills its worker also expires the leases prefetched with it, and the same batch would move on to the next
 worker. So after two failed attempts, a worker gets only one such seed at a time.
 
-A worker with faulty hardware completes its runs, with wrong results. Blaming both sides of a mismatch would quarantine
-the healthy worker that verifies its backlog, so a first execution that failed takes the blame. The first ten mismatches
-remain `nondeterminism` verdicts; avoiding that needs a third execution.
+## A worker with wrong results
+
+A worker with faulty hardware completes its runs, with wrong results. The first design counted a mismatch against the
+first worker if its execution had failed, and otherwise against the second. When every live worker was quarantined, it
+blamed the test, and either released them or aborted. An independent check ran 300 seeds on two healthy workers and a faulty
+one, with leases of 3 s, and broke it four times. Each figure is one run.
+
+| The faulty worker | First design | Cause | Now |
+| --- | --- | --- | --- |
+| Fails every seed, and the others pause for 8 s | 226 phantom failures, all verified | It was released, and verified itself | 13 `nondeterminism`, 2 wrong |
+| Passes every seed, under `--verify all` | 29 failing seeds passed | Both healthy workers were quarantined | 10 `nondeterminism`, 1 wrong |
+| Fails every seed, with 8 jobs | 56 `nondeterminism`, 3 wrong | Its leases outlived the quarantine | 10 `nondeterminism`, 1 wrong |
+| Completes no attempt, and the others pause | Aborted | A lost worker counted as gone | Waits, and finishes |
+
+| Option | Assessment |
+| --- | --- |
+| Count a mismatch against both workers | Quarantines the healthy worker that verifies the faulty one's backlog |
+| **The same, but require two distinct contradicting workers** | Chosen. A healthy worker has only one. A farm of two workers no longer quarantines for mismatches |
+| Also require that those two have agreed with each other | Reruns come first, so a fast faulty worker takes all new seeds and they never meet |
+| A third execution of each mismatch | Would avoid the `nondeterminism` verdicts, but a majority would also hide a rare real leak |
+
+The rejected options were not built. A quarantine is never released automatically, so a nondeterministic test would
+quarantine all workers but two. The limit is therefore half of the live workers, which such a test does lose.
+
+The first repair of the abort passed its ledger test and still failed with real processes: the canary is a submission of
+its own, and the quarantined worker used up its five attempts during the pause. It now shares its campaign's quarantines.
+
+The remaining wrong verdicts are unverified, and belong to seeds that really hang. The faulty worker's completed execution
+wins, because load can cause a hang.
 
 ## The canary
 

@@ -30,7 +30,7 @@ struct ActiveSubmission {
     allows_prefetch: bool,
     #[sqlx(skip)]
     quarantined_workers: HashSet<String>,
-    /// Live workers that are not quarantined: all of them, or more than a job can have penalties for.
+    /// The result of [`WriteTransaction::sample_workers`].
     #[sqlx(skip)]
     sampled_workers: Vec<String>,
 }
@@ -124,10 +124,12 @@ impl WriteTransaction {
         for mut submission in self.load_active_submissions(scope).await? {
             let id = SubmissionId(submission.id);
             if scope.is_none() {
+                // A canary shares the quarantines of its submission.
+                let id = SubmissionId(id.0.abs());
                 submission.quarantined_workers = self.load_quarantined_workers(id).await?;
                 submission.sampled_workers = self.sample_workers(id, requests, &submission.quarantined_workers).await?;
                 if submission.sampled_workers.is_empty() && !submission.quarantined_workers.is_empty() {
-                    self.resolve_total_quarantine(id).await?;
+                    self.abort_without_workers(id).await?;
                     continue;
                 }
             }

@@ -66,6 +66,14 @@ impl Job {
             || self.duplicate_lease.as_ref().is_some_and(|(token, _)| *token == fencing_token)
     }
 
+    /// Returns the token of the lease that `worker` holds.
+    pub fn find_fencing_token(&self, worker: &str) -> Option<i64> {
+        match &self.duplicate_lease {
+            Some((token, holder)) if holder == worker => Some(*token),
+            _ => self.fencing_token.filter(|_| self.worker == worker),
+        }
+    }
+
     /// Ends both leases, and makes the job available at once.
     pub fn release_leases(&mut self) {
         (self.fencing_token, self.duplicate_lease, self.available_at_ms) = (None, None, Some(0));

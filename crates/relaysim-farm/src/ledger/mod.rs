@@ -13,6 +13,7 @@ mod exchange;
 mod grant;
 mod high_water_mark;
 mod job;
+mod mismatch;
 mod quarantine;
 mod retention;
 mod sql;
@@ -40,9 +41,10 @@ use std::time::Duration;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 /// The schema's versions, from 1.
-const MIGRATIONS: [(&str, &str); 2] = [
+const MIGRATIONS: [(&str, &str); 3] = [
     ("create ledger", include_str!("../../migrations/0001_create_ledger.sql")),
     ("add farm", include_str!("../../migrations/0002_add_farm.sql")),
+    ("add mismatches", include_str!("../../migrations/0003_add_mismatches.sql")),
 ];
 
 /// All that differs between the databases.

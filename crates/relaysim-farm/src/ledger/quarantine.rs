@@ -24,25 +24,37 @@ pub struct QuarantinedWorker {
 
 /// Evidence about a worker.
 pub(super) enum HealthEvent {
-    Success,
+    CompletedExecution,
     FailedAttempt(String),
-    Mismatch(String),
+    /// Another worker's execution had the same trace hash.
+    Confirmation,
+    Mismatch {
+        other_worker: String,
+        message: String,
+    },
 }
 
 /// For each submission, the events with the name of their worker, in order.
 pub(super) type HealthEvents = BTreeMap<SubmissionId, Vec<(String, HealthEvent)>>;
 
 impl HealthEvent {
-    /// A mismatch counts against the first worker if its execution failed, and otherwise against the second.
     pub fn from_verdict(verdict: &Verdict, earlier: Option<&ProvisionalOutcome>) -> Vec<(String, Self)> {
-        let mut workers = std::iter::once(&verdict.outcome.worker).chain(&verdict.compared_worker).cloned();
-        match &verdict.outcome.failure {
-            Some(failure) if failure.kind == FailureKind::Nondeterminism => {
-                let index = usize::from(earlier.is_some_and(|earlier| earlier.outcome.failure.is_none()));
-                Vec::from_iter(workers.nth(index).map(|worker| (worker, Self::Mismatch(failure.message.clone()))))
+        let Verdict { outcome, compared_worker, .. } = verdict;
+        let Some(compared_worker) = compared_worker.as_ref().filter(|worker| **worker != outcome.worker) else {
+            return vec![(outcome.worker.clone(), Self::CompletedExecution)];
+        };
+        let mismatch = outcome.failure.as_ref().filter(|failure| failure.kind == FailureKind::Nondeterminism);
+        let mut events = Vec::new();
+        for (worker, other_worker) in [(&outcome.worker, compared_worker), (compared_worker, &outcome.worker)] {
+            events.push((worker.clone(), Self::CompletedExecution));
+            if let Some(failure) = mismatch {
+                let event = Self::Mismatch { other_worker: other_worker.clone(), message: failure.message.clone() };
+                events.push((worker.clone(), event));
+            } else if earlier.is_some_and(|earlier| earlier.outcome.trace_hash == outcome.trace_hash) {
+                events.push((worker.clone(), Self::Confirmation));
             }
-            _ => workers.map(|worker| (worker, Self::Success)).collect(),
         }
+        events
     }
 }
 
@@ -70,73 +82,77 @@ impl WriteTransaction {
             let query = sqlx::query_as("SELECT worker, seed_count FROM worker_failures WHERE submission_id = $1");
             let mut seed_counts: HashMap<String, i64> =
                 query.bind(id.0).fetch_all(&mut *self.connection).await?.into_iter().collect();
+            let mut contradicted_workers = self.load_contradicted_workers(id).await?;
             for (worker, event) in events {
-                let seed_count = seed_counts.entry(worker.clone()).or_default();
-                if *seed_count < QUARANTINE_SEED_COUNT {
-                    *seed_count = self.record_health_event(id, &worker, *seed_count, event).await?;
-                }
+                let get_seed_count = |worker| seed_counts.get(worker).copied().unwrap_or_default();
+                let (seed_count, is_mismatch, error) = match &event {
+                    _ if get_seed_count(&worker) >= QUARANTINE_SEED_COUNT => continue,
+                    HealthEvent::CompletedExecution if get_seed_count(&worker) > 0 => (0, false, ""),
+                    HealthEvent::FailedAttempt(error) => (get_seed_count(&worker) + 1, false, error.as_str()),
+                    HealthEvent::Confirmation if contradicted_workers.remove(&worker) => {
+                        self.reset_mismatches(id, &worker).await?;
+                        continue;
+                    }
+                    HealthEvent::Mismatch { other_worker, message }
+                        if get_seed_count(other_worker) < QUARANTINE_SEED_COUNT =>
+                    {
+                        contradicted_workers.insert(worker.clone());
+                        if !self.record_mismatch(id, &worker, other_worker).await? {
+                            continue;
+                        }
+                        (QUARANTINE_SEED_COUNT, true, message.as_str())
+                    }
+                    _ => continue,
+                };
+                self.save_worker_failures(id, &worker, seed_count, is_mismatch, error).await?;
+                seed_counts.insert(worker, seed_count);
             }
         }
         Ok(())
     }
 
-    /// Returns the new value of `seed_count`.
-    async fn record_health_event(
+    async fn save_worker_failures(
         &mut self,
         id: SubmissionId,
         worker: &str,
         seed_count: i64,
-        event: HealthEvent,
-    ) -> Result<i64, FarmError> {
+        is_mismatch: bool,
+        error: &str,
+    ) -> Result<(), FarmError> {
+        let query = sqlx::query("DELETE FROM worker_failures WHERE submission_id = $1 AND worker = $2");
+        query.bind(id.0).bind(worker).execute(&mut *self.connection).await?;
         if seed_count > 0 {
-            let query = sqlx::query("DELETE FROM worker_failures WHERE submission_id = $1 AND worker = $2");
-            query.bind(id.0).bind(worker).execute(&mut *self.connection).await?;
+            let query = sqlx::query("INSERT INTO worker_failures VALUES ($1, $2, $3, $4, $5)").bind(id.0).bind(worker);
+            let query = query.bind(seed_count).bind(i64::from(is_mismatch)).bind(encode_text(error));
+            query.execute(&mut *self.connection).await?;
         }
-        let (error, is_mismatch) = match event {
-            HealthEvent::Success => return Ok(0),
-            HealthEvent::FailedAttempt(error) => (error, false),
-            HealthEvent::Mismatch(error) => (error, true),
-        };
-        sqlx::query("INSERT INTO worker_failures VALUES ($1, $2, $3, $4, $5)")
-            .bind(id.0)
-            .bind(worker)
-            .bind(seed_count + 1)
-            .bind(i64::from(is_mismatch))
-            .bind(encode_text(&error))
-            .execute(&mut *self.connection)
-            .await?;
-        if seed_count + 1 == QUARANTINE_SEED_COUNT {
-            self.discard_attempts(id, worker, is_mismatch).await?;
+        if seed_count == QUARANTINE_SEED_COUNT {
+            self.discard_mismatches(id, worker).await?;
+            self.discard_attempts(id, worker).await?;
+            let canary_id = SubmissionId(-id.0);
+            self.discard_attempts(canary_id, worker).await?;
         }
-        Ok(seed_count + 1)
+        Ok(())
     }
 
-    /// Restores the attempts that `worker` used up. With `discards_outcomes`, its provisional outcomes are recomputed.
-    async fn discard_attempts(
-        &mut self,
-        id: SubmissionId,
-        worker: &str,
-        discards_outcomes: bool,
-    ) -> Result<(), FarmError> {
-        let mut jobs = self.find_jobs(id, "(last_error IS NOT NULL OR provisional_outcome IS NOT NULL)", &[]).await?;
-        for job in &mut jobs {
+    /// Ends the leases of `worker`, discards its provisional outcomes and restores the attempts that it used up.
+    async fn discard_attempts(&mut self, id: SubmissionId, worker: &str) -> Result<(), FarmError> {
+        let mut jobs = self.find_jobs(id, "TRUE", &[]).await?;
+        jobs.retain_mut(|job| {
+            let failed_attempt_count = job.failed_workers.len();
             job.failed_workers.retain(|name| name != worker);
-            let discarded_outcome =
-                job.provisional_outcome.take_if(|earlier| discards_outcomes && earlier.outcome.worker == worker);
+            let fencing_token = job.find_fencing_token(worker).inspect(|token| job.release_lease(*token));
+            let discarded_outcome = job.provisional_outcome.take_if(|earlier| earlier.outcome.worker == worker);
             let can_retry = job.failed_workers.len() < self.policy.max_attempt_count as usize;
             if discarded_outcome.is_some() || (job.available_at_ms.is_none() && can_retry) {
                 job.release_leases();
             }
-        }
+            fencing_token.is_some() || discarded_outcome.is_some() || job.failed_workers.len() < failed_attempt_count
+        });
         self.save_jobs(&jobs).await
     }
 
-    /// If every live worker is quarantined, the cause is the test. A nondeterministic test continues; any other stops.
-    pub(super) async fn resolve_total_quarantine(&mut self, id: SubmissionId) -> Result<(), FarmError> {
-        let query = sqlx::query("DELETE FROM worker_failures WHERE submission_id = $1 AND is_mismatch = 1");
-        if query.bind(id.0).execute(&mut *self.connection).await?.rows_affected() > 0 {
-            return Ok(());
-        }
+    pub(super) async fn abort_without_workers(&mut self, id: SubmissionId) -> Result<(), FarmError> {
         let reason = format!("every live worker failed on {QUARANTINE_SEED_COUNT} consecutive seeds");
         self.stop_submission(id, SubmissionState::Aborted, Some(&reason)).await
     }

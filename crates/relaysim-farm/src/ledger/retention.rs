@@ -104,6 +104,7 @@ impl WriteTransaction {
                 for (sql, key) in [
                     ("DELETE FROM jobs WHERE submission_id = $1", id),
                     ("DELETE FROM worker_failures WHERE submission_id = $1", id),
+                    ("DELETE FROM mismatches WHERE submission_id = $1", id),
                     ("DELETE FROM receipts WHERE submission_id = $1", id),
                     ("DELETE FROM submissions WHERE id = $1", id),
                     // No request resumes a campaign without a digest.

@@ -123,6 +123,7 @@ impl WriteTransaction {
             "UPDATE jobs SET failed_workers = '[]', last_error = NULL, available_at_ms = COALESCE(available_at_ms, 0)
              WHERE submission_id = $1",
             "DELETE FROM worker_failures WHERE submission_id = $1",
+            "DELETE FROM mismatches WHERE submission_id = $1",
         ] {
             sqlx::query(sql).bind(id).execute(&mut *self.connection).await?;
         }

@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use sqlx::AssertSqlSafe;
 use std::collections::{BTreeMap, HashSet};
 
+/// The number of lease durations for which a submission waits for a lost worker that no live one can replace.
+const LOST_WORKER_TIMEOUT_FACTOR: i64 = 20;
+
 /// What the ledger knows about a worker.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, sqlx::FromRow)]
 pub struct WorkerStatus {
@@ -112,17 +115,40 @@ impl WriteTransaction {
             Ok(query.bind(worker.failed_attempt_count).bind(worker.last_error.clone()))
         })
         .await?;
+        self.count_live_workers().await
+    }
+
+    pub(super) async fn count_live_workers(&mut self) -> Result<u32, FarmError> {
         let query = sqlx::query_scalar("SELECT COUNT(*) FROM workers WHERE last_seen_at_ms > $1");
-        let count: i64 = query.bind(now_ms - self.policy.get_lease_ms()).fetch_one(&mut *self.connection).await?;
+        let count: i64 = query.bind(self.now_ms - self.policy.get_lease_ms()).fetch_one(&mut *self.connection).await?;
         Ok(count as u32)
     }
 
     /// Returns live workers that can run the submission: all of them, or more than a job can have penalties for.
+    ///
+    /// Recently lost workers count too if the submission would otherwise abort, or a faulty worker could verify itself.
     pub(super) async fn sample_workers(
         &mut self,
         id: SubmissionId,
         requests: &[ExchangeRequest],
         quarantined_workers: &HashSet<String>,
+    ) -> Result<Vec<String>, FarmError> {
+        let lease_ms = self.policy.get_lease_ms();
+        let names = self.sample_recent_workers(id, requests, quarantined_workers, lease_ms).await?;
+        if names.is_empty() || (names.iter().all_equal() && self.has_unattributed_mismatches(id).await?) {
+            return self
+                .sample_recent_workers(id, requests, quarantined_workers, LOST_WORKER_TIMEOUT_FACTOR * lease_ms)
+                .await;
+        }
+        Ok(names)
+    }
+
+    async fn sample_recent_workers(
+        &mut self,
+        id: SubmissionId,
+        requests: &[ExchangeRequest],
+        quarantined_workers: &HashSet<String>,
+        max_heartbeat_age_ms: i64,
     ) -> Result<Vec<String>, FarmError> {
         let sample_size = self.policy.max_attempt_count as usize + 2;
         let mut names: Vec<String> = sqlx::query_scalar(
@@ -130,7 +156,7 @@ impl WriteTransaction {
              (SELECT worker FROM worker_failures WHERE submission_id = $2 AND seed_count >= $3)
              ORDER BY last_seen_at_ms DESC LIMIT $4",
         )
-        .bind(self.now_ms - self.policy.get_lease_ms())
+        .bind(self.now_ms - max_heartbeat_age_ms)
         .bind(id.0)
         .bind(QUARANTINE_SEED_COUNT)
         .bind(sample_size as i64)
@@ -157,8 +183,8 @@ impl WriteTransaction {
             query.bind(shift_ms).execute(&mut *self.connection).await?;
             let query =
                 sqlx::query("UPDATE workers SET last_seen_at_ms = last_seen_at_ms + $1 WHERE last_seen_at_ms > $2");
-            let live_after_ms = last_exchange_ms.min(self.now_ms) - lease_ms;
-            query.bind(shift_ms).bind(live_after_ms).execute(&mut *self.connection).await?;
+            let seen_after_ms = last_exchange_ms.min(self.now_ms) - LOST_WORKER_TIMEOUT_FACTOR * lease_ms;
+            query.bind(shift_ms).bind(seen_after_ms).execute(&mut *self.connection).await?;
         }
         Ok(())
     }

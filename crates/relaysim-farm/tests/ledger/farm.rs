@@ -4,7 +4,7 @@ use super::*;
 use relaysim_farm::{RetentionPolicy, SubmissionState, SubmissionStatus};
 use relaysim_format::{FailureCause, FailureKind};
 
-fn create_failure(seed: u64, worker: &str, kind: FailureKind) -> Verdict {
+pub(super) fn create_failure(seed: u64, worker: &str, kind: FailureKind) -> Verdict {
     let failure = Some(FailureCause { kind, message: "planned".into(), location: None });
     let outcome = Outcome { failure, ..create_outcome(worker) };
     Verdict {
@@ -21,11 +21,11 @@ fn create_panic(seed: u64) -> AttemptResult {
 }
 
 impl Fixture {
-    async fn read_status(&self, submission: &Submission) -> SubmissionStatus {
+    pub(super) async fn read_status(&self, submission: &Submission) -> SubmissionStatus {
         self.ledger.read_status(submission.id).await.unwrap()
     }
 
-    async fn fail_available_seeds(&self, worker: &str) {
+    pub(super) async fn fail_available_seeds(&self, worker: &str) {
         while let Some(lease) = self.acquire_leases(worker, 1).await.pop() {
             self.send_result(worker, lease.id, AttemptResult::Failed("no space".into())).await;
         }
@@ -44,7 +44,7 @@ impl Fixture {
     }
 
     /// Has the effect of a forward step of the ledger's clock on the leases and heartbeats.
-    async fn step_clock(&self, step_ms: i64) {
+    pub(super) async fn step_clock(&self, step_ms: i64) {
         let sql = format!(
             "UPDATE workers SET last_seen_at_ms = last_seen_at_ms - ({step_ms});
              UPDATE jobs SET available_at_ms = available_at_ms - ({step_ms}), leased_at_ms = leased_at_ms - ({step_ms})
@@ -135,25 +135,6 @@ async fn build_that_fails_everywhere_stops_only_its_own_submission() {
     assert_eq!(fixture.pass_available_seeds("a").await, [5000]);
     fixture.submit_seeds("0..1000").await;
     assert_eq!(fixture.pass_available_seeds("a").await.len(), 1000);
-}
-
-#[tokio::test]
-async fn worker_whose_failures_never_recur_is_quarantined() {
-    let fixture = Fixture::new(LONG_LEASES).await;
-    let submission = fixture.submit_seeds("0..30").await;
-    for lease in fixture.acquire_leases("faulty", 30).await {
-        let outcome = create_failure(0, "faulty", FailureKind::Crash).outcome;
-        let provisional = ProvisionalOutcome { outcome, bundle_key: "key".into(), replaced_wall_seconds: 0.0 };
-        fixture.send_result("faulty", lease.id, AttemptResult::Provisional(provisional)).await;
-    }
-    while let Some(Lease { id, provisional_outcome, .. }) = fixture.acquire_leases("good", 1).await.pop() {
-        let mismatch = AttemptResult::Verdict(create_failure(id.seed, "faulty", FailureKind::Nondeterminism));
-        let result = if provisional_outcome.is_some() { mismatch } else { create_pass(id.seed, "good") };
-        fixture.send_result("good", id, result).await;
-    }
-    let status = fixture.read_status(&submission).await;
-    assert_eq!((status.progress.failed_count, status.progress.passed_count), (10, 20));
-    assert_eq!(Vec::from_iter(status.quarantined_workers.iter().map(|row| &row.worker)), ["faulty"]);
 }
 
 #[tokio::test]

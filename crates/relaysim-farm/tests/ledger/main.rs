@@ -3,6 +3,7 @@
 mod compatibility;
 mod farm;
 mod postgresql;
+mod quarantine;
 
 use relaysim_farm::protocol::{AttemptResult, ExchangeRequest, ExchangeResponse, Lease, LeaseId, ProvisionalOutcome};
 use relaysim_farm::{
