@@ -10,6 +10,7 @@ use std::fs::File;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
+const MAX_LINE_DISTANCE_BYTES: u64 = 32;
 const MAX_CACHED_BACKTRACE_COUNT: usize = 1024;
 /// Parts of a path that mark the standard library or a dependency from a registry or git.
 const EXTERNAL_PATH_MARKERS: [&str; 5] = ["/rustc/", "/rust/deps/", "/rustlib/", "/registry/src/", "/git/checkouts/"];
@@ -64,6 +65,9 @@ fn resolve_address(context: &Context<EndianSlice<'_, LittleEndian>>, address: u6
     let workspace_root = unit.comp_dir.filter(|_| is_workspace_member).map(|root| root.to_string_lossy());
     let workspace_root = workspace_root.unwrap_or_default();
 
+    // The optimizer gives some instructions no line, and the watchdog can interrupt one. The next line is the nearest.
+    let mut rows = context.find_location_range(address, address.saturating_add(MAX_LINE_DISTANCE_BYTES)).ok()?;
+    let address = rows.find(|(.., location)| location.line.is_some()).map_or(address, |(start, ..)| start.max(address));
     let mut frames = context.find_frames(address).skip_all_loads().ok()?;
     let mut resolved = Vec::new();
     while let Ok(Some(frame)) = frames.next() {
@@ -135,6 +139,22 @@ fn is_vendored(path: &Path) -> bool {
 mod tests {
     use super::*;
     use object::ObjectSymbol;
+
+    #[test]
+    fn instruction_without_a_line_resolves_to_the_next_line() {
+        let build_path = std::env::current_exe().unwrap();
+        let contents = ReadCache::new(File::open(&build_path).unwrap());
+        let sections = load_sections(&contents).unwrap();
+        let context = Context::from_dwarf(sections.borrow(|section| EndianSlice::new(section, LittleEndian))).unwrap();
+        let rows = Vec::from_iter(context.find_location_range(1 << 12, u64::MAX).unwrap().take(10_000));
+        let is_gap = |pair: &&[(u64, u64, addr2line::Location<'_>)]| {
+            pair[0].2.line.is_none() && pair[1].2.line.is_some() && pair[1].0.wrapping_sub(pair[0].0) < 16
+        };
+        let pair = rows.windows(2).find(is_gap).unwrap();
+        let [frames, expected] = [0, 1].map(|index| resolve_backtrace(&build_path, &[pair[index].0]));
+        assert!(!frames.is_empty());
+        assert_eq!(frames, expected);
+    }
 
     #[test]
     fn cache_retains_resolved_backtraces_but_no_read_error() {
