@@ -18,7 +18,7 @@ use toml::Table;
 use crate::error::{BuildError, IoContext};
 use crate::filesystem;
 use crate::generated_package::{GeneratedPackage, get_source_url};
-use crate::manifest::get_or_insert_table;
+use crate::manifest::{MANIFEST_FILE, get_or_insert_table};
 
 /// The replacement of one semver-compatible series of a crate.
 struct Facade {
@@ -177,8 +177,11 @@ fn generate_from_source(
     let mut real = GeneratedPackage::copy_from(&parent, format!("{name}-real"), original);
     if !overlay_files.is_empty() {
         let merged_directory = real.directory.join("src");
-        filesystem::remove_directory(&merged_directory)?;
-        merge_directories(&overlay_directory, &get_directory(original).join("src"), &merged_directory)?;
+        // A registry package's files never change. The manifest is written last, so it marks a complete merge.
+        if original.source.is_none() || !real.directory.join(MANIFEST_FILE).exists() {
+            filesystem::remove_directory(&merged_directory)?;
+            merge_directories(&overlay_directory, &get_directory(original).join("src"), &merged_directory)?;
+        }
         real.set_path("lib", "path", &merged_directory.join("lib.rs"));
         real.copy_dependency("relaysim-core", find_simulator_dependency(graph, "relaysim-core")?);
         real.write_build_script(&version_cfgs)?;
