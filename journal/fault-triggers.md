@@ -48,4 +48,26 @@ check for a reason that the profile excludes. Each generated trigger therefore h
 The build tokenizes the files in rustc's dependency information, for the local packages and those that depend on
 relaysim, and writes the list into the executable. A run checks its triggers during set-up, so the error has a location
 and is the same on a farm. An argument that the scan cannot evaluate becomes `*`: a missed error is preferred to a
-rejected correct test. In that case the report still lists the marker as `never reached`.
+rejected correct test.
+
+## A misspelt log trigger, or a marker beside a computed one
+
+One wrapper around `reach_marker` made every name valid, and a log trigger was not checked. No check at set-up can
+decide these: `info!("{error}")` can produce any text.
+
+| Option | Outcome |
+| --- | --- |
+| The text must match a format string | Not built. It accepts everything, or rejects `entered {state:?}` |
+| The event must occur in some seed | Not built. It rejects each rare trigger in a short campaign |
+| `declare_marker` or `declare_log_marker` exempts a text | Not built. relay-chain passes one list to the declaration and the trigger |
+| The text is in a literal of the code under test, or the event occurs in some seed | Chosen |
+
+Because a run can confirm a text, the match with the sources can be strict: a format argument stands only for a number,
+and dependencies are not scanned. A correct trigger is rejected only if it is both computed and absent from the whole
+campaign; `allow_unmatched_trigger` exempts it.
+
+The misspelt literal is itself in the sources. The scan therefore skips functions that name a set-up type, and counts a
+constant only if other code names it.
+
+A run reports its unconfirmed triggers, and the campaign's report decides. Verdicts do not change, so `shrink`, `replay`
+and the ledger needed no change. The error is withheld if a seed failed, because a failure can precede the event.

@@ -32,7 +32,7 @@ parse and demangle a symbol table.
 ## Behind a pointer
 
 If the set-up function or another host initialized a `LazyLock<Arc<Mutex<HashMap>>>`, a dead incarnation's insertions changed
-no byte of the static. Only the last option was built.
+no byte of the static. Only the last option was built at first; [types](#updates-in-place) later extended it.
 
 | Option | Drawback |
 | --- | --- |
@@ -46,6 +46,38 @@ detects a freed block without a hook in the allocator. The counts are not compar
 recorded only cache lines per block, which would have included the neighbour of a 32-byte `Arc<AtomicU64>`; it now records the size
 class. A false report remains possible if uninitialized bytes of the static hold the address of a live `Arc` that the
 incarnation changes and that outlives it.
+
+## Updates in place
+
+That comparison missed an update behind a `Box`, a `DashMap` or a second `Arc`. A scan without types cannot close the
+gap: a `Regex` updates its cache in place behind a `Box` too, and a nested reference count looks like a counter.
+
+| Option | Outcome |
+| --- | --- |
+| Scan the reachable blocks conservatively | Not built. It reports caches, counts and stale pointers in spare capacity |
+| Report blocks that the dead incarnation allocated | Not built. An update in place allocates nothing, and a cache does |
+| Read the static's type from DWARF, and hash only its mutable values | Chosen |
+
+rustc emits a static's type only with full debug information. The build enables that for the local packages whose sources
+declare a static of a type other than an integer, atomic or `Cell`. A small test's executable grew from 17.6 to 18.2 MB.
+relay-chain has no such static, so its build and its runs are unchanged.
+
+A value is mutable below an `UnsafeCell`, and constant again below a `LazyLock` or `OnceLock`. The cells of a dependency's
+type are skipped unless it is a known lock or collection; a list of caches to exclude would give a false report for each
+crate that it lacks. Trait objects are not followed, because the linker can merge the vtables of different types. Raw
+pointers and unions are not followed, because nothing says when they are valid. The comparison of direct `Arc`s remains,
+for trait objects and for the variables of dependencies.
+
+Comparing only at the start and end of a process would blame it for another host's change. Hashing at every switch costs
+the size of the table each time. Each variable therefore has a budget of reads, and beyond it whole turns are sampled: a
+report is always right, but a rare change in a long run can be missed. Three alternating runs with 5 million switches, at
+a load average of 45:
+
+| `Mutex<HashMap<u32, u32>>` | Run time | Seeds that report an update in each turn of the last 400 s |
+| --- | --- | --- |
+| Shared | 210, 144, 252 ms | |
+| Watched, 10 entries | 461, 585, 530 ms | 10 of 10 |
+| Watched, 100,000 entries | 466, 340, 505 ms | 10 of 10 |
 
 ## Dependencies
 

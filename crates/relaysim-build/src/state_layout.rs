@@ -153,6 +153,8 @@ impl LayoutBuilder<'_> {
         Some(match debug_type.name.split('<').next()? {
             "core::cell::UnsafeCell" if context.is_in_dependency => Vec::new(),
             "core::cell::UnsafeCell" => self.list_parts(find_field("value")?, Context { is_mutable: true, ..context }),
+            // Its value may have been dropped.
+            "core::mem::manually_drop::ManuallyDrop" => Vec::new(),
             "core::cell::RefCell" => self.list_parts(find_field("value")?, context),
             "once_cell::sync::Lazy" | "once_cell::unsync::Lazy" => self.list_parts(find_field("cell")?, context),
             "core::cell::lazy::LazyCell"
