@@ -38,6 +38,24 @@ contention between the jobs. Three alternating rounds, in milliseconds per seed,
 Eight jobs use no more CPU time per seed than one, and wall time varies more between rounds than between job counts.
 That points to the wait for a core, and not to contention. Nothing was changed.
 
+The command for 1,000 seeds later rose from 2.1 to 3.05 s. The guess was a table that each run clears; there is none.
+There were two causes.
+
+- The check that the build is up to date grew by 0.4 s. `cargo metadata` and `cargo test` shared a cache of rustc
+  queries, but only one had the rustc wrapper, so every command started rustc nine times. Tokio's overlay was also linked
+  again each time. Both are fixed, and were timed only together.
+- A run has 199 page faults instead of 123. 28 are in the [instruction traps](instruction-traps.md), which take 0.27 ms
+  with their `mprotect` calls, and 16 fill the allocator's free lists. Detecting vector extensions and parsing the table
+  of statics take 0.04 ms each. This remains: the traps detect escapes, and the free lists and vectors serve long runs.
+
+Seconds per command in five alternating rounds, at a load average of 17 to 33:
+
+| | 1 seed | 1,000 seeds |
+| --- | --- | --- |
+| Tag `baseline` | 0.66, 0.71, 0.60, 0.59, 0.60 | 2.24, 2.70, 2.80, 2.73, 2.38 |
+| Before | 1.31, 0.99, 1.03, 1.10, 0.99 | 3.57, 4.10, 3.60, 4.60, 3.51 |
+| After | 1.68, 0.65, 0.55, 0.72, 0.73 | 4.00, 3.41, 3.17, 3.95, 3.27 |
+
 ## Builds
 
 A 19 MB build is 4.8 MB with Zstandard, and is stored and sent in that form. Concurrent downloads share one buffer:
