@@ -61,7 +61,12 @@ quarantine all workers but two. The limit is therefore half of the live workers,
 The first repair of the abort passed its ledger test and still failed with real processes: the canary is a submission of
 its own, and the quarantined worker used up its five attempts during the pause. It now shares its campaign's quarantines.
 
-The remaining wrong verdicts are unverified, and belong to seeds that really hang. The faulty worker's completed execution
+A second check paused the healthy workers after two mismatches, before any quarantine. The faulty worker verified 297 of
+its own results, and 30 failing seeds passed. One mismatch in any campaign now makes a lone worker's reruns wait for the
+lost workers. Waiting without any mismatch was rejected: a lost worker cannot be told from one that was stopped or renamed,
+so restarting a farm's only worker under a new name would delay every canary by ten minutes.
+
+The wrong verdicts in the table are unverified, and belong to seeds that really hang. The faulty worker's completed execution
 wins, because load can cause a hang.
 
 ## The canary

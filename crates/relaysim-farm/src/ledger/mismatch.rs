@@ -14,10 +14,13 @@ impl WriteTransaction {
         Ok(query.fetch_all(&mut *self.connection).await?.into_iter().collect())
     }
 
-    /// Returns whether two workers contradict each other so often that one of them may be faulty.
-    pub(super) async fn has_unattributed_mismatches(&mut self, id: SubmissionId) -> Result<bool, FarmError> {
-        let query = sqlx::query("SELECT 1 FROM mismatches WHERE submission_id = $1 AND seed_count >= $2 LIMIT 1");
-        Ok(query.bind(id.0).bind(QUARANTINE_SEED_COUNT).fetch_optional(&mut *self.connection).await?.is_some())
+    /// Returns whether a mismatch counts against `worker` in any submission.
+    pub(super) async fn is_contradicted(&mut self, worker: &str) -> Result<bool, FarmError> {
+        let query = sqlx::query(
+            "SELECT 1 WHERE EXISTS (SELECT 1 FROM mismatches WHERE worker = $1)
+             OR EXISTS (SELECT 1 FROM worker_failures WHERE worker = $1 AND is_mismatch = 1)",
+        );
+        Ok(query.bind(worker).fetch_optional(&mut *self.connection).await?.is_some())
     }
 
     /// Returns whether `worker` must be quarantined.

@@ -126,7 +126,7 @@ impl WriteTransaction {
 
     /// Returns live workers that can run the submission: all of them, or more than a job can have penalties for.
     ///
-    /// Recently lost workers count too if the submission would otherwise abort, or a faulty worker could verify itself.
+    /// Recently lost workers count too if the submission would otherwise abort, or a contradicted worker verify itself.
     pub(super) async fn sample_workers(
         &mut self,
         id: SubmissionId,
@@ -135,7 +135,7 @@ impl WriteTransaction {
     ) -> Result<Vec<String>, FarmError> {
         let lease_ms = self.policy.get_lease_ms();
         let names = self.sample_recent_workers(id, requests, quarantined_workers, lease_ms).await?;
-        if names.is_empty() || (names.iter().all_equal() && self.has_unattributed_mismatches(id).await?) {
+        if names.is_empty() || (names.iter().all_equal() && self.is_contradicted(&names[0]).await?) {
             return self
                 .sample_recent_workers(id, requests, quarantined_workers, LOST_WORKER_TIMEOUT_FACTOR * lease_ms)
                 .await;

@@ -111,6 +111,24 @@ async fn one_contradicting_worker_causes_no_quarantine_and_does_not_verify_itsel
 }
 
 #[tokio::test]
+async fn worker_with_mismatches_in_any_submission_waits_for_lost_workers_before_it_verifies_itself() {
+    for mismatch_count in [1, 10] {
+        let fixture = Fixture::new(LONG_LEASES).await;
+        fixture.submit_seeds(&format!("0..{mismatch_count}")).await;
+        fixture.execute_seeds(FAULTY, mismatch_count).await;
+        for worker in HEALTHY {
+            fixture.execute_seeds(worker, 5).await;
+        }
+        fixture.submit_seeds("100").await;
+        assert_eq!(fixture.execute_seeds(FAULTY, 1).await, 1);
+        for (lease_duration_count, expected) in [(19, 0), (2, 1)] {
+            fixture.advance_time(lease_duration_count, FAULTY.0).await;
+            assert_eq!(fixture.execute_seeds(FAULTY, 1).await, expected);
+        }
+    }
+}
+
+#[tokio::test]
 async fn only_a_confirmed_result_resets_the_mismatch_count() {
     for is_confirmed in [false, true] {
         let fixture = Fixture::new(LONG_LEASES).await;
