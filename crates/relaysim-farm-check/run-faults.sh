@@ -202,12 +202,15 @@ wait_for_recovery() {
 }
 
 run_client() {
-    local index=0 exit_code
+    local index=0 exit_code expected
     while [[ ! -e stop ]]; do
         index=$((index + 1)) exit_code=0
         relaysim "${run_arguments[@]}" --fresh --farm "$RELAYSIM_FARM" >"client-$1-$index.jsonl" 2>>"client-$1.log" ||
             exit_code=$?
-        ((exit_code == expected_exit_code)) || log_event "VIOLATION: client-$1-$index exited with $exit_code"
+        # The check accepts `nondeterminism` only if the faulty worker took part.
+        expected=$expected_exit_code
+        ! grep --quiet '"kind":"nondeterminism"' "client-$1-$index.jsonl" || expected=3
+        ((exit_code == expected)) || log_event "VIOLATION: client-$1-$index exited with $exit_code"
     done
 }
 

@@ -50,26 +50,42 @@ fn is_failed_attempt(report: &Report) -> bool {
 
 /// Returns the index of the response after which `worker` must be quarantined, whatever became of unanswered requests.
 fn find_quarantine_index(evidence: &Evidence, histories: &[&SeedHistory], worker: &Value) -> Option<usize> {
-    let is_participant = |report: &Report| {
-        let verdict = &report.result["verdict"];
-        [&verdict["outcome"]["worker"], &verdict["compared_worker"]].contains(&worker) && !report.is_rejected
-    };
-    let is_mismatch = |report: &Report| report.result["verdict"]["outcome"]["failure"]["kind"] == "nondeterminism";
-    let is_fault = |report: &&Report| {
-        (report.worker == worker && is_failed_attempt(report))
-            || (evidence.is_faulty(worker) && is_participant(report) && is_mismatch(report))
-    };
     let reports = histories.iter().flat_map(|history| &history.reports);
-    let successes = reports.filter(|report| is_participant(report) && !is_mismatch(report)).collect_vec();
-    let faults = histories.iter().filter_map(|history| {
+    let verdicts = reports.filter(|report| !report.is_rejected && list_workers(report).contains(&worker)).collect_vec();
+    let failures = histories.iter().filter_map(|history| {
         // A seed counts once, and a lease that expired is already its failed attempt.
         let first_token = history.grants.iter().find(|grant| grant.worker == worker)?.token;
-        let report = history.reports.iter().find(is_fault)?;
-        (report.token == first_token || is_mismatch(report)).then_some((report.acceptance_index?, report.request_index))
+        history.reports.iter().find(|report| report.token == first_token && is_failed_attempt(report))
     });
-    faults.sorted().collect_vec().windows(QUARANTINE_SEED_COUNT).find_map(|window| {
-        let (start_index, end_index) = (window.iter().map(|(_, index)| *index).min()?, window.last()?.0);
-        let is_outside = |report: &&Report| report.is_accepted_before(start_index) || report.request_index > end_index;
-        successes.iter().all(is_outside).then_some(end_index)
+    let failure_index = find_streak_end(failures.collect(), &verdicts, |_| true);
+
+    let is_comparison = |report: &&Report| list_workers(report).iter().any(|name| name.is_string() && *name != worker);
+    let is_mismatch = |report: &&Report| report.result["verdict"]["outcome"]["failure"]["kind"] == "nondeterminism";
+    let (mismatches, confirmations): (Vec<_>, _) = verdicts.into_iter().filter(is_comparison).partition(is_mismatch);
+    let mismatch_index = find_streak_end(mismatches, &confirmations, |streak| {
+        evidence.is_faulty(worker) && streak.iter().flat_map(|report| list_workers(report)).unique().count() > 2
+    });
+    failure_index.into_iter().chain(mismatch_index).min()
+}
+
+/// Returns the workers of a verdict's two executions.
+fn list_workers<'a>(report: &Report<'a>) -> [&'a Value; 2] {
+    let verdict = &report.result["verdict"];
+    [&verdict["outcome"]["worker"], &verdict["compared_worker"]]
+}
+
+/// Returns the first index at which enough `faults` were accepted since the last of `resets` to satisfy `is_sufficient`.
+fn find_streak_end(
+    faults: Vec<&Report>,
+    resets: &[&Report],
+    is_sufficient: impl Fn(&[&Report]) -> bool,
+) -> Option<usize> {
+    faults.iter().filter_map(|report| report.acceptance_index).sorted().find(|end_index| {
+        let earlier_resets = resets.iter().filter(|report| report.request_index < *end_index);
+        let start_index = earlier_resets.map(|report| report.acceptance_index.unwrap_or(usize::MAX)).max();
+        let is_in_streak =
+            |report: &&Report| Some(report.request_index) > start_index && report.is_accepted_before(end_index + 1);
+        let streak = faults.iter().copied().filter(is_in_streak).collect_vec();
+        streak.len() >= QUARANTINE_SEED_COUNT && is_sufficient(&streak)
     })
 }
