@@ -5,7 +5,8 @@
 The farm's own tests counted a client's verdicts after one fault at a time, and passed. That cannot show whether an
 acknowledged verdict was replaced, or whether a bundle outlives the next fault. The checker of docs/farm-check.md was
 written separately, from the documented promises. It found four defects, and a system call trace found a fifth. All
-concern the replicated stack. None was in the lease logic or the embedded farm, and no trace hash ever differed.
+concern the replicated stack. A later check with a [faulty worker](#hangs-quarantine-fairness-and-mixed-cpus) found six more in the lease logic.
+No trace hash ever differed between healthy machines.
 
 ## How to record
 
@@ -16,7 +17,7 @@ concern the replicated stack. None was in the lease logic or the embedded farm, 
 | **One proxy before all coordinators** | Chosen. One file orders every message, and the proxy can drop and repeat them |
 
 The first two were not built. The price is that a worker sees a dead coordinator as status 502, not as a refused
-connection. The test suite applies 37 corruptions to a real history, and each must violate the expected promise.
+connection. The test suite applies 42 corruptions to a real history, and each must violate the expected promise.
 
 All runs used `relay-chain` with `bug=true` and `--verify 20%`. Two clients submitted campaigns continuously, and the
 proxy dropped 1% of the responses and repeated 1% of the requests.
@@ -140,6 +141,40 @@ mode during ten replacements, and fails without the fix.
 With the fix, the same history had no violation. The embedded farm then ran the fixed program for 933 more verdicts,
 with power losses and a partition, and had none either. 39 of the bundles also replayed outside the farm, natively and
 under qemu-user as Nehalem.
+
+## Hangs, quarantine, fairness and mixed CPUs
+
+Until then, every worker either told the truth or was silent. `faulty-runner.sh` adds one that completes its runs with wrong
+results. With two healthy workers, one faulty worker, 300 seeds and leases of 3 s:
+
+| Defect | Before | After the fix |
+| --- | --- | --- |
+| The healthy workers pause for 8 s, which ends the faulty worker's quarantine | 226 phantom failures, each `verified` | No wrong verdict |
+| A fast worker reports wrong passes, and the second worker of each mismatch is blamed | Both healthy workers quarantined; 29 failing seeds passed under `--verify all` | The faulty one quarantined; no wrong verdict |
+| Outcomes that arrive after the quarantine are accepted (`--jobs 8`) | 56 `nondeterminism` verdicts | 11 and 21 |
+| The healthy workers pause while a worker is quarantined for failed attempts | Aborted after 14 verdicts | 300 verdicts |
+| The healthy workers pause after the second mismatch, and the faulty one verifies itself | 30 failing seeds passed under `--verify all` | No wrong verdict |
+| The faulty worker completes a seed that really hangs | Its result is the verdict, with `verified: false` | **Not fixed**: it needs a third execution |
+
+The check still reports the last one as a violation. Under qemu-user, a `hang` also lost its source location, which split one
+cause into two groups; that is fixed. All other fields were equal natively and on five CPU models.
+
+Fairness cannot be read from the history, which shows neither expiries nor the leases of unanswered requests. A limit on
+each campaign's share of the time would need a tolerance, and the shares are not equal: of three campaigns on six cores, the
+one with runs of 5 ms got 7% and 11% of the run time, because its prefetched leases count. So the check compares a lower
+bound on the chosen campaign's leases with an upper bound on each other's. The bounds are loose: it detects starvation,
+not a difference of one lease.
+
+Mistakes of the check itself:
+
+- It expected the reference's exit code from a campaign with a faulty worker, whose `nondeterminism` verdicts give 3.
+- It attributed an outcome to its sender. After a hang, a healthy worker sends the faulty worker's earlier outcome. The
+  ledger had rejected both such results.
+- A test of incarnations failed on 23 of 100 seeds. Each packet had been sent while the host was down, so it belonged to no
+  incarnation. docs/network.md now says so.
+- In one run, the healthy workers never continued after a pause. A stopped shell in a background job disappeared in the same
+  way, so the cause was outside the farm. Both campaigns aborted after the documented 20 lease durations. The faulty worker,
+  then alone, decided all 400 seeds of the next two wrongly.
 
 ## Not shown
 

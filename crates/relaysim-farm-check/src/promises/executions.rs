@@ -65,10 +65,12 @@ pub(super) fn check_executions(evidence: &Evidence, histories: &SeedHistories, v
         let reports = list_seed_histories(histories, id)
             .flat_map(|(seed, history)| history.reports.iter().map(move |report| (Some(seed), report)));
         let sent_outcomes = reports.filter_map(|(seed, report)| {
-            let is_exempt = evidence.is_faulty(report.worker)
+            // After a hang, a worker sends the earlier outcome, which can be another worker's.
+            let outcome = report.get_outcome()?;
+            let is_exempt = evidence.is_faulty(&outcome["worker"])
                 || is_detected_fault(evidence, &report.result["verdict"])
                 || is_interrupted(&report.result["provisional"]["outcome"], reference.get(&seed));
-            Some((seed, report.get_outcome().filter(|_| !is_exempt)?))
+            (!is_exempt).then_some((seed, outcome))
         });
         let verdicts = campaign.verdicts.iter();
         let verdicts = verdicts
