@@ -123,12 +123,6 @@ impl EventQueue {
         self.tick
     }
 
-    /// Calls `visit` with each of `due_packets`.
-    #[inline]
-    pub(crate) fn visit_due_packets(&self, visit: impl FnMut(&Packet)) {
-        self.due_packets.iter().for_each(visit);
-    }
-
     /// Returns the next timer or alarm of the current tick, in the order of scheduling.
     #[inline]
     pub(crate) fn pop_due(&mut self) -> Option<Event> {

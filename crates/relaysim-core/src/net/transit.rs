@@ -70,11 +70,6 @@ impl World {
         self.transmit_addressed_packet(Packet::new(header, payload));
     }
 
-    #[inline(always)]
-    pub(super) fn transmit_owned_packet(&mut self, header: PacketHeader, packet: Packet) {
-        self.transmit_addressed_packet(packet.with_header(header));
-    }
-
     /// A single arrival over a plain link reuses the allocation of `packet`.
     #[inline(always)]
     pub(super) fn transmit_addressed_packet(&mut self, packet: Packet) {

@@ -244,7 +244,7 @@ impl World {
     ) {
         let OutgoingSegment { packet, payload_hash } = segment;
         let header = self.record_hashed_send(Protocol::Tcp, route, sender, addressee, packet.payload(), payload_hash);
-        self.transmit_owned_packet(PacketHeader { flow: FlowKey(peer_hint.0), ..header }, packet);
+        self.transmit_addressed_packet(packet.with_header(PacketHeader { flow: FlowKey(peer_hint.0), ..header }));
     }
 
     /// Lets the next operation aggregate segments, if it has several to send and the path treats them all alike.
@@ -262,11 +262,11 @@ impl World {
     pub(crate) fn prefetch_tcp_sockets(&self) {
         let tcp = &self.network.tcp;
         if tcp.sockets.len() >= MIN_PREFETCHED_SOCKET_COUNT {
-            self.events.visit_due_packets(|packet| {
+            for packet in &self.events.due_packets {
                 if packet.protocol == Protocol::Tcp {
                     tcp.prefetch_socket(TcpSocketId(packet.flow.0));
                 }
-            });
+            }
         }
     }
 

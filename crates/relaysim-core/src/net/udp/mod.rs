@@ -205,11 +205,11 @@ impl World {
         if udp.sockets.len() < MIN_PREFETCHED_SOCKET_COUNT {
             return;
         }
-        self.events.visit_due_packets(|packet| {
+        for packet in &self.events.due_packets {
             if let [socket, ..] = *udp.ports.get_sockets(packet.destination_host, packet.destination_port) {
                 udp.prefetch_socket(socket);
             }
-        });
+        }
     }
 
     #[inline(always)]
