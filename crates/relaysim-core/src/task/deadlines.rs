@@ -11,6 +11,7 @@ use crate::time::TimerTarget;
 use crate::wheel::EntryHandle;
 use crate::world::World;
 use relaysim_model::TaskId;
+use std::hint::select_unpredictable;
 
 const CAPACITY: usize = 4;
 /// The processor drops most of a longer burst of prefetches.
@@ -103,7 +104,7 @@ impl World {
             let slot_index = self.executor.expired_alarms[position];
             let slot = &mut self.executor.slots[slot_index as usize];
             let (task, ticks) = (TaskId::new(slot_index, slot.generation), slot.deadlines.ticks);
-            slot.deadlines.ticks = ticks.map(|tick| if tick == current_tick { 0 } else { tick });
+            slot.deadlines.ticks = ticks.map(|tick| select_unpredictable(tick == current_tick, 0, tick));
             let due_count = ticks.into_iter().filter(|&tick| tick == current_tick && tick != 0).count();
             slot.deadlines.timer_count -= due_count as u32;
             self.executor.deadline_count -= due_count;
@@ -116,9 +117,10 @@ impl World {
         let next_tick = self.clock.get_current_tick() + 1;
         for &slot_index in &self.executor.expired_alarms {
             let deadlines = &mut self.executor.slots[slot_index as usize].deadlines;
-            let ticks = deadlines.ticks.into_iter().filter(|&tick| tick != 0);
-            let delay = ticks.map(|tick| tick.wrapping_sub(next_tick as u32)).min();
-            deadlines.alarm_tick = delay.map_or(NO_ALARM, |delay| next_tick + u64::from(delay));
+            let get_delay = |tick: u32| select_unpredictable(tick == 0, u32::MAX, tick.wrapping_sub(next_tick as u32));
+            let [first, second, third, fourth] = deadlines.ticks.map(get_delay);
+            let alarm_tick = next_tick + u64::from(first.min(second).min(third.min(fourth)));
+            deadlines.alarm_tick = select_unpredictable(deadlines.timer_count == 0, NO_ALARM, alarm_tick);
             self.events.prefetch_tick(deadlines.alarm_tick);
         }
         for slot_index in self.executor.expired_alarms.drain(..) {

@@ -5,6 +5,7 @@
 
 use crate::prefetch::prefetch_lines;
 use relaysim_model::HostId;
+use std::hint::select_unpredictable;
 
 const BUCKETS_PER_TASK: usize = 8;
 /// The bits of a key that an entry stores. Its other bits are the index of a slot.
@@ -46,10 +47,15 @@ impl FlowTable {
         prefetch_lines(self.0.as_ptr().wrapping_add(self.get_bucket_index(flow)), 1);
     }
 
+    /// Returns the index of the slot, or 0, and whether `flow` is known. The table must not be empty.
+    ///
+    /// An `Option` compiles to a branch, which is often mispredicted and then serializes the callers' cache misses.
     #[inline(always)]
-    pub(super) fn predict_slot(&self, flow: FlowKey) -> Option<u32> {
-        let [first, second] = self.0.get(self.get_bucket_index(flow))?.map(|entry| entry ^ flow.0 & TAG_MASK);
-        Some(first.min(second)).filter(|slot_index| slot_index & TAG_MASK == 0)
+    pub(super) fn predict_slot(&self, flow: FlowKey) -> (u32, bool) {
+        let [first, second] = self.0[self.get_bucket_index(flow)].map(|entry| entry ^ flow.0 & TAG_MASK);
+        let slot_index = first.min(second);
+        let is_known = slot_index & TAG_MASK == 0;
+        (select_unpredictable(is_known, slot_index, 0), is_known)
     }
 
     #[inline(always)]
@@ -75,11 +81,11 @@ mod tests {
     fn bucket_keeps_the_latest_wake_of_two_flows() {
         let mut table = FlowTable::default();
         let flows = [1, 3, 5].map(|tag| FlowKey(tag << 24));
-        assert_eq!(table.predict_slot(flows[0]), None);
         table.grow_for_tasks(1);
+        assert_eq!(table.predict_slot(flows[0]), (0, false));
         for (flow_index, slot_index) in [(0, 10), (1, 11), (0, 12), (0, 13)] {
             table.record_wake(flows[flow_index], slot_index);
         }
-        assert_eq!(flows.map(|flow| table.predict_slot(flow)), [Some(13), Some(11), None]);
+        assert_eq!(flows.map(|flow| table.predict_slot(flow)), [(13, true), (11, true), (0, false)]);
     }
 }

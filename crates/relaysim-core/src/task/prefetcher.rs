@@ -164,11 +164,10 @@ impl World {
         }
         let mut slot_count = 0;
         for packet in packets {
-            // A branch on the prediction would often be mispredicted.
-            let prediction = prefetcher.flows.predict_slot(packet.flow);
-            prefetcher.predictions.slot_indices[slot_count % PREDICTION_BATCH_LENGTH] = prediction.unwrap_or(0);
-            prefetch_slot(&self.executor.slots, prediction.unwrap_or(0) as usize);
-            slot_count += usize::from(prediction.is_some());
+            let (slot_index, is_known) = prefetcher.flows.predict_slot(packet.flow);
+            prefetcher.predictions.slot_indices[slot_count % PREDICTION_BATCH_LENGTH] = slot_index;
+            prefetch_slot(&self.executor.slots, slot_index as usize);
+            slot_count += usize::from(is_known);
         }
         prefetcher.served_poll_count += slot_count;
         prefetcher.predictions.pending = 0..slot_count;
