@@ -191,14 +191,19 @@ pub(crate) fn with_owner<T>(
     handle_type: &'static str,
     operation: impl FnOnce(&mut World) -> T,
 ) -> T {
-    if with_world(|world| world.current) != owner && owner != IncarnationId::NONE {
-        report_foreign_handle(owner, handle_type);
+    if with_world(|world| world.current) != owner {
+        reject_foreign_handle(owner, handle_type);
     }
     with_world(operation)
 }
 
+/// Ends the run, unless the handle is one of the set-up function.
 #[cold]
-fn report_foreign_handle(owner: IncarnationId, handle_type: &str) -> ! {
+#[inline(never)]
+fn reject_foreign_handle(owner: IncarnationId, handle_type: &str) {
+    if owner == IncarnationId::NONE {
+        return;
+    }
     let message = with_world(|world| {
         let (user, owner) = (world.describe_incarnation(world.current), world.describe_incarnation(owner));
         format!("{user} used a {handle_type} of {owner}")

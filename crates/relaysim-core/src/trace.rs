@@ -73,7 +73,7 @@ impl Trace {
     #[inline(always)]
     pub(crate) fn append(&mut self, record: TraceRecord, attachment: &[u8]) -> u64 {
         let index = self.event_count;
-        self.buffer[(index as usize % BUFFER_LENGTH) | self.position_bits & RING_START] = record.0;
+        self.buffer[(index as usize | self.position_bits) % BUFFER_LENGTH] = record.0;
         self.event_count = index + 1;
         if index + 1 == self.publish_count {
             self.publish_last_record(attachment);

@@ -12,7 +12,7 @@ use std::ops::Deref;
 use std::ptr::NonNull;
 
 /// The hardware prefetcher continues from there.
-const MAX_PREFETCH_LENGTH: usize = 1500;
+const MAX_PREFETCH_OFFSET: usize = size_of::<PacketHeader>() + 1500;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum PacketMode {
@@ -98,8 +98,11 @@ pub(super) struct SharedPayload {
 
 #[inline]
 fn get_layout(payload_length: u16, protocol: Protocol) -> Layout {
-    let size = size_of::<PacketHeader>() + usize::from(payload_length) + usize::from(protocol == Protocol::Tcp);
-    Layout::from_size_align(size.next_multiple_of(CACHE_LINE_SIZE), CACHE_LINE_SIZE).expect("the size is below 128 KiB")
+    let last_offset =
+        size_of::<PacketHeader>() - 1 + usize::from(payload_length) + usize::from(protocol == Protocol::Tcp);
+    // `next_multiple_of` compiles to a branch.
+    Layout::from_size_align((last_offset | (CACHE_LINE_SIZE - 1)) + 1, CACHE_LINE_SIZE)
+        .expect("the size is below 128 KiB")
 }
 
 #[inline]
@@ -230,12 +233,13 @@ impl Packet {
     #[inline]
     pub(crate) fn prefetch_payload(&self) {
         // The header's line has been read. Four lines cover most datagrams without a loop, whose exit is mispredicted.
-        let last_offset = size_of::<PacketHeader>() + usize::from(self.length).min(MAX_PREFETCH_LENGTH) - 1;
+        let last_offset = size_of::<PacketHeader>() + usize::from(self.length) - 1;
         let prefetch_offset = |offset: usize| prefetch_lines(self.0.as_ptr().wrapping_byte_add(offset), 1);
         if last_offset < 5 * CACHE_LINE_SIZE {
             return (1..=4).for_each(|quarter| prefetch_offset(quarter * (last_offset / 4)));
         }
-        (1..=last_offset / CACHE_LINE_SIZE).for_each(|line| prefetch_offset(line * CACHE_LINE_SIZE));
+        (1..=last_offset.min(MAX_PREFETCH_OFFSET) / CACHE_LINE_SIZE)
+            .for_each(|line| prefetch_offset(line * CACHE_LINE_SIZE));
     }
 }
 

@@ -30,7 +30,7 @@ const GROWTH_OVERHEAD: usize = 4096;
 /// Returns the size class that serves `layout`, or `None` if `talc` serves it.
 #[inline(always)]
 fn find_size_class(layout: Layout) -> Option<usize> {
-    let last_offset = layout.size().max(layout.align()) - 1;
+    let last_offset = (layout.size() - 1) | (layout.align() - 1);
     (last_offset < MAX_SMALL_SIZE && layout.align() <= CACHE_LINE_SIZE).then_some(last_offset / MIN_BLOCK_SIZE)
 }
 

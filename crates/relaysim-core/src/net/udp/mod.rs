@@ -43,6 +43,7 @@ struct SocketState {
     has_read_readiness: bool,
     pending_error: Option<Errno>,
     send_mode: PacketMode,
+    /// `NONE` once the socket is closed.
     owner: IncarnationId,
     host: HostId,
     local: LocalAddress,
@@ -163,7 +164,8 @@ impl World {
         udp.free_sockets.push(socket);
         state.queue = PacketQueue::default();
         state.readers.wake_all(&mut self.executor);
-        self.incarnations[state.owner.index()].udp_sockets.remove(&socket);
+        let owner = std::mem::replace(&mut state.owner, IncarnationId::NONE);
+        self.incarnations[owner.index()].udp_sockets.remove(&socket);
         udp.ports.remove(state.host, state.local_port, socket);
         self.hosts[state.host.0 as usize].interface.primary_udp_binding.take_if(|(_, primary)| *primary == socket);
         udp.options.remove(&socket);

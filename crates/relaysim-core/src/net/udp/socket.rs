@@ -67,7 +67,7 @@ impl UdpSocket {
             "UDP socket",
             #[inline(always)]
             |world| {
-                if world.incarnation(self.owner).is_alive {
+                if world.network.udp.socket(self.id).owner == self.owner {
                     Ok(operation(world))
                 } else {
                     cold_path();
