@@ -46,6 +46,10 @@ struct HeapGraph {
     lines: Vec<LineInfo>,
     /// Sorted pairs of a node's first line and the word index of an array element that points to it.
     array_references: Vec<(u32, u32)>,
+    /// The first line of each node to which a root points, in the order of the roots.
+    root_targets: Vec<u32>,
+    /// Per root, the end of its part of `root_targets`.
+    root_target_ends: Vec<usize>,
     /// Sorted by address.
     hash_tables: Vec<HashTable>,
     report_progress: fn(),
@@ -74,6 +78,7 @@ impl HeapGraph {
         for (index, root) in roots.iter().enumerate() {
             (self.report_progress)();
             prefetch_root(roots.get(index + 4));
+            self.prefetch_next_targets(index);
             self.collect_nodes(root, &mut nodes);
             addresses.clear();
             let lines = nodes.drain(..).flat_map(|(node, _)| node).take(MAX_LINE_COUNT);
@@ -95,6 +100,8 @@ impl HeapGraph {
             start: range.start,
             lines,
             array_references: Vec::new(),
+            root_targets: Vec::new(),
+            root_target_ends: Vec::new(),
             hash_tables: heap.hash_tables.list_tables(),
             report_progress,
         };
@@ -103,36 +110,67 @@ impl HeapGraph {
                 graph.lines[node.start].is_excluded = true;
             }
         }
+        graph.find_root_targets(roots);
+        graph.find_array_references();
+        graph
+    }
+
+    fn find_root_targets(&mut self, roots: &[Range<usize>]) {
         let mut targets = Vec::new();
         for (index, root) in roots.iter().enumerate() {
-            report_progress();
+            (self.report_progress)();
             prefetch_root(roots.get(index + 2));
-            targets.extend(graph.list_root_targets(root).map(|target| target.start));
+            self.list_root_targets(root).for_each(|target| targets.push(target.start));
             targets.sort_unstable();
             targets.dedup();
             for line in targets.drain(..) {
-                graph.lines[line].root_count = graph.lines[line].root_count.saturating_add(1);
+                self.lines[line].root_count = self.lines[line].root_count.saturating_add(1);
+                self.root_targets.push(line as u32);
+            }
+            self.root_target_ends.push(self.root_targets.len());
+        }
+    }
+
+    fn find_array_references(&mut self) {
+        // One bit per line of a private target. Unlike `lines`, this stays in the cache.
+        let mut bitmap = vec![0_u64; self.lines.len() / 64 + 1];
+        for first_line in self.root_targets.iter().map(|&line| line as usize) {
+            let info = self.lines[first_line];
+            if info.root_count <= MAX_PRIVATE_ROOT_COUNT {
+                let line_count = if info.is_in_array() { 1 } else { info.line_count.into() };
+                (first_line..first_line + line_count).for_each(|line| bitmap[line / 64] |= 1 << (line % 64));
             }
         }
-        for line in (0..graph.lines.len()).filter(|&line| graph.lines[line].is_in_array()) {
+        for line in (0..self.lines.len()).filter(|&line| self.lines[line].is_in_array()) {
             if line.is_multiple_of(1024) {
-                report_progress();
+                (self.report_progress)();
             }
-            let info = graph.lines[line];
-            if info.line_count > 0 && graph.lines[line - usize::from(info.offset)].is_excluded {
+            let info = self.lines[line];
+            if info.line_count > 0 && self.lines[line - usize::from(info.offset)].is_excluded {
                 continue;
             }
-            for word in line * 8..line * 8 + 8 {
-                if let Some(target) = graph.follow_pointer(word)
-                    && (1..=MAX_PRIVATE_ROOT_COUNT).contains(&graph.lines[target.start].root_count)
-                    && !graph.is_in_vacant_entry(word)
+            for word in (0..8).map(|index| line * 8 + index) {
+                let target = (self.read_word(word).wrapping_sub(self.start) / CACHE_LINE_SIZE).min(self.lines.len());
+                if bitmap[target / 64] >> (target % 64) & 1 != 0
+                    && let Some(node) = self.follow_pointer(word)
+                    && !self.is_in_vacant_entry(word)
                 {
-                    graph.array_references.push((target.start as u32, word as u32));
+                    self.array_references.push((node.start as u32, word as u32));
                 }
             }
         }
-        graph.array_references.sort_unstable();
-        graph
+        self.array_references.sort_unstable();
+    }
+
+    /// Prefetches the nodes to which the root after `root_index` points.
+    fn prefetch_next_targets(&self, root_index: usize) {
+        let Some(&[start, end]) = self.root_target_ends.get(root_index..root_index + 2) else { return };
+        for &line in &self.root_targets[start..end] {
+            prefetch_line(std::ptr::from_ref(&self.lines[line as usize]).cast());
+            (line as usize..)
+                .take(4)
+                .for_each(|line| prefetch_line((self.start + line * CACHE_LINE_SIZE) as *const u8));
+        }
     }
 
     #[inline]
@@ -172,8 +210,32 @@ impl HeapGraph {
         self.find_node(self.read_word(word)).filter(|node| !self.lines[node.start].is_excluded)
     }
 
+    /// Lists the words of `lines` that point into the heap, but not into `lines`.
+    #[inline]
+    fn list_pointers(&self, lines: Node) -> impl Iterator<Item = usize> {
+        let (mut remaining_lines, mut first_word, mut mask) = (lines.clone(), 0, 0_u64);
+        std::iter::from_fn(move || {
+            while mask == 0 {
+                first_word = remaining_lines.clone().next()? * 8;
+                // A branch per word would often be mispredicted.
+                for (index, line) in remaining_lines.by_ref().take(8).enumerate() {
+                    let line_mask = (0..8).rev().fold(0, |line_mask, word| {
+                        let target = self.read_word(line * 8 + word).wrapping_sub(self.start) / CACHE_LINE_SIZE;
+                        let is_pointer =
+                            (target < self.lines.len()) & (target.wrapping_sub(lines.start) >= lines.len());
+                        2 * line_mask + u64::from(is_pointer)
+                    });
+                    mask |= line_mask << (8 * index);
+                }
+            }
+            let word = first_word + mask.trailing_zeros() as usize;
+            mask &= mask - 1;
+            Some(word)
+        })
+    }
+
     fn list_targets(&self, node: Node) -> impl Iterator<Item = Node> {
-        (node.start * 8..node.end * 8).filter_map(|word| self.follow_pointer(word))
+        self.list_pointers(node).filter_map(|word| self.follow_pointer(word))
     }
 
     fn list_root_targets(&self, root: &Range<usize>) -> impl Iterator<Item = Node> {
