@@ -192,7 +192,7 @@ impl Executor {
 
     pub(crate) fn abort_task(&mut self, task: TaskId) {
         if task.index() < self.slots.len() {
-            prefetch_lines(&self.slots[task.index()], 1);
+            prefetch_slot(&self.slots, task.index());
             self.enqueue_task(task, PendingWake::Abort);
         }
     }

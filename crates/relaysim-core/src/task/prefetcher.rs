@@ -100,15 +100,21 @@ impl Prefetcher {
     /// Prefetches a task that will be polled soon, or dropped if `is_aborted` is set.
     #[inline(always)]
     pub(super) fn prefetch_task(&mut self, slot: &mut TaskSlot, is_aborted: bool) {
-        slot.future.as_ref().inspect(|future| prefetch_future(future));
         let previous_stamp = std::mem::replace(&mut slot.hint.instant_stamp, self.instant_stamp);
+        // A task that has just been spawned is still in the cache.
+        if previous_stamp == 0 {
+            return;
+        }
+        slot.future.as_ref().inspect(|future| prefetch_future(future));
         if previous_stamp == self.instant_stamp {
             return;
         }
         if slot.hint.has_working_set {
             self.served_poll_count += 1;
             slot.working_set.prefetch(self.heap_start);
-        } else if previous_stamp != 0 && !is_aborted {
+        } else if is_aborted {
+            slot.working_set.prefetch_buffer();
+        } else {
             self.unserved_poll_count += 1;
         }
     }
@@ -168,6 +174,7 @@ impl World {
             prefetcher.predictions.slot_indices[slot_count % PREDICTION_BATCH_LENGTH] = slot_index;
             prefetch_slot(&self.executor.slots, slot_index as usize);
             slot_count += usize::from(is_known);
+            self.network.prefetch_primary_socket(&self.hosts[packet.destination_host.0 as usize].interface);
         }
         prefetcher.served_poll_count += slot_count;
         prefetcher.predictions.pending = 0..slot_count;

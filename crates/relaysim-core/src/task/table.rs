@@ -6,14 +6,14 @@ use super::deadlines::Deadlines;
 use super::executor::PendingWake;
 use super::join::JoinInterest;
 use super::prefetcher::SlotHint;
-use super::working_set::WorkingSet;
+use super::working_set::{WorkingSet, get_future_addresses};
 use super::{BoxedFuture, Executor};
 use crate::host::IncarnationId;
 use crate::world::World;
 use relaysim_model::{EventKind, HostId, SiteId, TaskDescription, TaskId};
 use std::panic::Location;
 
-/// A short-lived task uses only the first of the two cache lines.
+/// Only the prefetcher uses the second of the two cache lines.
 #[repr(C, align(128))]
 pub(super) struct TaskSlot {
     /// `None` if the slot is free, or its task is being polled.
@@ -65,6 +65,9 @@ impl World {
         let index = executor.free_slots.pop().unwrap_or_else(|| executor.add_slot());
         let slot = &mut executor.slots[index as usize];
         slot.hint = SlotHint::default();
+        if let Some(scanner) = &self.hooks.heap_scanner {
+            slot.working_set.buffer_address = (scanner.find_first_pointer)(get_future_addresses(&future));
+        }
         (slot.future, slot.owner, slot.site) = (Some(future), self.current, site);
         executor.latest_owners[index as usize] = self.current.index() as u16;
         let task = TaskId::new(index, slot.generation);

@@ -4,12 +4,11 @@ use super::BoxedFuture;
 use crate::prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 use std::ops::Range;
 
-const GROUP_LENGTH: usize = 2;
-const GROUP_COUNT: usize = 7;
-/// A future is prefetched in steps of this size.
-const FUTURE_STEP_SIZE: usize = 4 * CACHE_LINE_SIZE;
+const PAIR_COUNT: usize = 14;
 /// Most of a larger future is usually a buffer, and the compiler puts the state last.
-const MAX_WHOLE_FUTURE_SIZE: usize = 5 * FUTURE_STEP_SIZE;
+const MAX_WHOLE_FUTURE_SIZE: usize = 20 * CACHE_LINE_SIZE;
+const FUTURE_END_LINE_COUNT: usize = 4;
+const BUFFER_LINE_COUNT: usize = 4;
 
 /// Access to the heap of a run, for prefetching.
 #[derive(Clone, Copy)]
@@ -20,6 +19,8 @@ pub struct HeapScanner {
     pub count_moved_entries: fn() -> usize,
     /// Prefetches a part of the short-lived entries of large hash tables.
     pub refresh_table_entries: fn(),
+    /// Returns the first heap address that is stored at the start of a block, or else the block's own address.
+    pub find_first_pointer: fn(block: Range<usize>) -> usize,
     /// Calls the visitor once per root, in order, with the addresses of the cache lines around that block.
     pub find_working_sets: ScanFunction,
 }
@@ -36,51 +37,64 @@ pub(super) fn get_future_addresses(future: &BoxedFuture) -> Range<usize> {
 /// Prefetches the whole of a small future, and both ends of a large one.
 #[inline(always)]
 pub(super) fn prefetch_future(future: &BoxedFuture) {
-    let (start, size) = ((&raw const **future).cast::<u8>(), size_of_val(&**future));
-    let last_byte = start.wrapping_add(size).wrapping_sub(1);
-    if size <= FUTURE_STEP_SIZE - CACHE_LINE_SIZE {
-        return [start, start.wrapping_add(size / 2), last_byte].into_iter().for_each(|byte| prefetch_lines(byte, 1));
+    let (start, last_offset) = ((&raw const **future).cast::<u8>(), size_of_val(&**future).wrapping_sub(1));
+    if !(prefetch_within::<4>(start, last_offset)
+        || prefetch_within::<16>(start, last_offset)
+        || prefetch_within::<{ MAX_WHOLE_FUTURE_SIZE / CACHE_LINE_SIZE }>(start, last_offset))
+    {
+        let tail_offset = last_offset - (FUTURE_END_LINE_COUNT - 1) * CACHE_LINE_SIZE;
+        prefetch_lines(start.wrapping_add(tail_offset), FUTURE_END_LINE_COUNT);
+        prefetch_lines(start, FUTURE_END_LINE_COUNT);
     }
-    prefetch_lines(last_byte.wrapping_sub(FUTURE_STEP_SIZE - CACHE_LINE_SIZE), FUTURE_STEP_SIZE / CACHE_LINE_SIZE);
-    let mut step_end = FUTURE_STEP_SIZE;
-    while step_end < size {
-        prefetch_lines(start.wrapping_add(step_end - FUTURE_STEP_SIZE), FUTURE_STEP_SIZE / CACHE_LINE_SIZE);
-        step_end += if size <= MAX_WHOLE_FUTURE_SIZE { FUTURE_STEP_SIZE } else { size };
+}
+
+/// Prefetches a block and returns true, if it has at most `LINE_COUNT` lines.
+///
+/// Repeating some lines costs less than the mispredicted exit of a loop.
+#[inline(always)]
+fn prefetch_within<const LINE_COUNT: usize>(start: *const u8, last_offset: usize) -> bool {
+    let is_within_limit = last_offset < LINE_COUNT * CACHE_LINE_SIZE;
+    if is_within_limit {
+        let stride = last_offset / (LINE_COUNT - 1);
+        (0..LINE_COUNT - 1).for_each(|index| prefetch_lines(start.wrapping_add(index * stride), 1));
+        prefetch_lines(start.wrapping_add(last_offset), 1);
     }
+    is_within_limit
 }
 
 /// Offsets in the heap of pairs of adjacent words. A pair covers two cache lines only if it straddles them.
 #[derive(Default)]
 pub(super) struct WorkingSet {
-    groups: [[u32; GROUP_LENGTH]; GROUP_COUNT],
-    group_count: u8,
+    offsets: [u32; PAIR_COUNT],
+    /// The first block that the future pointed to when it was spawned. Dropping the future often frees it.
+    pub(super) buffer_address: usize,
 }
 
 impl WorkingSet {
     #[inline(always)]
     pub(super) fn prefetch(&self, heap_start: usize) {
-        for group in self.groups.iter().take(self.group_count.into()) {
-            for &offset in group {
-                let word = (heap_start as *const u64).wrapping_add(offset as usize);
-                prefetch_lines(word, 1);
-                prefetch_lines(word.wrapping_add(1), 1);
-            }
+        for &offset in &self.offsets {
+            let word = (heap_start as *const u64).wrapping_add(offset as usize);
+            prefetch_lines(word, 1);
+            prefetch_lines(word.wrapping_add(1), 1);
         }
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch_buffer(&self) {
+        prefetch_lines(self.buffer_address as *const u8, BUFFER_LINE_COUNT);
     }
 
     /// Covers as many of `lines` as fit, in their order, except those that `prefetch_future` covers.
     pub(super) fn assign_lines(&mut self, lines: &[usize], future: &Range<usize>, heap_start: usize) {
         let is_in_future = |line| future.len() <= MAX_WHOLE_FUTURE_SIZE && future.contains(&line);
         let mut lines = lines.iter().copied().filter(|&line| !is_in_future(line)).peekable();
-        let offsets = self.groups.as_flattened_mut();
-        let mut pair_count = 0;
-        while let Some(line) = lines.next().filter(|_| pair_count < offsets.len()) {
+        self.offsets = [0; _];
+        for index in 0..PAIR_COUNT {
+            let Some(line) = lines.next() else { break };
             let address = lines.next_if_eq(&(line + CACHE_LINE_SIZE)).map_or(line, |next_line| next_line - 8);
-            // Repeating the offset pads the group.
-            offsets[pair_count..(pair_count + 1).next_multiple_of(GROUP_LENGTH)]
-                .fill(((address - heap_start) / 8) as u32);
-            pair_count += 1;
+            // The last offset pads the array.
+            self.offsets[index..].fill(((address - heap_start) / 8) as u32);
         }
-        self.group_count = pair_count.div_ceil(GROUP_LENGTH) as u8;
     }
 }

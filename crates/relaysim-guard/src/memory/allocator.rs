@@ -69,7 +69,9 @@ pub fn set_memory_limit(limit_bytes: usize) {
 
 /// Returns the addresses that the run heap has mapped.
 pub fn get_heap_range() -> std::ops::Range<usize> {
-    inspect_run_heap(Heap::get_mapped_range)
+    let heap = &raw const RUN;
+    // SAFETY: one thread executes, and it is not inside the allocator.
+    unsafe { (*heap).get_mapped_range() }
 }
 
 /// Returns the size of the run heap's block that starts at `address`. The size of a large block is unknown.

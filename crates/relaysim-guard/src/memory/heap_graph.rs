@@ -2,7 +2,7 @@
 //!
 //! Any word that holds a heap address counts as a pointer, so the result is only a hint for prefetching.
 
-use super::allocator::inspect_run_heap;
+use super::allocator::{get_heap_range, inspect_run_heap};
 use super::hash_tables::HashTable;
 use super::heap::{CACHE_LINE_SIZE, Heap, prefetch_line};
 use std::ops::Range;
@@ -65,6 +65,17 @@ pub fn find_working_sets(roots: &[Range<usize>], visit: &mut dyn FnMut(&[usize])
 /// Estimates the entries that large hash tables have moved by growing.
 pub fn count_moved_entries() -> usize {
     inspect_run_heap(|heap| heap.hash_tables.freed_bucket_count)
+}
+
+/// Returns the first heap address among the first eight words of `block`, or else the start of `block`.
+pub fn find_first_pointer(block: Range<usize>) -> usize {
+    let heap_range = get_heap_range();
+    if !(block.start.is_multiple_of(8) && heap_range.start <= block.start && block.end <= heap_range.end) {
+        return block.start;
+    }
+    // SAFETY: the words are aligned and lie in the heap's mapped range.
+    let mut words = (0..(block.len() / 8).min(8)).map(|index| unsafe { load_word(block.start + 8 * index) });
+    words.find(|word| heap_range.contains(word)).unwrap_or(block.start)
 }
 
 fn prefetch_root(root: Option<&Range<usize>>) {

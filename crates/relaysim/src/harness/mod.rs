@@ -59,6 +59,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
             get_heap_range: guard::get_heap_range,
             count_moved_entries: guard::count_moved_entries,
             refresh_table_entries: guard::refresh_table_entries,
+            find_first_pointer: guard::find_first_pointer,
             find_working_sets: guard::find_working_sets,
         }),
         ..Hooks::default()

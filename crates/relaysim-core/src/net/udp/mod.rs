@@ -15,6 +15,7 @@ use super::binding::{LocalAddress, PortTable};
 use super::errno::Errno;
 use super::packet::{Packet, PacketHeader, PacketMode, PacketQueue};
 use super::route::Route;
+use super::{Interface, Network};
 use crate::host::IncarnationId;
 use crate::prefetch::prefetch_lines;
 use crate::task::WaiterList;
@@ -105,6 +106,16 @@ impl UdpTable {
     #[inline]
     fn socket_mut(&mut self, socket: SocketId) -> &mut SocketState {
         &mut self.sockets[socket.0 as usize]
+    }
+}
+
+impl Network {
+    /// Prefetches the socket that most datagrams for `interface` reach.
+    #[inline(always)]
+    pub(crate) fn prefetch_primary_socket(&self, interface: &Interface) {
+        if let Some((_, socket)) = interface.primary_udp_binding {
+            self.udp.prefetch_socket(socket);
+        }
     }
 }
 
