@@ -82,7 +82,8 @@ pub(crate) struct Executor {
     pub(super) slots: Vec<TaskSlot>,
     /// Per slot, the low bits of its latest owner, so that a search for tasks reads few slots.
     pub(super) latest_owners: Vec<u16>,
-    pub(super) free_slots: Vec<u32>,
+    /// Per spawn site, so that the slots of short-lived tasks occupy few pages.
+    pub(super) free_slots: Vec<Vec<u32>>,
     pub(super) joins: FxHashMap<TaskId, JoinEntry>,
     pub(crate) prefetcher: Prefetcher,
     /// The timers in all slots.

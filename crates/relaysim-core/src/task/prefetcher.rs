@@ -21,7 +21,7 @@ pub(crate) const PREDICTION_BATCH_LENGTH: usize = 256;
 /// A smaller heap stays in the L2 cache.
 const MIN_HEAP_SIZE: usize = 2 << 20;
 /// The working sets of fewer tasks stay in the L2 cache too.
-const MIN_TASK_COUNT: usize = 1024;
+pub(super) const MIN_TASK_COUNT: usize = 1024;
 /// Scanning this many bytes of heap for new tasks takes about as long as a poll without a working set loses.
 const SCANNED_BYTES_PER_UNSERVED_POLL: usize = 512;
 /// Working sets go out of date, so all tasks are scanned after one poll per this many bytes of heap.

@@ -5,13 +5,15 @@
 use super::deadlines::Deadlines;
 use super::executor::PendingWake;
 use super::join::JoinInterest;
-use super::prefetcher::SlotHint;
+use super::prefetcher::{MIN_TASK_COUNT, SlotHint};
 use super::working_set::{WorkingSet, get_future_addresses};
 use super::{BoxedFuture, Executor};
 use crate::host::IncarnationId;
 use crate::world::World;
 use relaysim_model::{EventKind, HostId, SiteId, TaskDescription, TaskId};
 use std::panic::Location;
+
+const SLOTS_PER_PAGE: usize = 4096 / size_of::<TaskSlot>();
 
 /// Only the prefetcher uses the second of the two cache lines.
 #[repr(C, align(128))]
@@ -37,7 +39,16 @@ impl Executor {
         self.slots.get_mut(task.index()).filter(|slot| slot.generation == task.generation())
     }
 
+    /// Returns the index of a new slot. A large table gives `site` the rest of that slot's page too.
     #[cold]
+    fn add_slots(&mut self, site: SiteId) -> u32 {
+        while self.slots.len() >= MIN_TASK_COUNT && !(self.slots.len() + 1).is_multiple_of(SLOTS_PER_PAGE) {
+            let index = self.add_slot();
+            self.free_slots[site.0 as usize].push(index);
+        }
+        self.add_slot()
+    }
+
     fn add_slot(&mut self) -> u32 {
         self.slots.push(TaskSlot {
             future: None,
@@ -62,7 +73,7 @@ impl World {
         let site = self.executor.site_ids.get(&std::ptr::from_ref(location)).copied();
         let site = site.unwrap_or_else(|| self.define_site(location));
         let executor = &mut self.executor;
-        let index = executor.free_slots.pop().unwrap_or_else(|| executor.add_slot());
+        let index = executor.free_slots[site.0 as usize].pop().unwrap_or_else(|| executor.add_slots(site));
         let slot = &mut executor.slots[index as usize];
         slot.hint = SlotHint::default();
         if let Some(scanner) = &self.hooks.heap_scanner {
@@ -84,6 +95,7 @@ impl World {
         let site = SiteId(self.executor.site_names.len() as u32);
         let (file, line) = (location.file(), location.line());
         self.executor.site_ids.insert(location, site);
+        self.executor.free_slots.push(Vec::new());
         self.executor.site_names.push(format!("{file}:{line}"));
         self.record_event(HostId::NONE, EventKind::SiteDefined { site, line }, file.as_bytes());
         site
@@ -96,13 +108,13 @@ impl World {
         let slot = executor.get_live_slot(task)?;
         slot.generation += 1;
         (slot.owner, slot.pending_wake) = (IncarnationId::NONE, PendingWake::None);
-        let (future, deadline_count) = (slot.future.take(), slot.deadlines.clear());
+        let (future, site, deadline_count) = (slot.future.take(), slot.site, slot.deadlines.clear());
         if std::mem::replace(&mut slot.join_interest, JoinInterest::Detached) == JoinInterest::Registered {
             executor.wake_joiner(task);
         }
         executor.deadline_count -= deadline_count;
         if task.generation() + 1 < TaskId::MAX_GENERATION {
-            executor.free_slots.push(task.index() as u32);
+            executor.free_slots[site.0 as usize].push(task.index() as u32);
         }
         future
     }
