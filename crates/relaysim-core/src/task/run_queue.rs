@@ -4,9 +4,11 @@
 //! are made final in batches. The others wait in `unordered`, from which each step can draw any.
 //!
 //! An instant that starts with few tasks, and a seeded part of the others, wakes into `unordered`, so any runnable task
-//! can be next. The remaining instants wake into `ordered`, and so run in shuffled waves (journal/run-queue.md).
+//! can be next. The remaining instants wake into `ordered`, and so run in waves (journal/run-queue.md). In a wave,
+//! groups of adjacent hosts take turns in a seeded order, and the tasks of each group are shuffled.
 
 use crate::Rng;
+use std::hint::select_unpredictable;
 
 /// Among up to this many runnable tasks, the draw is uniform.
 const MAX_UNIFORM_LENGTH: usize = 8;
@@ -16,6 +18,14 @@ const BATCH_LENGTH: usize = 8;
 const MIN_LOOKAHEAD: usize = 3;
 /// One busy instant in this many wakes into `unordered`.
 const UNORDERED_INSTANT_INTERVAL: u64 = 16;
+
+const GROUP_COUNT: usize = 64;
+
+/// An entry that stores the group of hosts with which it runs.
+pub(super) trait GroupedEntry: Copy {
+    fn get_group(self) -> u8;
+    fn with_group(self, group: u8) -> Self;
+}
 
 pub(super) struct RunQueue<T> {
     ordered: Vec<T>,
@@ -34,7 +44,7 @@ pub(super) struct RunQueue<T> {
     rng: Rng,
 }
 
-impl<T: Copy> RunQueue<T> {
+impl<T: GroupedEntry> RunQueue<T> {
     pub(super) fn new(rng: Rng) -> Self {
         let (ordered, unordered, next_index, draw_index, final_end, previous_unordered_length) = Default::default();
         Self {
@@ -59,15 +69,40 @@ impl<T: Copy> RunQueue<T> {
         if self.pushes_ordered { self.ordered.push(entry) } else { self.unordered.push(entry) }
     }
 
-    /// Orders the entries that were pushed since the queue was last empty.
-    pub(super) fn start_instant(&mut self, rng: Rng) {
+    /// Orders the entries that were pushed since the queue was last empty. They must be in one group.
+    ///
+    /// `get_host_index` returns a number below `host_count`, or any number for a task that has ended.
+    pub(super) fn start_instant(&mut self, rng: Rng, host_count: usize, get_host_index: impl Fn(T) -> usize) {
         self.ordered.clear();
-        if self.unordered.len() > 1 {
-            std::mem::swap(&mut self.ordered, &mut self.unordered);
-        }
         (self.next_index, self.draw_index, self.final_end, self.shuffled_end, self.rng) = (0, 0, 0, 0, rng);
         self.pushes_ordered =
-            self.ordered.len() > MAX_UNIFORM_LENGTH && self.rng.draw_below(UNORDERED_INSTANT_INTERVAL) > 0;
+            self.unordered.len() > MAX_UNIFORM_LENGTH && self.rng.draw_below(UNORDERED_INSTANT_INTERVAL) > 0;
+        if self.pushes_ordered && host_count > 1 {
+            self.sort_by_group(host_count, get_host_index);
+        } else if self.unordered.len() > 1 {
+            std::mem::swap(&mut self.ordered, &mut self.unordered);
+        }
+    }
+
+    /// Moves `unordered` to `ordered` with a counting sort. Adjacent hosts usually run the same code.
+    #[inline(never)]
+    fn sort_by_group(&mut self, host_count: usize, get_host_index: impl Fn(T) -> usize) {
+        let ([offset, mask, ..], scale) = (self.rng.next_u64().to_le_bytes(), (GROUP_COUNT << 32) / host_count);
+        let mut positions = [0_u32; GROUP_COUNT];
+        for entry in &mut self.unordered {
+            let group =
+                usize::from(((get_host_index(*entry).wrapping_mul(scale) >> 32) as u8).wrapping_add(offset) ^ mask)
+                    % GROUP_COUNT;
+            *entry = entry.with_group(group as u8);
+            positions[group] += 1;
+        }
+        positions.iter_mut().fold(0, |start, position| start + std::mem::replace(position, start));
+        self.ordered.extend_from_slice(&self.unordered);
+        for entry in self.unordered.drain(..) {
+            let position = &mut positions[usize::from(entry.get_group()) % GROUP_COUNT];
+            self.ordered[*position as usize] = entry;
+            *position += 1;
+        }
     }
 
     /// Removes the next entry. Passes entries that will follow soon to `prefetch`.
@@ -116,8 +151,12 @@ impl<T: Copy> RunQueue<T> {
     fn shuffle_new_entries(&mut self) {
         self.shuffled_end = self.ordered.len();
         let entries = &mut self.ordered[self.final_end..];
-        for index in 1..entries.len() {
-            entries.swap(index, self.rng.draw_below(index as u64 + 1) as usize);
+        let (mut previous_group, mut group_length) = (0, 0);
+        for index in 0..entries.len() {
+            let group = entries[index].get_group();
+            group_length =
+                select_unpredictable(std::mem::replace(&mut previous_group, group) == group, group_length + 1, 1);
+            entries.swap(index, index - self.rng.draw_below(group_length) as usize);
         }
     }
 
@@ -138,15 +177,56 @@ mod tests {
     use super::*;
     use std::collections::BTreeMap;
 
-    /// Runs tasks `0..task_count`. Task `n` wakes task `task_count + n`, if `n` is below `waker_count`.
+    impl GroupedEntry for (usize, u8) {
+        fn get_group(self) -> u8 {
+            self.1
+        }
+
+        fn with_group(self, group: u8) -> Self {
+            (self.0, group)
+        }
+    }
+
+    const HOST_COUNT: usize = 10;
+
+    /// Runs tasks `0..task_count`. Task `n` is on host `n % HOST_COUNT`, and wakes task `task_count + n` if `n` is below
+    /// `waker_count`.
     fn draw_order(seed: u64, task_count: usize, waker_count: usize) -> Vec<usize> {
         let mut queue = RunQueue::new(Rng::from_name(0, "unused"));
-        (0..task_count).for_each(|task| queue.push(task));
-        queue.start_instant(Rng::from_name(seed, "order"));
+        (0..task_count).for_each(|task| queue.push((task, 0)));
+        queue.start_instant(Rng::from_name(seed, "order"), HOST_COUNT, |(task, _)| task % HOST_COUNT);
         Vec::from_iter(std::iter::from_fn(|| {
             queue.compact();
-            queue.pop(|_| {}).inspect(|&task| _ = (task < waker_count).then(|| queue.push(task_count + task)))
+            let (task, group) = queue.pop(|_| {})?;
+            if task < waker_count {
+                queue.push((task_count + task, group));
+            }
+            Some(task)
         }))
+    }
+
+    /// Counts the relative orders of `tasks` in 6,000 busy instants.
+    fn count_orders(tasks: &[usize]) -> Vec<u32> {
+        let mut counts = BTreeMap::new();
+        for seed in 0..6_000 {
+            let order = Vec::from_iter(draw_order(seed, 50, 50).into_iter().filter(|task| tasks.contains(task)));
+            *counts.entry(order).or_insert(0) += 1;
+        }
+        counts.into_values().collect()
+    }
+
+    #[test]
+    fn tasks_of_one_host_and_wave_run_in_uniform_order() {
+        for counts in [count_orders(&[0, 10, 20]), count_orders(&[53, 63, 93])] {
+            assert!(counts.len() == 6 && counts.iter().all(|count| count.abs_diff(1_000) < 120), "{counts:?}");
+        }
+    }
+
+    #[test]
+    fn hosts_take_turns_in_every_order() {
+        let (pair_counts, triple_counts) = (count_orders(&[50, 51]), count_orders(&[50, 51, 52]));
+        assert!(pair_counts[0].abs_diff(3_000) < 200, "{pair_counts:?}");
+        assert!(triple_counts.len() == 6 && triple_counts.iter().all(|&count| count > 500), "{triple_counts:?}");
     }
 
     #[test]
