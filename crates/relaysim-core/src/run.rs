@@ -160,7 +160,7 @@ impl World {
         self.expire_deadlines();
         self.refresh_table_entries();
         self.update_working_sets();
-        self.shuffle_woken_tasks();
+        self.executor.shuffle_woken_tasks();
     }
 
     #[inline(never)]

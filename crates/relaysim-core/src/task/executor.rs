@@ -5,7 +5,7 @@
 use super::BoxedFuture;
 use super::join::JoinEntry;
 use super::prefetcher::{Prefetcher, prefetch_slot};
-use super::run_queue::{GroupedEntry, RunQueue};
+use super::run_queue::RunQueue;
 use super::table::TaskSlot;
 use super::waker::{create_waker, get_waker_task};
 use crate::prefetch::prefetch_lines;
@@ -36,20 +36,7 @@ pub(super) enum PendingWake {
 struct Runnable {
     /// A task identifier, which has 60 bits, and `ABORT_BIT`.
     bits: u64,
-    /// The index of the event that caused the wake, and the group in the low byte.
-    cause_bits: u64,
-}
-
-impl GroupedEntry for Runnable {
-    #[inline(always)]
-    fn get_group(self) -> u8 {
-        self.cause_bits as u8
-    }
-
-    #[inline(always)]
-    fn with_group(self, group: u8) -> Self {
-        Self { cause_bits: self.cause_bits & !0xff | u64::from(group), ..self }
-    }
+    cause_index: u64,
 }
 
 impl Runnable {
@@ -57,15 +44,7 @@ impl Runnable {
 
     #[inline(always)]
     fn new(task: TaskId, wake: PendingWake, cause_index: u64) -> Self {
-        Self {
-            bits: task.0 | if wake == PendingWake::Abort { Self::ABORT_BIT } else { 0 },
-            cause_bits: cause_index << 8,
-        }
-    }
-
-    #[inline(always)]
-    fn get_cause_index(self) -> u64 {
-        self.cause_bits >> 8
+        Self { bits: task.0 | if wake == PendingWake::Abort { Self::ABORT_BIT } else { 0 }, cause_index }
     }
 
     #[inline(always)]
@@ -89,8 +68,7 @@ impl Runnable {
         let later_wake = std::mem::replace(&mut slot.pending_wake, PendingWake::None);
         let wake = if is_live && self.is_aborted() { PendingWake::Abort } else { later_wake };
         let task = TaskId::new(self.get_task().index() as u32, slot.generation);
-        (wake != PendingWake::None)
-            .then_some(Self::new(task, wake, self.get_cause_index()).with_group(self.get_group()))
+        (wake != PendingWake::None).then_some(Self::new(task, wake, self.cause_index))
     }
 }
 
@@ -113,8 +91,6 @@ pub(crate) struct Executor {
     /// The indices of the slots whose alarm expired at this instant.
     pub(super) expired_alarms: Vec<u32>,
     run_queue: RunQueue<Runnable>,
-    /// The group of the latest poll, which the tasks that it wakes join.
-    current_group: u8,
     pub(super) queued_bitmap: Vec<u64>,
     deferred_calls: Vec<DeferredCall>,
     root_rng: Rng,
@@ -143,7 +119,6 @@ impl Executor {
             deadline_count: 0,
             expired_alarms: Vec::new(),
             run_queue: RunQueue::new(rng.derive_stream(0)),
-            current_group: 0,
             prefetcher: Prefetcher::default(),
             queued_bitmap: Vec::new(),
             deferred_calls: Vec::new(),
@@ -181,7 +156,7 @@ impl Executor {
         let (word, bit) = (&mut self.queued_bitmap[task.index() / 64], 1 << (task.index() % 64));
         if *word & bit == 0 {
             *word |= bit;
-            self.run_queue.push(Runnable::new(task, wake, self.cause_index).with_group(self.current_group));
+            self.run_queue.push(Runnable::new(task, wake, self.cause_index));
         } else {
             self.record_later_wake(task, wake);
         }
@@ -223,6 +198,14 @@ impl Executor {
         }
     }
 
+    /// Each instant has its own stream, so that one more poll does not change the order at later instants.
+    pub(crate) fn shuffle_woken_tasks(&mut self) {
+        let slots = self.slots.as_slice();
+        self.run_queue.start_instant(self.root_rng.derive_stream(self.instant_ns), move |entry| {
+            slots[entry.get_task().index()].site
+        });
+    }
+
     /// Returns whether this instant has exceeded its poll limit. If not, schedules the next check.
     #[cold]
     fn check_livelock(&mut self) -> bool {
@@ -243,14 +226,6 @@ enum Interruption {
 }
 
 impl World {
-    /// Each instant has its own stream, so that one more poll does not change the order at later instants.
-    pub(crate) fn shuffle_woken_tasks(&mut self) {
-        let Executor { run_queue, root_rng, instant_ns, slots, .. } = &mut self.executor;
-        let get_host_index =
-            |entry: Runnable| self.incarnations[slots[entry.get_task().index()].owner.index()].host.0 as usize;
-        run_queue.start_instant(root_rng.derive_stream(*instant_ns), self.hosts.len(), get_host_index);
-    }
-
     #[inline(always)]
     fn start_next_poll(&mut self) -> Result<(Runnable, BoxedFuture), Interruption> {
         if self.summary.is_some() || self.executor.is_interrupted {
@@ -284,13 +259,13 @@ impl World {
                 self.park_task(owner_id, runnable.get_task(), runnable.is_aborted());
             }
         };
-        let (task, cause_index, host) = (runnable.get_task(), runnable.get_cause_index(), owner.host);
+        let (task, cause_index, host) = (runnable.get_task(), runnable.cause_index, owner.host);
         let event = EventKind::Poll { incarnation: owner.number, task, site: slot.site, cause_index };
         let future = slot.future.take().expect("a runnable task has a future");
         self.current = slot.owner;
         let executor = &mut self.executor;
         executor.prefetcher.start_poll();
-        (executor.current_task, executor.current_group) = (Some(task), runnable.get_group());
+        executor.current_task = Some(task);
         executor.budget = POLL_BUDGET;
         executor.polls_until_check -= 1;
         if executor.polls_until_check == 0 && executor.check_livelock() {

@@ -4,11 +4,14 @@
 //! are made final in batches. The others wait in `unordered`, from which each step can draw any.
 //!
 //! An instant that starts with few tasks, and a seeded part of the others, wakes into `unordered`, so any runnable task
-//! can be next. The remaining instants wake into `ordered`, and so run in waves (journal/run-queue.md). In a wave,
-//! groups of adjacent hosts take turns in a seeded order, and the tasks of each group are shuffled.
+//! can be next. The remaining instants wake into `ordered`, and so run in waves (journal/run-queue.md).
+//!
+//! Any two tasks of a wave run in either order with equal probability, but similar tasks stay together, which saves
+//! mispredicted branches. The first wave is shuffled and grouped by spawn site. In a later wave, the tasks that one poll
+//! woke are shuffled, and the whole wave runs forwards or backwards.
 
 use crate::Rng;
-use std::hint::select_unpredictable;
+use relaysim_model::SiteId;
 
 /// Among up to this many runnable tasks, the draw is uniform.
 const MAX_UNIFORM_LENGTH: usize = 8;
@@ -18,14 +21,7 @@ const BATCH_LENGTH: usize = 8;
 const MIN_LOOKAHEAD: usize = 3;
 /// One busy instant in this many wakes into `unordered`.
 const UNORDERED_INSTANT_INTERVAL: u64 = 16;
-
-const GROUP_COUNT: usize = 64;
-
-/// An entry that stores the group of hosts with which it runs.
-pub(super) trait GroupedEntry: Copy {
-    fn get_group(self) -> u8;
-    fn with_group(self, group: u8) -> Self;
-}
+const GROUP_COUNT: usize = 16;
 
 pub(super) struct RunQueue<T> {
     ordered: Vec<T>,
@@ -35,8 +31,10 @@ pub(super) struct RunQueue<T> {
     draw_index: usize,
     /// The entries of `ordered` before this index are final.
     final_end: usize,
-    /// The entries of `ordered` before this index have been shuffled.
-    shuffled_end: usize,
+    /// The entries of `ordered` from this index on belong to the next wave.
+    wave_end: usize,
+    /// The length of `ordered` before the last poll.
+    previous_ordered_length: usize,
     unordered: Vec<T>,
     /// The length of `unordered` before the last poll.
     previous_unordered_length: usize,
@@ -44,7 +42,7 @@ pub(super) struct RunQueue<T> {
     rng: Rng,
 }
 
-impl<T: GroupedEntry> RunQueue<T> {
+impl<T: Copy> RunQueue<T> {
     pub(super) fn new(rng: Rng) -> Self {
         let (ordered, unordered, next_index, draw_index, final_end, previous_unordered_length) = Default::default();
         Self {
@@ -52,7 +50,8 @@ impl<T: GroupedEntry> RunQueue<T> {
             next_index,
             draw_index,
             final_end,
-            shuffled_end: 0,
+            wave_end: 0,
+            previous_ordered_length: 0,
             unordered,
             previous_unordered_length,
             pushes_ordered: false,
@@ -66,41 +65,50 @@ impl<T: GroupedEntry> RunQueue<T> {
 
     #[inline(always)]
     pub(super) fn push(&mut self, entry: T) {
-        if self.pushes_ordered { self.ordered.push(entry) } else { self.unordered.push(entry) }
+        if !self.pushes_ordered {
+            return self.unordered.push(entry);
+        }
+        self.ordered.push(entry);
+        let entries = &mut self.ordered[self.previous_ordered_length..];
+        if entries.len() > 1 {
+            shuffle_last_entry(entries, &mut self.rng);
+        }
     }
 
-    /// Orders the entries that were pushed since the queue was last empty. They must be in one group.
-    ///
-    /// `get_host_index` returns a number below `host_count`, or any number for a task that has ended.
-    pub(super) fn start_instant(&mut self, rng: Rng, host_count: usize, get_host_index: impl Fn(T) -> usize) {
+    /// Orders the entries that were pushed since the queue was last empty.
+    pub(super) fn start_instant(&mut self, rng: Rng, get_site: impl Fn(T) -> SiteId) {
         self.ordered.clear();
-        (self.next_index, self.draw_index, self.final_end, self.shuffled_end, self.rng) = (0, 0, 0, 0, rng);
-        self.pushes_ordered =
-            self.unordered.len() > MAX_UNIFORM_LENGTH && self.rng.draw_below(UNORDERED_INSTANT_INTERVAL) > 0;
-        if self.pushes_ordered && host_count > 1 {
-            self.sort_by_group(host_count, get_host_index);
-        } else if self.unordered.len() > 1 {
-            std::mem::swap(&mut self.ordered, &mut self.unordered);
+        (self.next_index, self.draw_index, self.final_end, self.rng) = (0, 0, 0, rng);
+        let length = self.unordered.len();
+        self.pushes_ordered = length > MAX_UNIFORM_LENGTH && self.rng.draw_below(UNORDERED_INSTANT_INTERVAL) > 0;
+        if length > 1 {
+            self.order_first_wave(get_site);
         }
+        (self.wave_end, self.previous_ordered_length) = (self.ordered.len(), self.ordered.len());
     }
 
-    /// Moves `unordered` to `ordered` with a counting sort. Adjacent hosts usually run the same code.
+    /// Moves `unordered` to `ordered`.
     #[inline(never)]
-    fn sort_by_group(&mut self, host_count: usize, get_host_index: impl Fn(T) -> usize) {
-        let ([offset, mask, ..], scale) = (self.rng.next_u64().to_le_bytes(), (GROUP_COUNT << 32) / host_count);
-        let mut positions = [0_u32; GROUP_COUNT];
-        for entry in &mut self.unordered {
-            let group =
-                usize::from(((get_host_index(*entry).wrapping_mul(scale) >> 32) as u8).wrapping_add(offset) ^ mask)
-                    % GROUP_COUNT;
-            *entry = entry.with_group(group as u8);
-            positions[group] += 1;
+    fn order_first_wave(&mut self, get_site: impl Fn(T) -> SiteId) {
+        let (mut rng, entries) = (self.rng.derive_stream(0), self.unordered.as_mut_slice());
+        (1..entries.len()).for_each(|index| shuffle_last_entry(&mut entries[..index + 1], &mut rng));
+        if !self.pushes_ordered {
+            return std::mem::swap(&mut self.ordered, &mut self.unordered);
         }
+        // A stable counting sort, by a multiply-shift hash.
+        let [multiplier, addend] = [rng.next_u64(), rng.next_u64()];
+        let get_group = |entry| {
+            let hash = u64::from(get_site(entry).0).wrapping_mul(multiplier).wrapping_add(addend);
+            (hash >> (u64::BITS - GROUP_COUNT.ilog2())) as usize
+        };
+        let mut positions = [0; GROUP_COUNT];
+        entries.iter().for_each(|&entry| positions[get_group(entry)] += 1);
         positions.iter_mut().fold(0, |start, position| start + std::mem::replace(position, start));
-        self.ordered.extend_from_slice(&self.unordered);
+        self.ordered.extend_from_slice(entries);
+        let sorted_entries = self.ordered.as_mut_slice();
         for entry in self.unordered.drain(..) {
-            let position = &mut positions[usize::from(entry.get_group()) % GROUP_COUNT];
-            self.ordered[*position as usize] = entry;
+            let position = &mut positions[get_group(entry)];
+            sorted_entries[*position] = entry;
             *position += 1;
         }
     }
@@ -108,6 +116,7 @@ impl<T: GroupedEntry> RunQueue<T> {
     /// Removes the next entry. Passes entries that will follow soon to `prefetch`.
     #[inline(always)]
     pub(super) fn pop(&mut self, prefetch: impl FnMut(&[T])) -> Option<T> {
+        self.previous_ordered_length = self.ordered.len();
         if self.next_index >= self.draw_index || !self.unordered.is_empty() {
             if self.next_index == self.ordered.len() && self.unordered.len() <= 1 {
                 (self.pushes_ordered, self.previous_unordered_length) = (false, 0);
@@ -128,10 +137,10 @@ impl<T: GroupedEntry> RunQueue<T> {
     fn draw_step(&mut self, mut prefetch: impl FnMut(&[T])) -> Option<usize> {
         let ordered_length = self.ordered.len() - self.next_index;
         if self.next_index >= self.draw_index {
-            if self.final_end == self.shuffled_end {
-                self.shuffle_new_entries();
+            if self.final_end == self.wave_end {
+                self.start_wave();
             }
-            let batch = self.final_end..self.shuffled_end.min(self.final_end + BATCH_LENGTH);
+            let batch = self.final_end..self.wave_end.min(self.final_end + BATCH_LENGTH);
             (self.final_end, self.draw_index) =
                 (batch.end, batch.end.saturating_sub(MIN_LOOKAHEAD).max(self.next_index + 1));
             prefetch(&self.ordered[batch]);
@@ -148,15 +157,10 @@ impl<T: GroupedEntry> RunQueue<T> {
     }
 
     /// Tasks with the same wake depth in this instant stay together, because they run similar code.
-    fn shuffle_new_entries(&mut self) {
-        self.shuffled_end = self.ordered.len();
-        let entries = &mut self.ordered[self.final_end..];
-        let (mut previous_group, mut group_length) = (0, 0);
-        for index in 0..entries.len() {
-            let group = entries[index].get_group();
-            group_length =
-                select_unpredictable(std::mem::replace(&mut previous_group, group) == group, group_length + 1, 1);
-            entries.swap(index, index - self.rng.draw_below(group_length) as usize);
+    fn start_wave(&mut self) {
+        self.wave_end = self.ordered.len();
+        if self.rng.draw_below(2) == 0 {
+            self.ordered[self.final_end..].reverse();
         }
     }
 
@@ -165,68 +169,77 @@ impl<T: GroupedEntry> RunQueue<T> {
         if self.next_index > self.ordered.len() / 2 {
             let removed_count = std::mem::take(&mut self.next_index);
             self.ordered.drain(..removed_count);
-            for index in [&mut self.draw_index, &mut self.final_end, &mut self.shuffled_end] {
+            for index in
+                [&mut self.draw_index, &mut self.final_end, &mut self.wave_end, &mut self.previous_ordered_length]
+            {
                 *index -= removed_count;
             }
         }
     }
 }
 
+/// One step of a Fisher-Yates shuffle.
+#[inline(always)]
+fn shuffle_last_entry<T>(entries: &mut [T], rng: &mut Rng) {
+    entries.swap(entries.len() - 1, rng.draw_below(entries.len() as u64) as usize);
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use std::collections::BTreeMap;
+    use std::ops::Range;
 
-    impl GroupedEntry for (usize, u8) {
-        fn get_group(self) -> u8 {
-            self.1
-        }
+    const SITE_COUNT: usize = 5;
 
-        fn with_group(self, group: u8) -> Self {
-            (self.0, group)
-        }
-    }
-
-    const HOST_COUNT: usize = 10;
-
-    /// Runs tasks `0..task_count`. Task `n` is on host `n % HOST_COUNT`, and wakes task `task_count + n` if `n` is below
-    /// `waker_count`.
-    fn draw_order(seed: u64, task_count: usize, waker_count: usize) -> Vec<usize> {
+    /// Runs tasks `0..task_count`. Task `n` is of site `n % SITE_COUNT`, and wakes the tasks `list_woken_tasks(n)`.
+    fn run_tasks(seed: u64, task_count: usize, list_woken_tasks: impl Fn(usize) -> Range<usize>) -> Vec<usize> {
         let mut queue = RunQueue::new(Rng::from_name(0, "unused"));
-        (0..task_count).for_each(|task| queue.push((task, 0)));
-        queue.start_instant(Rng::from_name(seed, "order"), HOST_COUNT, |(task, _)| task % HOST_COUNT);
+        (0..task_count).for_each(|task| queue.push(task));
+        queue.start_instant(Rng::from_name(seed, "order"), |task| SiteId((task % SITE_COUNT) as u32));
         Vec::from_iter(std::iter::from_fn(|| {
+            let task = queue.pop(|_| {})?;
             queue.compact();
-            let (task, group) = queue.pop(|_| {})?;
-            if task < waker_count {
-                queue.push((task_count + task, group));
-            }
+            list_woken_tasks(task).for_each(|woken_task| queue.push(woken_task));
             Some(task)
         }))
     }
 
-    /// Counts the relative orders of `tasks` in 6,000 busy instants.
+    /// Task `n` wakes task `task_count + n`, if `n` is below `waker_count`.
+    fn draw_order(seed: u64, task_count: usize, waker_count: usize) -> Vec<usize> {
+        run_tasks(seed, task_count, |task| task_count + task..task_count + task + usize::from(task < waker_count))
+    }
+
+    /// Counts the relative orders of `tasks` in 12,000 busy instants, in which each of 20 tasks wakes three.
     fn count_orders(tasks: &[usize]) -> Vec<u32> {
         let mut counts = BTreeMap::new();
-        for seed in 0..6_000 {
-            let order = Vec::from_iter(draw_order(seed, 50, 50).into_iter().filter(|task| tasks.contains(task)));
+        for seed in 0..12_000 {
+            let mut order = run_tasks(seed, 20, |task| if task < 20 { 20 + 3 * task..23 + 3 * task } else { 0..0 });
+            order.retain(|task| tasks.contains(task));
             *counts.entry(order).or_insert(0) += 1;
         }
         counts.into_values().collect()
     }
 
     #[test]
-    fn tasks_of_one_host_and_wave_run_in_uniform_order() {
-        for counts in [count_orders(&[0, 10, 20]), count_orders(&[53, 63, 93])] {
-            assert!(counts.len() == 6 && counts.iter().all(|count| count.abs_diff(1_000) < 120), "{counts:?}");
+    fn tasks_of_one_site_or_one_waker_run_in_uniform_order() {
+        for counts in [[0, 5, 10], [23, 24, 25]].map(|tasks| count_orders(&tasks)) {
+            assert!(counts.len() == 6 && counts.iter().all(|count| count.abs_diff(2_000) < 200), "{counts:?}");
         }
     }
 
     #[test]
-    fn hosts_take_turns_in_every_order() {
-        let (pair_counts, triple_counts) = (count_orders(&[50, 51]), count_orders(&[50, 51, 52]));
-        assert!(pair_counts[0].abs_diff(3_000) < 200, "{pair_counts:?}");
-        assert!(triple_counts.len() == 6 && triple_counts.iter().all(|&count| count > 500), "{triple_counts:?}");
+    fn two_tasks_of_a_wave_run_in_either_order_equally_often() {
+        for counts in [[0, 1], [1, 3], [20, 23], [20, 35]].map(|tasks| count_orders(&tasks)) {
+            assert!(counts[0].abs_diff(6_000) < 250, "{counts:?}");
+        }
+    }
+
+    #[test]
+    fn task_can_run_between_two_of_another_site_or_waker() {
+        for counts in [[0, 5, 1], [20, 21, 23]].map(|tasks| count_orders(&tasks)) {
+            assert!(counts.len() == 6 && counts.iter().all(|&count| count > 25), "{counts:?}");
+        }
     }
 
     #[test]
