@@ -5,6 +5,7 @@
 //!
 //! Invariant: nothing here affects a result, or allocates on the run heap.
 
+use super::Executor;
 use super::flow_table::{FlowKey, FlowTable};
 use super::table::TaskSlot;
 use super::working_set::{HeapScanner, get_future_addresses, prefetch_future};
@@ -133,6 +134,15 @@ impl Prefetcher {
             },
             || _ = PROGRESS.fetch_add(1, Ordering::Relaxed),
         );
+    }
+}
+
+impl Executor {
+    /// Adds two cache lines that no scan finds, because the current task holds an index and not their `address`.
+    pub(crate) fn add_to_working_set(&mut self, address: usize) {
+        if let Some(task) = self.current_task {
+            self.slots[task.index()].working_set.replace_last_pair(address, self.prefetcher.heap_start);
+        }
     }
 }
 

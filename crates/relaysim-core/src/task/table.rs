@@ -39,7 +39,7 @@ impl Executor {
         self.slots.get_mut(task.index()).filter(|slot| slot.generation == task.generation())
     }
 
-    /// Returns the index of a new slot. A large table gives `site` the rest of that slot's page too.
+    /// Returns the index of a new slot. A large table gives `site` a page's worth of adjacent slots.
     #[cold]
     fn add_slots(&mut self, site: SiteId) -> u32 {
         while self.slots.len() >= MIN_TASK_COUNT && !(self.slots.len() + 1).is_multiple_of(SLOTS_PER_PAGE) {

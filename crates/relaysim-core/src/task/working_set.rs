@@ -85,6 +85,11 @@ impl WorkingSet {
         prefetch_lines(self.buffer_address as *const u8, BUFFER_LINE_COUNT);
     }
 
+    /// Covers the two lines from `address`.
+    pub(super) fn replace_last_pair(&mut self, address: usize, heap_start: usize) {
+        self.offsets[PAIR_COUNT - 1] = get_pair_offset(address, true, heap_start);
+    }
+
     /// Covers as many of `lines` as fit, in their order, except those that `prefetch_future` covers.
     pub(super) fn assign_lines(&mut self, lines: &[usize], future: &Range<usize>, heap_start: usize) {
         let is_in_future = |line| future.len() <= MAX_WHOLE_FUTURE_SIZE && future.contains(&line);
@@ -92,9 +97,14 @@ impl WorkingSet {
         self.offsets = [0; _];
         for index in 0..PAIR_COUNT {
             let Some(line) = lines.next() else { break };
-            let address = lines.next_if_eq(&(line + CACHE_LINE_SIZE)).map_or(line, |next_line| next_line - 8);
+            let includes_next_line = lines.next_if_eq(&(line + CACHE_LINE_SIZE)).is_some();
             // The last offset pads the array.
-            self.offsets[index..].fill(((address - heap_start) / 8) as u32);
+            self.offsets[index..].fill(get_pair_offset(line, includes_next_line, heap_start));
         }
     }
+}
+
+fn get_pair_offset(line_address: usize, includes_next_line: bool, heap_start: usize) -> u32 {
+    let address = if includes_next_line { line_address + CACHE_LINE_SIZE - 8 } else { line_address };
+    (address.wrapping_sub(heap_start) / 8) as u32
 }

@@ -1,13 +1,13 @@
 //! Receiving from a UDP socket, and its readiness.
 
-use super::{SocketState, UdpSocket};
+use super::{MIN_PREFETCHED_SOCKET_COUNT, SocketState, UdpSocket};
 use crate::net::address::AddressTable;
 use crate::net::errno::Errno;
 use crate::net::packet::Packet;
 use crate::task::{Executor, FlowKey};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::task::{Context, Poll, Waker, ready};
+use std::task::{Context, Poll, Waker};
 
 /// Whether receiving removes a datagram from the queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,8 +110,17 @@ impl UdpSocket {
         self.with_open_socket(
             #[inline(always)]
             |world| {
+                let socket_count = world.network.udp.sockets.len();
                 let state = world.network.udp.socket_mut(self.id);
-                ready!(state.poll_condition(&mut world.executor, context.waker(), SocketState::has_datagram_or_error));
+                if state
+                    .poll_condition(&mut world.executor, context.waker(), SocketState::has_datagram_or_error)
+                    .is_pending()
+                {
+                    if socket_count >= MIN_PREFETCHED_SOCKET_COUNT {
+                        world.executor.add_to_working_set(std::ptr::from_ref(state).addr());
+                    }
+                    return Poll::Pending;
+                }
                 let (output, flow) = state.read_packet(
                     mode,
                     #[inline(always)]
