@@ -95,12 +95,10 @@ impl<T: Copy> RunQueue<T> {
         if !self.pushes_ordered {
             return std::mem::swap(&mut self.ordered, &mut self.unordered);
         }
-        // A stable counting sort, by a multiply-shift hash.
-        let [multiplier, addend] = [rng.next_u64(), rng.next_u64()];
-        let get_group = |entry| {
-            let hash = u64::from(get_site(entry).0).wrapping_mul(multiplier).wrapping_add(addend);
-            (hash >> (u64::BITS - GROUP_COUNT.ilog2())) as usize
-        };
+        let mut site_groups = [0; 64];
+        rng.fill_bytes(&mut site_groups);
+        let get_group = |entry| usize::from(site_groups[get_site(entry).0 as usize % site_groups.len()]) % GROUP_COUNT;
+        // A stable counting sort.
         let mut positions = [0; GROUP_COUNT];
         entries.iter().for_each(|&entry| positions[get_group(entry)] += 1);
         positions.iter_mut().fold(0, |start, position| start + std::mem::replace(position, start));
