@@ -38,6 +38,7 @@ pub use memory::allocator::{
     HeapKind, find_block_size, get_heap_range, refresh_table_entries, select_heap, with_side_heap,
 };
 pub use memory::heap_graph::{count_moved_entries, find_first_pointer, find_working_sets};
+pub use memory::object_prefetcher::prefetch_objects;
 pub use options::{ClockReading, GuardOptions, Hooks, HostNameCallback, OutputStream};
 pub use panic_state::with_hidden_panics;
 pub use run::{enter, finish_run};

@@ -206,6 +206,10 @@ impl Executor {
         });
     }
 
+    pub(super) fn list_next_tasks(&self) -> impl Iterator<Item = TaskId> {
+        self.run_queue.get_final_entries().iter().map(|entry| entry.get_task())
+    }
+
     /// Returns whether this instant has exceeded its poll limit. If not, schedules the next check.
     #[cold]
     fn check_livelock(&mut self) -> bool {
@@ -263,6 +267,9 @@ impl World {
         let event = EventKind::Poll { incarnation: owner.number, task, site: slot.site, cause_index };
         let future = slot.future.take().expect("a runnable task has a future");
         self.current = slot.owner;
+        if slot.hint.has_object() {
+            self.prefetch_objects(task);
+        }
         let executor = &mut self.executor;
         executor.prefetcher.start_poll();
         executor.current_task = Some(task);

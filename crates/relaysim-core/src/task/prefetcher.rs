@@ -35,9 +35,29 @@ const MAX_PACKETS_PER_WAKE: i64 = 8;
 /// What the prefetcher knows about the task of a slot.
 #[derive(Clone, Copy, Default)]
 pub(super) struct SlotHint {
-    has_working_set: bool,
+    scan_result: ScanResult,
     /// The instant for which the task was last prefetched, modulo 255 and plus 1, or 0 if there was none.
     instant_stamp: u8,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum ScanResult {
+    #[default]
+    None,
+    WorkingSet,
+    WorkingSetAndObject,
+}
+
+impl SlotHint {
+    #[inline(always)]
+    fn has_working_set(self) -> bool {
+        self.scan_result != ScanResult::None
+    }
+
+    #[inline(always)]
+    pub(super) fn has_object(self) -> bool {
+        self.scan_result == ScanResult::WorkingSetAndObject
+    }
 }
 
 struct Predictions {
@@ -110,7 +130,7 @@ impl Prefetcher {
         if previous_stamp == self.instant_stamp {
             return;
         }
-        if slot.hint.has_working_set {
+        if slot.hint.has_working_set() {
             self.served_poll_count += 1;
             slot.working_set.prefetch(self.heap_start);
         } else if is_aborted {
@@ -122,15 +142,19 @@ impl Prefetcher {
 
     fn learn_working_sets(&mut self, slots: &mut [TaskSlot], scanner: HeapScanner, includes_all: bool) {
         self.flows.grow_for_tasks(slots.len());
-        let slots = Vec::from_iter(slots.iter_mut().filter(|slot| includes_all || !slot.hint.has_working_set));
+        let slots = Vec::from_iter(slots.iter_mut().filter(|slot| includes_all || !slot.hint.has_working_set()));
         let roots = Vec::from_iter(slots.iter().map(|slot| slot.future.as_ref().map_or(0..0, get_future_addresses)));
         let mut entries = slots.into_iter().zip(&roots);
         (scanner.find_working_sets)(
             &roots,
-            &mut |lines| {
+            &mut |lines, object| {
                 let Some((slot, root)) = entries.next() else { return };
                 slot.working_set.assign_lines(lines, root, self.heap_start);
-                slot.hint.has_working_set = true;
+                slot.hint.scan_result = ScanResult::WorkingSet;
+                if !object.is_empty() {
+                    slot.working_set.set_object(&object, self.heap_start);
+                    slot.hint.scan_result = ScanResult::WorkingSetAndObject;
+                }
             },
             || _ = PROGRESS.fetch_add(1, Ordering::Relaxed),
         );
@@ -197,11 +221,24 @@ impl World {
         if let Some(index) = predictions.pending.next()
             && let slot_index = predictions.slot_indices[index % PREDICTION_BATCH_LENGTH]
             && let Some(slot) = self.executor.slots.get_mut(slot_index as usize)
-            && slot.hint.has_working_set
+            && slot.hint.has_working_set()
         {
             slot.hint.instant_stamp = *instant_stamp;
             slot.working_set.prefetch(*heap_start);
         }
+    }
+
+    /// Prefetches the large objects of `task`, which is polled next, and of the tasks that will probably follow.
+    #[cold]
+    #[inline(never)]
+    pub(super) fn prefetch_objects(&self, task: TaskId) {
+        let (Some(scanner), executor) = (&self.hooks.heap_scanner, &self.executor) else { return };
+        let mut slots =
+            std::iter::once(task).chain(executor.list_next_tasks()).map(|task| &executor.slots[task.index()]);
+        (scanner.prefetch_objects)(&std::array::from_fn(|_| {
+            let slot = slots.next().filter(|slot| slot.hint.has_object());
+            slot.map_or(0..0, |slot| slot.working_set.get_object(executor.prefetcher.heap_start))
+        }));
     }
 
     #[inline]

@@ -130,6 +130,11 @@ impl<T: Copy> RunQueue<T> {
         Some(entry)
     }
 
+    /// Returns the next ordered entries. Unordered ones may run between them.
+    pub(super) fn get_final_entries(&self) -> &[T] {
+        self.ordered.get(self.next_index..self.final_end).unwrap_or_default()
+    }
+
     /// Returns the index of the next entry, if that is in `unordered`.
     #[inline(never)]
     fn draw_step(&mut self, mut prefetch: impl FnMut(&[T])) -> Option<usize> {

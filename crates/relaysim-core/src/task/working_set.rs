@@ -5,6 +5,8 @@ use crate::prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 use std::ops::Range;
 
 const PAIR_COUNT: usize = 14;
+/// The pairs that hold the start and the end of a large object, because a slot has no other room.
+const OBJECT_PAIR_INDICES: [usize; 2] = [PAIR_COUNT - 3, PAIR_COUNT - 2];
 /// Most of a larger future is usually a buffer, and the compiler puts the state last.
 const MAX_WHOLE_FUTURE_SIZE: usize = 20 * CACHE_LINE_SIZE;
 const FUTURE_END_LINE_COUNT: usize = 4;
@@ -21,12 +23,15 @@ pub struct HeapScanner {
     pub refresh_table_entries: fn(),
     /// Returns the first heap address that is stored at the start of a block, or else the block's own address.
     pub find_first_pointer: fn(block: Range<usize>) -> usize,
-    /// Calls the visitor once per root, in order, with the addresses of the cache lines around that block.
+    /// Calls the visitor once per root, in order, with the addresses of the cache lines around that block, and
+    /// with its large object or an empty range.
     pub find_working_sets: ScanFunction,
+    /// Prefetches the large objects of the next polls.
+    pub prefetch_objects: fn(&[Range<usize>; 3]),
 }
 
 type ScanFunction = fn(roots: &[Range<usize>], visitor: LineVisitor<'_>, report_progress: fn());
-type LineVisitor<'a> = &'a mut dyn FnMut(&[usize]);
+type LineVisitor<'a> = &'a mut dyn FnMut(&[usize], Range<usize>);
 
 #[inline(always)]
 pub(super) fn get_future_addresses(future: &BoxedFuture) -> Range<usize> {
@@ -88,6 +93,18 @@ impl WorkingSet {
     /// Covers the two lines from `address`.
     pub(super) fn replace_last_pair(&mut self, address: usize, heap_start: usize) {
         self.offsets[PAIR_COUNT - 1] = get_pair_offset(address, true, heap_start);
+    }
+
+    /// Valid from `set_object` to the next `assign_lines`.
+    pub(super) fn get_object(&self, heap_start: usize) -> Range<usize> {
+        let [start, end] = OBJECT_PAIR_INDICES.map(|index| heap_start + self.offsets[index] as usize * 8);
+        start..end
+    }
+
+    pub(super) fn set_object(&mut self, object: &Range<usize>, heap_start: usize) {
+        for (index, address) in OBJECT_PAIR_INDICES.into_iter().zip([object.start, object.end]) {
+            self.offsets[index] = ((address - heap_start) / 8) as u32;
+        }
     }
 
     /// Covers as many of `lines` as fit, in their order, except those that `prefetch_future` covers.

@@ -2,9 +2,12 @@
 //!
 //! Any word that holds a heap address counts as a pointer, so the result is only a hint for prefetching.
 
+mod objects;
+
 use super::allocator::{get_heap_range, inspect_run_heap};
 use super::hash_tables::HashTable;
 use super::heap::{CACHE_LINE_SIZE, Heap, prefetch_line};
+use super::object_prefetcher::with_object_prefetcher;
 use std::ops::Range;
 
 const MAX_LINE_COUNT: usize = 56;
@@ -55,11 +58,14 @@ struct HeapGraph {
     report_progress: fn(),
 }
 
-/// Calls `visit` once per root, in order, with the addresses of the cache lines around that root.
+/// Calls `visit` once per root, in order, with the addresses of the cache lines around that root, and with its
+/// large object or an empty range.
 ///
 /// Calls `report_progress` regularly, so that a long scan is not reported as a hang.
-pub fn find_working_sets(roots: &[Range<usize>], visit: &mut dyn FnMut(&[usize]), report_progress: fn()) {
-    inspect_run_heap(|heap| HeapGraph::scan_heap(heap, roots, report_progress)).visit_working_sets(roots, visit);
+pub fn find_working_sets(roots: &[Range<usize>], visit: &mut dyn FnMut(&[usize], Range<usize>), report_progress: fn()) {
+    let graph = inspect_run_heap(|heap| HeapGraph::scan_heap(heap, roots, report_progress));
+    let mut objects = with_object_prefetcher(|prefetcher| graph.learn_objects(roots, prefetcher)).into_iter();
+    graph.visit_working_sets(roots, &mut |lines| visit(lines, objects.next().unwrap_or_default()));
 }
 
 /// Estimates the entries that large hash tables have moved by growing.

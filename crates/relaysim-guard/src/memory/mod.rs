@@ -5,5 +5,6 @@ pub mod allocator;
 mod hash_tables;
 mod heap;
 pub mod heap_graph;
+pub mod object_prefetcher;
 pub mod range_set;
 pub mod stack;

@@ -61,6 +61,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
             refresh_table_entries: guard::refresh_table_entries,
             find_first_pointer: guard::find_first_pointer,
             find_working_sets: guard::find_working_sets,
+            prefetch_objects: guard::prefetch_objects,
         }),
         ..Hooks::default()
     };
