@@ -67,7 +67,9 @@ lost workers. Waiting without any mismatch was rejected: a lost worker cannot be
 so restarting a farm's only worker under a new name would delay every canary by ten minutes.
 
 The wrong verdicts in the table are unverified, and belong to seeds that really hang. The faulty worker's completed execution
-wins, because load can cause a hang.
+wins, because load can cause a hang. Letting two hangs outvote it was rejected, because two slow machines would then decide a
+verdict. One case is decidable: load can only shorten a trace, so a hang after more events than the completed execution had is
+reported as `nondeterminism`.
 
 ## The canary
 
