@@ -290,23 +290,31 @@ impl World {
 /// Polls tasks until none is runnable, or the run has a result.
 #[inline(never)]
 pub(crate) fn poll_runnable_tasks() {
+    let mut next_poll = with_world(World::start_next_poll);
     loop {
-        match with_world(World::start_next_poll) {
+        match next_poll {
             Ok((runnable, mut future)) => {
                 let task = runnable.get_task();
                 let waker = create_waker(task);
-                if runnable.is_aborted() || future.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
-                    drop(future);
-                    with_world(|world| world.remove_task(task));
-                } else {
-                    // The previous value is `None`.
-                    with_world(|world| std::mem::forget(world.executor.slots[task.index()].future.replace(future)));
+                if !runnable.is_aborted() && future.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() {
+                    next_poll = with_world(
+                        #[inline(always)]
+                        |world| {
+                            // The previous value is `None`.
+                            std::mem::forget(world.executor.slots[task.index()].future.replace(future));
+                            world.start_next_poll()
+                        },
+                    );
+                    continue;
                 }
+                drop(future);
+                with_world(|world| world.remove_task(task));
             }
             Err(Interruption::DeferredCall) => make_deferred_call(),
             Err(Interruption::Livelock) => report_livelock(),
             Err(Interruption::Idle) => return,
         }
+        next_poll = with_world(World::start_next_poll);
     }
 }
 
