@@ -230,3 +230,55 @@ tuned or profiled there.
   more than 2.7%. The fastest peer computes no hash.
 
 quic-speed.md and tcp-speed.md cover the two workloads that are bound by other code.
+
+## Fourth pass: the last percents of the p99
+
+The p99 was 60.2 s at cba92a4. Of 80 new machines, the 13 slowest and 7 others were kept for comparisons. Figures are medians over
+those 20, for 120 virtual seconds with profile-guided builds, interleaved in slices of 60 ms.
+
+**Wrong guess: that some machines are persistently slow, in their own way.** Slowness moved between machines within minutes: one
+took 1,129 and then 776 ns per delivery for the same whole run. The profile of six slow machines had the same shape as that of eight typical
+ones. So the p99 falls only with the mean, and every gain below is about the same on the slowest quarter.
+
+**A flaw in the method.** The process that starts second can pay more for its first use of each page, because the hypervisor has taken
+free pages back. That showed a false regression of 12% on `timers` and 20% on `sockets`. Later rounds compared user time only; the
+earlier ones, which include most rows below, may be off by about 1%.
+
+| Change | Own gain |
+| --- | --- |
+| No branch in flow prediction and alarms. The source had none, but the compiler had made branches of an `Option` and of `if` | 1.5% |
+| 20 fewer instructions per send: sizes without branches, and liveness read from the socket | 0% |
+| A heap scan with a pointer mask per line, a bitmap of targets, and prefetches | 0%, although its share of the profile fell |
+| A fixed number of prefetches per future, with no loop | 3%, in one noisy round |
+| The same per working set | 0.3-1% |
+| Prefetching the first block that an aborted future points to, which is recorded at the spawn | 1.6% |
+| Free slots per spawn site, added a page at a time | 1% |
+| Prefetching each packet's socket; no prefetch for a task that was just spawned | 1%; 1% |
+| Similar tasks together (run-queue.md) | 2-4% |
+| One borrow of the world between two polls | 1% |
+| Prefetching large objects, for QUIC (quic-speed.md) | -1% |
+| **All, for the whole run** | **6%; 8% on the slowest quarter** |
+
+The gains overlap, so their sum is larger than the total. `nightly` gained 1.4%, and `media`, `video` and `idle` did not change.
+
+`sockets` spent 20% of its time waiting for the state of a socket whose task a timer had woken. A handle holds an index, so no scan
+finds that state. A pending receive now adds it to the working set if there are 1,024 sockets or more, and `sockets` takes 16% less.
+
+### Tried without gain
+
+| Attempt | Change in time |
+| --- | --- |
+| Sort a tick's packets into the order in which readers consume them, and prefetch one working set per receive | +4%; 0 to +2% on the two slowest |
+| Also the payload then; also the future | +4%; +4% |
+| Prefetch the next tick's headers during this one; also its flows and slots | +1%; +3% |
+| `prefetcht1` everywhere | +7 to +84% |
+| `prefetchw` everywhere; `prefetchnta` for futures and working sets | 0%; 0 to -1% |
+| No refresh of hash tables; twice as often | +3 to +14%; 0% |
+| Full scans twice as often | -0.4% |
+| `-Ctarget-cpu=x86-64-v3`; `-x86-cmov-converter=false` | -0.3%; -0.2% |
+| Runs of new blocks for all sizes up to 256 bytes; an aligned trace buffer and world | -0.3%; 0% |
+
+The first row was expected to gain the most, because it spreads the prefetches perfectly. Its bookkeeping cost more than that saved.
+
+The largest remaining cost that is not instructions is the application's retransmit table, at about 7%. After a fault the table is
+large and sparse, so each insertion writes a cold line at an address that depends on SipHash, and the store queue fills behind it.
