@@ -1,16 +1,23 @@
-//! A ledger of release 0.1.0, which every later release must read and resume. Never edit the sample.
+//! A ledger of each released version, which every later release must read and resume. Never edit a sample.
 
 use relaysim_farm::{Ledger, SubmissionRequest, SubmissionState, VerdictCursor};
 use relaysim_format::FailureKind;
 
-/// The ledger of a local campaign with two seeds, a parameter, and a schedule with every fault kind.
-const SAMPLE: &[u8] = include_bytes!("samples/version-2.sqlite.zst");
-
 #[tokio::test]
 async fn version_2_sample_opens_and_its_campaign_resumes() {
+    assert_sample_resumes(include_bytes!("samples/version-2.sqlite.zst")).await;
+}
+
+#[tokio::test]
+async fn version_3_sample_opens_and_its_campaign_resumes() {
+    assert_sample_resumes(include_bytes!("samples/version-3.sqlite.zst")).await;
+}
+
+/// `sample` is the ledger of a local campaign with two seeds, a parameter, and a schedule with every fault kind.
+async fn assert_sample_resumes(sample: &[u8]) {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("ledger.sqlite");
-    std::fs::write(&path, zstd::decode_all(SAMPLE).unwrap()).unwrap();
+    std::fs::write(&path, zstd::decode_all(sample).unwrap()).unwrap();
     let ledger = Ledger::open_sqlite(&path).await.unwrap();
 
     let [progress] = ledger.list_submissions(10).await.unwrap().try_into().unwrap();
