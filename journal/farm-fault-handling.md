@@ -68,8 +68,8 @@ so restarting a farm's only worker under a new name would delay every canary by 
 
 The wrong verdicts in the table are unverified, and belong to seeds that really hang. The faulty worker's completed execution
 wins, because load can cause a hang. Letting two hangs outvote it was rejected, because two slow machines would then decide a
-verdict. One case is decidable: load can only shorten a trace, so a hang after more events than the completed execution had is
-reported as `nondeterminism`.
+verdict. But load can only shorten a trace, so a hang that is no prefix of the other execution is now `nondeterminism`. Comparing
+only the event counts (0c49f42) still let two phantom failures through; the retained checkpoints and events are compared too.
 
 ## The canary
 

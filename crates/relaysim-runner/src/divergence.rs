@@ -19,6 +19,37 @@ pub fn describe_divergence(expected: &RunSummary, actual: &RunSummary) -> Option
     Some(crate::escape_control_characters(&lines.join("\n")))
 }
 
+/// Returns whether one execution is a hang, and no hang is the other execution cut short, as load could cause.
+pub fn has_divergent_hang(first: &RunSummary, second: &RunSummary) -> bool {
+    let is_hang = |summary: &RunSummary| summary.get_failure().is_some_and(|failure| failure.kind == FailureKind::Hang);
+    let is_truncation = |hang, other| is_hang(hang) && can_be_prefix(hang, other);
+    (is_hang(first) || is_hang(second)) && !is_truncation(first, second) && !is_truncation(second, first)
+}
+
+/// Compares the parts of the two traces that both summaries retain.
+fn can_be_prefix(prefix: &RunSummary, whole: &RunSummary) -> bool {
+    // The watchdog can interrupt an append that has already overwritten the oldest record.
+    let start_index = prefix.trace.final_start_index.max(whole.trace.final_start_index).saturating_add(1);
+    let [prefix_records, whole_records] =
+        [prefix, whole].map(|summary| get_records_from(summary, start_index).unwrap_or_default());
+    prefix.counters.event_count <= whole.counters.event_count
+        && compare_checkpoints(prefix, whole).all(|(_, is_equal)| is_equal)
+        && prefix_records.iter().zip(whole_records).all(|(left, right)| left == right)
+}
+
+/// Lists the checkpoints of `expected` at which `actual` has one too, each with whether the hashes are equal.
+fn compare_checkpoints<'a>(
+    expected: &'a RunSummary,
+    actual: &RunSummary,
+) -> impl Iterator<Item = (&'a Checkpoint, bool)> + use<'a> {
+    let actual_hashes: HashMap<_, _> =
+        actual.trace.checkpoints.iter().map(|checkpoint| (checkpoint.event_count, checkpoint.hash)).collect();
+    let checkpoints = expected.trace.checkpoints.iter();
+    checkpoints.filter_map(move |checkpoint| {
+        Some((checkpoint, *actual_hashes.get(&checkpoint.event_count)? == checkpoint.hash))
+    })
+}
+
 fn is_same_result(expected: &RunResult, actual: &RunResult) -> bool {
     match (expected, actual) {
         // The message of a hang depends on the request's CPU timeout.
@@ -40,16 +71,12 @@ fn describe_outcome(summary: &RunSummary) -> String {
 
 /// Returns the event indices that enclose the first difference, and the virtual time of the last equal checkpoint.
 pub(crate) fn find_divergent_range(expected: &RunSummary, actual: &RunSummary) -> (Range<u64>, u64) {
-    let actual_hashes: HashMap<_, _> =
-        actual.trace.checkpoints.iter().map(|checkpoint| (checkpoint.event_count, checkpoint.hash)).collect();
     let select_checkpoints = |is_equal: bool| {
-        let hashes = &actual_hashes;
-        expected.trace.checkpoints.iter().filter(move |checkpoint: &&Checkpoint| {
-            hashes.get(&checkpoint.event_count).is_some_and(|hash| (*hash == checkpoint.hash) == is_equal)
-        })
+        compare_checkpoints(expected, actual)
+            .filter_map(move |(checkpoint, result)| (result == is_equal).then_some(checkpoint))
     };
     let (equal_count, equal_time_ns) =
-        select_checkpoints(true).next_back().map_or((0, 0), |checkpoint| (checkpoint.event_count, checkpoint.time_ns));
+        select_checkpoints(true).last().map_or((0, 0), |checkpoint| (checkpoint.event_count, checkpoint.time_ns));
     let event_count = expected.counters.event_count.max(actual.counters.event_count);
     let end_count = select_checkpoints(false).next().map_or(event_count, |checkpoint| checkpoint.event_count);
     (equal_count..end_count, equal_time_ns)

@@ -18,7 +18,7 @@ mod storage;
 
 pub use backtrace::{LocationCache, SourceFrame, resolve_backtrace};
 pub use child::Cancellation;
-pub use divergence::describe_divergence;
+pub use divergence::{describe_divergence, has_divergent_hang};
 pub use divergence_capture::capture_divergence;
 pub use durable_file::{create_ignored_directory, write_durably};
 pub use executable::{AttemptError, Executable, Execution, RunnerCommand, remove_secret_variables};

@@ -1,7 +1,7 @@
 use crate::fixture::{EXECUTABLE, create_action_request, create_request, execute_request, find_action_location};
 use relaysim_format::protocol::{self, Frame};
 use relaysim_format::{Capture, EventKind, EventWindow, Failure, FailureKind, RunResult};
-use relaysim_runner::{Cancellation, Execution, describe_divergence};
+use relaysim_runner::{Cancellation, Execution, describe_divergence, has_divergent_hang};
 use std::io::BufReader;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -177,4 +177,27 @@ fn a_run_exits_when_its_runner_closes_the_output_pipe() {
     protocol::write_request(&mut child.stdin.take().unwrap(), &request).unwrap();
     protocol::read_preamble(&mut BufReader::new(child.stdout.take().unwrap())).unwrap();
     assert_eq!(child.wait().unwrap().code(), Some(70));
+}
+
+#[test]
+fn a_hang_diverges_only_if_it_is_no_prefix_of_the_other_execution() {
+    let execute_seed = |seed, iteration_count: u64| {
+        let mut request = create_request("scenarios::hangs::hang_by_seed");
+        (request.spec.seed, request.hang_timeout) = (seed, Duration::from_millis(200));
+        request.spec.parameters.insert("iteration_count".into(), iteration_count.to_string());
+        execute_request(&request).summary
+    };
+    // The iterations imitate a slow machine: they add no event. Seed 5 passes, 15 panics, and 20 never ends.
+    let endless = execute_seed(20, 0);
+    for seed in [5, 15] {
+        let (completed, interrupted) = (execute_seed(seed, 0), execute_seed(seed, u64::MAX));
+        assert_eq!(interrupted.get_failure().unwrap().kind, FailureKind::Hang);
+        assert!(!has_divergent_hang(&completed, &interrupted) && !has_divergent_hang(&interrupted, &completed));
+        assert!(has_divergent_hang(&completed, &endless) && has_divergent_hang(&endless, &completed));
+        assert!(has_divergent_hang(&interrupted, &endless));
+
+        let mut shorter = completed.clone();
+        shorter.counters.event_count = interrupted.counters.event_count - 1;
+        assert!(has_divergent_hang(&shorter, &interrupted) && !has_divergent_hang(&shorter, &completed));
+    }
 }

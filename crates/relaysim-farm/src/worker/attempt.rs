@@ -1,7 +1,7 @@
 //! One attempt of one seed: execute, decide, save the bundle.
 
 use super::WorkerOptions;
-use super::decision::{Decision, decide_seed};
+use super::decision::{Decision, decide_seed, is_hang};
 use crate::error::format_error;
 use crate::protocol::{AttemptResult, Coordinator, Lease, ProvisionalOutcome};
 use crate::store::{format_failure_key, format_provisional_key};
@@ -87,7 +87,16 @@ impl<C: Coordinator> Attempt<C> {
         let seed = self.lease.id.seed;
         let create_verdict =
             |outcome, compared_worker| Verdict { seed, outcome, compared_worker, total_wall_seconds, bundle_key: None };
-        match (decide_seed(earlier.map(|earlier| &earlier.outcome), &outcome, self.lease.is_sampled), earlier) {
+        let decision = if let Some(earlier) = earlier
+            && (is_hang(&earlier.outcome) || is_hang(&outcome))
+            && let Some(earlier_bundle) = self.load_bundle(earlier).await?
+            && relaysim_runner::has_divergent_hang(&earlier_bundle.summary, &bundle.summary)
+        {
+            Decision::ReportNondeterminism
+        } else {
+            decide_seed(earlier.map(|earlier| &earlier.outcome), &outcome, self.lease.is_sampled)
+        };
+        match (decision, earlier) {
             (Decision::AcceptCurrent, _) => {
                 let compared_worker = earlier.map(|earlier| earlier.outcome.worker.clone());
                 self.save_failure(create_verdict(outcome, compared_worker), &bundle).await

@@ -11,21 +11,17 @@ pub(super) enum Decision {
     AcceptEarlier,
     /// The current execution becomes the provisional outcome, and the seed runs again.
     Rerun,
-    /// Both executions completed, with different results.
+    /// The executions differ in a way that load cannot cause.
     ReportNondeterminism,
+}
+
+pub(super) fn is_hang(outcome: &Outcome) -> bool {
+    outcome.get_failure_kind() == Some(FailureKind::Hang)
 }
 
 /// Compares `current` with the provisional outcome `earlier`. Load can cause a hang, so a completed execution wins.
 pub(super) fn decide_seed(earlier: Option<&Outcome>, current: &Outcome, is_sampled: bool) -> Decision {
-    let is_hang = |outcome: &Outcome| outcome.get_failure_kind() == Some(FailureKind::Hang);
-    // Load can only shorten a trace.
-    let hangs_after_end = |hang: &Outcome, completed: &Outcome| {
-        is_hang(hang) && !is_hang(completed) && hang.counters.event_count > completed.counters.event_count
-    };
     match earlier {
-        Some(earlier) if hangs_after_end(current, earlier) || hangs_after_end(earlier, current) => {
-            Decision::ReportNondeterminism
-        }
         Some(earlier) if is_hang(current) && !is_hang(earlier) => Decision::AcceptEarlier,
         // The hash of a hang ends at the start of the poll, so equal hashes mean the same poll.
         Some(earlier) if is_hang(current) && earlier.trace_hash == current.trace_hash => Decision::AcceptCurrent,
@@ -72,8 +68,6 @@ mod tests {
         let hang = &create_outcome(Some(FailureKind::Hang), 3, 4);
         let later_hang = &create_outcome(Some(FailureKind::Hang), 4, 5);
         let divergent_hang = &create_outcome(Some(FailureKind::Hang), 5, 4);
-        let hang_after_end = &create_outcome(Some(FailureKind::Hang), 6, 10);
-        let hang_in_last_poll = &create_outcome(Some(FailureKind::Hang), 1, 9);
         for (earlier, current, is_sampled, expected) in [
             (None, pass, false, AcceptCurrent),
             (None, pass, true, Rerun),
@@ -86,9 +80,6 @@ mod tests {
             (Some(panic), pass, false, ReportNondeterminism),
             (Some(pass), hang, true, AcceptEarlier),
             (Some(panic), hang, false, AcceptEarlier),
-            (Some(panic), hang_in_last_poll, false, AcceptEarlier),
-            (Some(panic), hang_after_end, false, ReportNondeterminism),
-            (Some(hang_after_end), pass, false, ReportNondeterminism),
             (Some(hang), hang, false, AcceptCurrent),
             (Some(hang), later_hang, false, Rerun),
             (Some(hang), divergent_hang, false, ReportNondeterminism),
