@@ -58,3 +58,11 @@ its times are not directly comparable.
 The one change between them was chosen on these same machines (speed.md). The second p99 stood at 59.2 s after 2,700 passes, so it
 is within noise of the target, on either side. The campaign was not repeated. The two builds gave equal hashes for all 2,004 common
 seeds.
+
+## After the fourth pass
+
+One campaign of 4,000 seeds ran at 8bf6012, on 180 new machines of family 26 that had no part in the tuning. Passing runs had a mean of
+37.1 s, a p99 of 53.2 s and a maximum of 70.6 s. One machine had 7 of the 11 runs over 60 s.
+
+The p99 fell by 12%, but side by side the new build is only 6-8% faster (speed.md). The rest is the load of different machines at a
+different time, so the earlier machines would probably have given 55-57 s.
