@@ -4,7 +4,8 @@
 
 The target was 2x real tokio with a paused clock (turmoil-net) on ordinary quinn code. The `quic` workload was committed
 before relaysim was timed on it (d6b5d8e). The first measurement was 111 µs per frame against 60: relaysim took almost
-**twice as long**. It is now 1.5-1.6x as fast on the development machine, so **it misses the target**.
+**twice as long**. It is now 1.5-1.6x as fast on the development machine and 1.2x on the benchmark machine,
+so **it misses the target**.
 
 Variants ran at once on one core of a 32-core EPYC VM at a load average of 40-120. Figures are CPU µs per frame, one per
 round. Unless stated, they include the handshakes. Compare only within a column.
@@ -178,3 +179,17 @@ The remaining misses are at positions that differ between polls: B-tree nodes of
 streams and connections, and send buffers. None has more than 1.2% of the profile. The first heap scan is also due only after
 about an eighth of the frames. An exact record of the lines that a task touches would need instrumented loads or single-stepping,
 and is untried.
+
+### On the benchmark machine
+
+At commit 8bf6012, on family 25, with each process on its own core and six running at a time. µs per frame:
+
+| Round | relaysim | turmoil-net | Ratio of the medians |
+| --- | --- | --- | --- |
+| 1 | 21.4, 23.6, 28.5 | 30.2, 32.5, 37.7 | 1.38x |
+| 2 | 22.8, 31.8, 30.0 | 30.5, 40.5, 33.2 | 1.11x |
+| 3 | 29.3, 23.3, 30.0 | 40.3, 34.6, 25.1 | 1.18x |
+
+1.5x had been expected. The peer takes half as long here as on the loaded development machine, so misses probably cost
+less, and prefetching has less to gain; its own gain was not measured here. 2x would be 17 µs, which is about the development
+machine's estimate without any cache miss. On a lightly loaded machine, 2x is therefore probably out of reach of any prefetcher.
