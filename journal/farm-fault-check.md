@@ -144,19 +144,20 @@ under qemu-user as Nehalem.
 
 ## Hangs, quarantine, fairness and mixed CPUs
 
-Until then, every worker either told the truth or was silent. `faulty-runner.sh` adds one that completes its runs with wrong
+Until then, every worker sent either a correct result or none. `faulty-runner.sh` adds one that completes its runs with wrong
 results. With two healthy workers, one faulty worker, 300 seeds and leases of 3 s:
 
 | Defect | Before | After the fix |
 | --- | --- | --- |
 | The healthy workers pause for 8 s, which ends the faulty worker's quarantine | 226 phantom failures, each `verified` | No wrong verdict |
 | A fast worker reports wrong passes, and the second worker of each mismatch is blamed | Both healthy workers quarantined; 29 failing seeds passed under `--verify all` | The faulty one quarantined; no wrong verdict |
-| Outcomes that arrive after the quarantine are accepted (`--jobs 8`) | 56 `nondeterminism` verdicts | 11 and 21 |
+| Outcomes that arrive after the quarantine are accepted (`--jobs 8`) | 56 `nondeterminism` verdicts | 11 to 38 in four runs |
 | The healthy workers pause while a worker is quarantined for failed attempts | Aborted after 14 verdicts | 300 verdicts |
 | The healthy workers pause after the second mismatch, and the faulty one verifies itself | 30 failing seeds passed under `--verify all` | No wrong verdict |
-| The faulty worker completes a seed that really hangs | Its result is the verdict, with `verified: false` | **Not fixed**: it needs a third execution |
+| The faulty worker completes a seed that really hangs | Its result is the verdict, with `verified: false` | `nondeterminism`, if the traces differ before the hang |
 
-The check still reports the last one as a violation. Under qemu-user, a `hang` also lost its source location, which split one
+The first fix of the last one compared only event counts, and left 2 phantom failures in one of six campaigns.
+Under qemu-user, a `hang` also lost its source location, which split one
 cause into two groups; that is fixed. All other fields were equal natively and on five CPU models.
 
 Fairness cannot be read from the history, which shows neither expiries nor the leases of unanswered requests. A limit on
@@ -176,10 +177,42 @@ Mistakes of the check itself:
   way, so the cause was outside the farm. Both campaigns aborted after the documented 20 lease durations. The faulty worker,
   then alone, decided all 400 seeds of the next two wrongly.
 
+## The last check, at commit 6915ec2
+
+Both farms ran for 11 minutes on 16 virtual machines, without TLS and with leases of 10 s. Each had four native workers,
+three under qemu-user as Nehalem, Haswell and EPYC, one whose attempts all fail, and a faulty one. That one reported a panic
+for every seed of `hang_by_seed`, and a pass for every seed of `escape_by_seed` under `--verify all`. Six client loops
+submitted those two tests, `relay-chain`, `traffic_under_faults` and two overlapping ranges, while `farm prune` ran. The
+builds were of commit 8bf6012, which has the same simulator, and the references came from another machine.
+
+All healthy workers were paused, cut off and powered off together, for 14 to 20 s each. Single workers were killed, cut off
+in one direction, filled, destroyed or had their clock stepped.
+
+| | Replicated | Embedded |
+| --- | --- | --- |
+| Power loss | All members at once; both coordinators, and one before the check | The coordinator three times, and before the check |
+| Other faults | The primary partitioned with crash recovery, and its clock stepped by 2 h; a coordinator paused, and one cut off in one direction | The coordinator paused and full, and its clock stepped by 2 h |
+| Old disk | The primary, 23 s old, while its synchronous standby was down for 40 s | |
+| Destroyed | The primary's machine, replaced by an empty one. Permanently: the next primary's and a coordinator's | |
+| Campaigns; sharing verdicts; pruned | 87; 27; 35 | 334; 94; 125 |
+| Verdicts, counted per campaign; `hang` | 12,185; 55 | 44,051; 239 |
+| `nondeterminism`, each with the faulty worker | 169 | 864 |
+| Second runs between a native and an emulated CPU | 943 | 3,141 |
+| Quarantines; choices of a campaign compared | 80; 16,564 | 318; 43,579 |
+| Lost leases, rejected results, unanswered results | 336, 346, 593 | 1,120, 1,250, 147 |
+| Bundles downloaded; distinct ones replayed | 3,094; 520 | 12,887; 810 |
+| Escapes with the expected kind; traces checked | 120; 100 | 120; 100 |
+| Longest stall | 50 s | 14 s |
+| **Violations, all of `Replay`** | **4** | **6** |
+
+**The violations: a replay did not end within the 150 s that this run allowed.** Each bundle records `nondeterminism`
+between the faulty worker's completed execution and a real hang. `replay` compares its run only with the first, so it raises
+the hang timeout four times, which would take 1,705 CPU seconds. The verdicts were right.
+
 ## Not shown
 
 - An object that is written during an outage has no spare member until the heal scan. Recovery from an empty disk took
-  up to 85 s with fewer than 200 objects, and was not measured with a large bucket.
+  up to 85 s with fewer than 200 objects, 102 s in the last check, and was not measured with a large bucket.
 - PostgreSQL's and etcd's own syncing: MinIO's `sync(2)` flushes their files too, so a power loss had little to discard.
-- Corrupted disks, TLS to PostgreSQL or S3, and `hang` verdicts, quarantine or fairness under faults.
-- Workers with different CPUs: all were AMD EPYC with AVX-512.
+- Corrupted disks, TLS to PostgreSQL or S3, and more than one worker with wrong results.
+- Other physical CPUs: all were AMD EPYC with AVX-512, and the other models were emulated.
