@@ -21,18 +21,21 @@ pub fn describe_divergence(expected: &RunSummary, actual: &RunSummary) -> Option
 
 /// Returns whether one execution is a hang, and no hang is the other execution cut short, as load could cause.
 pub fn has_divergent_hang(first: &RunSummary, second: &RunSummary) -> bool {
-    let is_hang = |summary: &RunSummary| summary.get_failure().is_some_and(|failure| failure.kind == FailureKind::Hang);
-    let is_truncation = |hang, other| is_hang(hang) && can_be_prefix(hang, other);
     (is_hang(first) || is_hang(second)) && !is_truncation(first, second) && !is_truncation(second, first)
 }
 
-/// Compares the parts of the two traces that both summaries retain.
-fn can_be_prefix(prefix: &RunSummary, whole: &RunSummary) -> bool {
+pub(crate) fn is_hang(summary: &RunSummary) -> bool {
+    summary.get_failure().is_some_and(|failure| failure.kind == FailureKind::Hang)
+}
+
+/// Returns whether `prefix` is a hang that agrees with `whole`, in the parts of the traces that both retain.
+pub(crate) fn is_truncation(prefix: &RunSummary, whole: &RunSummary) -> bool {
     // The watchdog can interrupt an append that has already overwritten the oldest record.
     let start_index = prefix.trace.final_start_index.max(whole.trace.final_start_index).saturating_add(1);
     let [prefix_records, whole_records] =
         [prefix, whole].map(|summary| get_records_from(summary, start_index).unwrap_or_default());
-    prefix.counters.event_count <= whole.counters.event_count
+    is_hang(prefix)
+        && prefix.counters.event_count <= whole.counters.event_count
         && compare_checkpoints(prefix, whole).all(|(_, is_equal)| is_equal)
         && prefix_records.iter().zip(whole_records).all(|(left, right)| left == right)
 }

@@ -1,8 +1,9 @@
 //! The CPU timeout that reproduces a record. Whether a long poll is a `hang` depends on the machine's speed and on the
 //! campaign's timeout, and a bundle stores neither.
 
+use crate::divergence::{is_hang, is_truncation};
 use crate::{AttemptError, Cancellation, Executable, Execution, describe_divergence};
-use relaysim_format::{Bundle, FailureKind, RunRequest, RunSummary};
+use relaysim_format::{Bundle, RunRequest, RunSummary};
 use std::time::Duration;
 
 const TIMEOUT_FACTOR: u32 = 4;
@@ -17,8 +18,8 @@ pub fn search_hang_timeouts(
     for _ in 0..MAX_RETRY_COUNT {
         let execution = execute(timeout)?;
         match describe_divergence(expected, &execution.summary) {
-            Some(_) if hangs_before(&execution.summary, expected) => timeout *= TIMEOUT_FACTOR,
-            Some(_) if hangs_before(expected, &execution.summary) => timeout /= TIMEOUT_FACTOR,
+            Some(_) if is_truncation(&execution.summary, expected) => timeout *= TIMEOUT_FACTOR,
+            Some(_) if is_truncation(expected, &execution.summary) => timeout /= TIMEOUT_FACTOR,
             _ => return Ok(execution),
         }
     }
@@ -33,7 +34,7 @@ pub fn create_replay_request(
     cancellation: &Cancellation,
 ) -> Result<RunRequest, AttemptError> {
     let mut request = RunRequest::new(bundle.spec.clone());
-    if !is_hang(&bundle.summary) {
+    if !is_hang(&bundle.summary) && !bundle.divergent_summary.as_ref().is_some_and(is_hang) {
         request.hang_timeout *= TIMEOUT_FACTOR.pow(MAX_RETRY_COUNT);
         return Ok(request);
     }
@@ -46,12 +47,4 @@ pub fn create_replay_request(
         request.hang_timeout /= 2;
     }
     Ok(request)
-}
-
-fn is_hang(summary: &RunSummary) -> bool {
-    summary.get_failure().is_some_and(|failure| failure.kind == FailureKind::Hang)
-}
-
-fn hangs_before(first: &RunSummary, second: &RunSummary) -> bool {
-    is_hang(first) && first.counters.event_count <= second.counters.event_count
 }

@@ -169,3 +169,18 @@ fn a_build_for_another_architecture_names_the_missing_emulator() {
     assert_eq!(output.status.code(), Some(4));
     assert!(String::from_utf8(output.stderr).unwrap().contains("qemu-aarch64 is not installed"));
 }
+
+#[test]
+fn a_hang_that_no_timeout_explains_is_not_retried() {
+    let mut request = create_request("scenarios::hangs::hang_by_seed");
+    (request.spec.seed, request.hang_timeout) = (20, std::time::Duration::from_millis(200));
+    let (directory, mut bundle) = record_bundle(request.clone());
+    request.spec.seed = 21;
+    bundle.divergent_summary = Some(std::mem::replace(&mut bundle.summary, execute_request(&request).summary));
+    save_bundle(&directory, &bundle);
+    let output = run_command(&directory, &["replay", BUNDLE_PATH], 3);
+    assert!(output.contains("records two executions that differ") && !output.contains("replaying again"), "{output}");
+
+    let request = relaysim_runner::create_replay_request(&EXECUTABLE, &bundle, &relaysim_runner::Cancellation::new());
+    assert_eq!(request.unwrap().hang_timeout, RunRequest::DEFAULT_HANG_TIMEOUT);
+}
