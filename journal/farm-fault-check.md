@@ -209,6 +209,17 @@ in one direction, filled, destroyed or had their clock stepped.
 between the faulty worker's completed execution and a real hang. `replay` compares its run only with the first, so it raises
 the hang timeout four times, which would take 1,705 CPU seconds. The verdicts were right.
 
+## An incomplete repetition, at commit 066f02c
+
+One retained bundle of a completed execution and a hang replayed in 5.9 s, with exit code 3 and both hashes.
+
+Both farms started on 13 virtual machines, but the run was ended at its deadline, before its campaigns had finished. No
+history was checked, so it is no evidence for any promise. The faulty worker's runner also exited with status 1 in a local
+trial, for a cause that was not found.
+
+A review of commit c06816a found its attribution right, but less strict. `Determinism` now trusts the `worker` field of an
+outcome, and does not require an outcome that names another worker to equal the lease's earlier one.
+
 ## Not shown
 
 - An object that is written during an outage has no spare member until the heal scan. Recovery from an empty disk took
