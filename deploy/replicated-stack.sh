@@ -35,7 +35,7 @@ require_programs() {
 }
 
 readonly ETCD_CLIENT_OFFSET=0 ETCD_PEER_OFFSET=1 POSTGRESQL_OFFSET=2 PATRONI_OFFSET=3 S3_OFFSET=4
-readonly PATRONI_PREFIX=/service/relaysim GENERATION_PREFIX=/relaysim/generation
+readonly PATRONI_PREFIX=/service/relaysim GENERATION_PREFIX=/relaysim/generation COMMIT_LSN_PREFIX=/relaysim/commit-lsn
 
 # Prints HOST:PORT for member index $1 and port offset $2.
 format_address() {
@@ -120,10 +120,15 @@ report_outdated_disk() {
     echo "this disk is outdated: $directory/generation has $disk_generation, and etcd has $published_generation; $1" >&2
 }
 
-# Succeeds if Patroni cannot promote this member. The primary adds a member to this key only after it has caught up.
+# Sets electable_members to the lines that name the members that Patroni can promote. Each has received every confirmed
+# commit, because the primary adds a standby to this key after it has caught up, and removes it before it stops waiting for it.
+read_electable_members() {
+    electable_members=$(call_etcd get $PATRONI_PREFIX/sync --print-value-only |
+        jq --raw-output '.leader, .sync_standby | strings | split(",")[]')
+}
+
 is_excluded_from_election() {
-    call_etcd get $PATRONI_PREFIX/sync --print-value-only |
-        jq --exit-status --slurp "all(.[0] | .leader, .sync_standby; . != \"member-$index\")" >/dev/null
+    read_electable_members && ! grep --quiet --line-regexp "member-$index" <<<"$electable_members"
 }
 
 advance_generation() {
@@ -176,7 +181,7 @@ run_etcd() {
         --initial-cluster-state "$cluster_state"
 }
 
-# While its leader key lasts, Patroni would promote even an old disk. An election compares the members' logs instead.
+# Starts the election without waiting for the key to expire.
 delete_own_leader_key() {
     printf 'value("%s") = "member-%s"\n\ndel %s\n\n\n' $PATRONI_PREFIX/leader "$index" $PATRONI_PREFIX/leader |
         call_etcd txn &>/dev/null
@@ -186,20 +191,70 @@ read_checkpoint_field() {
     LC_ALL=C pg_controldata "$directory/postgresql/data" 2>/dev/null | sed --quiet "s/^Latest checkpoint's $1: *//p"
 }
 
-# Succeeds if this member was the last primary, and a standby has replayed log records that are not on this disk.
-# An election consults only the synchronous standby, so Patroni would promote this disk while that one is down.
-is_primary_disk_outdated() {
-    local timeline redo_lsn member_index lsn
-    timeline=$(read_checkpoint_field TimeLineID) && redo_lsn=$(read_checkpoint_field 'REDO location') || return
-    call_etcd get $PATRONI_PREFIX/sync --print-value-only |
-        jq --exit-status --slurp ".[0].leader != \"member-$index\"" >/dev/null && return 1
-    for member_index in "${!hosts[@]}"; do
-        lsn=$(call_patroni "$member_index" patroni | jq "select(.timeline >= $timeline).xlog.replayed_location | numbers")
-        ((${lsn:-0} > (0x${redo_lsn%/*} << 32 | 0x${redo_lsn#*/}))) || continue
-        pg_waldump --quiet --path "$directory/postgresql/data" --timeline "$timeline" --start "$redo_lsn" \
-            --end "$(printf %X/%X $((lsn >> 32)) $((lsn & 0xFFFFFFFF)))" || return 0
+parse_lsn() {
+    echo $((0x${1%/*} << 32 | 0x${1#*/}))
+}
+
+call_waldump() {
+    pg_waldump --path "$directory/postgresql/data" --timeline "$timeline" --start "$start_lsn" "$@" 2>/dev/null
+}
+
+# Sets timeline to this disk's last one, start_lsn to a record on it, and commit_lsn to a number that no commit exceeds.
+inspect_log() {
+    local history_paths=("$directory"/postgresql/data/pg_wal/*.history) lsn
+    timeline=$(read_checkpoint_field TimeLineID) && start_lsn=$(read_checkpoint_field 'REDO location') ||
+        timeline=1 start_lsn=0/0
+    if [[ ${history_paths[-1]} =~ ([0-9A-F]{8})\.history$ ]] && ((0x${BASH_REMATCH[1]} > timeline)); then
+        timeline=$((0x${BASH_REMATCH[1]}))
+        start_lsn=$(awk 'NF { lsn = $2 } END { print lsn }' "${history_paths[-1]}")
+    fi
+    # pg_waldump reports the end of the log as an error.
+    lsn=$(call_waldump --rmgr Transaction | tail --lines 1 | grep --only-matching --perl-regexp 'lsn: \K[^,]+') || true
+    commit_lsn=$(parse_lsn "${lsn:-$start_lsn}")
+}
+
+# Succeeds if the member named $1 has not started PostgreSQL since it published a commit_lsn of at most this member's.
+has_commits_of_waiting_member() {
+    local lsn
+    lsn=$(call_etcd get "$COMMIT_LSN_PREFIX/$1" --print-value-only) && [[ $lsn =~ ^[0-9]+$ ]] && ((lsn <= commit_lsn))
+}
+
+# Succeeds if the Patroni of member index $1 reports no log record that this disk lacks.
+has_log_of_running_member() {
+    local lsn
+    lsn=$(call_patroni "$1" patroni | jq --exit-status --argjson timeline "$timeline" '
+        if .role == "uninitialized" or (.timeline // $timeline) < $timeline then 0
+        else [.xlog | .received_location, .replayed_location] | max end') || return
+    ((lsn <= $(parse_lsn "$start_lsn"))) ||
+        call_waldump --quiet --end "$(printf %X/%X $((lsn >> 32)) $((lsn & 0xFFFFFFFF)))"
+}
+
+# One of any two disks is current, so one other electable member suffices. If that one runs, Patroni promotes it instead.
+# Without one, any standby may have confirmed a commit.
+has_confirmed_commits() {
+    local member member_index
+    if [[ $electable_members == "member-$index" ]]; then
+        for member_index in "${!hosts[@]}"; do
+            ((member_index == index)) || has_commits_of_waiting_member "member-$member_index" ||
+                has_log_of_running_member "$member_index" || return
+        done
+    else
+        for member in $electable_members; do
+            [[ $member != "member-$index" ]] && has_commits_of_waiting_member "$member" && return
+        done
+        return 1
+    fi
+}
+
+# A copy with the last generation looks like a current disk, so only another member's log can show that it is old.
+wait_for_log_comparison() {
+    inspect_log
+    until call_etcd put "$COMMIT_LSN_PREFIX/member-$index" "$commit_lsn" &>/dev/null; do sleep 1; done
+    until is_excluded_from_election || has_confirmed_commits; do
+        echo "PostgreSQL starts once it cannot be elected, or another member's log shows that this disk is current" >&2
+        sleep 2
     done
-    return 1
+    until call_etcd del "$COMMIT_LSN_PREFIX/member-$index" &>/dev/null; do sleep 1; done
 }
 
 wait_for_current_generation() {
@@ -216,17 +271,15 @@ run_patroni() {
     local user_command=()
     until delete_own_leader_key; do sleep 1; done
     wait_for_current_generation
-    while is_primary_disk_outdated; do
-        echo "this disk is outdated; PostgreSQL starts once another member is the primary" >&2
-        sleep 2
-    done
+    # A server that has outlived Patroni still has its disk, and still extends its log.
+    pg_isready --quiet --host "${hosts[index]}" --port $((ports[index] + POSTGRESQL_OFFSET)) || wait_for_log_comparison
     install --directory --mode 700 "$directory/postgresql"
     if ((EUID == 0)); then
         chown "$user" "$directory/postgresql"
         user_command=(setpriv --reuid "$user" --regid "$(id --group "$user")" --init-groups)
     fi
     cd "$directory/postgresql"
-    # In strict synchronous mode no commit is acknowledged before a standby has it, and only that standby is promoted.
+    # In strict synchronous mode a commit waits for two standbys, or for one if only one streams. No other is promoted.
     PATRONI_CONFIGURATION="
 scope: relaysim
 name: member-$index
@@ -246,6 +299,7 @@ bootstrap:
     primary_start_timeout: 30
     synchronous_mode: true
     synchronous_mode_strict: true
+    synchronous_node_count: 2
     postgresql:
       use_pg_rewind: true
       parameters: {max_connections: 300, max_slot_wal_keep_size: 2GB, wal_sender_timeout: 10s}
@@ -299,7 +353,7 @@ run_member() {
     [[ $index =~ ^(0|[1-9][0-9]*)$ && $index -lt ${#hosts[@]} ]] || exit_with_error "--index must be below ${#hosts[@]}"
     [[ $data_directory =~ ^/[[:alnum:]/._-]+$ ]] ||
         exit_with_error "--data-directory must be an absolute path of letters, digits and /._-"
-    require_programs curl jq etcd etcdctl patroni postgres pg_controldata pg_waldump minio
+    require_programs curl jq etcd etcdctl patroni postgres pg_controldata pg_isready pg_waldump minio
     [[ -n $bind_address ]] || bind_address=$(getent ahostsv4 "${hosts[index]}" | awk 'NR == 1 { print $1 }') ||
         exit_with_error "cannot resolve ${hosts[index]}; pass --bind-address"
     directory=$data_directory/member-$index
@@ -322,7 +376,7 @@ count_patroni_members() {
 
 is_ledger_redundant() {
     call_etcd endpoint health &>/dev/null && (($(count_patroni_members primary) == 1)) &&
-        (($(count_patroni_members synchronous) > 0 && $(count_patroni_members replica) == ${#hosts[@]} - 1))
+        (($(count_patroni_members synchronous) == 2 && $(count_patroni_members replica) == ${#hosts[@]} - 1))
 }
 
 # The paths differ from the healer's, because two scans of one path would each receive only a part of the results.

@@ -2,6 +2,8 @@
 //!
 //! In a container, a MinIO cluster needs an address other than loopback, so each test has its own network namespace.
 
+mod old_disks;
+
 use super::fixture::{
     Farm, Process, REFERENCE, REFERENCE_OPTIONS, REFERENCE_PATH_VARIABLE, assert_reference_verdicts, wait_until,
 };
@@ -11,7 +13,6 @@ use crate::fixture::{create_temporary_directory, get_repository_root, run_comman
 use rustix::process::{Pid, Signal, kill_process};
 use std::collections::BTreeMap;
 use std::fs;
-use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -106,10 +107,11 @@ impl Stack {
         signal_processes(&self.get_member_directory(index), signal)
     }
 
-    fn kill_member(&self, index: u16) {
+    fn kill_members(&self, indexes: &[u16]) {
+        let signal_members = |signal| indexes.iter().map(|&index| self.signal_member(index, signal)).sum::<usize>();
         // Stopping all processes first keeps one from reacting to the death of another.
-        self.signal_member(index, Signal::STOP);
-        wait_until(|| self.signal_member(index, Signal::KILL) == 0);
+        signal_members(Signal::STOP);
+        wait_until(|| signal_members(Signal::KILL) == 0);
     }
 
     fn has_role(&self, index: u16, patroni_role: &str) -> bool {
@@ -117,17 +119,25 @@ impl Stack {
         run_command(Command::new("curl").args(["--fail", "--noproxy", "*", &url])).exit_code == Some(0)
     }
 
-    fn find_member(&self, patroni_role: &str) -> u16 {
-        let mut found_index = None;
+    /// Returns the primary first.
+    fn find_members(&self) -> [u16; 3] {
+        let mut indexes = MEMBER_INDEXES;
         wait_until(|| {
-            found_index = MEMBER_INDEXES.into_iter().find(|&index| self.has_role(index, patroni_role));
-            found_index.is_some()
+            indexes.rotate_left(1);
+            self.has_role(indexes[0], "primary")
         });
-        found_index.unwrap()
+        indexes
     }
 
-    fn find_members(&self) -> [u16; 3] {
-        ["primary", "synchronous", "asynchronous"].map(|patroni_role| self.find_member(patroni_role))
+    /// MinIO and etcd continue, because an object needs the shards of two members.
+    fn pause_postgresql(&self, index: u16) {
+        signal_processes(&self.get_member_directory(index).join("postgresql"), Signal::STOP);
+    }
+
+    fn call_etcd(&self, index: u16, arguments: &[&str]) -> String {
+        let mut command = Command::new("etcdctl");
+        command.env_clear().env("PATH", format_search_path()).args(["--endpoints", &format_address(index, 0)]);
+        run_command(command.args(arguments)).assert_exit_code(0).stdout
     }
 
     fn get_snapshot_directory(&self) -> PathBuf {
@@ -157,12 +167,21 @@ impl Stack {
         self.start_member(index);
     }
 
-    /// Asserts that a member logs `expected_message` repeatedly, without becoming the primary.
+    /// Imitates a copy from the member's last second.
+    fn start_from_snapshot_with_last_generation(&mut self, index: u16) {
+        let generation_path = self.get_member_directory(index).join("generation");
+        fs::copy(generation_path, self.get_snapshot_directory().join("generation")).unwrap();
+        self.start_from_snapshot(index);
+    }
+
+    /// Asserts that a member logs `expected_message` twice more, without becoming the primary.
     #[track_caller]
     fn assert_member_waits(&self, index: u16, expected_message: &str) {
+        let count_messages = || self.processes[&index].read_output()[1].matches(expected_message).count();
+        let initial_count = count_messages();
         wait_until(|| {
             assert!(!self.has_role(index, "primary"), "member {index} was promoted with an old disk");
-            self.processes[&index].read_output()[1].matches(expected_message).count() >= 2
+            count_messages() >= initial_count + 2
         });
     }
 
@@ -178,7 +197,7 @@ impl Stack {
 
 impl Drop for Stack {
     fn drop(&mut self) {
-        MEMBER_INDEXES.into_iter().for_each(|index| self.kill_member(index));
+        self.kill_members(&MEMBER_INDEXES);
     }
 }
 
@@ -190,7 +209,7 @@ fn bundles_of_an_outage_are_synced_and_survive_the_loss_of_both_members_that_sav
     let mut farm = Farm::new(1);
     let mut stack = Stack::start(&mut farm);
     let supervisor = farm.start_server(0, &["up", "--workers=1"]);
-    stack.kill_member(2);
+    stack.kill_members(&[2]);
     let verdicts = assert_reference_verdicts(farm.run_campaign(&REFERENCE_OPTIONS));
     drop(supervisor);
     let bundle_urls = Vec::from_iter(verdicts.iter().filter_map(|verdict| verdict["bundle"].as_str()));
@@ -203,112 +222,22 @@ fn bundles_of_an_outage_are_synced_and_survive_the_loss_of_both_members_that_sav
     }
 
     // The restart discards MinIO's own queue of incomplete writes.
-    MEMBER_INDEXES.into_iter().for_each(|index| stack.kill_member(index));
+    stack.kill_members(&MEMBER_INDEXES);
     MEMBER_INDEXES.into_iter().for_each(|index| stack.start_member(index));
     stack.wait_until_redundant();
     stack.assert_every_drive_has_shards(&shard_paths);
 
-    stack.kill_member(1);
+    stack.kill_members(&[1]);
     fs::remove_dir_all(stack.get_member_directory(1)).unwrap();
     stack.start_member(1);
     stack.wait_until_redundant();
     stack.assert_every_drive_has_shards(&shard_paths);
 
     let _coordinator = farm.start_server(0, &["coordinator"]);
-    stack.kill_member(0);
+    stack.kill_members(&[0]);
     for url in bundle_urls {
         // Exit code 4 means that the failover is in progress.
         wait_until(|| farm.run_relaysim(&["replay", url]).exit_code != Some(4));
     }
     farm.assert_failures_replay(&verdicts);
-}
-
-#[test]
-fn primary_that_returns_with_an_old_disk_loses_no_verdict() {
-    assert_rollback_loses_no_verdict(|farm, stack| {
-        let primary_index = stack.find_member("primary");
-        stack.save_snapshot(primary_index);
-        let campaign_id = run_reference_campaign(farm);
-        stack.kill_member(primary_index);
-        stack.start_from_snapshot(primary_index);
-        campaign_id
-    });
-}
-
-#[test]
-fn primary_with_an_old_disk_waits_for_its_synchronous_standby() {
-    assert_rollback_loses_no_verdict(|farm, stack| {
-        let [primary_index, standby_index, _] = stack.find_members();
-        stack.save_snapshot(primary_index);
-        let campaign_id = run_reference_campaign(farm);
-        [primary_index, standby_index].into_iter().for_each(|index| stack.kill_member(index));
-        // With the last generation, only the asynchronous standby's log shows that the snapshot is old.
-        let generation_path = stack.get_member_directory(primary_index).join("generation");
-        fs::copy(generation_path, stack.get_snapshot_directory().join("generation")).unwrap();
-        stack.start_from_snapshot(primary_index);
-        stack.assert_member_waits(primary_index, "PostgreSQL starts once another member is the primary");
-        stack.start_member(standby_index);
-        campaign_id
-    });
-}
-
-#[test]
-fn primary_with_an_old_disk_waits_although_no_running_member_has_the_verdicts() {
-    assert_rollback_loses_no_verdict(|farm, stack| {
-        let [primary_index, standby_index, asynchronous_index] = stack.find_members();
-        stack.save_snapshot(primary_index);
-        // Its MinIO continues, because an object needs the shards of two members.
-        signal_processes(&stack.get_member_directory(asynchronous_index).join("postgresql"), Signal::STOP);
-        let campaign_id = run_reference_campaign(farm);
-        MEMBER_INDEXES.into_iter().for_each(|index| stack.kill_member(index));
-        stack.start_member(asynchronous_index);
-        stack.start_from_snapshot(primary_index);
-        stack.assert_member_waits(primary_index, "PostgreSQL starts once it cannot be elected");
-        stack.start_member(standby_index);
-        campaign_id
-    });
-}
-
-#[test]
-fn synchronous_standby_with_an_old_disk_waits_for_the_primary() {
-    assert_rollback_loses_no_verdict(|farm, stack| {
-        let [primary_index, standby_index, asynchronous_index] = stack.find_members();
-        stack.save_snapshot(standby_index);
-        let campaign_id = run_reference_campaign(farm);
-        [primary_index, standby_index].into_iter().for_each(|index| stack.kill_member(index));
-        stack.start_from_snapshot(standby_index);
-        stack.assert_member_waits(standby_index, "etcd exited");
-        assert!(TcpStream::connect(format_address(standby_index, ETCD_PEER_PORT_OFFSET)).is_err());
-
-        // A restarted etcd answers no read before it has a quorum, so the old disk's etcd starts too.
-        stack.kill_member(asynchronous_index);
-        wait_until(|| TcpStream::connect(format_address(standby_index, ETCD_PEER_PORT_OFFSET)).is_ok());
-        stack.start_member(asynchronous_index);
-        stack.assert_member_waits(standby_index, "PostgreSQL starts once it cannot be elected");
-        stack.start_member(primary_index);
-        campaign_id
-    });
-}
-
-/// Returns the campaign's ID. No coordinator or worker remains.
-fn run_reference_campaign(farm: &Farm) -> String {
-    let _supervisor = farm.start_server(0, &["up", "--workers=1"]);
-    let output = farm.run_campaign(&REFERENCE_OPTIONS);
-    let id = regex::Regex::new(r"/campaigns/(\d+)").unwrap().captures(&output.stderr).unwrap()[1].to_owned();
-    assert_reference_verdicts(output);
-    id
-}
-
-/// `run_scenario` must leave every member running, and return the result of [`run_reference_campaign`].
-fn assert_rollback_loses_no_verdict(run_scenario: impl FnOnce(&Farm, &mut Stack) -> String) {
-    if std::env::var_os(REFERENCE_PATH_VARIABLE).is_none() {
-        return rerun_test_in_namespaces();
-    }
-    let mut farm = Farm::new(1);
-    let mut stack = Stack::start(&mut farm);
-    let campaign_id = run_scenario(&farm, &mut stack);
-    stack.wait_until_redundant();
-    // Without a worker, no lost verdict is computed again.
-    let _coordinator = farm.start_server(0, &["coordinator"]);
-    assert_reference_verdicts(farm.run_relaysim(&["farm", "attach", &campaign_id, "--message-format=json"]));
 }
