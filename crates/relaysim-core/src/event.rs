@@ -25,7 +25,6 @@ pub(crate) enum Event {
 }
 
 pub(crate) struct EventQueue {
-    tick: u64,
     wheel: TimerWheel,
     /// The entries of `wheel` that are not alarms.
     definite_event_count: usize,
@@ -41,7 +40,6 @@ pub(crate) struct EventQueue {
 impl EventQueue {
     pub(crate) fn new() -> Self {
         Self {
-            tick: 0,
             wheel: TimerWheel::new(),
             definite_event_count: 0,
             near_packets: CalendarQueue::new(),
@@ -71,7 +69,7 @@ impl EventQueue {
 
     #[inline(always)]
     pub(crate) fn schedule_packet(&mut self, tick: u64, packet: Packet) {
-        if (1..HORIZON).contains(&tick.wrapping_sub(self.tick)) {
+        if (1..HORIZON).contains(&tick.wrapping_sub(self.wheel.tick())) {
             self.near_packets.push(tick, packet);
         } else {
             self.schedule_distant_packet(tick, packet);
@@ -107,20 +105,20 @@ impl EventQueue {
         assert!(!has_due_event, "time advanced past a due event");
         self.due_entries.clear();
         self.next_due_index = 0;
-        let packet_tick = self.near_packets.find_next_tick(self.tick).unwrap_or(u64::MAX);
-        self.tick = self.wheel.advance_tick(limit_tick.min(packet_tick));
+        let packet_tick = self.near_packets.find_next_tick(self.wheel.tick()).unwrap_or(u64::MAX);
+        let tick = self.wheel.advance_tick(limit_tick.min(packet_tick));
         self.wheel.drain_expired(&mut self.due_entries);
         if !self.distant_packets.is_empty() {
             let entries = self.due_entries.extract_if(.., |entry| *entry & TAG_MASK == DISTANT_PACKET_TAG);
             self.due_packets.extend(entries.map(|entry| self.distant_packets.remove(entry as usize)));
             self.definite_event_count -= self.due_packets.len();
         }
-        self.near_packets.drain_expired(self.tick, &mut self.due_packets);
+        self.near_packets.drain_expired(tick, &mut self.due_packets);
         if self.due_packets.len() >= MIN_BUSY_PACKET_COUNT {
             self.wheel.prefetch_next_ticks();
-            self.near_packets.prefetch_next_tick(self.tick);
+            self.near_packets.prefetch_next_tick(tick);
         }
-        self.tick
+        tick
     }
 
     /// Returns the next timer or alarm of the current tick, in the order of scheduling.

@@ -134,6 +134,11 @@ impl TimerWheel {
         }
     }
 
+    #[inline(always)]
+    pub(crate) fn tick(&self) -> u64 {
+        self.tick
+    }
+
     /// Advances to the first tick that has entries, or to `limit_tick` if that is earlier, and returns that tick.
     pub(crate) fn advance_tick(&mut self, limit_tick: u64) -> u64 {
         while let Some(slot) = self.find_first_slot() {

@@ -121,7 +121,8 @@ fn filter_packet(packet: &Packet) {
     });
     let action = filters.iter().map(|filter| filter.borrow_mut()(&view)).find(|&action| action != FilterAction::Pass);
     with_world(|world| {
-        let mut transmit = |delay| world.transmit_over_link(**packet, packet.payload(), to_nanoseconds(delay));
+        let mut transmit =
+            |delay| world.transmit_over_link(Packet::new(**packet, packet.payload()), to_nanoseconds(delay));
         match action.unwrap_or(FilterAction::Pass) {
             FilterAction::Pass => transmit(Duration::ZERO),
             FilterAction::Delay(delay) => transmit(delay),

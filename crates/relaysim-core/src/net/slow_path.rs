@@ -44,12 +44,13 @@ impl World {
     }
 
     #[cold]
-    pub(super) fn transmit_on_slow_path(&mut self, mut header: PacketHeader, payload: &[u8]) {
+    pub(super) fn transmit_on_slow_path(&mut self, packet: Packet) {
+        let mut header = *packet;
         match self.admit_outbound(&mut header) {
             Ok(()) if self.has_matching_filter(&header) => {
-                self.network.filters.enqueue_packet(Packet::new(header, payload))
+                self.network.filters.enqueue_packet(packet.with_header(header))
             }
-            Ok(()) => self.transmit_over_link(header, payload, 0),
+            Ok(()) => self.transmit_over_link(packet.with_header(header), 0),
             Err(reason) => self.record_drop(&header, reason),
         }
     }
@@ -60,29 +61,29 @@ impl World {
         self.check_partitions(header)
     }
 
-    pub(super) fn transmit_over_link(&mut self, header: PacketHeader, payload: &[u8], added_delay_ns: u64) {
-        if let Err(reason) = self.try_transmit_over_link(header, payload, added_delay_ns) {
+    pub(super) fn transmit_over_link(&mut self, packet: Packet, added_delay_ns: u64) {
+        let header = *packet;
+        if let Err(reason) = self.try_transmit_over_link(packet, added_delay_ns) {
             self.record_drop(&header, reason);
         }
     }
 
-    fn try_transmit_over_link(
-        &mut self,
-        header: PacketHeader,
-        payload: &[u8],
-        added_delay_ns: u64,
-    ) -> Result<(), DropReason> {
+    fn try_transmit_over_link(&mut self, mut packet: Packet, added_delay_ns: u64) -> Result<(), DropReason> {
+        let header = *packet;
         let [source, destination] =
             [header.source_host, header.destination_host].map(|host| &self.hosts[host.0 as usize].interface);
         let mut rng = self.network.packet_streams.create_packet_rng(source, destination, self.clock.now_ns());
         let (&link, latency_ns) = self.network.links.get_link(source, destination);
         // Impairments have their own stream, and faults draw last, so that neither changes the link's other draws.
         let mut impairment_rng = rng.derive_stream(1);
-        let mut payload = Cow::Borrowed(payload);
+        let mut payload = Cow::Borrowed(packet.payload());
         let impairment_delay_ns = self.apply_impairments(&link, &header, &mut payload, &mut impairment_rng)?;
         let mut transit = link.draw_transit(latency_ns, &mut rng)?;
         transit.delay_ns += added_delay_ns + impairment_delay_ns + self.draw_fault_delay(&header, &mut rng)?;
-        self.schedule_transit(header, transit, &payload);
+        if let Cow::Owned(corrupted_payload) = payload {
+            packet = Packet::new(header, &corrupted_payload);
+        }
+        self.schedule_transit(packet, transit);
         Ok(())
     }
 

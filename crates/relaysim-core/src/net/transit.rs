@@ -70,22 +70,22 @@ impl World {
         self.transmit_addressed_packet(Packet::new(header, payload));
     }
 
-    /// A single arrival over a plain link reuses the allocation of `packet`.
+    /// Only a single arrival over a plain link is inlined.
     #[inline(always)]
     pub(super) fn transmit_addressed_packet(&mut self, packet: Packet) {
         match self.draw_plain_transit(packet.source_host, packet.destination_host) {
             Some(Ok(Transit { delay_ns, duplicate_offset_ns: None })) => self.schedule_arrival(packet, delay_ns),
-            transit => self.transmit_copies(packet, transit),
+            transit => self.transmit_out_of_line(packet, transit),
         }
     }
 
     #[cold]
     #[inline(never)]
-    fn transmit_copies(&mut self, packet: Packet, transit: Option<Result<Transit, DropReason>>) {
+    fn transmit_out_of_line(&mut self, packet: Packet, transit: Option<Result<Transit, DropReason>>) {
         match transit {
-            Some(Ok(transit)) => self.schedule_transit(*packet, transit, packet.payload()),
+            Some(Ok(transit)) => self.schedule_transit(packet, transit),
             Some(Err(reason)) => self.record_drop(&packet, reason),
-            None => self.transmit_on_slow_path(*packet, packet.payload()),
+            None => self.transmit_on_slow_path(packet),
         }
     }
 
@@ -115,11 +115,11 @@ impl World {
         Some(link.draw_transit(latency_ns, &mut rng))
     }
 
-    pub(super) fn schedule_transit(&mut self, header: PacketHeader, transit: Transit, payload: &[u8]) {
-        self.schedule_arrival(Packet::new(header, payload), transit.delay_ns);
-        if let Some(offset_ns) = transit.duplicate_offset_ns {
-            self.schedule_arrival(Packet::new(header, payload), transit.delay_ns + offset_ns);
+    pub(super) fn schedule_transit(&mut self, packet: Packet, transit: Transit) {
+        if transit.duplicate_offset_ns.is_some() {
+            self.schedule_arrival(Packet::new(*packet, packet.payload()), transit.delay_ns);
         }
+        self.schedule_arrival(packet, transit.delay_ns + transit.duplicate_offset_ns.unwrap_or(0));
     }
 
     /// Every packet takes at least one tick, so that an exchange over loopback lets time advance.
