@@ -63,3 +63,7 @@ only whole frames are flushed.
 The first version only lengthened the CPU timeout, for emulators. That missed the opposite case: a long but finite poll
 that exceeded a short campaign timeout completes under replay's 5 s, and would be reported as a mismatch. Replay now
 adjusts the timeout in either direction. Storing the timeout in the bundle would not cover a faster machine.
+
+Retrying after every hang was wrong too. If the record is a faulty worker's completed execution of a seed that really hangs,
+the four longer timeouts take 1,705 CPU seconds. Load can only shorten a trace, so replay now retries only a hang that is a
+prefix of the record. Such a bundle replays in 5.9 s.

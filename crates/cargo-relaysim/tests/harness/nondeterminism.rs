@@ -26,3 +26,19 @@ fn a_campaign_reports_a_rare_untrappable_leak_with_both_sides() {
     let (_, sides) = output.split_once("first differing event: 2,0").unwrap_or_else(|| panic!("{output}"));
     assert!(sides.contains("\"length\":1,") && sides.contains("\"length\":2,"), "{output}");
 }
+
+#[test]
+fn a_completed_execution_of_an_endless_seed_is_nondeterminism() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let build = format!("--executable={}", EXECUTABLE.path().display());
+    // Seed 20 never ends. Its first execution, which has the shorter timeout, is replaced with seed 15, which panics.
+    let runner = r#"--runner=sh -c 'LC_ALL=C sed /secs\":0,/s/seed\":20,/seed\":15,/ | "$@"' sh"#;
+    let options = ["--seeds=20", "--hang-timeout=500ms", "--output-directory=.", "--message-format=json"];
+    let output = run_command(&directory, &[&["run", "hang_by_seed", &build, runner], &options[..]].concat(), 3);
+    let mut messages = output.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+    let verdict = messages.find(|message| message["type"] == "verdict").unwrap();
+    assert_eq!(verdict["kind"], "nondeterminism");
+
+    let output = run_command(&directory, &["replay", verdict["bundle"].as_str().unwrap()], 3);
+    assert!(!output.contains("replaying again"), "{output}");
+}

@@ -87,9 +87,11 @@ impl<C: Coordinator> Attempt<C> {
         let seed = self.lease.id.seed;
         let create_verdict =
             |outcome, compared_worker| Verdict { seed, outcome, compared_worker, total_wall_seconds, bundle_key: None };
+        let earlier_bundle = OnceCell::new();
+        let get_earlier_bundle = |earlier| earlier_bundle.get_or_try_init(move || self.load_bundle(earlier));
         let decision = if let Some(earlier) = earlier
             && (is_hang(&earlier.outcome) || is_hang(&outcome))
-            && let Some(earlier_bundle) = self.load_bundle(earlier).await?
+            && let Some(earlier_bundle) = get_earlier_bundle(earlier).await?
             && relaysim_runner::has_divergent_hang(&earlier_bundle.summary, &bundle.summary)
         {
             Decision::ReportNondeterminism
@@ -101,16 +103,16 @@ impl<C: Coordinator> Attempt<C> {
                 let compared_worker = earlier.map(|earlier| earlier.outcome.worker.clone());
                 self.save_failure(create_verdict(outcome, compared_worker), &bundle).await
             }
-            (Decision::AcceptEarlier, Some(earlier)) => match self.load_bundle(earlier).await? {
+            (Decision::AcceptEarlier, Some(earlier)) => match get_earlier_bundle(earlier).await? {
                 Some(earlier_bundle) => {
-                    self.save_failure(create_verdict(earlier.outcome.clone(), None), &earlier_bundle).await
+                    self.save_failure(create_verdict(earlier.outcome.clone(), None), earlier_bundle).await
                 }
                 None => self.request_rerun(outcome, &bundle).await,
             },
             (Decision::ReportNondeterminism, Some(earlier)) => {
                 let failure = Some(describe_nondeterminism(&earlier.outcome, &outcome));
-                let bundle = match self.load_bundle(earlier).await? {
-                    Some(earlier_bundle) => self.capture_divergence(earlier_bundle, bundle.summary).await?,
+                let bundle = match get_earlier_bundle(earlier).await? {
+                    Some(earlier_bundle) => self.capture_divergence(earlier_bundle.clone(), bundle.summary).await?,
                     None => bundle,
                 };
                 let verdict = create_verdict(Outcome { failure, ..earlier.outcome.clone() }, Some(outcome.worker));
