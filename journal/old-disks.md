@@ -28,16 +28,39 @@ An outdated member keeps PostgreSQL stopped until Patroni's `sync` key no longer
 after it has caught up. Its etcd used to vote whenever another member was down, and now waits if a running etcd has the
 higher generation. The price is that an old disk together with a destroyed member, or two old disks, need an operator.
 
+## A copy with the last generation
+
+The counter misses a copy from the last second, which is also what a disk with a volatile write cache holds after a power
+loss. Only another member's log can expose it. If every confirmed commit is on every electable member, and at most one disk
+is old, then a member is current when **any one** other electable member has no later commit.
+
+| Option | Assessment |
+| --- | --- |
+| Wait for all members after any restart | The only exact rule. With one member dead, any restart stops the farm. The newest etcd would also have to win the election, which is consensus code |
+| Compare in Patroni's `pre_promote` hook | Patroni has already rewritten the `sync` key to name only the candidate, so a refusal leaves nobody electable |
+| Start with the `nofailover` tag, and compare the running servers | A standby answers before it has replayed its whole log. A former primary's crash recovery appends checkpoints, which can outweigh a missing commit record |
+| **Compare before PostgreSQL starts** | Built. `pg_waldump` finds the last commit, and etcd holds it for as long as the server stays stopped. A running electable member needs no comparison: Patroni promotes it |
+| **Two synchronous standbys** | Built. With one, a power loss that destroys either electable member would need an operator |
+
+A member that is the only electable one has `synchronous_standby_names = '*'`, so any standby may have confirmed a commit. It
+compares with all of them.
+
+The cost, with three members on one machine, in three alternating rounds of `pgbench` with one client:
+
+| | One standby | Two standbys |
+| --- | --- | --- |
+| Latency of a commit | 1.63, 1.66, 1.47 ms | 1.79, 1.76, 1.68 ms |
+| Stall after a standby stops | Not measured; none for the asynchronous one | 11.2, 9.0, 7.3 s, for either one |
+
 ## What remains
 
-- **A copy with the last published generation.** It equals the disk after a power loss at that moment. Only a third write
-  per commit, or waiting for the other electable member, could tell them apart.
-- **A quorum of old data.** If one member was down before the copy was made, it and the restored member see exactly a power
-  loss that destroyed the third, which the stack must survive. That is undecidable. If it went down after the copy, its etcd has
-  the evidence, but a restarted etcd answers no read before the election. This part is decidable, and was left.
+**A quorum of old data.** A member goes down, a second one's disk is copied before Patroni has removed the first from the `sync`
+key, and later that copy and the first member return while the third is down. They see exactly a power loss that destroyed the
+third, which the stack must survive. An earlier copy has a lower generation than the first member's etcd, and a later one names the
+third as the only other electable member, so both wait. This was reasoned, not reproduced. A coordinator detects the loss if it keeps
+running, unless another coordinator that lacks the mark first advances the revision beyond it.
 
-Neither was reproduced. A coordinator detects both if it keeps running, unless another coordinator that lacks the mark
-first advances the revision beyond it.
+**Objects on one member.** MinIO's parity is at most half of the drives, so one of three members never holds a whole object.
 
 ## Wrong guesses
 
@@ -49,9 +72,10 @@ first advances the revision beyond it.
 
 ## Checks
 
-The two reproduced cases are tests, which promote the old disk without the counter. A third test restores an old copy of
+The two reproduced cases became tests, which promoted the old disk without the counter. Four more cover the log comparison, and all
+failed with it removed. Another test restores an old copy of
 PostgreSQL under a running coordinator, and fails without the mark.
 
-`run-faults.sh` rolled back each member, killed the stack twice, filled a disk, destroyed two and partitioned the primary.
+Before the log comparison, `run-faults.sh` rolled back each member, killed the stack twice, filled a disk, destroyed two and partitioned the primary.
 All 5,600 verdicts and 588 bundles survived, the longest stall was 27 s, and no coordinator refused a ledger. Its eight
 violations were all hangs that lacked their source location, an unrelated defect.
