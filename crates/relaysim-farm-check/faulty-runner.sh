@@ -4,7 +4,8 @@
 set -euo pipefail
 export LC_ALL=C
 
-read -r preamble
+# A command that lists the tests has no request.
+read -r preamble || exec "${@:2}"
 # The frame's header is a tag byte and a 32-bit little-endian length.
 request=$(tail --bytes +6 | jq --compact-output "$1")
 length=${#request}
