@@ -99,7 +99,7 @@ resolve_target() {
     case $1 in
         worker) choose_random "${WORKERS[@]}" ;;
         coordinator) choose_random "${coordinators[@]}" ;;
-        primary | synchronous | asynchronous) find_member "$1" ;;
+        primary | synchronous) find_member "$1" ;;
         *) echo "error: unknown target $1" >&2 && exit 2 ;;
     esac
 }

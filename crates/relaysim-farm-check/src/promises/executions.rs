@@ -3,7 +3,7 @@
 use super::hangs::is_hang;
 use super::{Promise, Violations};
 use crate::Evidence;
-use crate::leases::{SeedHistories, list_seed_histories};
+use crate::leases::{Report, SeedHistories, SeedHistory, list_seed_histories};
 use itertools::Itertools;
 use serde_json::{Value, json};
 use std::collections::HashMap;
@@ -56,6 +56,38 @@ fn is_interrupted(outcome: &Value, expected: Option<&Value>) -> bool {
     is_hang(outcome) && (ordering.is_lt() || (ordering.is_eq() && kind != "hang"))
 }
 
+/// The exemptions of [`check_executions`] depend on the worker names in a result, so each name must be supported.
+pub(super) fn check_attributions(subject: &str, history: &SeedHistory, violations: &mut Violations) {
+    for report in &history.reports {
+        let Some(outcome) = report.get_outcome() else { continue };
+        let is_attributed = if outcome["failure"]["kind"] == "nondeterminism" {
+            report.result["verdict"]["compared_worker"] == *report.worker
+                && find_earlier_outcome(history, report).map(remove_failure) == Some(remove_failure(outcome))
+        } else {
+            // After a hang, a worker sends the earlier outcome, which can be another worker's.
+            outcome["worker"] == *report.worker || find_earlier_outcome(history, report) == Some(outcome)
+        };
+        violations.check_promise(Promise::Determinism, is_attributed, || {
+            let Report { worker, request_index, .. } = report;
+            format!("{subject}: request {request_index} names an execution of neither {worker} nor its lease")
+        });
+    }
+}
+
+/// Returns the provisional outcome in the lease of `report`, if the worker that it names sent it.
+fn find_earlier_outcome<'a>(history: &SeedHistory<'a>, report: &Report) -> Option<&'a Value> {
+    let lease = history.grants.iter().find(|grant| grant.token == report.token)?.lease;
+    let earlier = &lease["provisional_outcome"]["outcome"];
+    let is_source = |other: &Report| other.get_outcome() == Some(earlier) && *other.worker == earlier["worker"];
+    history.reports.iter().any(is_source).then_some(earlier)
+}
+
+fn remove_failure(outcome: &Value) -> Value {
+    let mut outcome = outcome.clone();
+    outcome["failure"] = Value::Null;
+    outcome
+}
+
 pub(super) fn check_executions(evidence: &Evidence, histories: &SeedHistories, violations: &mut Violations) {
     for campaign in &evidence.campaigns {
         let id = campaign.id;
@@ -65,7 +97,6 @@ pub(super) fn check_executions(evidence: &Evidence, histories: &SeedHistories, v
         let reports = list_seed_histories(histories, id)
             .flat_map(|(seed, history)| history.reports.iter().map(move |report| (Some(seed), report)));
         let sent_outcomes = reports.filter_map(|(seed, report)| {
-            // After a hang, a worker sends the earlier outcome, which can be another worker's.
             let outcome = report.get_outcome()?;
             let is_exempt = evidence.is_faulty(&outcome["worker"])
                 || is_detected_fault(evidence, &report.result["verdict"])

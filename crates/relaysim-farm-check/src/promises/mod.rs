@@ -77,6 +77,7 @@ pub fn find_violations(evidence: &Evidence) -> anyhow::Result<Vec<Violation>> {
     fencing::check_receipts(evidence, &histories, &mut violations);
     for ((id, seed), history) in &histories {
         let subject = format!("campaign {id} seed {seed}");
+        executions::check_attributions(&subject, history, &mut violations);
         fencing::check_leases(&subject, history, &mut violations);
         hangs::check_hangs(evidence, &subject, history, &mut violations);
     }

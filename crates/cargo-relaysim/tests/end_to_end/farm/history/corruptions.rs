@@ -12,6 +12,19 @@ const CORRUPTIONS: &[Corruption] = &[
     (Determinism, |evidence| get_failure(evidence)["outcome"]["failure"] = Value::Null),
     (Determinism, |evidence| evidence.reference[7]["trace_hash"] = "0".into()),
     (Determinism, |evidence| get_sent_failure(evidence)[1]["verdict"]["outcome"]["trace_hash"] = "0".into()),
+    (Determinism, |evidence| {
+        evidence.faulty_workers.push("faulty".into());
+        let outcome = &mut get_sent_failure(evidence)[1]["verdict"]["outcome"];
+        (outcome["worker"], outcome["trace_hash"]) = ("faulty".into(), "0".into());
+    }),
+    (Determinism, |evidence| append_rerun(evidence, |verdict| verdict["outcome"]["trace_hash"] = "1".into())),
+    (Determinism, |evidence| append_rerun(evidence, |verdict| set_mismatch(verdict, "faulty"))),
+    (Determinism, |evidence| {
+        append_rerun(evidence, |verdict| {
+            set_mismatch(verdict, "appended");
+            verdict["outcome"]["trace_hash"] = "1".into();
+        });
+    }),
     (Completeness, |evidence| _ = evidence.campaigns[0].verdicts.pop()),
     (Completeness, |evidence| evidence.campaigns[0].status["canary_bundle_key"] = Value::Null),
     (Uniqueness, |evidence| evidence.campaigns[0].verdicts.extend_from_within(..1)),
@@ -91,6 +104,13 @@ pub fn assert_corruptions_are_detected(original: &Evidence) {
     append_leases(&mut evidence, &[1, 2], &[1]);
     append_attempts(&mut evidence, 9, json!({ "failed": "disk error" }));
     assert!(find_violations(&evidence).unwrap().is_empty());
+    // A worker may send the outcome in its lease, unchanged or as the first execution of a mismatch.
+    for edit_verdict in [|_| {}, |verdict| set_mismatch(verdict, "appended")] as [fn(&mut Value); 2] {
+        let mut evidence = original.clone();
+        append_rerun(&mut evidence, edit_verdict);
+        let violations = find_violations(&evidence).unwrap();
+        assert!(violations.iter().all(|violation| violation.promise != Determinism), "{violations:#?}");
+    }
 }
 
 fn get_failure(evidence: &mut Evidence) -> &mut Value {
@@ -150,6 +170,24 @@ fn append_leases(evidence: &mut Evidence, granted_tokens: &[i64], accepted_token
     for token in accepted_tokens {
         append_exchange(evidence, json!([[create_id(token), "released"]]), json!([]));
     }
+}
+
+/// Appends a faulty worker's provisional outcome, and another worker's verdict with that outcome after `edit_verdict`.
+fn append_rerun(evidence: &mut Evidence, edit_verdict: fn(&mut Value)) {
+    evidence.faulty_workers.push("faulty".into());
+    let id = evidence.campaigns[0].id;
+    let create_id = |token| json!({ "submission_id": id, "seed": u64::MAX, "fencing_token": token });
+    let mut result = json!({ "outcome": { "worker": "faulty", "trace_hash": "0", "failure": null } });
+    append_exchange(evidence, json!([[create_id(1), { "provisional": result }]]), json!([]));
+    evidence.calls.last_mut().unwrap().request.body["worker"] = "faulty".into();
+    append_exchange(evidence, json!([]), json!([{ "id": create_id(2), "provisional_outcome": result }]));
+    edit_verdict(&mut result);
+    append_exchange(evidence, json!([[create_id(2), { "verdict": result }]]), json!([]));
+}
+
+fn set_mismatch(verdict: &mut Value, compared_worker: &str) {
+    verdict["outcome"]["failure"] = json!({ "kind": "nondeterminism" });
+    verdict["compared_worker"] = compared_worker.into();
 }
 
 /// Leases `seed_count` further seeds of the first campaign one at a time, and then ends each with `result`.
