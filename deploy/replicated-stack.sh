@@ -257,11 +257,12 @@ wait_for_log_comparison() {
     until call_etcd del "$COMMIT_LSN_PREFIX/member-$index" &>/dev/null; do sleep 1; done
 }
 
+# $1 names the waiting program.
 wait_for_current_generation() {
     while true; do
         if read_generations; then
             ((disk_generation < published_generation)) || return 0
-            report_outdated_disk 'PostgreSQL starts once it cannot be elected'
+            report_outdated_disk "$1 starts once this member cannot be elected"
         fi
         sleep 2
     done
@@ -270,7 +271,7 @@ wait_for_current_generation() {
 run_patroni() {
     local user_command=()
     until delete_own_leader_key; do sleep 1; done
-    wait_for_current_generation
+    wait_for_current_generation PostgreSQL
     # A server that has outlived Patroni still has its disk, and still extends its log.
     pg_isready --quiet --host "${hosts[index]}" --port $((ports[index] + POSTGRESQL_OFFSET)) || wait_for_log_comparison
     install --directory --mode 700 "$directory/postgresql"
@@ -320,6 +321,8 @@ postgresql:
 
 run_minio() {
     local member_index drives=()
+    # While another member is down, the drives of an old disk would make a saved object count as missing.
+    wait_for_current_generation MinIO
     for member_index in "${!hosts[@]}"; do
         drives+=("http://$(format_address "$member_index" $S3_OFFSET)$data_directory/member-$member_index/minio-"{0,1})
     done

@@ -66,16 +66,22 @@ impl Store {
         .await
     }
 
-    /// Returns the object under `key`, or `None` if it does not exist.
+    /// Returns the object under `key`, or `None` if every endpoint answers that it does not exist. While one member of a
+    /// MinIO cluster is down, another's old disk can hide a saved object.
     pub async fn load_object(&self, key: &str) -> Result<Option<Vec<u8>>, FarmError> {
-        self.run_operation(|Endpoint(objects)| async move {
-            match objects.get(&key.into()).await {
-                Ok(object) => Ok(Some(object.bytes().await?.into())),
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                Err(error) => Err(error),
-            }
-        })
-        .await
+        let not_found_count = &AtomicUsize::new(0);
+        let operation = self.run_operation(|Endpoint(objects)| async move {
+            let result = objects.get(&key.into()).await;
+            not_found_count
+                .fetch_add(matches!(result, Err(object_store::Error::NotFound { .. })).into(), Ordering::Relaxed);
+            result?.bytes().await
+        });
+        match (operation.await, not_found_count.load(Ordering::Relaxed)) {
+            (Ok(bytes), _) => Ok(Some(bytes.into())),
+            (Err(error), 0) => Err(error),
+            (Err(_), count) if count == self.endpoints.len() => Ok(None),
+            (Err(_), _) => Err(FarmError::Unavailable(format!("{key} is missing, or on a store server that is down"))),
+        }
     }
 
     /// Checks that the store accepts a write.
@@ -227,6 +233,23 @@ mod tests {
         let longest_key = format_failure_key(&prefix, &"n".repeat(1000), u64::MAX, b"a");
         assert_eq!(classify_bundle_key(&longest_key), Some(BundleKind::Failure));
         assert_ne!(format_failure_key("failures", "test", 7, b"a"), format_failure_key("failures", "test", 7, b"b"));
+    }
+
+    #[tokio::test]
+    async fn an_object_is_missing_only_if_every_endpoint_answers() {
+        let [empty, complete, failing] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        std::fs::write(complete.path().join("key"), "a").unwrap();
+        std::os::unix::fs::symlink("key", failing.path().join("key")).unwrap();
+        let load_object = async |directories: [&tempfile::TempDir; 2]| {
+            let endpoints =
+                directories.map(|directory| Store::open_directory(directory.path()).unwrap().endpoints[0].clone());
+            Store { endpoints: endpoints.into(), preferred_index: Arc::default() }.load_object("key").await
+        };
+        assert_eq!(load_object([&empty, &empty]).await.unwrap(), None);
+        assert_eq!(load_object([&empty, &complete]).await.unwrap().unwrap(), b"a");
+        for directories in [[&empty, &failing], [&failing, &empty]] {
+            assert!(matches!(load_object(directories).await, Err(FarmError::Unavailable(_))));
+        }
     }
 
     #[test]

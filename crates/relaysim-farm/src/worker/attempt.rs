@@ -6,7 +6,10 @@ use crate::error::format_error;
 use crate::protocol::{AttemptResult, Coordinator, Lease, ProvisionalOutcome};
 use crate::store::{format_failure_key, format_provisional_key};
 use crate::{CampaignSpec, FarmError};
-use relaysim_format::{Bundle, BundleError, FailureCause, FailureKind, Outcome, RunRequest, Verdict};
+use relaysim_format::{
+    Bundle, BundleError, Failure, FailureCause, FailureKind, Outcome, RunRequest, RunResult, RunSummary, TraceExcerpt,
+    Verdict,
+};
 use relaysim_runner::{AttemptError, Cancellation, Executable, LocationCache};
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,6 +54,8 @@ enum InfrastructureError {
     Thread(#[from] tokio::task::JoinError),
     #[error("this machine refuses layers of the guard, so an escape could pass: {}; `--runner env` accepts that", .0.join(", "))]
     MissingGuardLayers(Vec<String>),
+    #[error("this execution hung, and the store lacks the bundle of the earlier execution that completed")]
+    MissingEarlierBundle,
 }
 
 /// Kills an execution when the future that waits for it is dropped.
@@ -103,18 +108,16 @@ impl<C: Coordinator> Attempt<C> {
                 let compared_worker = earlier.map(|earlier| earlier.outcome.worker.clone());
                 self.save_failure(create_verdict(outcome, compared_worker), &bundle).await
             }
-            (Decision::AcceptEarlier, Some(earlier)) => match get_earlier_bundle(earlier).await? {
-                Some(earlier_bundle) => {
-                    self.save_failure(create_verdict(earlier.outcome.clone(), None), earlier_bundle).await
-                }
-                None => self.request_rerun(outcome, &bundle).await,
-            },
+            (Decision::AcceptEarlier, Some(earlier)) => {
+                let earlier_bundle = get_earlier_bundle(earlier).await?.as_ref();
+                let earlier_bundle = earlier_bundle.ok_or(InfrastructureError::MissingEarlierBundle)?;
+                self.save_failure(create_verdict(earlier.outcome.clone(), None), earlier_bundle).await
+            }
             (Decision::ReportNondeterminism, Some(earlier)) => {
                 let failure = Some(describe_nondeterminism(&earlier.outcome, &outcome));
-                let bundle = match get_earlier_bundle(earlier).await? {
-                    Some(earlier_bundle) => self.capture_divergence(earlier_bundle.clone(), bundle.summary).await?,
-                    None => bundle,
-                };
+                let earlier_bundle = get_earlier_bundle(earlier).await?.clone();
+                let earlier_bundle = earlier_bundle.unwrap_or_else(|| reconstruct_bundle(&earlier.outcome, &bundle));
+                let bundle = self.capture_divergence(earlier_bundle, bundle.summary).await?;
                 let verdict = create_verdict(Outcome { failure, ..earlier.outcome.clone() }, Some(outcome.worker));
                 self.save_failure(verdict, &bundle).await
             }
@@ -154,7 +157,7 @@ impl<C: Coordinator> Attempt<C> {
     async fn capture_divergence(
         &self,
         mut bundle: Bundle,
-        mut summary: relaysim_format::RunSummary,
+        mut summary: RunSummary,
     ) -> Result<Bundle, InfrastructureError> {
         let build_path = self.context.coordinator.fetch_build(bundle.build_id).await?;
         let executable = Executable::new(build_path).with_runner(self.context.options.runner.clone());
@@ -169,7 +172,7 @@ impl<C: Coordinator> Attempt<C> {
         Ok(capture.await?)
     }
 
-    /// Returns `None` if the bundle is missing or corrupt, which no retry would repair.
+    /// Returns `None` if the bundle is missing or corrupt.
     async fn load_bundle(&self, provisional: &ProvisionalOutcome) -> Result<Option<Bundle>, FarmError> {
         let bytes = self.context.coordinator.load_bundle(&provisional.bundle_key).await?;
         Ok(bytes.and_then(|bytes| Bundle::decode(&bytes).ok()))
@@ -200,6 +203,23 @@ impl<C: Coordinator> Attempt<C> {
         }
         Ok(AttemptResult::Verdict(verdict))
     }
+}
+
+/// Replaces the lost bundle of `outcome` with one that has no events. `other` is from another execution of the seed.
+fn reconstruct_bundle(outcome: &Outcome, other: &Bundle) -> Bundle {
+    let result = outcome.failure.clone().map_or(RunResult::Passed, |FailureCause { kind, message, location }| {
+        Failure { location, ..Failure::new(kind, message) }.into()
+    });
+    let summary = RunSummary {
+        result,
+        trace_hash: outcome.trace_hash,
+        end_time_ns: outcome.end_time_ns,
+        counters: outcome.counters,
+        markers: outcome.markers.clone(),
+        trace: TraceExcerpt { final_start_index: outcome.counters.event_count, ..TraceExcerpt::default() },
+        ..other.summary.clone()
+    };
+    Bundle { summary, log_tail: Default::default(), ..other.clone() }
 }
 
 fn describe_nondeterminism(first: &Outcome, second: &Outcome) -> FailureCause {

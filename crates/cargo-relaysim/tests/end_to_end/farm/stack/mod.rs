@@ -23,6 +23,7 @@ const FIRST_PORT: u16 = 7410;
 const PORTS_PER_MEMBER: u16 = 5;
 const ETCD_PEER_PORT_OFFSET: u16 = 1;
 const PATRONI_PORT_OFFSET: u16 = 3;
+const S3_PORT_OFFSET: u16 = 4;
 /// Logs MinIO's renames and syncs. It skips each `sync(2)`, which would flush every file system of this machine.
 const MINIO_WRAPPER: &str = r#"#!/bin/sh
 PATH=${PATH#*:} exec strace --follow-forks --seccomp-bpf --signal=none --trace=/^rename,sync --inject=sync:retval=0 \
