@@ -138,6 +138,7 @@ fn cpu_without_ssse3_abandons_the_attempt_instead_of_reporting_a_crash() {
 fn served_calls_return_the_specified_values() {
     for (probe, expected) in [
         ("cpu_count", "(1, 1)"),
+        ("signal_stack_sizes", "[131072, 131072]"),
         ("interfaces", r#"[(127.0.0.1, 1, "lo"), (::1, 1, "lo"), (10.0.0.4, 2, "eth0")]"#),
         ("declared_file", r#"("red", 8, 'd')"#),
         ("user_id", "1000"),

@@ -9,6 +9,9 @@ use std::ffi::{CStr, c_char, c_int, c_long};
 
 /// The result of `sysconf(_SC_PHYS_PAGES)`: 16 GiB in pages of 4 KiB.
 const PHYSICAL_PAGE_COUNT: c_long = 4 << 20;
+/// Arguments of `sysconf` that the libc crate lacks.
+const SC_MINSIGSTKSZ: c_int = 249;
+const SC_SIGSTKSZ: c_int = 250;
 
 pub fn set_errno(code: c_int) {
     // SAFETY: glibc returns the address of the current thread's `errno`.
@@ -255,6 +258,8 @@ extern "C" fn sysconf(name: c_int) -> c_long {
         libc::_SC_NPROCESSORS_CONF | libc::_SC_NPROCESSORS_ONLN => 1,
         libc::_SC_PHYS_PAGES | libc::_SC_AVPHYS_PAGES => PHYSICAL_PAGE_COUNT,
         libc::_SC_OPEN_MAX => 1024,
+        // glibc derives these from the size of the CPU's registers.
+        SC_MINSIGSTKSZ | SC_SIGSTKSZ | libc::_SC_THREAD_STACK_MIN => 128 << 10,
         // glibc returns 0 for a cache parameter that it does not know.
         libc::_SC_LEVEL1_ICACHE_SIZE..=libc::_SC_LEVEL4_CACHE_LINESIZE => 0,
         _ => __sysconf(name),

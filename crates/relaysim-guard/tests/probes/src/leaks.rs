@@ -117,6 +117,7 @@ pub fn observe_leak(name: &str) -> Option<String> {
         "cpu_count" => {
             &(std::thread::available_parallelism().unwrap(), unsafe { libc::sysconf(libc::_SC_NPROCESSORS_ONLN) })
         }
+        "signal_stack_sizes" => &[249, 250].map(|name| unsafe { libc::sysconf(name) }),
         "user_id" => &unsafe { libc::getuid() },
         "terminal" => &std::io::stdout().is_terminal(),
         "host_name" => {
