@@ -136,6 +136,11 @@ impl<'a> Reporter<'a> {
             )?;
         }
         writeln!(summary_text, "{report}  finished in {:.1?}", self.start_time.elapsed())?;
+        if let BundleStore::Directory(path) = self.store
+            && let count @ 1.. = self.bundle_keys.iter().filter(|key| !path.join(key).exists()).count()
+        {
+            writeln!(summary_text, "warning: {count} of these bundles were deleted; --fresh recreates them")?;
+        }
         match self.format {
             MessageFormat::Human => write_stdout(&summary_text)?,
             MessageFormat::Json => {
