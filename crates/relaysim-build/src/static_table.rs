@@ -7,7 +7,7 @@ use std::path::Path;
 
 use cargo_metadata::Metadata;
 use object::{Object, ObjectSection, ObjectSymbol, SymbolKind};
-use relaysim_format::StaticSymbol;
+use relaysim_format::{ENVIRONMENT_SYMBOL, PANIC_HOOK_SYMBOL, StaticSymbol};
 
 use crate::debug_types::DebugTypes;
 use crate::state_layout::build_layouts;
@@ -97,7 +97,7 @@ fn list_symbols(file: &object::File<'_>, user_crates: &BTreeSet<String>) -> io::
     Ok(symbols)
 }
 
-/// Returns `None` unless `symbol` is a writable Rust variable.
+/// Returns `None` unless `symbol` is a writable Rust variable, or the environment.
 fn read_symbol(
     file: &object::File<'_>,
     symbol: &object::Symbol<'_, '_>,
@@ -115,7 +115,10 @@ fn read_symbol(
         ".tdata" => section.data_range(section.address() + address, size).ok()??,
         _ => return None,
     };
-    let name = simplify_name(&format!("{:#}", rustc_demangle::try_demangle(symbol.name().ok()?).ok()?));
+    let name = match symbol.name().ok()? {
+        ENVIRONMENT_SYMBOL => ENVIRONMENT_SYMBOL.to_owned(),
+        mangled_name => simplify_name(&format!("{:#}", rustc_demangle::try_demangle(mangled_name).ok()?)),
+    };
     Some(StaticSymbol {
         address,
         size,
@@ -147,7 +150,7 @@ fn is_always_shared(name: &str) -> bool {
     // The harness's subscriber depends on the variables of `tracing_core`, except for the global default.
     let is_subscriber_state = get_crate_name(name) == "tracing_core" && !name.contains("::dispatcher::GLOBAL_");
     is_subscriber_state
-        || RUNTIME_CRATES.contains(&get_crate_name(name))
+        || RUNTIME_CRATES.contains(&get_crate_name(name)) && name != PANIC_HOOK_SYMBOL
         || MACRO_VARIABLE_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
 }
 

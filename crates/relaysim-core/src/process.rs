@@ -30,6 +30,11 @@ pub fn fill_entropy(buffer: &mut [u8]) -> bool {
     try_with_world(|world| world.incarnations[world.current.index()].entropy.fill_bytes(buffer)).is_some()
 }
 
+/// Keeps a change that the current incarnation has just made to the environment from reaching any other.
+pub fn isolate_environment() {
+    try_with_world(|world| world.statics.enable_switching());
+}
+
 /// Creates a random stream from the entropy of the current incarnation. Each call returns another stream.
 pub fn create_rng() -> crate::Rng {
     let mut seed = [0; 8];

@@ -41,6 +41,8 @@ pub struct Hooks {
     pub wake_futex: fn(address: usize, max_count: usize) -> usize,
     /// Precedes an abort, an exit or a deadlock. It does not return if the calling process is already dead.
     pub abandon_dead_destructor: fn(),
+    /// Follows each change of `environ`.
+    pub on_environment_change: fn(),
     /// Receives what the code under test writes to file descriptors 1 and 2. It runs on the side heap.
     pub on_output: fn(OutputStream, &[u8]),
     /// Returns a value that changes while the run advances. It must be async-signal-safe.

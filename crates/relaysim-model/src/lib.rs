@@ -29,6 +29,6 @@ pub use host_fault::{ClockDirection, Signal};
 pub use identifier::{AddressId, Endpoint, HostId, SiteId, TaskId, TraceHash};
 pub use record::TraceRecord;
 pub use segment::SegmentHeader;
-pub use static_table::{StateLayout, StatePart, StaticSymbol};
+pub use static_table::{ENVIRONMENT_SYMBOL, PANIC_HOOK_SYMBOL, StateLayout, StatePart, StaticSymbol};
 pub use summary::{Checkpoint, DivergentEvent, RunCounters, RunResult, RunSummary, TraceExcerpt, TraceNames};
 pub use trigger::{Trigger, TriggerEvent, UnconfirmedTriggers};

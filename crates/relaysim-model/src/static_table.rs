@@ -4,6 +4,11 @@
 
 use serde::{Deserialize, Serialize};
 
+/// The name of std's panic hook in the table.
+pub const PANIC_HOOK_SYMBOL: &str = "std::panicking::HOOK";
+/// The name of libc's pointer to the environment variables in the table.
+pub const ENVIRONMENT_SYMBOL: &str = "__environ";
+
 /// A writable static or thread-local variable.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StaticSymbol {

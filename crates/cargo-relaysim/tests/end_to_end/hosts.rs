@@ -27,6 +27,7 @@ fn process_state_follows_the_seed_and_the_incarnation() {
     project.write_file("tests/blocking/mod.rs", include_str!("sources/hosts_blocking.rs"));
     project.write_file("tests/heap_state/mod.rs", include_str!("sources/hosts_heap_state.rs"));
     project.write_file("tests/pointers/mod.rs", include_str!("sources/hosts_pointers.rs"));
+    project.write_file("tests/process_state/mod.rs", include_str!("sources/hosts_process_state.rs"));
     project.write_file("tests/teardown/mod.rs", include_str!("sources/hosts_teardown.rs"));
     let output = project.run_campaign(&["--seeds", &format!("0..{SEED_COUNT}"), "--verify", "all"]);
     let verdicts = output.assert_exit_code(1).parse_verdicts();
@@ -44,6 +45,9 @@ fn process_state_follows_the_seed_and_the_incarnation() {
         "blocking::lock_across_await_on_many_threads",
         "heap_state::updated_by_another_host",
         "pointers::only_read_by_a_dead_incarnation",
+        "process_state::environment_of_each_incarnation",
+        "process_state::replaced_panic_hooks",
+        "process_state::chained_panic_hooks",
         "teardown::fatal_destructors",
     ] {
         assert_eq!(list_field(test, "status"), ["passed"; SEED_COUNT], "{test}: {:?}", list_field(test, "message"));
@@ -75,6 +79,11 @@ fn process_state_follows_the_seed_and_the_incarnation() {
         let messages = list_field(test, "message");
         assert_eq!(list_field(test, "kind"), [expected_kind; SEED_COUNT], "{test}: {messages:?}");
         assert!(messages.iter().all(|message| message.contains(expected_text)), "{test}: {messages:?}");
+    }
+    for hook in ["a_silent", "an_exiting", "an_aborting"] {
+        let test = &format!("process_state::panic_with_{hook}_hook");
+        assert_eq!(list_field(test, "kind"), ["panic"; SEED_COUNT], "{test}");
+        assert_eq!(list_field(test, "location"), list_field(test, "message"), "{test}");
     }
     let replay = project.run_relaysim(&["replay", list_field("pointers::unwatched_dependency", "bundle")[0]]);
     replay.assert_exit_code(0).assert_contains("statics of dependencies: colorchoice::USER;");

@@ -16,8 +16,8 @@ impl StaticVariable {
     /// Locates `symbol`. The address of a thread-local is relative to `thread_local_anchor`.
     ///
     /// # Safety
-    /// `symbol` must describe writable memory that only the thread of the run uses, and that belongs neither to std
-    /// nor to the simulator.
+    /// `symbol` must describe writable memory that only the thread of the run uses, and on which the simulator
+    /// does not depend. The panic hook and the environment must stay valid when their bytes are copied.
     pub unsafe fn new(symbol: StaticSymbol, thread_local_anchor: usize) -> Self {
         let base = if symbol.is_thread_local { thread_local_anchor } else { 0 };
         Self { address: std::ptr::with_exposed_provenance_mut(base.wrapping_add(symbol.address as usize)), symbol }
@@ -41,6 +41,38 @@ impl StaticVariable {
         // SAFETY: `new` guarantees the range, the loader initialized it, and no code under test runs while the world,
         // which owns `self`, is borrowed.
         unsafe { std::slice::from_raw_parts_mut(self.address, self.symbol.size as usize) }
+    }
+}
+
+/// Detects a change of one word of a variable, cheaply enough to do so before each poll.
+pub(super) struct ChangeDetector {
+    address: *const usize,
+    expected_word: usize,
+}
+
+impl Default for ChangeDetector {
+    fn default() -> Self {
+        Self { address: &0, expected_word: 0 }
+    }
+}
+
+impl ChangeDetector {
+    /// Returns a detector that always reports a change.
+    pub(super) fn new_changed() -> Self {
+        Self { expected_word: 1, ..Self::default() }
+    }
+
+    /// `variable` must hold a boxed trait object of size zero, so that its greatest word is the vtable's address.
+    pub(super) fn from_vtable(variable: &StaticVariable) -> Self {
+        let words = variable.read_bytes().as_chunks().0.iter().map(|&bytes| usize::from_ne_bytes(bytes));
+        let (expected_word, index) = words.zip(0..).max().expect("a trait object has two words");
+        Self { address: variable.address.cast::<usize>().wrapping_add(index), expected_word }
+    }
+
+    #[inline(always)]
+    pub(super) fn has_changed(&self) -> bool {
+        // SAFETY: the address is that of a constant, or inside a `StaticVariable`.
+        unsafe { self.address.read_unaligned() != self.expected_word }
     }
 }
 

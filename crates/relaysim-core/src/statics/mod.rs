@@ -13,6 +13,7 @@ pub use memory::{HeapInspector, StaticVariable};
 
 use crate::host::IncarnationId;
 use crate::world::World;
+use memory::ChangeDetector;
 use pointee::PointeeTracker;
 use watch::WatchedVariable;
 
@@ -31,7 +32,8 @@ impl TrackedVariable {
 
 #[derive(Default)]
 pub(crate) struct Statics {
-    is_active: bool,
+    /// Variables are compared and swapped only after this reports a change. Until then it observes the panic hook.
+    activation: ChangeDetector,
     rules: Vec<policy::Rule>,
     resident: Option<IncarnationId>,
     watched: Vec<WatchedVariable>,
@@ -53,7 +55,14 @@ impl Statics {
     /// Starts to compare the watched variables. Only a run in which a host can restart needs that.
     pub(crate) fn start_watching(&mut self) {
         self.is_watching = !self.watched.is_empty();
-        self.is_active |= self.is_watching;
+        if self.is_watching {
+            self.enable_switching();
+        }
+    }
+
+    /// Makes every later change of the running incarnation compare and swap variables.
+    pub(crate) fn enable_switching(&mut self) {
+        self.activation = ChangeDetector::new_changed();
     }
 
     /// Moves the values out of the task-local variables, because the poll that set them is being suspended.
@@ -90,13 +99,16 @@ impl World {
     /// Prepares the statics for code of the current incarnation.
     #[inline(always)]
     pub(crate) fn load_statics(&mut self) {
-        if self.statics.is_active && self.statics.resident != Some(self.current) {
+        if !self.statics.activation.has_changed() {
+            self.statics.resident = Some(self.current);
+        } else if self.statics.resident != Some(self.current) {
             self.switch_statics();
         }
     }
 
     #[inline(never)]
     fn switch_statics(&mut self) {
+        self.statics.enable_switching();
         let Some(outgoing) = self.statics.resident.replace(self.current) else {
             return self.update_watched_variables(WatchedVariable::record_initial_state);
         };

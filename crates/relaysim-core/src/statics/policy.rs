@@ -1,9 +1,10 @@
 //! Assigns a policy to each variable when the set-up function has returned.
 
-use super::{HeapInspector, PointeeTracker, StaticVariable, Statics, TrackedVariable, WatchedVariable};
+use super::{ChangeDetector, HeapInspector, PointeeTracker, StaticVariable, Statics, TrackedVariable, WatchedVariable};
 use crate::Sim;
 use crate::outcome::reject_usage;
 use crate::world::with_world;
+use relaysim_model::{ENVIRONMENT_SYMBOL, PANIC_HOOK_SYMBOL};
 use std::collections::BTreeSet;
 use std::panic::Location;
 use wildmatch::WildMatch;
@@ -40,6 +41,8 @@ const TASK_LOCAL_SUFFIX: &str = "::__KEY";
 enum Policy {
     Shared,
     Isolated,
+    /// Isolated, starting from the value after the set-up function. It costs nothing until a host changes it.
+    Inherited,
     /// Shared, until a host that changed the variable restarts.
     Watched,
     /// Shared, and named in the report of a failure that follows a restart.
@@ -117,11 +120,15 @@ impl Statics {
         // The optimizer can split a variable into several symbols of one name, which need one policy.
         let modified_variables = variables.iter().filter(|variable| variable.is_modified());
         let modified_names = BTreeSet::from_iter(modified_variables.map(|variable| variable.symbol.name.clone()));
+        if let Some(panic_hook) = variables.iter().find(|variable| variable.symbol.name == PANIC_HOOK_SYMBOL) {
+            self.activation = ChangeDetector::from_vtable(panic_hook);
+        }
         for variable in variables {
             let symbol = &variable.symbol;
             let policy =
                 match singleton_rules.iter().chain(&self.rules).rfind(|rule| rule.pattern.matches(&symbol.name)) {
                     _ if symbol.is_thread_local && symbol.name.ends_with(TASK_LOCAL_SUFFIX) => Policy::TaskLocal,
+                    _ if [ENVIRONMENT_SYMBOL, PANIC_HOOK_SYMBOL].contains(&&*symbol.name) => Policy::Inherited,
                     Some(rule) if modified_names.contains(&symbol.name) => rule.modified_policy,
                     Some(rule) => rule.policy,
                     None if symbol.is_user_defined => Policy::Watched,
@@ -133,9 +140,10 @@ impl Statics {
             match policy {
                 Policy::Shared => {}
                 Policy::TaskLocal => self.task_locals.push(track_variable(variable)),
+                Policy::Inherited => self.unmodified.push(track_variable(variable)),
                 Policy::Isolated => {
                     self.unmodified.push(track_variable(variable));
-                    self.is_active = true;
+                    self.enable_switching();
                 }
                 Policy::Watched => self.watched.push(WatchedVariable::new(track_variable(variable))),
                 Policy::Unwatched => self.unwatched.push(variable),

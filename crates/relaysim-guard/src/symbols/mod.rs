@@ -5,6 +5,7 @@
 mod c_streams;
 mod cpu_features;
 mod denied;
+mod environment;
 mod interfaces;
 mod malloc;
 mod math;

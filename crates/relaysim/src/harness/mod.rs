@@ -4,7 +4,7 @@ mod capture;
 mod log;
 mod markers;
 mod output;
-mod panic_backtrace;
+mod panic_hook;
 pub(crate) mod registry;
 mod statics;
 mod subscriber;
@@ -86,15 +86,17 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
             wait_on_futex: |address, is_mutex| process::wait_on_futex(address, is_mutex, guard::capture_backtrace),
             wake_futex: process::wake_futex,
             abandon_dead_destructor: process::abandon_dead_destructor,
+            on_environment_change: process::isolate_environment,
             on_output: log::append_output,
             get_progress: process::get_progress,
             on_failure: report_interrupted_run,
         },
     };
     let set_up = |sim: &mut Sim| {
-        panic_backtrace::install_hook();
+        panic_hook::install_hook();
         subscriber::install_subscriber(log_filter);
         (test.set_up)(sim);
+        panic_hook::share_current_hook();
     };
     process::detect_vector_extensions();
     guard::enter(guard_options, move || finish_run(&relaysim_core::run(run_options, set_up)))
@@ -110,7 +112,7 @@ fn finish_run(summary: &RunSummary) -> ! {
     if let RunResult::Failed(failure) = &summary.result
         && failure.kind == FailureKind::Panic
     {
-        let failure = Failure { backtrace: panic_backtrace::take_latest_backtrace(), ..*failure.clone() };
+        let failure = Failure { backtrace: panic_hook::take_latest_backtrace(), ..*failure.clone() };
         exit_with_summary(&RunSummary { result: failure.into(), ..summary.clone() })
     }
     exit_with_summary(summary)
@@ -118,7 +120,7 @@ fn finish_run(summary: &RunSummary) -> ! {
 
 #[expect(unsafe_code)]
 fn report_interrupted_run(failure: Failure) -> ! {
-    let failure = panic_backtrace::take_aborted_panic().unwrap_or(failure);
+    let failure = panic_hook::take_fatal_panic(&failure).unwrap_or(failure);
     // SAFETY: the process exits below, so the interrupted code never resumes.
     exit_with_summary(&unsafe { process::summarize_interrupted_run(failure) })
 }

@@ -25,8 +25,8 @@ pub(super) fn list_variables() -> (Vec<StaticVariable>, HeapInspector) {
         super::finish_run(&RunSummary::from_usage_error(message.to_owned()))
     };
     let anchor = THREAD_LOCAL_ANCHOR.with(|anchor| black_box(anchor).as_ptr().addr());
-    // SAFETY: the build read the symbols from this executable, and omitted those of std and the simulator. Code under
-    // test runs only on this thread.
+    // SAFETY: the build read the symbols from this executable, and omitted those of the simulator. Code under test
+    // runs only on this thread. The panic hook has size zero, and the guard never frees an environment.
     let variables = symbols.into_iter().map(|symbol| unsafe { StaticVariable::new(symbol, anchor) }).collect();
     // SAFETY: the guard never unmaps a part of the heap, and allows no other thread.
     (variables, unsafe { HeapInspector::new(relaysim_guard::get_heap_range, relaysim_guard::find_block_size) })

@@ -1,6 +1,7 @@
 mod blocking;
 mod heap_state;
 mod pointers;
+mod process_state;
 mod teardown;
 
 use relaysim::{Fault, Sim};

@@ -33,6 +33,7 @@ const HOOKS: Hooks = Hooks {
     wait_on_futex: |_, _| unreachable!("a probe has one thread"),
     wake_futex: |_, _| 0,
     abandon_dead_destructor: || {},
+    on_environment_change: || {},
     with_host_name: |callback| callback("edge-3"),
     on_output: |_, bytes| relaysim_guard::write_stdout(&std::hint::black_box(bytes.to_vec())),
     get_progress: || REMAINING_PROGRESS.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).unwrap_or(0),
