@@ -186,6 +186,13 @@ The median, again `missing_timeout`, rose from 9.9x to 10.7x. None of the differ
 
 The whole difference is smaller than the interval, and much smaller than the spread between rounds.
 
+## Third measurement
+
+After the scheduler began to group tasks, the same measurement at 2d4c0b1, at a load average of 5 to 28, gave a median of
+**9.0x** (rounds: 8.2, 10.5, 8.9, 8.5), which is below the target of 10x. docs/faults.md has the table. No failure count moved by more than
+4: `missing_timeout` failed 391, 2,209 and 3,872 seeds, so its gain in seeds is still 19.8x. Its failures cost 42 instead of 36 ms each.
+Whether the code or the machine caused that was not measured.
+
 ## No phantom failure
 
 ```sh
