@@ -9,8 +9,12 @@ pub type Constructor = unsafe extern "C" fn(c_int, *const *const c_char, *const 
 unsafe extern "C" {
     static __init_array_start: Constructor;
     static __init_array_end: Constructor;
+    static mut program_invocation_name: *const c_char;
+    static mut program_invocation_short_name: *const c_char;
     pub(crate) static mut environ: *const *const c_char;
 }
+
+const PROGRAM_NAME: *const c_char = c"relaysim".as_ptr();
 
 /// The address of the `.init_array` entry that called the entry point.
 static OWN_ENTRY_ADDRESS: OnceLock<usize> = OnceLock::new();
@@ -59,8 +63,12 @@ pub unsafe fn dispatch_entry_point(
     OWN_ENTRY_ADDRESS.get_or_init(|| own_entry.addr());
     #[cfg(relaysim)]
     {
-        // SAFETY: `argv` is writable. The executable's path must not reach `std::env::args`.
-        unsafe { arguments.cast_mut().write(c"relaysim".as_ptr()) };
+        // The executable's path and the address of the real stack must not reach the code under test.
+        // SAFETY: `argv` is writable, and no other thread exists.
+        unsafe {
+            arguments.cast_mut().write(PROGRAM_NAME);
+            (program_invocation_name, program_invocation_short_name) = (PROGRAM_NAME, PROGRAM_NAME);
+        }
         crate::symbols::initialize_runtime();
     }
     entry_point(&argument)
@@ -68,7 +76,7 @@ pub unsafe fn dispatch_entry_point(
 
 /// Runs the constructors that follow the entry point's.
 pub(crate) fn run_constructors() {
-    static mut ARGUMENTS: [*const c_char; 2] = [c"relaysim".as_ptr(), std::ptr::null()];
+    static mut ARGUMENTS: [*const c_char; 2] = [PROGRAM_NAME, std::ptr::null()];
     let Some(&own_address) = OWN_ENTRY_ADDRESS.get() else { return };
     let mut entry = (&raw const __init_array_start).with_addr(own_address).wrapping_add(1);
     while entry < &raw const __init_array_end {

@@ -106,6 +106,7 @@ fn process_identity_is_reproducible() {
         "process_id",
         "thread_id",
         "arguments",
+        "program_name",
         "executable_path",
         "working_directory",
         "environment",
@@ -117,7 +118,9 @@ fn process_identity_is_reproducible() {
 
 #[test]
 fn results_do_not_depend_on_the_cpu_model() {
-    ["floats", "cpu_features", "regex", "cpuid", "native_cpuid"].into_iter().for_each(assert_reproducible);
+    ["floats", "bessel_function", "cpu_features", "regex", "cpuid", "native_cpuid"]
+        .into_iter()
+        .for_each(assert_reproducible);
 }
 
 /// Nehalem lacks these instructions. The control is qemu's implementation of them.

@@ -1,24 +1,28 @@
 //! Math functions whose results IEEE 754 does not fix. glibc selects their implementation by CPU feature.
 
+/// Defines `name`, and the aliases through which glibc's other functions, such as `j0` and `cexp`, call it.
+macro_rules! define_function {
+    ($name:ident $($definition:tt)+) => {
+        define_function!("" $name $($definition)+);
+        define_function!("__" $name $($definition)+);
+        define_function!("__ieee754_" $name $($definition)+);
+    };
+    ($prefix:literal $name:ident $($definition:tt)+) => {
+        const _: () = {
+            #[unsafe(export_name = concat!($prefix, stringify!($name)))]
+            unsafe extern "C" fn $name $($definition)+
+        };
+    };
+}
+
 macro_rules! define_functions {
     ($float:ty, unary: $($unary:ident),+; binary: $($binary:ident),+; $sincos:ident) => {
-        $(
-            #[unsafe(no_mangle)]
-            extern "C" fn $unary(x: $float) -> $float {
-                libm::$unary(x)
-            }
-        )+
-        $(
-            #[unsafe(no_mangle)]
-            extern "C" fn $binary(x: $float, y: $float) -> $float {
-                libm::$binary(x, y)
-            }
-        )+
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $sincos(x: $float, sine: *mut $float, cosine: *mut $float) {
+        $(define_function!($unary(x: $float) -> $float { libm::$unary(x) });)+
+        $(define_function!($binary(x: $float, y: $float) -> $float { libm::$binary(x, y) });)+
+        define_function!($sincos(x: $float, sine: *mut $float, cosine: *mut $float) {
             // SAFETY: both outputs are writable.
             unsafe { (*sine, *cosine) = libm::$sincos(x) };
-        }
+        });
     };
 }
 

@@ -47,6 +47,12 @@ fn hash_float_results() -> u64 {
     hasher.finish()
 }
 
+unsafe extern "C" {
+    safe fn j0(x: f64) -> f64;
+    static program_invocation_name: *const u8;
+    static program_invocation_short_name: *const u8;
+}
+
 /// Returns the value that the probe `name` observes, or `None` if there is no such probe.
 pub fn observe_leak(name: &str) -> Option<String> {
     let value: &dyn std::fmt::Debug = match name {
@@ -106,6 +112,10 @@ pub fn observe_leak(name: &str) -> Option<String> {
         "executable_path" => &std::env::current_exe().ok(),
         "working_directory" => &std::env::current_dir().ok(),
         "environment" => &std::env::vars().collect::<Vec<_>>(),
+        "program_name" => &unsafe { (program_invocation_name, program_invocation_short_name) },
+        "bessel_function" => {
+            &(1..50_000).fold(0u64, |sum, index| sum.wrapping_mul(31) ^ j0(f64::from(index) / 997.0).to_bits())
+        }
         "floats" => &hash_float_results(),
         "cpu_features" => {
             &[is_x86_feature_detected!("avx2"), is_x86_feature_detected!("bmi2"), is_x86_feature_detected!("movbe")]
