@@ -13,6 +13,8 @@ pub enum BuildError {
     Io { action: &'static str, path: PathBuf, cause: io::Error },
     #[error("cannot parse {path}: {cause}")]
     InvalidManifest { path: PathBuf, cause: Box<toml::de::Error> },
+    #[error("{path}: [package.metadata.relaysim] has `{setting}`; expected `dynamic-linking = true` or `false`")]
+    InvalidSetting { path: PathBuf, setting: String },
     #[error("cannot read the cargo workspace: {0}")]
     Metadata(cargo_metadata::Error),
     #[error("cannot read cargo's configuration")]

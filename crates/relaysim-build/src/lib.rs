@@ -91,7 +91,12 @@ fn build_variant(options: &BuildOptions, output_name: &str, extra_rustflags: &[&
     let packages = workspace::select_packages(&workspace, options)?;
     let mut toolchain = Toolchain::load(options.target.as_deref())?;
     toolchain.rustflags.extend(extra_rustflags.iter().map(|&flag| flag.to_owned()));
-    let is_dynamic = packages.iter().copied().any(dynamic_linking::requires_dynamic_linking);
+    let is_dynamic = packages
+        .iter()
+        .copied()
+        .map(dynamic_linking::requires_dynamic_linking)
+        .collect::<Result<Vec<_>, _>>()?
+        .contains(&true);
     if is_dynamic {
         toolchain.rustflags.retain(|flag| flag != "-Ctarget-feature=+crt-static");
         // Calls from shared libraries must reach the guard's replacements of libc's functions.
