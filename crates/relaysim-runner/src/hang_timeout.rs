@@ -42,9 +42,12 @@ pub fn create_replay_request(
         request.hang_timeout = timeout;
         executable.execute(&request, cancellation)
     })?;
-    // The poll is finite, and can be faster in the next execution.
-    if request.hang_timeout < RunRequest::DEFAULT_HANG_TIMEOUT {
-        request.hang_timeout /= 2;
+    // The poll may be finite, and faster in the next execution. Half the timeout must still complete the earlier polls.
+    let shorter_request = RunRequest { hang_timeout: request.hang_timeout / 2, ..request.clone() };
+    if is_hang(&bundle.summary)
+        && describe_divergence(&bundle.summary, &executable.execute(&shorter_request, cancellation)?.summary).is_none()
+    {
+        return Ok(shorter_request);
     }
     Ok(request)
 }
