@@ -184,3 +184,22 @@ fn a_hang_that_no_timeout_explains_is_not_retried() {
     let request = relaysim_runner::create_replay_request(&EXECUTABLE, &bundle, &relaysim_runner::Cancellation::new());
     assert_eq!(request.unwrap().hang_timeout, RunRequest::DEFAULT_HANG_TIMEOUT);
 }
+
+#[test]
+fn only_a_higher_hang_timeout_repeats_a_hang() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let build = format!("--executable={}", EXECUTABLE.path().display());
+    // Seed 21 passes, and 20 never ends.
+    for (seed, timeout, expected_code, is_resumed) in [
+        ("21", "50ms", 0, false),
+        ("21", "60ms", 0, true),
+        ("20", "100ms", 1, false),
+        ("20", "100ms", 1, true),
+        ("20", "200ms", 1, false),
+    ] {
+        let arguments =
+            ["run", "hang_by_seed", &build, "--output-directory=.", "--seeds", seed, "--hang-timeout", timeout];
+        let output = run_command(&directory, &arguments, expected_code);
+        assert_eq!(output.contains("Resuming"), is_resumed, "seed {seed} with {timeout}: {output}");
+    }
+}

@@ -133,18 +133,24 @@ impl WriteTransaction {
 
     async fn find_or_create_campaign(&mut self, request: &SubmissionRequest) -> Result<CampaignId, FarmError> {
         if !request.is_fresh {
-            // Verdicts that were verified at a lower rate do not answer this request. An active submission on a farm
-            // keeps its rate.
+            // Verdicts that were verified at a lower rate do not answer this request, nor does a hang under a shorter
+            // timeout. An active submission on a farm keeps its rate.
             let existing_id = sqlx::query_scalar(
                 "UPDATE campaigns SET verification_ppm = CASE WHEN EXISTS (
                      SELECT 1 FROM submissions JOIN receipts ON submission_id = submissions.id
                      WHERE campaign_id = campaigns.id AND state = 'active'
                  ) THEN verification_ppm ELSE $1 END
                  WHERE verification_ppm >= $1 AND id = (SELECT MAX(id) FROM campaigns WHERE spec_digest = $2)
+                 AND NOT EXISTS (
+                     SELECT 1 FROM submissions JOIN verdicts ON verdicts.campaign_id = submissions.campaign_id
+                     WHERE submissions.campaign_id = campaigns.id AND hang_timeout_ms < $3
+                     AND seed BETWEEN first_seed AND last_seed AND failure_kind = 'hang'
+                 )
                  RETURNING id",
             )
             .bind(i64::from(request.verification_rate.parts_per_million))
             .bind(request.spec.compute_digest())
+            .bind(request.hang_timeout.as_millis() as i64)
             .fetch_optional(&mut *self.connection)
             .await?;
             if let Some(id) = existing_id {
