@@ -95,7 +95,7 @@ async fn run_campaigns(
         let store = BundleStore::Directory(directory.path());
         let mut reporter = Reporter::new(&request.spec, request.seeds, store, arguments.output.message_format);
         let result = run_campaign(arguments, directory, &request, &mut reporter, &shutdown).await;
-        bundle_paths.extend(reporter.bundle_keys.drain(..).map(|key| directory.path().join(key)));
+        bundle_paths.extend(reporter.bundle_keys.iter().map(|key| directory.path().join(key)));
         results.add_campaign(reporter, result)?;
     }
     let exit_status = results.write_reports(&arguments.output)?;

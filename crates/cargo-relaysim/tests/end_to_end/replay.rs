@@ -60,9 +60,9 @@ fn a_declared_input_is_part_of_the_build() {
 fn a_dynamically_linked_build_replays_without_its_shared_library() {
     let project = Project::new("shared-library");
     let manifest = fs::read_to_string(project.root.join("Cargo.toml")).unwrap() + "[package.metadata.relaysim]\n";
-    project.write_file("Cargo.toml", &format!("{manifest}dynamic_linking = true\n"));
+    project.write_file("Cargo.toml", format!("{manifest}dynamic_linking = true\n"));
     project.run_campaign(&[]).assert_exit_code(2).assert_contains("has `dynamic_linking = true`");
-    project.write_file("Cargo.toml", &format!("{manifest}dynamic-linking = true\n"));
+    project.write_file("Cargo.toml", format!("{manifest}dynamic-linking = true\n"));
     let compile_library = |body: &str| {
         project.write_file("codec.c", format!("#include <stdlib.h>\nlong draw_value(void) {{ return {body}; }}"));
         run_command(&mut project.create_command("cc", &["-shared", "-fPIC", "-olibcodec.so", "codec.c"]))
