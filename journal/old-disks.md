@@ -52,6 +52,18 @@ The cost, with three members on one machine, in three alternating rounds of `pgb
 | Latency of a commit | 1.63, 1.66, 1.47 ms | 1.79, 1.76, 1.68 ms |
 | Stall after a standby stops | Not measured; none for the asynchronous one | 11.2, 9.0, 7.3 s, for either one |
 
+## An old disk that answers for the store
+
+With one member down, an old disk left two of six drives that showed a saved object, and MinIO answered 404. A worker took a
+provisional bundle for lost, and saved a mismatch whose bundle replayed as a pass.
+
+| Option | Assessment |
+| --- | --- |
+| **MinIO waits for the generation too** | Built. It misses a copy with the last generation |
+| Answer 503 for any missing object that the ledger names | A build or canary bundle that is really lost would be retried forever |
+| **Answer 404 only if every server does** | Built. While a member is down, a mistyped URL gets 503 |
+| **Reconstruct a lost first bundle from the ledger's outcome** | Built, for a real loss. It has the hash and the failure, but no events |
+
 ## What remains
 
 **A quorum of old data.** A member goes down, a second one's disk is copied before Patroni has removed the first from the `sync`

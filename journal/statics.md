@@ -94,3 +94,25 @@ changed ones, less a list of known caches; that reads them once, at the failure.
   relay-chain then tracks no variable. The time that this saves was not measured: five timings of one build ranged from 1.3 to
   2.4 s on the loaded machine.
 - A missing table was first a panic, so an outdated CLI gave every seed a failed verdict. It is now a usage error.
+
+## The environment and the panic hook
+
+std's variables were all shared, but two of them are state that a `main` function sets. A variable from `set_var` outlived a
+restart, and one host's `exit(1)` hook ended the run for another host's caught panic. A replaced hook also removed the harness's, so
+a panic had no location.
+
+| Option | Assessment |
+| --- | --- |
+| Report a change as `shared_static` | Rejects ordinary `main` functions, and no declaration could make them correct |
+| Isolate both like a logger | Every run would compare two variables at each switch of the host |
+| **Isolate both, starting at the first change** | Built. `setenv` notifies the core. `take_hook` cannot be intercepted, so the flag that each poll tested became a comparison with the hook's vtable pointer |
+
+A copied value must not own memory. The guard's `setenv` therefore never modifies or frees an array, and the hook of the set-up function
+moves behind a closure of size zero.
+
+A hook that is installed and fails within one poll gives no switch at which to wrap it. But `set_hook` drops the previous hook after it
+has released its lock, so the destructor of the harness's hook wraps its replacement. A hook that keeps the previous one and does not
+call it still hides the location.
+
+`tracing`'s scoped default is the same kind of state, and stays shared. Guards that are dropped out of order release the inherited
+dispatcher once per incarnation, so copying its `Arc` would free it.
