@@ -35,6 +35,7 @@ require_programs() {
 }
 
 readonly ETCD_CLIENT_OFFSET=0 ETCD_PEER_OFFSET=1 POSTGRESQL_OFFSET=2 PATRONI_OFFSET=3 S3_OFFSET=4
+readonly MIN_FREE_MIB=32
 readonly PATRONI_PREFIX=/service/relaysim GENERATION_PREFIX=/relaysim/generation COMMIT_LSN_PREFIX=/relaysim/commit-lsn
 
 # Prints HOST:PORT for member index $1 and port offset $2.
@@ -268,8 +269,21 @@ wait_for_current_generation() {
     done
 }
 
+has_free_space() {
+    (($(df --block-size 1M --output=avail "$directory" | tail --lines 1) >= MIN_FREE_MIB))
+}
+
+# Patroni does not repeat a failed write of postgresql.conf, so it would keep the wrong synchronous standbys afterwards.
+stop_process_on_full_disk() {
+    while sleep 1 && kill -0 "$1" 2>/dev/null; do
+        has_free_space || kill "$1"
+    done
+}
+
 run_patroni() {
-    local user_command=()
+    local user_command=() process_id=$BASHPID
+    has_free_space || exit_with_error "PostgreSQL needs $MIN_FREE_MIB MiB of free space in $directory"
+    stop_process_on_full_disk "$process_id" &
     until delete_own_leader_key; do sleep 1; done
     wait_for_current_generation PostgreSQL
     # A server that has outlived Patroni still has its disk, and still extends its log.

@@ -1,4 +1,4 @@
-//! Three members of `deploy/replicated-stack.sh`, whose disks are lost or rolled back.
+//! Three members of `deploy/replicated-stack.sh`, whose disks are lost, full or rolled back.
 //!
 //! In a container, a MinIO cluster needs an address other than loopback, so each test has its own network namespace.
 
@@ -181,7 +181,7 @@ impl Stack {
         let count_messages = || self.processes[&index].read_output()[1].matches(expected_message).count();
         let initial_count = count_messages();
         wait_until(|| {
-            assert!(!self.has_role(index, "primary"), "member {index} was promoted with an old disk");
+            assert!(!self.has_role(index, "primary"), "member {index} was promoted");
             count_messages() >= initial_count + 2
         });
     }
@@ -241,4 +241,33 @@ fn bundles_of_an_outage_are_synced_and_survive_the_loss_of_both_members_that_sav
         wait_until(|| farm.run_relaysim(&["replay", url]).exit_code != Some(4));
     }
     farm.assert_failures_replay(&verdicts);
+}
+
+#[test]
+fn primary_with_a_full_disk_stops_until_space_is_freed() {
+    if std::env::var_os(REFERENCE_PATH_VARIABLE).is_none() {
+        return rerun_test_in_namespaces();
+    }
+    let mut farm = Farm::new(1);
+    for index in MEMBER_INDEXES {
+        let directory = farm.get_path(&format!("member-{index}"));
+        run_command(Command::new("mount").args(["--mkdir", "--types=tmpfs", "disk"]).arg(directory))
+            .assert_exit_code(0);
+    }
+    let stack = Stack::start(&mut farm);
+    let [full_index, ..] = stack.find_members();
+    let directory = stack.get_member_directory(full_index);
+    let set_free_space = |size: u64| {
+        let statistics = rustix::fs::statvfs(&directory).unwrap();
+        let option = format!(
+            "--options=remount,size={}",
+            (statistics.f_blocks - statistics.f_bfree) * statistics.f_frsize + size
+        );
+        run_command(Command::new("mount").arg(option).arg(&directory)).assert_exit_code(0);
+    };
+    set_free_space(20 << 20);
+    wait_until(|| stack.find_members()[0] != full_index);
+    stack.assert_member_waits(full_index, "MiB of free space");
+    set_free_space(8 << 30);
+    stack.wait_until_redundant();
 }
