@@ -60,9 +60,15 @@ provisional bundle for lost, and saved a mismatch whose bundle replayed as a pas
 | Option | Assessment |
 | --- | --- |
 | **MinIO waits for the generation too** | Built. It misses a copy with the last generation |
-| Answer 503 for any missing object that the ledger names | A build or canary bundle that is really lost would be retried forever |
-| **Answer 404 only if every server does** | Built. While a member is down, a mistyped URL gets 503 |
+| **Answer 404 only if every server does** | Built. While a member is down, a mistyped URL gets 503. It was expected to suffice, but all three servers answered 404 for at least 3 s after the member had restarted |
+| **Answer 503 for any missing object that the ledger names** | Built after that. It was first rejected, because a lost build would be retried forever; those downloads now end after 10 minutes |
 | **Reconstruct a lost first bundle from the ledger's outcome** | Built, for a real loss. It has the hash and the failure, but no events |
+
+## A full disk
+
+A primary's disk was full for 10 s while its standbys changed. Patroni caches `synchronous_standby_names` before it writes the file, so it
+never repeated the write, and no standby was electable six minutes later. Its API does not show that setting, so the state cannot be
+detected from outside. A member now stops Patroni while less than 32 MiB is free. The check runs once a second, and can miss a shorter fault.
 
 ## What remains
 

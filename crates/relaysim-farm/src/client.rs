@@ -62,6 +62,9 @@ impl FarmClient {
         Ok(Self { http, urls: urls.into(), url_index: Arc::default(), token, retry_timeout: Duration::MAX })
     }
 
+    /// The retry timeout for an object that the ledger names. A coordinator cannot tell whether a missing one will return.
+    pub const OBJECT_RETRY_TIMEOUT: Duration = Duration::from_mins(10);
+
     /// Makes a request fail once every coordinator was tried and `retry_timeout` has passed.
     pub fn with_retry_timeout(self, retry_timeout: Duration) -> Self {
         Self { retry_timeout, ..self }

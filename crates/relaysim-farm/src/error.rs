@@ -40,6 +40,9 @@ pub enum FarmError {
     /// The named campaign, build or bundle does not exist.
     #[error("{0} does not exist on this farm")]
     NotFound(String),
+    /// The store lacks the named build or bundle, although it was saved. A retry can succeed.
+    #[error("{0} is in the ledger, but missing from the store")]
+    MissingObject(String),
     /// A request or a setting is invalid.
     #[error("{0}")]
     InvalidInput(String),

@@ -38,7 +38,8 @@ impl Coordinator for RemoteCoordinator {
         let path = relaysim_runner::get_build_path(&self.cache_directory, build_id);
         let mut cached_builds = self.cached_builds.lock().await;
         if !cached_builds.contains(&path) || !path.exists() {
-            self.client.download_build(build_id, &self.cache_directory).await?;
+            let client = self.client.clone().with_retry_timeout(FarmClient::OBJECT_RETRY_TIMEOUT);
+            client.download_build(build_id, &self.cache_directory).await?;
         }
         cached_builds.retain(|cached_path| *cached_path != path);
         cached_builds.push_back(path.clone());

@@ -181,8 +181,8 @@ pub(crate) enum BundleKind {
     Provisional,
 }
 
-/// Returns `None` unless `key` has the form of a bundle's key on a farm.
-pub(crate) fn classify_bundle_key(key: &str) -> Option<BundleKind> {
+/// Returns the kind and the campaign's or submission's ID, if `key` has the form of a bundle's key on a farm.
+pub(crate) fn parse_bundle_key(key: &str) -> Option<(BundleKind, i64)> {
     let (kind, id, name) = itertools::Itertools::collect_tuple(key.split('/'))?;
     let (kind, stem) = match kind {
         "failures" => (BundleKind::Failure, name.strip_suffix(".bundle")?),
@@ -191,7 +191,7 @@ pub(crate) fn classify_bundle_key(key: &str) -> Option<BundleKind> {
     };
     let is_valid_stem =
         !stem.is_empty() && stem.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
-    (is_valid_stem && key.len() <= MAX_KEY_LENGTH && id.parse::<i64>().is_ok()).then_some(kind)
+    (is_valid_stem && key.len() <= MAX_KEY_LENGTH).then_some((kind, id.parse().ok()?))
 }
 
 pub(crate) fn format_build_key(prefix: &str) -> String {
@@ -231,7 +231,7 @@ mod tests {
         assert!(format_failure_key("failures", "relay::../é x", 7, b"a").starts_with("failures/relay-_____x-7-"));
         let prefix = format_failure_prefix(CampaignId(i64::MIN));
         let longest_key = format_failure_key(&prefix, &"n".repeat(1000), u64::MAX, b"a");
-        assert_eq!(classify_bundle_key(&longest_key), Some(BundleKind::Failure));
+        assert_eq!(parse_bundle_key(&longest_key), Some((BundleKind::Failure, i64::MIN)));
         assert_ne!(format_failure_key("failures", "test", 7, b"a"), format_failure_key("failures", "test", 7, b"b"));
     }
 
@@ -257,7 +257,7 @@ mod tests {
         for key in
             ["token", "ledger.sqlite", "failures/../token", "provisional/1/..", "builds/1/a", "failures/1/a/b.bundle"]
         {
-            assert_eq!(classify_bundle_key(key), None, "{key}");
+            assert_eq!(parse_bundle_key(key), None, "{key}");
         }
     }
 }

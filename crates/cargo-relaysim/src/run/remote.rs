@@ -128,6 +128,7 @@ async fn follow_campaign(
 }
 
 async fn verify_canary_bundle(client: &FarmClient, key: &str, build_id: BuildId) -> anyhow::Result<()> {
+    let client = client.clone().with_retry_timeout(FarmClient::OBJECT_RETRY_TIMEOUT);
     let bundle = Bundle::decode(&client.load_bundle(key).await?)?;
     let is_failure = bundle.summary.get_failure().is_some();
     ensure!(is_failure && bundle.build_id == build_id, "{key} is not a failure of build {build_id}");

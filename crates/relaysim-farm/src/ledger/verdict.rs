@@ -18,6 +18,13 @@ pub struct VerdictCursor {
 }
 
 impl Ledger {
+    /// Returns whether a verdict of the campaign names the bundle `key`.
+    pub(crate) async fn has_bundle(&self, campaign_id: CampaignId, key: &str) -> Result<bool, FarmError> {
+        let query = sqlx::query("SELECT 1 FROM verdicts WHERE campaign_id = $1 AND verdict LIKE $2 ESCAPE '!'");
+        let pattern = format!("%\"{}\"%", key.replace('_', "!_"));
+        Ok(query.bind(campaign_id.0).bind(pattern).fetch_optional(&self.pool).await?.is_some())
+    }
+
     /// Returns the next page of the submission's verdicts and advances `cursor`. An empty page means none is left.
     pub async fn read_verdicts(
         &self,

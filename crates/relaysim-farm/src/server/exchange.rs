@@ -5,7 +5,7 @@ use super::metrics::ExchangeMetrics;
 use super::{State, require_input};
 use crate::error::format_error;
 use crate::protocol::{AttemptResult, ExchangeRequest, ExchangeResponse, MAX_LEASES_PER_WORKER};
-use crate::store::{BundleKind, classify_bundle_key, format_provisional_key};
+use crate::store::{BundleKind, format_provisional_key, parse_bundle_key};
 use crate::{FarmError, Store};
 use axum::Json;
 use std::sync::Arc;
@@ -57,7 +57,7 @@ fn validate_request(request: &ExchangeRequest) -> Result<(), FarmError> {
         let is_valid = match result {
             AttemptResult::Verdict(verdict) => {
                 let expected_kind = verdict.outcome.failure.as_ref().map(|_| Some(BundleKind::Failure));
-                verdict.bundle_key.as_deref().map(classify_bundle_key) == expected_kind
+                verdict.bundle_key.as_deref().map(|key| parse_bundle_key(key).map(|(kind, _)| kind)) == expected_kind
                     && (0.0..MAX_WALL_SECONDS).contains(&verdict.outcome.wall_seconds)
             }
             AttemptResult::Provisional(outcome) => outcome.bundle_key == format_provisional_key(*lease_id),

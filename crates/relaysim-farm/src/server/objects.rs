@@ -1,10 +1,10 @@
 //! The transfer of builds and bundles. An upload is verified, and acknowledged only when it is durable.
 
 use super::{ServerState, State, require_input};
-use crate::FarmError;
 use crate::api::BuildStatus;
 use crate::build_archive::{MAX_COMPRESSED_BUILD_BYTES, verify_compressed_build};
-use crate::store::{BundleKind, classify_bundle_key, format_build_key, format_digest_suffix};
+use crate::store::{BundleKind, format_build_key, format_digest_suffix, parse_bundle_key};
+use crate::{CampaignId, FarmError};
 use axum::Json;
 use axum::extract::Path;
 use axum::response::{IntoResponse, Response};
@@ -32,7 +32,7 @@ async fn verify_build(id: BuildId, compressed: Bytes) -> Result<(), FarmError> {
 async fn load_build(state: &ServerState, id: BuildId) -> Result<Bytes, FarmError> {
     let prefix = state.ledger.run_operation(|ledger| async move { ledger.read_build_prefix(id).await }).await?;
     let bytes = state.store.load_object(&format_build_key(&prefix)).await?;
-    let bytes = Bytes::from(bytes.ok_or_else(|| FarmError::NotFound(format!("build {id}")))?);
+    let bytes = Bytes::from(bytes.ok_or_else(|| FarmError::MissingObject(format!("build {id}")))?);
     verify_build(id, bytes.clone()).await?;
     Ok(bytes)
 }
@@ -40,7 +40,9 @@ async fn load_build(state: &ServerState, id: BuildId) -> Result<Bytes, FarmError
 /// A damaged build counts as missing, so the next submission replaces it.
 pub(super) async fn read_build_status(state: State, Path(id): Path<BuildId>) -> Result<Json<BuildStatus>, FarmError> {
     match load_build(&state, id).await {
-        Err(FarmError::NotFound(_) | FarmError::InvalidInput(_)) => Ok(Json(BuildStatus { is_stored: false })),
+        Err(FarmError::NotFound(_) | FarmError::MissingObject(_) | FarmError::InvalidInput(_)) => {
+            Ok(Json(BuildStatus { is_stored: false }))
+        }
         result => result.map(|_| Json(BuildStatus { is_stored: true })),
     }
 }
@@ -57,15 +59,19 @@ pub(super) async fn upload_build(state: State, Path(id): Path<BuildId>, body: By
 }
 
 pub(super) async fn download_bundle(state: State, Path(key): Path<String>) -> Result<Vec<u8>, FarmError> {
-    let bytes = match classify_bundle_key(&key) {
-        Some(_) => state.store.load_object(&key).await?,
-        None => None,
-    };
-    bytes.ok_or_else(|| FarmError::NotFound(format!("bundle {key:?}")))
+    let (key, name) = (&key, format!("bundle {key:?}"));
+    let Some((kind, id)) = parse_bundle_key(key) else { return Err(FarmError::NotFound(name)) };
+    if let Some(bytes) = state.store.load_object(key).await? {
+        return Ok(bytes);
+    }
+    let is_reported = kind == BundleKind::Failure
+        && state.ledger.run_operation(|ledger| async move { ledger.has_bundle(CampaignId(id), key).await }).await?;
+    Err(if is_reported { FarmError::MissingObject(name) } else { FarmError::NotFound(name) })
 }
 
 pub(super) async fn upload_bundle(state: State, Path(key): Path<String>, body: Bytes) -> Result<(), FarmError> {
-    let kind = classify_bundle_key(&key).ok_or_else(|| FarmError::InvalidInput(format!("{key:?} is no bundle key")))?;
+    let (kind, _) =
+        parse_bundle_key(&key).ok_or_else(|| FarmError::InvalidInput(format!("{key:?} is no bundle key")))?;
     let bytes = body.clone();
     let suffix = spawn_blocking(move || Bundle::decode(&bytes).map(|_| format_digest_suffix(&bytes))).await?;
     let suffix = suffix.map_err(|error| FarmError::InvalidInput(error.to_string()))?;

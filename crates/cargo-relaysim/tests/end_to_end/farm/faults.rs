@@ -128,3 +128,25 @@ fn machine_that_refuses_a_guard_layer_gives_no_verdict() {
     let output = farm.run_campaign(&[]).assert_exit_code(4).assert_contains("an escape could pass: tsc");
     assert_eq!(output.parse_verdicts().len(), 0);
 }
+
+#[test]
+fn saved_objects_that_the_store_lacks_are_unavailable_instead_of_unknown() {
+    let farm = Farm::new(1);
+    let supervisor = farm.start_server(0, &["up", "--workers=1"]);
+    let verdicts = assert_reference_verdicts(farm.run_campaign(&REFERENCE_OPTIONS));
+    drop(supervisor);
+    for name in ["builds", "failures"] {
+        fs::remove_dir_all(farm.get_path(".relaysim-farm/store").join(name)).unwrap();
+    }
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let bundle_url = verdicts.iter().find_map(|verdict| verdict["bundle"].as_str()).unwrap();
+    let key = bundle_url.split_once("/bundles/").unwrap().1;
+    for (path, expected_status) in [
+        (format!("/bundles/{key}"), 503),
+        (format!("/bundles/{}", key.replace('-', "_")), 404),
+        (format!("/api/builds/{}", verdicts[0]["build_id"].as_str().unwrap()), 503),
+        (format!("/api/builds/{}", "0".repeat(64)), 404),
+    ] {
+        assert_eq!(farm.send_request(TOKEN, &format!("GET {path}"), &[]).0, expected_status, "{path}");
+    }
+}
