@@ -107,6 +107,10 @@ a panic had no location.
 | Isolate both like a logger | Every run would compare two variables at each switch of the host |
 | **Isolate both, starting at the first change** | Built. `setenv` notifies the core. `take_hook` cannot be intercepted, so the flag that each poll tested became a comparison with the hook's vtable pointer |
 
+A profile-guided full-size `relay-chain` build, taking turns on one core with the earlier build, changed by -1.1 to +2.0% in six pairs
+(median +0.5%). That includes a saved copy on the network's slow path. Six alternating runs on a benchmark machine were too noisy
+to tell: 12.9 to 15.3 s before and 12.4 to 16.1 s after, with medians of 13.1 and 14.1 s.
+
 A copied value must not own memory. The guard's `setenv` therefore never modifies or frees an array, and the hook of the set-up function
 moves behind a closure of size zero.
 
