@@ -5,7 +5,7 @@ checked the README and 16 pages as a new user: it installed the CLI, and wrote n
 [The farm has its own check](farm-fault-check.md).
 
 The search ran at commit 1d5f4b8 and found 20 defects. At commit c5137d1, **703 of 717 checks gave the expected result**.
-Of the other 14, nine are behaviour that the manual states, and five are left alone (last table).
+Of the other 14, ten are behaviour that the manual now states, and four are left alone (last table).
 
 ## Method
 
@@ -44,6 +44,8 @@ No forbidden call went unnoticed, and no campaign lost or repeated a verdict.
 | C's `j0`, `j1`, `y0` and `y1` depended on the CPU | Fixed |
 | `program_invocation_name` exposed the real stack address and path | Fixed |
 | A resumed campaign with JSON output named a deleted bundle without a warning | Fixed at the second attempt; the first warning could never print |
+| A misspelt key in `[package.metadata.relaysim]` was ignored | Fixed |
+| A dead incarnation's `Drop` code "cannot send", but it can on a channel | Page corrected afterwards |
 | `_mm_rsqrt_ps` and `_mm_rcp_ps` depend on the CPU | Documented |
 | A dropped TCP socket discards its data after 102.2 s, so an echo test deadlocked on 2 of 1,000 seeds | Documented |
 | A partition drops only the packets in flight that arrive during it | Page corrected |
@@ -55,7 +57,6 @@ No forbidden call went unnoticed, and no campaign lost or repeated a verdict.
 | A schedule accepts a `trigger_deadline` before `at`, and an empty `on_log` (two checks) | With the first, the fault cannot fire and the campaign exits with 0 |
 | `Handle::spawn` after its runtime was dropped | The `JoinHandle` is pending at its first poll; tokio's is already an error |
 | Two packages have tests of one name | JUnit gives both the same suite and class name |
-| hosts.md says that a dead incarnation's `Drop` code "cannot send" | It can send on a channel that a client reads |
 | Two messages (no check) | A mismatch prints `"host":16777215` for a timer, and an unknown top-level key lists each valid one in three letter cases |
 
 ## Wrong guesses
