@@ -6,6 +6,7 @@ The farm's own tests counted a client's verdicts after one fault at a time, and 
 acknowledged verdict was replaced, or whether a bundle outlives the next fault. The checker of docs/farm-check.md was
 written separately, from the documented promises. It found four defects, and a system call trace found a fifth. All
 concern the replicated stack. A later check with a [faulty worker](#hangs-quarantine-fairness-and-mixed-cpus) found six more in the lease logic.
+Its repetitions found one in `replay`, and [three with old and full disks](#three-defects-before-the-last-check).
 No trace hash ever differed between healthy machines.
 
 ## How to record
@@ -177,7 +178,7 @@ Mistakes of the check itself:
   way, so the cause was outside the farm. Both campaigns aborted after the documented 20 lease durations. The faulty worker,
   then alone, decided all 400 seeds of the next two wrongly.
 
-## The last check, at commit 6915ec2
+## The check at commit 6915ec2
 
 Both farms ran for 11 minutes on 16 virtual machines, without TLS and with leases of 10 s. Each had four native workers,
 three under qemu-user as Nehalem, Haswell and EPYC, one whose attempts all fail, and a faulty one. That one reported a panic
@@ -215,15 +216,75 @@ One retained bundle of a completed execution and a hang replayed in 5.9 s, with 
 
 Both farms started on 13 virtual machines, but the run was ended at its deadline, before its campaigns had finished. No
 history was checked, so it is no evidence for any promise. The faulty worker's runner also exited with status 1 in a local
-trial, for a cause that was not found.
+trial: a local campaign lists the tests through the runner, with no request to edit.
 
-A review of commit c06816a found its attribution right, but less strict. `Determinism` now trusts the `worker` field of an
-outcome, and does not require an outcome that names another worker to equal the lease's earlier one.
+A review of commit c06816a found its attribution right, but less strict: `Determinism` trusted the `worker` field of an
+outcome. An outcome that names another worker than its sender must now equal the one in the lease, which that worker must
+have sent. A mismatch must name its sender as the second worker. The other two corrections, exit code 3 and the quarantine
+that needs two contradicting workers, agree with docs/farm.md and were kept.
+
+## Three defects before the last check
+
+The run was then scripted and rehearsed, on one machine and for two minutes on 13. A copy "with the last generation" is an
+old disk that keeps the current `generation` file, so that seconds of commits depend on the comparison of logs.
+
+| Found in | Faults | Defect | Fix |
+| --- | --- | --- | --- |
+| The rehearsal | The primary returns with a 10 s old copy with the last generation, while a standby is down | MinIO answered 404 for saved provisional bundles. Two `nondeterminism` bundles held only the second execution, and replayed with exit code 0, one as a pass | An object is missing only if every server says so, and a lost first execution is reconstructed |
+| Commit 87c2d62 | The same | Within 3 s after the standby returned, two reported bundles still got 404 | An object that the ledger names gets 503 |
+| Commit 87c2d62 | The primary is paused for 12 s, and then its disk is full for 10 s | Patroni caches `synchronous_standby_names` before it writes the file, and did not repeat the failed write. Six minutes later no standby could be promoted, and `wait` had failed | Patroni stops while its disk is full |
+
+The histories at 87c2d62 had no violation among 54,260 verdicts. Neither defect is visible to `relaysim-farm-check`, which
+downloads objects only after the faults. A loop that downloads new bundles during the faults found one, and `wait` found
+the other. That run's load ended before any machine was destroyed.
+
+Two mistakes of the script showed in the local rehearsal. It compared the `resumed` field of a cancelled client's lines with
+the resumed client's. And curl 7.88 sometimes reports a stream error when an HTTP/2 server refuses a request before reading its
+body, so the tokens are checked with HTTP/1.1. The CLI and Node.js received the status.
+
+## The check at commit c5137d1
+
+Both farms ran for 20 minutes on 13 virtual machines with 26 cores, with leases of 10 s, TLS to the proxies and coordinators,
+and a separate token for each right. The workers and workloads were those at 6915ec2, with profile-guided builds of this
+commit, but both farms' workers shared five machines. Further loops ran `sessions_under_faults`, submitted eight builds for
+`farm prune` to delete, cancelled and resumed campaigns, and downloaded a newly reported bundle about once a second.
+
+All healthy workers were paused, cut off and powered off together, for 14 to 20 s each. Single workers were killed, cut off
+in one direction, filled, destroyed or had their clock stepped by a day.
+
+| | Replicated | Embedded |
+| --- | --- | --- |
+| Power loss | All members at once, twice; both coordinators, and one before the check | The coordinator three times, and before the check |
+| Other faults | The primary partitioned with crash recovery, paused, full, and its clock stepped by 2 h; a coordinator paused, and one cut off in one direction | The coordinator paused and full, and its clock stepped by 2 h |
+| Old disk | The primary, 23 s old, while a standby was down for 40 s | |
+| Old disks with the last generation | The primary while a standby was down; a standby while the primary was down; the primary while all restarted | |
+| Destroyed | The primary's machine, replaced by an empty one. Permanently: the next primary's in the second power loss, and a coordinator's | |
+| Campaigns; sharing verdicts; pruned; cancelled and resumed | 160; 62; 30; 11 | 542; 138; 91; 20 |
+| Verdicts, counted per campaign; `hang` | 11,120; 59 | 48,900; 384 |
+| `nondeterminism`, each with the faulty worker | 287 | 1,602 |
+| Second runs between a native and an emulated CPU | 1,026 | 3,161 |
+| Quarantines; choices of a campaign compared | 149; 37,411 | 657; 69,829 |
+| Lost leases, rejected results, unanswered results | 378, 461, 1,322 | 1,568, 2,095, 198 |
+| Bundles downloaded; distinct ones replayed; slowest replay | 3,861; 649; 6 s | 16,487; 953; 7 s |
+| Downloads during the faults; with 5xx or no answer; with 404 | 1,014; 86; 0 | 1,182; 19; 0 |
+| Escapes with the expected kind; of those replayed; traces checked | 1,653; 120; 120 | 8,486; 120; 120 |
+| Pairs of request and token, all with the documented access | 114 | 114 |
+| Longest stall | 48 s | 15 s |
+| **Violations** | **0** | **0** |
+
+Every client had the exit code that its verdicts require, and no token was in a log or a history. Both later fixes took
+effect: two downloads got 503 for a bundle that only the ledger knew, and the full primary stopped its Patroni. No provisional
+bundle got 404, so this run did not exercise the reconstruction.
+
+`run-faults.sh` at the same commit filled the primary's disk twice and a standby's once, with 2,000 verdicts and no violation.
 
 ## Not shown
 
-- An object that is written during an outage has no spare member until the heal scan. Recovery from an empty disk took
-  up to 85 s with fewer than 200 objects, 102 s in the last check, and was not measured with a large bucket.
+- An object that is written during an outage has no spare member until the heal scan. Under load, `wait` took 54 to 102 s after
+  an old disk, and 183 s after an empty one with fewer than 4,000 objects. It gives up after 300 s, and was not measured with a
+  larger bucket.
 - PostgreSQL's and etcd's own syncing: MinIO's `sync(2)` flushes their files too, so a power loss had little to discard.
-- Corrupted disks, TLS to PostgreSQL or S3, and more than one worker with wrong results.
-- Other physical CPUs: all were AMD EPYC with AVX-512, and the other models were emulated.
+- Corrupted disks, TLS to PostgreSQL or S3, more than three members, and more than one worker with wrong results.
+- Two lost members, the operator's actions after that, `farm up`, the systemd units, and full-size runs under faults.
+- `rare_leak` at the last commit.
+- Other physical CPUs: all were AMD EPYC, and the other models were emulated.
