@@ -5,6 +5,11 @@ use crate::replay::run_command;
 use serde_json::Value;
 use tempfile::TempDir;
 
+fn parse_verdicts(output: &str) -> Vec<Value> {
+    let messages = output.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+    messages.filter(|message| message["type"] == "verdict").collect()
+}
+
 /// About 50 seeds differ between their two executions. The probability of none is below 1e-21.
 #[test]
 fn a_campaign_reports_a_rare_untrappable_leak_with_both_sides() {
@@ -12,8 +17,7 @@ fn a_campaign_reports_a_rare_untrappable_leak_with_both_sides() {
     let build = format!("--executable={}", EXECUTABLE.path().display());
     let options = ["--seeds=0..5000", "--verify=all", "--jobs=4", "--output-directory=.", "--message-format=json"];
     let output = run_command(&directory, &[&["run", "rare_leak", &build], &options[..]].concat(), 3);
-    let messages = output.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
-    let verdicts: Vec<_> = messages.filter(|message| message["type"] == "verdict").collect();
+    let verdicts = parse_verdicts(&output);
     let failures: Vec<_> = verdicts.iter().filter(|verdict| verdict["status"] == "failed").collect();
     assert_eq!(verdicts.len(), 5000);
     assert!(failures.iter().all(|verdict| verdict["kind"] == "nondeterminism"));
@@ -53,8 +57,7 @@ fn run_substituted_seed(seed: u64, script: &str, expected_code: i32) -> (TempDir
         "--message-format=json",
     ];
     let output = run_command(&directory, &arguments, expected_code);
-    let mut messages = output.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
-    (directory, messages.find(|message| message["type"] == "verdict").unwrap())
+    (directory, parse_verdicts(&output).remove(0))
 }
 
 #[test]

@@ -29,8 +29,12 @@ const MINIO_WRAPPER: &str = r#"#!/bin/sh
 PATH=${PATH#*:} exec strace --follow-forks --seccomp-bpf --signal=none --trace=/^rename,sync --inject=sync:retval=0 \
     --output=system-calls.log minio "$@""#;
 
-/// When the test ends, the kernel kills every process of its PID namespace.
-fn rerun_test_in_namespaces() {
+/// Restarts the current test in new namespaces, and calls `run_test` there. When it ends, the kernel kills every process
+/// of its PID namespace.
+fn run_in_namespaces(run_test: impl FnOnce(Farm)) {
+    if std::env::var_os(REFERENCE_PATH_VARIABLE).is_some() {
+        return run_test(Farm::new(1));
+    }
     let directory = create_temporary_directory();
     let reference_path = directory.path().join("reference.json");
     fs::write(&reference_path, serde_json::to_vec(&*REFERENCE).unwrap()).unwrap();
@@ -204,70 +208,69 @@ impl Drop for Stack {
 
 #[test]
 fn bundles_of_an_outage_are_synced_and_survive_the_loss_of_both_members_that_saved_them() {
-    if std::env::var_os(REFERENCE_PATH_VARIABLE).is_none() {
-        return rerun_test_in_namespaces();
-    }
-    let mut farm = Farm::new(1);
-    let mut stack = Stack::start(&mut farm);
-    let supervisor = farm.start_server(0, &["up", "--workers=1"]);
-    stack.kill_members(&[2]);
-    let verdicts = assert_reference_verdicts(farm.run_campaign(&REFERENCE_OPTIONS));
-    drop(supervisor);
-    let bundle_urls = Vec::from_iter(verdicts.iter().filter_map(|verdict| verdict["bundle"].as_str()));
-    let format_shard_path = |url: &&str| format!("relaysim/{}/xl.meta", url.split_once("/bundles/").unwrap().1);
-    let shard_paths = Vec::from_iter(bundle_urls.iter().map(format_shard_path));
-    assert_eq!(shard_paths.len(), 4);
-    let system_calls = fs::read_to_string(stack.get_member_directory(0).join("system-calls.log")).unwrap();
-    for path in &shard_paths {
-        assert!(system_calls.rsplit_once(path).unwrap().1.contains(" sync("), "no sync follows the rename to {path}");
-    }
+    run_in_namespaces(|mut farm| {
+        let mut stack = Stack::start(&mut farm);
+        let supervisor = farm.start_server(0, &["up", "--workers=1"]);
+        stack.kill_members(&[2]);
+        let verdicts = assert_reference_verdicts(farm.run_campaign(&REFERENCE_OPTIONS));
+        drop(supervisor);
+        let bundle_urls = Vec::from_iter(verdicts.iter().filter_map(|verdict| verdict["bundle"].as_str()));
+        let format_shard_path = |url: &&str| format!("relaysim/{}/xl.meta", url.split_once("/bundles/").unwrap().1);
+        let shard_paths = Vec::from_iter(bundle_urls.iter().map(format_shard_path));
+        assert_eq!(shard_paths.len(), 4);
+        let system_calls = fs::read_to_string(stack.get_member_directory(0).join("system-calls.log")).unwrap();
+        for path in &shard_paths {
+            assert!(
+                system_calls.rsplit_once(path).unwrap().1.contains(" sync("),
+                "no sync follows the rename to {path}"
+            );
+        }
 
-    // The restart discards MinIO's own queue of incomplete writes.
-    stack.kill_members(&MEMBER_INDEXES);
-    MEMBER_INDEXES.into_iter().for_each(|index| stack.start_member(index));
-    stack.wait_until_redundant();
-    stack.assert_every_drive_has_shards(&shard_paths);
+        // The restart discards MinIO's own queue of incomplete writes.
+        stack.kill_members(&MEMBER_INDEXES);
+        MEMBER_INDEXES.into_iter().for_each(|index| stack.start_member(index));
+        stack.wait_until_redundant();
+        stack.assert_every_drive_has_shards(&shard_paths);
 
-    stack.kill_members(&[1]);
-    fs::remove_dir_all(stack.get_member_directory(1)).unwrap();
-    stack.start_member(1);
-    stack.wait_until_redundant();
-    stack.assert_every_drive_has_shards(&shard_paths);
+        stack.kill_members(&[1]);
+        fs::remove_dir_all(stack.get_member_directory(1)).unwrap();
+        stack.start_member(1);
+        stack.wait_until_redundant();
+        stack.assert_every_drive_has_shards(&shard_paths);
 
-    let _coordinator = farm.start_server(0, &["coordinator"]);
-    stack.kill_members(&[0]);
-    for url in bundle_urls {
-        // Exit code 4 means that the failover is in progress.
-        wait_until(|| farm.run_relaysim(&["replay", url]).exit_code != Some(4));
-    }
-    farm.assert_failures_replay(&verdicts);
+        let _coordinator = farm.start_server(0, &["coordinator"]);
+        stack.kill_members(&[0]);
+        for url in bundle_urls {
+            // Exit code 4 means that the failover is in progress.
+            wait_until(|| farm.run_relaysim(&["replay", url]).exit_code != Some(4));
+        }
+        farm.assert_failures_replay(&verdicts);
+    });
 }
 
 #[test]
 fn primary_with_a_full_disk_stops_until_space_is_freed() {
-    if std::env::var_os(REFERENCE_PATH_VARIABLE).is_none() {
-        return rerun_test_in_namespaces();
-    }
-    let mut farm = Farm::new(1);
-    for index in MEMBER_INDEXES {
-        let directory = farm.get_path(&format!("member-{index}"));
-        run_command(Command::new("mount").args(["--mkdir", "--types=tmpfs", "disk"]).arg(directory))
-            .assert_exit_code(0);
-    }
-    let stack = Stack::start(&mut farm);
-    let [full_index, ..] = stack.find_members();
-    let directory = stack.get_member_directory(full_index);
-    let set_free_space = |size: u64| {
-        let statistics = rustix::fs::statvfs(&directory).unwrap();
-        let option = format!(
-            "--options=remount,size={}",
-            (statistics.f_blocks - statistics.f_bfree) * statistics.f_frsize + size
-        );
-        run_command(Command::new("mount").arg(option).arg(&directory)).assert_exit_code(0);
-    };
-    set_free_space(20 << 20);
-    wait_until(|| stack.find_members()[0] != full_index);
-    stack.assert_member_waits(full_index, "MiB of free space");
-    set_free_space(8 << 30);
-    stack.wait_until_redundant();
+    run_in_namespaces(|mut farm| {
+        for index in MEMBER_INDEXES {
+            let directory = farm.get_path(&format!("member-{index}"));
+            run_command(Command::new("mount").args(["--mkdir", "--types=tmpfs", "disk"]).arg(directory))
+                .assert_exit_code(0);
+        }
+        let stack = Stack::start(&mut farm);
+        let [full_index, ..] = stack.find_members();
+        let directory = stack.get_member_directory(full_index);
+        let set_free_space = |size: u64| {
+            let statistics = rustix::fs::statvfs(&directory).unwrap();
+            let option = format!(
+                "--options=remount,size={}",
+                (statistics.f_blocks - statistics.f_bfree) * statistics.f_frsize + size
+            );
+            run_command(Command::new("mount").arg(option).arg(&directory)).assert_exit_code(0);
+        };
+        set_free_space(20 << 20);
+        wait_until(|| stack.find_members()[0] != full_index);
+        stack.assert_member_waits(full_index, "MiB of free space");
+        set_free_space(8 << 30);
+        stack.wait_until_redundant();
+    });
 }

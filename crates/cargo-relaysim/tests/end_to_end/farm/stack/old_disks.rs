@@ -1,7 +1,7 @@
 //! A member returns with an earlier copy of its disk.
 
-use super::{ETCD_PEER_PORT_OFFSET, MEMBER_INDEXES, S3_PORT_OFFSET, Stack, format_address, rerun_test_in_namespaces};
-use crate::farm::fixture::{Farm, REFERENCE_OPTIONS, REFERENCE_PATH_VARIABLE, assert_reference_verdicts, wait_until};
+use super::{ETCD_PEER_PORT_OFFSET, MEMBER_INDEXES, S3_PORT_OFFSET, Stack, format_address, run_in_namespaces};
+use crate::farm::fixture::{Farm, REFERENCE_OPTIONS, assert_reference_verdicts, wait_until};
 use std::net::TcpStream;
 
 const LOG_COMPARISON_MESSAGE: &str = "another member's log shows that this disk is current";
@@ -127,14 +127,12 @@ fn run_reference_campaign(farm: &Farm) -> String {
 
 /// `run_scenario` must leave every member running, and return the result of [`run_reference_campaign`].
 fn assert_rollback_loses_no_verdict(run_scenario: impl FnOnce(&Farm, &mut Stack) -> String) {
-    if std::env::var_os(REFERENCE_PATH_VARIABLE).is_none() {
-        return rerun_test_in_namespaces();
-    }
-    let mut farm = Farm::new(1);
-    let mut stack = Stack::start(&mut farm);
-    let campaign_id = run_scenario(&farm, &mut stack);
-    stack.wait_until_redundant();
-    // Without a worker, no lost verdict is computed again.
-    let _coordinator = farm.start_server(0, &["coordinator"]);
-    assert_reference_verdicts(farm.run_relaysim(&["farm", "attach", &campaign_id, "--message-format=json"]));
+    run_in_namespaces(|mut farm| {
+        let mut stack = Stack::start(&mut farm);
+        let campaign_id = run_scenario(&farm, &mut stack);
+        stack.wait_until_redundant();
+        // Without a worker, no lost verdict is computed again.
+        let _coordinator = farm.start_server(0, &["coordinator"]);
+        assert_reference_verdicts(farm.run_relaysim(&["farm", "attach", &campaign_id, "--message-format=json"]));
+    });
 }
