@@ -62,3 +62,9 @@ process is much slower with 8 jobs; the cause was not isolated from the machine'
   spawn order. The resume test saw seeds start as 1, 0, 2, 12, 9, 18, 10. Each task now waits for its predecessor.
 - A corrupt ledger gave "pool timed out" after 30 s, because sqlx's pool retries a failing `after_connect` and drops the
   cause. The first connection is now made outside the pool.
+
+## Resuming after a hang
+
+The hang timeout was no part of a campaign's identity, so raising it resumed the `hang` that it should remove. Adding it to the identity
+would discard every verdict at any change, and replacing one verdict would give a seed two. A higher timeout now starts a new campaign
+only if a submission with a lower one has a `hang`.

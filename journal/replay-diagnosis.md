@@ -49,4 +49,8 @@ Only `replay` searched for the CPU timeout that reproduces a record. `trace`, `e
 | Retry, as `replay` does | Not tried: a trace has been written by then |
 | Decide before the execution | Chosen. A record without a `hang` gets 1,280 s, the end of replay's search, at no cost. For a `hang`, the search runs first without output, which costs at least one more execution |
 
+The timeout that the search found was halved only if it was below 5 s. A poll that reached `memory_limit` after about 5 s then matched
+in the search, and `explain` exited with 3, in one of six tries. The half is now always tried, at the cost of one more execution, and kept
+if it reproduces the record. The mismatch could not be reproduced again, so this cause is inferred.
+
 Trials of `shrink` get at most 60 s, because another schedule can hang for real.
