@@ -230,21 +230,25 @@ has_log_of_running_member() {
         call_waldump --quiet --end "$(printf %X/%X $((lsn >> 32)) $((lsn & 0xFFFFFFFF)))"
 }
 
+is_member_outdated() {
+    [[ $(call_etcd get "$COMMIT_LSN_PREFIX/$1" --print-value-only) == outdated ]]
+}
+
 # One of any two disks is current, so one other electable member suffices. If that one runs, Patroni promotes it instead.
-# Without one, any standby may have confirmed a commit.
+# If there is none, or only an outdated one, any member may have confirmed a commit.
 has_confirmed_commits() {
-    local member member_index
-    if [[ $electable_members == "member-$index" ]]; then
-        for member_index in "${!hosts[@]}"; do
-            ((member_index == index)) || has_commits_of_waiting_member "member-$member_index" ||
-                has_log_of_running_member "$member_index" || return
-        done
-    else
-        for member in $electable_members; do
-            [[ $member != "member-$index" ]] && has_commits_of_waiting_member "$member" && return
-        done
-        return 1
-    fi
+    local member member_index has_other_candidate=false
+    [[ -n $electable_members ]] || return
+    for member in $electable_members; do
+        [[ $member == "member-$index" ]] || is_member_outdated "$member" && continue
+        has_commits_of_waiting_member "$member" && return
+        has_other_candidate=true
+    done
+    ! $has_other_candidate || return
+    for member_index in "${!hosts[@]}"; do
+        ((member_index == index)) || is_member_outdated "member-$member_index" ||
+            has_commits_of_waiting_member "member-$member_index" || has_log_of_running_member "$member_index" || return
+    done
 }
 
 # A copy with the last generation looks like a current disk, so only another member's log can show that it is old.
@@ -258,12 +262,13 @@ wait_for_log_comparison() {
     until call_etcd del "$COMMIT_LSN_PREFIX/member-$index" &>/dev/null; do sleep 1; done
 }
 
-# $1 names the waiting program.
+# $1 names the waiting program. Further arguments are a command that is repeated while the disk is outdated.
 wait_for_current_generation() {
     while true; do
         if read_generations; then
             ((disk_generation < published_generation)) || return 0
             report_outdated_disk "$1 starts once this member cannot be elected"
+            "${@:2}" &>/dev/null || true
         fi
         sleep 2
     done
@@ -285,7 +290,7 @@ run_patroni() {
     has_free_space || exit_with_error "PostgreSQL needs $MIN_FREE_MIB MiB of free space in $directory"
     stop_process_on_full_disk "$process_id" &
     until delete_own_leader_key; do sleep 1; done
-    wait_for_current_generation PostgreSQL
+    wait_for_current_generation PostgreSQL call_etcd put "$COMMIT_LSN_PREFIX/member-$index" outdated
     # A server that has outlived Patroni still has its disk, and still extends its log.
     pg_isready --quiet --host "${hosts[index]}" --port $((ports[index] + POSTGRESQL_OFFSET)) || wait_for_log_comparison
     install --directory --mode 700 "$directory/postgresql"

@@ -85,13 +85,16 @@ running, unless another coordinator that lacks the mark first advances the revis
 - The first test killed the whole lagging member. The ledger survived, but the canary's bundle did not: an object needs
   three shards, and only one member's two remained. No check can repair that. The test now stops only that member's
   PostgreSQL and Patroni.
+- The test of an outdated primary beside a lagging member was replaced by one with the last generation, which seemed stricter. Restored,
+  it failed: the primary published no commit, its only standby waited for one, and `wait` ended after 300 s with all members running. An outdated
+  member now publishes that it is, and the standby compares its log with the remaining members'.
 - `etcdctl member remove` was expected to fail harmlessly without a quorum. In one of two runs the removal took effect later,
   and left a cluster of two with one member down. A linearizable read now precedes it.
 
 ## Checks
 
-The two reproduced cases became tests, which promoted the old disk without the counter. Four more cover the log comparison, and all
-failed with it removed. Another test restores an old copy of
+The two reproduced cases became tests, which promoted the old disk without the counter. Four tests of the log comparison
+failed with it removed: two restarted members, a primary and a standby with the last generation, and a member that is declared lost. Another test restores an old copy of
 PostgreSQL under a running coordinator, and fails without the mark.
 
 Before the log comparison, `run-faults.sh` rolled back each member, killed the stack twice, filled a disk, destroyed two and partitioned the primary.

@@ -43,10 +43,38 @@ fn two_restarted_members_elect_the_current_disk_without_the_third() {
 }
 
 #[test]
+fn running_standby_replaces_a_primary_with_the_last_generation() {
+    assert_rollback_loses_no_verdict(|farm, stack| {
+        let [primary_index, stopped_index, running_index] = stack.find_members();
+        stack.save_snapshot(primary_index);
+        let campaign_id = run_reference_campaign(farm);
+        stack.kill_members(&[primary_index, stopped_index]);
+        stack.start_from_snapshot_with_last_generation(primary_index);
+        assert_eq!(stack.find_members()[0], running_index);
+        stack.start_member(stopped_index);
+        campaign_id
+    });
+}
+
+#[test]
+fn primary_with_an_old_disk_waits_although_no_running_member_has_the_verdicts() {
+    assert_rollback_loses_no_verdict(|farm, stack| {
+        let indexes = stack.find_members();
+        restore_snapshot_beside_lagging_member(farm, stack, indexes, Stack::start_from_snapshot, OUTDATED_DISK_MESSAGE)
+    });
+}
+
+#[test]
 fn primary_with_the_last_generation_waits_for_its_only_synchronous_standby() {
     assert_rollback_loses_no_verdict(|farm, stack| {
         let indexes = stack.find_members();
-        restore_snapshot_beside_lagging_member(farm, stack, indexes)
+        restore_snapshot_beside_lagging_member(
+            farm,
+            stack,
+            indexes,
+            Stack::start_from_snapshot_with_last_generation,
+            LOG_COMPARISON_MESSAGE,
+        )
     });
 }
 
@@ -54,20 +82,32 @@ fn primary_with_the_last_generation_waits_for_its_only_synchronous_standby() {
 fn only_synchronous_standby_with_the_last_generation_waits_for_the_primary() {
     assert_rollback_loses_no_verdict(|farm, stack| {
         let [primary_index, standby_index, lagging_index] = stack.find_members();
-        restore_snapshot_beside_lagging_member(farm, stack, [standby_index, primary_index, lagging_index])
+        restore_snapshot_beside_lagging_member(
+            farm,
+            stack,
+            [standby_index, primary_index, lagging_index],
+            Stack::start_from_snapshot_with_last_generation,
+            LOG_COMPARISON_MESSAGE,
+        )
     });
 }
 
 /// The two members that lack a campaign's verdicts form a quorum before the third returns.
-fn restore_snapshot_beside_lagging_member(farm: &Farm, stack: &mut Stack, indexes: [u16; 3]) -> String {
+fn restore_snapshot_beside_lagging_member(
+    farm: &Farm,
+    stack: &mut Stack,
+    indexes: [u16; 3],
+    start_from_snapshot: fn(&mut Stack, u16),
+    expected_message: &str,
+) -> String {
     let [restored_index, current_index, lagging_index] = indexes;
     stack.save_snapshot(restored_index);
     stack.pause_postgresql(lagging_index);
     let campaign_id = run_reference_campaign(farm);
     stack.kill_members(&MEMBER_INDEXES);
     stack.start_member(lagging_index);
-    stack.start_from_snapshot_with_last_generation(restored_index);
-    stack.assert_member_waits(restored_index, LOG_COMPARISON_MESSAGE);
+    start_from_snapshot(stack, restored_index);
+    stack.assert_member_waits(restored_index, expected_message);
     stack.start_member(current_index);
     campaign_id
 }
@@ -77,11 +117,7 @@ fn primary_without_a_synchronous_standby_waits_for_every_member_that_is_not_decl
     assert_rollback_loses_no_verdict(|farm, stack| {
         let [primary_index, standby_index, lost_index] = stack.find_members();
         let campaign_id = run_reference_campaign(farm);
-        [standby_index, lost_index].into_iter().for_each(|index| stack.pause_postgresql(index));
-        wait_until(|| {
-            stack.call_etcd(primary_index, &["get", "/service/relaysim/sync"]).matches("member-").count() == 1
-        });
-        stack.kill_members(&MEMBER_INDEXES);
+        kill_members_after_excluding_standbys(stack, [primary_index, standby_index, lost_index]);
         [primary_index, standby_index].into_iter().for_each(|index| stack.start_member(index));
         wait_until(|| stack.has_role(standby_index, "replica"));
         stack.assert_member_waits(primary_index, LOG_COMPARISON_MESSAGE);
@@ -90,6 +126,27 @@ fn primary_without_a_synchronous_standby_waits_for_every_member_that_is_not_decl
         stack.start_member(lost_index);
         campaign_id
     });
+}
+
+#[test]
+fn primary_without_a_synchronous_standby_waits_if_a_running_member_has_a_later_log() {
+    run_in_namespaces(|mut farm| {
+        let mut stack = Stack::start(&mut farm);
+        let indexes @ [primary_index, standby_indexes @ ..] = stack.find_members();
+        stack.save_snapshot(primary_index);
+        run_reference_campaign(&farm);
+        kill_members_after_excluding_standbys(&stack, indexes);
+        standby_indexes.into_iter().for_each(|index| stack.start_member(index));
+        wait_until(|| standby_indexes.into_iter().all(|index| stack.has_role(index, "replica")));
+        stack.start_from_snapshot_with_last_generation(primary_index);
+        stack.assert_member_waits(primary_index, LOG_COMPARISON_MESSAGE);
+    });
+}
+
+fn kill_members_after_excluding_standbys(stack: &Stack, [primary_index, standby_indexes @ ..]: [u16; 3]) {
+    standby_indexes.into_iter().for_each(|index| stack.pause_postgresql(index));
+    wait_until(|| stack.call_etcd(primary_index, &["get", "/service/relaysim/sync"]).matches("member-").count() == 1);
+    stack.kill_members(&MEMBER_INDEXES);
 }
 
 #[test]
