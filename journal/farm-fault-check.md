@@ -278,6 +278,21 @@ bundle got 404, so this run did not exercise the reconstruction.
 
 `run-faults.sh` at the same commit filled the primary's disk twice and a standby's once, with 2,000 verdicts and no violation.
 
+## The repetition at commit d91d46c
+
+Only `replicated-stack.sh` had changed, to end [a wait between an outdated primary and its standby](old-disks.md#wrong-guesses) that the
+check had not reached. The same executables, workloads and faults ran for 15.5 minutes, with some restart delays approximated.
+
+| | Replicated | Embedded |
+| --- | --- | --- |
+| Campaigns; verdicts; `nondeterminism`, each with the faulty worker | 99; 6,720; 150 | 407; 34,100; 1,060 |
+| Bundles downloaded; replays | 2,070; 529 | 11,081; 910 |
+| Downloads during the faults; with 5xx or no answer; with 404 | 713; 71; 0 | 916; 24; 0 |
+| Longest stall | 49 s | 12 s |
+| **Violations** | **0** | **0** |
+
+The logs do not show whether the changed branch ran, so only its test on one machine covers it.
+
 ## Not shown
 
 - An object that is written during an outage has no spare member until the heal scan. Under load, `wait` took 54 to 102 s after
