@@ -349,7 +349,9 @@ impl Executable {
             return Err(AttemptError::UnsupportedSnapshot("a run under --runner or an emulator has no snapshots"));
         }
         // Without a request, a build that knows the argument reports another error.
-        let output = command.stdin(Stdio::null()).output().map_err(|error| self.create_spawn_error(&command, error))?;
+        let output = spawn_with_retry(command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()))
+            .and_then(|child| child.wait_with_output())
+            .map_err(|error| self.create_spawn_error(&command, error))?;
         if String::from_utf8_lossy(&output.stderr).contains("unknown argument") {
             return Err(AttemptError::UnsupportedSnapshot("the build's version of relaysim has no snapshots"));
         }

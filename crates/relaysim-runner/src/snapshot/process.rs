@@ -1,6 +1,7 @@
 //! A run's process whose standard input and output are one Unix socket.
 
 use super::connection::send_descriptor;
+use crate::child::spawn_with_retry;
 use crate::executable::{Ending, read_frames};
 use crate::{AttemptError, Cancellation};
 use relaysim_format::RunRequest;
@@ -101,7 +102,9 @@ fn spawn_on_permanent_thread(command: Command) -> io::Result<Child> {
     type SpawnRequest = (Command, Sender<io::Result<Child>>);
     static REQUESTS: LazyLock<Sender<SpawnRequest>> = LazyLock::new(|| {
         let (sender, requests) = mpsc::channel::<SpawnRequest>();
-        std::thread::spawn(move || requests.iter().for_each(|(mut command, reply)| _ = reply.send(command.spawn())));
+        std::thread::spawn(move || {
+            requests.iter().for_each(|(mut command, reply)| _ = reply.send(spawn_with_retry(&mut command)))
+        });
         sender
     });
     let (sender, reply) = mpsc::channel();
