@@ -437,6 +437,10 @@ mod tests {
     }
 
     proptest::proptest! {
+        #![proptest_config(proptest::test_runner::Config {
+            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+            ..Default::default()
+        })]
         #[test]
         fn each_task_runs_once_in_one_turn_whose_order_no_other_process_affects(
             instant_ns: u64,

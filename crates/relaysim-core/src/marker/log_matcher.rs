@@ -37,6 +37,10 @@ mod tests {
     use proptest::prelude::*;
 
     proptest! {
+        #![proptest_config(proptest::test_runner::Config {
+            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+            ..Default::default()
+        })]
         #[test]
         fn finds_the_same_texts_as_contains(texts in prop::collection::btree_set("[abé]{0,3}", 0..8), message in "[abé]{0,12}") {
             let mut matcher = LogMatcher::default();

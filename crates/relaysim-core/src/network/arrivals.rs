@@ -146,6 +146,10 @@ mod tests {
     use std::time::Duration;
 
     proptest! {
+        #![proptest_config(proptest::test_runner::Config {
+            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+            ..Default::default()
+        })]
         #[test]
         fn packets_arrive_at_their_tick_in_the_order_of_scheduling(
             resolution_ns in prop::sample::select(vec![1, 10_000, 100_000, 700_000, 1_000_000]),

@@ -118,6 +118,10 @@ mod tests {
     use std::collections::BTreeMap;
 
     proptest! {
+        #![proptest_config(proptest::test_runner::Config {
+            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+            ..Default::default()
+        })]
         #[test]
         fn queue_matches_an_ordered_map(delays in prop::collection::vec(prop::option::of(1..HORIZON), 0..400)) {
             let (mut queue, mut model, mut tick) = (CalendarQueue::new(), BTreeMap::<u64, Vec<usize>>::new(), 0);

@@ -129,6 +129,10 @@ mod tests {
     use super::*;
 
     proptest::proptest! {
+        #![proptest_config(proptest::test_runner::Config {
+            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+            ..Default::default()
+        })]
         #[test]
         fn converted_deadline_is_the_last_time_before_expiry(
             drift_ppm in -MAX_DRIFT_PPM..=MAX_DRIFT_PPM,

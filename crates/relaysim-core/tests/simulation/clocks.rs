@@ -172,6 +172,10 @@ fn idle_hosts_cause_no_event_after_their_start() {
 }
 
 proptest::proptest! {
+    #![proptest_config(proptest::test_runner::Config {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        ..Default::default()
+    })]
     #[test]
     fn timer_fires_within_one_tick_of_its_deadline_under_any_drifts(
         drifts in proptest::collection::vec((0..300u64, -500_000..=500_000, 0..200u64), 0..8),

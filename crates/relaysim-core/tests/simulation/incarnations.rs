@@ -255,6 +255,10 @@ fn add_observed_hosts(sim: &mut Sim) {
 }
 
 proptest! {
+    #![proptest_config(proptest::test_runner::Config {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        ..Default::default()
+    })]
     #[test]
     fn nothing_of_a_dead_incarnation_reaches_a_new_one(
         seed: u64,

@@ -189,6 +189,10 @@ mod tests {
     }
 
     proptest! {
+        #![proptest_config(proptest::test_runner::Config {
+            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+            ..Default::default()
+        })]
         #[test]
         fn each_byte_after_a_power_loss_is_synced_or_latest(
             steps in prop::collection::vec((0..6, 0..3 * BLOCK_SIZE, 1..2 * BLOCK_SIZE, any::<u8>()), 0..24),

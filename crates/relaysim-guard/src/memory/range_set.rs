@@ -52,6 +52,10 @@ mod tests {
     use proptest::prelude::*;
 
     proptest! {
+        #![proptest_config(proptest::test_runner::Config {
+            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+            ..Default::default()
+        })]
         #[test]
         fn address_count_equals_that_of_a_bitmap(
             updates in prop::collection::vec((0..32usize, 0..32usize, any::<bool>()), 0..32),

@@ -158,6 +158,10 @@ mod tests {
     const SEGMENT_SIZE: usize = 1000;
 
     proptest! {
+        #![proptest_config(proptest::test_runner::Config {
+            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+            ..Default::default()
+        })]
         #[test]
         fn queue_matches_a_byte_queue(
             operations in prop::collection::vec((0..6, prop_oneof![1..3000_usize, 1..70_000_usize]), 0..40),
