@@ -79,7 +79,9 @@ fn session_crosses_three_relays_and_survives_a_restart() {
     let relay_executable = env!("CARGO_BIN_EXE_relay");
     let (_server, server_address) = start_listener(env!("CARGO_BIN_EXE_server"), "127.0.0.1:0");
     let (_origin, origin_address) = start_listener(relay_executable, "127.0.0.1:0");
-    let (regional, regional_address) = start_listener(relay_executable, "127.0.0.1:0");
+    // The address belongs to this process, and the port is below the ephemeral range, so it stays free in the restart.
+    let ip_address = std::net::Ipv4Addr::from_bits(0x7f80_0000 | std::process::id());
+    let (regional, regional_address) = start_listener(relay_executable, &format!("{ip_address}:17000"));
     let (_edge, edge_address) = start_listener(relay_executable, "127.0.0.1:0");
     let mut arguments = vec!["--session-id", "42", "--server", &server_address];
     for address in [&edge_address, &regional_address, &origin_address] {

@@ -1,11 +1,9 @@
 //! A PostgreSQL server on loopback, for one test.
 
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU16, Ordering};
 use tempfile::TempDir;
 
 /// PostgreSQL refuses to run as root.
@@ -17,11 +15,12 @@ pub struct PostgresqlServer {
 }
 
 /// Returns an unused port below the ephemeral range, so that no outgoing connection takes it during a restart.
-/// Each call returns another port, because an earlier caller may not have bound its port yet.
+/// The UDP port with that number stays bound until this process ends, as a lock against callers in any process.
 pub fn find_free_port() -> u16 {
-    static NEXT_PORT: LazyLock<AtomicU16> = LazyLock::new(|| fastrand::u16(20_000..28_000).into());
-    let mut ports = std::iter::repeat_with(|| NEXT_PORT.fetch_add(1, Ordering::Relaxed));
-    ports.find(|port| TcpListener::bind(("127.0.0.1", *port)).is_ok()).unwrap()
+    let mut locks = (29_000..32_768).filter_map(|port| Some((port, UdpSocket::bind(("127.0.0.1", port)).ok()?)));
+    let (port, lock) = locks.find(|(port, _)| TcpListener::bind(("127.0.0.1", *port)).is_ok()).unwrap();
+    std::mem::forget(lock);
+    port
 }
 
 /// Debian keeps the server's programs outside PATH.

@@ -1,4 +1,4 @@
-//! The binaries as real processes on 127.0.0.1.
+//! The binaries as real processes on a loopback address.
 
 mod deployment;
 
@@ -6,7 +6,7 @@ use anyhow::Result;
 use relay::Subscription;
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
-use std::net::{TcpListener, UdpSocket};
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::time::Duration;
 use tokio::process::{Child, Command};
@@ -39,12 +39,10 @@ async fn epoch_increases_across_restarts() -> Result<()> {
         fs::create_dir_all(directory.join(path).parent().unwrap())?;
         fs::write(directory.join(path), contents)?;
     }
-    let [control, origin_metrics, edge_metrics] = &[(); 3]
-        .map(|()| TcpListener::bind("127.0.0.1:0").unwrap())
-        .map(|listener| listener.local_addr().unwrap().to_string());
-    let [origin, edge] = &[(); 2]
-        .map(|()| UdpSocket::bind("127.0.0.1:0").unwrap())
-        .map(|socket| socket.local_addr().unwrap().to_string());
+    // The address belongs to this process, and the ports are below the ephemeral range, so they stay free in a restart.
+    let ip_address = Ipv4Addr::from_bits(0x7f80_0000 | std::process::id());
+    let [control, origin_metrics, edge_metrics, origin, edge] =
+        &std::array::from_fn(|index| format!("{ip_address}:{}", 17_000 + index));
 
     let edge_process =
         start_program(directory, "relay", &["--listen", edge, "--metrics", edge_metrics, "edge", origin])?;
