@@ -40,5 +40,6 @@ jobs:
       - uses: actions/checkout@v4
       - run: rustup toolchain install "$RUSTUP_TOOLCHAIN" --profile minimal
       - run: cargo update tokio
+      - run: cargo update --manifest-path crates/cargo-relaysim/tests/fixtures/dependencies/Cargo.toml
       - run: cargo xtask test
       - run: cargo xtask check-tokio-api

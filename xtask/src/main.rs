@@ -30,6 +30,8 @@ enum Task {
         #[command(flatten)]
         ecosystem_arguments: ecosystem::Arguments,
     },
+    /// Install the servers, the browser, the debuggers and the emulator that `test --ignored` needs
+    InstallPrerequisites,
     /// Run the examples that use third-party crates
     TestEcosystem(ecosystem::Arguments),
     /// Run published crates through the entry points of their documentation. It needs cmake and OpenSSL's headers
@@ -40,7 +42,7 @@ enum Task {
         #[command(flatten)]
         arguments: ecosystem::Arguments,
     },
-    /// List the public items of the oldest and the newest tokio that the facade lacks
+    /// List the public items of the oldest and the locked tokio that the facade lacks
     CheckTokioApi,
     /// Install the CLI from its packages and from git, and use each installation in a new crate
     TestInstallation,
@@ -65,6 +67,7 @@ fn main() -> ExitCode {
             .and(ecosystem::run_published_crates("extended", &ecosystem_arguments)),
         Task::TestCrates { selection, arguments } => ecosystem::run_published_crates(&selection, &arguments),
         Task::TestEcosystem(arguments) => ecosystem::run_examples(&arguments),
+        Task::InstallPrerequisites => prerequisites::install_prerequisites(),
         Task::CheckTokioApi => tokio_api::check_facade(),
         Task::TestInstallation => installation::test_installation(),
         Task::Dist => dist::build_static_cli(),

@@ -1,4 +1,4 @@
-//! Installs the servers and tools of the ignored tests.
+//! Installs the servers and tools of the ignored tests. pip and micromamba retry failed downloads by default.
 
 use std::process::Command;
 
@@ -62,7 +62,7 @@ fn install_seaweedfs() -> Result<()> {
         return Ok(());
     }
     let mut command = Command::new("micromamba");
-    command.args(["create", "--yes", "--channel", "conda-forge", "seaweedfs", "--prefix"]).arg(prefix);
+    command.args(["create", "--yes", "--channel", "conda-forge", "seaweedfs==4.18", "--prefix"]).arg(prefix);
     run_command(&mut command).context("put `weed` or `micromamba` on PATH, then retry")
 }
 
@@ -74,7 +74,7 @@ fn install_patroni() -> Result<()> {
     }
     run_command(
         Command::new("/usr/bin/pip3")
-            .args(["install", "patroni[etcd3,psycopg2-binary]~=4.1.0", "--target"])
+            .args(["install", "patroni[etcd3,psycopg2-binary]==4.1.6", "--target"])
             .arg(directory),
     )
 }
@@ -83,5 +83,6 @@ fn install_patroni() -> Result<()> {
 fn create_apt_command() -> Command {
     let mut command = Command::new("env");
     command.args(which::which("sudo")).args(["DEBIAN_FRONTEND=noninteractive", "apt-get"]);
+    command.args(["--option=Acquire::Retries=5", "--option=DPkg::Lock::Timeout=600"]);
     command
 }

@@ -12,8 +12,8 @@ use serde_json::Value;
 use crate::cargo;
 use crate::process::run_command;
 
-/// The oldest supported release, and the newest one.
-const TOKIO_REQUIREMENTS: [&str; 2] = ["~1.38", "1"];
+/// The oldest supported release, and the one in `Cargo.lock`.
+const TOKIO_REQUIREMENTS: [&str; 2] = ["=1.38.2", "1"];
 
 /// `Drop` cannot be called, and stable Rust cannot name the others.
 const IGNORED_TRAITS: [&str; 5] = ["Drop", "Freeze", "UnsafeUnpin", "StructuralPartialEq", "TrivialClone"];
@@ -32,7 +32,7 @@ pub fn check_facade() -> Result<()> {
     Ok(())
 }
 
-/// Returns the rustdoc JSON of the newest tokio that matches `requirement`, and of the facade over it.
+/// Returns the rustdoc JSON of the tokio that matches `requirement`, and of the facade over it.
 fn document_crates(requirement: &str) -> Result<[Value; 2]> {
     let package = tempfile::tempdir()?;
     let facade_directory = cargo::get_repository_root().join("crates/relaysim-tokio");
@@ -43,6 +43,7 @@ fn document_crates(requirement: &str) -> Result<[Value; 2]> {
     );
     fs::write(package.path().join("Cargo.toml"), manifest)?;
     fs::write(package.path().join("lib.rs"), "")?;
+    fs::copy(cargo::get_repository_root().join("Cargo.lock"), package.path().join("Cargo.lock"))?;
 
     let target_directory = cargo::get_repository_root().join("target/tokio-api");
     // Both versions write the same files, which cargo would consider up to date.

@@ -108,6 +108,7 @@ fn addresses_are_reproducible() {
 }
 
 #[test]
+#[ignore = "needs qemu-user"]
 fn process_identity_is_reproducible() {
     let probes = [
         "process_id",
@@ -124,6 +125,7 @@ fn process_identity_is_reproducible() {
 }
 
 #[test]
+#[ignore = "needs qemu-user"]
 fn results_do_not_depend_on_the_cpu_model() {
     ["floats", "fused_products", "bessel_function", "cpu_features", "regex", "cpuid", "native_cpuid"]
         .into_iter()

@@ -1,6 +1,6 @@
 //! Temporary cargo projects outside the repository.
 //!
-//! Projects share target directories, the repository's locked versions and one set of rustflags, so their
+//! Projects share target directories, the lock file of `fixtures/dependencies` and one set of rustflags, so their
 //! dependencies compile once. Other flags, or other features of a dependency such as `syn`, compile the simulator again.
 
 use std::fs;
@@ -85,7 +85,7 @@ impl Project {
         let target_directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("fixture target {level}"));
         let project = Self { root, target_directory, _directory: directory };
         project.write_file("Cargo.toml", format_manifest(name)).write_file("src/lib.rs", "");
-        project.write_file("Cargo.lock", fs::read(get_repository_root().join("Cargo.lock")).unwrap());
+        project.write_file("Cargo.lock", include_str!("../fixtures/dependencies/Cargo.lock"));
         // With `--release`, link-time optimization would compile the dependencies again for each project; `tests/harness`
         // keeps it. One codegen unit is optimized with the least CPU time.
         let unit_count = if level == 0 { 16 } else { 1 };

@@ -24,7 +24,7 @@ fn assert_conformance_tests_pass(project: &Project, module_names: &[&str], extra
 }
 
 #[test]
-fn overlay_and_dependent_crates_conform_with_the_newest_tokio() {
+fn overlay_and_dependent_crates_conform_with_the_locked_tokio() {
     let project = Project::new("conformance");
     project.append_to_file("Cargo.toml", "tokio-util = { version = \"0.7\", features = [\"full\"] }\n");
     project.append_to_file("Cargo.toml", "futures-util = { version = \"0.3\", features = [\"sink\"] }\n");
@@ -39,7 +39,6 @@ fn overlay_and_dependent_crates_conform_with_the_newest_tokio() {
         let line = format!("{name} = {{ package = {package:?}, version = {version:?}, default-features = false }}\n");
         project.append_to_file("Cargo.toml", &line);
     }
-    project.run_cargo(&["update", "tokio"]).assert_exit_code(0);
     assert_conformance_tests_pass(
         &project,
         &[&TOKIO_MODULES[..], &["system", "descriptor", "ecosystem", "quinn_udp", "std_net", "std_polling"]].concat(),

@@ -123,6 +123,7 @@ fn uninitialized_stack_bytes_are_equal_in_every_environment() {
 
 #[cfg(target_arch = "x86_64")]
 #[test]
+#[ignore = "needs qemu-user"]
 fn only_an_emulated_mismatch_names_the_emulator() {
     let (directory, mut bundle) = record_bundle(create_request("scenarios::determinism::nan_sum"));
     // The altered hash gives a mismatch natively too, and in a version of QEMU that selects NaNs as the hardware does.

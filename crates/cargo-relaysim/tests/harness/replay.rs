@@ -108,6 +108,7 @@ fn a_recorded_poll_that_exceeds_the_default_hang_timeout_is_no_mismatch() {
 
 #[cfg(target_arch = "x86_64")]
 #[test]
+#[ignore = "needs qemu-user"]
 fn an_emulator_gives_the_same_hash_and_its_missing_layers_are_reported() {
     let (directory, _) = record_bundle(create_request("process_state"));
     assert_replay(
@@ -120,6 +121,7 @@ fn an_emulator_gives_the_same_hash_and_its_missing_layers_are_reported() {
 
 #[cfg(target_arch = "x86_64")]
 #[test]
+#[ignore = "needs qemu-user"]
 fn a_failure_that_needs_a_missing_layer_is_no_mismatch() {
     use relaysim_format::{Failure, FailureKind};
     let (directory, mut bundle) = record_bundle(create_request("process_state"));
