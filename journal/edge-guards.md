@@ -1,5 +1,7 @@
 # Removing edge guards from a running process
 
+The patching described here was later deleted: see [the panic at event 2^20](bug-edge-guard-panic.md).
+
 ## Problem
 
 [Guards](fault-search.md#cost-of-the-guards) cost full-size `relay-chain` 6% (4-8%), although it has no automatic trigger, and

@@ -7,7 +7,6 @@ use std::ffi::OsString;
 type EventHook = fn(u64, TraceRecord, &[u8], &[u8]);
 type CommandLineHook = fn(&[OsString], &[(OsString, OsString)]);
 type TaskListHook = fn(Vec<TaskDescription>);
-pub(crate) type CodeEditHook = fn(std::ops::Range<usize>, &mut dyn FnMut());
 type ScopeHook = fn(&mut dyn FnMut());
 
 /// How the process that contains a run follows its trace.
@@ -61,8 +60,6 @@ pub struct Hooks {
     pub file_systems: Option<&'static dyn relaysim_model::FileSystems>,
     /// Frees the memory that dead processes have leaked.
     pub process_memory: Option<&'static dyn relaysim_model::ProcessMemory>,
-    /// Calls its second argument while the code at the given addresses is writable, unless the kernel refuses that.
-    pub edit_code: Option<CodeEditHook>,
     /// Lets the executor prefetch what futures point to. It needs `with_side_heap`.
     pub heap_scanner: Option<HeapScanner>,
 }

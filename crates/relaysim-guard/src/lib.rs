@@ -50,7 +50,6 @@ pub use policy::futex::can_suspend_stack;
 pub use policy::reclamation::MemoryReclaimer;
 pub use run::{enter, finish_run};
 pub use snapshot::{allow_debugger, restore_huge_pages, serve_forks, wait_for_debugger};
-pub use sys::code::edit_code;
 pub use sys::entry_point::set_command_line;
 #[doc(hidden)]
 pub use sys::entry_point::{Constructor, dispatch_entry_point};

@@ -5,8 +5,9 @@ use crate::logging::list_lines;
 use object::{Object, ObjectSymbol};
 use std::collections::BTreeSet;
 
+/// The run has more than 2^20 events.
 #[test]
-fn long_run_keeps_only_the_guards_that_automatic_triggers_need() {
+fn long_run_passes_with_unchanged_machine_code() {
     let (mut request, mut covered_cases) = (create_request("scenarios::edge_guards::long_run"), BTreeSet::new());
     let contents = std::fs::read(EXECUTABLE.path()).unwrap();
     let file = object::File::parse(contents.as_slice()).unwrap();
@@ -18,8 +19,8 @@ fn long_run_keeps_only_the_guards_that_automatic_triggers_need() {
         request.spec.seed = request.spec.seed.wrapping_add(1);
         assert!(request.spec.seed < 50, "has_automatic_triggers is always {covered_cases:?}");
         let execution = execute_request(&request);
-        let has_triggers = execution.summary.has_automatic_triggers;
-        assert_eq!(list_lines(&execution, "client"), [format!("{:?}", [true, !has_triggers])]);
-        covered_cases.insert(has_triggers);
+        assert_eq!(execution.summary.get_failure(), None);
+        assert_eq!(list_lines(&execution, "client"), ["[false, false]"]);
+        covered_cases.insert(execution.summary.has_automatic_triggers);
     }
 }

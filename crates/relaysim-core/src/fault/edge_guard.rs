@@ -7,14 +7,13 @@
 //! fuzzer defines the same ones.
 #![expect(unsafe_code)]
 
-use crate::hooks::Hooks;
 use std::sync::atomic::{AtomicPtr, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-pub(super) const ENABLED: u32 = 1;
+const ENABLED: u32 = 1;
 
 static FIRST_GUARD: AtomicPtr<u32> = AtomicPtr::new(std::ptr::dangling_mut());
 static GUARD_COUNT: AtomicUsize = AtomicUsize::new(0);
-pub(super) static LATEST_HIT: AtomicU32 = AtomicU32::new(0);
+static LATEST_HIT: AtomicU32 = AtomicU32::new(0);
 
 /// In a quick build, an edge skips its call while this is 0.
 // SAFETY: LLVM defines a weak 64-bit variable with this name. The linker script keeps this section shared by all hosts.
@@ -35,9 +34,6 @@ unsafe extern "C" fn __sanitizer_cov_trace_pc_guard_init(start: *mut u32, end: *
 // SAFETY: LLVM reserves the symbol for a function that takes a pointer to a guard.
 #[cfg_attr(relaysim, unsafe(no_mangle))]
 extern "C" fn __sanitizer_cov_trace_pc_guard(guard: &AtomicU32) {
-    #[cfg(all(relaysim, target_arch = "x86_64"))]
-    super::edge_site::check_guard(guard);
-    #[cfg(not(all(relaysim, target_arch = "x86_64")))]
     if guard.load(Relaxed) == ENABLED {
         std::hint::cold_path();
         guard.store(LATEST_HIT.load(Relaxed), Relaxed);
@@ -50,35 +46,8 @@ fn get_guards() -> &'static [AtomicU32] {
     unsafe { std::slice::from_raw_parts(FIRST_GUARD.load(Relaxed).cast(), GUARD_COUNT.load(Relaxed)) }
 }
 
-#[cfg(all(relaysim, target_arch = "x86_64"))]
-pub(super) fn is_guard_disabled(address: usize) -> bool {
-    find_edge_index(address).and_then(|index| get_guards().get(index)).is_some_and(|guard| guard.load(Relaxed) == 0)
-}
-
 fn find_edge_index(guard_address: usize) -> Option<usize> {
     Some(guard_address.checked_sub(get_guards().as_ptr().addr())? / size_of::<u32>())
-}
-
-/// Removes the machine code of disabled guards each time that the run's length has doubled.
-#[derive(Default)]
-pub(super) struct GuardRemover {
-    last_event_count: u64,
-}
-
-impl GuardRemover {
-    /// A shorter run loses more by copying pages of code than it gains.
-    const MIN_EVENT_COUNT: u64 = 1 << 20;
-
-    #[inline]
-    pub(super) fn remove_due_guards(&mut self, hooks: &Hooks, event_count: u64) {
-        if event_count >= 2 * self.last_event_count + Self::MIN_EVENT_COUNT
-            && let Some(_edit_code) = hooks.edit_code
-        {
-            self.last_event_count = event_count;
-            #[cfg(all(relaysim, target_arch = "x86_64"))]
-            hooks.call_on_side_heap(|| super::edge_site::remove_disabled_sites(_edit_code));
-        }
-    }
 }
 
 pub(super) fn count_edges() -> usize {

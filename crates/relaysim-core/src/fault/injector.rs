@@ -2,7 +2,6 @@
 
 use super::automatic_trigger::EdgeCounter;
 use super::context::{FaultContext, Topology};
-use super::edge_guard::GuardRemover;
 use super::expectation::Expectation;
 use super::generator::Generator;
 use super::plan::FaultPlan;
@@ -40,7 +39,6 @@ pub(crate) struct FaultInjector {
     pub(super) generator_tick: Option<u64>,
     /// `None` in a run without automatic triggers.
     pub(super) edge_counter: Option<EdgeCounter>,
-    guard_remover: GuardRemover,
     pub(super) triggers: TriggerTable<TriggerAction>,
     pub(super) expectations: Vec<Expectation>,
 }
@@ -100,7 +98,6 @@ impl FaultInjector {
         if context.network.packet_observer.has_completed_watch {
             self.complete_packet_watches(context);
         }
-        self.guard_remover.remove_due_guards(context.hooks, context.timeline.trace.event_count());
         self.get_next_tick()
     }
 

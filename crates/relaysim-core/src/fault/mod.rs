@@ -12,8 +12,6 @@ mod declarations;
 mod degradation;
 mod distribution;
 mod edge_guard;
-#[cfg(all(relaysim, target_arch = "x86_64"))]
-mod edge_site;
 mod expectation;
 mod generator;
 mod injector;

@@ -125,8 +125,6 @@ fn create_run_options(encoded_spec: &[u8]) -> RunOptions {
         file_systems: Some(&guard::HostFileSystems),
         process_memory: Some(&guard::MemoryReclaimer),
         with_side_heap: Some(|body| guard::with_side_heap(body)),
-        // A refusal costs only speed.
-        edit_code: Some(|addresses, edit| _ = guard::edit_code(addresses, edit)),
         with_hidden_panics: Some(guard::with_hidden_panics),
         can_suspend_stack: Some(guard::can_suspend_stack),
         heap_scanner: Some(relaysim_core::task::HeapScanner {
