@@ -36,6 +36,7 @@ pub struct FarmClient {
     transports: Arc<[Transport]>,
     url_index: Arc<AtomicUsize>,
     token: Token,
+    restricts_token: bool,
     retry_timeout: Duration,
 }
 
@@ -46,7 +47,12 @@ impl FarmClient {
         assert!(!urls.is_empty(), "a client needs at least one URL");
         urls.iter().try_for_each(Self::validate_url)?;
         let transports = urls.into_iter().map(|url| Transport::new(url, ca_certificates)).collect::<Result<_, _>>()?;
-        Ok(Self { transports, url_index: Arc::default(), token, retry_timeout: Duration::MAX })
+        Ok(Self { transports, url_index: Arc::default(), token, restricts_token: false, retry_timeout: Duration::MAX })
+    }
+
+    /// For downloads from a server that need not be the token's farm: each request authorizes only its own path.
+    pub fn with_restricted_token(self) -> Self {
+        Self { restricts_token: true, ..self }
     }
 
     /// Checks that `url` can be that of a coordinator.
@@ -209,15 +215,13 @@ impl FarmClient {
         let start_time = Instant::now();
         let (mut retry_delay, mut next_warning_time) = (MIN_RETRY_DELAY, start_time);
         let mut index = self.url_index.load(Ordering::Relaxed);
+        let token = if self.restricts_token { &self.token.restrict_to_path(path) } else { &self.token };
         loop {
             let mut errors = Vec::new();
             for _ in 0..self.transports.len() {
                 let transport = &self.transports[index];
                 let request = configure(transport.create_request(method.clone(), path));
-                match transport
-                    .send_request(request, &self.token, create_output().map_err(CampaignError::Download)?)
-                    .await
-                {
+                match transport.send_request(request, token, create_output().map_err(CampaignError::Download)?).await {
                     Err(CampaignError::Unavailable(message)) => {
                         errors.push(format!("{}: {message}", transport.description))
                     }

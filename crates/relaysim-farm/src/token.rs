@@ -19,6 +19,12 @@ impl Token {
         &self.0
     }
 
+    /// Returns the token that authorizes only `GET path`. It does not reveal this one.
+    pub(crate) fn restrict_to_path(&self, path: &str) -> Self {
+        let key = blake3::derive_key("relaysim token for one path", self.0.as_bytes());
+        Self(blake3::keyed_hash(&key, &Vec::from_iter(percent_encoding::percent_decode_str(path))).to_string())
+    }
+
     /// Compares digests, which takes constant time.
     pub(crate) fn matches_secret(&self, secret: &str) -> bool {
         blake3::hash(self.0.as_bytes()) == blake3::hash(secret.as_bytes())

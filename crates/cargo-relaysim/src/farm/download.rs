@@ -58,7 +58,8 @@ impl RemoteBundle {
         &self,
         request: impl AsyncFnOnce(FarmClient) -> Result<T, CampaignError> + Send,
     ) -> CommandResult<T> {
-        let client = create_client(&self.list_coordinator_urls())?.with_retry_timeout(RETRY_TIMEOUT);
+        let client =
+            create_client(&self.list_coordinator_urls())?.with_restricted_token().with_retry_timeout(RETRY_TIMEOUT);
         let run = || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
             Ok(runtime.map_err(CommandError::from_infrastructure)?.block_on(request(client))?)

@@ -68,6 +68,7 @@ pub fn debug_run(
 
 fn create_command(debugger: &RunnerCommand, target: &Target, definition_paths: [&Path; 2]) -> Command {
     let mut command = Command::new(&debugger.program);
+    relaysim_runner::remove_secret_variables(&mut command);
     let (option, lines) = if debugger.program.rsplit('/').next().is_some_and(|name| name.contains("lldb")) {
         ("--one-line", script::list_lldb_commands(target))
     } else {

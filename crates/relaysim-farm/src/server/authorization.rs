@@ -30,8 +30,12 @@ pub(super) async fn check_token(
     next: Next,
 ) -> Response {
     let secret = read_secret(&request).unwrap_or_default();
+    let (is_read, path) = (request.method().is_safe(), request.uri().path());
+    let matches_token = |token: &Token| {
+        token.matches_secret(&secret) || is_read && token.restrict_to_path(path).matches_secret(&secret)
+    };
     let granted_permissions =
-        Vec::from_iter(grants.iter().filter(|grant| grant.0.matches_secret(&secret)).map(|grant| grant.1));
+        Vec::from_iter(grants.iter().filter(|grant| matches_token(&grant.0)).map(|grant| grant.1));
     if granted_permissions.is_empty() {
         let message = "the token is missing or invalid; set RELAYSIM_TOKEN, or in a browser enter it as the password";
         let challenge = [(header::WWW_AUTHENTICATE, r#"Basic realm="relaysim""#)];

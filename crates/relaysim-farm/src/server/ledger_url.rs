@@ -1,5 +1,6 @@
 //! The translation of a libpq URL for sqlx, which would ignore several of libpq's TLS requirements.
 
+use percent_encoding::percent_decode_str;
 use relaysim_campaign::CampaignError;
 use reqwest::Url;
 use std::collections::BTreeMap;
@@ -21,14 +22,20 @@ const SUPPORTED_PARAMETERS: [&str; 12] = [
 ];
 
 /// Parameters that sqlx lacks, with the values that every connection of a coordinator satisfies.
-const SATISFIED_PARAMETERS: [(&str, &[&str]); 3] = [
+const SATISFIED_PARAMETERS: [(&str, &[&str]); 5] = [
+    ("sslcertmode", &["allow"]),
+    ("sslnegotiation", &["postgres"]),
     ("target_session_attrs", &["any", "primary", "read-write"]),
     ("channel_binding", &["disable", "prefer"]),
     ("gssencmode", &["disable", "prefer"]),
 ];
 
 /// libpq's security parameters, with the environment variables that give their defaults.
-const PARAMETER_VARIABLES: [(&str, &str); 9] = [
+const PARAMETER_VARIABLES: [(&str, &str); 13] = [
+    ("service", "PGSERVICE"),
+    ("requirepeer", "PGREQUIREPEER"),
+    ("sslcertmode", "PGSSLCERTMODE"),
+    ("sslnegotiation", "PGSSLNEGOTIATION"),
     ("sslmode", "PGSSLMODE"),
     ("sslrootcert", "PGSSLROOTCERT"),
     ("sslcrl", "PGSSLCRL"),
@@ -48,18 +55,57 @@ pub(super) fn split_ledger_url(
     let Some(("postgres" | "postgresql", remainder)) = url.trim().split_once("://") else {
         return Err(CampaignError::InvalidInput("the ledger URL must start with postgres://".into()));
     };
+    list_host_urls(remainder, read_variable)
+        .map_err(|message| CampaignError::InvalidInput(format!("the ledger URL is invalid: {message}")))
+}
+
+/// `remainder` is the URL without its scheme.
+fn list_host_urls(remainder: &str, read_variable: impl Fn(&str) -> Option<String>) -> Result<Vec<String>, String> {
     let (authority, suffix) = remainder.split_at(remainder.find(['/', '?']).unwrap_or(remainder.len()));
     let (credentials, hosts) = authority.split_at(authority.rfind('@').map_or(0, |index| index + 1));
-    let urls = hosts.split(',').map(|host| {
-        let mut url =
-            Url::parse(&format!("postgres://{credentials}{host}{suffix}")).map_err(|error| error.to_string())?;
-        let mut parameters = collect_parameters(&url, &read_variable)?;
-        resolve_tls_mode(&mut parameters)?;
+    // libpq does not decode `+` as a space.
+    let parse_url = |authority: &str| {
+        Url::parse(&format!("postgres://{authority}{}", suffix.replace('+', "%2B"))).map_err(|error| error.to_string())
+    };
+    let mut parameters = collect_parameters(&parse_url("")?, read_variable)?;
+    resolve_tls_mode(&mut parameters)?;
+    let hosts = if parameters.contains_key("host") { hosts.split(',').next().unwrap_or_default() } else { hosts };
+    let host_list = parameters.get("host").or(parameters.get("hostaddr").filter(|_| hosts.is_empty()));
+    let host_count = host_list.map_or(hosts, String::as_str).split(',').count();
+    let create_url = |(index, host): (usize, &str)| {
+        let mut parameters = select_list_entries(parameters.clone(), index, host_count)?;
+        let mut url = if host.is_empty() {
+            // `Url` accepts credentials only before a host.
+            let values = credentials.trim_end_matches('@').splitn(2, ':');
+            for (name, value) in ["user", "password"].into_iter().zip(values).filter(|(_, value)| !value.is_empty()) {
+                parameters.entry(name.into()).or_insert(percent_decode_str(value).decode_utf8_lossy().into());
+            }
+            parse_url("")?
+        } else {
+            parse_url(&format!("{credentials}{host}"))?
+        };
         url.query_pairs_mut().clear().extend_pairs(parameters);
         Ok(url.into())
-    });
-    let urls: Result<_, String> = urls.collect();
-    urls.map_err(|message| CampaignError::InvalidInput(format!("the ledger URL is invalid: {message}")))
+    };
+    hosts.split(',').cycle().take(host_count).enumerate().map(create_url).collect()
+}
+
+/// Reduces each list in `parameters` to its entry for the host with `index`. One port applies to all hosts.
+fn select_list_entries(
+    mut parameters: BTreeMap<String, String>,
+    index: usize,
+    host_count: usize,
+) -> Result<BTreeMap<String, String>, String> {
+    for name in ["host", "hostaddr", "port"] {
+        let Some(list) = parameters.remove(name) else { continue };
+        let values = Vec::from_iter(list.split(','));
+        if values.len() != host_count && (name, values.len()) != ("port", 1) {
+            return Err(format!("the parameter {name:?} has {} values for {host_count} hosts", values.len()));
+        }
+        let value = values[index % values.len()];
+        parameters.extend((!value.is_empty()).then(|| (name.into(), value.into())));
+    }
+    Ok(parameters)
 }
 
 fn collect_parameters(
@@ -133,6 +179,24 @@ mod tests {
     }
 
     #[test]
+    fn lists_and_plus_signs_have_the_meaning_of_libpq() {
+        for (url, expected) in [
+            (
+                "u@a,b/d?hostaddr=127.0.0.1,127.0.0.2&port=1",
+                &["u@a/d?hostaddr=127.0.0.1&port=1&", "u@b/d?hostaddr=127.0.0.2&port=1&"][..],
+            ),
+            ("u@a,b/d?port=1,", &["u@a/d?port=1&", "u@b/d?"]),
+            ("u@a/d?password=a+b%20c", &["u@a/d?password=a%2Bb+c&"]),
+            ("/d?host=a,b", &["/d?host=a&", "/d?host=b&"]),
+        ] {
+            let expected = Vec::from_iter(expected.iter().map(|url| format!("postgres://{url}sslmode=prefer")));
+            assert_eq!(split_ledger_url(&format!("postgres://{url}"), |_| None).unwrap(), expected);
+        }
+        let urls = split_ledger_url("postgres://u:p%26@/d?host=/run/postgresql", |_| None).unwrap();
+        assert_eq!(urls, ["postgres:///d?host=%2Frun%2Fpostgresql&password=p%26&sslmode=prefer&user=u"]);
+    }
+
+    #[test]
     fn unsupported_requirement_is_named_without_a_password() {
         for (query, variable, expected) in [
             ("ssl=true", ("", ""), "\"ssl\" is not supported"),
@@ -141,6 +205,9 @@ mod tests {
             ("sslpassword=secret", ("", ""), "\"sslpassword\" is not supported"),
             ("sslmode=prefer&sslrootcert=system", ("", ""), "would ignore sslrootcert"),
             ("", ("PGCHANNELBINDING", "require"), "PGCHANNELBINDING is not supported"),
+            ("", ("PGSERVICE", "farm"), "PGSERVICE is not supported"),
+            ("", ("PGREQUIREPEER", "postgres"), "PGREQUIREPEER is not supported"),
+            ("hostaddr=127.0.0.1,127.0.0.2,127.0.0.3", ("", ""), "3 values for 2 hosts"),
             ("", ("PGSSLMODE", "verify_full"), "\"verify_full\" is unknown"),
         ] {
             let message = translate_query(query, variable).unwrap_err().to_string();

@@ -59,3 +59,17 @@ fn debugger_shows_variables_and_goes_back_with_and_without_snapshots() {
     check_debuggers();
     assert_eq!(process.list_resumption_times().len(), 3);
 }
+
+#[test]
+fn debugger_inherits_no_secret() {
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_relaysim"));
+    command.args(["replay", &RECORDING.counter_bundle, "--debug", "--debugger=./debugger"]);
+    let directory = crate::fixture::create_temporary_directory();
+    // A file that this process wrote could still be open in the child of another test.
+    let script = r"printf '#!/bin/sh\nenv' > debugger && chmod +x debugger";
+    assert!(std::process::Command::new("sh").args(["-c", script]).current_dir(&directory).status().unwrap().success());
+    command.current_dir(&directory).env("VISIBLE", "1");
+    command.envs(["RELAYSIM_TOKEN", "PGPASSWORD", "AWS_SECRET_ACCESS_KEY"].map(|name| (name, "secret-value")));
+    let output = crate::fixture::run_command(&mut command).assert_contains("VISIBLE=1");
+    assert!(!output.stdout.contains("secret-value"));
+}

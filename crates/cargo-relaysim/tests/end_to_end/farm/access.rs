@@ -99,3 +99,33 @@ fn farm_works_with_a_generated_token_and_a_renewed_certificate() {
     supervisor.send_signal(Signal::TERM);
     assert!(!supervisor.wait_for_exit().assert_exit_code(0).stderr.contains(token.trim()));
 }
+
+#[test]
+fn server_of_a_bundle_url_can_read_only_that_bundle() {
+    use std::io::{BufRead, BufReader, Write};
+    let farm = Farm::new(1);
+    let _supervisor = farm.start_server(0, &["up", "--workers=1"]);
+    let verdicts = farm.run_campaign(&["--seeds=0", REFERENCE_OPTIONS[1]]).assert_exit_code(1).parse_verdicts();
+    let path = verdicts[0]["bundle"].as_str().unwrap().split_once(&farm.addresses[0]).unwrap().1;
+
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (url, (sender, secrets)) =
+        (format!("http://{}{path}", listener.local_addr().unwrap()), std::sync::mpsc::channel());
+    std::thread::spawn(move || {
+        for stream in listener.incoming().flatten() {
+            for line in BufReader::new(&stream).lines().map_while(Result::ok).take_while(|line| !line.is_empty()) {
+                line.split_once("Bearer ").inspect(|(_, secret)| sender.send(secret.to_string()).unwrap());
+            }
+            _ = write!(&stream, "HTTP/1.1 503 \r\nrelaysim-coordinator: 1\r\nconnection: close\r\n\r\n");
+        }
+    });
+    farm.run_relaysim(&["replay", &url]).assert_exit_code(0);
+    let secrets = Vec::from_iter(secrets.try_iter());
+    assert_eq!(farm.send_request(&secrets[0], &format!("GET {path}"), &["--output", "/dev/null"]).0, 200);
+    for secret in &secrets {
+        assert!(!secret.contains(TOKEN));
+        for request_line in ["GET /api/campaigns", "POST /api/campaigns", &format!("PUT {path}")] {
+            assert_eq!(farm.send_request(secret, request_line, &[]).0, 401, "{request_line}");
+        }
+    }
+}
