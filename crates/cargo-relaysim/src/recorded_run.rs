@@ -47,9 +47,8 @@ impl RecordedRun {
 
 /// Writes `bundle`, and archives the build at `build_path` beside it unless a replay would already find one.
 pub fn save_bundle(bundle: &Bundle, build_path: &Path, bundle_path: &Path) -> anyhow::Result<()> {
-    write_durably(bundle_path, &bundle.encode()?)?;
     if find_build(bundle_path, bundle.build_id).is_err() {
         archive_build(build_path, &bundle_path.with_file_name(""))?;
     }
-    Ok(())
+    Ok(write_durably(bundle_path, &bundle.encode()?)?)
 }

@@ -142,13 +142,19 @@ fn check_paths(run: &RecordedRun, schedule_paths @ [schedule_path, _]: [&Path; 2
         "the new bundle {} would overwrite the input; choose another --output",
         bundle_path.display()
     );
-    // A bundle beside its schedule is the result of an earlier `shrink`, and the two are replaced together.
     ensure!(
-        !bundle_path.exists() || schedule_path.exists(),
+        !bundle_path.exists() || is_earlier_result(schedule_path, bundle_path).unwrap_or(false),
         "the new bundle would overwrite {}; delete it or choose another --output",
         bundle_path.display()
     );
     Ok(())
+}
+
+/// Returns whether [`save_failure`] wrote the two files, which are then replaced together.
+fn is_earlier_result(schedule_path: &Path, bundle_path: &Path) -> Result<bool> {
+    let (text, bundle) = (std::fs::read_to_string(schedule_path)?, Bundle::decode(&std::fs::read(bundle_path)?)?);
+    Ok(text.contains(&format!(" --seeds {}..=", bundle.spec.seed))
+        && text.ends_with(&format_schedule(&bundle.summary.schedule)))
 }
 
 fn describe_failure(Bundle { spec, summary, .. }: &Bundle) -> String {

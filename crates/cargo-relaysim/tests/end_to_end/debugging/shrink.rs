@@ -75,3 +75,16 @@ fn larger_schedule_is_recommended_if_the_smallest_depends_on_its_seed() {
     let (schedule, _) = relaysim_runner::read_schedule(&RECORDING.directory.join("rare.regression.toml")).unwrap();
     assert!(schedule.faults.len() == 40 && schedule.faults.iter().all(|scheduled| scheduled.fault.host == "server"));
 }
+
+#[test]
+fn only_the_result_of_an_earlier_shrink_is_replaced() {
+    let directory = crate::fixture::create_temporary_directory();
+    let [schedule_path, bundle_path] =
+        ["incident.toml", "incident.bundle"].map(|name| directory.path().join(name).display().to_string());
+    let run_shrink = || run_subcommand("shrink", &RECORDING.counter_bundle, &["--timeout=1ms", "-o", &schedule_path]);
+    run_shrink().assert_exit_code(0);
+    run_shrink().assert_exit_code(0);
+    std::fs::copy(&RECORDING.traffic_bundle, &bundle_path).unwrap();
+    run_shrink().assert_exit_code(2).assert_contains("would overwrite");
+    assert_eq!(std::fs::read(bundle_path).unwrap(), std::fs::read(&RECORDING.traffic_bundle).unwrap());
+}
