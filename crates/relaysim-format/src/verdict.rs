@@ -23,6 +23,9 @@ pub struct FailureCause {
     /// Identifies the code at `location`, if that is the user's and the build has a source table.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fingerprint: Option<SourceFingerprint>,
+    /// Identifies the cause instead of `location`, if the failure has no line of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub task_digest: Option<u32>,
 }
 
 impl FailureCause {
@@ -38,6 +41,7 @@ impl From<&crate::Failure> for FailureCause {
             location: failure.location.clone(),
             dependency_location: failure.dependency_location.clone(),
             fingerprint: failure.fingerprint,
+            task_digest: failure.task_digest,
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::TaskId;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// The class of a failure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -113,6 +114,9 @@ pub struct Failure {
     /// Identifies the code at `location`, if that is the user's and the build has a source table.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fingerprint: Option<SourceFingerprint>,
+    /// Identifies the cause instead of `location`, if the failure has no line of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub task_digest: Option<u32>,
     /// What to do about it.
     pub help: Option<String>,
     /// Circumstances of the run that may have contributed.
@@ -122,6 +126,9 @@ pub struct Failure {
     pub task: Option<TaskDescription>,
     /// For a deadlock or timeout: a bounded sample of the waiting tasks, unfinished clients first.
     pub waiting_tasks: Vec<TaskDescription>,
+    /// For a deadlock or timeout: the name of each unfinished client, without its digits, and where it was added.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unfinished_clients: BTreeSet<(String, String)>,
     /// Code addresses in the build, innermost frame first.
     pub backtrace: Vec<u64>,
     /// The kernel layer of the guard that detected the failure. Without that layer, the failure does not recur.
@@ -139,10 +146,12 @@ impl Failure {
             location: None,
             dependency_location: None,
             fingerprint: None,
+            task_digest: None,
             help: None,
             notes: Vec::new(),
             task: None,
             waiting_tasks: Vec::new(),
+            unfinished_clients: BTreeSet::new(),
             backtrace: Vec::new(),
             required_layer: None,
         }

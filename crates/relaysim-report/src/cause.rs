@@ -30,6 +30,9 @@ pub struct CauseKey {
     /// Identifies the code at `location`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fingerprint: Option<SourceFingerprint>,
+    /// Identifies the cause instead of `location`, if the failure has no line of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub task_digest: Option<u32>,
     /// The first line of the message and its root error, with `#` in place of each variable part.
     pub message_pattern: String,
 }
@@ -37,8 +40,9 @@ pub struct CauseKey {
 impl CauseKey {
     /// Returns the key of a verdict's failure.
     pub fn new(cause: &FailureCause) -> Self {
-        let FailureCause { kind, message, location, dependency_location, fingerprint } = cause.clone();
-        Self { kind, location, dependency_location, fingerprint, message_pattern: String::new() }.with_message(&message)
+        let FailureCause { kind, message, location, dependency_location, fingerprint, task_digest } = cause.clone();
+        Self { kind, location, dependency_location, fingerprint, task_digest, message_pattern: String::new() }
+            .with_message(&message)
     }
 
     /// Returns the key of a run's failure.
@@ -85,7 +89,13 @@ impl CauseKey {
                 includes_context.then_some(fingerprint.context_hash)
             ])
         });
-        compute_short_digest(&json!([self.kind, site, self.message_pattern]))
+        compute_short_digest(&json!([self.kind, self.task_digest.map_or(site, Into::into), self.message_pattern]))
+    }
+
+    /// Returns whether `failure`, which is from the same build, has this cause.
+    pub fn is_cause_of(&self, failure: &Failure) -> bool {
+        let other = Self::from_failure(failure);
+        if other.task_digest.is_some() { self.matches_cause(&other) } else { *self == other }
     }
 
     /// Returns whether `other`, which can be from another build, is the same cause.
@@ -98,6 +108,19 @@ impl CauseKey {
     /// Returns `None` if `other`, which has the same kind and pattern in another build, is a different cause. Of several
     /// candidates, the one with the lowest distance is the same cause.
     pub(crate) fn compute_distance(&self, other: &Self) -> Option<u64> {
+        match (self.task_digest, other.task_digest) {
+            (Some(first), Some(second)) => (first == second).then_some(0),
+            // An earlier release stored no digest, so its cause can be that of any task.
+            (Some(_), None) | (None, Some(_))
+                if matches!(self.kind, FailureKind::Hang | FailureKind::Timeout | FailureKind::Deadlock) =>
+            {
+                Some(1)
+            }
+            _ => self.compute_line_distance(other),
+        }
+    }
+
+    fn compute_line_distance(&self, other: &Self) -> Option<u64> {
         if let (Some(first), Some(second)) = (self.fingerprint, other.fingerprint) {
             let has_same_context =
                 first.context_hash == second.context_hash || !(self.is_ambiguous() || other.is_ambiguous());
@@ -151,6 +174,7 @@ mod tests {
                 location: None,
                 dependency_location: None,
                 fingerprint: None,
+                task_digest: None,
             })
         });
         assert_eq!(first, second);

@@ -19,8 +19,8 @@ pub use cause::CauseKey;
 pub use entry::{EventEntry, PacketHeader, TraceEntry, get_host_name};
 pub use explanation::{BranchPoint, Causality, DecisiveWindow, DropTotal, Explanation, ExplanationRow};
 pub use history::{
-    Baseline, CampaignContext, CampaignRecord, CampaignReference, CauseRate, CauseStatus, CauseTrend, TestHistory,
-    TrackedCause,
+    Baseline, BaselineCampaign, CampaignContext, CampaignRecord, CampaignReference, CauseRate, CauseStatus, CauseTrend,
+    TestHistory, TrackedCause,
 };
 pub use known_failures::{KnownFailure, KnownFailures};
 pub use page::{render_explanation_page, render_failure_section, render_farm_findings, render_report_page};

@@ -64,7 +64,7 @@ fn cause_without_a_fingerprint_continues_as_the_nearest_one_in_its_file() {
         [("a.rs:10", 1), ("a.rs:45", 2), ("b.rs:40", 3)].map(|(location, hash)| create_failure(location, Some(hash)));
     let mut report = create_report("b", 10, &failures);
     let baseline: Baseline = serde_json::from_str(&baseline.to_string()).unwrap();
-    report.apply_history(baseline.find_history("test", &report.context).unwrap());
+    report.apply_history(baseline.find_history(&report).unwrap());
     report.failure_groups.sort_by_key(|group| group.cause.location.clone());
     assert_eq!(Vec::from_iter(report.failure_groups.iter().map(|group| group.trend.status)), [New, Ongoing, New]);
 }
@@ -74,4 +74,31 @@ fn slowest_seeds_and_unusual_traffic_are_named() {
     let text = create_report("a", 100, &[]).to_string();
     assert!(text.contains("slowest seeds: 49 (49s), 99 (49s), 48 (48s)"), "{text}");
     assert!(text.contains("has 100 deliveries, unlike seeds 11 (1200), 12 (20)\n"), "{text}");
+}
+
+#[test]
+fn repeated_failing_seed_does_not_resolve_a_cause_sooner() {
+    let failures = vec![create_failure("a.rs:1", Some(1)); 6];
+    let mut history = TestHistory::default();
+    history.add_campaign(create_report("a", 200, &failures).to_record());
+    history.add_campaign(create_report("b", 1, &failures).to_record());
+    for (seed_count, expected) in [(25, Unresolved), (200, Resolved)] {
+        let mut report = create_report("c", seed_count, &[]);
+        report.apply_history(history.clone());
+        assert_eq!(report.absent_causes[0].trend.status, expected);
+    }
+}
+
+#[test]
+fn hang_continues_the_causes_that_an_earlier_release_stored_for_its_lines() {
+    let create_hang = |line, task_digest| Failure {
+        kind: FailureKind::Hang,
+        task_digest,
+        ..create_failure(&format!("a.rs:{line}"), Some(line))
+    };
+    let mut history = TestHistory::default();
+    history.add_campaign(create_report("a", 10, &[create_hang(1, None), create_hang(2, None)]).to_record());
+    let mut report = create_report("b", 10, &[create_hang(3, Some(7))]);
+    report.apply_history(history);
+    assert_eq!((report.failure_groups[0].trend.status, report.absent_causes.len()), (Ongoing, 0));
 }

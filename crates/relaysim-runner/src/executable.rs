@@ -7,6 +7,7 @@ use crate::log_tail::LogTail;
 use crate::program_directory::ProgramDirectory;
 use crate::run_timeout::{RunTimeout, describe_timed_out_run, is_interrupted};
 use crate::snapshot::{PrefixCache, ResumedRun, SnapshotClient};
+use crate::task_digest::compute_task_digest;
 use crate::{describe_divergence, escape_control_characters};
 use relaysim_format::protocol::{self, Frame, LogLine};
 use relaysim_format::{RequiredOutput, RunRequest, RunResult, RunSpec, RunSummary, SnapshotState, TimedOutRun};
@@ -290,7 +291,7 @@ impl Executable {
             .as_ref()
             .and_then(|cache| cache.execute_request(self, request, cancellation, &mut on_frame))
         {
-            Some(ending) => self.finish_execution(ending?, start_time),
+            Some(ending) => self.finish_execution(request, ending?, start_time),
             None => self.execute_from_start(request, cancellation, on_frame),
         }
     }
@@ -323,7 +324,7 @@ impl Executable {
         if output.is_none() && request.spec.branch.is_some() && stderr.contains("invalid request: unknown frame tag") {
             return Err(AttemptError::UnsupportedBranch);
         }
-        self.finish_execution(output.ok_or(AttemptError::NoSummary { status, stderr })?, start_time)
+        self.finish_execution(request, output.ok_or(AttemptError::NoSummary { status, stderr })?, start_time)
     }
 
     /// Like [`execute_streaming`](Self::execute_streaming), from the latest snapshot that precedes `output`, if any.
@@ -337,7 +338,9 @@ impl Executable {
     ) -> Result<Execution, AttemptError> {
         let start_time = Instant::now();
         match self.get_snapshot_client().and_then(|client| client.resume_run(request, output)) {
-            Some(run) => self.finish_execution(run.execute_request(request, cancellation, &mut on_frame)?, start_time),
+            Some(run) => {
+                self.finish_execution(request, run.execute_request(request, cancellation, &mut on_frame)?, start_time)
+            }
             None => self.execute_from_start(request, cancellation, on_frame),
         }
     }
@@ -358,7 +361,12 @@ impl Executable {
         ResumedRun::spawn_process(command).map_err(AttemptError::Snapshot)
     }
 
-    pub(crate) fn finish_execution(&self, ending: Ending, start_time: Instant) -> Result<Execution, AttemptError> {
+    pub(crate) fn finish_execution(
+        &self,
+        request: &RunRequest,
+        ending: Ending,
+        start_time: Instant,
+    ) -> Result<Execution, AttemptError> {
         let execution = ending.into_execution().map_err(AttemptError::Protocol)?;
         if is_interrupted(&execution.summary) {
             return Err(AttemptError::Interrupted);
@@ -366,6 +374,7 @@ impl Executable {
         let mut execution = Execution { wall_time: start_time.elapsed(), ..execution };
         if let RunResult::Failed(failure) = &mut execution.summary.result {
             self.location_cache.resolve_location(&self.path, failure);
+            failure.task_digest = compute_task_digest(&self.path, &request.spec.test, failure);
         }
         Ok(execution)
     }

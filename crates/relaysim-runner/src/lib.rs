@@ -22,6 +22,7 @@ mod seed_resolution;
 mod snapshot;
 mod source_origin;
 mod storage;
+mod task_digest;
 pub mod verdict_policy;
 mod verification;
 

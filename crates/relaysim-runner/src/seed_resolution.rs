@@ -108,8 +108,8 @@ pub fn resolve_seed(
 fn reconstruct_bundle(outcome: &Outcome, other: &Bundle) -> Bundle {
     let result = outcome.failure.clone().map_or(
         RunResult::Passed,
-        |FailureCause { kind, message, location, dependency_location, fingerprint }| {
-            Failure { location, dependency_location, fingerprint, ..Failure::new(kind, message) }.into()
+        |FailureCause { kind, message, location, dependency_location, fingerprint, task_digest }| {
+            Failure { location, dependency_location, fingerprint, task_digest, ..Failure::new(kind, message) }.into()
         },
     );
     let summary = RunSummary {

@@ -95,6 +95,7 @@ pub fn describe_nondeterminism(first: &Outcome, second: &Outcome) -> FailureCaus
         location: None,
         dependency_location: None,
         fingerprint: None,
+        task_digest: None,
     }
 }
 
@@ -122,6 +123,7 @@ mod tests {
                 location: None,
                 dependency_location: None,
                 fingerprint: None,
+                task_digest: None,
             }),
             trace_hash: TraceHash(hash),
             end_time_ns: 0,

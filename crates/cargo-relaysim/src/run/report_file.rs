@@ -2,7 +2,9 @@
 
 use crate::farm::download::load_bundle;
 use anyhow::{Context, bail};
-use relaysim_report::{CampaignReport, SkippedItems, render_junit_report, render_report_page};
+use relaysim_report::{
+    Baseline, BaselineCampaign, CampaignReport, SkippedItems, render_junit_report, render_report_page,
+};
 use relaysim_runner::write_durably;
 use serde::Serialize;
 use std::path::PathBuf;
@@ -26,6 +28,7 @@ enum ReportFormat {
 struct JsonDocument<'a> {
     campaigns: &'a [CampaignReport],
     skipped: &'a SkippedItems,
+    retained_campaigns: Vec<&'a BaselineCampaign>,
 }
 
 impl FromStr for ReportFile {
@@ -54,9 +57,18 @@ impl ReportFile {
         Ok(())
     }
 
-    pub fn write_reports(&self, campaigns: &[CampaignReport], skipped: &SkippedItems) -> anyhow::Result<()> {
+    pub fn write_reports(
+        &self,
+        campaigns: &[CampaignReport],
+        skipped: &SkippedItems,
+        baseline: Option<&Baseline>,
+    ) -> anyhow::Result<()> {
         let contents = match self.format {
-            ReportFormat::Json => serde_json::to_string_pretty(&JsonDocument { campaigns, skipped })? + "\n",
+            ReportFormat::Json => {
+                let retained_campaigns =
+                    baseline.map_or(Vec::new(), |baseline| baseline.list_other_campaigns(campaigns));
+                serde_json::to_string_pretty(&JsonDocument { campaigns, skipped, retained_campaigns })? + "\n"
+            }
             ReportFormat::Junit => render_junit_report(campaigns, skipped),
             ReportFormat::Html => render_report_page(campaigns, skipped, |seed| load_bundle(&seed.bundle).ok()),
         };

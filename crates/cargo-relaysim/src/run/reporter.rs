@@ -69,7 +69,8 @@ pub struct Reporter<'a> {
 impl<'a> Reporter<'a> {
     pub fn new(spec: &'a CampaignSpec, seeds: SeedRange, store: BundleStore<'a>, output: &'a OutputArguments) -> Self {
         let (format, baseline) = (output.message_format, output.baseline.as_ref());
-        let (summary, history, known_failures, files, bundle_keys, progress_bar) = Default::default();
+        let history = SubmissionHistory { context: spec.create_context(seeds), ..Default::default() };
+        let (summary, known_failures, files, bundle_keys, progress_bar) = Default::default();
         let (resumed_count, start_time) = (u64::MAX, Instant::now());
         Self {
             spec,
@@ -158,10 +159,7 @@ impl<'a> Reporter<'a> {
         self.progress_bar.iter().for_each(|progress_bar| progress_bar.suspend(|| print_running_seeds(status)));
     }
 
-    pub fn set_history(&mut self, mut history: SubmissionHistory) {
-        if let Some(baseline) = self.baseline {
-            history.earlier_campaigns = baseline.find_history(&self.spec.test, &history.context).unwrap_or_default();
-        }
+    pub fn set_history(&mut self, history: SubmissionHistory) {
         self.summary.known_failures = self.known_failures.get_or_insert_with(|| history.known_failures.clone()).clone();
         self.history = history;
     }
@@ -174,7 +172,10 @@ impl<'a> Reporter<'a> {
             status.complete_report(&mut report, spec, &self.files, locate_bundle);
         }
         report.context = history.context.clone();
-        report.apply_history(history.earlier_campaigns.clone());
+        report.apply_history(match self.baseline {
+            Some(baseline) => baseline.find_history(&report).unwrap_or_default(),
+            None => history.earlier_campaigns.clone(),
+        });
         report
     }
 

@@ -81,7 +81,8 @@ impl CampaignResults {
     pub fn write_reports(self, output: &OutputArguments) -> CommandResult {
         self.skipped.list_items().iter().for_each(|item| print_diagnostic!("Skipped {item}"));
         for file in &output.report_files {
-            file.write_reports(&self.reports, &self.skipped).map_err(CommandError::from_infrastructure)?;
+            file.write_reports(&self.reports, &self.skipped, output.baseline.as_ref())
+                .map_err(CommandError::from_infrastructure)?;
         }
         self.coverage_file.map(CoverageFile::write_lcov).transpose()?;
         let status = self.exit_statuses.into_iter().fold(ExitStatus::Success, ExitStatus::max);

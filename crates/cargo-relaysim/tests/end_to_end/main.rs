@@ -2,6 +2,7 @@
 
 mod campaign;
 mod cargo_equivalence;
+mod causes;
 mod debugging;
 mod delegation;
 mod diagnosis;

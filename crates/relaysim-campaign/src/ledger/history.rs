@@ -5,7 +5,7 @@
 
 use super::sql::{encode_seed, encode_text, implement_from_row};
 use super::{Ledger, SubmissionProgress, WriteTransaction};
-use crate::{CampaignError, CampaignSpec, SubmissionId};
+use crate::{CampaignError, CampaignSpec, SeedRange, SubmissionId};
 use futures_util::TryStreamExt;
 use relaysim_report::{CampaignContext, CampaignRecord, CampaignSummary, KnownFailures, TestHistory};
 use serde::{Deserialize, Serialize};
@@ -33,52 +33,71 @@ struct Entry {
     record: Option<String>,
     /// 1 if the submission has verdicts that `record` lacks.
     is_stale: i64,
+    /// 1 if the submission whose history is read has all its verdicts, at the same commit.
+    is_contained: i64,
 }
 
-implement_from_row!(Entry { columns: [revision, submission_id, commit_id, submitted_at_ms, record, is_stale] });
+implement_from_row!(Entry {
+    columns: [revision, submission_id, commit_id, submitted_at_ms, record, is_stale, is_contained]
+});
 
 type StoredRecord = (CampaignContext, CampaignRecord);
+
+impl CampaignSpec {
+    /// Returns the context of a campaign of `seeds` that has not been submitted.
+    pub fn create_context(&self, seeds: SeedRange) -> CampaignContext {
+        CampaignContext {
+            target: self.description.as_ref().map(|description| description.target.to_string()),
+            commit: self.description.as_ref().and_then(|description| description.commit.clone()),
+            seeds: seeds.to_string(),
+            parameters: self.parameters.clone(),
+            schedule: self.schedule.as_ref().map(relaysim_format::format_schedule),
+            ..Default::default()
+        }
+    }
+}
 
 impl Entry {
     fn create_context(&self, progress: &SubmissionProgress, spec: &CampaignSpec) -> CampaignContext {
         let progress = SubmissionProgress { submitted_at_ms: self.submitted_at_ms as u64, ..progress.clone() };
         CampaignContext {
             campaign_id: Some(self.submission_id),
-            target: spec.description.as_ref().map(|description| description.target.to_string()),
             commit: Some(self.commit_id.clone()).filter(|commit| !commit.is_empty()),
-            seeds: progress.submission.seeds.to_string(),
-            parameters: spec.parameters.clone(),
-            schedule: spec.schedule.as_ref().map(relaysim_format::format_schedule),
             submitted_at: Some(progress.format_submission_time()),
+            ..spec.create_context(progress.submission.seeds)
         }
     }
 }
 
 impl Ledger {
-    /// Returns the history before the last entry of a submission. A wider or narrower range of its seeds is no part of it.
+    /// Returns the history before the last entry of a submission. A campaign that it has just widened is no part of it.
     pub async fn read_history(&self, id: SubmissionId) -> Result<SubmissionHistory, CampaignError> {
         let progress = self.read_progress(id).await?;
         let query = sqlx::query_as(
             "SELECT entry.*, CAST(CASE WHEN other.passed_count + other.failed_count <> entry.verdict_count
-                 THEN 1 ELSE 0 END AS BIGINT) AS is_stale
+                 THEN 1 ELSE 0 END AS BIGINT) AS is_stale,
+             CAST(CASE WHEN other.campaign_id = submissions.campaign_id AND entry.commit_id = own.commit_id
+                 AND other.first_seed >= submissions.first_seed AND other.last_seed <= submissions.last_seed
+                 THEN 1 ELSE 0 END AS BIGINT) AS is_contained
              FROM history AS own JOIN submissions ON submissions.id = own.submission_id
              JOIN history AS entry ON entry.test = own.test AND entry.revision <= own.revision
              LEFT JOIN submissions AS other ON other.id = entry.submission_id
              WHERE own.revision = (SELECT MAX(revision) FROM history WHERE submission_id = $1)
-             AND (other.id <> $1 AND other.campaign_id = submissions.campaign_id AND entry.commit_id = own.commit_id
-                 AND other.first_seed <= submissions.last_seed AND other.last_seed >= submissions.first_seed) IS NOT TRUE
              ORDER BY entry.revision",
         );
         let mut entries: Vec<Entry> = query.bind(id.0).fetch_all(&self.pool).await?;
         let own_entry = entries.pop().ok_or_else(|| CampaignError::NotFound(format!("campaign {}", id.0)))?;
         let context = own_entry.create_context(&progress, &self.read_spec(progress.submission.campaign_id).await?);
-        let mut earlier_campaigns = TestHistory::default();
+        let (mut earlier_campaigns, mut pending_records) = (TestHistory::default(), Vec::new());
         for (index, entry) in entries.iter().enumerate() {
             let includes_values = entries.len() - index <= TestHistory::MAX_VALUE_SET_COUNT;
             if let Some((earlier_context, record)) = self.load_record(entry, includes_values).await?
                 && earlier_context.has_same_target(&context)
             {
-                earlier_campaigns.add_campaign(record);
+                pending_records.push(record);
+                if entry.is_contained == 0 {
+                    pending_records.drain(..).for_each(|record| earlier_campaigns.add_campaign(record));
+                }
             }
         }
         if !progress.is_active() {

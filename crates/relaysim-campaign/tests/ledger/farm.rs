@@ -11,6 +11,7 @@ pub(super) fn create_failure(seed: u64, worker: &str, kind: FailureKind) -> Verd
         location: None,
         dependency_location: None,
         fingerprint: None,
+        task_digest: None,
     });
     let outcome = Outcome { failure, ..create_outcome(worker) };
     Verdict {

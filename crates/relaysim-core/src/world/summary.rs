@@ -1,6 +1,7 @@
 //! The summary of a run, collected from every component.
 
 use super::World;
+use crate::executor::IncarnationId;
 use crate::fault::Topology;
 use relaysim_model::{Failure, FailureKind, RunCounters, RunResult, RunSummary, TraceNames};
 
@@ -16,7 +17,13 @@ pub(crate) fn describe_stall(world: &World, kind: FailureKind, reason: &str) -> 
         .filter(|task| listed.insert((task.host.clone(), task.spawn_location.clone())))
         .take(MAX_WAITING_TASK_COUNT)
         .collect();
-    Failure { waiting_tasks, ..Failure::new(kind, message) }
+    let clients = world.hosts.iter().filter(|host| host.is_client && host.incarnation != IncarnationId::NONE);
+    let unfinished_clients = clients
+        .map(|host| {
+            (host.name.replace(char::is_numeric, ""), format!("{}:{}", host.location.file(), host.location.line()))
+        })
+        .collect();
+    Failure { waiting_tasks, unfinished_clients, ..Failure::new(kind, message) }
 }
 
 pub(crate) fn summarize_run(world: &World, mut result: RunResult) -> RunSummary {

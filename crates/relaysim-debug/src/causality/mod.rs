@@ -180,7 +180,7 @@ impl BranchRunner<'_> {
     fn classify_branch(&self, bundle: Option<&Bundle>) -> BranchOutcome {
         match bundle.and_then(|bundle| bundle.summary.get_failure()) {
             None => BranchOutcome::NoFailure,
-            Some(failure) if CauseKey::from_failure(failure) == self.cause => BranchOutcome::SameCause,
+            Some(failure) if self.cause.is_cause_of(failure) => BranchOutcome::SameCause,
             Some(_) => BranchOutcome::OtherCause,
         }
     }

@@ -128,7 +128,7 @@ impl<'a> TrialRunner<'a> {
         let should_cancel = |time| time > candidate.cutoff || self.is_timed_out();
         let execution = execute_until(self.executable, &mut request, cancellation, should_cancel)?;
         let Some(Execution { summary, log_tail, .. }) = execution else { return Ok(None) };
-        let has_same_cause = get_cause(&summary).as_ref() == Some(&self.cause);
+        let has_same_cause = summary.get_failure().is_some_and(|failure| self.cause.is_cause_of(failure));
         Ok(has_same_cause.then(|| Bundle { spec: request.spec, summary, log_tail, ..self.original.clone() }))
     }
 }

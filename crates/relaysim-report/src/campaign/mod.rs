@@ -73,6 +73,8 @@ pub struct CampaignReport {
     pub verdict_conflicts: Vec<String>,
     /// The causes of earlier campaigns that this one lacks, most recent first.
     pub absent_causes: Vec<TrackedCause>,
+    /// The history before this campaign, for its use as a baseline.
+    pub earlier_campaigns: TestHistory,
     /// The values of `record_value`, by name.
     pub values: Vec<ValueReport>,
     /// The seeds with the highest wall seconds.
@@ -98,6 +100,7 @@ impl CampaignReport {
     /// Compares the causes and values with those of the earlier campaigns in `history`.
     pub fn apply_history(&mut self, mut history: TestHistory) {
         let record = self.to_record();
+        self.earlier_campaigns = history.clone();
         history
             .values
             .sort_by_key(|(campaign, _)| campaign.configuration_digest == record.campaign.configuration_digest);

@@ -169,6 +169,7 @@ impl CampaignSummary {
             state: None,
             stop_reason: None,
             absent_causes: Vec::new(),
+            earlier_campaigns: Default::default(),
             values: self.values.iter().map(|(name, summary)| summary.create_report(name)).collect(),
             slowest_seeds: self.slowest_seeds.clone(),
             median_delivery_count,

@@ -1,18 +1,21 @@
 //! The history that a JSON report contains.
 
 use super::{CampaignContext, CampaignRecord, CauseTrend, TestHistory, TrackedCause};
-use crate::CauseKey;
+use crate::{CampaignReport, CauseKey};
 use relaysim_format::{BuildId, Distribution};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 /// An earlier JSON report.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Baseline {
-    campaigns: Vec<Campaign>,
+    campaigns: Vec<BaselineCampaign>,
+    #[serde(default)]
+    retained_campaigns: Vec<BaselineCampaign>,
 }
 
-#[derive(Clone, Debug, Deserialize)]
-struct Campaign {
+/// The last campaign of one test in a [`Baseline`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BaselineCampaign {
     test: String,
     build_id: BuildId,
     #[serde(flatten)]
@@ -24,9 +27,11 @@ struct Campaign {
     absent_causes: Option<Vec<TrackedCause>>,
     #[serde(default)]
     values: Vec<Value>,
+    /// `None` in the report of an earlier release.
+    earlier_campaigns: Option<TestHistory>,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Group {
     #[serde(flatten)]
     cause: CauseKey,
@@ -36,12 +41,12 @@ struct Group {
     quickest_seeds: Vec<Seed>,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Seed {
     message: String,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Value {
     name: String,
     #[serde(rename = "histogram")]
@@ -49,29 +54,59 @@ struct Value {
 }
 
 impl Baseline {
-    /// Returns the history of `test` up to and including the report's campaign, if the report has one.
-    pub fn find_history(&self, test: &str, context: &CampaignContext) -> Option<TestHistory> {
-        let mut campaigns = self.campaigns.iter();
-        let campaign = campaigns.find(|campaign| campaign.test == test && campaign.context.has_same_target(context))?;
-        let causes = campaign.failure_groups.iter().map(|Group { cause, seed_count, quickest_seeds, .. }| {
+    /// Returns the history before the campaign of `report`. That replaces the baseline's campaign if it repeats it.
+    pub fn find_history(&self, report: &CampaignReport) -> Option<TestHistory> {
+        let campaign = self.list_campaigns().find(|campaign| campaign.has_test_of(report))?;
+        let (record, next_record) = (campaign.to_record(), report.to_record());
+        let Some(mut history) = campaign.earlier_campaigns.clone() else { return Some(campaign.restore_history()) };
+        let is_repeated = next_record.campaign.contains_campaign(&record.campaign)
+            && next_record.verdict_count >= record.verdict_count;
+        if record.verdict_count > 0 && !is_repeated {
+            history.add_campaign(record);
+        }
+        Some(history)
+    }
+
+    /// Returns the campaigns of the tests that `reports` lack. The next baseline retains them.
+    pub fn list_other_campaigns(&self, reports: &[CampaignReport]) -> Vec<&BaselineCampaign> {
+        self.list_campaigns().filter(|campaign| !reports.iter().any(|report| campaign.has_test_of(report))).collect()
+    }
+
+    fn list_campaigns(&self) -> impl Iterator<Item = &BaselineCampaign> {
+        self.campaigns.iter().chain(&self.retained_campaigns)
+    }
+}
+
+impl BaselineCampaign {
+    fn has_test_of(&self, report: &CampaignReport) -> bool {
+        self.test == report.test && self.context.has_same_target(&report.context)
+    }
+
+    fn to_record(&self) -> CampaignRecord {
+        let causes = self.failure_groups.iter().map(|Group { cause, seed_count, quickest_seeds, .. }| {
             // The pattern in a report without a history lacks the root error.
             let cause = quickest_seeds.first().map_or(cause.clone(), |seed| cause.clone().with_message(&seed.message));
             (cause, *seed_count)
         });
-        let mut history = TestHistory::default();
-        history.add_campaign(CampaignRecord {
-            campaign: campaign.context.to_reference(campaign.build_id),
-            passed_count: campaign.passed_count,
-            verdict_count: campaign.passed_count.saturating_add(campaign.failed_count),
+        CampaignRecord {
+            campaign: self.context.to_reference(self.build_id),
+            passed_count: self.passed_count,
+            verdict_count: self.passed_count.saturating_add(self.failed_count),
             causes: causes.collect(),
-            values: campaign.values.iter().map(|value| (value.name.clone(), value.distribution.clone())).collect(),
-        });
-        if let Some(absent_causes) = &campaign.absent_causes {
-            for (cause, group) in history.causes.iter_mut().zip(&campaign.failure_groups) {
+            values: self.values.iter().map(|value| (value.name.clone(), value.distribution.clone())).collect(),
+        }
+    }
+
+    /// Returns the history up to and including this campaign, from the trends of its causes.
+    fn restore_history(&self) -> TestHistory {
+        let mut history = TestHistory::default();
+        history.add_campaign(self.to_record());
+        if let Some(absent_causes) = &self.absent_causes {
+            for (cause, group) in history.causes.iter_mut().zip(&self.failure_groups) {
                 cause.trend = group.trend.clone();
             }
             history.causes.extend_from_slice(absent_causes);
         }
-        Some(history)
+        history
     }
 }

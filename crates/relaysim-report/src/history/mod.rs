@@ -3,11 +3,11 @@
 mod baseline;
 mod trend;
 
-pub use baseline::Baseline;
+pub use baseline::{Baseline, BaselineCampaign};
 pub use trend::{CauseRate, CauseStatus, CauseTrend};
 
 use crate::CauseKey;
-use relaysim_format::{BuildId, Distribution};
+use relaysim_format::{BuildId, Distribution, SeedRange};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use std::fmt::{self, Display, Formatter};
@@ -60,6 +60,19 @@ pub struct CampaignReference {
     pub submitted_at: Option<String>,
     /// Equal for campaigns with equal parameters and schedules.
     pub configuration_digest: String,
+}
+
+impl CampaignReference {
+    /// Returns whether this campaign has every run of `other`, at the same commit.
+    fn contains_campaign(&self, other: &Self) -> bool {
+        let [Ok(seeds), Ok(other_seeds)] = [self, other].map(|campaign| campaign.seeds.parse::<SeedRange>()) else {
+            return false;
+        };
+        (self.build_id, &self.commit, &self.configuration_digest)
+            == (other.build_id, &other.commit, &other.configuration_digest)
+            && seeds.first() <= other_seeds.first()
+            && seeds.last() >= other_seeds.last()
+    }
 }
 
 impl Display for CampaignReference {
@@ -119,7 +132,12 @@ impl TestHistory {
             let trend = CauseTrend::from_occurrence(earlier_trend, &record, *seed_count);
             self.causes.push(TrackedCause { id: cause.compute_id(), cause: cause.clone(), trend });
         }
-        for mut absent_cause in earlier_causes.into_iter().flatten().take(MAX_ABSENT_CAUSE_COUNT) {
+        // An earlier release stored one hang as several causes, of which only one has been continued.
+        let is_duplicate = |earlier: &CauseKey| {
+            record.causes.iter().any(|(cause, _)| cause.task_digest.is_some() && cause.matches_cause(earlier))
+        };
+        let absent_causes = earlier_causes.into_iter().flatten().filter(|earlier| !is_duplicate(&earlier.cause));
+        for mut absent_cause in absent_causes.take(MAX_ABSENT_CAUSE_COUNT) {
             absent_cause.trend.add_absence(&record);
             self.causes.push(absent_cause);
         }

@@ -104,12 +104,23 @@ impl CauseTrend {
         self.rates.drain(..self.rates.len().saturating_sub(MAX_RATE_COUNT));
     }
 
-    /// Fisher's exact test: the probability that all failures fall among the earlier seeds, if all seeds are alike.
+    /// A small campaign can consist of seeds that were chosen because they failed, so the largest one must agree.
     fn is_absence_significant(&self) -> bool {
-        let Some(CauseRate { seed_count, verdict_count, .. }) = self.last_seen else { return false };
+        let Some(last_seen) = &self.last_seen else { return false };
+        let larger_campaigns = self.rates.iter().filter(|rate| {
+            rate.seed_count > 0
+                && rate.verdict_count > last_seen.verdict_count
+                && rate.campaign.configuration_digest == last_seen.campaign.configuration_digest
+        });
+        self.excludes_chance(last_seen, self.passed_count_before)
+            && larger_campaigns.max_by_key(|rate| rate.verdict_count).is_none_or(|rate| self.excludes_chance(rate, 0))
+    }
+
+    /// Fisher's exact test: the probability that all failures fall among the earlier seeds, if all seeds are alike.
+    fn excludes_chance(&self, rate: &CauseRate, passed_count_before: u64) -> bool {
         let mut probability = 1.0;
-        (0..seed_count).any(|index| {
-            let earlier_count = verdict_count as f64 + self.passed_count_before as f64 - index as f64;
+        (0..rate.seed_count).any(|index| {
+            let earlier_count = rate.verdict_count as f64 + passed_count_before as f64 - index as f64;
             probability *= earlier_count / (earlier_count + self.passed_count_since as f64);
             probability < SIGNIFICANCE_LEVEL
         })

@@ -78,7 +78,7 @@ impl SnapshotSet {
             let Ending::Snapshot(state) = ending else {
                 drop(process);
                 self.evict_snapshots();
-                return executable.finish_execution(ending, start_time);
+                return executable.finish_execution(&request, ending, start_time);
             };
             event_count = state.event_count;
             let fork = process.fork_process().map_err(AttemptError::Snapshot)?;

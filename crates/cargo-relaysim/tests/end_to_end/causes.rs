@@ -1,0 +1,100 @@
+//! The identity of failures that have no line of their own, and the history in a chain of baselines.
+
+use crate::fixture::{CommandOutput, Project, create_temporary_directory, run_command};
+use serde_json::Value;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::LazyLock;
+
+static BUILD: LazyLock<(Project, PathBuf)> = LazyLock::new(|| {
+    let project = Project::new("causes");
+    project.write_file("tests/sim.rs", include_str!("sources/causes_test.rs"));
+    let verdicts = project.run_campaign(&["playback", "--seeds=0"]).assert_passed(1).parse_verdicts();
+    let path = project.root.join(".relaysim/builds").join(verdicts[0]["build_id"].as_str().unwrap());
+    (project, path)
+});
+
+fn run_campaign(directory: &Path, arguments: &[&str]) -> CommandOutput {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_relaysim"));
+    command.args(["run", "--message-format=json", "--jobs=2", "--executable"]).arg(&BUILD.1);
+    run_command(command.args(arguments).current_dir(directory))
+}
+
+fn list_cause_ids(arguments: &[&str]) -> Vec<Value> {
+    let verdicts = run_campaign(create_temporary_directory().path(), arguments).assert_exit_code(1).parse_verdicts();
+    verdicts.iter().map(|verdict| verdict["cause_id"].clone()).collect()
+}
+
+/// Returns the index of the first equal ID for each ID.
+fn group_ids(ids: &[Value]) -> Vec<usize> {
+    ids.iter().map(|id| ids.iter().position(|other| other == id).unwrap()).collect()
+}
+
+#[test]
+fn stalls_of_other_clients_or_tests_have_other_causes() {
+    for parameter in ["--parameter=deadlock=false", "--parameter=deadlock=true"] {
+        let ids = list_cause_ids(&["playback", "--seeds=1..6", parameter]);
+        assert_eq!(group_ids(&ids), [0, 0, 0, 3, 4]);
+        let directory = create_temporary_directory();
+        let entry = format!("[[cause]]\nid = {}\nnote = 'viewer'\nmax_rate = 1", ids[0]);
+        fs::write(directory.path().join("known.toml"), entry).unwrap();
+        for (test, seeds, expected) in [("playback", "1..4", 0), ("playback", "4", 1), ("billing", "1", 1)] {
+            run_campaign(directory.path(), &[test, "--seeds", seeds, parameter, "--known-failures=known.toml"])
+                .assert_exit_code(expected);
+        }
+    }
+}
+
+#[test]
+fn cause_of_a_hang_is_its_task_and_not_the_interrupted_line() {
+    assert_eq!(group_ids(&list_cause_ids(&["endless_loop", "--seeds=0..4", "--hang-timeout=200ms"])), [0, 0, 2, 2]);
+}
+
+/// Runs a job in a new output directory. Returns the status and the number of rates of the first cause of `playback`.
+fn run_nightly_job(directory: &Path, arguments: &[&str], expected_exit_code: i32) -> Option<(String, usize)> {
+    let path = directory.join("last.json");
+    let baseline_option = Vec::from_iter(path.exists().then_some("--baseline=last.json"));
+    run_campaign(directory, &[&["--skip=endless_loop", "--report=last.json"], arguments, &baseline_option].concat())
+        .assert_exit_code(expected_exit_code);
+    fs::remove_dir_all(directory.join(".relaysim")).unwrap();
+    let report: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    let campaign = report["campaigns"].as_array()?.iter().find(|campaign| campaign["test"] == "playback")?;
+    let group = &campaign["failure_groups"][0];
+    Some((group["status"].as_str()?.into(), group["rates"].as_array()?.len()))
+}
+
+#[test]
+fn baseline_keeps_the_history_of_a_test_that_did_not_run() {
+    // The run of the first test interrupts the command, and ends only when it is killed.
+    let runner = r#"--runner=sh -c '[ "$2" = --relaysim-run ] || exec "$@"; kill $PPID; exec sleep 600' sh"#;
+    for (option, expected_exit_code) in [("--skip=playback", 1), (runner, 4)] {
+        let directory = create_temporary_directory();
+        assert_eq!(run_nightly_job(directory.path(), &["--seeds=0..2"], 1), Some(("new".into(), 1)));
+        for seeds in ["--seeds=8..10", "--seeds=16..18"] {
+            assert_eq!(run_nightly_job(directory.path(), &[seeds, option], expected_exit_code), None);
+        }
+        assert_eq!(run_nightly_job(directory.path(), &["--seeds=24..26"], 1), Some(("ongoing".into(), 2)), "{option}");
+    }
+}
+
+#[test]
+fn repeated_job_repeats_its_statuses() {
+    let directory = create_temporary_directory();
+    for (seeds, status, rate_count) in
+        [("0..2", "new", 1), ("0..2", "new", 1), ("0..3", "new", 1), ("8..10", "ongoing", 2), ("8..10", "ongoing", 2)]
+    {
+        assert_eq!(run_nightly_job(directory.path(), &["--seeds", seeds], 1), Some((status.into(), rate_count)));
+    }
+}
+
+#[test]
+fn overlapping_range_keeps_the_earlier_campaigns() {
+    let directory = create_temporary_directory();
+    for (seeds, expected) in [("0..2", "new"), ("0..3", "new"), ("3..12", "ongoing"), ("0..4", "ongoing")] {
+        run_campaign(directory.path(), &["playback", "--seeds", seeds, "--report=report.json"]).assert_exit_code(1);
+        let report: Value = serde_json::from_slice(&fs::read(directory.path().join("report.json")).unwrap()).unwrap();
+        let groups = report["campaigns"][0]["failure_groups"].as_array().unwrap();
+        assert_eq!(groups.last().unwrap()["status"], expected, "{seeds}");
+    }
+}
