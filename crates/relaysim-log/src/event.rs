@@ -3,7 +3,7 @@
 use crate::{Message, Site, get_verbosity};
 use std::fmt::{Arguments, Debug, Write};
 use tracing_core::Metadata;
-use tracing_core::field::{self, DebugValue, Field, ValueSet};
+use tracing_core::field::{self, DebugValue, Field, ValueSet, Visit};
 use tracing_core::span::Record;
 
 const MESSAGE_FIELD: &str = "message";
@@ -27,11 +27,22 @@ pub fn wrap_message(arguments: Arguments<'_>) -> DebugValue<Message<'_>> {
 
 /// Appends the `message` field to `text`. A failed `Debug` implementation leaves its partial output.
 pub(crate) fn append_message(text: &mut String, values: &ValueSet<'_>) {
-    Record::new(values).record(&mut |field: &Field, value: &dyn Debug| {
+    Record::new(values).record(&mut MessageWriter(text));
+}
+
+struct MessageWriter<'a>(&'a mut String);
+
+impl Visit for MessageWriter<'_> {
+    fn record_debug(&mut self, field: &Field, value: &dyn Debug) {
         if field.name() == MESSAGE_FIELD {
-            let _ = write!(text, "{value:?}");
+            let _ = write!(self.0, "{value:?}");
         }
-    });
+    }
+
+    /// The default implementation quotes and escapes `value`.
+    fn record_str(&mut self, field: &Field, value: &str) {
+        self.record_debug(field, &format_args!("{value}"));
+    }
 }
 
 /// Appends each field to `text`, after a space.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// A test that declares faults expects one to fire, and expects the event of each trigger to occur.
+/// A test that declares faults expects one to fire, and expects the event that each trigger selects to occur.
 ///
 /// Each key is the message for a campaign that does not meet the expectation. Its value is whether a run met it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

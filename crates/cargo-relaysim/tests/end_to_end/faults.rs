@@ -21,6 +21,7 @@ fn campaign_counts_markers_and_its_schedules_give_the_same_hashes() {
     let (mut schedules, mut has_fired_log_trigger) = (String::new(), false);
     for verdict in project.run_campaign(&["--seeds", "0..6"]).parse_verdicts() {
         assert_eq!(verdict["markers"]["datagram 39"], 11);
+        assert_eq!(verdict["markers"]["started \"client\""], 1);
         let replay_arguments = ["replay", verdict["bundle"].as_str().unwrap(), "--log", "trace"];
         project.run_relaysim(&replay_arguments).assert_exit_code(0).assert_contains("sent datagram 399");
         let bundle = read_bundle(verdict["bundle"].as_str().unwrap().as_ref()).unwrap();

@@ -56,8 +56,10 @@ impl Topology<'_> {
         if trigger.occurrence == 0 {
             return Err("the trigger's occurrence is 0; the first is 1".to_owned());
         }
-        if let TriggerEvent::Marker(name) = &trigger.event {
-            check_marker_name(name)?;
+        match &trigger.event {
+            TriggerEvent::Marker(name) => check_marker_name(name)?,
+            TriggerEvent::Log(text) if text.is_empty() => return Err("the trigger's log text is empty".to_owned()),
+            TriggerEvent::Log(_) => {}
         }
         trigger.host.as_deref().map(|pattern| self.network.match_hosts(pattern)).transpose()
     }

@@ -18,11 +18,18 @@ pub(crate) struct FaultDeclarations {
 }
 
 impl FaultDeclarations {
-    pub(super) fn list_triggers(&self) -> impl Iterator<Item = (&'static Location<'static>, &Trigger)> {
-        let fault_triggers = self.faults.iter().map(|(location, fault)| (*location, fault.trigger.as_slice()));
-        let profile_triggers = self.profiles.iter().map(|(location, profile)| (*location, &profile.triggers[..]));
-        (fault_triggers.chain(profile_triggers))
-            .flat_map(|(location, triggers)| std::iter::repeat(location).zip(triggers))
+    /// Lists each trigger with the time from which it counts events. The profiles must be valid for the run's `timeout`.
+    pub(super) fn list_triggers(
+        &self,
+        timeout: Duration,
+    ) -> impl Iterator<Item = (&'static Location<'static>, Duration, Trigger)> {
+        let fault_triggers =
+            self.faults.iter().filter_map(|(location, fault)| Some((*location, fault.at, fault.trigger.clone()?)));
+        fault_triggers.chain(self.profiles.iter().flat_map(move |(location, profile)| {
+            let (start_time, end_time) = profile.get_window(timeout).into_inner();
+            (profile.triggers.iter())
+                .map(move |trigger| (*location, start_time, Trigger { deadline: Some(end_time), ..trigger.clone() }))
+        }))
     }
 
     /// Passes the faults, or `replacement_schedule`, to `injector`. `timeout` is that of the run.
@@ -41,7 +48,7 @@ impl FaultDeclarations {
         }
         let plans =
             self.draw_fault_plans(&topology, timeout).map_err(|(location, message)| (Some(location), message))?;
-        self.install_expectations(injector, context, replacement_schedule.as_ref());
+        self.install_expectations(injector, context, timeout, replacement_schedule.as_ref());
         let (schedule, plans) = match replacement_schedule {
             Some(schedule) => (schedule, Vec::new()),
             None => {

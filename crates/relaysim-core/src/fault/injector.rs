@@ -30,7 +30,7 @@ pub(crate) struct Transition {
 #[derive(Default)]
 pub(crate) struct FaultInjector {
     schedule: FaultSchedule,
-    pub(super) started_count: u32,
+    pub(crate) started_count: u32,
     statistics: StatisticsRecorder,
     /// By tick, fault index and `is_end`.
     transitions: BTreeMap<(u64, u32, bool), Transition>,

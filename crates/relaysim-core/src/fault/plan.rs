@@ -135,9 +135,13 @@ impl FaultDeclarations {
 }
 
 impl FaultProfile {
+    pub(super) fn get_window(&self, timeout: Duration) -> RangeInclusive<Duration> {
+        self.window.clone().unwrap_or(Duration::ZERO..=timeout / 2)
+    }
+
     /// Returns the first and the last millisecond of the window.
     fn get_window_ms(&self, timeout: Duration) -> Result<(u64, u64), String> {
-        let window = self.window.clone().unwrap_or(Duration::ZERO..=timeout / 2);
+        let window = self.get_window(timeout);
         if to_milliseconds(*window.end()) <= to_milliseconds(*window.start()) {
             return Err(format!("the profile's window {window:?} is shorter than 1ms"));
         }

@@ -12,6 +12,8 @@ use std::time::Duration;
 pub(super) enum TriggerAction {
     /// Holds an index into the schedule.
     StartFault(usize),
+    /// Holds an index into the expectations.
+    MeetExpectation(usize),
     StartBurst {
         profile_index: usize,
         trigger: Trigger,
@@ -66,6 +68,7 @@ impl FaultInjector {
         while let Some((action, source)) = self.triggers.pop_fired_trigger() {
             match action {
                 TriggerAction::StartFault(index) => self.enqueue_transitions(context, index, now),
+                TriggerAction::MeetExpectation(index) => self.expectations[index].has_fired = Some(true),
                 TriggerAction::StartBurst { profile_index, trigger, arm_time } => {
                     let cause = TriggerCause { trigger, arm_time, event_time: now };
                     self.update_generator(context, |generator, topology| {

@@ -56,7 +56,6 @@ impl Counter {
 /// The counters of one event.
 #[derive(Default)]
 struct EventWatch {
-    has_occurred: bool,
     counters: Vec<Counter>,
     /// Indices into `counters`, by the triggers' host pattern.
     pattern_indices: BTreeMap<Option<String>, usize>,
@@ -85,12 +84,6 @@ impl<Action> TriggerTable<Action> {
     pub(super) fn is_watched(&self, event: EventKey<'_>) -> bool {
         let (index, text) = event.to_parts();
         self.watches[index].contains_key(text)
-    }
-
-    /// Whether `event` was counted since [`Self::watch_event`].
-    pub(super) fn has_occurred(&self, event: EventKey<'_>) -> bool {
-        let (index, text) = event.to_parts();
-        self.watches[index].get(text).is_some_and(|watch| watch.has_occurred)
     }
 
     pub(super) fn watch_event(&mut self, event: EventKey<'_>) {
@@ -125,7 +118,6 @@ impl<Action> TriggerTable<Action> {
     pub(super) fn count_event(&mut self, event: EventKey<'_>, source: HostId, now: Duration) -> bool {
         let (index, text) = event.to_parts();
         let Some(watch) = self.watches[index].get_mut(text) else { return false };
-        watch.has_occurred = true;
         for &counter_index in [None, Some(source)].iter().filter_map(|host| watch.host_indices.get(host)).flatten() {
             watch.counters[counter_index].count_event(now, |id| {
                 if self.pending_triggers.get(&id).is_some_and(|&(deadline, _)| now <= deadline) {

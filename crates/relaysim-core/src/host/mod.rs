@@ -26,6 +26,8 @@ pub(crate) struct Host {
     /// The live incarnation, or `NONE`.
     pub(crate) incarnation: IncarnationId,
     pub(crate) incarnation_count: u32,
+    /// When the latest incarnation ended.
+    pub(crate) exit_ns: Option<u64>,
     pub(crate) name: String,
     /// A client runs once, and the run passes when every client has returned.
     pub(crate) is_client: bool,
@@ -47,6 +49,7 @@ impl Host {
         Self {
             incarnation,
             incarnation_count: 0,
+            exit_ns: None,
             name,
             is_client,
             allows_task_panics: false,
@@ -151,6 +154,7 @@ impl Hosts {
         }
         executor.enter_code_under_test(timeline, id);
         executor.mark_current_dead();
+        self.get_host_mut(host).exit_ns = Some(timeline.clock.now_ns());
         self.running_client_count -= usize::from(self.get_host(host).is_client);
         let event = EventKind::ProcessExit { incarnation: self.get_host(host).incarnation_count };
         executor.record_lifecycle_event(timeline, host, event, &[]);

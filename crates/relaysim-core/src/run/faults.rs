@@ -41,9 +41,7 @@ fn apply_transition(&Transition { is_end, ref fault }: &Transition, host: HostId
     }
 }
 
-/// Handles the triggers, exits and restarts that interrupted the executor, before any other task runs. Returns whether there was one.
-///
-/// A saved schedule omits a trigger that started no fault, so such an interruption must have no effect.
+/// Applies the triggered faults, exits and restarts that interrupted the executor. Returns whether there was one.
 #[inline]
 pub(super) fn apply_triggered_faults(tick: u64) -> bool {
     let is_interrupted = with_world(|world| std::mem::take(&mut world.executor.is_interrupted));
@@ -51,9 +49,7 @@ pub(super) fn apply_triggered_faults(tick: u64) -> bool {
         with_world(|world| world.executor.current_task = None);
         apply_process_changes();
         with_world(|world| {
-            let (injector, mut context) = world.borrow_injector();
-            context.hooks.call_on_side_heap(|| injector.run_trigger_actions(&mut context));
-            if injector.get_next_tick().is_some_and(|next_tick| next_tick <= tick) {
+            if world.faults.get_next_tick().is_some_and(|next_tick| next_tick <= tick) {
                 world.network.send_deferred_acknowledgments(&mut world.timeline, &mut world.executor);
             }
         });

@@ -2,13 +2,14 @@
 
 mod faults;
 mod filters;
+mod invariants;
 mod pause;
 mod processes;
 
 use crate::duration::to_nanoseconds;
 use crate::hooks::Hooks;
 use crate::outcome::{describe_panic, install_panic_hook, record_result};
-use crate::sim::{ProgramEntry, Sim, check_invariants};
+use crate::sim::{ProgramEntry, Sim};
 use crate::task::{poll_runnable_tasks, run_workers};
 use crate::world::{World, apply_deferred_updates, describe_stall, enter_world, with_world};
 use faults::{apply_due_faults, apply_triggered_faults};
@@ -85,14 +86,8 @@ fn run_event_loop(timeout: Duration, timeout_tick: u64) -> RunResult {
     loop {
         apply_due_faults(get_current_tick());
         run_until_idle();
-        if check_invariants() {
-            let has_running_client = || with_world(|world| world.hosts.running_client_count > 0);
-            let had_running_client = has_running_client();
-            run_until_idle();
-            // An invariant woke the last client, so no later instant checks the state that it left.
-            if had_running_client && !has_running_client() {
-                check_invariants();
-            }
+        if with_world(|world| !world.invariants.is_empty()) {
+            invariants::check_instant(timeout_tick);
         }
         pause::pause_if_due(timeout_tick);
         let result = with_world(|world| {
@@ -112,7 +107,8 @@ fn run_event_loop(timeout: Duration, timeout_tick: u64) -> RunResult {
                 let help = "if the scenario needs more virtual time, call Sim::set_timeout";
                 Some(describe_stall(world, FailureKind::Timeout, &reason).with_help(help).into())
             } else {
-                world.dispatch_next_tick(fault_tick.unwrap_or(u64::MAX).min(world.stop_tick));
+                let limit_tick = fault_tick.unwrap_or(u64::MAX).min(invariants::get_next_check_tick(world));
+                world.dispatch_next_tick(limit_tick.min(world.stop_tick));
                 None
             }
         });

@@ -4,10 +4,10 @@ use super::require_host;
 use crate::executor::IncarnationId;
 use crate::outcome::reject_usage;
 use crate::world::with_world;
-use relaysim_model::HostId;
+use relaysim_model::{HostId, TaskId};
 use std::collections::BTreeMap;
 use std::panic::Location;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError, RwLock, TryLockError};
 
 /// One value of `T` per host, starting as `T::default()`. Clones refer to the same values.
 ///
@@ -29,9 +29,21 @@ use std::sync::{Arc, Mutex, PoisonError};
 /// ```
 pub struct HostState<T> {
     is_persistent: bool,
-    /// Each value, and the incarnation that last accessed it.
-    values: Arc<Mutex<BTreeMap<HostId, (IncarnationId, T)>>>,
+    values: Arc<Mutex<BTreeMap<HostId, HostValue<T>>>>,
 }
+
+struct HostValue<T> {
+    /// Each access holds a clone.
+    cell: Arc<RwLock<T>>,
+    /// The number of the incarnation that the value belongs to.
+    incarnation_number: u32,
+    /// The address of the `World`, and the task, that started the latest access.
+    accessor: (usize, Option<TaskId>),
+}
+
+// SAFETY: `get_cell` gives clones of `cell` to one run at a time, so `T` is never shared between threads.
+#[expect(unsafe_code)]
+unsafe impl<T: Send> Send for HostValue<T> {}
 
 impl<T> Clone for HostState<T> {
     fn clone(&self) -> Self {
@@ -50,7 +62,7 @@ impl<T: Default> HostState<T> {
         Self { is_persistent: true, values: Arc::default() }
     }
 
-    /// Calls `update` with the current host's value. `update` must not use this `HostState`.
+    /// Calls `update` with the current host's value. `update` must not access that value through this `HostState`.
     ///
     /// Destructors of a killed process get a temporary default value, because they would not run in production.
     #[track_caller]
@@ -62,31 +74,67 @@ impl<T: Default> HostState<T> {
         match with_world(|world| {
             Some(world.executor.get_incarnation(incarnation)).filter(|owner| owner.is_alive).map(|owner| owner.host)
         }) {
-            Some(host) => self.access_value(host, incarnation, update),
+            Some(host) => update(&mut self.get_cell(host, true).write().unwrap_or_else(PoisonError::into_inner)),
             None => update(&mut T::default()),
         }
     }
 
-    /// Calls `read` with the value of the host `host_name`, for example in an invariant.
+    /// Calls `read` with the value of the host `host_name`, for example in an invariant. Calls can be nested.
+    ///
+    /// The check at the end of the run still gets the volatile values of the clients that returned at that instant.
     #[track_caller]
     pub fn read_value<R>(&self, host_name: &str, read: impl FnOnce(&T) -> R) -> R {
         let host = require_host(host_name);
-        let incarnation = with_world(|world| world.hosts.get_host(host).incarnation);
-        self.access_value(host, incarnation, |value| {
-            if with_world(|world| world.executor.get_current_incarnation()) != incarnation {
-                super::static_reference::reject_static_reference(value);
-            }
-            read(value)
-        })
+        let (is_current, has_value) = with_world(|world| {
+            let host = world.hosts.get_host(host);
+            let has_ended_run = host.is_client
+                && world.hosts.running_client_count == 0
+                && host.exit_ns == Some(world.timeline.clock.now_ns());
+            let has_value = self.is_persistent || host.incarnation != IncarnationId::NONE || has_ended_run;
+            (world.executor.get_current_incarnation() == host.incarnation, has_value)
+        });
+        if !has_value {
+            return read(&T::default());
+        }
+        let cell = self.get_cell(host, false);
+        let value = cell.read().unwrap_or_else(PoisonError::into_inner);
+        if !is_current {
+            super::static_reference::reject_static_reference(&*value);
+        }
+        read(&value)
     }
 
-    fn access_value<R>(&self, host: HostId, incarnation: IncarnationId, access: impl FnOnce(&mut T) -> R) -> R {
+    /// Returns the value of the latest incarnation of `host`. Rejects an access that would wait for the current task.
+    #[track_caller]
+    fn get_cell(&self, host: HostId, is_update: bool) -> Arc<RwLock<T>> {
+        let (incarnation_number, accessor) = with_world(|world| {
+            (
+                world.hosts.get_host(host).incarnation_count,
+                (std::ptr::from_ref(world).addr(), world.executor.current_task),
+            )
+        });
         let mut values = self.values.lock().unwrap_or_else(PoisonError::into_inner);
-        let (owner, value) = values.entry(host).or_insert_with(|| (incarnation, T::default()));
-        if std::mem::replace(owner, incarnation) != incarnation && !self.is_persistent {
+        let value =
+            values.entry(host).or_insert_with(|| HostValue { cell: Arc::default(), incarnation_number, accessor });
+        if std::mem::replace(&mut value.incarnation_number, incarnation_number) != incarnation_number
+            && !self.is_persistent
+        {
             // A destructor of the old value would act as the current incarnation.
-            std::mem::forget(std::mem::take(value));
+            std::mem::forget(std::mem::take(&mut value.cell));
         }
-        access(value)
+        let previous_accessor = std::mem::replace(&mut value.accessor, accessor);
+        if Arc::get_mut(&mut value.cell).is_none() {
+            assert_eq!(previous_accessor.0, accessor.0, "two runs use one HostState at the same time");
+            if previous_accessor == accessor
+                && (is_update || matches!(value.cell.try_read(), Err(TryLockError::WouldBlock)))
+            {
+                drop(values);
+                reject_usage(
+                    Location::caller(),
+                    "the value of this HostState is already borrowed by an enclosing call",
+                );
+            }
+        }
+        value.cell.clone()
     }
 }

@@ -39,7 +39,7 @@ impl Sim {
         self.add_periodic_invariant(name, Duration::ZERO, check);
     }
 
-    /// As [`Sim::add_invariant`], for an expensive `check`: at most once per `interval`, and at the end of the run.
+    /// As [`Sim::add_invariant`], for an expensive `check`: once per `interval`, and at the end of the run.
     #[track_caller]
     pub fn add_periodic_invariant<E: Display>(
         &mut self,
@@ -58,22 +58,18 @@ impl Sim {
     }
 }
 
-/// Checks the due invariants. Returns whether there was one, because it may have woken a task or reached a marker.
-#[inline]
-pub(crate) fn check_invariants() -> bool {
-    if with_world(|world| world.invariants.is_empty()) {
-        return false;
-    }
+/// Checks the due invariants, or all if the check `is_final`. Returns whether there was one.
+pub(crate) fn check_invariants(is_final: bool) -> bool {
     let mut invariants = with_world(|world| std::mem::take(&mut world.invariants));
-    let has_checked = invariants.iter_mut().fold(false, |has_checked, invariant| check_if_due(invariant) | has_checked);
+    let has_checked =
+        invariants.iter_mut().fold(false, |has_checked, invariant| check_if_due(invariant, is_final) | has_checked);
     with_world(|world| world.invariants = invariants);
     has_checked
 }
 
-fn check_if_due(invariant: &mut Invariant) -> bool {
+fn check_if_due(invariant: &mut Invariant, is_final: bool) -> bool {
     let is_due = with_world(|world| {
-        world.summary.is_none()
-            && (world.timeline.clock.now_ns() >= invariant.next_check_ns || world.hosts.running_client_count == 0)
+        world.summary.is_none() && (world.timeline.clock.now_ns() >= invariant.next_check_ns || is_final)
     });
     if !is_due {
         return false;

@@ -30,7 +30,7 @@ use crate::world::with_world;
 use network::SetUpStep;
 use relaysim_model::{Fault, FaultSchedule, HostId, RunResult, ScheduledFault, Trigger};
 use statics::Declaration;
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, UnsafeCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Debug, Display};
 use std::panic::Location;
@@ -188,8 +188,12 @@ impl Sim {
         F: Future<Output = Result<(), E>> + 'static,
         E: Debug,
     {
-        let create_main = RefCell::new(create_main);
-        define_host(name.into(), false, Rc::new(move || erase_main(create_main.borrow_mut()())));
+        // A `RefCell` would stay borrowed after the kill of an incarnation that blocks inside the call.
+        let create_main = UnsafeCell::new(create_main);
+        // SAFETY: each incarnation makes one call, and the frames of a killed incarnation never resume.
+        #[expect(unsafe_code)]
+        let create_main = move || erase_main(unsafe { (*create_main.get())() });
+        define_host(name.into(), false, Rc::new(create_main));
     }
 
     /// Adds a host whose entry point is a synchronous function, such as one with `#[tokio::main]`.

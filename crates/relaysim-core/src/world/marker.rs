@@ -25,8 +25,22 @@ impl World {
         self.count_trigger_event(host, EventKey::Marker(name));
     }
 
-    /// A trigger that `event` fires interrupts the executor when the current poll returns.
+    /// The action of a trigger that `event` fires runs before the next poll.
     pub(crate) fn count_trigger_event(&mut self, source: HostId, event: EventKey<'_>) {
-        self.executor.is_interrupted |= self.faults.count_trigger_event(&self.hooks, &self.timeline, source, event);
+        self.has_fired_trigger |= self.faults.count_trigger_event(&self.hooks, &self.timeline, source, event);
+    }
+
+    /// Schedules the faults of the triggers that have fired, and interrupts the executor if one is due.
+    ///
+    /// An interruption changes the order of tasks. A saved schedule omits a trigger that started no fault, so such a
+    /// trigger must not cause one.
+    #[cold]
+    #[inline(never)]
+    pub(super) fn run_trigger_actions(&mut self) {
+        self.has_fired_trigger = false;
+        let (injector, mut context) = self.borrow_injector();
+        context.hooks.call_on_side_heap(|| injector.run_trigger_actions(&mut context));
+        let current_tick = self.timeline.clock.get_current_tick();
+        self.executor.is_interrupted |= self.faults.get_next_tick().is_some_and(|tick| tick <= current_tick);
     }
 }

@@ -39,6 +39,7 @@ pub(crate) struct World {
     pub(crate) network: Network,
     pub(crate) hosts: Hosts,
     pub(crate) faults: FaultInjector,
+    has_fired_trigger: bool,
     pub(crate) markers: Markers,
     pub(crate) invariants: Vec<Invariant>,
     /// The arguments of `record_value`, on the side heap.
@@ -59,6 +60,7 @@ impl World {
             network: Network::new(seed),
             hosts: Hosts::new(seed),
             faults: FaultInjector::default(),
+            has_fired_trigger: false,
             markers: Markers::default(),
             invariants: Vec::new(),
             values: BTreeMap::new(),
@@ -81,6 +83,9 @@ impl World {
     pub(crate) fn start_next_poll(&mut self) -> Result<StartedPoll, Interruption> {
         if crate::fault::has_edge_hits() {
             self.handle_edge_hits();
+        }
+        if self.has_fired_trigger {
+            self.run_trigger_actions();
         }
         self.executor.start_next_poll(&mut self.timeline, |host, runnable| {
             self.hosts.park_task(host, runnable.get_task(), runnable.is_aborted());

@@ -1,8 +1,9 @@
 use crate::scenario::*;
-use relaysim_core::Sim;
-use relaysim_model::{FailureKind, RunSummary};
+use relaysim_core::{HostState, Sim, reach_marker};
+use relaysim_model::{FailureKind, Fault, RunResult, RunSummary, Trigger};
 use std::cell::Cell;
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
+use std::io;
 use std::rc::Rc;
 use std::task::{Poll, Waker};
 
@@ -79,4 +80,128 @@ fn panic_in_an_invariant_is_a_violation() {
         (get_failure(&summary).kind, &*get_failure(&summary).message),
         (FailureKind::Invariant, "balance: overflow")
     );
+}
+
+#[test]
+fn periodic_invariant_is_checked_between_events() {
+    let summary = run_transfers(&[(9, 5), (30_000, -5)], |sim, balance| {
+        sim.add_periodic_invariant("balance", ms(500), move || check_balance(&balance))
+    });
+    assert_eq!((get_failure(&summary).kind, summary.end_time_ns), (FailureKind::Invariant, 500_000_000));
+}
+
+#[test]
+fn periodic_invariant_is_checked_before_a_deadlock_or_timeout() {
+    for (amount, has_timer, expected_kind) in [
+        (5, false, FailureKind::Invariant),
+        (5, true, FailureKind::Invariant),
+        (0, false, FailureKind::Deadlock),
+        (0, true, FailureKind::Timeout),
+    ] {
+        let summary = run_transfers(&[(9, amount)], |sim, balance| {
+            sim.set_timeout(ms(300));
+            sim.add_client("waiting", async move {
+                if has_timer {
+                    sleep(ms(400)).await;
+                }
+                pending::<io::Result<()>>().await
+            });
+            sim.add_periodic_invariant("balance", ms(500), move || check_balance(&balance));
+        });
+        assert_eq!(get_failure(&summary).kind, expected_kind);
+    }
+}
+
+#[test]
+fn state_is_checked_after_a_fault_that_an_invariant_triggered() {
+    let summary = run_transfers(&[(9, 0)], |sim, balance| {
+        let (host_balance, mut amounts) = (balance.clone(), [0, 5].into_iter());
+        sim.add_host("relay", move || {
+            let balance = host_balance.clone();
+            balance.set(amounts.next().unwrap());
+            async move {
+                sleep(ms(1)).await;
+                balance.set(0);
+                pending::<io::Result<()>>().await
+            }
+        });
+        sim.schedule_fault_after(Trigger::marker("checked"), ms(0), Fault::restart("relay", ms(0)));
+        sim.add_invariant("balance", move || {
+            reach_marker("checked");
+            check_balance(&balance)
+        });
+    });
+    assert_eq!((&*get_failure(&summary).message, summary.end_time_ns), ("balance: 5", 0));
+}
+
+#[test]
+fn time_advances_although_each_check_wakes_a_task() {
+    let summary = run_transfers(&[(9, 0)], |sim, _| {
+        let waker = Rc::new(Cell::new(None::<Waker>));
+        let host_waker = waker.clone();
+        sim.add_host("observer", move || {
+            let waker = host_waker.clone();
+            poll_fn(move |context| {
+                waker.set(Some(context.waker().clone()));
+                Poll::<io::Result<()>>::Pending
+            })
+        });
+        sim.add_invariant("wake", move || {
+            waker.take().into_iter().for_each(Waker::wake);
+            OK
+        });
+    });
+    assert_passed(&summary);
+}
+
+#[test]
+fn final_check_reads_the_volatile_state_of_the_clients_that_returned_last() {
+    for (delay_ms, is_visible) in [(50, true), (49, false)] {
+        for seed in 0..8 {
+            let summary = run_seed(seed, |sim| {
+                let error_count = HostState::<u32>::new_volatile();
+                for (name, delay_ms) in [("checked", delay_ms), ("other", 50)] {
+                    let error_count = error_count.clone();
+                    sim.add_client(name, async move {
+                        sleep(ms(delay_ms)).await;
+                        error_count.update_value(|count| *count += 1);
+                        OK
+                    });
+                }
+                sim.add_periodic_invariant("no error", ms(500), move || {
+                    error_count.read_value("checked", |&count| if count == 0 { Ok(()) } else { Err(count) })
+                });
+            });
+            assert_eq!(summary.result != RunResult::Passed, is_visible, "{:?}", summary.result);
+        }
+    }
+}
+
+#[test]
+fn reads_of_a_host_state_can_be_nested() {
+    let summary = run_seed(0, |sim| {
+        let (terms, names) = (HostState::<u32>::new_persistent(), ["replica-0", "replica-1"]);
+        for (name, term) in names.into_iter().zip([3, 4]) {
+            let terms = terms.clone();
+            sim.add_client(name, async move {
+                terms.update_value(|value| *value = term);
+                OK
+            });
+        }
+        sim.add_invariant("sums", move || {
+            let add_terms = |name| terms.read_value(names[0], |first| terms.read_value(name, |second| first + second));
+            Err(format!("{:?}", names.map(add_terms)))
+        });
+    });
+    assert_eq!(get_failure(&summary).message, "sums: [6, 7]");
+}
+
+#[test]
+fn update_during_a_read_of_the_same_value_is_a_usage_error() {
+    let summary = run_client(0, async {
+        let state = HostState::<u32>::new_volatile();
+        state.read_value("client", |_| state.update_value(|value| *value += 1));
+        OK
+    });
+    assert!(matches!(&summary.result, RunResult::UsageError(message) if message.contains("already borrowed")));
 }

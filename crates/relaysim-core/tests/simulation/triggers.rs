@@ -1,6 +1,6 @@
 use crate::scenario::*;
 use relaysim_core::process::observe_log_message;
-use relaysim_core::{Sim, reach_marker};
+use relaysim_core::{FaultProfile, Sim, reach_marker};
 use relaysim_model::{EventKind, Fault, RunResult, RunSummary, Trigger};
 use std::future::poll_fn;
 use std::io;
@@ -97,6 +97,7 @@ fn invalid_triggers_and_markers_are_usage_errors() {
         (run_trigger(Trigger::marker("step").occurrence(0)), "occurrence is 0"),
         (run_trigger(Trigger::marker("step").host("edge")), "no host matches \"edge\""),
         (run_trigger(Trigger::marker("")), "has 0 bytes"),
+        (run_trigger(Trigger::log("")), "log text is empty"),
         (run_hosts(|sim| sim.declare_marker("")), "has 0 bytes"),
         (run_hosts(|_| (0..2000).for_each(|index| reach_marker(&index.to_string()))), "limit of 1024"),
     ] {
@@ -125,4 +126,33 @@ fn each_of_20_000_log_triggers_fires() {
     });
     assert_passed(&summary);
     assert_eq!((summary.schedule.faults.len(), summary.unfired_fault_count), (TRIGGER_COUNT as usize, 0));
+}
+
+#[test]
+fn each_trigger_expects_its_own_host_occurrence_and_window() {
+    let list_unmet = |set_up: &dyn Fn(&mut Sim)| {
+        let summary = run_hosts(|sim| {
+            sim.schedule_fault_after(Trigger::marker("step"), ms(1), Fault::isolate("fast", ms(1)));
+            set_up(sim);
+        });
+        summary.expectations.list_unmet()
+    };
+    let step = || Trigger::marker("step");
+    for (trigger, expected_message) in [
+        (step().host("slow").occurrence(4), None),
+        (step().host("client"), Some("no seed had the marker \"step\" on client;")),
+        (step().host("slow").occurrence(5), Some("no seed had occurrence 5 of the marker \"step\" on slow;")),
+        (Trigger { deadline: Some(ms(5)), ..step() }, Some("no seed had the marker \"step\" until 5ms;")),
+    ] {
+        let unmet = list_unmet(&|sim| sim.schedule_fault_after(trigger.clone(), ms(0), Fault::isolate("fast", ms(1))));
+        assert_eq!(unmet.len(), usize::from(expected_message.is_some()), "{unmet:?}");
+        assert!(expected_message.is_none_or(|message| unmet[0].contains(message)), "{unmet:?}");
+    }
+    for (window, expected_count) in [(ms(11)..=ms(19), 1), (ms(11)..=ms(21), 0)] {
+        let unmet = list_unmet(&|sim| {
+            let profile = FaultProfile::new("client").only([relaysim_model::FaultType::Loss]);
+            sim.generate_faults(profile.window(window.clone()).trigger(step()));
+        });
+        assert_eq!(unmet.len(), expected_count, "{unmet:?}");
+    }
 }

@@ -1,7 +1,7 @@
 //! How often the seeded order produces the faulty order of a race, alone and beside busy tasks.
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use relaysim_core::{RunOptions, Sim, reach_marker, task::offer_preemption};
+use relaysim_core::{FaultProfile, RunOptions, Sim, reach_marker, task::offer_preemption};
 use relaysim_model::{Fault, RunResult, Trigger};
 use relaysim_tokio as tokio;
 use std::future::pending;
@@ -140,6 +140,46 @@ fn process_never_ends_during_a_preempted_poll() {
             crate::add_infallible_client(sim, "client", async move { assert_eq!(receiver.recv().await, None) });
         });
     }
+}
+
+#[test]
+fn trigger_without_a_fault_does_not_change_the_task_order() {
+    let set_up = |sim: &mut Sim| {
+        sim.add_host("server", || async {
+            for _ in 0..200 {
+                sleep(9 * MILLISECOND).await;
+                for _ in 0..8 {
+                    tokio::spawn(async { (offer_preemption(), reach_marker("accepted"), offer_preemption()) });
+                }
+            }
+            Ok::<(), ()>(())
+        });
+        crate::add_infallible_client(sim, "client", async { sleep(2000 * MILLISECOND).await });
+        let profile = FaultProfile::new("server").window(Duration::ZERO..=2000 * MILLISECOND);
+        sim.generate_faults(profile.trigger(Trigger::marker("accepted").occurrence(3)));
+    };
+    for seed in 0..200 {
+        let original = relaysim_core::run(RunOptions { seed, ..RunOptions::default() }, set_up);
+        let options = RunOptions { seed, schedule: Some(original.schedule), ..RunOptions::default() };
+        assert_eq!(original.result, RunResult::Passed);
+        assert_eq!(relaysim_core::run(options, set_up).trace_hash, original.trace_hash, "seed {seed}");
+    }
+}
+
+#[test]
+fn host_restarts_while_its_closure_blocks() {
+    crate::assert_seeds_pass(|sim| {
+        let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+        let mut start_count = 0;
+        sim.add_host("server", move || {
+            start_count += 1;
+            relaysim_core::task::block_on(sleep(100 * MILLISECOND));
+            sender.send(start_count).unwrap();
+            pending::<Result<(), ()>>()
+        });
+        sim.schedule_fault(50 * MILLISECOND, Fault::restart("server", MILLISECOND));
+        crate::add_infallible_client(sim, "client", async move { assert_eq!(receiver.recv().await, Some(2)) });
+    });
 }
 
 fn add_timer_client(sim: &mut Sim, delays_ms: [u32; 4], expected_order: [usize; 4]) {

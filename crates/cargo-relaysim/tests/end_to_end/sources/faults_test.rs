@@ -18,6 +18,7 @@ async fn run_client(is_even_seed: bool) -> io::Result<()> {
     if is_even_seed {
         reach_marker("even seed");
     }
+    tracing::trace!(message = "started \"client\"");
     let socket = UdpSocket::bind("0.0.0.0:0").await?;
     for index in 0..400 {
         let allocation = vec![0_u8; 1 + index % 40 * 8];
@@ -34,6 +35,7 @@ fn triggered_bursts(sim: &mut Sim) {
     sim.add_client("client", run_client(sim.seed() % 2 == 0));
     sim.declare_marker("unreachable");
     sim.declare_log_marker("datagram 39");
+    sim.declare_log_marker("started \"client\"");
     if let Some(name) = sim.get_parameter::<String>("marker") {
         sim.schedule_fault_after(Trigger::marker(name), Duration::ZERO, Fault::restart("server", Duration::ZERO));
     }
