@@ -167,6 +167,30 @@ fn trigger_without_a_fault_does_not_change_the_task_order() {
 }
 
 #[test]
+#[should_panic(expected = "KNOWN BUG preempted-poll-before-fault:")]
+fn preempted_poll_does_not_resume_before_a_fault_without_delay() {
+    for seed in 0..100 {
+        let summary = relaysim_core::run(RunOptions { seed, ..RunOptions::default() }, |sim| {
+            sim.add_host("server", || async {
+                let crash_point = Arc::new(std::sync::OnceLock::new());
+                for crash_point in vec![crash_point; 8] {
+                    tokio::spawn(async move {
+                        offer_preemption();
+                        reach_marker(if crash_point.set(()).is_ok() { "crash point" } else { "late poll" });
+                    });
+                }
+                pending::<Result<(), ()>>().await
+            });
+            let restart = Fault::restart("server", 10 * MILLISECOND);
+            sim.schedule_fault_after(Trigger::marker("crash point"), Duration::ZERO, restart);
+            crate::add_infallible_client(sim, "client", async { sleep(MILLISECOND).await });
+        });
+        assert_eq!((summary.result, summary.markers["crash point"]), (RunResult::Passed, 1));
+        assert!(!summary.markers.contains_key("late poll"), "KNOWN BUG preempted-poll-before-fault: seed {seed}");
+    }
+}
+
+#[test]
 fn host_restarts_while_its_closure_blocks() {
     crate::assert_seeds_pass(|sim| {
         let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
