@@ -58,7 +58,7 @@ pub struct Hooks {
     pub set_command_line: Option<CommandLineHook>,
     /// Gives each host a file system.
     pub file_systems: Option<&'static dyn relaysim_model::FileSystems>,
-    /// Frees the memory that dead processes have leaked.
+    /// Attributes memory to processes.
     pub process_memory: Option<&'static dyn relaysim_model::ProcessMemory>,
     /// Lets the executor prefetch what futures point to. It needs `with_side_heap`.
     pub heap_scanner: Option<HeapScanner>,

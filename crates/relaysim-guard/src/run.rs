@@ -2,7 +2,7 @@
 
 use crate::failure::stop_run;
 use crate::memory::heaps::{self, HeapKind};
-use crate::memory::{roots, side_stack, stack};
+use crate::memory::{side_stack, stack};
 use crate::options::GuardOptions;
 use crate::sys::kernel;
 use crate::sys::stdio::abandon_attempt;
@@ -29,7 +29,7 @@ pub fn enter(options: GuardOptions, body: impl FnOnce() + Send) -> ! {
     stack::run_on_fixed_stack(move || {
         heaps::with_side_heap(|| arm_traps(options));
         // What arming has left on the side stack depends on the machine, and would reach the run as padding.
-        heaps::with_side_heap(roots::clear_stack_below);
+        heaps::with_side_heap(stack::clear_stack_below);
         heaps::with_side_heap(|| options.static_table.map(isolation::start_isolation));
         heaps::select_heap(HeapKind::Run);
         entropy::seed_process(options.seed);

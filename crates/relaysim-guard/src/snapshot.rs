@@ -91,6 +91,7 @@ fn receive_descriptor() -> io::Result<Option<usize>> {
 pub fn restore_huge_pages() {
     const HUGE_PAGE_SIZE: usize = 2 << 20;
     let heap = heaps::borrow_run_heap(|heap| heap.get_mapped_range());
+    let heap = heap.start..heap.start + heap.len().min(heaps::get_memory_limit());
     for range in [owners::locate_table(heap.clone()), heap] {
         // One call for the whole range would end at the first page that the kernel refuses.
         for index in range.start.div_ceil(HUGE_PAGE_SIZE)..range.end / HUGE_PAGE_SIZE {

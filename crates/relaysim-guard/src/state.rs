@@ -1,11 +1,13 @@
 //! The options and the phase of the run.
 
 use crate::options::{GuardOptions, Hooks};
-use crate::sys::signal_flag::SignalFlag;
+use crate::sys::signal_flag::{SignalFlag, clobber_memory};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 static OPTIONS: OnceLock<GuardOptions> = OnceLock::new();
 static IS_RUNNING: SignalFlag = SignalFlag::new();
+static PROGRESS_COUNT: AtomicU64 = AtomicU64::new(0);
 
 /// # Panics
 /// On a second call.
@@ -27,4 +29,15 @@ pub fn set_running(is_running: bool) {
 /// Returns the hooks between the start of the run's body and its end or failure.
 pub fn get_active_hooks() -> Option<&'static Hooks> {
     get_options().filter(|_| IS_RUNNING.get()).map(|options| &options.hooks)
+}
+
+/// Keeps the watchdog from taking long work of the guard for a hang of the code under test.
+pub fn report_progress() {
+    PROGRESS_COUNT.fetch_add(1, Relaxed);
+    clobber_memory();
+}
+
+/// Returns the number of calls of [`report_progress`].
+pub fn get_progress_count() -> u64 {
+    PROGRESS_COUNT.load(Relaxed)
 }

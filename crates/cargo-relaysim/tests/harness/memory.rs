@@ -13,7 +13,7 @@ fn create_holder_request(holder: &str, size_kib: &str, host_count: &str, restart
     create_request_with("scenarios::memory::held_memory", &parameters)
 }
 
-/// Only one buffer fits in the limit, and a stale copy of a pointer can keep that of a dead incarnation.
+/// Only one buffer fits in the limit.
 #[test]
 fn large_buffers_of_dead_incarnations_stop_counting() {
     for holder in HOLDERS {
@@ -22,7 +22,7 @@ fn large_buffers_of_dead_incarnations_stop_counting() {
     }
 }
 
-/// Without reclamation, the buffers need 375 MiB, and the stacks at least 24 GiB of address space.
+/// The whole stacks would need at least 24 GiB of address space.
 #[test]
 fn thousands_of_restarts_need_bounded_memory() {
     let executable = EXECUTABLE.clone().with_runner(Some("prlimit --as=4000000000".parse().unwrap()));
@@ -48,12 +48,47 @@ fn addresses_after_reclamation_are_equal_in_every_execution() {
 }
 
 #[test]
-fn shared_values_of_dead_incarnations_stay_valid_up_to_a_separate_limit() {
-    for (size_kib, expected_kind) in [("5", None), ("200", None), ("4000", Some(FailureKind::Unsupported))] {
-        let parameters = [("size_kib", size_kib), ("restart_count", "220")];
+fn shared_values_of_dead_incarnations_stay_valid() {
+    for (size_kib, restart_count) in [("5", "220"), ("200", "220"), ("4000", "50")] {
+        let parameters = [("size_kib", size_kib), ("restart_count", restart_count)];
         let summary = execute_request(&create_request_with("scenarios::memory::shared_values", &parameters)).summary;
-        assert_eq!(summary.get_failure().map(|failure| failure.kind), expected_kind, "{:?}", summary.result);
+        assert_eq!(summary.result, RunResult::Passed, "{size_kib}");
     }
+}
+
+#[test]
+fn unaligned_references_to_values_of_dead_incarnations_stay_valid() {
+    let request = create_request_with("scenarios::memory::packed_references", &[("restart_count", "100")]);
+    assert_eq!(execute_request(&request).summary.result, RunResult::Passed);
+}
+
+#[test]
+fn integers_that_equal_addresses_of_dead_memory_change_no_address() {
+    let [plain, masked] = ["0", "1"].map(|mask| {
+        let parameters = [("mask", mask), ("restart_count", "100"), ("host_count", "2")];
+        execute_request(&create_request_with("scenarios::memory::sent_addresses", &parameters)).summary
+    });
+    assert_eq!(plain.trace_hash, masked.trace_hash);
+    assert_eq!(plain.result, RunResult::Passed);
+}
+
+#[test]
+fn memory_limit_applies_to_the_peak_of_live_memory_after_a_restart() {
+    for block_size in ["2048", "1048576"] {
+        for (peak_mib, expected_kind) in [("31", None), ("33", Some(FailureKind::MemoryLimit))] {
+            let parameters = [("peak_mib", peak_mib), ("block_size", block_size), ("restart_count", "1")];
+            let request = create_request_with("scenarios::memory::peak_after_restart", &parameters);
+            let summary = execute_request(&request).summary;
+            assert_eq!(summary.get_failure().map(|failure| failure.kind), expected_kind, "{parameters:?}");
+        }
+    }
+}
+
+/// The address space holds about 20,000 whole stacks.
+#[test]
+fn addresses_below_the_frames_of_abandoned_stacks_are_reused() {
+    let summary = execute_request(&create_holder_request("blocking_call", "1", "3", "8000")).summary;
+    assert_eq!(summary.result, RunResult::Passed);
 }
 
 #[test]

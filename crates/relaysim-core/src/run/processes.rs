@@ -60,7 +60,6 @@ pub(super) fn kill_process(host: HostId) {
         with_world(|world| world.executor.discard_threads());
         isolation.end_process();
     }
-    with_world(|world| world.hooks.process_memory).inspect(|memory| memory.finish_teardown());
 }
 
 /// A thread of the dead process can hold the two locks that its teardown takes.

@@ -14,7 +14,7 @@ mod threads;
 pub use foreign_reference::describe_foreign_reference;
 
 use crate::failure::fail_run;
-use crate::memory::heaps::{clear_free_side_blocks, with_side_heap};
+use crate::memory::heaps::with_side_heap;
 use crate::sys::entry_point::{Constructor, call_constructor};
 use crate::{entropy, state};
 use page::{PageState, Restriction};
@@ -111,16 +111,9 @@ pub(crate) fn find_parking_key(address: usize) -> Option<usize> {
     })?
 }
 
-/// Returns the addresses of the statics that [`visit_roots`] covers. They can be inaccessible.
+/// Returns the addresses of the statics that the pager protects. They can be inaccessible.
 pub(crate) fn get_paged_ranges() -> &'static [std::ops::Range<usize>] {
     with_state(|state| state.table).map_or(&[], |table| &table.paged_ranges)
-}
-
-/// Passes every modified value of an isolated static, for all live processes, to `visit`, which must not use one.
-pub(crate) fn visit_roots(visit: impl FnMut(&[u8])) {
-    with_state(|State { pager, .. }| {
-        pager.list_used_pages().flat_map(|page| page.list_values(pager.current)).for_each(visit);
-    });
 }
 
 /// The [`Isolation`] of a run whose [`GuardOptions`](crate::GuardOptions) have a table of statics.
@@ -256,7 +249,6 @@ impl State {
         for thread in self.process_threads[process.0 as usize].drain(..) {
             self.threads.free_thread(thread);
         }
-        clear_free_side_blocks();
         with_side_heap(|| self.free_processes.push(process));
     }
 }

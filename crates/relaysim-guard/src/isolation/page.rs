@@ -120,15 +120,6 @@ impl Page {
         }
     }
 
-    /// Returns the value of each process that may differ from the initial one.
-    pub fn list_values(&self, current: ProcessSlot) -> impl Iterator<Item = &[u8]> {
-        let is_in_memory = self.state != PageState::Closed;
-        let copies = (0..).zip(&self.copies).filter(move |(index, _)| !is_in_memory || *index != current.0);
-        let copies = copies.map(|(_, copy)| copy).filter(|copy| !Rc::ptr_eq(copy, &self.initial));
-        let memory = (is_in_memory && !self.initial.is_empty()).then(|| self.read_memory());
-        copies.chain([&self.initial]).map(|copy| &**copy).chain(memory)
-    }
-
     /// Whether the memory has changed since the copy of `current` was saved.
     pub fn has_unsaved_change(&self, current: ProcessSlot) -> bool {
         self.state == PageState::Writable && *self.read_memory() != **self.get_copy(current)

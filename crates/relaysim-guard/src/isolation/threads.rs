@@ -164,8 +164,6 @@ impl Threads {
     /// Returns the process of `thread`.
     pub fn free_thread(&mut self, thread: ThreadSlot) -> ProcessSlot {
         assert!(thread != self.current && thread != ThreadSlot::TEST, "{thread:?} is in use");
-        // SAFETY: no code runs on the thread again. Zeros keep its pointers from retaining memory.
-        unsafe { (self.get_thread(thread).block_address as *mut u8).write_bytes(0, self.template.len()) };
         self.free_slots.push(thread);
         self.get_thread(thread).process
     }

@@ -4,6 +4,7 @@
 //! The build puts the loader and shared libraries between 20 and 32 GiB.
 
 use crate::sys::kernel::call_kernel;
+use crate::sys::stdio::abandon_attempt;
 use std::ffi::c_int;
 use std::io;
 use std::ops::Range;
@@ -26,7 +27,7 @@ pub const SIDE_HEAP_RESTART_ADDRESS: usize = 17 * GIB + MIB;
 /// Both heaps start 1 MiB before a huge page boundary, so that a small run never clears a huge page.
 pub const RUN_HEAP: Range<usize> = 32 * GIB + MIB..160 * GIB;
 /// Anonymous mappings of the code under test.
-pub const MAPPINGS: Range<usize> = 160 * GIB..320 * GIB;
+pub const MAPPINGS: Range<usize> = 160 * GIB..330 * GIB;
 
 pub const READ_WRITE: c_int = libc::PROT_READ | libc::PROT_WRITE;
 
@@ -50,7 +51,8 @@ pub fn request_huge_pages(range: Range<usize>) {
 /// Nothing may use `range` afterwards.
 pub unsafe fn unmap_range(range: Range<usize>) {
     // SAFETY: the caller guarantees that the range is unused.
-    unsafe { call_kernel(libc::SYS_munmap, [range.start, range.len()]) }.expect("the range starts on a page boundary");
+    unsafe { call_kernel(libc::SYS_munmap, [range.start, range.len()]) }
+        .unwrap_or_else(|error| abandon_attempt("unmap memory", &error));
 }
 
 /// Fills `range` with zeros, and returns the pages of a long one to the kernel.

@@ -5,10 +5,10 @@
 //! byte buffers and packets from longer-lived objects, which keeps them on few pages. New blocks come from one chunk,
 //! so objects that are created together are adjacent. `talc` manages the chunks and all other blocks.
 
+mod blocks;
 mod buffer_pool;
-mod sweep;
 
-use super::address_space::{READ_WRITE, SIDE_HEAP, clear_range, map_range, request_huge_pages};
+use super::address_space::{READ_WRITE, map_range, request_huge_pages};
 use super::owners::{GRANULE_SIZE, LargeBlock, MIN_LARGE_SIZE, Owner, extend_table, locate_entry, prefetch_entry};
 use crate::sys::stdio::abandon_attempt;
 use relaysim_prefetch::{CACHE_LINE_SIZE, HashTableRegistry, prefetch_line, prefetch_lines};
@@ -111,11 +111,13 @@ impl OomHandler for Region {
         }
         let growth = (layout.size() + layout.align() + GROWTH_OVERHEAD).max((old_end - start) / 4);
         let new_end = (old_end + growth).next_multiple_of(HUGE_PAGE_SIZE).min(limit);
+        // Beyond the memory limit, a huge page would keep the unused capacity of dead processes resident.
+        let uses_huge_pages = !super::live_bytes::is_counting();
         // A machine that is short of memory must not decide a verdict.
         map_range(old_end..new_end, READ_WRITE)
-            .and_then(|()| extend_table(start..old_end, new_end))
+            .and_then(|()| extend_table(start..old_end, new_end, uses_huge_pages))
             .unwrap_or_else(|error| abandon_attempt("map heap memory", &error));
-        if new_end - old_end >= HUGE_PAGE_SIZE {
+        if uses_huge_pages && new_end - old_end >= HUGE_PAGE_SIZE {
             request_huge_pages(old_end..new_end);
         }
         let span = Span::new(start as *mut u8, new_end as *mut u8);
@@ -180,7 +182,7 @@ impl Heap {
     }
 
     fn list_chunks(&self) -> impl Iterator<Item = &ChunkHeader> {
-        // SAFETY: `start_chunk` initialized each header, and a freed chunk is not on the list.
+        // SAFETY: `start_chunk` initialized each header, and no chunk is freed.
         unsafe { std::iter::successors(self.chunk_header.as_ref(), |header| header.previous.as_ref()) }
     }
 
@@ -426,17 +428,7 @@ impl Heap {
             if self.hash_tables.forget_block(address, layout) {
                 // The scan for working sets would treat its entries as live.
                 block.write_bytes(0, layout.size());
-            } else if Owner::get_current().is_dead() || SIDE_HEAP.contains(&address) {
-                // Its stale pointers would keep the memory of a dead process.
-                clear_range(address..address + layout.size());
             }
-            self.free_large_block(block, layout);
-        }
-    }
-
-    unsafe fn free_large_block(&mut self, block: NonNull<u8>, layout: Layout) {
-        // SAFETY: the caller guarantees that `block` is a large block with `layout`.
-        unsafe {
             LargeBlock::erase_record(block.addr().get());
             self.talc.free(block, pad_large_layout(layout));
         }

@@ -110,12 +110,6 @@ pub fn limit_side_heap_growth(growth_bytes: usize) -> usize {
     })
 }
 
-/// Returns the addresses of the run heap's own variable.
-pub fn locate_run_heap_state() -> std::ops::Range<usize> {
-    let start = (&raw const RUN).addr();
-    start..start + size_of::<Heap>()
-}
-
 #[inline(always)]
 pub fn locate_selected_heap() -> *mut Heap {
     SELECTED_HEAP.load(Relaxed)
@@ -149,18 +143,4 @@ fn borrow_side_heap<T>(access: impl FnOnce(&mut Heap) -> T) -> T {
 /// Returns the mapped ranges of the side heap and the run heap.
 pub fn list_mapped_ranges() -> [std::ops::Range<usize>; 2] {
     [borrow_side_heap(|heap| heap.get_mapped_range()), borrow_run_heap(|heap| heap.get_mapped_range())]
-}
-
-/// Calls [`Heap::clear_free_blocks`] for the side heap.
-pub fn clear_free_side_blocks() {
-    borrow_side_heap(Heap::clear_free_blocks);
-}
-
-/// Returns the live blocks of the side heap. The current owner must be `UNSCANNED`.
-pub fn list_live_side_blocks() -> Vec<std::ops::Range<usize>> {
-    clear_free_side_blocks();
-    let mut blocks = Vec::with_capacity(borrow_side_heap(|heap| heap.list_live_blocks().count()));
-    let capacity = blocks.capacity();
-    borrow_side_heap(|heap| heap.list_live_blocks().take(capacity).for_each(|block| blocks.push(block)));
-    blocks
 }

@@ -16,9 +16,9 @@ const TABLE_ALIGNMENT: usize = 2 << 20;
 
 static CURRENT_OWNER: AtomicU16 = AtomicU16::new(Owner::TEST.0);
 /// The live processes of each owner.
-static LIVE_COUNTS: [AtomicU16; 1 << u16::BITS] = [const { AtomicU16::new(0) }; _];
+static LIVE_COUNTS: [AtomicU16; Owner::COUNT] = [const { AtomicU16::new(0) }; _];
 
-/// A process index, reduced to 16 bits. A collision only delays the release of memory.
+/// A process index, reduced to 16 bits. The memory of processes that collide counts until all of them are dead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(transparent)]
 pub struct Owner(u16);
@@ -31,9 +31,13 @@ impl Owner {
     /// A large block that is divided into small ones.
     pub const CHUNK: Self = Self(2);
     const RECORD_MARKER: Self = Self(3);
-    /// Blocks whose addresses are never dereferenced, and so keep nothing allocated.
-    pub const UNSCANNED: Self = Self(4);
-    const FIRST_PROCESS: u16 = 5;
+    const FIRST_PROCESS: u16 = 4;
+    pub const COUNT: usize = 1 << u16::BITS;
+
+    /// Returns a distinct number below [`Self::COUNT`].
+    pub fn get_index(self) -> usize {
+        self.0.into()
+    }
 
     #[inline]
     pub fn from_process_index(process_index: u32) -> Self {
@@ -49,14 +53,6 @@ impl Owner {
     #[inline]
     pub fn make_current(self) {
         CURRENT_OWNER.store(self.0, Relaxed);
-    }
-
-    /// Makes `self` the owner of what `body` allocates.
-    pub fn own_allocations<T>(self, body: impl FnOnce() -> T) -> T {
-        let outer_owner = Self(CURRENT_OWNER.swap(self.0, Relaxed));
-        let output = body();
-        outer_owner.make_current();
-        output
     }
 
     pub fn add_live_processes(self, count: i16) {
@@ -92,11 +88,11 @@ pub fn locate_table(range: Range<usize>) -> Range<usize> {
 }
 
 /// Extends the table of a heap that grows from `old_range` to `new_end`.
-pub fn extend_table(old_range: Range<usize>, new_end: usize) -> io::Result<()> {
+pub fn extend_table(old_range: Range<usize>, new_end: usize, uses_huge_pages: bool) -> io::Result<()> {
     let addition = locate_table(old_range.clone()).end..locate_table(old_range.start..new_end).end;
     if !addition.is_empty() {
         map_range(addition.clone(), READ_WRITE)?;
-        if !old_range.is_empty() {
+        if uses_huge_pages && !old_range.is_empty() {
             request_huge_pages(addition);
         }
     }
@@ -145,6 +141,13 @@ impl LargeBlock {
     pub unsafe fn erase_record(address: usize) {
         // SAFETY: the entries of a record are mapped.
         unsafe { Self::locate_record(address).write_bytes(0, 1) }
+    }
+
+    /// # Safety
+    /// The block at `address` must have a record.
+    pub unsafe fn read_owner(address: usize) -> Owner {
+        // SAFETY: the entries of a record are mapped.
+        unsafe { Self::locate_record(address).read() }.owner
     }
 
     /// # Safety

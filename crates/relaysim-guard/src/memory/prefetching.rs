@@ -1,12 +1,13 @@
 //! Connects the run heap to `relaysim-prefetch`.
 
 use super::heaps::{borrow_run_heap, with_side_heap};
-use super::owners::Owner;
 use relaysim_prefetch::{HashTable, ObjectPrefetcher, ScannedHeap};
 use std::ops::Range;
 use std::sync::Mutex;
 
-/// It is boxed, so that its stale addresses keep no memory of a dead process.
+/// A scan takes 1/16 of the heap's size from the side heap, and the blocks of dead processes can make that size very large.
+const MAX_SCANNED_BYTES: usize = 8 << 30;
+
 static OBJECT_PREFETCHER: Mutex<Option<Box<ObjectPrefetcher>>> = Mutex::new(None);
 
 /// Its `visit` callbacks must not allocate or free on the run heap.
@@ -62,16 +63,16 @@ pub fn find_first_pointer(block: Range<usize>) -> usize {
 
 /// Calls [`relaysim_prefetch::find_working_sets`] for the run heap. The side heap must be selected.
 pub fn find_working_sets(roots: &[Range<usize>], visit: &mut dyn FnMut(&[usize], Range<usize>), report_progress: fn()) {
-    if let Ok(mut prefetcher) = OBJECT_PREFETCHER.try_lock() {
-        Owner::UNSCANNED.own_allocations(|| {
-            relaysim_prefetch::find_working_sets(
-                &RunHeap,
-                prefetcher.get_or_insert_default(),
-                roots,
-                visit,
-                report_progress,
-            );
-        });
+    if RunHeap.get_used_range().len() > MAX_SCANNED_BYTES {
+        roots.iter().for_each(|_| visit(&[], 0..0));
+    } else if let Ok(mut prefetcher) = OBJECT_PREFETCHER.try_lock() {
+        relaysim_prefetch::find_working_sets(
+            &RunHeap,
+            prefetcher.get_or_insert_default(),
+            roots,
+            visit,
+            report_progress,
+        );
     }
 }
 

@@ -87,3 +87,9 @@ pub fn run_on_fixed_stack<F: FnOnce() + Send>(body: F) -> ! {
         }
     }
 }
+
+/// Clears 64 KiB of the running stack below the caller's frame.
+#[inline(never)]
+pub fn clear_stack_below() {
+    std::hint::black_box(&mut [0_u8; 64 << 10]);
+}

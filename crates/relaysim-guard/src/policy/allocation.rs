@@ -1,9 +1,13 @@
 //! The global allocator, and what it does when a heap is full.
 
-use super::reclamation::{extend_heap_past_dead_blocks, reclaim_at_limit, reclaim_before_growth};
 use crate::failure::fail_run;
+use crate::memory::address_space::RUN_HEAP;
 use crate::memory::heap::Heap;
-use crate::memory::heaps::{find_block_heap, get_memory_limit, is_run_heap, locate_selected_heap};
+use crate::memory::heaps::{
+    borrow_run_heap, find_block_heap, get_memory_limit, is_run_heap, locate_selected_heap, set_run_heap_capacity,
+};
+use crate::memory::live_bytes;
+use crate::state;
 use relaysim_format::{Failure, FailureKind};
 use std::alloc::{GlobalAlloc, Layout};
 use std::ptr::NonNull;
@@ -20,30 +24,52 @@ pub fn fail_allocation(size: usize) -> ! {
     })
 }
 
-/// Repeats `allocate`, which has failed to replace `old_size` bytes with `size`, after reclaiming memory or with
-/// permission to grow.
+/// Ends the run because the `contents` that dead processes have left fill an address range of `range_size` bytes.
+#[cold]
+pub fn fail_for_dead_memory(contents: &str, range_size: usize) -> ! {
+    fail_run(|| {
+        let message =
+            format!("the {contents} of dead processes fill {} GiB of address space", range_size.div_ceil(1 << 30));
+        Failure::new(FailureKind::Unsupported, message)
+            .with_help("restart hosts less often in one run, or keep less memory in statics, leaks and blocked calls")
+    })
+}
+
+/// Calls `allocate`, which replaces `old_block` by a block with `layout`, with permission to grow within the memory limit.
 ///
 /// # Safety
-/// No reference to `heap` may exist.
+/// No reference to `heap` may exist, and `old_block` must be live in it.
 #[cold]
 #[inline(never)]
 unsafe fn retry_allocation(
     heap: *mut Heap,
-    [old_size, size]: [usize; 2],
+    old_block: Option<(*mut u8, Layout)>,
+    layout: Layout,
     allocate: &dyn Fn(&mut Heap) -> Option<NonNull<u8>>,
 ) -> *mut u8 {
-    // SAFETY: each reference ends before the next reclamation starts.
-    let try_allocate =
-        |can_grow| unsafe { if can_grow { (*heap).with_growth(allocate) } else { allocate(&mut *heap) } };
-    let has_reclaimed = is_run_heap(heap) && reclaim_before_growth();
-    let block = has_reclaimed.then(|| try_allocate(false)).flatten().or_else(|| try_allocate(true)).or_else(|| {
-        is_run_heap(heap).then(reclaim_at_limit)?;
-        try_allocate(true).or_else(|| {
-            extend_heap_past_dead_blocks(size, old_size);
-            try_allocate(true)
-        })
-    });
-    block.unwrap_or_else(|| fail_allocation(size)).as_ptr()
+    // SAFETY: the reference ends before the heap is borrowed again.
+    let try_allocate = || unsafe { (*heap).with_growth(allocate) }.map(NonNull::as_ptr);
+    if !is_run_heap(heap) {
+        return try_allocate().unwrap_or_else(|| fail_allocation(layout.size()));
+    }
+    if !live_bytes::is_counting() {
+        if let Some(block) = try_allocate() {
+            return block;
+        }
+        borrow_run_heap(|heap| live_bytes::start_counting(heap, state::report_progress));
+        set_run_heap_capacity(usize::MAX);
+    }
+    if let Some((block, layout)) = old_block {
+        // SAFETY: the caller guarantees the block.
+        live_bytes::remove_block(unsafe { Heap::describe_block(block.addr(), layout) });
+    }
+    if live_bytes::get_total() + layout.size() > get_memory_limit().min(RUN_HEAP.len()) {
+        fail_allocation(layout.size());
+    }
+    let block = try_allocate().unwrap_or_else(|| fail_for_dead_memory("heap blocks", RUN_HEAP.len()));
+    // SAFETY: the block has just been allocated with `layout`.
+    live_bytes::add_block(unsafe { Heap::describe_block(block.addr(), layout) });
+    block
 }
 
 /// # Safety
@@ -51,26 +77,35 @@ unsafe fn retry_allocation(
 #[inline(always)]
 unsafe fn allocate_or_retry(
     heap: *mut Heap,
-    sizes: [usize; 2],
+    old_block: Option<(*mut u8, Layout)>,
+    layout: Layout,
     allocate: impl Fn(&mut Heap) -> Option<NonNull<u8>>,
 ) -> *mut u8 {
     // SAFETY: the caller guarantees that the reference is the only one, and it ends before the retry.
-    unsafe { allocate(&mut *heap).map_or_else(move || retry_allocation(heap, sizes, &allocate), NonNull::as_ptr) }
+    unsafe {
+        let block = if live_bytes::is_counting() { None } else { allocate(&mut *heap) };
+        block.map_or_else(move || retry_allocation(heap, old_block, layout, &allocate), NonNull::as_ptr)
+    }
 }
 
-/// Serves `alloc` if no free list can.
+/// Serves `alloc` if no free list can, or if the block must be counted.
 #[inline(never)]
 unsafe fn allocate_new_block(layout: Layout) -> *mut u8 {
     // SAFETY: the caller guarantees that the size is not zero.
-    unsafe { allocate_or_retry(locate_selected_heap(), [0, layout.size()], move |heap| heap.allocate(layout)) }
+    unsafe { allocate_or_retry(locate_selected_heap(), None, layout, move |heap| heap.allocate(layout)) }
 }
 
-/// Serves `dealloc` for the side heap, so that the inlined code has the run heap's address as a constant.
+/// Serves the rare cases of `dealloc`, so that the inlined code has the run heap's address as a constant.
 #[cold]
 #[inline(never)]
-unsafe fn free_side_block(heap: *mut Heap, block: *mut u8, layout: Layout) {
+unsafe fn free_side_or_counted_block(heap: *mut Heap, block: *mut u8, layout: Layout) {
     // SAFETY: the caller guarantees that `block` is live in `heap` with `layout`.
-    unsafe { (*heap).deallocate(NonNull::new_unchecked(block), layout) }
+    unsafe {
+        if is_run_heap(heap) {
+            live_bytes::remove_block(Heap::describe_block(block.addr(), layout));
+        }
+        (*heap).deallocate(NonNull::new_unchecked(block), layout);
+    }
 }
 
 /// Never returns null: an allocation that does not fit ends the run.
@@ -83,7 +118,8 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller guarantees that the size is not zero.
         unsafe {
-            let Some(block) = (*locate_selected_heap()).pop_free_block(layout) else {
+            let block = if live_bytes::is_counting() { None } else { (*locate_selected_heap()).pop_free_block(layout) };
+            let Some(block) = block else {
                 std::hint::cold_path();
                 return allocate_new_block(layout);
             };
@@ -94,9 +130,7 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller guarantees that the size is not zero.
-        unsafe {
-            allocate_or_retry(locate_selected_heap(), [0, layout.size()], move |heap| heap.allocate_zeroed(layout))
-        }
+        unsafe { allocate_or_retry(locate_selected_heap(), None, layout, move |heap| heap.allocate_zeroed(layout)) }
     }
 
     #[inline(always)]
@@ -104,8 +138,10 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the caller guarantees that `block` is live with `layout`.
         unsafe {
             match find_block_heap(block) {
-                heap if is_run_heap(heap) => (*heap).deallocate(NonNull::new_unchecked(block), layout),
-                heap => free_side_block(heap, block, layout),
+                heap if is_run_heap(heap) && !live_bytes::is_counting() => {
+                    (*heap).deallocate(NonNull::new_unchecked(block), layout)
+                }
+                heap => free_side_or_counted_block(heap, block, layout),
             }
         }
     }
@@ -115,7 +151,8 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the caller guarantees `new_size`, and that `block` is live with `layout`.
         unsafe {
             let reallocate = move |heap: &mut Heap| heap.reallocate(NonNull::new_unchecked(block), layout, new_size);
-            allocate_or_retry(find_block_heap(block), [layout.size(), new_size], reallocate)
+            let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
+            allocate_or_retry(find_block_heap(block), Some((block, layout)), new_layout, reallocate)
         }
     }
 }

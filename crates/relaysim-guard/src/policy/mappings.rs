@@ -1,15 +1,13 @@
 //! Memory mappings of the code under test, at reproducible addresses.
 
 use super::CallResult;
-use super::allocation::fail_allocation;
+use super::allocation::{fail_allocation, fail_for_dead_memory};
 use super::escape::Escape;
 use super::files::{attach_file, prepare_mapping_call};
-use super::reclamation::{check_retained_bytes, reclaim_mappings};
 use crate::failure::fail_run;
 use crate::memory::address_space::{MAPPINGS, map_range};
 use crate::memory::heaps::{get_memory_limit, is_memory_counted};
 use crate::memory::mapping_table::{edit_mapping_table, lock_mapping_table};
-use crate::memory::owners::Owner;
 use crate::sys::kernel::call_kernel;
 use crate::sys::stdio::abandon_attempt;
 use relaysim_format::{Failure, FailureKind};
@@ -26,8 +24,11 @@ pub fn create_mapping(arguments: [usize; 6]) -> CallResult {
     if size == 0 {
         return Err(libc::EINVAL);
     }
-    let owner = if is_memory_counted() { Owner::get_current() } else { Owner::TEST };
-    let Some(start) = edit_mapping_table(|table| table.reserve_range(size, owner)) else {
+    let is_stack = !is_memory_counted();
+    let Some(start) = edit_mapping_table(|table| table.reserve_range(size, is_stack)) else {
+        if lock_mapping_table().measure_dead_bytes() > MAPPINGS.len() / 2 {
+            fail_for_dead_memory("stacks and mappings", MAPPINGS.len());
+        }
         fail_run(|| {
             let message = format!("a mapping of {size} bytes exceeded {} GiB of address space", MAPPINGS.len() >> 30);
             Failure::new(FailureKind::MemoryLimit, message)
@@ -75,11 +76,9 @@ fn charge_pages(start: usize, size: usize, is_accessible: bool) {
     edit_mapping_table(|table| table.counted_pages.set_membership(pages, is_counted));
     let count_bytes = || lock_mapping_table().counted_pages.get_address_count();
     if is_counted && count_bytes() > get_memory_limit() {
-        reclaim_mappings();
-        let dead_bytes = lock_mapping_table().measure_dead_bytes();
-        if count_bytes() - dead_bytes > get_memory_limit() {
+        edit_mapping_table(|table| table.stop_counting_dead_mappings());
+        if count_bytes() > get_memory_limit() {
             fail_allocation(size);
         }
-        check_retained_bytes(dead_bytes);
     }
 }

@@ -87,7 +87,7 @@ pub fn check_progress() {
     if IS_INTERRUPTED.load(Relaxed) && is_interruptible(hooks) {
         fail_run(|| Failure::new(FailureKind::Hang, INTERRUPTION_MESSAGE));
     }
-    let progress = (hooks.get_progress)();
+    let progress = (hooks.get_progress)().wrapping_add(state::get_progress_count());
     if LAST_PROGRESS.swap(progress, Relaxed) != progress {
         PROGRESS_TIMES_NS.iter().for_each(|(clock, time_ns)| time_ns.store(read_clock_ns(*clock), Relaxed));
         if DEFERRED_CHECK_COUNT.swap(0, Relaxed) > 0 {

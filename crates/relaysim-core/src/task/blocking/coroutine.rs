@@ -6,15 +6,16 @@
 use super::stack::{StackKind, abandon_stack, acquire_stack, get_last_address, leave_stack, release_stack};
 use crate::run_local::run_local;
 use crate::world::with_world;
-use corosensei::Yielder;
+use corosensei::{CoroutineResult, Yielder};
 use std::cell::Cell;
 use std::mem::{ManuallyDrop, replace, take};
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::ptr::NonNull;
 
 #[derive(Clone, Copy)]
 struct RunningCoroutine {
-    yielder: NonNull<Yielder<ResumeReason, ()>>,
+    yielder: NonNull<Yielder<ResumeReason, usize>>,
     stack_kind: StackKind,
 }
 
@@ -33,15 +34,16 @@ pub(super) enum ResumeReason {
 /// Dropping a coroutine abandons its frames and its stack. Unwinding them would run destructors that can panic or block,
 /// and reusing the stack would invalidate pinned values.
 pub(super) struct Coroutine<R> {
-    inner: Option<ManuallyDrop<corosensei::Coroutine<ResumeReason, (), std::thread::Result<R>>>>,
+    inner: Option<ManuallyDrop<corosensei::Coroutine<ResumeReason, usize, std::thread::Result<R>>>>,
     stack_kind: StackKind,
-    stack_address: usize,
+    /// From the latest suspension to the end of the stack.
+    frames: Range<usize>,
 }
 
 impl<R> Drop for Coroutine<R> {
     fn drop(&mut self) {
         if self.inner.is_some() {
-            abandon_stack(self.stack_address);
+            abandon_stack(self.frames.clone());
         }
     }
 }
@@ -51,14 +53,14 @@ impl<R> Coroutine<R> {
     where
         R: 'static,
     {
-        let body = move |yielder: &Yielder<ResumeReason, ()>, _| {
+        let body = move |yielder: &Yielder<ResumeReason, usize>, _| {
             RUNNING_COROUTINE.set(Some(RunningCoroutine { yielder: yielder.into(), stack_kind }));
             catch_unwind(AssertUnwindSafe(function))
         };
-        let stack = acquire_stack(stack_kind, size_of_val(&body));
+        let stack = acquire_stack(stack_kind);
         let stack_address = get_last_address(&stack);
         let inner = corosensei::Coroutine::with_stack(stack, body);
-        Self { inner: Some(ManuallyDrop::new(inner)), stack_kind, stack_address }
+        Self { inner: Some(ManuallyDrop::new(inner)), stack_kind, frames: stack_address..stack_address }
     }
 
     /// Returns `None` if the coroutine suspends or has already returned. Its panic propagates.
@@ -67,7 +69,13 @@ impl<R> Coroutine<R> {
         let (outer_thread, outer_slot) =
             with_world(|world| (take(&mut world.executor.blocking.thread), world.executor.statics.get_thread()));
         let outer_yielder = RUNNING_COROUTINE.take();
-        let result = leave_stack(|| inner.resume(reason)).as_return();
+        let result = match leave_stack(|_| inner.resume(reason)) {
+            CoroutineResult::Yield(suspension_address) => {
+                self.frames.start = suspension_address;
+                None
+            }
+            CoroutineResult::Return(result) => Some(result),
+        };
         RUNNING_COROUTINE.set(outer_yielder);
         if let Some(inner) = self.inner.take_if(|inner| inner.done()) {
             release_stack(self.stack_kind, ManuallyDrop::into_inner(inner).into_stack());
@@ -105,7 +113,7 @@ pub(super) fn suspend_coroutine() -> ResumeReason {
     let coroutine = RUNNING_COROUTINE.take().expect("the caller runs on a coroutine");
     // SAFETY: by the module's invariant, the pointer refers to the argument of the coroutine that runs this code.
     let yielder = unsafe { coroutine.yielder.as_ref() };
-    let reason = leave_stack(|| yielder.suspend(()));
+    let reason = leave_stack(|suspension_address| yielder.suspend(suspension_address));
     RUNNING_COROUTINE.set(Some(coroutine));
     with_world(|world| {
         world.executor.select_thread(slot);

@@ -1,9 +1,8 @@
 //! The stacks of coroutines, and what the allocator must know about their frames.
 
-use crate::task::thread::call_outlined;
 use crate::world::{update_world, with_world};
 use corosensei::stack::{DefaultStack, Stack};
-use relaysim_model::ProcessMemory;
+use std::ops::Range;
 
 /// That of a main thread on Linux.
 pub(super) const DEFAULT_STACK_SIZE: usize = 8 << 20;
@@ -26,18 +25,13 @@ impl StackKind {
     }
 }
 
-fn get_process_memory() -> Option<&'static dyn ProcessMemory> {
-    with_world(|world| world.hooks.process_memory)
-}
-
 pub(super) fn get_last_address(stack: &DefaultStack) -> usize {
     stack.base().get() - 1
 }
 
-/// Returns a stack whose end will hold a closure of `closure_size` bytes.
-pub(super) fn acquire_stack(kind: StackKind, closure_size: usize) -> DefaultStack {
+pub(super) fn acquire_stack(kind: StackKind) -> DefaultStack {
     let size_bytes = kind.get_size();
-    let stack = with_world(|world| {
+    with_world(|world| {
         // Few pages of a stack are resident, and the side heap exempts its mapping from the memory limit.
         world
             .executor
@@ -46,25 +40,21 @@ pub(super) fn acquire_stack(kind: StackKind, closure_size: usize) -> DefaultStac
             .get_mut(&size_bytes)
             .and_then(Vec::pop)
             .unwrap_or_else(|| world.with_side_heap(|_| DefaultStack::new(size_bytes)).expect("cannot map a stack"))
-    });
-    get_process_memory().inspect(|memory| memory.suspend_stack(get_last_address(&stack) - closure_size));
-    stack
+    })
 }
 
 pub(super) fn release_stack(kind: StackKind, stack: DefaultStack) {
-    get_process_memory().inspect(|memory| memory.release_stack(get_last_address(&stack)));
     with_world(|world| world.executor.blocking.free_stacks.entry(kind.get_size()).or_default().push(stack));
 }
 
-/// Lets the allocator unmap the stack at `address` once its process is dead and nothing points into it.
-pub(super) fn abandon_stack(address: usize) {
-    update_world(move |world| world.hooks.process_memory.map(|memory| memory.abandon_stack(address)));
+/// Lets the allocator reuse the part of a stack below `frames`.
+pub(super) fn abandon_stack(frames: Range<usize>) {
+    update_world(move |world| world.hooks.process_memory.map(|memory| memory.abandon_stack(frames)));
 }
 
-/// Calls `switch_stack`, which leaves the running stack, and must keep nothing but saved registers in its frames.
+/// Calls `switch_stack` with an address below the caller's frame. It must keep nothing but saved registers in its own.
 #[inline(never)]
-pub(super) fn leave_stack<T>(switch_stack: impl FnOnce() -> T) -> T {
+pub(super) fn leave_stack<T>(switch_stack: impl FnOnce(usize) -> T) -> T {
     let position = 0_u8;
-    get_process_memory().inspect(|memory| memory.suspend_stack((&raw const position).addr()));
-    std::hint::black_box(call_outlined(switch_stack))
+    std::hint::black_box(switch_stack(std::hint::black_box(&raw const position).addr()))
 }

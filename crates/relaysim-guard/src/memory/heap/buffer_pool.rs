@@ -121,9 +121,7 @@ impl Heap {
         let is_side_heap = SIDE_HEAP.contains(&self.get_mapped_range().start);
         if self.buffer_pools.is_none() && self.total_buffer_size >= MIN_TOTAL_BUFFER_SIZE && !is_side_heap {
             // SAFETY: the size is not zero.
-            let table =
-                Owner::UNSCANNED.own_allocations(|| unsafe { self.allocate_zeroed(Layout::new::<PoolTable>()) });
-            self.buffer_pools = table.map(NonNull::cast);
+            self.buffer_pools = unsafe { self.allocate_zeroed(Layout::new::<PoolTable>()) }.map(NonNull::cast);
         }
     }
 
@@ -228,7 +226,7 @@ impl Heap {
         Some(())
     }
 
-    /// Moves the blocks of all pools to the free lists, which are all that a sweep knows.
+    /// Moves the blocks of all pools to the free lists.
     pub(super) fn drain_buffer_pools(&mut self) {
         let Some(mut table) = self.buffer_pools else { return };
         // SAFETY: no other reference to the table exists, and its blocks are unused.
@@ -236,11 +234,8 @@ impl Heap {
             for (alignment_index, pools) in table.as_mut().iter_mut().enumerate() {
                 for (class, pool) in pools.iter_mut().enumerate() {
                     while let Some(block) = pool.remove_block().map(LineIndex::to_pointer::<u8>) {
-                        // Only the tail of a free list may be marked as free.
-                        locate_entry(block.addr()).write(Owner::TEST);
                         self.push_free_block(alignment_index, class, block);
                     }
-                    // The sweep may free it.
                     pool.latest = None;
                 }
             }

@@ -101,12 +101,16 @@ fn start_pooling(heap: &mut Heap) {
 }
 
 #[test]
-fn pooled_buffers_are_distinct_and_reused_and_survive_sweeps() {
+fn pooled_buffers_are_distinct_and_reused_and_listed_with_their_owners() {
     with_heap(7, 1 << 29, |heap| {
         start_pooling(heap);
         let (mut live_blocks, initial_size) = (std::collections::VecDeque::new(), heap.get_used_range().len());
-        let dead_owner = Owner::from_process_index(777);
-        // SAFETY: each block is used within its layout while it is live, and nothing points to those of `dead_owner`.
+        let count_blocks = |heap: &mut Heap| {
+            heap.mark_free_blocks(|| {});
+            heap.list_blocks().filter(|(_, owner)| *owner == Owner::TEST).count()
+        };
+        let initial_count = count_blocks(heap);
+        // SAFETY: each block is used within its layout while it is live.
         unsafe {
             for round in 0..60_usize {
                 for value in (0..round * 37 % 700).map(|index| [round << 16 | index; 150]) {
@@ -122,11 +126,7 @@ fn pooled_buffers_are_distinct_and_reused_and_survive_sweeps() {
                     heap.deallocate(block, BUFFER_LAYOUT);
                 }
                 if round % 3 == 0 {
-                    for _ in 0..1000 {
-                        locate_entry(heap.allocate(BUFFER_LAYOUT).unwrap().addr().get()).write(dead_owner);
-                    }
-                    let marker = heap.create_marker();
-                    assert!(heap.free_unreachable_blocks(&marker) >= 1000 * BUFFER_LAYOUT.size());
+                    assert_eq!(count_blocks(heap), initial_count + live_blocks.len());
                 }
             }
         }

@@ -5,7 +5,6 @@ use super::missing_paths::list_missing_paths;
 use super::open_file::OpenFile;
 use crate::filesystem::{BLOCK_SIZE, Errno, Inode, Tree, create_system_tree};
 use crate::memory::heaps::with_side_heap;
-use crate::memory::owners::Owner;
 use crate::policy::CallResult;
 use crate::policy::escape::Escape;
 use crate::state;
@@ -54,7 +53,7 @@ fn with_table<T>(operation: impl FnOnce(&mut FileTable) -> T) -> T {
     static mut TABLE: Option<FileTable> = None;
     let pointer = &raw mut TABLE;
     // SAFETY: one thread executes, and `operation` runs no code under test and makes no system call.
-    with_side_heap(|| Owner::UNSCANNED.own_allocations(|| operation(unsafe { (*pointer).get_or_insert_default() })))
+    with_side_heap(|| operation(unsafe { (*pointer).get_or_insert_default() }))
 }
 
 /// Calls `operation`, unless the caller is a destructor of a dead process: production would not run it.
