@@ -1,5 +1,7 @@
 # Freeing the memory of a dead process
 
+The scan described here broke replay, and was deleted: see [that bug](bug-dead-memory-scan.md).
+
 ## Problem
 
 A kill drops a process's futures. It runs no destructor of its statics or blocked stacks, and cannot find its leaks. A host
