@@ -124,6 +124,7 @@ impl WriteTransaction {
                     ("DELETE FROM mismatches WHERE submission_id = $1", id),
                     ("DELETE FROM receipts WHERE submission_id = $1", id),
                     ("DELETE FROM submissions WHERE id = $1", id),
+                    ("DELETE FROM executions WHERE campaign_id = $1", campaign_id),
                     ("DELETE FROM verdict_conflicts WHERE campaign_id = $1", campaign_id),
                     // No request resumes a campaign without a digest.
                     ("UPDATE campaigns SET spec_digest = '' WHERE id = $1", campaign_id),

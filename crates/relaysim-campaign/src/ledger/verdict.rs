@@ -161,7 +161,7 @@ impl WriteTransaction {
         if let Some(row) = row
             && let Some(message) = describe_conflict(&row.decode_verdict()?.outcome, outcome)
         {
-            let query = sqlx::query("INSERT INTO verdict_conflicts VALUES ($1, $2, $3) ON CONFLICT DO NOTHING");
+            let query = sqlx::query("INSERT INTO verdict_conflicts VALUES ($1, $2, $3, NULL) ON CONFLICT DO NOTHING");
             query.bind(campaign_id).bind(row.seed).bind(encode_text(&message)).execute(&mut *self.connection).await?;
         }
         Ok(())

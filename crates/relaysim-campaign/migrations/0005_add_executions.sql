@@ -1,0 +1,42 @@
+-- The reported executions that are no verdict, and that no verdict has yet been found to agree with.
+CREATE TABLE executions (
+    campaign_id BIGINT NOT NULL REFERENCES campaigns (id),
+    seed TEXT NOT NULL,
+    submission_id BIGINT NOT NULL,
+    -- The fencing token and the nonce of its lease.
+    lease_key TEXT NOT NULL,
+    -- `counted`; `truncated` for a hang that is a prefix of another execution; `discounted` after a quarantine.
+    state TEXT NOT NULL,
+    -- 1 if it failed, or differed from the execution before it.
+    is_failure BIGINT NOT NULL,
+    -- JSON with its `outcome` and `bundle_key`.
+    execution TEXT NOT NULL,
+    PRIMARY KEY (campaign_id, seed, submission_id, lease_key)
+);
+INSERT INTO executions
+SELECT campaign_id, seed, submission_id, lease_key, 'counted',
+    CASE WHEN execution LIKE '{"outcome":{"failure":null%' THEN 0 ELSE 1 END, execution
+FROM (
+    SELECT submission_id, seed, 'provisional' AS lease_key, provisional_outcome AS execution FROM jobs
+    UNION ALL SELECT submission_id, seed, 'concurrent', concurrent_outcome FROM jobs
+) AS outcomes JOIN submissions ON id = submission_id WHERE execution IS NOT NULL AND id > 0;
+
+-- Its verdicts are compared with the executions of its spec's campaigns from this ID on. `--fresh` makes it its own ID.
+ALTER TABLE campaigns ADD COLUMN first_compared_id BIGINT NOT NULL DEFAULT 0;
+UPDATE campaigns SET first_compared_id = id;
+
+-- The bundle of the contradicting execution, or else that of the verdict.
+ALTER TABLE verdict_conflicts ADD COLUMN bundle_key TEXT;
+CREATE INDEX verdict_conflicts_by_bundle ON verdict_conflicts (bundle_key);
+
+-- 1 if the seed has a verdict, and runs again only for the comparison with `provisional_outcome`.
+ALTER TABLE jobs ADD COLUMN is_audit BIGINT NOT NULL DEFAULT 0;
+
+-- Leases that the ledger ended, and whose holders have not answered. Each can still report an execution.
+CREATE TABLE revoked_leases (
+    submission_id BIGINT NOT NULL,
+    seed TEXT NOT NULL,
+    fencing_token BIGINT NOT NULL,
+    expires_at_ms BIGINT NOT NULL,
+    PRIMARY KEY (submission_id, seed, fencing_token)
+);
