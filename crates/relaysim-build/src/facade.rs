@@ -52,6 +52,11 @@ const FACADES: &[Facade] = &[
     Facade { crate_name: "noq-udp", versions: "1", kind: FacadeKind::SimulatedLibc },
     Facade { crate_name: "moq-noq-udp", versions: "1", kind: FacadeKind::SimulatedLibc },
     Facade { crate_name: "tracing", versions: "0.1", kind: FacadeKind::ObservedLog(log_overlay::TRACING_EDITS) },
+    Facade {
+        crate_name: "tracing-attributes",
+        versions: "0.1",
+        kind: FacadeKind::ObservedLog(log_overlay::TRACING_ATTRIBUTES_EDITS),
+    },
     Facade { crate_name: "log", versions: "0.4", kind: FacadeKind::ObservedLog(log_overlay::LOG_EDITS) },
 ];
 
@@ -251,7 +256,11 @@ fn generate_with_edits(
     log_overlay::write_edited_files(original, edits, &source_directory, &merged_directory)?;
     filesystem::link_missing_entries(&source_directory, &merged_directory, |_| true)?;
     package.set_path("lib", "path", &merged_directory.join("lib.rs"));
-    package.copy_dependency("relaysim-log", find_simulator_dependency(graph, "relaysim-log")?);
+    if original.targets.iter().any(|target| target.is_proc_macro()) {
+        package.insert_value(&["lib"], "proc-macro", true);
+    } else {
+        package.copy_dependency("relaysim-log", find_simulator_dependency(graph, "relaysim-log")?);
+    }
     let directory = package.directory.clone();
     package.write_manifest().map(|()| directory)
 }

@@ -119,7 +119,7 @@ impl GeneratedPackage {
         write_if_changed(&self.directory.join(MANIFEST_FILE), &self.manifest.to_string())
     }
 
-    fn insert_value(&mut self, section: &[&str], key: &str, value: impl Into<Value>) {
+    pub fn insert_value(&mut self, section: &[&str], key: &str, value: impl Into<Value>) {
         get_or_insert_table(&mut self.manifest, section).insert(key.into(), value.into());
     }
 }

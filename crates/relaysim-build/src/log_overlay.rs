@@ -64,7 +64,14 @@ pub(crate) const TRACING_EDITS: &[Edit] = &[
             ("CALLSITE.interest()", "$crate::__INTEREST_CACHE.get_interest(&CALLSITE)"),
         ],
     ),
-    // The remaining edits serve the spans of printed lines.
+    Edit::Replace("macros.rs", &[("(&$val)", "($crate::__relaysim::CachedValue::new%)")]),
+    Edit::Replace("macros.rs", &[("(&$($k).+)", "($crate::__relaysim::CachedValue::new%)")]),
+    // The remaining edits serve the spans of printed lines. The host must not see whether a span is printed.
+    Edit::Replace(
+        "macros.rs",
+        // Older versions have no `record_all!`.
+        &[("Some(meta) = $span.metadata()", "Some((meta, _scope)) = $span.__start_recording()"), ("macro_rules!", "%")],
+    ),
     Edit::Replace(
         "macros.rs",
         &[("$crate::__macro_support::__disabled_span(", "$crate::__relaysim::create_disabled_span!($crate, ")],
@@ -85,14 +92,12 @@ pub(crate) const TRACING_EDITS: &[Edit] = &[
     Edit::Replace("span.rs", &[("inner: None,", "% printed: PrintedSpan::NONE,")]),
     Edit::Replace("span.rs", &[("let span = Self {", "% printed: PrintedSpan::new(meta, new_span.values()),")]),
     Edit::Replace("span.rs", &[("inner: Some(Inner::new(id, dispatch)),", "% printed: PrintedSpan::get_current(),")]),
+    Edit::Replace("span.rs", &[("Self::none()", "%.with_printed(PrintedSpan::get_current())")]),
+    Edit::Replace("span.rs", &[("return Self::current()", "%.with_printed(self.printed.clone())")]),
     Edit::Replace(
         "span.rs",
-        &[(
-            "Self::none()",
-            "let printed = PrintedSpan::get_current(); Self { inner: None, meta: printed.get_metadata(), printed }",
-        )],
+        &[(" {\n            if let Some(field) = field.as_field(meta)", ".or(self.printed.get_metadata())%")],
     ),
-    Edit::Replace("span.rs", &[("self.inner.is_none()", "% && self.printed.is_none()")]),
     Edit::Replace("span.rs", &[("fn do_enter(&self) {", "% self.printed.enter_span();")]),
     Edit::Replace("span.rs", &[("fn do_exit(&self) {", "% self.printed.exit_span();")]),
     Edit::Replace("span.rs", &[("let record = Record::new(values);", "% self.printed.record_values(values);")]),
@@ -101,14 +106,34 @@ pub(crate) const TRACING_EDITS: &[Edit] = &[
         "use crate::__relaysim::PrintedSpan;
 impl Span {
     #[doc(hidden)]
-    pub fn __print_span(mut self, meta: &'static Metadata<'static>, values: &field::ValueSet<'_>) -> Self {
+    pub fn __print_span(self, meta: &'static Metadata<'static>, values: &field::ValueSet<'_>) -> Self {
         self.record_all(values);
-        (self.meta, self.printed) = (Some(meta), PrintedSpan::new(meta, values));
+        self.with_printed(PrintedSpan::new(meta, values))
+    }
+    #[doc(hidden)]
+    pub fn __instrument_printed<F>(&self, future: F) -> crate::instrument::Instrumented<F> {
+        crate::Instrument::instrument(future, Self::none().with_printed(self.printed.clone()))
+    }
+    #[doc(hidden)]
+    pub fn __start_recording(&self) -> Option<(&'static Metadata<'static>, Option<crate::__relaysim::PrintScope>)> {
+        self.meta.map(|meta| (meta, None)).or_else(|| self.printed.start_recording())
+    }
+    fn with_printed(mut self, printed: PrintedSpan) -> Self {
+        self.printed = printed.or(self.printed.clone());
         self
     }
 }",
     ),
 ];
+
+/// `#[instrument]` must poll its body at one stack depth whether or not its span is printed.
+pub(crate) const TRACING_ATTRIBUTES_EDITS: &[Edit] = &[Edit::Replace(
+    "expand.rs",
+    &[(
+        "__tracing_instrument_future.await",
+        "__tracing_attr_span.__instrument_printed(__tracing_instrument_future).await",
+    )],
+)];
 
 /// Writes the files of `package` that `edits` change, from `source_directory` to `output_directory`.
 pub(crate) fn write_edited_files(

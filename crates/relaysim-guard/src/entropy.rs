@@ -10,6 +10,7 @@ static PROCESS_STREAM: AtomicU64 = AtomicU64::new(0);
 
 /// Serves the arguments of log statements, so that a random identifier in a span does not change the run.
 static SIDE_STREAM: AtomicU64 = AtomicU64::new(0);
+static SIDE_SEED: AtomicU64 = AtomicU64::new(0);
 
 /// A new thread is drawing from `PROCESS_STREAM`.
 static IS_SEEDING: AtomicBool = AtomicBool::new(false);
@@ -20,6 +21,11 @@ pub fn fill_entropy(buffer: &mut [u8]) {
     } else if IS_SEEDING.load(Relaxed) || !state::get_active_hooks().is_some_and(|hooks| (hooks.fill_entropy)(buffer)) {
         draw_bytes(&PROCESS_STREAM, buffer);
     }
+}
+
+/// Starts the stream that the run's seed and `key` determine, for the arguments of one log statement.
+pub fn select_side_stream(key: u64) {
+    SIDE_STREAM.store(SIDE_SEED.load(Relaxed) ^ key, Relaxed);
 }
 
 fn draw_bytes(state: &AtomicU64, buffer: &mut [u8]) {
@@ -33,7 +39,7 @@ fn draw_bytes(state: &AtomicU64, buffer: &mut [u8]) {
 /// fastrand and foldhash seed themselves from the clock at their first use, which would otherwise end the run.
 pub fn seed_process(seed: u64) {
     seed_thread(seed);
-    SIDE_STREAM.store(fastrand::u64(..), Relaxed);
+    SIDE_SEED.store(fastrand::u64(..), Relaxed);
     // foldhash has no entropy source besides addresses and the clock, but each hasher advances its state.
     for _ in 0..fastrand::u32(1..=1024) {
         black_box((foldhash_v1::fast::RandomState::default(), foldhash_v2::fast::RandomState::default()));

@@ -37,6 +37,7 @@ mod symbols;
 mod sys;
 mod traps;
 
+pub use entropy::select_side_stream;
 pub use failure::capture_backtrace;
 pub use isolation::{ProcessIsolation, describe_foreign_reference};
 pub use memory::heaps::{enter_print_scope, exit_print_scope, restart_side_heap, with_side_heap};

@@ -31,8 +31,9 @@ macro_rules! observe_event {
         if let ::core::option::Option::Some(statement) = statement {
             match $values {
                 values => {
-                    statement.observe_event(values);
+                    statement.watch_event(values);
                     $tracing::__tracing_log!($level, $callsite, values);
+                    statement.print_event(values);
                 }
             };
         } else {
@@ -105,7 +106,7 @@ macro_rules! observe_record {
                     match &$crate::Message::new($message) {
                         message => {
                             if let ::core::option::Option::Some(statement) = &statement {
-                                statement.observe_record(message);
+                                statement.watch_record(message);
                             }
                             if is_enabled {
                                 $function(
@@ -115,6 +116,9 @@ macro_rules! observe_record {
                                     &(target, $($site)*),
                                     $($rest)*
                                 );
+                            }
+                            if let ::core::option::Option::Some(statement) = &statement {
+                                statement.print_record(message);
                             }
                         }
                     };

@@ -9,6 +9,7 @@ static PRINTED_VERBOSITY: AtomicU8 = AtomicU8::new(0);
 /// `PRINTED_VERBOSITY`, or the maximum if `IS_WATCHING`. It is the only variable that an unobserved event reads.
 static OBSERVED_VERBOSITY: AtomicU8 = AtomicU8::new(0);
 static IS_WATCHING: AtomicBool = AtomicBool::new(false);
+static IS_IN_PRINT_SCOPE: AtomicBool = AtomicBool::new(false);
 
 /// Where a statement is, and what a filter can select it by.
 pub struct Site<'a> {
@@ -32,6 +33,8 @@ pub trait Observer: Sync {
     fn enter_print_scope(&self) -> bool;
     /// Reverts a call of `enter_print_scope` that returned true.
     fn exit_print_scope(&self);
+    /// Calls `body` on a stack that the run does not use.
+    fn call_on_side_stack(&self, body: &mut dyn FnMut());
     /// Returns whether to print the current execution of `site`. It is called in the print scope.
     fn select_site(&self, site: &Site<'_>) -> bool;
     /// Prints `line`, which ends with a newline. It is called in the print scope.
@@ -85,20 +88,34 @@ pub(crate) fn get_observer() -> &'static dyn Observer {
     *OBSERVER.get().expect("statements are observed only after install_observer")
 }
 
+pub(crate) fn is_in_print_scope() -> bool {
+    IS_IN_PRINT_SCOPE.load(Relaxed)
+}
+
+/// Calls `body` in the print scope and on the side stack, so that it cannot overflow the run's.
+pub(crate) fn call_for_printing<T: Default>(mut body: impl FnMut() -> T) -> T {
+    let (_print_scope, mut output) = (PrintScope::new(), T::default());
+    get_observer().call_on_side_stack(&mut || output = body());
+    output
+}
+
 /// Holds the print scope. An early return or a panic in a statement's arguments drops it.
-pub(crate) struct PrintScope {
+pub struct PrintScope {
     is_outermost: bool,
 }
 
 impl PrintScope {
     pub(crate) fn new() -> Self {
-        Self { is_outermost: get_observer().enter_print_scope() }
+        let is_outermost = get_observer().enter_print_scope();
+        IS_IN_PRINT_SCOPE.fetch_or(is_outermost, Relaxed);
+        Self { is_outermost }
     }
 }
 
 impl Drop for PrintScope {
     fn drop(&mut self) {
         if self.is_outermost {
+            IS_IN_PRINT_SCOPE.store(false, Relaxed);
             get_observer().exit_print_scope();
         }
     }

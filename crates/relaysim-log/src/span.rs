@@ -1,7 +1,7 @@
 //! The spans that precede a printed line.
 
 use crate::event::{append_fields, describe_site};
-use crate::observer::{PrintScope, get_observer};
+use crate::observer::{PrintScope, call_for_printing, get_observer};
 use crate::{get_verbosity, is_printed};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -30,7 +30,7 @@ struct SpanText {
 }
 
 /// A field that the build adds to `tracing::Span`. It is empty unless the span is printed.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct PrintedSpan(Option<Arc<SpanText>>);
 
 impl PrintedSpan {
@@ -42,7 +42,10 @@ impl PrintedSpan {
         if !is_printed(get_verbosity(*metadata.level())) {
             return Self::NONE;
         }
-        let _print_scope = PrintScope::new();
+        call_for_printing(|| Self::create_if_selected(metadata, values))
+    }
+
+    fn create_if_selected(metadata: &'static Metadata<'static>, values: &ValueSet<'_>) -> Self {
         if !get_observer().select_site(&describe_site(metadata)) {
             return Self::NONE;
         }
@@ -69,10 +72,15 @@ impl PrintedSpan {
         self.0.as_ref().filter(|text| text.generation == GENERATION.load(Relaxed))
     }
 
-    /// Returns whether the span is not printed.
+    /// Returns `self` if it is printed, and otherwise `other`.
     #[inline]
-    pub fn is_none(&self) -> bool {
-        self.get_text().is_none()
+    pub fn or(self, other: Self) -> Self {
+        if self.get_text().is_some() { self } else { other }
+    }
+
+    /// Returns the metadata of a printed span, and the scope in which to evaluate values that only it records.
+    pub fn start_recording(&self) -> Option<(&'static Metadata<'static>, Option<PrintScope>)> {
+        Some((self.get_metadata()?, Some(PrintScope::new())))
     }
 
     /// Returns the metadata of a printed span.
@@ -85,10 +93,11 @@ impl PrintedSpan {
     #[inline]
     pub fn record_values(&self, values: &ValueSet<'_>) {
         if let Some(text) = self.get_text() {
-            let _print_scope = PrintScope::new();
-            let mut fields = String::new();
-            append_fields(&mut fields, values);
-            lock_mutex(&text.fields).push_str(&fields);
+            call_for_printing(|| {
+                let mut fields = String::new();
+                append_fields(&mut fields, values);
+                lock_mutex(&text.fields).push_str(&fields);
+            });
         }
     }
 

@@ -1,7 +1,7 @@
 //! One execution of a log statement.
 
 use crate::event::{append_fields, append_message};
-use crate::observer::{PrintScope, get_observer, is_watching};
+use crate::observer::{PrintScope, call_for_printing, get_observer, is_watching};
 use crate::{LEVELS, Message, PrintedSpan, Site, is_printed};
 use std::fmt::Write;
 use tracing_core::field::ValueSet;
@@ -21,36 +21,51 @@ impl<'a> Statement<'a> {
     #[inline(never)]
     pub fn new(site: Site<'a>, is_enabled: &dyn Fn() -> bool) -> Option<Self> {
         let is_watched = is_watching() && !site.is_span;
-        let print_scope =
-            is_printed(site.verbosity).then(PrintScope::new).filter(|_| get_observer().select_site(&site));
+        let print_scope = is_printed(site.verbosity)
+            .then(PrintScope::new)
+            .filter(|_| call_for_printing(|| get_observer().select_site(&site)));
         let is_selected = print_scope.is_some();
         let _print_scope = print_scope.filter(|_| !is_watched && !is_enabled());
         (is_watched || is_selected).then_some(Self { site, is_selected, _print_scope })
     }
 
-    /// Observes an event of `tracing`.
-    pub fn observe_event(&self, values: &ValueSet<'_>) {
-        self.observe_text(&|text| append_message(text, values), &|text| append_fields(text, values));
+    /// Passes the message of a `tracing` event to the watchers.
+    pub fn watch_event(&self, values: &ValueSet<'_>) {
+        watch_text(&|text| append_message(text, values));
     }
 
-    /// Observes a record of `log`.
-    pub fn observe_record(&self, message: &Message<'_>) {
-        self.observe_text(&|text| _ = write!(text, "{message}"), &|text| _ = write!(text, " {message}"));
+    /// Passes the message of a `log` record to the watchers.
+    pub fn watch_record(&self, message: &Message<'_>) {
+        watch_text(&|text| _ = write!(text, "{message}"));
     }
 
-    fn observe_text(&self, append_message: &dyn Fn(&mut String), append_fields: &dyn Fn(&mut String)) {
-        if is_watching() {
-            let mut message = String::new();
-            append_message(&mut message);
-            get_observer().watch_message(&message);
-        }
+    /// Prints an event of `tracing`. Call it after the host's consumers, whose text it reuses.
+    pub fn print_event(&self, values: &ValueSet<'_>) {
+        self.print_text(&|text| append_fields(text, values));
+    }
+
+    /// Prints a record of `log`. Call it after the host's logger, whose text it reuses.
+    pub fn print_record(&self, message: &Message<'_>) {
+        self.print_text(&|text| _ = write!(text, " {message}"));
+    }
+
+    fn print_text(&self, append_fields: &dyn Fn(&mut String)) {
         if self.is_selected {
-            let _print_scope = PrintScope::new();
-            let level = LEVELS[usize::from(self.site.verbosity) - 1];
-            let mut line = format!("{level:>5} {}{}:", PrintedSpan::get_current().format_path(), self.site.target);
-            append_fields(&mut line);
-            line.push('\n');
-            get_observer().print_line(&line);
+            call_for_printing(|| {
+                let level = LEVELS[usize::from(self.site.verbosity) - 1];
+                let mut line = format!("{level:>5} {}{}:", PrintedSpan::get_current().format_path(), self.site.target);
+                append_fields(&mut line);
+                line.push('\n');
+                get_observer().print_line(&line);
+            });
         }
+    }
+}
+
+fn watch_text(append_message: &dyn Fn(&mut String)) {
+    if is_watching() {
+        let mut message = String::new();
+        append_message(&mut message);
+        get_observer().watch_message(&message);
     }
 }

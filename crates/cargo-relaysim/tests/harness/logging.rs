@@ -112,3 +112,54 @@ fn entropy_is_seeded_and_memory_is_limited_inside_and_after_log_arguments() {
         }
     }
 }
+
+/// Runs a scenario with the log `filter`, and asserts that the hash equals that of a run without logs.
+#[track_caller]
+fn execute_with_logs(scenario: &str, filter: &str) -> Execution {
+    let mut request = create_request(&format!("scenarios::logging::{scenario}"));
+    let expected = execute_request(&request).summary;
+    request.capture.log_filter = filter.parse().unwrap();
+    let execution = execute_request(&request);
+    let get_kind = |summary: &relaysim_format::RunSummary| summary.get_failure().map(|failure| failure.kind);
+    assert_eq!(
+        (execution.summary.trace_hash, get_kind(&execution.summary)),
+        (expected.trace_hash, get_kind(&expected))
+    );
+    execution
+}
+
+#[test]
+fn a_printed_span_stays_disabled_for_its_host() {
+    let expected = r#" INFO send_span_state{state="open"}: inner: state: sent"#;
+    assert_eq!(list_lines(&execute_with_logs("disabled_spans", "info"), "client"), [expected]);
+}
+
+#[test]
+fn printing_does_not_format_a_value_a_second_time() {
+    let execution = execute_with_logs("single_use_fields", "info");
+    assert_eq!(
+        Vec::from_iter(list_lines(&execution, "client").into_iter().filter(|line| line.contains("WARN"))),
+        [" WARN span{list=1, 2}: peers: 1, 2 list=1, 2 other=1, 2", " WARN span{list=1, 2}: peers: 1, 2"]
+    );
+}
+
+#[test]
+fn printing_does_not_overflow_the_stack_earlier() {
+    assert_eq!(execute_with_logs("logging_recursion", "info").summary.get_failure().unwrap().message, "stack overflow");
+}
+
+#[test]
+fn random_arguments_do_not_depend_on_the_other_printed_statements() {
+    let [info, debug] = ["info", "debug"].map(|filter| {
+        let execution = execute_with_logs("random_arguments", filter);
+        Vec::from_iter(execution.log_tail.iter().filter_map(|line| Some(line.text.split_once("INFO")?.1.to_owned())))
+    });
+    assert_eq!(info, debug);
+    assert_eq!(std::collections::BTreeSet::from_iter(info).len(), 8);
+}
+
+#[test]
+fn an_event_does_not_continue_an_unterminated_line() {
+    let execution = execute_with_logs("random_arguments", "info");
+    assert_eq!(list_lines(&execution, "first").iter().filter(|line| line.starts_with(" INFO")).count(), 4);
+}

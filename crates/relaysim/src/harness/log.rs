@@ -23,6 +23,15 @@ pub(super) fn append_output(stream: OutputStream, bytes: &[u8]) {
     if slot.as_ref().is_some_and(|line| process::with_host_name(|host| host != line.stamp.host) == Some(true)) {
         flush_line(slot);
     }
+    append_bytes(slot, bytes);
+}
+
+/// Writes a log event, which ends with a newline. It does not continue an unterminated line.
+pub(super) fn write_event(text: &str) {
+    append_bytes(&mut None, text.as_bytes());
+}
+
+fn append_bytes(slot: &mut Option<PartialLine>, bytes: &[u8]) {
     for &byte in bytes {
         if slot.as_ref().is_some_and(|line| is_split_point(line.bytes.len(), byte)) {
             flush_line(slot);

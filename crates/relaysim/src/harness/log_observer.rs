@@ -5,9 +5,10 @@ use super::{log, output};
 use relaysim_core::process;
 use relaysim_format::protocol::Frame;
 use relaysim_format::{LogFilter, SpanKind};
-use relaysim_guard::{self as guard, OutputStream};
+use relaysim_guard as guard;
 use relaysim_log::{Observer, Site};
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 static STATE: Mutex<ObserverState> = Mutex::new(ObserverState::new(LogFilter::OFF, Vec::new()));
@@ -42,17 +43,35 @@ struct ObserverState {
     span_kinds: Vec<SpanKind>,
     printed_lines_by_file: BTreeMap<String, Vec<u32>>,
     printed_site_count: usize,
+    /// For each site's hash: the event count at its last use, and the number of its uses at that count.
+    site_uses: BTreeMap<u64, (u64, u64)>,
 }
 
 impl ObserverState {
     const fn new(filter: LogFilter, span_kinds: Vec<SpanKind>) -> Self {
-        Self { filter, span_kinds, printed_lines_by_file: BTreeMap::new(), printed_site_count: 0 }
+        Self {
+            filter,
+            span_kinds,
+            printed_lines_by_file: BTreeMap::new(),
+            printed_site_count: 0,
+            site_uses: BTreeMap::new(),
+        }
     }
 
     fn add_span_kind(&mut self, &Site { target, verbosity, .. }: &Site<'_>) {
         if !self.span_kinds.iter().any(|kind| kind.verbosity == verbosity && kind.target == target) {
             self.span_kinds.push(SpanKind { target: target.into(), verbosity });
         }
+    }
+
+    /// Gives this use of `site` an entropy stream that does not depend on which other statements are printed.
+    fn seed_arguments(&mut self, site: &Site<'_>) {
+        let hasher = BuildHasherDefault::<DefaultHasher>::new();
+        let site_hash = hasher.hash_one((site.file, site.line, site.verbosity, LogObserver.get_process_key()));
+        let event_count = process::get_context().map_or(0, |context| context.event_count);
+        let uses = self.site_uses.entry(site_hash).or_default();
+        *uses = (event_count, if uses.0 == event_count { uses.1 + 1 } else { 0 });
+        guard::select_side_stream(hasher.hash_one((site_hash, uses)));
     }
 
     /// Reports the first use of `site`, unless it exceeds `max_statement_count`.
@@ -84,6 +103,10 @@ impl Observer for LogObserver {
         guard::exit_print_scope();
     }
 
+    fn call_on_side_stack(&self, body: &mut dyn FnMut()) {
+        guard::with_side_heap(body);
+    }
+
     fn select_site(&self, site: &Site<'_>) -> bool {
         let mut state = lock_state();
         if site.is_span {
@@ -91,12 +114,16 @@ impl Observer for LogObserver {
         }
         let time_ns = (!site.is_span).then(|| process::get_context().map_or(0, |context| context.time_ns));
         let find_level = |host: &str| state.filter.find_level(site.target, host, time_ns);
-        site.verbosity <= process::with_host_name(find_level).unwrap_or_else(|| find_level("")) as u8
-            && state.admit_site(site)
+        let is_selected = site.verbosity <= process::with_host_name(find_level).unwrap_or_else(|| find_level("")) as u8
+            && state.admit_site(site);
+        if is_selected {
+            state.seed_arguments(site);
+        }
+        is_selected
     }
 
     fn print_line(&self, line: &str) {
-        guard::with_side_heap(|| log::append_output(OutputStream::Stderr, line.as_bytes()));
+        log::write_event(line);
     }
 
     fn get_process_key(&self) -> u64 {
