@@ -1,6 +1,8 @@
 //! Ending a run.
 
 use crate::run_local::run_local;
+use crate::task::release_std_locks;
+use crate::task::unwinding::find_waiting_hook;
 use crate::world::{is_run_active, summarize_run, with_world};
 use relaysim_model::{Failure, FailureKind, RunResult};
 use std::any::Any;
@@ -33,9 +35,12 @@ pub(crate) fn end_run(result: RunResult) -> ! {
 
 /// Records `result`, unless the run already has one.
 pub(crate) fn record_result(result: RunResult) {
+    let is_usage_error = matches!(result, RunResult::UsageError(_));
+    let result = find_waiting_hook(None).filter(|_| !is_usage_error).map_or(result, RunResult::from);
     let summary = with_world(|world| world.summary.is_none().then(|| summarize_run(world, result)));
     let Some(summary) = summary else { return };
     if let Some(on_finish) = with_world(|world| world.hooks.on_finish) {
+        with_world(|world| world.hooks.isolation).into_iter().for_each(release_std_locks);
         on_finish(&summary);
     }
     with_world(|world| (world.summary, world.timeline.has_ended) = (Some(Box::new(summary)), true));

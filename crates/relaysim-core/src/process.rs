@@ -4,6 +4,7 @@ pub use crate::outcome::record_panic;
 pub use crate::sim::{exit_program, has_log_watchers, observe_log_message};
 pub use crate::task::blocking::{abandon_dead_destructor, can_suspend, wake_futex};
 pub use crate::task::blocking::{report_thread_panic, spawn_thread, yield_thread};
+pub use crate::task::unwinding::{PanicRecorder, call_panic_hook, change_catch_depth, set_panic_recorder};
 pub use crate::timed_wait::{block_thread, wait_on_futex};
 pub use crate::trace::detect_vector_extensions;
 pub use crate::world::is_world_borrowed;

@@ -20,7 +20,7 @@ use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::SocketAddr as UnixAddress;
-use std::panic::Location;
+use std::panic::{Location, PanicHookInfo};
 use std::ptr;
 use std::time::Duration;
 
@@ -195,6 +195,14 @@ impl Backend for Simulator {
 
     fn report_panic(&self, payload: &(dyn Any + Send)) {
         process::report_thread_panic(payload);
+    }
+
+    fn change_catch_depth(&self, change: i32) {
+        process::change_catch_depth(change);
+    }
+
+    fn call_panic_hook(&self, hook: &dyn Fn(&PanicHookInfo<'_>), info: &PanicHookInfo<'_>) {
+        process::call_panic_hook(hook, info);
     }
 
     fn yield_thread(&self) {

@@ -5,7 +5,7 @@ use std::io::{IoSlice, IoSliceMut, Result};
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::net::SocketAddr as UnixAddress;
-use std::panic::Location;
+use std::panic::{Location, PanicHookInfo};
 use std::sync::OnceLock;
 use std::thread::Thread;
 use std::time::Duration;
@@ -19,9 +19,13 @@ pub fn install_backend(backend: &'static dyn Backend) {
     BACKEND.get_or_init(|| backend);
 }
 
+pub(crate) fn get_installed_backend() -> Option<&'static dyn Backend> {
+    BACKEND.get().copied()
+}
+
 /// Returns `None` unless the test has called `Sim::virtualize_std`.
 pub(crate) fn get_backend() -> Option<&'static dyn Backend> {
-    BACKEND.get().copied().filter(|backend| backend.is_enabled())
+    get_installed_backend().filter(|backend| backend.is_enabled())
 }
 
 /// The address of a socket of any family.
@@ -101,6 +105,10 @@ pub trait Backend: Sync {
     ) -> SpawnedThread;
     /// Treats the panic of a managed thread as that of a task.
     fn report_panic(&self, payload: &(dyn Any + Send));
+    /// Adds `change` to the number of `catch_unwind` calls on the caller's stack.
+    fn change_catch_depth(&self, change: i32);
+    /// Records the panic that `info` describes, and passes it to `hook`.
+    fn call_panic_hook(&self, hook: &dyn Fn(&PanicHookInfo<'_>), info: &PanicHookInfo<'_>);
     /// Lets the seed select the next thread or task.
     fn yield_thread(&self);
 }

@@ -13,6 +13,7 @@ pub mod __relaysim;
 #[macro_use]
 mod socket;
 pub mod net;
+pub mod panic;
 pub mod thread;
 mod unix_net;
 

@@ -1,16 +1,21 @@
-//! Runs the system calls of `tokio::fs` and of the standard streams in the calling task, not in a thread pool.
-//!
-//! The guard then treats them as it treats `std::fs` and `std::io`, with the caller's frame in the backtrace.
+//! Runs the system calls of `tokio::fs` and of the standard streams in tasks of the simulator, not in a thread pool.
 
-use relaysim_core::task::TaskGroup;
-use std::future::{ready, Ready};
+use relaysim_core::task::{start_file_operation, FileOperation, TaskGroup};
 
-pub(crate) type JoinHandle<T> = Ready<std::io::Result<T>>;
+pub(crate) type JoinHandle<T> = FileOperation<T>;
 
-pub(crate) fn spawn_blocking<T>(operation: impl FnOnce() -> T) -> JoinHandle<T> {
-    ready(TaskGroup::require_current().check_open().map(|()| operation()))
+#[track_caller]
+pub(crate) fn spawn_blocking<T: 'static>(operation: impl FnOnce() -> T + 'static) -> JoinHandle<T> {
+    // No other task can observe when a standard stream or an input file is used. If the guard rejects such a call, its
+    // backtrace should have the caller's frame.
+    let is_stream = std::panic::Location::caller().file().ends_with("io/blocking.rs");
+    start_file_operation(is_stream || !relaysim_core::process::is_std_virtualized(), operation)
 }
 
-pub(crate) fn spawn_mandatory_blocking<T>(operation: impl FnOnce() -> T) -> Option<JoinHandle<T>> {
-    (!TaskGroup::require_current().is_closed()).then(|| spawn_blocking(operation))
+#[track_caller]
+pub(crate) fn spawn_mandatory_blocking<T: 'static>(operation: impl FnOnce() -> T + 'static) -> Option<JoinHandle<T>> {
+    if TaskGroup::require_current().is_closed() {
+        return None;
+    }
+    Some(spawn_blocking(operation))
 }

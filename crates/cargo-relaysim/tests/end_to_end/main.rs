@@ -17,6 +17,7 @@ mod init;
 mod interface;
 mod manual;
 mod pgo;
+mod processes;
 mod programs;
 mod replay;
 mod shadow_build;

@@ -1,13 +1,14 @@
 //! The state of polls that wait in synchronous code.
 
 use super::Executor;
-use super::context::{BlockedDrivers, BlockedGroups, TaskContext};
+use super::context::{BlockedGroups, DriverTable, TaskContext};
 use super::futex::FutexTable;
 use super::group::TaskGroup;
+use super::incarnation::IncarnationId;
 use super::table::{Affinity, BoxedFuture};
 use corosensei::stack::DefaultStack;
 use relaysim_model::{Failure, FailureKind, TaskId};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -38,6 +39,9 @@ pub(crate) struct ThreadState {
     pub(crate) context: CallContext,
     pub(crate) task_context: TaskContext,
     pub(crate) local_set: Option<Rc<dyn Any>>,
+    /// The number of `catch_unwind` calls of the code under test.
+    pub(crate) catch_depth: i32,
+    pub(crate) is_in_panic_hook: bool,
 }
 
 /// The unused stacks of each size.
@@ -61,10 +65,14 @@ pub(crate) struct BlockingState {
     pub(crate) free_stacks: StackPool,
     /// The tasks that have their own coroutine. Like a thread, such a task cannot be aborted.
     pub(crate) tasks: FxHashSet<TaskId>,
-    pub(crate) blocked_drivers: BlockedDrivers,
+    pub(crate) drivers: DriverTable,
     pub(crate) blocked_groups: BlockedGroups,
     pub(crate) workers: WorkerTable,
     pub(crate) futexes: FutexTable,
+    /// The tasks that are in the hook of a panic that fails the run, oldest first.
+    pub(crate) fatal_panic_hooks: Vec<(IncarnationId, TaskId)>,
+    /// The number of unfinished operations of `tokio::fs`.
+    pub(crate) file_operation_counts: FxHashMap<TaskGroup, usize>,
     /// Destructors of a dead process are running.
     pub(crate) is_in_teardown: bool,
     /// A dead process had frames that were never unwound, and that may hold a lock.

@@ -2,7 +2,7 @@
 
 use super::group::TaskGroup;
 use relaysim_model::TaskId;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::fmt::Debug;
 use std::task::Waker;
 
@@ -39,32 +39,67 @@ pub(crate) struct Scope {
     pub(crate) depth: u32,
 }
 
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Driving {
-    /// The task of the driver of the current poll.
-    pub(crate) task: Option<TaskId>,
-    /// No other thread can take over the driver's tasks, so the poll can neither block in place nor be preempted.
-    pub(crate) is_exclusive: bool,
-    /// The executor polls no other task on the thread, so the driver's tasks must select it.
-    pub(crate) owns_thread: bool,
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum DriverId {
+    /// A task that polls a `LocalSet` outside any `block_on` call.
+    Task(TaskId),
+    /// The sequence number of a `block_on` call. The executor selects its thread for no other task.
+    BlockOn(u64),
 }
 
-/// The drivers that have a suspended poll, and the wakers of the polls that wait for its end.
-#[derive(Default)]
-pub(crate) struct BlockedDrivers(FxHashMap<TaskId, Vec<Waker>>);
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Driving {
+    /// The driver of the current poll.
+    pub(crate) id: Option<DriverId>,
+    /// The group that has polled the current task. Unlike `TaskContext::group`, no guard changes it.
+    pub(crate) group: Selection<TaskGroup>,
+    /// No other thread can take over the driver's tasks, so the poll can neither block in place nor be preempted.
+    pub(crate) is_exclusive: bool,
+    /// The panic count of the thread is that of the driver, whose destructor or hook runs the current task.
+    pub(crate) is_panicking: bool,
+}
 
-impl BlockedDrivers {
-    pub(crate) fn add_driver(&mut self, driving: Driving) {
-        self.0.extend(driving.task.map(|task| (task, Vec::new())));
+#[derive(Default)]
+pub(crate) struct DriverTable {
+    block_on_count: u64,
+    unfinished_calls: FxHashSet<DriverId>,
+    /// The number of synchronous waits on each blocked driver, and the wakers of the polls that wait for their end.
+    blocked_drivers: FxHashMap<DriverId, (u32, Vec<Waker>)>,
+}
+
+impl DriverTable {
+    pub(crate) fn start_block_on(&mut self) -> DriverId {
+        self.block_on_count += 1;
+        self.unfinished_calls.insert(DriverId::BlockOn(self.block_on_count));
+        DriverId::BlockOn(self.block_on_count)
+    }
+
+    pub(crate) fn finish_block_on(&mut self, driver: DriverId) {
+        self.unfinished_calls.remove(&driver);
+    }
+
+    pub(crate) fn has_finished(&self, driver: DriverId) -> bool {
+        matches!(driver, DriverId::BlockOn(_)) && !self.unfinished_calls.contains(&driver)
+    }
+
+    pub(crate) fn block_driver(&mut self, driver: DriverId) {
+        self.blocked_drivers.entry(driver).or_default().0 += 1;
     }
 
     /// The caller wakes the result once the world is not borrowed.
-    pub(crate) fn remove_driver(&mut self, driving: Driving) -> Vec<Waker> {
-        driving.task.and_then(|task| self.0.remove(&task)).unwrap_or_default()
+    pub(crate) fn release_driver(&mut self, driver: DriverId) -> Vec<Waker> {
+        let (wait_count, wakers) = self.blocked_drivers.get_mut(&driver).expect("the driver is blocked");
+        *wait_count -= 1;
+        let wakers = std::mem::take(wakers);
+        if *wait_count == 0 {
+            self.blocked_drivers.remove(&driver);
+        }
+        wakers
     }
 
-    pub(crate) fn get_wakers(&mut self, driving: Driving) -> Option<&mut Vec<Waker>> {
-        self.0.get_mut(&driving.task?)
+    /// Returns `None` unless `driver` is blocked.
+    pub(crate) fn get_wakers(&mut self, driver: Option<DriverId>) -> Option<&mut Vec<Waker>> {
+        self.blocked_drivers.get_mut(&driver?).map(|(_, wakers)| wakers)
     }
 }
 

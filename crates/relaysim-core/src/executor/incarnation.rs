@@ -84,6 +84,7 @@ impl Executor {
     pub(crate) fn mark_current_dead(&mut self) {
         self.hooks.process_memory.inspect(|memory| memory.end_process(self.current_incarnation.0));
         self.incarnations[self.current_incarnation.index()].is_alive = false;
+        self.blocking.fatal_panic_hooks.retain(|(owner, _)| *owner != self.current_incarnation);
         self.run_queue.end_process(self.current_incarnation.index());
     }
 

@@ -22,7 +22,7 @@ mod waits;
 mod waker;
 
 pub(crate) use blocking::{CallContext, SuspendedWorker};
-pub(crate) use context::{Driving, Scope, Selection, TaskContext};
+pub(crate) use context::{DriverId, Driving, Scope, Selection, TaskContext};
 pub(crate) use futex::WaiterKey;
 pub use group::{GroupOptions, TaskGroup};
 pub(crate) use incarnation::{Incarnation, IncarnationId};

@@ -5,7 +5,7 @@
 use super::Executor;
 use super::incarnation::IncarnationId;
 use super::run_queue::{RunQueue, TaskTable};
-use super::table::BoxedFuture;
+use super::table::{Affinity, BoxedFuture};
 use crate::timeline::Timeline;
 use relaysim_model::{EventKind, HostId, TaskId};
 use relaysim_prefetch::{prefetch_lines, prefetch_slot};
@@ -253,6 +253,9 @@ impl Executor {
         timeline.counters.poll_count += 1;
         self.cause_index = timeline.record_event(host, event, &[]);
         self.enter_code_under_test(timeline, owner);
+        if self.statics.has_pinned_thread && self.slot_tags[task.index()].get_affinity() == Affinity::Pinned {
+            self.select_pinned_thread(0);
+        }
         if has_object {
             self.prefetch_objects(task);
         }

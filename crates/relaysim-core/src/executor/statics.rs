@@ -1,7 +1,8 @@
 //! Selects the statics and thread-locals that code under test sees.
 //!
-//! The tasks of an incarnation run on its first worker thread that no suspended poll occupies. A blocking call has a
-//! thread of its own. Without [`Hooks::isolation`](crate::Hooks), all of them are the real thread.
+//! The tasks of an incarnation run on its first worker thread that no suspended poll occupies. While a `LocalSet` has
+//! pinned a worker, pinned tasks prefer that one, and no other task uses it. A blocking call has a thread of its own.
+//! Without [`Hooks::isolation`](crate::Hooks), all of them are the real thread.
 
 use super::Executor;
 use super::incarnation::IncarnationId;
@@ -19,6 +20,7 @@ pub(crate) struct Statics {
     thread: ThreadSlot,
     /// Indexed by incarnation.
     processes: Vec<Process>,
+    pub(super) has_pinned_thread: bool,
 }
 
 #[derive(Default)]
@@ -31,14 +33,16 @@ struct Process {
     kernel_state: Option<ManuallyDrop<Rc<dyn Any>>>,
 }
 
+#[derive(Default)]
 struct WorkerThread {
     slot: ThreadSlot,
     suspended_poll_count: u32,
+    pin_count: u32,
 }
 
 impl Statics {
     pub(crate) fn new() -> Self {
-        let workers = smallvec::smallvec![WorkerThread { slot: ThreadSlot::TEST, suspended_poll_count: 0 }];
+        let workers = smallvec::smallvec![WorkerThread { slot: ThreadSlot::TEST, ..WorkerThread::default() }];
         let test_process = Process { slot: Some(ProcessSlot::TEST), workers, ..Process::default() };
         Self { processes: vec![test_process], ..Self::default() }
     }
@@ -96,11 +100,12 @@ impl Executor {
     fn select_idle_worker(&mut self, isolation: &dyn Isolation) {
         let incarnation = self.current_incarnation;
         let workers = &self.statics.get_process(incarnation).workers;
-        if let Some(&WorkerThread { slot, .. }) = workers.iter().find(|worker| worker.suspended_poll_count == 0) {
+        let idle_worker = workers.iter().find(|worker| worker.suspended_poll_count + worker.pin_count == 0);
+        if let Some(&WorkerThread { slot, .. }) = idle_worker {
             self.select_thread(slot);
         } else {
             let slot = self.start_thread(isolation);
-            self.statics.get_process(incarnation).workers.push(WorkerThread { slot, suspended_poll_count: 0 });
+            self.statics.get_process(incarnation).workers.push(WorkerThread { slot, ..WorkerThread::default() });
         }
         self.incarnations[incarnation.index()].idle_worker = Some(self.statics.thread);
     }
@@ -123,20 +128,43 @@ impl Executor {
         self.hooks.isolation.inspect(|isolation| isolation.switch_thread(thread));
     }
 
-    /// Keeps other polls off the selected thread, until `release_thread` receives the result.
-    pub(crate) fn occupy_thread(&mut self) -> (IncarnationId, ThreadSlot) {
-        let (incarnation, thread) = (self.current_incarnation, self.statics.thread);
+    /// Calls `update` if `thread` is a worker. Returns its first argument.
+    fn update_worker(
+        &mut self,
+        (incarnation, thread): (IncarnationId, ThreadSlot),
+        update: fn(&mut WorkerThread),
+    ) -> (IncarnationId, ThreadSlot) {
         (self.statics.resident, self.incarnations[incarnation.index()].idle_worker) = (None, None);
-        if let Some(worker) = self.statics.find_worker(incarnation, thread) {
-            worker.suspended_poll_count += 1;
-        }
+        self.statics.find_worker(incarnation, thread).map(update);
         (incarnation, thread)
     }
 
-    pub(crate) fn release_thread(&mut self, (incarnation, thread): (IncarnationId, ThreadSlot)) {
-        (self.statics.resident, self.incarnations[incarnation.index()].idle_worker) = (None, None);
-        if let Some(worker) = self.statics.find_worker(incarnation, thread) {
-            worker.suspended_poll_count -= 1;
+    /// Keeps other polls off the selected thread, until `release_thread` receives the result.
+    pub(crate) fn occupy_thread(&mut self) -> (IncarnationId, ThreadSlot) {
+        self.update_worker((self.current_incarnation, self.statics.thread), |worker| worker.suspended_poll_count += 1)
+    }
+
+    pub(crate) fn release_thread(&mut self, thread: (IncarnationId, ThreadSlot)) {
+        self.update_worker(thread, |worker| worker.suspended_poll_count -= 1);
+    }
+
+    /// Reserves the selected thread for pinned tasks, until `unpin_thread` receives the result.
+    pub(crate) fn pin_thread(&mut self) -> (IncarnationId, ThreadSlot) {
+        self.statics.has_pinned_thread = true;
+        self.update_worker((self.current_incarnation, self.statics.thread), |worker| worker.pin_count += 1)
+    }
+
+    pub(crate) fn unpin_thread(&mut self, thread: (IncarnationId, ThreadSlot)) {
+        self.update_worker(thread, |worker| worker.pin_count -= 1);
+    }
+
+    /// Selects a pinned worker of the current incarnation that has at most `max_poll_count` suspended polls, if any.
+    #[inline(never)]
+    pub(super) fn select_pinned_thread(&mut self, max_poll_count: u32) {
+        let mut workers = self.statics.get_process(self.current_incarnation).workers.iter();
+        let worker = workers.find(|worker| worker.pin_count > 0 && worker.suspended_poll_count <= max_poll_count);
+        if let Some(&WorkerThread { slot, .. }) = worker {
+            self.select_thread(slot);
         }
     }
 
@@ -163,6 +191,7 @@ impl Executor {
         if !is_temporary {
             self.statics.resident = None;
             self.switch_incarnation(incarnation);
+            self.select_pinned_thread(u32::MAX);
         } else if let Some(isolation) = self.hooks.isolation {
             self.statics.thread = isolation.start_thread(isolation.create_process(0), 0);
         }

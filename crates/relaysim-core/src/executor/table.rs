@@ -167,6 +167,14 @@ impl Executor {
         future
     }
 
+    /// Removes `task`, whose future the scheduler has dropped, unless the destructor has postponed an abort.
+    #[inline]
+    pub(crate) fn finish_task(&mut self, task: TaskId) {
+        if self.slots[task.index()].future.is_none() {
+            self.remove_task(task);
+        }
+    }
+
     /// As `remove_task`, unless `task` is being polled, is in a blocking call, or belongs to another incarnation.
     pub(crate) fn remove_idle_task(&mut self, task: TaskId) -> Option<BoxedFuture> {
         let is_running = self.current_task == Some(task) || self.blocking.is_blocked(task);

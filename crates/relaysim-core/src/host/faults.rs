@@ -21,6 +21,8 @@ pub(crate) struct ProcessState {
     /// A signal that found no handler. As on Linux, it ends a paused process only when that continues.
     fatal_signal: Option<Signal>,
     pub(crate) program: Option<RunningProgram>,
+    /// The restart then covers the panics of all threads that are in the hook.
+    pub(crate) has_exited_in_panic_hook: bool,
     /// When the program restarts after its latest exit.
     pub(super) restart_tick: Option<u64>,
     pub(crate) main_task: Option<TaskId>,
@@ -199,7 +201,7 @@ impl Hosts {
         self.cpus.discard_work(host);
         let process = &mut self.get_host_mut(host).process;
         process.parked_tasks.clear();
-        (process.fatal_signal, process.program) = (None, None);
+        (process.fatal_signal, process.program, process.has_exited_in_panic_hook) = (None, None, false);
     }
 }
 

@@ -1,11 +1,11 @@
 //! The main task of a process, and its teardown.
 
 use crate::host::ProcessChange;
-use crate::outcome::fail_run;
-use crate::task::{drop_dead_futures, run_main};
+use crate::outcome::{end_run, fail_run};
+use crate::task::unwinding::find_waiting_hook;
+use crate::task::{drop_dead_futures, release_std_locks, run_main};
 use crate::world::{World, with_world};
-use relaysim_model::{Failure, FailureKind, HostId, Isolation};
-use std::io::{self, Write};
+use relaysim_model::{Failure, FailureKind, HostId};
 
 /// Starts the next incarnation of `host`.
 pub(super) fn start_process(host: HostId) {
@@ -48,6 +48,11 @@ fn exit_process(host: HostId) {
 /// A killed process runs no code, but its futures must be dropped to free their memory. They are dropped as the dead
 /// incarnation, which can neither send nor spawn.
 pub(super) fn kill_process(host: HostId) {
+    if !with_world(|world| world.hosts.get_host(host).process.has_exited_in_panic_hook)
+        && let Some(failure) = find_waiting_hook(Some(with_world(|world| world.hosts.get_host(host).incarnation)))
+    {
+        end_run(failure.into());
+    }
     let futures = with_world(|World { timeline, executor, network, hosts, .. }| {
         hosts.end_incarnation(timeline, executor, network, host)
     });
@@ -60,12 +65,4 @@ pub(super) fn kill_process(host: HostId) {
         with_world(|world| world.executor.discard_threads());
         isolation.end_process();
     }
-}
-
-/// A thread of the dead process can hold the two locks that its teardown takes.
-fn release_std_locks(isolation: &dyn Isolation) {
-    isolation.reset_static("std::panicking::HOOK");
-    // As a destructor, the flush of an unterminated line is abandoned if it blocks.
-    drop_dead_futures(vec![scopeguard::guard((), |()| _ = io::stdout().flush())]);
-    isolation.reset_static("std::io::stdio::STDOUT");
 }

@@ -5,6 +5,7 @@ use crate::duration::to_nanoseconds;
 use crate::host::{ProcessChange, RunningProgram};
 use crate::outcome::{describe_panic, fail_run, reject_usage};
 use crate::task::blocking::can_wait;
+use crate::task::unwinding::{catch_unwind, has_fatal_panic, is_in_panic_hook};
 use crate::timed_wait::block_thread;
 use crate::world::{World, with_idle_world, with_world};
 use relaysim_model::{Failure, FailureKind, HostId};
@@ -12,7 +13,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::fmt::Display;
-use std::panic::{Location, catch_unwind, resume_unwind};
+use std::panic::{Location, resume_unwind};
 use std::process::ExitCode;
 use std::rc::Rc;
 use std::time::Duration;
@@ -186,8 +187,13 @@ pub fn exit_program(code: Option<u8>) -> bool {
         Some((host, world.hosts.get_host(host).process.program?))
     };
     let Some((host, program)) = with_idle_world(find_program).flatten().filter(|_| can_wait()) else { return false };
-    if code == Some(0) || program.restart_delay_ns.is_some() {
+    let restarts = program.restart_delay_ns.is_some();
+    let is_tolerated = if is_in_panic_hook() { restarts } else { (code == Some(0) || restarts) && !has_fatal_panic() };
+    if is_tolerated {
         record_exit(program, describe_exit(code));
+        if is_in_panic_hook() {
+            with_world(|world| world.hosts.get_host_mut(host).process.has_exited_in_panic_hook = true);
+        }
         with_world(|world| world.hosts.request_change(&mut world.executor, ProcessChange::Exit(host)));
         block_thread(std::future::pending::<()>(), None);
     }

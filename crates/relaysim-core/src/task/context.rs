@@ -3,26 +3,27 @@
 //! Such tasks are ordinary tasks of the executor, so that the seed orders them. Each poll borrows the context and the
 //! thread-locals of its driver: the caller of `block_on` or `run_until`.
 //!
-//! Invariant: while one of a driver's polls is suspended, none of its others starts.
+//! Invariant: while one of a driver's polls is suspended, none of its others starts, and none of its tasks is dropped.
 
 use super::thread::call_outlined;
 use super::thread_limit::poll_free_thread;
-use crate::executor::{Driving, Selection, TaskContext, TaskGroup};
-use crate::world::{try_with_world, with_world};
+use super::unwinding::catch_unwind;
+use crate::executor::{DriverId, Driving, IncarnationId, Selection, TaskContext, TaskGroup};
+use crate::world::{try_with_world, update_world, with_world};
 use relaysim_model::{TaskId, ThreadSlot};
 use std::mem::replace;
 use std::task::{Context, Poll};
 
-fn is_driver_blocked(driving: Driving) -> bool {
-    driving.task.is_some() && with_world(|world| world.executor.blocking.blocked_drivers.get_wakers(driving).is_some())
+fn is_driver_blocked(driver: Option<DriverId>) -> bool {
+    driver.is_some() && with_world(|world| world.executor.blocking.drivers.get_wakers(driver).is_some())
 }
 
-fn poll_driver_unblocked(driving: Driving, context: &Context<'_>) -> Poll<()> {
-    if !is_driver_blocked(driving) {
+pub(super) fn poll_driver_unblocked(driver: Option<DriverId>, context: &Context<'_>) -> Poll<()> {
+    if !is_driver_blocked(driver) {
         return Poll::Ready(());
     }
     let waker = context.waker().clone();
-    with_world(|world| world.executor.blocking.blocked_drivers.get_wakers(driving).map(|wakers| wakers.push(waker)));
+    with_world(|world| world.executor.blocking.drivers.get_wakers(driver).map(|wakers| wakers.push(waker)));
     Poll::Pending
 }
 
@@ -63,19 +64,34 @@ pub fn is_thread_exclusive() -> bool {
     try_with_world(|world| world.executor.blocking.get_task_context().driving.is_exclusive) == Some(true)
 }
 
+/// Reserves the thread of its creator for the [pinned](super::Affinity::Pinned) tasks of the process.
+pub struct ThreadPin((IncarnationId, ThreadSlot));
+
+impl ThreadPin {
+    pub(super) fn new() -> Self {
+        Self(with_world(|world| world.executor.pin_thread()))
+    }
+}
+
+impl Drop for ThreadPin {
+    fn drop(&mut self) {
+        let thread = self.0;
+        update_world(move |world| world.executor.unpin_thread(thread));
+    }
+}
+
 /// A thread and a group in which tasks can be polled.
 #[derive(Clone, Copy)]
 pub struct Driver {
-    group: Selection<TaskGroup>,
     driving: Driving,
-    /// `None` is any worker thread.
+    /// `None` is the worker thread that the executor has selected.
     thread: Option<ThreadSlot>,
 }
 
 impl Driver {
     /// Creates a driver that polls on any worker thread.
     pub fn from_group(group: TaskGroup) -> Self {
-        Self { group: Selection::Some(group), driving: Driving::default(), thread: None }
+        Self { driving: Driving { group: Selection::Some(group), ..Driving::default() }, thread: None }
     }
 
     /// Calls `poll` with a driver for the caller's thread and group. It is valid until that thread ends.
@@ -84,24 +100,32 @@ impl Driver {
         context: &mut Context<'_>,
         poll: impl FnOnce(Self, &mut Context<'_>) -> Poll<T>,
     ) -> Poll<T> {
-        let driver = with_world(|world| {
+        let (driving, group, thread) = with_world(|world| {
             let TaskContext { group, driving, .. } = *world.executor.blocking.get_task_context();
-            let driving = Driving { task: driving.task.or(world.executor.current_task), is_exclusive, ..driving };
-            Self { group, driving, thread: driving.owns_thread.then(|| world.executor.statics.get_thread()) }
+            let thread = matches!(driving.id, Some(DriverId::BlockOn(_))).then(|| world.executor.statics.get_thread());
+            let id = driving.id.or(world.executor.current_task.map(DriverId::Task));
+            (Driving { id, is_exclusive, ..driving }, group, thread)
         });
-        std::task::ready!(poll_driver_unblocked(driver.driving, context));
-        with_context_field(|context| &mut context.driving, driver.driving, || poll(driver, context))
+        std::task::ready!(poll_driver_unblocked(driving.id, context));
+        let driver = Self { driving: Driving { group, is_panicking: std::thread::panicking(), ..driving }, thread };
+        with_context_field(|context| &mut context.driving, driving, || poll(driver, context))
     }
 
-    /// Whether a task should look for another driver, because a suspended poll occupies this one.
+    /// Makes the executor select the caller's thread for the driver's tasks, unless they select it themselves.
+    pub fn pin_thread(self) -> Option<ThreadPin> {
+        self.thread.is_none().then(ThreadPin::new)
+    }
+
+    /// Whether a task needs another driver, because a suspended poll occupies this one or its `block_on` has returned.
     pub fn is_replaceable(self) -> bool {
-        !self.driving.is_exclusive && is_driver_blocked(self.driving)
+        self.driving.id.is_some_and(|id| with_world(|world| world.executor.blocking.drivers.has_finished(id)))
+            || !self.driving.is_exclusive && is_driver_blocked(self.driving.id)
     }
 
     /// Calls `poll` through [`Self::call_function`], or waits while a suspended poll occupies the driver or the
     /// last thread of its group.
     pub fn poll_task(self, context: &mut Context<'_>, poll: impl FnOnce(&mut Context<'_>) -> Poll<()>) -> Poll<()> {
-        std::task::ready!(poll_driver_unblocked(self.driving, context));
+        std::task::ready!(poll_driver_unblocked(self.driving.id, context));
         self.call_function(|| {
             std::task::ready!(poll_free_thread(context));
             poll(context)
@@ -110,7 +134,7 @@ impl Driver {
 
     /// Calls `function` in the driver's thread and group.
     pub fn call_function<R>(self, function: impl FnOnce() -> R) -> R {
-        let context = TaskContext { group: self.group, driving: self.driving, ..TaskContext::default() };
+        let context = TaskContext { group: self.driving.group, driving: self.driving, ..TaskContext::default() };
         let call = || with_context_field(|context| context, context, function);
         // The threads of a dead process may have been freed.
         let is_alive = || with_world(|world| world.executor.is_current_alive());
@@ -118,7 +142,7 @@ impl Driver {
         let outer_thread = with_world(|world| world.executor.statics.get_thread());
         with_world(|world| world.executor.select_thread(thread));
         // The panic count is a thread-local, so a panic must end on the thread on which it started.
-        let result = call_outlined(|| std::panic::catch_unwind(std::panic::AssertUnwindSafe(call)));
+        let result = call_outlined(|| catch_unwind(std::panic::AssertUnwindSafe(call)));
         with_world(|world| world.executor.select_thread(outer_thread));
         result.unwrap_or_else(|payload| call_outlined(|| std::panic::resume_unwind(payload)))
     }

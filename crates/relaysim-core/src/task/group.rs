@@ -30,6 +30,13 @@ impl TaskGroup {
         try_with_world(|world| world.executor.get_current_group())?.filter(|group| *group != Self::SET_UP)
     }
 
+    /// Returns the created group whose worker the caller occupies.
+    pub fn get_polling() -> Option<Self> {
+        let group = try_with_world(|world| world.executor.blocking.get_task_context().driving.group)?;
+        let Selection::Some(group) = group else { return None };
+        (!group.is_default() && super::is_on_worker_thread()).then_some(group)
+    }
+
     /// Returns the caller's group. Panics in a host's code that has none.
     #[track_caller]
     pub fn require_current() -> Self {

@@ -1,17 +1,19 @@
 //! Spawning a task and receiving its output.
 
+use super::blocking::can_suspend;
 use super::context::with_visible_id;
 use super::get_current_id;
 use super::panics::{PanicPayload, TaskPanic, drop_task_value, store_panic};
+use super::unwinding::{catch_unwind, has_fatal_panic};
 use crate::executor::{Affinity, BoxedFuture, IncarnationId};
 use crate::outcome::reject_usage;
-use crate::world::{try_with_world, update_world, with_world};
+use crate::world::{create_waker, try_with_world, update_world, with_world};
 use relaysim_model::TaskId;
 use std::any::Any;
 use std::fmt::Debug;
-use std::panic::{AssertUnwindSafe, Location, catch_unwind};
+use std::panic::{AssertUnwindSafe, Location};
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 
 /// The task was aborted, had an allowed panic, or its process ended, before it completed.
 ///
@@ -89,6 +91,17 @@ pub fn spawn_boxed(future: BoxedFuture, location: &'static Location<'static>, af
         return AbortHandle(TaskId::new(u32::MAX, 0));
     }
     AbortHandle(with_world(|world| world.executor.spawn_joinable_task(&mut world.timeline, future, location, affinity)))
+}
+
+/// Returns the waker of `task` if the scheduler is polling or dropping it, rather than another task or a teardown.
+pub fn find_running_waker(task: TaskId) -> Option<Waker> {
+    (can_suspend() && get_current_id() == Some(task)).then(|| Waker::clone(&create_waker(task)))
+}
+
+/// Keeps the aborted task alive whose future the scheduler is dropping. `future` replaces that one.
+pub fn postpone_abort(future: BoxedFuture) {
+    let task = get_current_id().expect("the scheduler is dropping a task");
+    with_world(|world| world.executor.store_future(task, future));
 }
 
 /// Drops the future or the output of `task`.
@@ -193,8 +206,8 @@ impl AbortHandle {
 
     /// As [`Self::abort`], but an idle task of the current incarnation is dropped before the call returns.
     pub fn abort_immediately(&self) {
-        // A panic ends the run. The task's destructors must not turn it into an abort of the process.
-        if !std::thread::panicking()
+        // The task's destructors must not turn a fatal panic into an abort of the process.
+        if !has_fatal_panic()
             && let Some(future) = try_with_world(|world| world.executor.remove_idle_task(self.0)).flatten()
         {
             drop_as_task(self.0, future);

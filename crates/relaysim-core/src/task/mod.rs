@@ -2,6 +2,7 @@
 
 pub(crate) mod blocking;
 mod context;
+mod file_operation;
 mod group;
 mod join;
 mod panics;
@@ -9,22 +10,28 @@ mod polling;
 mod preemption;
 mod thread;
 mod thread_limit;
+pub(crate) mod unwinding;
 
 pub use crate::executor::{Affinity, BoxedFuture, GroupOptions, TaskGroup};
 pub use blocking::{
     block_in_place, block_on, call_blocking, can_block, is_in_async_code, is_on_worker_thread, replace_local_set,
 };
-pub(crate) use blocking::{drop_dead_futures, run_main, run_workers};
+pub(crate) use blocking::{drop_dead_futures, release_std_locks, run_main, run_workers};
 pub(crate) use context::call_outside_runtime;
-pub use context::{Driver, get_visible_id, is_thread_exclusive};
+pub use context::{Driver, ThreadPin, get_visible_id, is_thread_exclusive};
+pub use file_operation::{FileOperation, start_file_operation, wait_for_file_operations};
 pub use group::{CLOSED_GROUP_MESSAGE, MISSING_GROUP_MESSAGE, TaskGroupGuard};
-pub use join::{AbortHandle, Cancelled, JoinHandle, spawn, spawn_boxed, spawn_parallel, spawn_with};
+pub use join::{
+    AbortHandle, Cancelled, JoinHandle, find_running_waker, postpone_abort, spawn, spawn_boxed, spawn_parallel,
+    spawn_with,
+};
 pub use panics::PanicPayload;
 pub(crate) use polling::poll_runnable_tasks;
 pub use preemption::offer_preemption;
 pub use relaysim_prefetch::HeapScanner;
 pub(crate) use thread::call_outlined;
 pub use thread_limit::spawn_local;
+pub use unwinding::has_fatal_panic;
 
 use crate::world::{try_with_world, with_world};
 use relaysim_model::TaskId;

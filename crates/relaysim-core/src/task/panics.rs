@@ -1,10 +1,11 @@
 //! The panics that `Sim::allow_task_panics` passes to a task's handle.
 
 use crate::outcome::describe_panic;
+use crate::task::unwinding::catch_unwind;
 use crate::world::{World, with_world};
 use relaysim_model::{HostId, TaskId};
 use std::any::Any;
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::panic::{AssertUnwindSafe, resume_unwind};
 
 /// The argument of a panic.
 pub type PanicPayload = Box<dyn Any + Send>;

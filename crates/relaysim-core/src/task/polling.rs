@@ -25,7 +25,7 @@ pub(crate) fn poll_runnable_tasks() {
                     continue;
                 }
                 call_outlined(move || super::panics::drop_task_value(task, future));
-                with_world(|world| world.executor.remove_task(task));
+                with_world(|world| world.executor.finish_task(task));
             }
             Err(Interruption::DeferredCall) => make_deferred_call(),
             Err(Interruption::Livelock) => report_livelock(),

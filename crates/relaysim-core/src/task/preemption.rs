@@ -18,7 +18,7 @@ fn preempt_poll() {
         return;
     }
     let lock_count = with_world(|world| world.executor.preemption.get_lock_count());
-    track_suspension(|| wait_for_future(yield_once(), true));
+    track_suspension(|| wait_for_future(yield_once()));
     with_world(|world| world.executor.preemption.restore_lock_count(world.timeline.counters.poll_count, lock_count));
 }
 

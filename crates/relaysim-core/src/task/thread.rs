@@ -1,5 +1,6 @@
 //! Calls of code under test on a simulated thread.
 
+use crate::task::unwinding::catch_unwind;
 use crate::world::with_world;
 use relaysim_model::{Isolation, ThreadSlot};
 
@@ -43,7 +44,7 @@ pub(crate) fn call_on_thread<R>(thread: Option<ThreadSlot>, function: impl FnOnc
         None => _ = world.executor.start_thread(isolation),
     });
     // The panic count is a thread-local, so a panic must end on the thread on which it started.
-    let result = call_outlined(|| std::panic::catch_unwind(std::panic::AssertUnwindSafe(function)));
+    let result = call_outlined(|| catch_unwind(std::panic::AssertUnwindSafe(function)));
     isolation.run_thread_destructors();
     drop(guard);
     result.unwrap_or_else(|payload| std::panic::resume_unwind(payload))

@@ -26,6 +26,4 @@ deny_functions! {
     Abort: raise;
     Polling: epoll_create, epoll_create1, eventfd, poll, timerfd_create;
     SystemCall: epoll_ctl, epoll_wait, inotify_init1, signalfd, ppoll, select, pselect;
-    // std calls it in each further thread that exits.
-    BlockingWait: pause;
 }

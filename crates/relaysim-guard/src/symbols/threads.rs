@@ -39,3 +39,20 @@ extern "C" fn sched_setaffinity(_process_id: c_int, _size: usize, first_byte: &u
 extern "C" fn pthread_setname_np() -> c_int {
     0
 }
+
+/// std calls it in each further thread that exits, until the first has ended the process.
+#[unsafe(no_mangle)]
+extern "C" fn pause() -> ! {
+    let word = 0_u32;
+    loop {
+        // SAFETY: the address is that of a futex word, and the timeout is null.
+        _ = unsafe {
+            crate::policy::futex::emulate_futex(
+                (&raw const word).expose_provenance(),
+                libc::FUTEX_WAIT,
+                0,
+                std::ptr::null(),
+            )
+        };
+    }
+}

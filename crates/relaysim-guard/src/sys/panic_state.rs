@@ -1,6 +1,7 @@
 //! Hides panics from the code under test, including those whose unwinding never finishes.
 
-use std::panic;
+#[allow(unused_imports)]
+use std::panic as __untracked;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 #[cfg(relaysim)]
@@ -15,12 +16,15 @@ static PANIC_COUNT: AtomicUsize = AtomicUsize::new(0);
 /// Calls `body`, which must not unwind. A panic inside it calls no panic hook and poisons no lock, and
 /// `std::thread::panicking` is unchanged afterwards even if the panic was never caught.
 pub fn with_hidden_panics(body: &mut dyn FnMut()) {
+    // With the facade of std, this shadows the `__untracked` above.
+    #[allow(unused_imports)]
+    use std::panic::*;
     let outer_count = PANIC_COUNT.swap(0, Relaxed);
-    let outer_hook = panic::take_hook();
-    panic::set_hook(Box::new(|_| PANIC_COUNT.store(0, Relaxed)));
+    let outer_hook = __untracked::take_hook();
+    __untracked::set_hook(Box::new(|_| PANIC_COUNT.store(0, Relaxed)));
     body();
     // `set_hook` refuses a panicking thread.
     PANIC_COUNT.store(0, Relaxed);
-    panic::set_hook(outer_hook);
+    __untracked::set_hook(outer_hook);
     PANIC_COUNT.store(outer_count, Relaxed);
 }

@@ -49,6 +49,11 @@ fn read_clock_ns(clock: clockid_t) -> Result<u64> {
 impl TimerFile {
     fn set_deadline(&self, deadline_ns: u64) {
         self.timer.replace(Timer::new(deadline_ns));
+        self.schedule_wake();
+    }
+
+    /// Must follow each check that finds no expiration: after a clock fault, the timer's event can have come early.
+    fn schedule_wake(&self) {
         let waker = self.waiters.clone().into();
         if self.timer.borrow_mut().poll_elapsed(&mut Context::from_waker(&waker)).is_ready() {
             self.waiters.wake_all();
@@ -77,7 +82,11 @@ impl TimerFile {
 
 impl LocalFile for TimerFile {
     fn get_events(&self) -> c_int {
-        combine_events([(EPOLLIN, self.count_expirations().0 > 0)])
+        let has_expired = self.count_expirations().0 > 0;
+        if !has_expired {
+            self.schedule_wake();
+        }
+        combine_events([(EPOLLIN, has_expired)])
     }
 
     fn get_waiters(&self) -> &Waiters {
@@ -87,7 +96,10 @@ impl LocalFile for TimerFile {
     fn receive_data(&self, capacity: usize, _: ReceiveMode) -> Result<Message> {
         match self.count_expirations() {
             _ if capacity < size_of::<u64>() => create_error(EINVAL),
-            (0, _) => create_error(EAGAIN),
+            (0, _) => {
+                self.schedule_wake();
+                create_error(EAGAIN)
+            }
             (count, next_ns) => {
                 self.set_deadline(next_ns);
                 Ok(Message { payload: count.to_ne_bytes().into(), source: Vec::new() })

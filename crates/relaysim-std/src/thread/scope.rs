@@ -2,7 +2,6 @@
 
 use super::{Builder, JoinHandle, Thread};
 use std::marker::PhantomData;
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::{fmt, io};
 
@@ -45,6 +44,15 @@ impl Drop for Membership {
     }
 }
 
+/// Waits for all members when dropped. A panic is still unwinding then, so the simulator sees it in that wait.
+struct JoinGuard<'a>(&'a ScopeState);
+
+impl Drop for JoinGuard<'_> {
+    fn drop(&mut self) {
+        drop(self.0.member_exit.wait_while(self.0.lock_members(), |members| members.count > 0));
+    }
+}
+
 /// As in std.
 #[derive(Debug)]
 pub struct Scope<'scope, 'env: 'scope> {
@@ -56,9 +64,10 @@ pub struct Scope<'scope, 'env: 'scope> {
 #[track_caller]
 pub fn scope<'env, F: for<'scope> FnOnce(&'scope Scope<'scope, 'env>) -> T, T>(function: F) -> T {
     let scope = Scope { state: Arc::default(), invariant_lifetimes: PhantomData };
-    let result = catch_unwind(AssertUnwindSafe(|| function(&scope)));
-    drop(scope.state.member_exit.wait_while(scope.state.lock_members(), |members| members.count > 0));
-    let output = result.unwrap_or_else(|payload| resume_unwind(payload));
+    let output = {
+        let _join_guard = JoinGuard(&scope.state);
+        function(&scope)
+    };
     assert!(!scope.state.lock_members().has_unjoined_panic, "a scoped thread panicked");
     output
 }

@@ -4,7 +4,9 @@ use super::state::{RuntimeState, call_thread_hook};
 use relaysim_core::task::{spawn, wait_until_idle};
 use relaysim_core::time::get_monotonic_ns;
 use std::cell::Cell;
+use std::future::poll_fn;
 use std::rc::Rc;
+use std::task::Poll;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum HookState {
@@ -57,9 +59,18 @@ impl RuntimeState {
         let state = self.clone();
         spawn(async move {
             wait_until_idle().await;
-            let driver = state.tasks.find_driver().filter(|_| !state.tasks.is_closed());
-            state.activity.hook_state.set(if driver.is_some() { HookState::Parked } else { HookState::Unparked });
-            driver.inspect(|driver| driver.call_function(|| call_thread_hook(&state.hooks.on_thread_park)));
+            poll_fn(|cx| {
+                let Some(driver) = state.tasks.find_driver().filter(|_| !state.tasks.is_closed()) else {
+                    state.activity.hook_state.set(HookState::Unparked);
+                    return Poll::Ready(());
+                };
+                driver.poll_task(cx, |_| {
+                    state.activity.hook_state.set(HookState::Parked);
+                    call_thread_hook(&state.hooks.on_thread_park);
+                    Poll::Ready(())
+                })
+            })
+            .await;
         });
     }
 }

@@ -5,6 +5,7 @@ mod blocking_pool;
 mod builder;
 mod handle;
 mod metrics;
+mod shutdown;
 mod state;
 mod workers;
 
@@ -19,12 +20,9 @@ pub use {crate::task::TaskMeta, real::runtime::*};
 
 use crate::task::{self, DriverGuard, JoinHandle};
 use relaysim_core::task as core_task;
-use relaysim_core::time::{Timer, get_monotonic_ns};
 use std::future::poll_fn;
 use std::io;
 use std::marker::PhantomData;
-use std::pin::pin;
-use std::task::Poll;
 use std::time::Duration;
 
 /// Returns 0 on a worker, because all polls are attributed to the first, and `None` elsewhere.
@@ -45,37 +43,8 @@ pub struct Runtime {
 
 impl Drop for Runtime {
     fn drop(&mut self) {
-        // A panic ends the run. Destructors of other tasks must not turn it into an abort.
-        let group = self.handle.group;
-        if std::thread::panicking() || !group.is_in_current_process() {
-            return;
-        }
-        let state = group.get_state::<RuntimeState>();
-        let scope = group.enter_scope();
-        state.tasks.close();
-        drop(scope);
-        group.close();
-        if self.shutdown_timeout.is_zero() {
-            return;
-        }
-        assert!(!core_task::is_in_async_code(), "Cannot drop a runtime in async code; call shutdown_background");
-        if core_task::can_block() {
-            wait_for_threads(&state, self.shutdown_timeout);
-        }
+        shutdown::shut_down_runtime(self.handle.group, self.shutdown_timeout);
     }
-}
-
-fn wait_for_threads(state: &RuntimeState, timeout: Duration) {
-    let mut timer = Timer::new(get_monotonic_ns().saturating_add(timeout.as_nanos().try_into().unwrap_or(u64::MAX)));
-    let mut exits = pin!(async {
-        state.tasks.wait_until_drained().await;
-        state.workers.join_all().await;
-        state.blocking_pool.wait_until_idle().await;
-    });
-    core_task::block_on(poll_fn(|cx| match exits.as_mut().poll(cx) {
-        Poll::Ready(()) => Poll::Ready(()),
-        Poll::Pending => timer.poll_elapsed(cx),
-    }));
 }
 
 /// Calls `block_on` of `handle`. The tasks of a current-thread runtime run until it returns.

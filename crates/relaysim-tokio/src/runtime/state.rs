@@ -2,6 +2,7 @@
 
 use super::activity::Activity;
 use super::blocking_pool::BlockingPool;
+use super::shutdown::Shutdown;
 use super::workers::Workers;
 use super::{Id, RuntimeFlavor};
 use crate::task::{self, Scheduler, TaskMeta, TaskSet};
@@ -64,6 +65,7 @@ pub(crate) struct RuntimeState {
     pub(super) blocking_pool: BlockingPool,
     pub(super) workers: Workers,
     pub(super) activity: Activity,
+    pub(super) shutdown: Shutdown,
     pub(super) spawn_count: Cell<u64>,
     pub(super) poll_count: Cell<u64>,
 }
@@ -82,6 +84,7 @@ impl Default for RuntimeState {
             blocking_pool: BlockingPool::new(usize::MAX),
             workers: Workers::default(),
             activity: Activity::default(),
+            shutdown: Shutdown::default(),
             spawn_count: Cell::new(0),
             poll_count: Cell::new(0),
         }
@@ -119,6 +122,10 @@ impl Scheduler for RuntimeState {
 
     fn request_driver(self: &Rc<Self>) {
         self.workers.replace_blocked_worker(self);
+    }
+
+    fn handle_removal(&self) {
+        self.close_idle_group();
     }
 
     fn finish_member(&self, task: &TaskMeta<'_>) {

@@ -3,7 +3,7 @@
 use super::set::{DriverGuard, Scheduler, TaskSet};
 use super::{JoinHandle, TaskMeta};
 use crate::runtime::{self, Runtime, RuntimeState};
-use relaysim_core::task::{Affinity, TaskGroup, replace_local_set, spawn_with};
+use relaysim_core::task::{AbortHandle, Affinity, TaskGroup, replace_local_set, spawn_with};
 use std::any::Any;
 use std::fmt;
 use std::future::poll_fn;
@@ -136,7 +136,7 @@ impl Drop for LocalSet {
     fn drop(&mut self) {
         let _context = self.enter();
         self.driver = None;
-        self.state.tasks.close();
+        self.state.tasks.close(AbortHandle::abort_immediately);
     }
 }
 

@@ -1,17 +1,21 @@
 //! The tasks of a runtime or a `LocalSet`.
 //!
-//! Each member is an ordinary core task, so the seeded scheduler orders it with all others. A member is polled only
-//! while its set has a driver.
+//! Each member is an ordinary core task, so the seeded scheduler orders it with all others. A member is polled, or
+//! dropped after an abort, only while its set has a driver that is not blocked.
 
 use super::{Id, TaskMeta};
-use relaysim_core::task::{AbortHandle, Affinity, BoxedFuture, Driver, spawn_boxed};
+use relaysim_core::task::{
+    AbortHandle, Affinity, BoxedFuture, Driver, ThreadPin, find_running_waker, has_fatal_panic, postpone_abort,
+    spawn_boxed,
+};
+use relaysim_model::TaskId;
 use slab::Slab;
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::panic::Location;
 use std::pin::Pin;
 use std::rc::Rc;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll, Waker, ready};
 
 /// The owner of a [`TaskSet`].
 pub(crate) trait Scheduler: Sized + 'static {
@@ -26,6 +30,9 @@ pub(crate) trait Scheduler: Sized + 'static {
     /// Called when the future of the member `task` has been dropped.
     fn finish_member(&self, _task: &TaskMeta<'_>) {}
 
+    /// Called when a member has left the set.
+    fn handle_removal(&self) {}
+
     /// Starts `future` as a member. In a closed set it is cancelled at once.
     fn spawn_member(
         self: &Rc<Self>,
@@ -35,7 +42,8 @@ pub(crate) trait Scheduler: Sized + 'static {
     ) -> AbortHandle {
         let tasks = self.get_tasks();
         let index = tasks.members.borrow_mut().insert(None);
-        let member = Member { future: Some(future), scheduler: self.clone(), index, location };
+        let entry = Some(Entry { scheduler: self.clone(), index, location });
+        let member = Member { future: Some(future), entry, state: MemberState::Running };
         let handle = spawn_boxed(Box::pin(member), location, affinity);
         if let Some(entry) = tasks.members.borrow_mut().get_mut(index) {
             *entry = Some(handle.clone());
@@ -70,20 +78,29 @@ impl TaskSet {
 
     /// Returns the index of `driver`.
     pub(crate) fn add_driver(&self, driver: Driver) -> usize {
-        self.deferred_wakers.take().into_iter().for_each(Waker::wake);
+        self.wake_deferred_members();
         self.drivers.borrow_mut().insert(driver)
+    }
+
+    fn replace_driver(&self, index: usize, driver: Driver) {
+        self.wake_deferred_members();
+        self.drivers.borrow_mut()[index] = driver;
+    }
+
+    fn wake_deferred_members(&self) {
+        self.deferred_wakers.take().into_iter().for_each(Waker::wake);
     }
 
     pub(crate) fn find_driver(&self) -> Option<Driver> {
         self.drivers.borrow().iter().map(|(_, driver)| *driver).find(|driver| !driver.is_replaceable())
     }
 
-    /// Drops every member. One that is in the middle of a poll is dropped when that ends.
-    pub(crate) fn close(&self) {
+    /// Passes every member to `abort_task`. One that is in the middle of a poll is dropped when that ends.
+    pub(crate) fn close(&self, abort_task: fn(&AbortHandle)) {
         self.is_closed.set(true);
         // A cancelled member removes itself from `members`, so iterate over a copy.
         let members = self.members.borrow().clone();
-        members.into_iter().filter_map(|(_, handle)| handle).for_each(|handle| handle.abort_immediately());
+        members.into_iter().filter_map(|(_, handle)| handle).for_each(|handle| abort_task(&handle));
         self.wake_observers();
     }
 
@@ -116,11 +133,12 @@ impl TaskSet {
 pub(crate) struct DriverGuard<S: Scheduler> {
     scheduler: Rc<S>,
     index: Option<usize>,
+    thread_pin: Option<ThreadPin>,
 }
 
 impl<S: Scheduler> DriverGuard<S> {
     pub(crate) fn new(scheduler: &Rc<S>) -> Self {
-        Self { scheduler: scheduler.clone(), index: None }
+        Self { scheduler: scheduler.clone(), index: None, thread_pin: None }
     }
 
     /// Calls `poll` as the driver. `is_exclusive` means that no other thread can take over the tasks.
@@ -133,8 +151,8 @@ impl<S: Scheduler> DriverGuard<S> {
         Driver::poll_as_driver(is_exclusive, cx, |driver, cx| {
             let tasks = self.scheduler.get_tasks();
             match self.index {
-                Some(index) => tasks.drivers.borrow_mut()[index] = driver,
-                None => self.index = Some(tasks.add_driver(driver)),
+                Some(index) => tasks.replace_driver(index, driver),
+                None => (self.index, self.thread_pin) = (Some(tasks.add_driver(driver)), driver.pin_thread()),
             }
             poll(cx)
         })
@@ -149,52 +167,103 @@ impl<S: Scheduler> Drop for DriverGuard<S> {
     }
 }
 
-struct Member<S: Scheduler> {
-    /// `None` only in the destructor.
-    future: Option<BoxedFuture>,
+/// Removes a member from its set when dropped, also if the member's destructor panics.
+struct Entry<S: Scheduler> {
     scheduler: Rc<S>,
     index: usize,
     location: &'static Location<'static>,
 }
 
-impl<S: Scheduler> Member<S> {
+impl<S: Scheduler> Entry<S> {
     /// Returns `None` if a dead process tried to spawn this task.
     fn get_meta(&self) -> Option<TaskMeta<'static>> {
-        let id = self.scheduler.get_tasks().members.borrow()[self.index].as_ref()?.id();
-        Some(TaskMeta::new(Id(id), self.location))
+        Some(TaskMeta::new(Id(self.get_task_id()?), self.location))
     }
+
+    fn get_task_id(&self) -> Option<TaskId> {
+        self.scheduler.get_tasks().members.borrow()[self.index].as_ref().map(AbortHandle::id)
+    }
+
+    /// Calls `poll` on the thread of a driver, or waits until one is free.
+    fn poll_on_driver(&self, cx: &mut Context<'_>, poll: impl FnOnce(&mut Context<'_>) -> Poll<()>) -> Poll<()> {
+        let tasks = self.scheduler.get_tasks();
+        match tasks.find_driver() {
+            Some(driver) => driver.poll_task(cx, poll),
+            None if tasks.is_closed() && tasks.drivers.borrow().is_empty() => poll(cx),
+            None => {
+                tasks.deferred_wakers.borrow_mut().push(cx.waker().clone());
+                self.scheduler.request_driver();
+                Poll::Pending
+            }
+        }
+    }
+}
+
+impl<S: Scheduler> Drop for Entry<S> {
+    fn drop(&mut self) {
+        let tasks = self.scheduler.get_tasks();
+        tasks.members.borrow_mut().remove(self.index);
+        self.scheduler.handle_removal();
+        if tasks.count_members() == 0 {
+            tasks.wake_observers();
+        }
+    }
+}
+
+#[derive(PartialEq, Eq)]
+enum MemberState {
+    Running,
+    /// It waits for a free driver, on which it is dropped.
+    Aborted,
+    /// Its last poll has returned.
+    Finished,
+}
+
+/// `future` and `entry` are `None` only in the destructor.
+struct Member<S: Scheduler> {
+    future: Option<BoxedFuture>,
+    entry: Option<Entry<S>>,
+    state: MemberState,
 }
 
 impl<S: Scheduler> Future for Member<S> {
     type Output = ();
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
-        let meta = self.get_meta().expect("a polled task has been spawned");
-        let Self { future, scheduler, .. } = &mut *self;
-        let Some(driver) = scheduler.get_tasks().find_driver() else {
-            scheduler.get_tasks().deferred_wakers.borrow_mut().push(cx.waker().clone());
-            scheduler.request_driver();
-            return Poll::Pending;
+        let Self { future: Some(future), entry: Some(entry), state } = &mut *self else {
+            unreachable!("only the destructor takes the future")
         };
-        let future = future.as_mut().expect("only the destructor takes the future");
-        driver.poll_task(cx, |cx| scheduler.poll_member(&meta, || future.as_mut().poll(cx)))
+        let meta = entry.get_meta().expect("a polled task has been spawned");
+        let is_aborted = *state == MemberState::Aborted || entry.scheduler.get_tasks().is_closed();
+        ready!(entry.poll_on_driver(cx, |cx| match is_aborted {
+            true => Poll::Ready(()),
+            false => entry.scheduler.poll_member(&meta, || future.as_mut().poll(cx)),
+        }));
+        *state = MemberState::Finished;
+        Poll::Ready(())
     }
 }
 
 impl<S: Scheduler> Drop for Member<S> {
     fn drop(&mut self) {
-        let (future, tasks) = (self.future.take(), self.scheduler.get_tasks());
+        let (future, entry) = (self.future.take(), self.entry.take().expect("a member is dropped once"));
+        let mut driver = None;
+        if let Some(waker) = entry.get_task_id().and_then(find_running_waker) {
+            if self.state != MemberState::Finished
+                && !has_fatal_panic()
+                && entry.poll_on_driver(&mut Context::from_waker(&waker), |_| Poll::Ready(())).is_pending()
+            {
+                return postpone_abort(Box::pin(Self { future, entry: Some(entry), state: MemberState::Aborted }));
+            }
+            driver = entry.scheduler.get_tasks().find_driver();
+        }
         let finish = || {
             drop(future);
-            self.get_meta().inspect(|meta| self.scheduler.finish_member(meta));
+            entry.get_meta().inspect(|meta| entry.scheduler.finish_member(meta));
         };
-        match tasks.find_driver() {
+        match driver {
             Some(driver) => driver.call_function(finish),
             None => finish(),
-        }
-        tasks.members.borrow_mut().remove(self.index);
-        if tasks.count_members() == 0 {
-            tasks.wake_observers();
         }
     }
 }

@@ -1,10 +1,11 @@
 //! Records each panic with its stack, because unwinding has destroyed the stack when the core reports the failure.
 
 use relaysim_core::process;
-use relaysim_format::{Failure, FailureKind};
+use relaysim_format::{Failure, FailureKind, TaskId};
 use relaysim_guard::{capture_backtrace, with_side_heap};
 use std::collections::VecDeque;
-use std::panic::{self, PanicHookInfo};
+#[allow(unused_imports)]
+use std::panic::{self as __untracked, PanicHookInfo};
 use std::sync::{Mutex, OnceLock};
 
 /// The message of the panic with which std aborts after a destructor has panicked during unwinding.
@@ -24,44 +25,26 @@ static PANICS: Mutex<VecDeque<RecordedPanic>> = Mutex::new(VecDeque::new());
 struct RecordedPanic {
     failure: Failure,
     process_index: usize,
+    task: Option<TaskId>,
 }
 
 type PanicHook = Box<dyn Fn(&PanicHookInfo<'_>) + Send + Sync>;
 
-/// Belongs to a hook that records panics. If the code under test replaces that hook, this makes the new one record too.
-struct ReplacementGuard;
-
-impl Drop for ReplacementGuard {
-    fn drop(&mut self) {
-        // `set_hook` refuses a panicking thread.
-        if !std::thread::panicking() {
-            let replacement = panic::take_hook();
-            set_guarded_hook(move |info| {
-                record_panic(info);
-                replacement(info);
-            });
-        }
-    }
-}
-
-fn set_guarded_hook(hook: impl Fn(&PanicHookInfo<'_>) + Send + Sync + 'static) {
-    let guard = ReplacementGuard;
-    panic::set_hook(Box::new(move |info| {
-        let _captured = &guard;
-        hook(info);
-    }));
-}
-
-/// Call this after the core has installed its panic hook, which this replaces.
+/// Call this after the core has installed its panic hook, which this replaces. The facade of std wraps every hook in a
+/// call of the recorder.
 pub(super) fn install_hook() {
-    set_guarded_hook(record_panic);
+    process::set_panic_recorder(process::PanicRecorder { record_panic, find_latest_panic });
+    std::panic::set_hook(Box::new(|_| {}));
 }
 
 /// Moves the current hook behind one of size zero, so that each incarnation can own and drop a copy.
 pub(super) fn share_current_hook() {
+    // With the facade of std, this shadows the `__untracked` above.
+    #[allow(unused_imports)]
+    use std::panic::*;
     static SHARED_HOOK: OnceLock<PanicHook> = OnceLock::new();
-    SHARED_HOOK.get_or_init(panic::take_hook);
-    set_guarded_hook(|info| SHARED_HOOK.wait()(info));
+    SHARED_HOOK.get_or_init(__untracked::take_hook);
+    __untracked::set_hook(Box::new(|info| SHARED_HOOK.wait()(info)));
 }
 
 fn record_panic(info: &PanicHookInfo<'_>) {
@@ -74,8 +57,15 @@ fn record_panic(info: &PanicHookInfo<'_>) {
             let index = older_half.map(|panic| &panic.failure).position(reports_poisoning).unwrap_or(0);
             panics.remove(index);
         }
-        panics.push_back(RecordedPanic { failure, process_index: process::get_process_index() });
+        let task = process::get_context().and_then(|context| context.task);
+        panics.push_back(RecordedPanic { failure, process_index: process::get_process_index(), task });
     });
+}
+
+fn find_latest_panic(task: Option<TaskId>) -> Option<Failure> {
+    let panics = PANICS.try_lock().ok()?;
+    let find_in_process = || panics.iter().rfind(|panic| panic.process_index == process::get_process_index());
+    Some(panics.iter().rfind(|panic| panic.task == task).or_else(find_in_process)?.failure.clone())
 }
 
 /// Recognizes `PoisonError`, and the messages of a poisoned lock, `Once` or `LazyLock`.

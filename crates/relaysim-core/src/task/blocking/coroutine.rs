@@ -5,12 +5,13 @@
 
 use super::stack::{StackKind, abandon_stack, acquire_stack, get_last_address, leave_stack, release_stack};
 use crate::run_local::run_local;
+use crate::task::unwinding::catch_unwind;
 use crate::world::with_world;
 use corosensei::{CoroutineResult, Yielder};
 use std::cell::Cell;
 use std::mem::{ManuallyDrop, replace, take};
 use std::ops::Range;
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::ptr::NonNull;
 
 #[derive(Clone, Copy)]
@@ -55,6 +56,8 @@ impl<R> Coroutine<R> {
     {
         let body = move |yielder: &Yielder<ResumeReason, usize>, _| {
             RUNNING_COROUTINE.set(Some(RunningCoroutine { yielder: yielder.into(), stack_kind }));
+            // The facade of std has counted a `catch_unwind` call of corosensei.
+            with_world(|world| world.executor.blocking.thread.catch_depth = 0);
             catch_unwind(AssertUnwindSafe(function))
         };
         let stack = acquire_stack(stack_kind);

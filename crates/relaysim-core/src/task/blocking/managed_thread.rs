@@ -50,7 +50,7 @@ pub(crate) fn can_wait() -> bool {
 pub fn yield_thread() {
     abandon_dead_destructor();
     if can_wait() {
-        wait_for_future(yield_once(), true);
+        wait_for_future(yield_once());
     }
 }
 
@@ -65,7 +65,7 @@ pub(crate) fn block_until_ready<F: Future>(future: F) -> F::Output {
         let _thread_guard = thread_guard;
         future.await
     };
-    wait_for_future(wait, true)
+    wait_for_future(wait)
 }
 
 fn reject_wait() -> ! {

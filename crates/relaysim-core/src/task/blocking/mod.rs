@@ -14,23 +14,24 @@ pub(crate) use futex::with_futex_wait;
 pub(crate) use managed_thread::{block_until_ready, can_wait};
 pub use managed_thread::{report_thread_panic, spawn_thread, yield_thread};
 pub use teardown::abandon_dead_destructor;
-pub(crate) use teardown::drop_dead_futures;
+pub(crate) use teardown::{drop_dead_futures, release_std_locks};
 pub(crate) use worker::run_workers;
 
-use super::context::with_context_field;
+use super::context::{ThreadPin, poll_driver_unblocked, with_context_field};
 use super::thread::call_on_thread;
 use super::thread_limit::poll_free_thread;
+use super::unwinding::{catch_unwind, report_waiting_destructor};
 use super::{get_current_id, with_unconstrained_budget};
-use crate::executor::{BoxedFuture, CallContext, Driving, POLL_BUDGET, TaskContext};
+use crate::executor::{BoxedFuture, CallContext, DriverId, Driving, POLL_BUDGET, TaskContext, TaskGroup};
 use crate::outcome::fail_run;
-use crate::world::{World, create_waker, try_with_world, with_idle_world, with_world};
+use crate::world::{World, create_waker, try_with_world, update_world, with_idle_world, with_world};
 use coroutine::{Coroutine, ResumeReason, suspend_coroutine};
 use relaysim_model::{Failure, FailureKind};
 use stack::StackKind;
 use std::any::Any;
 use std::future::poll_fn;
 use std::mem::{ManuallyDrop, replace};
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
@@ -103,6 +104,10 @@ pub(crate) async fn run_main<T: 'static>(create_main: impl FnOnce() -> BoxedFutu
         output
     };
     let output = poll_fn(move |context| first_poll.take().unwrap_or_else(|| poll_main(context))).await;
+    super::wait_for_file_operations(TaskGroup::get_default(with_world(|world| {
+        world.executor.get_current_incarnation()
+    })))
+    .await;
     super::preemption::wait_for_preempted_polls().await;
     output
 }
@@ -139,23 +144,42 @@ pub fn can_suspend() -> bool {
 #[track_caller]
 pub fn block_on<F: Future>(future: F) -> F::Output {
     assert!(!is_in_async_code(), "cannot block in async code; use `.await`, spawn_blocking or block_in_place");
-    let lends_thread = |world: &mut World| {
-        let options = world.executor.get_current_group().map(|group| world.executor.task_groups.get_options(group));
+    if !can_block() {
+        return poll_without_waiting(future);
+    }
+    let polls_on_main_thread = |world: &mut World| {
+        let group = world.executor.get_current_group().filter(|group| !group.is_default());
         world.executor.blocking.thread.context == CallContext::Main
-            && options.is_some_and(|options| options.uses_main_thread)
+            && group.is_some_and(|group| world.executor.task_groups.get_options(group).uses_main_thread)
     };
-    if can_block() { wait_for_future(future, !with_world(lends_thread)) } else { poll_without_waiting(future) }
+    let pin = with_world(polls_on_main_thread).then(ThreadPin::new);
+    let driver = with_world(|world| world.executor.blocking.drivers.start_block_on());
+    let finish_call = move |_| update_world(move |world| world.executor.blocking.drivers.finish_block_on(driver));
+    let _guard = scopeguard::guard(pin, finish_call);
+    wait_as_driver(future, Some(driver))
 }
 
 /// Suspends the current task until `future` completes. A kill drops `future`, and leaks the caller's frames.
-pub(super) fn wait_for_future<F: Future>(future: F, occupies_thread: bool) -> F::Output {
+pub(super) fn wait_for_future<F: Future>(future: F) -> F::Output {
+    wait_as_driver(future, None)
+}
+
+/// As [`wait_for_future`]. `future` is polled as `driver`, and the caller's own driver is blocked until the return.
+fn wait_as_driver<F: Future>(future: F, driver: Option<DriverId>) -> F::Output {
+    let outer_driving = copy_task_context().driving;
+    let _guard = outer_driving.id.map(block_driver);
+    let driving = Driving { id: driver, is_exclusive: false, ..outer_driving };
     let task = get_current_id().expect("only a task can wait");
     let outer_budget = with_world(|world| replace(&mut world.executor.budget, POLL_BUDGET));
     let (mut future, mut has_waited) = (pin!(Some(future)), false);
     loop {
         let pending_future = future.as_mut().as_pin_mut().expect("a killed call is never resumed");
-        let poll_future = || pending_future.poll(&mut Context::from_waker(&create_waker(task)));
-        let driving = Driving { owns_thread: occupies_thread, ..Driving::default() };
+        let waker = create_waker(task);
+        let mut context = Context::from_waker(&waker);
+        let poll_future = || {
+            std::task::ready!(poll_driver_unblocked(driver, &context));
+            pending_future.poll(&mut context)
+        };
         let poll_future = || with_context_field(|context| &mut context.driving, driving, poll_future);
         if let Poll::Ready(output) = with_call_context(CallContext::BlockOn, poll_future) {
             with_world(|world| {
@@ -165,7 +189,7 @@ pub(super) fn wait_for_future<F: Future>(future: F, occupies_thread: bool) -> F:
             return output;
         }
         has_waited = true;
-        if suspend_task(occupies_thread) == ResumeReason::Kill {
+        if suspend_task() == ResumeReason::Kill {
             with_world(|world| world.executor.blocking.has_leaked_frames = true);
             drop(catch_unwind(AssertUnwindSafe(|| future.set(None))));
             suspend_coroutine();
@@ -173,18 +197,21 @@ pub(super) fn wait_for_future<F: Future>(future: F, occupies_thread: bool) -> F:
     }
 }
 
-/// Stops the other polls of the task's driver. With `occupies_thread`, hides its thread-locals from all other tasks.
-fn suspend_task(occupies_thread: bool) -> ResumeReason {
-    let driving = copy_task_context().driving;
-    let thread = with_world(|world| {
-        world.executor.blocking.blocked_drivers.add_driver(driving);
-        occupies_thread.then(|| world.executor.occupy_thread())
-    });
+/// Stops the polls of `driver` until the result is dropped.
+fn block_driver(driver: DriverId) -> impl Drop {
+    with_world(|world| world.executor.blocking.drivers.block_driver(driver));
+    scopeguard::guard(driver, |driver| {
+        with_world(|world| world.executor.blocking.drivers.release_driver(driver)).into_iter().for_each(Waker::wake);
+    })
+}
+
+/// Meanwhile, the executor selects the caller's thread for no other task.
+fn suspend_task() -> ResumeReason {
+    report_waiting_destructor();
+    let thread = with_world(|world| world.executor.occupy_thread());
     let reason = suspend_coroutine();
-    let wakers = with_world(|world| world.executor.blocking.blocked_drivers.remove_driver(driving));
     if reason == ResumeReason::Wake {
-        thread.inspect(|&thread| with_world(|world| world.executor.release_thread(thread)));
-        wakers.into_iter().for_each(Waker::wake);
+        with_world(|world| world.executor.release_thread(thread));
     }
     reason
 }

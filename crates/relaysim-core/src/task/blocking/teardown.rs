@@ -4,15 +4,26 @@ use super::BlockingCall;
 use super::coroutine::{Coroutine, ResumeReason, suspend_coroutine};
 use super::stack::StackKind;
 use super::worker::restore_worker;
+use crate::task::unwinding::catch_unwind;
 use crate::world::{with_idle_world, with_world};
+use relaysim_model::Isolation;
+use std::io::{self, Write};
 use std::mem::{forget, replace};
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::AssertUnwindSafe;
 
 /// Drops `futures`, and the futures that blocked polls of the dead process wait for.
 pub(crate) fn drop_dead_futures<F: 'static>(futures: Vec<F>) {
     let workers = with_world(|world| world.executor.take_dead_workers());
     workers.into_iter().map(restore_worker).map(BlockingCall).for_each(drop_on_coroutine);
     futures.into_iter().for_each(drop_on_coroutine);
+}
+
+/// Flushes stdout, and releases its lock and that of the panic hook, which a thread that never resumes can hold.
+pub(crate) fn release_std_locks(isolation: &dyn Isolation) {
+    isolation.reset_static("std::panicking::HOOK");
+    // As a destructor, the flush of an unterminated line is abandoned if it blocks.
+    drop_on_coroutine(scopeguard::guard((), |()| _ = io::stdout().flush()));
+    isolation.reset_static("std::io::stdio::STDOUT");
 }
 
 fn drop_on_coroutine<T: 'static>(value: T) {

@@ -1,0 +1,104 @@
+//! No two suspended polls share a thread, and local tasks keep theirs.
+
+use crate::{DropGuard, SECOND, add_awaited_server, add_checking_client, add_server};
+use relaysim::{Sim, with_host};
+use std::cell::Cell;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+use std::thread;
+use tokio::runtime::{Builder, Handle, RuntimeFlavor};
+use tokio::task::{LocalSet, block_in_place, spawn_local};
+use tokio::time::sleep;
+
+thread_local!(static THREAD_VALUE: Cell<u32> = const { Cell::new(0) });
+tokio::task_local!(static TASK_INDEX: u32);
+
+#[relaysim::test]
+fn local_set_of_a_client_keeps_its_thread(sim: &mut Sim) {
+    sim.virtualize_std();
+    sim.isolate_statics("sim::threads::*");
+    let local_task = async {
+        THREAD_VALUE.set(7);
+        tokio::spawn(async { block_in_place(|| thread::sleep(3 * SECOND)) });
+        sleep(SECOND).await;
+        assert_eq!(THREAD_VALUE.get(), 7);
+    };
+    let check_main = async { spawn_local(local_task).await.map(|()| assert_eq!([THREAD_VALUE.get(), TASK_INDEX.get()], [7, 1])) };
+    sim.add_client("client", async { TASK_INDEX.scope(1, LocalSet::new().run_until(check_main)).await });
+}
+
+#[relaysim::test]
+fn with_host_reads_the_thread_of_a_current_thread_main(sim: &mut Sim) {
+    sim.isolate_statics("sim::threads::*");
+    add_server(sim, || {
+        let runtime = Builder::new_current_thread().build().unwrap();
+        runtime.spawn(async { THREAD_VALUE.set(7) });
+        runtime.block_on(std::future::pending())
+    });
+    add_checking_client(sim, || assert_eq!(with_host("server", || THREAD_VALUE.get()), 7));
+}
+
+type Locks = Arc<([parking_lot::Mutex<()>; 3], tokio::sync::Mutex<()>)>;
+
+fn draw_below(limit: u32) -> u32 {
+    (RandomState::new().hash_one(()) % u64::from(limit)) as u32
+}
+
+/// Waits for a lock and sleeps, and checks that no other wait uses the thread meanwhile.
+fn wait_synchronously(locks: &Locks) {
+    let is_exclusive = THREAD_VALUE.replace(1) == 0;
+    let _guard = locks.0[draw_below(3) as usize].try_lock_for(SECOND / 1000 * draw_below(9));
+    thread::sleep(SECOND / 1000 * draw_below(3));
+    THREAD_VALUE.set(0);
+    assert!(is_exclusive, "two waits share a thread");
+}
+
+async fn run_random_task(index: u32, locks: Locks, can_block_in_place: bool) {
+    let _guard = DropGuard(|| _ = (draw_below(2) == 0).then(|| wait_synchronously(&locks)));
+    for _ in 0..8 {
+        match draw_below(4) {
+            0 => wait_synchronously(&locks),
+            1 => drop(locks.1.lock().await),
+            2 if can_block_in_place => {
+                block_in_place(|| Handle::current().block_on(async { wait_synchronously(&locks) }));
+                // The timers can have shut down meanwhile.
+                tokio::task::yield_now().await;
+            }
+            _ => sleep(SECOND / 1000 * draw_below(4)).await,
+        }
+        assert_eq!(TASK_INDEX.get(), index);
+    }
+}
+
+/// Spawns and aborts tasks in a runtime of a random kind, and drops it while some are alive.
+fn run_random_runtime(locks: &Locks) {
+    let mut builder = if draw_below(2) == 0 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    if draw_below(2) == 0 {
+        builder.on_thread_start(|| ()).worker_threads(2);
+    }
+    let (runtime, set) = (builder.enable_all().build().unwrap(), LocalSet::new());
+    let is_multi_thread = runtime.handle().runtime_flavor() == RuntimeFlavor::MultiThread;
+    let create_task = |index, can_block| TASK_INDEX.scope(index, run_random_task(index, locks.clone(), can_block));
+    let tasks = Vec::from_iter((0..12).map(|index| match draw_below(3) {
+        0 => set.spawn_local(create_task(index, false)),
+        _ => runtime.spawn(create_task(index, is_multi_thread)),
+    }));
+    let aborter = runtime.spawn_blocking(move || {
+        tasks[..8].iter().for_each(|task| (thread::sleep(SECOND / 1000 * draw_below(9)), task.abort()).1);
+    });
+    set.block_on(&runtime, aborter).unwrap();
+}
+
+#[relaysim::test]
+fn random_waits_and_aborts(sim: &mut Sim) {
+    sim.isolate_statics("sim::threads::*");
+    add_awaited_server(sim, || {
+        let locks = Locks::default();
+        thread::scope(|scope| {
+            for _ in 0..3 {
+                scope.spawn(|| run_random_runtime(&locks));
+                run_random_runtime(&locks);
+            }
+        });
+    });
+}

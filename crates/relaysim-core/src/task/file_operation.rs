@@ -1,0 +1,60 @@
+//! The operations of `tokio::fs` and of tokio's standard streams, which tokio runs in its pool of blocking threads.
+//!
+//! None of them waits, so each is a task with one poll, and needs no stack or thread.
+
+use super::blocking::can_suspend;
+use super::preemption::yield_once;
+use super::{JoinHandle, TaskGroup, spawn_parallel};
+use crate::world::{update_world, with_world};
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+/// The output of an operation. Dropping it does not cancel the operation.
+#[derive(Debug)]
+pub enum FileOperation<T> {
+    /// The caller cannot spawn, or its runtime has shut down.
+    Ready(std::future::Ready<io::Result<T>>),
+    /// The seed orders the operation with the other tasks of the process.
+    Spawned(JoinHandle<T>),
+}
+
+impl<T> Future for FileOperation<T> {
+    type Output = io::Result<T>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        match self.get_mut() {
+            Self::Ready(output) => Pin::new(output).poll(context),
+            Self::Spawned(task) => Pin::new(task).poll(context).map_err(io::Error::other),
+        }
+    }
+}
+
+/// Starts a task that calls `operation` in the current group. With `is_inline`, that task only delivers the output.
+pub fn start_file_operation<T: 'static>(is_inline: bool, operation: impl FnOnce() -> T + 'static) -> FileOperation<T> {
+    let group = TaskGroup::require_current();
+    if group.is_closed() || !can_suspend() || with_world(|world| world.hosts.inspected_host.is_some()) {
+        FileOperation::Ready(std::future::ready(group.check_open().map(|()| operation())))
+    } else if is_inline {
+        let output = operation();
+        FileOperation::Spawned(spawn_parallel(async { output }))
+    } else {
+        let guard = count_operation(group);
+        FileOperation::Spawned(spawn_parallel(async { (operation(), drop(guard)).0 }))
+    }
+}
+
+fn count_operation(group: TaskGroup) -> impl Drop {
+    with_world(|world| *world.executor.blocking.file_operation_counts.entry(group).or_default() += 1);
+    scopeguard::guard(group, |group| {
+        update_world(move |world| *world.executor.blocking.file_operation_counts.entry(group).or_default() -= 1);
+    })
+}
+
+/// Completes when `group` has no unfinished operation. Each of those is runnable, so no virtual time passes.
+pub async fn wait_for_file_operations(group: TaskGroup) {
+    while with_world(|world| world.executor.blocking.file_operation_counts.get(&group).is_some_and(|&count| count > 0))
+    {
+        yield_once().await;
+    }
+}

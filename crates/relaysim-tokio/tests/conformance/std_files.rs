@@ -1,0 +1,26 @@
+//! `tokio::fs`, whose operations run on another thread.
+
+use std::path::PathBuf;
+
+fn create_path(name: &str) -> PathBuf {
+    std::env::temp_dir().join(format!("relaysim-conformance-{}-{name}", std::process::id()))
+}
+
+test_main_in_shadow_build! {
+    fn loop_of_file_operations_lets_other_tasks_run() {
+        let path = create_path("ready");
+        tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {
+            tokio::spawn(tokio::fs::write(path.clone(), ""));
+            while tokio::fs::remove_file(&path).await.is_err() {}
+        });
+    }
+
+    fn dropped_runtime_completes_an_unflushed_write() {
+        use tokio::io::AsyncWriteExt;
+        let path = create_path("unflushed");
+        let write = async { tokio::fs::File::create(&path).await?.write_all(b"data").await };
+        tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(write).unwrap();
+        assert_eq!(std::fs::read(&path).unwrap(), b"data");
+        std::fs::remove_file(path).unwrap();
+    }
+}

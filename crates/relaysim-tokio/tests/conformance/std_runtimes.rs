@@ -1,0 +1,162 @@
+//! Runtimes whose polls wait in synchronous code: which thread each task uses, and when it is dropped.
+
+use std::cell::{Cell, RefCell};
+use std::future::pending;
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread;
+use std::time::Duration;
+
+const DELAY: Duration = Duration::from_millis(10);
+
+thread_local!(static THREAD_VALUE: Cell<u32> = const { Cell::new(0) });
+
+struct DropGuard<F: FnMut()>(F);
+
+#[rustfmt::skip]
+impl<F: FnMut()> Drop for DropGuard<F> { fn drop(&mut self) { (self.0)() } }
+
+/// Takes the test's `tokio` from the scope of the call.
+macro_rules! create_current_thread_runtime {
+    () => {
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap()
+    };
+}
+
+test_main_in_shadow_build! {
+    fn timers_outlive_the_polls_of_a_dropped_runtime() {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        thread::spawn(move || receiver.iter().count());
+        let drop_busy_runtime = move |sends: bool| {
+            let (runtime, counter) = (tokio::runtime::Runtime::new().unwrap(), Arc::new(tokio::sync::Mutex::new(0)));
+            let tasks = [(); 4].map(|()| {
+                let (sender, counter) = (sender.clone(), counter.clone());
+                runtime.spawn(async move {
+                    while !sends || sender.send(()).is_ok() {
+                        *counter.lock().await += 1;
+                        tokio::time::sleep(DELAY).await;
+                    }
+                })
+            });
+            runtime.block_on(async { tokio::time::sleep(DELAY).await });
+            drop(runtime);
+            assert!(tasks.into_iter().all(|task| create_current_thread_runtime!().block_on(task).unwrap_err().is_cancelled()));
+        };
+        thread::spawn(move || (0..40).for_each(|index| drop_busy_runtime(index >= 20))).join().unwrap();
+    }
+
+    fn shutdown_does_not_keep_timers_for_block_in_place() {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let (sender, receiver) = mpsc::channel();
+        runtime.spawn(async move {
+            let wait = |delay| tokio::runtime::Handle::current().block_on(tokio::time::sleep(delay));
+            let report_panic = |delay| sender.send(std::panic::catch_unwind(|| wait(delay)).is_err());
+            // The first timer shows that another thread has taken over the worker.
+            tokio::task::block_in_place(|| [DELAY, 5000 * DELAY].map(report_panic))
+        });
+        receiver.recv().unwrap();
+        drop(runtime);
+        assert_eq!(receiver.try_recv(), Ok(true));
+    }
+
+    fn shutdown_background_drops_tasks_on_another_thread() {
+        let (runtime, (sender, receiver)) = (tokio::runtime::Runtime::new().unwrap(), mpsc::sync_channel(0));
+        let guard = DropGuard(move || sender.send(()).unwrap());
+        runtime.spawn(async move { (guard, pending::<()>().await).1 });
+        runtime.shutdown_background();
+        receiver.recv().unwrap();
+    }
+
+    fn runtime_that_a_caught_panic_drops_cancels_its_tasks() {
+        for runtime in [tokio::runtime::Runtime::new().unwrap(), create_current_thread_runtime!()] {
+            let (resource, set) = (Arc::new(()), tokio::task::LocalSet::new());
+            let hold_resource = |resource| async move { (resource, pending::<()>().await).1 };
+            runtime.spawn(hold_resource(resource.clone()));
+            set.spawn_local(hold_resource(resource.clone()));
+            let run_server = std::panic::AssertUnwindSafe(move || set.block_on(&runtime, async { panic!("supervised") }));
+            assert!(std::panic::catch_unwind(run_server).is_err());
+            assert_eq!(Arc::strong_count(&resource), 1);
+        }
+    }
+
+    fn main_and_a_task_of_another_runtime_wait_for_different_channels() {
+        let pool = tokio::runtime::Runtime::new().unwrap();
+        create_current_thread_runtime!().block_on(async {
+            let ((task_sender, task_receiver), (main_sender, main_receiver)) = (mpsc::channel(), mpsc::channel());
+            let task = pool.spawn(async move { tokio::task::block_in_place(|| task_receiver.recv()) });
+            tokio::time::sleep(DELAY).await;
+            thread::spawn(move || (thread::sleep(DELAY), main_sender.send(2)));
+            task_sender.send(main_receiver.recv().unwrap()).unwrap();
+            assert_eq!(task.await.unwrap(), Ok(2));
+        });
+    }
+
+    fn task_of_another_runtime_never_uses_the_main_thread() {
+        tokio::task_local!(static TASK_VALUE: u32);
+        let pool = tokio::runtime::Runtime::new().unwrap();
+        create_current_thread_runtime!().block_on(async {
+            THREAD_VALUE.set(7);
+            pool.spawn(TASK_VALUE.scope(1, async { tokio::task::block_in_place(|| thread::sleep(5 * DELAY)) }));
+            tokio::time::sleep(DELAY).await;
+            assert!(TASK_VALUE.try_with(|_| ()).is_err());
+            assert_eq!(tokio::spawn(async { THREAD_VALUE.get() }).await.unwrap(), 7);
+        });
+    }
+
+    fn blocked_local_task_stops_the_whole_future_of_block_on() {
+        let (set, is_blocked) = (tokio::task::LocalSet::new(), std::rc::Rc::new(Cell::new(false)));
+        let flag = is_blocked.clone();
+        set.spawn_local(async move { (flag.set(true), thread::sleep(3 * DELAY), flag.set(false)) });
+        let check_flag = async { (tokio::time::sleep(DELAY).await, assert!(!is_blocked.get())) };
+        tokio::runtime::Runtime::new().unwrap().block_on(async { tokio::join!(set, check_flag) });
+    }
+
+    fn local_tasks_stop_when_block_on_returns() {
+        let (runtime, mut set) = (tokio::runtime::Runtime::new().unwrap(), tokio::task::LocalSet::new());
+        let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
+        let task = set.spawn_local(receiver);
+        runtime.block_on(async { tokio::time::timeout(DELAY, &mut set).await }).unwrap_err();
+        drop(sender);
+        thread::sleep(DELAY);
+        assert!(!task.is_finished());
+        runtime.block_on(set);
+    }
+
+    fn aborted_task_is_not_dropped_while_its_thread_is_blocked() {
+        tokio::task::LocalSet::new().block_on(&create_current_thread_runtime!(), async {
+            let drop_count: &RefCell<u32> = Box::leak(Box::default());
+            let guard = DropGuard(move || *drop_count.borrow_mut() += 1);
+            let task = tokio::task::spawn_local(async move { (guard, pending::<()>().await).1 });
+            drop_count.replace_with(|count| (task.abort(), thread::sleep(DELAY), task.abort(), *count).3);
+            assert!(task.await.unwrap_err().is_cancelled());
+            assert_eq!(drop_count.take(), 1);
+        });
+    }
+
+    fn abort_during_a_blocked_poll_loses_no_wake_of_another_task() {
+        create_current_thread_runtime!().block_on(async {
+            let counter: &Mutex<u32> = Box::leak(Box::default());
+            let guard = DropGuard(move || *counter.lock().unwrap() += 1);
+            let aborted_task = tokio::spawn(async move { (guard, pending::<()>().await).1 });
+            let timer_task = tokio::spawn(tokio::time::sleep(DELAY * 3 / 2));
+            tokio::spawn(async move {
+                tokio::time::sleep(DELAY).await;
+                drop((counter.lock(), thread::sleep(DELAY), aborted_task.abort(), thread::sleep(DELAY)));
+            });
+            timer_task.await.unwrap();
+        });
+    }
+
+    fn worker_with_a_hook_is_occupied_during_a_nested_wait() {
+        tokio::task_local!(static TASK_INDEX: u32);
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.on_thread_start(|| ()).worker_threads(2).enable_all().build().unwrap();
+        let run_task = |index| async move {
+            let wait = async { thread::sleep(DELAY) };
+            tokio::task::block_in_place(|| tokio::runtime::Handle::current().block_on(wait));
+            assert_eq!(TASK_INDEX.get(), index);
+        };
+        for task in [0, 1, 2, 3].map(|index| runtime.spawn(TASK_INDEX.scope(index, run_task(index)))) {
+            runtime.block_on(task).unwrap();
+        }
+    }
+}

@@ -1,0 +1,12 @@
+# Two exits at one instant were a `deadlock`
+
+**Found by** the independent test of the facades.
+
+**Symptom.** "pause() blocked the only thread of the simulation", by seed, if two tasks called `process::exit`.
+
+**Cause.** Preempted polls resume before an exit takes effect. std lets one thread exit, and parks each further one in `pause`, which
+the guard rejected.
+
+**Fix.** `pause` blocks the simulated thread. It cost nothing.
+
+**Test.** `tasks_exit_at_one_instant`.
