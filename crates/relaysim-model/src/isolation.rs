@@ -57,6 +57,16 @@ pub trait Isolation: Sync {
     fn run_thread_destructors(&self);
     /// Frees `thread`, which must not be the current one.
     fn free_thread(&self, thread: ThreadSlot);
-    /// Calls `check`, an invariant. The run ends if it uses the test's copy of a variable that a host has modified.
+    /// Calls `check`, an invariant or packet filters. The run ends if it uses the test's copy of a static that a host has
+    /// modified.
     fn guard_invariant(&self, check: &mut dyn FnMut());
+    /// Makes the current process a client. The run ends with it if it has only read a static that another has modified.
+    fn guard_client(&self);
+    /// Exempts the current process from [`Self::guard_client`] until the next switch, because the test inspects it.
+    fn mark_inspection(&self);
+    /// Returns a number above that of every [`ThreadSlot`].
+    fn count_thread_slots(&self) -> u32;
+    /// Calls `check`, an invariant, with the values of the thread-locals that a host has modified in `thread`, and names
+    /// one of them. If there is none, `check` is not called. The run ends if `check` modifies one.
+    fn substitute_thread_locals(&self, thread: ThreadSlot, check: &mut dyn FnMut()) -> Option<&'static str>;
 }

@@ -13,6 +13,7 @@ fastrand = "2"
 futures-util = "0.3"
 hashbrown = "0.16"
 inventory = "0.3"
+log = "0.4"
 memchr = "2"
 metrics = "0.24"
 metrics-exporter-prometheus = { version = "0.17", default-features = false }
@@ -24,9 +25,10 @@ uuid = { version = "1", features = ["v4", "v7"] }
 [build-dependencies]
 cc = "1"
 "#;
-const SOURCES: [(&str, &str); 7] = [
+const SOURCES: [(&str, &str); 8] = [
     ("build.rs", include_str!("sources/statics/build_script.rs")),
     ("src/lib.rs", include_str!("sources/statics/library.rs")),
+    ("tests/checks/mod.rs", include_str!("sources/statics/checks.rs")),
     ("tests/crates/mod.rs", include_str!("sources/statics/crates.rs")),
     ("tests/native.rs", include_str!("sources/statics/native.rs")),
     ("tests/scenario/mod.rs", include_str!("sources/statics/scenario.rs")),
@@ -35,7 +37,17 @@ const SOURCES: [(&str, &str); 7] = [
 ];
 const GENERATOR_TEST: &str = "crates::generators_follow_the_seed_and_the_thread";
 /// The test, the kind of its failure and a part of the message. Every other test must pass.
-const EXPECTED_FAILURES: [(&str, &str, &str); 14] = [
+const EXPECTED_FAILURES: &[(&str, &str, &str)] = &[
+    ("checks::invariant_reads_a_registry", "shared_static", "own copy of prometheus::registry::DEFAULT_REGISTRY"),
+    ("checks::invariant_reads_a_thread_local", "shared_static", "statics::REQUEST_COUNT"),
+    ("checks::last_check_reads_a_thread_local", "shared_static", "statics::REQUEST_COUNT"),
+    ("checks::invariant_modifies_a_thread_local", "shared_static", "own copy of statics::REQUEST_COUNT"),
+    ("checks::invariant_reads_after_with_host", "shared_static", "own copy of statics::NEXT_ID"),
+    ("checks::invariant_fails_once", "invariant", "history: once"),
+    ("checks::filter_reads_a_static", "shared_static", "own copy of statics::NEXT_ID"),
+    ("checks::client_reads_a_static", "shared_static", "a client read its own copy of statics::NEXT_ID"),
+    ("checks::client_reads_a_reference_in_a_tuple", "shared_static", "a client read its own copy of statics::NEXT_ID"),
+    ("checks::client_reads_a_reference_from_a_channel", "shared_static", "a client read its own copy"),
     ("shared_application_statics", "panic", "NEXT_ID is shared"),
     ("undeclared_test_static", "shared_static", "tokio::TEST_COUNT was modified"),
     ("undeclared_test_static_in_the_last_poll", "shared_static", "tokio::TEST_COUNT was modified"),

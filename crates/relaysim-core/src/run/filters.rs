@@ -10,7 +10,12 @@ use crate::world::with_world;
 pub(super) fn apply_packet_filters() -> bool {
     let has_packets = with_world(|world| !world.network.filters.queue.is_empty());
     if has_packets {
-        with_world(|world| std::mem::take(&mut world.network.filters.queue)).iter().for_each(filter_packet);
+        let packets = with_world(|world| std::mem::take(&mut world.network.filters.queue));
+        let mut filter_packets = || packets.iter().for_each(filter_packet);
+        match with_world(|world| world.hooks.isolation) {
+            Some(isolation) => isolation.guard_invariant(&mut filter_packets),
+            None => filter_packets(),
+        }
     }
     has_packets
 }

@@ -13,7 +13,12 @@ pub(super) fn start_process(host: HostId) {
         with_world(|world| (world.hosts.get_host(host).create_main.clone(), world.hosts.get_host(host).location));
     let main = async move {
         let start_main = move || {
-            with_world(|world| world.hooks.isolation).inspect(|isolation| isolation.run_constructors());
+            if let Some(isolation) = with_world(|world| world.hooks.isolation) {
+                if with_world(|world| world.hosts.get_host(host).is_client) {
+                    isolation.guard_client();
+                }
+                isolation.run_constructors();
+            }
             create_main()
         };
         match run_main(start_main).await {

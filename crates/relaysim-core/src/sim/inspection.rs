@@ -31,12 +31,17 @@ pub fn with_host<R>(host_name: &str, read: impl FnOnce() -> R) -> R {
     }
     let inspection = with_world(|world| world.executor.start_inspection(world.hosts.get_host(host).incarnation));
     let outer_host = with_world(|world| world.hosts.inspected_host.replace(host));
+    let mark_inspection = || with_world(|world| world.hooks.isolation).inspect(|isolation| isolation.mark_inspection());
+    mark_inspection();
     let _guard = scopeguard::guard(inspection, |inspection| {
         with_world(|world| world.hosts.inspected_host = outer_host);
         if let Some(isolation) = with_world(|world| world.hooks.isolation).filter(|_| inspection.is_temporary) {
             isolation.end_process();
         }
         with_world(|world| world.executor.end_inspection(inspection));
+        if outer_host.is_some() {
+            mark_inspection();
+        }
     });
     let output = call_outlined(read);
     super::static_reference::reject_static_reference(&output);

@@ -6,10 +6,12 @@ use crate::executor::IncarnationId;
 use crate::outcome::{describe_panic, fail_run};
 use crate::task::call_outlined;
 use crate::world::{Invariant, with_world};
-use relaysim_model::{Failure, FailureKind};
+use relaysim_model::{Failure, FailureKind, Isolation, ThreadSlot};
 use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, Location, catch_unwind};
 use std::time::Duration;
+
+type CheckResult = Result<(), Box<Failure>>;
 
 /// Invariants.
 ///
@@ -52,6 +54,7 @@ impl Sim {
             location: Location::caller(),
             interval_ns: to_nanoseconds(interval),
             next_check_ns: 0,
+            thread_index: 0,
             check: Box::new(move || check().map_err(|error| format!("{error:#}"))),
         };
         with_world(|world| world.invariants.push(invariant));
@@ -74,21 +77,59 @@ fn check_if_due(invariant: &mut Invariant, is_final: bool) -> bool {
     if !is_due {
         return false;
     }
-    with_world(|world| {
-        invariant.next_check_ns = world.timeline.clock.now_ns() + invariant.interval_ns;
-        world.executor.enter_code_under_test(&mut world.timeline, IncarnationId::NONE);
-    });
+    invariant.next_check_ns = with_world(|world| world.timeline.clock.now_ns()) + invariant.interval_ns;
+    with_world(|world| world.executor.enter_code_under_test(&mut world.timeline, IncarnationId::NONE));
+    let result = match with_world(|world| world.hooks.isolation) {
+        Some(isolation) => check_with_thread_locals(invariant, isolation, is_final),
+        None => call_check(invariant),
+    };
+    if let Err(failure) = result {
+        fail_run(failure.with_location(invariant.location));
+    }
+    true
+}
+
+fn call_check(invariant: &mut Invariant) -> CheckResult {
     let mut result = Ok(Ok(()));
     let mut check = || result = call_outlined(|| catch_unwind(AssertUnwindSafe(&mut invariant.check)));
     match with_world(|world| world.hooks.isolation) {
         Some(isolation) => isolation.guard_invariant(&mut check),
         None => check(),
     }
-    if let Err(cause) = result.unwrap_or_else(|payload| Err(describe_panic(&*payload).message)) {
-        fail_run(
-            Failure::new(FailureKind::Invariant, format!("{}: {cause}", invariant.name))
-                .with_location(invariant.location),
-        );
+    let result = result.unwrap_or_else(|payload| Err(describe_panic(&*payload).message));
+    result.map_err(|cause| Failure::new(FailureKind::Invariant, format!("{}: {cause}", invariant.name)).into())
+}
+
+/// A read of a thread-local cannot be trapped, so each check gets the values of another thread of the hosts, which only a
+/// wrong invariant notices. An invariant can have state, so only the final check is repeated for all threads.
+fn check_with_thread_locals(invariant: &mut Invariant, isolation: &dyn Isolation, is_final: bool) -> CheckResult {
+    let check_thread = |invariant: &mut Invariant, thread_index| {
+        let mut result = Ok(());
+        let name = isolation.substitute_thread_locals(ThreadSlot(thread_index), &mut || result = call_check(invariant));
+        Some((name?, result))
+    };
+    let compare_results = |invariant: &mut Invariant, thread_index| {
+        let (name, mut result) = check_thread(invariant, thread_index)?;
+        if let Err(failure) = &mut result
+            && call_check(invariant).is_ok()
+            && let Some((_, Err(_))) = check_thread(invariant, thread_index)
+        {
+            let message = format!(
+                "an invariant passes with the test's own thread-locals, but not with a host's, such as {name}: {}",
+                failure.message
+            );
+            **failure = Failure::new(FailureKind::SharedStatic, message)
+                .with_help("read a host's copy inside relaysim::with_host, or call sim.share_statics");
+        }
+        Some(result)
+    };
+    invariant.thread_index = (invariant.thread_index + 1) % isolation.count_thread_slots();
+    compare_results(invariant, invariant.thread_index).unwrap_or_else(|| call_check(invariant))?;
+    for thread_index in (0..isolation.count_thread_slots()).take_while(|_| is_final) {
+        match compare_results(invariant, thread_index) {
+            Some(Err(failure)) if failure.kind == FailureKind::SharedStatic => return Err(failure),
+            _ => {}
+        }
     }
-    true
+    Ok(())
 }

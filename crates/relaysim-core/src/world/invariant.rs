@@ -7,5 +7,7 @@ pub(crate) struct Invariant {
     pub(crate) location: &'static Location<'static>,
     pub(crate) interval_ns: u64,
     pub(crate) next_check_ns: u64,
+    /// The thread whose thread-locals the latest check had.
+    pub(crate) thread_index: u32,
     pub(crate) check: Box<dyn FnMut() -> Result<(), String>>,
 }

@@ -10,6 +10,7 @@ mod reset;
 mod rules;
 mod thread_exit;
 mod threads;
+mod use_guard;
 
 pub use foreign_reference::describe_foreign_reference;
 
@@ -161,7 +162,7 @@ impl Isolation for ProcessIsolation {
         with_state(|state| {
             // The run can end before the next switch, which would check the restrictions.
             state.switch_thread(state.threads.current);
-            state.pager.save_open_pages();
+            state.pager.end_process();
             state.has_process_ended = true;
         });
     }
@@ -199,6 +200,30 @@ impl Isolation for ProcessIsolation {
         with_state(|state| state.pager.start_invariant());
         check();
         with_state(|state| state.pager.finish_invariant());
+    }
+
+    fn guard_client(&self) {
+        with_state(|state| state.pager.guard_client());
+    }
+
+    fn mark_inspection(&self) {
+        with_state(|state| state.pager.use_guard.is_inspecting = true);
+    }
+
+    fn count_thread_slots(&self) -> u32 {
+        with_state(|state| state.threads.count_slots()).expect(MISSING_TABLE_MESSAGE)
+    }
+
+    fn substitute_thread_locals(&self, thread: ThreadSlot, check: &mut dyn FnMut()) -> Option<&'static str> {
+        let symbol = with_state(|state| state.threads.substitute_variables(thread))??;
+        // The final check is repeated for each thread within one step.
+        state::report_progress();
+        check();
+        with_state(|state| {
+            let symbol = state.threads.restore_variables();
+            state.pager.violation = symbol.map(|symbol| Violation { restriction: Restriction::UseByInvariant, symbol });
+        });
+        Some(&symbol.name)
     }
 }
 

@@ -30,6 +30,8 @@ pub(super) enum Restriction {
     UseByHost,
     /// Applies once a host has modified the page.
     UseByInvariant,
+    /// As `UseByInvariant`, and also for a client that never modifies its copy.
+    UseByInvariantOrClient,
 }
 
 pub(super) struct Page {
@@ -50,6 +52,8 @@ pub(super) struct Page {
     /// The process that last got a copy of its own.
     latest_writer: ProcessSlot,
     pub is_modified_by_host: bool,
+    /// An invariant or a filter has used a host's copy through `with_host`.
+    pub is_inspected: bool,
     /// The variables that overlap `range`.
     pub symbols: &'static [StaticSymbol],
 }
@@ -73,12 +77,20 @@ impl Page {
             initial: Rc::default(),
             latest_writer: ProcessSlot::TEST,
             is_modified_by_host: false,
+            is_inspected: false,
             symbols,
         }
     }
 
     pub fn is_open(&self) -> bool {
         matches!(self.state, PageState::Readable | PageState::Writable)
+    }
+
+    /// Whether an invariant must not use the test's copy.
+    #[inline]
+    pub fn is_guarded(&self) -> bool {
+        self.is_modified_by_host
+            && matches!(self.restriction, Restriction::UseByInvariant | Restriction::UseByInvariantOrClient)
     }
 
     /// The page must not be `Closed`.

@@ -3,6 +3,7 @@
 //! An access opens a page for a number of switches, its lease. The choice affects only speed; see journal/statics.md.
 
 use super::page::{Page, PageState, Restriction, protect_range};
+use super::use_guard::UseGuard;
 use crate::memory::heaps::with_side_heap;
 use relaysim_format::{ProcessSlot, StaticSymbol, StaticTable};
 use std::ops::Range;
@@ -34,11 +35,9 @@ pub(super) struct Pager {
     /// The pages that have ever been opened.
     used_indices: Vec<usize>,
     open_indices: Vec<usize>,
-    /// The pages that a host has modified and an invariant must not use.
-    guarded_indices: Vec<usize>,
     /// The pages that were open when the running invariant started.
     hidden_indices: Vec<usize>,
-    is_in_invariant: bool,
+    pub use_guard: UseGuard,
     switch_count: u64,
     /// The switch count and page index of the latest use of a closed page.
     latest_load: Option<(u64, usize)>,
@@ -66,9 +65,8 @@ impl Pager {
             current: ProcessSlot::TEST,
             used_indices: Vec::new(),
             open_indices: Vec::new(),
-            guarded_indices: Vec::new(),
             hidden_indices: Vec::new(),
-            is_in_invariant: false,
+            use_guard: UseGuard::default(),
             switch_count: 0,
             latest_load: None,
             violation: None,
@@ -134,19 +132,16 @@ impl Pager {
     }
 
     fn check_use(&mut self, index: usize) {
-        let is_host = self.current != ProcessSlot::TEST;
-        let is_guarded = self.is_in_invariant && self.guarded_indices.contains(&index);
-        if is_guarded && is_host {
-            // An invariant reads the variable through `with_host`, so the test treats it as isolated.
-            self.guarded_indices.retain(|&guarded_index| guarded_index != index);
-        } else if is_guarded || is_host && self.pages[index].restriction == Restriction::UseByHost {
-            self.record_violation(index);
+        let page = &mut self.pages[index];
+        if self.use_guard.record_use(page, index, self.current) {
+            self.record_violation(index, Restriction::UseByInvariant);
+        } else if self.current != ProcessSlot::TEST && page.restriction == Restriction::UseByHost {
+            self.record_violation(index, Restriction::UseByHost);
         }
     }
 
-    fn record_violation(&mut self, index: usize) {
-        let page = &self.pages[index];
-        self.violation.get_or_insert(Violation { restriction: page.restriction, symbol: &page.symbols[0] });
+    fn record_violation(&mut self, index: usize, restriction: Restriction) {
+        self.violation.get_or_insert(Violation { restriction, symbol: &self.pages[index].symbols[0] });
     }
 
     /// Makes a page writable with the value of the current process, and starts its lease.
@@ -198,10 +193,10 @@ impl Pager {
     #[cold]
     fn record_modification(&mut self, index: usize) {
         let page = &mut self.pages[index];
-        let is_first = self.current != ProcessSlot::TEST && !std::mem::replace(&mut page.is_modified_by_host, true);
+        page.is_modified_by_host |= self.current != ProcessSlot::TEST;
         match page.restriction {
-            Restriction::Modification => self.record_violation(index),
-            Restriction::UseByInvariant if is_first => with_side_heap(|| self.guarded_indices.push(index)),
+            Restriction::Modification => self.record_violation(index, Restriction::Modification),
+            Restriction::UseByInvariantOrClient => self.use_guard.record_client_use(index, self.current, true),
             _ => {}
         }
     }
@@ -209,6 +204,7 @@ impl Pager {
     #[inline]
     pub fn switch_process(&mut self, incoming: ProcessSlot) {
         self.switch_count += 1;
+        self.use_guard.is_inspecting = false;
         if !self.open_indices.is_empty() {
             self.exchange_open_pages(incoming);
         }
@@ -221,7 +217,9 @@ impl Pager {
         while let Some(&index) = self.open_indices.get(position) {
             self.save_page(index);
             let page = &mut self.pages[index];
-            if self.switch_count < page.lease_end {
+            if self.switch_count < page.lease_end
+                && !(page.is_guarded() && self.use_guard.request_closing(page, index, incoming, self.switch_count))
+            {
                 page.exchange_copy(self.current, incoming);
                 position += 1;
             } else {
@@ -232,7 +230,7 @@ impl Pager {
     }
 
     /// Records the modifications of the current process now, instead of at the next switch.
-    pub fn save_open_pages(&mut self) {
+    fn save_open_pages(&mut self) {
         (0..self.open_indices.len()).for_each(|position| self.save_page(self.open_indices[position]));
     }
 
@@ -241,20 +239,39 @@ impl Pager {
         self.used_indices.iter().for_each(|&index| self.pages[index].reset_copy(process));
     }
 
-    /// Closes the guarded pages, so that any use of them faults.
-    pub fn start_invariant(&mut self) {
-        self.is_in_invariant = true;
-        for position in 0..self.guarded_indices.len() {
-            let index = self.guarded_indices[position];
-            if self.pages[index].is_open() {
+    /// Saves the pages of the current process, and checks the uses of a client.
+    pub fn end_process(&mut self) {
+        self.save_open_pages();
+        if let Some(index) = self.use_guard.end_process(self.current) {
+            self.record_violation(index, Restriction::UseByInvariantOrClient);
+        }
+    }
+
+    /// Closes the guarded pages whose use by the current process must fault.
+    fn hide_guarded_pages(&mut self) {
+        for position in (0..self.open_indices.len()).rev() {
+            let index = self.open_indices[position];
+            let page = &self.pages[index];
+            if page.is_guarded() && self.use_guard.request_closing(page, index, self.current, self.switch_count) {
                 self.close_page(index, PageState::Closed);
                 with_side_heap(|| self.hidden_indices.push(index));
             }
         }
     }
 
+    pub fn guard_client(&mut self) {
+        self.use_guard.add_client(self.current);
+        self.hide_guarded_pages();
+        self.hidden_indices.clear();
+    }
+
+    pub fn start_invariant(&mut self) {
+        self.use_guard.start_invariant(self.switch_count);
+        self.hide_guarded_pages();
+    }
+
     pub fn finish_invariant(&mut self) {
-        self.is_in_invariant = false;
+        self.use_guard.finish_invariant();
         while let Some(index) = self.hidden_indices.pop() {
             if !self.pages[index].is_open() {
                 self.load_page(index);

@@ -7,6 +7,36 @@ use crate::memory::address_space::RUN_HEAP;
 use relaysim_format::{Failure, FailureKind, ProcessSlot, Sharing, StaticClass, StaticSymbol};
 use std::collections::BTreeSet;
 
+/// The prefixes of the variables of logging and of caches, whose copy of the test an invariant may use.
+const UNGUARDED_PREFIXES: [&str; 26] = [
+    "anstream::",
+    "anyhow::",
+    "aws_lc_rs::",
+    "backtrace::",
+    "colorchoice::",
+    "colored::",
+    "crossbeam_",
+    "env_logger::",
+    "eyre::",
+    "fancy_regex::",
+    "lazy_regex::",
+    "log4rs::",
+    "log::",
+    "num_cpus::",
+    "openssl::",
+    "openssl_sys::",
+    "opentelemetry::context::",
+    "quanta::",
+    "rayon_core::",
+    "regex",
+    "ring::",
+    "rustix::",
+    "sharded_slab::",
+    "slog",
+    "thread_local::",
+    "tracing",
+];
+
 enum Treatment {
     Share,
     Inherit,
@@ -16,6 +46,16 @@ enum Treatment {
 /// Bytes without a symbol are an anonymous part of some variable.
 fn get_class(page: &Page) -> StaticClass {
     page.symbols.first().map_or(StaticClass::Isolated, |symbol| symbol.class)
+}
+
+/// Whether an invariant must use `symbol` through `with_host` once a host has modified it.
+fn is_guarded(symbol: &StaticSymbol) -> bool {
+    match symbol.class {
+        StaticClass::Dependency | StaticClass::CWrapper => {
+            !UNGUARDED_PREFIXES.iter().any(|prefix| symbol.name.starts_with(prefix))
+        }
+        class => class.is_declarable(),
+    }
 }
 
 pub(super) fn list_words(bytes: &[u8]) -> impl Iterator<Item = usize> {
@@ -57,11 +97,10 @@ impl State {
 
         let mut decide_treatment = |symbol: &'static StaticSymbol, can_fault: bool, is_static: bool| {
             let is_modified = modified_names.contains(&symbol.name);
+            let is_guarded = (can_fault || !is_static) && is_guarded(symbol);
             match (symbol.class, find_declaration(&symbol.name).filter(|_| symbol.class.is_declarable())) {
                 (_, Some(Sharing::Shared)) | (StaticClass::Shared, _) => Treatment::Share,
-                (StaticClass::Test | StaticClass::Workspace, Some(Sharing::Isolated)) if can_fault => {
-                    Treatment::Isolate(Restriction::UseByInvariant)
-                }
+                (_, Some(Sharing::Isolated)) if is_guarded => Treatment::Isolate(Restriction::UseByInvariant),
                 (_, Some(Sharing::Isolated)) => Treatment::Isolate(Restriction::None),
                 (StaticClass::Inherited, _) => Treatment::Inherit,
                 (StaticClass::C, _) if is_c_shared => Treatment::Share,
@@ -72,7 +111,8 @@ impl State {
                     Treatment::Isolate(Restriction::None)
                 }
                 (StaticClass::Test, _) => Treatment::Isolate(Restriction::Modification),
-                (StaticClass::Workspace, _) if can_fault => Treatment::Isolate(Restriction::UseByInvariant),
+                (StaticClass::Workspace, _) if can_fault => Treatment::Isolate(Restriction::UseByInvariantOrClient),
+                _ if is_guarded => Treatment::Isolate(Restriction::UseByInvariant),
                 _ => Treatment::Isolate(Restriction::None),
             }
         };
@@ -105,9 +145,12 @@ impl State {
                 Treatment::Share => self.threads.shared_symbols.push(symbol),
                 Treatment::Inherit => self.threads.adopt_initial_value(symbol),
                 Treatment::Isolate(Restriction::Modification) => self.threads.constant_symbols.push(symbol),
+                Treatment::Isolate(Restriction::UseByInvariant) => self.threads.guarded_symbols.push(symbol),
                 Treatment::Isolate(_) => {}
             }
         }
+        // A message names the first.
+        self.threads.guarded_symbols.sort_by_key(|symbol| symbol.class == StaticClass::Dependency);
 
         if ambiguous_symbols.is_empty() {
             return Ok(());
@@ -141,10 +184,17 @@ impl State {
                 return self.describe_set_up_change(message, &[]);
             }
             Restriction::UseByInvariant => (
-                format!("an invariant used the test's own copy of {name}, which hosts have modified"),
+                format!("an invariant or packet filter used the test's own copy of {name}, which hosts have modified"),
                 format!(
                     "read a host's copy inside relaysim::with_host, \
                      or call sim.share_statics({name:?}) for a constant or the test's own state"
+                ),
+            ),
+            Restriction::UseByInvariantOrClient => (
+                format!("a client read its own copy of {name}, which only other processes have modified"),
+                format!(
+                    "read a host's copy inside relaysim::with_host, call sim.share_statics({name:?}) for the test's \
+                     own state, or call sim.isolate_statics({name:?}) if the client is meant to read its own copy"
                 ),
             ),
             Restriction::Modification | Restriction::None => (

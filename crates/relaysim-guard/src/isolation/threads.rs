@@ -3,6 +3,7 @@
 //! Each has its own copy of the real thread's storage and control block, which the thread pointer register selects.
 
 use crate::memory::address_space::STACK;
+use crate::memory::heaps::with_side_heap;
 use crate::sys::kernel::__getauxval;
 use relaysim_format::{ProcessSlot, StaticSymbol, ThreadSlot};
 use std::alloc::{Layout, alloc};
@@ -40,6 +41,10 @@ pub(super) struct Threads {
     pub shared_symbols: Vec<&'static StaticSymbol>,
     /// The variables that must keep their initial values.
     pub constant_symbols: Vec<&'static StaticSymbol>,
+    /// The variables of which an invariant must not use the test's copy.
+    pub guarded_symbols: Vec<&'static StaticSymbol>,
+    /// The variables that the test has from another thread, each with the test's value and that thread's.
+    substitutions: Vec<(&'static StaticSymbol, [Box<[u8]>; 2])>,
     free_slots: Vec<ThreadSlot>,
     anchor_offset: usize,
     alignment: usize,
@@ -86,6 +91,8 @@ impl Threads {
             has_fsgsbase: __getauxval(libc::AT_HWCAP2) & HWCAP2_FSGSBASE != 0,
             shared_symbols: Vec::new(),
             constant_symbols: Vec::new(),
+            guarded_symbols: Vec::new(),
+            substitutions: Vec::new(),
             free_slots: Vec::new(),
             anchor_offset: ANCHOR.with(|anchor| black_box(anchor).as_ptr().addr()) - block.start,
             alignment,
@@ -110,8 +117,50 @@ impl Threads {
     }
 
     pub fn read_variable(&self, symbol: &StaticSymbol) -> &[u8] {
+        self.read_thread_variable(self.current, symbol)
+    }
+
+    fn read_thread_variable(&self, thread: ThreadSlot, symbol: &StaticSymbol) -> &[u8] {
         // SAFETY: the variable is inside the block, and no code under test runs while `self` is borrowed.
-        unsafe { std::slice::from_raw_parts(self.get_address(self.current, symbol), symbol.size) }
+        unsafe { std::slice::from_raw_parts(self.get_address(thread, symbol), symbol.size) }
+    }
+
+    pub fn count_slots(&self) -> u32 {
+        self.threads.len().max(1) as u32
+    }
+
+    /// Copies the guarded variables that a host has modified in `thread` to the current thread. Returns the first.
+    pub fn substitute_variables(&mut self, thread: ThreadSlot) -> Option<&'static StaticSymbol> {
+        if self.get_thread(thread).process == ProcessSlot::TEST {
+            return None;
+        }
+        for index in 0..self.guarded_symbols.len() {
+            let symbol = self.guarded_symbols[index];
+            if *self.read_thread_variable(thread, symbol) != self.template[self.locate_variable(symbol)] {
+                with_side_heap(|| {
+                    let values = [self.current, thread].map(|thread| self.read_thread_variable(thread, symbol).into());
+                    self.substitutions.push((symbol, values));
+                });
+                // SAFETY: the variable is inside both blocks. The run ends if the duplicate is modified.
+                unsafe {
+                    self.get_address(thread, symbol).copy_to(self.get_address(self.current, symbol), symbol.size)
+                };
+            }
+        }
+        Some(self.substitutions.first()?.0)
+    }
+
+    /// Reverts [`Self::substitute_variables`]. Returns a variable that has been modified since.
+    pub fn restore_variables(&mut self) -> Option<&'static StaticSymbol> {
+        let mut modified_symbol = None;
+        while let Some((symbol, [own_value, host_value])) = self.substitutions.pop() {
+            if *self.read_variable(symbol) != *host_value {
+                modified_symbol = Some(symbol);
+            }
+            // SAFETY: the value was read from this variable.
+            unsafe { self.get_address(self.current, symbol).copy_from(own_value.as_ptr(), symbol.size) };
+        }
+        modified_symbol
     }
 
     /// Sets the first bytes of the current thread's `symbol`, which must be an integer.
@@ -165,7 +214,7 @@ impl Threads {
     pub fn free_thread(&mut self, thread: ThreadSlot) -> ProcessSlot {
         assert!(thread != self.current && thread != ThreadSlot::TEST, "{thread:?} is in use");
         self.free_slots.push(thread);
-        self.get_thread(thread).process
+        std::mem::replace(&mut self.threads[thread.0 as usize].process, ProcessSlot::TEST)
     }
 
     /// Moves the shared variables to `incoming`. Returns a constant one that the current thread has modified.

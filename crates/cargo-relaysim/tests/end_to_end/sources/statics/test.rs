@@ -1,5 +1,6 @@
 //! The name of this target is `tokio`, so only the crate's hash distinguishes its variables from the facade's.
 
+mod checks;
 mod crates;
 mod scenario;
 mod threads;
@@ -109,6 +110,7 @@ fn invariant_reads_the_copy_of_a_host(sim: &mut Sim) {
 
 #[relaysim::test]
 fn client_reads_the_copy_of_a_host(sim: &mut Sim) {
+    sim.isolate_statics("statics::NEXT_ID");
     add_hosts(sim, |name| async move { (1..name.len() as u32).for_each(handle_request) });
     add_client(sim, "checker", async {
         let read_state = || (NEXT_ID.load(Relaxed), REQUEST_COUNT.get());

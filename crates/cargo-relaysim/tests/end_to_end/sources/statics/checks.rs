@@ -1,0 +1,131 @@
+//! Invariants, packet filters and clients that read their own copy of a variable which hosts modify.
+
+use crate::scenario::{DELAY, add_client, add_hosts, add_servers};
+use relaysim::{FilterAction, Sim, with_host};
+use statics::{NEXT_ID, REQUEST_COUNT, SESSIONS, handle_request};
+use std::hint::black_box;
+use std::sync::atomic::Ordering::Relaxed;
+use tokio::time::sleep;
+
+fn add_limit(sim: &mut Sim, read_count: fn() -> u32) {
+    sim.add_invariant("few requests", move || if read_count() < 10 { Ok(()) } else { Err("too many") });
+}
+
+fn add_checker(sim: &mut Sim, check: impl FnOnce() + 'static) {
+    add_client(sim, "checker", async { (sleep(4 * DELAY).await, check()).1 });
+}
+
+#[relaysim::test]
+fn invariant_reads_a_registry(sim: &mut Sim) {
+    add_hosts(sim, |_| async { prometheus::register_int_counter!("errors", "Error count").unwrap().inc() });
+    add_limit(sim, || 10 * prometheus::gather().len() as u32);
+}
+
+#[relaysim::test]
+fn invariant_reads_a_thread_local(sim: &mut Sim) {
+    add_servers(sim, handle_request);
+    add_limit(sim, || REQUEST_COUNT.get());
+}
+
+#[relaysim::test]
+fn last_check_reads_a_thread_local(sim: &mut Sim) {
+    add_hosts(sim, |name| async move {
+        if name == "stable" {
+            sleep(5 * DELAY).await;
+            REQUEST_COUNT.set(10);
+        }
+    });
+    add_limit(sim, || REQUEST_COUNT.get());
+}
+
+#[relaysim::test]
+fn invariant_modifies_a_thread_local(sim: &mut Sim) {
+    add_servers(sim, handle_request);
+    add_limit(sim, || REQUEST_COUNT.replace(0).min(1));
+}
+
+#[relaysim::test]
+fn invariant_reads_after_with_host(sim: &mut Sim) {
+    add_servers(sim, handle_request);
+    add_limit(sim, || with_host("stable", || NEXT_ID.load(Relaxed)).min(NEXT_ID.load(Relaxed)));
+}
+
+#[relaysim::test]
+fn stateful_invariant_uses_logging_and_caches(sim: &mut Sim) {
+    let use_dependencies = || {
+        log::info!("{}", black_box(rand::random::<u8>()));
+        black_box(hashbrown::HashSet::<u32>::from([1, 2]));
+    };
+    add_servers(sim, move |number| {
+        log::set_max_level(log::LevelFilter::Info);
+        use_dependencies();
+        handle_request(number);
+    });
+    let mut previous_count = 0;
+    sim.add_periodic_invariant("progress", DELAY * 3 / 2, move || {
+        use_dependencies();
+        let count = with_host("stable", || REQUEST_COUNT.get());
+        if std::mem::replace(&mut previous_count, count) < count { Ok(()) } else { Err("no progress") }
+    });
+}
+
+#[relaysim::test]
+fn invariant_fails_once(sim: &mut Sim) {
+    add_servers(sim, handle_request);
+    let mut results = (0..sim.create_rng("count").draw_below(10) + 5).map(|_| Ok(())).chain([Err("once")]);
+    sim.add_invariant("history", move || results.next().unwrap_or(Ok(())));
+}
+
+#[relaysim::test]
+fn filter_reads_a_static(sim: &mut Sim) {
+    add_servers(sim, handle_request);
+    sim.add_packet_filter("sender", "stable", |_| (assert_eq!(NEXT_ID.load(Relaxed), 1), FilterAction::Pass).1);
+    add_client(sim, "sender", async {
+        sleep(4 * DELAY).await;
+        tokio::net::UdpSocket::bind("0.0.0.0:0").await.unwrap().send_to(b"frame", "stable:7000").await.unwrap();
+    });
+}
+
+#[relaysim::test]
+fn client_reads_a_static(sim: &mut Sim) {
+    add_servers(sim, handle_request);
+    add_checker(sim, || assert_eq!(NEXT_ID.load(Relaxed), 1));
+}
+
+#[relaysim::test]
+fn client_reads_a_declared_static(sim: &mut Sim) {
+    sim.isolate_statics("statics::NEXT_ID");
+    add_servers(sim, handle_request);
+    add_checker(sim, || assert_eq!(NEXT_ID.load(Relaxed), 1));
+}
+
+#[relaysim::test]
+fn client_reads_and_later_modifies_a_static(sim: &mut Sim) {
+    add_servers(sim, handle_request);
+    add_client(sim, "peer", async {
+        sleep(DELAY).await;
+        assert_eq!(NEXT_ID.load(Relaxed), 1);
+        sleep(DELAY).await;
+        handle_request(1);
+    });
+    add_checker(sim, || assert_eq!(with_host("client", || NEXT_ID.load(Relaxed)), 1));
+}
+
+#[relaysim::test]
+fn client_reads_a_reference_in_a_tuple(sim: &mut Sim) {
+    add_servers(sim, handle_request);
+    add_checker(sim, || assert_eq!(with_host("stable", || (0, &NEXT_ID)).1.load(Relaxed), 1));
+}
+
+#[relaysim::test]
+fn client_reads_a_reference_from_a_channel(sim: &mut Sim) {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    add_hosts(sim, move |_| std::future::ready((handle_request(1), _ = sender.send(&NEXT_ID)).1));
+    add_checker(sim, move || assert_eq!(receiver.recv().unwrap().load(Relaxed), 1));
+}
+
+#[relaysim::test]
+fn client_reads_a_lazy_static(sim: &mut Sim) {
+    add_servers(sim, handle_request);
+    add_checker(sim, || assert!(SESSIONS.lock().unwrap().is_empty()));
+}

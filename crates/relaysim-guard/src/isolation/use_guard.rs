@@ -1,0 +1,102 @@
+//! Detects that an invariant, a packet filter or a client uses its own copy of a static that a host has modified.
+//!
+//! Only a closed page shows a use. Closing one that hosts use all the time takes microseconds, so a long run does that
+//! at only some of the switches to a client and the returns from `with_host`. That depends on counts, never on time.
+
+use super::page::{Page, Restriction};
+use crate::memory::heaps::{HeapKind, get_selected_heap, with_side_heap};
+use relaysim_format::ProcessSlot;
+use std::collections::BTreeMap;
+
+/// The open pages that can be closed for invariants, and again for clients, before [`SWITCHES_PER_CLOSING`] applies.
+const INITIAL_CLOSING_COUNT: u64 = 1 << 14;
+const SWITCHES_PER_CLOSING: u64 = 1024;
+/// The closings for one client that are not counted, so that one which mostly sleeps is always guarded.
+const FREE_CLIENT_CLOSING_COUNT: u64 = 64;
+
+#[derive(Default)]
+struct Client {
+    closing_count: u64,
+    /// Whether it has modified each page that it is known to have used.
+    used_pages: BTreeMap<usize, bool>,
+}
+
+#[derive(Default)]
+pub(super) struct UseGuard {
+    /// By process.
+    clients: Vec<Option<Client>>,
+    /// During an invariant, whether inspected pages are closed for it too.
+    closes_inspected_pages: Option<bool>,
+    invariant_closing_count: u64,
+    client_closing_count: u64,
+    /// The current process was selected by `with_host`.
+    pub is_inspecting: bool,
+}
+
+fn get_max_closing_count(switch_count: u64) -> u64 {
+    INITIAL_CLOSING_COUNT + switch_count / SWITCHES_PER_CLOSING
+}
+
+impl UseGuard {
+    pub fn start_invariant(&mut self, switch_count: u64) {
+        self.closes_inspected_pages = Some(self.invariant_closing_count < get_max_closing_count(switch_count));
+    }
+
+    pub fn finish_invariant(&mut self) {
+        self.closes_inspected_pages = None;
+    }
+
+    pub fn add_client(&mut self, process: ProcessSlot) {
+        let index = process.0 as usize;
+        with_side_heap(|| self.clients.resize_with(self.clients.len().max(index + 1), || None));
+        self.clients[index] = Some(Client::default());
+    }
+
+    /// If `process` is a client, returns the index of a guarded page that it has used and never modified.
+    pub fn end_process(&mut self, process: ProcessSlot) -> Option<usize> {
+        let client = self.clients.get_mut(process.0 as usize)?.take()?;
+        client.used_pages.into_iter().find_map(|(index, is_modified)| (!is_modified).then_some(index))
+    }
+
+    /// Returns whether the open and guarded `page` at `index` must be closed before `process` runs.
+    pub fn request_closing(&mut self, page: &Page, index: usize, process: ProcessSlot, switch_count: u64) -> bool {
+        if let Some(closes_inspected_pages) = self.closes_inspected_pages {
+            let is_closed = process == ProcessSlot::TEST && (closes_inspected_pages || !page.is_inspected);
+            self.invariant_closing_count += u64::from(is_closed && page.is_inspected);
+            return is_closed;
+        }
+        if page.restriction == Restriction::UseByInvariantOrClient
+            && let Some(Some(client)) = self.clients.get_mut(process.0 as usize)
+            && let is_counted = client.closing_count >= FREE_CLIENT_CLOSING_COUNT
+            && (!is_counted || self.client_closing_count < get_max_closing_count(switch_count))
+            && !client.used_pages.contains_key(&index)
+        {
+            client.closing_count += 1;
+            self.client_closing_count += u64::from(is_counted);
+            return true;
+        }
+        false
+    }
+
+    /// Records that `process` uses `page`, which is at `index`. Returns whether that is an invariant's use of the wrong copy.
+    pub fn record_use(&mut self, page: &mut Page, index: usize, process: ProcessSlot) -> bool {
+        // A log statement's argument is evaluated on the side heap, and only in a replay.
+        if !page.is_guarded() || get_selected_heap() == HeapKind::Side {
+            return false;
+        }
+        if self.closes_inspected_pages.is_some() {
+            page.is_inspected = true;
+            return process == ProcessSlot::TEST;
+        }
+        if page.restriction == Restriction::UseByInvariantOrClient && !self.is_inspecting {
+            self.record_client_use(index, process, false);
+        }
+        false
+    }
+
+    pub fn record_client_use(&mut self, index: usize, process: ProcessSlot, is_modification: bool) {
+        if let Some(Some(client)) = self.clients.get_mut(process.0 as usize) {
+            with_side_heap(|| *client.used_pages.entry(index).or_default() |= is_modification);
+        }
+    }
+}
