@@ -99,6 +99,8 @@ reading its configuration file.
 
 ## Reads of the wrong copy, reconsidered
 
+The first two rules were later built: see [that bug](bug-wrong-copy-of-static.md).
+
 A client that reads a host's counter, and an invariant that calls `prometheus::gather()`, get their own copies. Each rule that would
 name this also fails a correct program. None was built.
 

@@ -33,7 +33,8 @@ impl Sim {
     /// Gives each incarnation its own copy, with the initial value, of the statics and thread-locals whose paths match
     /// `pattern`. The last matching declaration applies.
     ///
-    /// That is the default, unless the test's own code defines the variable or the set-up function modifies it.
+    /// That is the default, unless the test's own code defines the variable, the set-up function modifies it, or a
+    /// client only reads it while hosts modify it.
     /// A `pattern` that matches no variable is a usage error.
     #[track_caller]
     pub fn isolate_statics(&mut self, pattern: &str) {

@@ -1,0 +1,51 @@
+# A check read the wrong copy of a variable, and passed
+
+Known from [the design of isolation](statics.md#reads-of-the-wrong-copy-reconsidered), and reproduced by the review of known bugs.
+
+## Symptom
+
+"The error count is 0" passed in 8 of 8 seeds while a host counted errors, if it was read by:
+
+- an invariant, from a dependency's static such as prometheus's registry, or from a thread-local;
+- an invariant, after any invariant had once read the variable through `with_host`;
+- a packet filter or a client, directly or through a reference in a struct or a channel.
+
+Before statics were isolated, the client's assertion had failed as it should.
+
+## Cause
+
+Each has its own copy, which keeps the initial value. Every rule that names such a read also stops some correct program, and
+had been rejected for that. But a `shared_static` with a one-line remedy is better than a silent pass.
+
+## Fix
+
+**Statics.** A page that a host has modified is closed at a switch to an invariant or a filter, so its use faults. The crates of
+logging and of common caches are exempt by name. A client's use of a workspace static is recorded in the same way, and reported
+when the client returns without having modified its copy.
+
+Closing a page that hosts use all the time costs a fault and two `mprotect` calls. Doing that at each of the millions of switches
+to a client, or after each `with_host` of a loop over 200 hosts, would multiply the time of a run. Those two cases have a budget:
+16,384 closings, one more per 1,024 switches, and 64 for each client. A rarely used page is closed anyway.
+
+**Thread-locals** cannot be protected one by one. A prototype repeated every check whose number is a power of two inside each host.
+That fails a correct invariant with state, such as "a counter has grown since the last check", and gives it the host's clock and files.
+Instead, the regular check runs once, with the modified thread-locals of one thread copied into the test's, and the threads take
+turns. An invariant that does not use them notices nothing. If it modifies one, or fails with them twice and passes without them
+in between, the run is `shared_static`. Only the final check is repeated for all threads.
+
+## What remains
+
+- A client's read of a `LazyLock` initializes its copy. That looks like any client's use of a lazy constant, such as a regex.
+- A client's read of a thread-local or of a dependency's static, and a filter's read of a thread-local.
+- A reference that reaches a host, which may rightly read and modify its own copy.
+- Reads beyond the budget.
+
+## Cost
+
+A client that rightly reads a flag which only servers set needs `isolate_statics`. An invariant that uses a lazy constant of a
+dependency outside the list needs `share_statics`. Each check, and each batch of filtered packets, makes two `mprotect` calls per
+hot static of a dependency. That time was not measured.
+
+## Tests
+
+`sources/statics/checks.rs` has nine wrong checks, all of which passed before, and correct ones that must still pass.
