@@ -5,6 +5,8 @@
 **Cause.** The debugger starts the run, and was the one wrapper that did not pass through `remove_secret_variables`. The other
 commands that the CLI starts are the runs themselves, the workers of `farm up`, and build tools on the user's own sources.
 
-**Fix.** That call. It costs nothing.
+A second test of those tools found that the filter also missed `RELAYSIM_STACK_PASSWORD`, so `--runner` inherited it.
+
+**Fix.** That call, and the suffix `_PASSWORD` in the filter. It costs nothing.
 
 **Test.** `debugging::debugger::debugger_inherits_no_secret`.

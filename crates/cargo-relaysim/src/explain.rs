@@ -60,6 +60,7 @@ enum Format {
     /// One JSON document
     Json,
     /// A page with the fault timeline and a sequence diagram
+    #[value(alias = "htm")]
     Html,
 }
 

@@ -12,6 +12,8 @@ use std::path::{Path, PathBuf};
 pub enum TraceSource {
     /// An execution of the archived build.
     Replay(Executable),
+    /// An execution that can be cancelled.
+    CancellableReplay(Executable, Cancellation),
     /// A file that [`save_full_trace`] wrote.
     File(PathBuf),
 }
@@ -31,6 +33,9 @@ impl TraceSource {
         match self {
             Self::Replay(executable) => {
                 replay_frames(executable, bundle, capture, output, &Cancellation::new(), on_frame)
+            }
+            Self::CancellableReplay(executable, cancellation) => {
+                replay_frames(executable, bundle, capture, output, cancellation, on_frame)
             }
             Self::File(path) => read_frames(path, bundle, capture, on_frame),
         }
@@ -101,7 +106,9 @@ fn read_frames(path: &Path, bundle: &Bundle, capture: Capture, on_frame: FrameCa
                 return verify_summary(&bundle.summary, &summary)
                     .map_err(|_| convert_error(io::Error::other("it belongs to another run")));
             }
-            Frame::Event(event) if !selector.select_event(&event) => {}
+            // The events of a hang's unfinished poll are no part of its trace.
+            Frame::Event(event)
+                if !selector.select_event(&event) || event.index >= bundle.summary.counters.event_count => {}
             frame => on_frame(&frame)?,
         }
     }

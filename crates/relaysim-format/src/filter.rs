@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// Conditions that an event must all meet. An empty list is no condition.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EventFilter {
-    /// The event occurred on one of these hosts, or concerns a packet that one of them sent or can receive.
+    /// The event occurred on one of these hosts, or concerns any packet, because a `Send` does not name its receiver.
     pub hosts: Vec<HostId>,
     /// The event concerns one of these tasks, occurred during its poll, or concerns a packet that it sent.
     pub tasks: Vec<TaskId>,
@@ -28,10 +28,8 @@ pub struct EventSelector {
     selected_hosts: FixedBitSet,
     /// The indices of the selected `Send` events. It stays empty if the filter selects every packet.
     selected_sends: FixedBitSet,
-    /// The time of the current poll, if its task is selected.
-    selected_poll_time_ns: Option<u64>,
-    /// The hosts that have sent from each address. A `Send` does not name its receiver.
-    address_hosts: Vec<Vec<HostId>>,
+    /// The time and the host of the current poll, if its task is selected.
+    selected_poll: Option<(u64, HostId)>,
     /// The host of the latest task in each slot. A `Timer` does not name its host.
     slot_hosts: Vec<HostId>,
 }
@@ -49,24 +47,14 @@ impl EventSelector {
         let payload = &filter.payload;
         self.payload_finder = (!payload.is_empty()).then(|| memchr::memmem::Finder::new(payload).into_owned());
         self.selected_hosts = filter.hosts.iter().map(|host| host.0 as usize).collect();
-        (self.selected_sends, self.selected_poll_time_ns, self.filter) = (FixedBitSet::default(), None, filter);
+        (self.selected_sends, self.selected_poll, self.filter) = (FixedBitSet::default(), None, filter);
     }
 
     #[inline]
     fn record_host(&mut self, event: &TraceEvent) {
-        match event.kind {
-            EventKind::Spawn { task, .. } => {
-                self.slot_hosts.resize(self.slot_hosts.len().max(task.index() + 1), HostId::NONE);
-                self.slot_hosts[task.index()] = event.host;
-            }
-            EventKind::Send { source, .. } => {
-                let index = source.address.0 as usize;
-                self.address_hosts.resize_with(self.address_hosts.len().max(index + 1), Vec::new);
-                if !self.address_hosts[index].contains(&event.host) {
-                    self.address_hosts[index].push(event.host);
-                }
-            }
-            _ => {}
+        if let EventKind::Spawn { task, .. } = event.kind {
+            self.slot_hosts.resize(self.slot_hosts.len().max(task.index() + 1), HostId::NONE);
+            self.slot_hosts[task.index()] = event.host;
         }
     }
 
@@ -76,7 +64,7 @@ impl EventSelector {
         let Some(event) = record.decode() else { return true };
         self.record_host(&event);
         let EventFilter { hosts, tasks, endpoints, payload, omits_scheduling } = &self.filter;
-        let selects_all_packets = hosts.is_empty() && tasks.is_empty() && endpoints.is_empty() && payload.is_empty();
+        let selects_all_packets = tasks.is_empty() && endpoints.is_empty() && payload.is_empty();
         if let Some(send_index) = event.kind.get_send_index() {
             return selects_all_packets || self.selected_sends.contains(send_index as usize);
         }
@@ -85,13 +73,14 @@ impl EventSelector {
         let is_host_selected = |host: &HostId| self.selected_hosts.contains(host.0 as usize);
         let mut matches_host = hosts.is_empty() || is_host_selected(&event.host);
         match event.kind {
-            EventKind::Poll { .. } => self.selected_poll_time_ns = is_subject_selected.then_some(event.time_ns),
+            EventKind::Poll { .. } => self.selected_poll = is_subject_selected.then_some((event.time_ns, event.host)),
             EventKind::Timer { task } => {
                 matches_host = matches_host || self.slot_hosts.get(task.index()).is_some_and(is_host_selected);
             }
             _ => {}
         }
-        let matches_task = tasks.is_empty() || is_subject_selected || self.selected_poll_time_ns == Some(event.time_ns);
+        let matches_task =
+            tasks.is_empty() || is_subject_selected || self.selected_poll == Some((event.time_ns, event.host));
         let EventKind::Send { protocol, source, destination, .. } = event.kind else {
             return matches_host && matches_task && !(*omits_scheduling && subject_task.is_some());
         };
@@ -99,15 +88,20 @@ impl EventSelector {
             return true;
         }
 
-        let receivers = self.address_hosts.get(destination.address.0 as usize).map_or(&[][..], Vec::as_slice);
         let matches_endpoint = |endpoint: Endpoint| {
             endpoints.contains(&(endpoint.address, None))
                 || endpoints.contains(&(endpoint.address, Some(endpoint.port)))
         };
         let header_length = if protocol == Protocol::Tcp { SegmentHeader::LENGTH } else { 0 };
         let data = attachment.get(header_length..).unwrap_or_default();
+        // The kernel sends it, possibly right after an unrelated poll.
+        let is_acknowledgment = protocol == Protocol::Tcp
+            && data.is_empty()
+            && SegmentHeader::decode(attachment).is_some_and(|(header, _)| {
+                !header.has_flag(SegmentHeader::SYN | SegmentHeader::FIN | SegmentHeader::RST)
+            });
         let is_selected = matches_task
-            && (matches_host || receivers.is_empty() || receivers.iter().any(is_host_selected))
+            && (tasks.is_empty() || !is_acknowledgment)
             && (endpoints.is_empty() || matches_endpoint(source) || matches_endpoint(destination))
             && self.payload_finder.as_ref().is_none_or(|finder| finder.find(data).is_some());
         if is_selected {

@@ -1,6 +1,6 @@
 //! When the faults of a run were active.
 
-use crate::{EventKind, HostId, RunSummary};
+use crate::{EventKind, HostId, RunSummary, TraceEvent};
 use std::collections::BTreeMap;
 
 /// A fault that started.
@@ -21,15 +21,25 @@ impl RunSummary {
     pub fn list_fault_intervals(&self) -> Vec<FaultInterval> {
         let (faults, records) = (&self.schedule.faults, &self.trace.lifecycle_records);
         let mut intervals = BTreeMap::new();
-        // A run retains only its last lifecycle events. The schedule has the times of earlier faults without a trigger.
+        // A run retains only its last lifecycle events, and the earlier starts. An older build lacks those, but its
+        // schedule has the times of the faults without a trigger.
         let first_retained_ns = records.first().map_or(0, |(_, record)| record.get_time_ns());
-        for (fault_index, scheduled) in faults.iter().enumerate() {
-            if scheduled.trigger.is_none() && scheduled.at.as_nanos() < first_retained_ns.into() {
-                let end_ns = u64::try_from(scheduled.at.as_nanos() + scheduled.fault.duration.as_nanos());
-                let end_ns = end_ns.ok().filter(|&end_ns| end_ns <= first_retained_ns);
-                let start_ns = scheduled.at.as_nanos() as u64;
-                intervals.insert(fault_index, FaultInterval { fault_index, start_ns, end_ns, hosts: Vec::new() });
-            }
+        let scheduled_starts = (faults.iter().enumerate())
+            .filter(|(_, scheduled)| scheduled.trigger.is_none() && scheduled.at.as_nanos() < first_retained_ns.into())
+            .map(|(fault_index, scheduled)| (fault_index, scheduled.at.as_nanos() as u64, None));
+        let recorded_starts =
+            self.trace.earlier_fault_starts.iter().filter_map(|(_, record)| match record.decode()? {
+                TraceEvent { kind: EventKind::FaultStart { fault_index }, time_ns, host } => {
+                    Some((fault_index as usize, time_ns, Some(host)))
+                }
+                _ => None,
+            });
+        for (fault_index, start_ns, host) in recorded_starts.chain(scheduled_starts) {
+            let Some(scheduled) = faults.get(fault_index) else { continue };
+            let end_ns = u64::try_from(u128::from(start_ns) + scheduled.fault.duration.as_nanos());
+            let end_ns = end_ns.ok().filter(|&end_ns| end_ns <= first_retained_ns);
+            let interval = FaultInterval { fault_index, start_ns, end_ns, hosts: Vec::new() };
+            intervals.entry(fault_index).or_insert(interval).hosts.extend(host);
         }
         for event in records.iter().filter_map(|(_, record)| record.decode()) {
             let (fault_index, end_ns) = match event.kind {

@@ -131,6 +131,9 @@ pub struct TraceExcerpt {
     pub checkpoints: Vec<Checkpoint>,
     /// The last fault and process lifecycle events, each with its event index.
     pub lifecycle_records: Vec<(u64, TraceRecord)>,
+    /// The `FaultStart` events before those: all that had not ended by then, and at least one of each fault.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_fault_starts: Vec<(u64, TraceRecord)>,
     /// The event index of `final_records[0]`. It is 0 if the whole trace fits in 256 KiB.
     pub final_start_index: u64,
     /// The last events of the run.

@@ -23,7 +23,7 @@ const SPAWN_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A flag that kills the executions that were started with it. Clones share the flag.
 #[derive(Clone, Debug, Default)]
-pub struct Cancellation(Arc<AtomicBool>);
+pub struct Cancellation(Arc<AtomicBool>, Option<Instant>);
 
 impl Cancellation {
     /// Creates a flag that is not set.
@@ -36,9 +36,14 @@ impl Cancellation {
         self.0.store(true, Ordering::Relaxed);
     }
 
-    /// Returns whether the flag is set.
+    /// Returns a clone that is also cancelled from `deadline` on.
+    pub fn with_deadline(&self, deadline: Option<Instant>) -> Self {
+        Self(self.0.clone(), deadline)
+    }
+
+    /// Returns whether the flag is set or the deadline has passed.
     pub fn is_cancelled(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
+        self.0.load(Ordering::Relaxed) || self.1.is_some_and(|deadline| Instant::now() >= deadline)
     }
 }
 

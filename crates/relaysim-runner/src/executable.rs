@@ -419,7 +419,8 @@ impl Executable {
 pub fn remove_secret_variables(command: &mut Command) {
     for (name, _) in std::env::vars_os() {
         let text = name.to_string_lossy();
-        let is_farm_secret = text.starts_with("RELAYSIM_") && (text.ends_with("_TOKEN") || text.ends_with("_URL"));
+        let is_farm_secret = text.starts_with("RELAYSIM_")
+            && ["_TOKEN", "_URL", "_PASSWORD"].iter().any(|suffix| text.ends_with(suffix));
         if is_farm_secret || text.starts_with("AWS_") || text == "PGPASSWORD" {
             command.env_remove(&name);
         }

@@ -24,6 +24,7 @@ use coverage::CoverageFile;
 use full_trace::{TraceRetention, save_full_traces};
 use relaysim_build::{CoverageExporter, Optimization};
 use relaysim_campaign::{CampaignSpec, LocalCampaign, OutputDirectory, SubmissionRequest, SubmissionStatus};
+use relaysim_format::{FaultKind, FaultSchedule};
 use reporter::{BundleStore, Reporter};
 use results::CampaignResults;
 use running_seeds::NoticeTimer;
@@ -66,6 +67,9 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
         relaysim_runner::create_ignored_directory(&output_directory).map_err(CommandError::from_infrastructure)?;
     }
     let tests = selection::archive_tests(&executables, runner, &output_directory)?;
+    if let Some(schedule) = schedule.as_ref().filter(|_| tests.iter().any(|test| test.description.is_none())) {
+        check_first_release_schedule(schedule).map_err(CommandError::from_usage)?;
+    }
     results.coverage_file = (arguments.coverage_path.as_ref().zip(exporter))
         .map(|(path, exporter)| CoverageFile::new(path, exporter, &output_directory, runner.cloned()));
     // Releases the lock on the build directory.
@@ -110,6 +114,19 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
         directory.close().await;
         result
     })
+}
+
+/// A build of the first release, which has no description, skips the keys that it does not know.
+fn check_first_release_schedule(schedule: &FaultSchedule) -> anyhow::Result<()> {
+    let mut faults = schedule.faults.iter().map(|scheduled| &scheduled.fault);
+    match faults
+        .find(|fault| !fault.traffic.is_empty() || matches!(fault.kind, FaultKind::Signal { is_fatal: true, .. }))
+    {
+        Some(fault) => Err(anyhow!(
+            "the build's version of relaysim would ignore `fatal` or `only` in the fault `{fault}`; build the test again"
+        )),
+        None => Ok(()),
+    }
 }
 
 /// Prints a note once the campaigns have run for longer than a release build usually takes.

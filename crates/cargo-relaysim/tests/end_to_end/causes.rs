@@ -15,7 +15,7 @@ static BUILD: LazyLock<(Project, PathBuf)> = LazyLock::new(|| {
     (project, path)
 });
 
-fn run_campaign(directory: &Path, arguments: &[&str]) -> CommandOutput {
+pub fn run_campaign(directory: &Path, arguments: &[&str]) -> CommandOutput {
     let mut command = Command::new(env!("CARGO_BIN_EXE_relaysim"));
     command.args(["run", "--message-format=json", "--jobs=2", "--executable"]).arg(&BUILD.1);
     run_command(command.args(arguments).current_dir(directory))
@@ -96,5 +96,25 @@ fn overlapping_range_keeps_the_earlier_campaigns() {
         let report: Value = serde_json::from_slice(&fs::read(directory.path().join("report.json")).unwrap()).unwrap();
         let groups = report["campaigns"][0]["failure_groups"].as_array().unwrap();
         assert_eq!(groups.last().unwrap()["status"], expected, "{seeds}");
+    }
+}
+
+/// The builds of eed4887 are those without a description.
+#[test]
+fn older_build_refuses_the_schedule_keys_that_it_would_ignore() {
+    let directory = create_temporary_directory();
+    let mut build = fs::read(&BUILD.1).unwrap();
+    let offset = build.windows(8).rposition(|bytes| bytes == b"RSIMDESC").unwrap();
+    build[offset] = 0;
+    fs::write(directory.path().join("contents"), build).unwrap();
+    run_command(Command::new("install").args(["contents", "build"]).current_dir(&directory)).assert_exit_code(0);
+    for keys in [
+        "kind = 'signal'\nsignal = 'sighup'\nfatal = true",
+        "kind = 'loss'\nprobability = 1.0\nduration = '1s'\nonly = 'tcp'",
+    ] {
+        fs::write(directory.path().join("faults.toml"), format!("[[fault]]\nat = '1h'\nhost = '*'\n{keys}")).unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_relaysim"));
+        command.args(["run", "playback", "--seeds=0", "--executable=./build", "--schedule=faults.toml"]);
+        run_command(command.current_dir(&directory)).assert_exit_code(2).assert_contains("would ignore");
     }
 }

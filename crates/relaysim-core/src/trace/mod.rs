@@ -10,8 +10,8 @@ pub(crate) use hashing_copy::{concatenate_and_hash, copy_and_hash, hash_data, ha
 
 use crate::hooks::{Hooks, Observation};
 use hashing_copy::reduce_with_widest_vectors;
-use relaysim_model::{Checkpoint, TraceExcerpt, TraceHash, TraceRecord};
-use std::collections::VecDeque;
+use relaysim_model::{Checkpoint, EventKind, TraceEvent, TraceExcerpt, TraceHash, TraceRecord};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -50,6 +50,8 @@ pub(crate) struct Trace {
     checkpoints: Vec<Checkpoint>,
     checkpoint_interval: u64,
     lifecycle_records: VecDeque<(u64, TraceRecord)>,
+    /// By the index of the fault.
+    earlier_fault_starts: BTreeMap<u32, Vec<(u64, TraceEvent)>>,
     /// The event count when code under test was last entered. The trace of a hang ends there.
     step_start: u64,
     /// The prefix that ends at `step_start`, if that step has since filled half of the ring.
@@ -68,6 +70,7 @@ impl Trace {
             checkpoints: Vec::new(),
             checkpoint_interval: BLOCK_LENGTH,
             lifecycle_records: VecDeque::new(),
+            earlier_fault_starts: BTreeMap::new(),
             step_start: 0,
             saved_prefix: None,
         }
@@ -104,10 +107,25 @@ impl Trace {
         index
     }
 
+    fn evict_lifecycle_record(&mut self) {
+        let Some((index, Some(event))) =
+            self.lifecycle_records.pop_front().map(|(index, record)| (index, record.decode()))
+        else {
+            return;
+        };
+        if let EventKind::FaultStart { fault_index } = event.kind {
+            self.earlier_fault_starts.entry(fault_index).or_default().push((index, event));
+        } else if let EventKind::FaultEnd { fault_index } = event.kind
+            && let Some(starts) = self.earlier_fault_starts.get_mut(&fault_index).filter(|starts| starts.len() > 1)
+        {
+            starts.retain(|(_, start)| start.host != event.host);
+        }
+    }
+
     pub(crate) fn append_lifecycle(&mut self, record: TraceRecord, attachment: &[u8]) -> u64 {
         let index = self.append(record, attachment);
         if self.lifecycle_records.len() == MAX_LIFECYCLE_RECORD_COUNT {
-            self.lifecycle_records.pop_front();
+            self.evict_lifecycle_record();
         }
         self.lifecycle_records.push_back((index, record));
         self.start_step();
@@ -198,6 +216,12 @@ impl Trace {
         TraceExcerpt {
             checkpoints: self.checkpoints.iter().copied().filter(|checkpoint| checkpoint.event_count <= end).collect(),
             lifecycle_records: self.lifecycle_records.iter().copied().filter(|&(index, _)| index < end).collect(),
+            earlier_fault_starts: self
+                .earlier_fault_starts
+                .values()
+                .flatten()
+                .map(|&(index, event)| (index, event.encode()))
+                .collect(),
             final_start_index: end - prefix.final_records.len() as u64,
             final_records: prefix.final_records,
             divergent_event: None,

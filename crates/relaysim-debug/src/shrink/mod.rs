@@ -17,7 +17,7 @@ use candidate::Candidate;
 pub use regression::{FailureRate, Recommendation, Reliability};
 use relaysim_format::{Bundle, Capture, FaultSchedule, RunRequest, RunSummary};
 use relaysim_report::Explanation;
-use relaysim_runner::{Cancellation, Executable, create_replay_request};
+use relaysim_runner::{AttemptError, Cancellation, Executable, create_replay_request};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::time::Duration;
 use trial::TrialRunner;
@@ -78,8 +78,12 @@ pub fn shrink_failure(
     let mut shrinker = Shrinker { trials, options, on_progress, smallest, earlier: Vec::new(), rejected: Vec::new() };
     let mut path_hosts = Vec::new();
     if shrinker.count_faults() > MAX_FINE_FAULT_COUNT {
-        let (source, step_count) = (TraceSource::Replay(executable.clone()), Explanation::DEFAULT_STEP_COUNT);
-        path_hosts = explain_failure(&source, original, None, step_count, Capture::default(), None)?.hosts;
+        let source =
+            TraceSource::CancellableReplay(executable.clone(), shrinker.trials.add_deadline(&Cancellation::new()));
+        match explain_failure(&source, original, None, Explanation::DEFAULT_STEP_COUNT, Capture::default(), None) {
+            Err(DebugError::Attempt(AttemptError::Cancelled)) => {}
+            explanation => path_hosts = explanation?.hosts,
+        }
     }
     removal::remove_fault_groups(&mut shrinker, &path_hosts)?;
     shrinker.remove_single_faults()?;
@@ -95,9 +99,11 @@ pub fn shrink_failure(
 
     let bundle = shrinker.smallest;
     if !shrinker.trials.is_timed_out() {
-        let execution =
-            executable.execute(&RunRequest { spec: bundle.spec.clone(), ..replay_request }, &Cancellation::new())?;
-        verify_execution(&bundle.summary, &execution)?;
+        let request = RunRequest { spec: bundle.spec.clone(), ..replay_request };
+        match executable.execute(&request, &shrinker.trials.add_deadline(&Cancellation::new())) {
+            Err(AttemptError::Cancelled) => {}
+            execution => verify_execution(&bundle.summary, &execution?)?,
+        }
     }
     Ok(ShrinkResult { bundle, run_count: shrinker.trials.count_runs(), is_timed_out, reliability })
 }

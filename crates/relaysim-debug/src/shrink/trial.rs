@@ -59,6 +59,10 @@ impl<'a> TrialRunner<'a> {
         self.start_time.elapsed() >= self.timeout
     }
 
+    pub(super) fn add_deadline(&self, cancellation: &Cancellation) -> Cancellation {
+        cancellation.with_deadline(self.start_time.checked_add(self.timeout))
+    }
+
     pub(super) fn start_measurements(&mut self) {
         self.timeout = self.options.timeout;
     }
@@ -125,8 +129,8 @@ impl<'a> TrialRunner<'a> {
         let schedule = Some(candidate.schedule.clone());
         let mut request = RunRequest::new(RunSpec { seed, schedule, ..self.original.spec.clone() });
         request.hang_timeout = self.hang_timeout;
-        let should_cancel = |time| time > candidate.cutoff || self.is_timed_out();
-        let execution = execute_until(self.executable, &mut request, cancellation, should_cancel)?;
+        let cancellation = self.add_deadline(cancellation);
+        let execution = execute_until(self.executable, &mut request, &cancellation, |time| time > candidate.cutoff)?;
         let Some(Execution { summary, log_tail, .. }) = execution else { return Ok(None) };
         let has_same_cause = summary.get_failure().is_some_and(|failure| self.cause.is_cause_of(failure));
         Ok(has_same_cause.then(|| Bundle { spec: request.spec, summary, log_tail, ..self.original.clone() }))

@@ -233,7 +233,20 @@ impl<'a> Collector<'a> {
 
     /// Adds the faults and restarts of the path's hosts over the whole run.
     pub(super) fn add_lifecycle_events(&mut self, summary: &RunSummary) {
-        for &(index, record) in &summary.trace.lifecycle_records {
+        let records = &summary.trace.lifecycle_records;
+        let first_retained_ns = records.first().map_or(0, |(_, record)| record.get_time_ns());
+        let mut intervals = summary.list_fault_intervals();
+        // The start of an earlier fault would appear without its end.
+        intervals.retain(|interval| {
+            interval.start_ns <= first_retained_ns && interval.end_ns.is_none_or(|end_ns| end_ns > first_retained_ns)
+        });
+        let earlier_records = summary.trace.earlier_fault_starts.iter().filter(|(_, record)| {
+            let kind = record.decode().map(|event| event.kind);
+            intervals
+                .iter()
+                .any(|interval| kind == Some(EventKind::FaultStart { fault_index: interval.fault_index as u32 }))
+        });
+        for &(index, record) in earlier_records.chain(records) {
             let Some(event) = record.decode().filter(|event| self.hosts.contains(&event.host)) else { continue };
             let fault = match event.kind {
                 EventKind::ProcessStart { incarnation: 1 } => continue,

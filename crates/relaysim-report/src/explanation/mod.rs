@@ -32,6 +32,8 @@ pub struct Explanation {
     pub start_time_ns: u64,
     /// Whether the path reaches an event without a cause. Otherwise it continues before its first row.
     pub is_complete: bool,
+    /// Whether the run failed.
+    pub has_failure: bool,
     /// The result of branching the run, if that was requested.
     pub causality: Option<Causality>,
 }
@@ -96,7 +98,8 @@ impl Explanation {
             rows: collector.rows.into_values().collect(),
             hosts: collector.hosts,
             start_time_ns,
-            is_complete: path.is_complete(),
+            is_complete: path.is_complete() || summary.counters.poll_count == 0,
+            has_failure: summary.get_failure().is_some(),
             causality: None,
         }
     }
@@ -117,7 +120,8 @@ impl Explanation {
     /// Returns the terminal format.
     pub fn format_text(&self, names: &TraceNames) -> String {
         let start_time = format_virtual_time(self.start_time_ns);
-        let mut lines = vec!["Path to the failure (*), with the faults, drops and log lines on it:".to_owned()];
+        let target = if self.has_failure { "failure" } else { "end" };
+        let mut lines = vec![format!("Path to the {target} (*), with the faults, drops and log lines on it:")];
         if !self.is_complete {
             lines.push("  ... the path begins earlier; --steps N and --last DURATION show more of it".to_owned());
         }

@@ -69,7 +69,10 @@ fn debugger_inherits_no_secret() {
     let script = r"printf '#!/bin/sh\nenv' > debugger && chmod +x debugger";
     assert!(std::process::Command::new("sh").args(["-c", script]).current_dir(&directory).status().unwrap().success());
     command.current_dir(&directory).env("VISIBLE", "1");
-    command.envs(["RELAYSIM_TOKEN", "PGPASSWORD", "AWS_SECRET_ACCESS_KEY"].map(|name| (name, "secret-value")));
+    command.envs(
+        ["RELAYSIM_TOKEN", "RELAYSIM_STACK_PASSWORD", "PGPASSWORD", "AWS_SECRET_ACCESS_KEY"]
+            .map(|name| (name, "secret-value")),
+    );
     let output = crate::fixture::run_command(&mut command).assert_contains("VISIBLE=1");
     assert!(!output.stdout.contains("secret-value"));
 }

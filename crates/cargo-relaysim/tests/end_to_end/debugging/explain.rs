@@ -54,3 +54,14 @@ fn host_that_received_nothing_shows_its_drops_and_changed_records() {
     let record = record.assert_contains("relay.example now resolves to [192.0.2.10]").assert_contains(" lookup ");
     assert!(!record.assert_contains("power loss on server").stdout.contains("unrelated"));
 }
+
+#[test]
+fn page_of_a_passing_run_names_no_failure() {
+    let directory = crate::fixture::create_temporary_directory();
+    let verdicts =
+        crate::causes::run_campaign(directory.path(), &["playback", "--seeds=0", "--save-bundles"]).parse_verdicts();
+    let [bundle, path] = [verdicts[0]["bundle"].as_str().unwrap(), "page.htm"].map(|path| directory.path().join(path));
+    run_subcommand("explain", bundle.to_str().unwrap(), &["--output", path.to_str().unwrap()]).assert_exit_code(0);
+    let page = std::fs::read_to_string(path).unwrap();
+    assert!(page.contains("<h2>Path to the end") && page.contains("PASS playback seed 0"), "{page}");
+}

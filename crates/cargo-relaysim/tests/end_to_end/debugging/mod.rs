@@ -24,6 +24,7 @@ struct Recording {
     /// The failure of `counter_bundle`, with 3,000 more faults.
     dense_bundle: String,
     traffic_bundle: String,
+    failover_bundle: String,
     waiting_bundle: String,
     vulnerable_bundle: String,
     /// The same run as `traffic_bundle`, with its full trace and without its build.
@@ -52,6 +53,7 @@ static RECORDING: LazyLock<Recording> = LazyLock::new(|| {
     let counter_bundle = record_failure("counter", &["counter_survives_restart"]);
     let dense_bundle = record_failure("dense", &["counter_survives_restart", "--parameter=pause_count=3000"]);
     let traffic_bundle = record_failure("traffic", &["mixed_traffic"]);
+    let failover_bundle = record_failure("failover", &["failover"]);
     let waiting_bundle = record_failure("waiting", &["waiting_tasks"]);
     let vulnerable_bundle = record_failure("vulnerable", &["random_vulnerable_second"]);
     let traced_bundle = record_failure("traced", &["mixed_traffic", "--trace", "full"]);
@@ -63,6 +65,7 @@ static RECORDING: LazyLock<Recording> = LazyLock::new(|| {
         counter_bundle,
         dense_bundle,
         traffic_bundle,
+        failover_bundle,
         waiting_bundle,
         vulnerable_bundle,
         traced_bundle,

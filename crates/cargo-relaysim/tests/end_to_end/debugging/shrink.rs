@@ -88,3 +88,16 @@ fn only_the_result_of_an_earlier_shrink_is_replaced() {
     run_shrink().assert_exit_code(2).assert_contains("would overwrite");
     assert_eq!(std::fs::read(bundle_path).unwrap(), std::fs::read(&RECORDING.traffic_bundle).unwrap());
 }
+
+#[test]
+fn timeout_ends_an_execution_without_events() {
+    for bundle in [&RECORDING.dense_bundle, &RECORDING.silent_bundles[0]] {
+        let directory = crate::fixture::create_temporary_directory();
+        let [marker_path, schedule_path] = ["ended", "small.toml"].map(|name| directory.path().join(name));
+        let runner = format!("--runner=sh -c 'sleep 120; touch \"$0\"' {}", marker_path.display());
+        let output =
+            run_subcommand("shrink", bundle, &["--timeout=1s", &runner, "-o", schedule_path.to_str().unwrap()]);
+        assert!(!marker_path.exists());
+        output.assert_exit_code(0);
+    }
+}

@@ -122,3 +122,27 @@ fn payload_bytes_truncates_only_longer_payloads() {
     let output = run_subcommand("trace", &RECORDING.counter_bundle, &arguments).assert_exit_code(0);
     output.assert_contains(&format!("7 bytes: {}\n", hex::encode("reque"))).assert_contains(": 00000001\n");
 }
+
+#[test]
+fn host_filter_includes_a_packet_to_a_moved_address() {
+    let deliveries = read_trace(&RECORDING.failover_bundle, &["--host=edge-1", "--type=delivery"]);
+    assert_eq!(Vec::from_iter(deliveries.iter().map(|entry| &entry["payload"])), ["78"]);
+}
+
+#[test]
+fn task_filter_omits_the_acknowledgments_that_follow_its_poll() {
+    for host in ["--host=idle", "--host=edge-0"] {
+        let task = &read_trace(&RECORDING.failover_bundle, &[host, "--type=poll"])[0]["task"];
+        let sends = read_trace(&RECORDING.failover_bundle, &["--task", task.as_str().unwrap(), "--type=send"]);
+        assert_eq!(sends.iter().find(|entry| entry["protocol"] == "tcp"), None, "{host}");
+    }
+}
+
+#[test]
+fn triggered_fault_is_reported_after_thousands_of_later_events() {
+    let output = run_subcommand("explain", &RECORDING.failover_bundle, &[]).assert_exit_code(0);
+    for prefix in ["last faults:", "fault_start"] {
+        let mut lines = output.stdout.lines().filter(|line| line.contains(prefix));
+        assert!(lines.any(|line| line.contains("edge-0")), "{}", output.stdout);
+    }
+}

@@ -240,3 +240,41 @@ fn random_vulnerable_second(sim: &mut Sim) {
         sim.schedule_fault(ms(1000 * second + 500), Fault::restart("unrelated", ms(100)));
     }
 }
+
+/// edge-1 receives one packet at the address from which edge-0 has sent. `idle` has a task without a socket.
+#[relaysim::test]
+fn failover(sim: &mut Sim) {
+    let ms = Duration::from_millis;
+    sim.set_link("*", "*", Link::new().latency(ms(10)..=ms(10)));
+    for name in ["edge-0", "edge-1"] {
+        sim.add_host(name, || async {
+            let (socket, listener) = (UdpSocket::bind("0.0.0.0:7").await?, TcpListener::bind("0.0.0.0:7").await?);
+            if let Ok(service_socket) = UdpSocket::bind("192.0.2.1:8").await {
+                service_socket.send_to(b"", "client:9").await?;
+            }
+            let _stream = listener.accept().await?;
+            while socket.recv(&mut []).await.is_ok() {}
+            io::Result::Ok(())
+        });
+    }
+    sim.add_service_address([192, 0, 2, 1], "edge-*", relaysim::Routing::Failover);
+    sim.add_host("idle", move || async move {
+        for _ in 0..500 {
+            sleep(Duration::ZERO).await;
+        }
+        std::future::pending::<io::Result<()>>().await
+    });
+    sim.schedule_fault_after(relaysim::Trigger::log("written"), ms(0), Fault::power_loss("edge-0", ms(500_000)));
+    (0..1100).for_each(|index| _ = sim.schedule_fault(ms(3000 + 2 * index), Fault::restart("idle", ms(1))));
+    sim.add_client("client", async move {
+        let mut stream = TcpStream::connect("edge-0:7").await?;
+        stream.write_all(&[0; 10_000]).await?;
+        sleep(ms(1000)).await;
+        tracing::info!("written");
+        sleep(ms(1000)).await;
+        UdpSocket::bind("0.0.0.0:0").await?.send_to(b"x", "192.0.2.1:7").await?;
+        sleep(ms(5000)).await;
+        stream.write_all(&[0]).await?;
+        timeout(ms(1000), stream.read_u8()).await?.map(drop)
+    });
+}
