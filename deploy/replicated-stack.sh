@@ -1,20 +1,28 @@
 #!/usr/bin/env bash
 # Runs one member of a farm's replicated ledger, which also holds the builds and bundles. See docs/deployment.md.
+#
+# Invariants:
+# - Any disk may be an old copy. A member that starts is therefore elected only after it has caught up with a primary, or
+#   if it has the latest log of all members that are not declared lost.
+# - Patroni and etcd are killed after PROBE_TIMEOUT_SECONDS without a quorum, and an etcd that has lost its state waits
+#   longer than that before it starts a new cluster. No process carries the state of one cluster into the next.
 set -euo pipefail
+export LC_ALL=C
 # The members connect to each other directly.
-unset {http,https,all}_proxy {HTTP,HTTPS,ALL}_PROXY
+unset {http,https,all}_proxy {HTTP,HTTPS,ALL}_PROXY "${!ETCDCTL_@}"
 
 print_usage() {
     cat <<'USAGE'
-Usage: replicated-stack.sh run|wait|environment --members HOST[:PORT],... [OPTION]...
+Usage: replicated-stack.sh run|wait|environment|declare-lost --members HOST[:PORT],... [OPTION]...
 
-  run          Run etcd, and Patroni with PostgreSQL, in the foreground, and restart any that exits
-  wait         Wait until the stack tolerates the loss of any member
-  environment  Print the variables that a coordinator needs
+  run           Run etcd, and Patroni with PostgreSQL, in the foreground, and restart any that exits
+  wait          Wait until the stack tolerates the loss of any member
+  environment   Print the variables that a coordinator needs
+  declare-lost  Let the other members elect a primary without this one, and accept the loss of what only it has
 
   --members LIST              Three or more members, in the same order everywhere. Each uses four ports,
                               starting at PORT [default: 7410]
-  --index N                   run: this member's index in LIST, from 0
+  --index N                   run, declare-lost: the member's index in LIST, from 0
   --data-directory DIRECTORY  run: the same absolute path on every member, which uses DIRECTORY/member-N
   --bind-address IP           run: the address to listen on [default: the address of this member's HOST]
   --program-path DIRECTORIES  Searched before PATH for etcd, etcdctl, patroni and postgres
@@ -24,8 +32,13 @@ RELAYSIM_STACK_PASSWORD must have the same 16 or more letters and digits everywh
 USAGE
 }
 
+# A log on a full disk must not stop the caller.
+log_message() {
+    echo "$1" 1>&2 || true
+}
+
 exit_with_error() {
-    echo "error: $1" >&2
+    log_message "error: $1"
     exit 2
 }
 
@@ -40,7 +53,22 @@ readonly ETCD_CLIENT_OFFSET=0 ETCD_PEER_OFFSET=1 POSTGRESQL_OFFSET=2 PATRONI_OFF
 readonly MIN_FREE_MIB=32
 # After a partition, an earlier version can overwrite the new primary's leader key, which discards confirmed commits.
 readonly MIN_PATRONI_VERSION='patroni 3.0.3'
-readonly PATRONI_PREFIX=/service/relaysim GENERATION_PREFIX=/relaysim/generation COMMIT_LSN_PREFIX=/relaysim/commit-lsn
+readonly PROBE_TIMEOUT_SECONDS=20 COLD_START_DELAY_SECONDS=23
+readonly LEADER_KEY=/service/relaysim/leader SYNC_KEY=/service/relaysim/sync SETTINGS_KEY=/service/relaysim/config
+readonly POSITION_PREFIX=/relaysim/commit-lsn UPGRADE_PREFIX=/relaysim/upgraded NO_MEMBER=none
+# In strict synchronous mode a commit waits for two standbys, or for one if only one streams. No other is promoted.
+# What such a standby lacks is unconfirmed, so no lag may keep it from being promoted.
+readonly PATRONI_SETTINGS='{
+    "ttl": 20, "loop_wait": 2, "retry_timeout": 8, "primary_start_timeout": 30,
+    "synchronous_mode": true, "synchronous_mode_strict": true, "synchronous_node_count": 2,
+    "maximum_lag_on_failover": 1000000000000000,
+    "postgresql": {
+        "use_pg_rewind": true,
+        "parameters": {
+            "max_connections": 300, "max_slot_wal_keep_size": "2GB", "wal_keep_size": "2GB", "wal_sender_timeout": "10s"
+        }
+    }
+}'
 
 # Prints HOST:PORT for member index $1 and port offset $2.
 format_address() {
@@ -60,8 +88,62 @@ format_member_list() {
     done | paste --serial --delimiters ,
 }
 
+# Writes ca.pem, certificate.pem and key.pem to tls_directory. The key is derived from the password, so every member has
+# the same certificate authority. The fixed dates make the certificates independent of the members' clocks.
+create_credentials() (
+    local host alternative_names='' key_hex
+    for host in "${hosts[@]}" ${bind_address:+"$bind_address"}; do
+        [[ $host =~ ^[0-9.]+$ ]] && alternative_names+=,IP:$host || alternative_names+=,DNS:$host
+    done
+    cd "$tls_directory"
+    # The prefix is the PKCS #8 header of an Ed25519 key, from RFC 8410.
+    key_hex=$(openssl passwd -6 -salt "rounds=100000\$relaysim" -stdin <<<"$password" | sha256sum | cut --characters 1-64)
+    basenc --decode --base16 <<<"302E020100300506032B657004220420${key_hex^^}" | openssl pkey -inform DER -out key.pem
+    : >index.txt
+    cat >openssl.cnf <<CONFIGURATION
+[req]
+distinguished_name = subject
+[subject]
+commonName = supplied
+[signing]
+database = index.txt
+serial = serial.txt
+policy = subject
+default_md = default
+default_startdate = 20000101000000Z
+default_enddate = 99991231235959Z
+[ca]
+basicConstraints = critical, CA:TRUE
+keyUsage = keyCertSign
+subjectKeyIdentifier = hash
+[certificate]
+authorityKeyIdentifier = keyid:always
+subjectAltName = ${alternative_names#,}
+CONFIGURATION
+    sign_certificate ca -selfsign
+    sign_certificate certificate -cert ca.pem
+)
+
+# Writes $1.pem with the extensions of section $1. Further arguments select the issuer.
+sign_certificate() {
+    local output
+    output=$(openssl req -new -config openssl.cnf -key key.pem -subj "/CN=relaysim-$1" |
+        openssl ca -batch -notext -config openssl.cnf -name signing -extensions "$1" -rand_serial -keyfile key.pem \
+            -in /dev/stdin -outdir . -out "$1.pem" "${@:2}" 2>&1) || exit_with_error "cannot create $PWD/$1.pem: $output"
+}
+
+create_temporary_credentials() {
+    require_programs curl etcdctl openssl
+    tls_directory=$(mktemp --directory)
+    trap 'rm --recursive "$tls_directory"' EXIT
+    create_credentials
+}
+
 call_etcd() {
-    etcdctl --endpoints "$(format_member_list $ETCD_CLIENT_OFFSET http://ADDRESS)" --command-timeout 3s "$@"
+    local tls_options=(--cacert "$tls_directory/ca.pem" --cert "$tls_directory/certificate.pem" --key "$tls_directory/key.pem")
+    [[ $etcd_scheme == https ]] || tls_options=()
+    # `etcdctl txn` ignores --command-timeout.
+    timeout --foreground 3 etcdctl --endpoints "$etcd_scheme://${etcd_addresses//,/,$etcd_scheme://}" "${tls_options[@]}" "$@"
 }
 
 # Requests path $2 from the Patroni of member $1. Further arguments go to curl.
@@ -69,225 +151,388 @@ call_patroni() {
     curl --silent --max-time 5 "${@:3}" "http://$(format_address "$1" $PATRONI_OFFSET)/$2"
 }
 
-# Sets published_generation from etcd, and then disk_generation. Arguments go to etcdctl. Fails if etcd does not answer.
-# A generation is synced to the disk before it is published, so only an old or empty disk has the lower one.
-read_generations() {
-    published_generation=$(call_etcd get "$GENERATION_PREFIX/member-$index" --print-value-only "$@" 2>/dev/null) || return
-    published_generation=${published_generation:-0}
-    disk_generation=$(grep --no-messages --line-regexp '[1-9][0-9]*' "$directory/generation") || disk_generation=0
-    [[ $published_generation =~ ^[0-9]+$ ]]
+# Prints the seconds since the boot, which no step of the system time changes.
+get_uptime() {
+    local seconds
+    IFS=. read -r seconds _ </proc/uptime
+    echo "$seconds"
 }
 
-report_outdated_disk() {
-    echo "this disk is outdated: $directory/generation has $disk_generation, and etcd has $published_generation; $1" >&2
+is_process_running() {
+    [[ -d /proc/$1 ]]
 }
 
-# Sets electable_members to the lines that name the members that Patroni can promote. Each has received every confirmed
-# commit, because the primary adds a standby to this key after it has caught up, and removes it before it stops waiting for it.
-read_electable_members() {
-    electable_members=$(call_etcd get $PATRONI_PREFIX/sync --print-value-only |
-        jq --raw-output '.leader, .sync_standby | strings | split(",")[]')
-}
-
-is_excluded_from_election() {
-    read_electable_members && ! grep --quiet --line-regexp "member-$index" <<<"$electable_members"
-}
-
-advance_generation() {
-    local generation
-    read_generations || return
-    ((disk_generation >= published_generation)) || is_excluded_from_election || return
-    generation=$(((disk_generation > published_generation ? disk_generation : published_generation) + 1))
-    # Overwriting one sector is atomic, and succeeds on a full disk.
-    dd of="$directory/generation" conv=notrunc status=none <<<"$generation" && sync "$directory/generation" "$directory" &&
-        call_etcd put "$GENERATION_PREFIX/member-$index" "$generation" &>/dev/null
-}
-
-run_generation_counter() {
-    while true; do
-        advance_generation || true
+# Waits for child process $1. Kills it once no call of function $2 that started in the last PROBE_TIMEOUT_SECONDS has
+# succeeded. The calls run in another process, because a hung disk blocks them forever.
+watch_process() {
+    local start_time
+    start_time=$(get_uptime)
+    while is_process_running "$1"; do
+        if (($(get_uptime) >= start_time + PROBE_TIMEOUT_SECONDS)); then
+            kill -KILL "$1"
+            log_message "$2 has not succeeded for $PROBE_TIMEOUT_SECONDS s"
+            return 1
+        fi
+        while read -rt 0 && read -r; do start_time=$REPLY; done
         sleep 1
-    done
+    done < <(
+        while is_process_running "$1"; do
+            start_time=$(get_uptime)
+            if "$2" >/dev/null; then echo "$start_time"; fi
+            sleep 1
+        done
+    )
+    wait "$1"
 }
 
-# A member with an empty or old disk has forgotten its votes, so it must join under a new ID. The generation misses a very
-# recent copy, so any disk counts as old while all other members are healthy. Patroni's key excludes the first start.
-needs_new_etcd_id() {
-    [[ -n $(call_etcd get $PATRONI_PREFIX/initialize --consistency s 2>/dev/null) ]] || return
-    if read_generations --consistency s && ((disk_generation < published_generation)); then
-        report_outdated_disk 'etcd starts once the other members have a quorum'
+# A read needs a quorum. A cluster without TLS counts only until every member is upgraded.
+probe_quorum() {
+    local keys
+    keys=$(call_etcd get --prefix $UPGRADE_PREFIX --keys-only 2>/dev/null) && (($(wc --words <<<"$keys") < ${#hosts[@]}))
+}
+
+# Sets etcd_scheme to that of a cluster with a quorum. The previous release had no TLS, and wrote the file `generation`.
+# Only a member with that file joins such a cluster.
+find_quorum() {
+    etcd_scheme=https
+    if probe_quorum; then
+        [[ -z $directory ]] || rm --force "$directory/generation"
         return 0
     fi
-    [[ ! -d $directory/etcd/member/wal ]] ||
-        (($(call_etcd endpoint health 2>&1 | grep --count ' is healthy') == ${#hosts[@]} - 1))
+    etcd_scheme=http
+    [[ -z $directory ]] || { [[ -e $directory/generation ]] && call_etcd put "$UPGRADE_PREFIX/$name" '' &>/dev/null; } &&
+        probe_quorum && return
+    etcd_scheme=https
+    return 1
 }
 
+probe_local_etcd() {
+    etcd_addresses=$(format_bind_address $ETCD_CLIENT_OFFSET) probe_quorum
+}
+
+probe_quorum_and_disk() {
+    probe_quorum && echo | dd of="$directory/disk-probe" conv=notrunc,fsync status=none
+}
+
+# The disk may be an old copy that has forgotten its votes, so etcd always starts empty. It joins the other members' quorum
+# under a new ID. If they have none for COLD_START_DELAY_SECONDS, it starts a new cluster.
 run_etcd() {
-    local peer_url cluster_state=new member_list member_id
-    peer_url=http://$(format_address "$index" $ETCD_PEER_OFFSET)
-    if needs_new_etcd_id; then
-        # This read needs a quorum. Without one, etcd could log the removal and apply it at any later time.
-        call_etcd get $PATRONI_PREFIX/initialize >/dev/null
-        member_list=$(call_etcd member list)
-        member_id=$(awk -F ', ' -v url="$peer_url" '$4 == url { print $1 }' <<<"$member_list")
+    local peer_url cluster_state=existing initial_cluster member_id deadline prefix tls_options=()
+    deadline=$(($(get_uptime) + COLD_START_DELAY_SECONDS))
+    log_message "etcd starts a new cluster unless it finds a quorum within $COLD_START_DELAY_SECONDS s"
+    until find_quorum; do
+        sleep 1
+        (($(get_uptime) < deadline)) || { cluster_state=new && break; }
+    done
+    rm --recursive --force "$directory/etcd"
+    peer_url=$etcd_scheme://$(format_address "$index" $ETCD_PEER_OFFSET)
+    initial_cluster=$(format_member_list $ETCD_PEER_OFFSET member-INDEX=https://ADDRESS)
+    for prefix in -- --peer-; do
+        [[ $etcd_scheme == http ]] || tls_options+=("${prefix}client-cert-auth" "${prefix}trusted-ca-file=$tls_directory/ca.pem"
+            "${prefix}cert-file=$tls_directory/certificate.pem" "${prefix}key-file=$tls_directory/key.pem")
+    done
+    if [[ $cluster_state == existing ]]; then
+        member_id=$(call_etcd member list | awk -F ', ' -v url="$peer_url" '$4 == url { print $1 }')
         [[ -z $member_id ]] || call_etcd member remove "$member_id"
-        rm --recursive --force "$directory/etcd"
-        call_etcd member add "member-$index" --peer-urls "$peer_url"
-        cluster_state=existing
+        initial_cluster=$(call_etcd member add "$name" --peer-urls "$peer_url" --write-out json |
+            jq --raw-output --arg url "$peer_url" --arg name "$name" '[.members[].peerURLs[0]] | to_entries |
+                map("\(if .value == $url then $name else .key end)=\(.value)") | join(",")')
     fi
-    exec etcd --name "member-$index" --data-dir "$directory/etcd" --log-level warn --auto-compaction-retention 1h \
-        --listen-client-urls "http://$(format_bind_address $ETCD_CLIENT_OFFSET)" \
-        --advertise-client-urls "http://$(format_address "$index" $ETCD_CLIENT_OFFSET)" \
-        --listen-peer-urls "http://$(format_bind_address $ETCD_PEER_OFFSET)" --initial-advertise-peer-urls "$peer_url" \
-        --initial-cluster "$(format_member_list $ETCD_PEER_OFFSET member-INDEX=http://ADDRESS)" \
-        --initial-cluster-state "$cluster_state"
+    # The strict check would refuse a member of five while another one is down. A peer's source address can differ from HOST.
+    ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION=true \
+        etcd --name "$name" --data-dir "$directory/etcd" --logger zap --log-level error --auto-compaction-retention 1h \
+        --pre-vote --strict-reconfig-check=false "${tls_options[@]}" \
+        --listen-client-urls "$etcd_scheme://$(format_bind_address $ETCD_CLIENT_OFFSET)" \
+        --advertise-client-urls "$etcd_scheme://$(format_address "$index" $ETCD_CLIENT_OFFSET)" \
+        --listen-peer-urls "$etcd_scheme://$(format_bind_address $ETCD_PEER_OFFSET)" --initial-advertise-peer-urls "$peer_url" \
+        --initial-cluster "$initial_cluster" --initial-cluster-state "$cluster_state" &
+    # A new cluster has no state that could become stale before its first quorum.
+    while [[ $cluster_state == new ]] && is_process_running $! && ! probe_quorum; do sleep 0.1; done
+    watch_process $! probe_local_etcd
+}
+
+# Prints the versions that the etcd at URL $1 reports. On the peer port, HTTP/2 selects gRPC.
+read_etcd_version() {
+    curl --silent --max-time 5 --http1.1 --cacert "$tls_directory/ca.pem" --cert "$tls_directory/certificate.pem" \
+        --key "$tls_directory/key.pem" "$1/version"
+}
+
+# A new cluster has version 3.0, which Patroni cannot use, until all of its members have answered. Fails in that state,
+# and removes the members that are down. They rejoin at their next start.
+settle_etcd_version() {
+    local version member_id peer_url
+    version=$(read_etcd_version "$etcd_scheme://$(format_bind_address $ETCD_CLIENT_OFFSET)") || return
+    [[ $version =~ \"etcdcluster\":\"(3\.0\.|not_decided) ]] || return 0
+    call_etcd member list | awk -F ', ' '{ print $1, $4 }' | while read -r member_id peer_url; do
+        read_etcd_version "$peer_url" >/dev/null || call_etcd member remove "$member_id"
+    done
+    return 1
+}
+
+# Sets leader, electable_members, sync_revision and log_positions from one revision of etcd.
+# Patroni promotes only electable members. The primary adds a standby to them after it has caught up, and removes it
+# before it stops waiting for it.
+read_cluster_state() {
+    local state positions
+    state=$(call_etcd get --prefix / --write-out json 2>/dev/null | jq --raw-output --arg leader $LEADER_KEY \
+        --arg sync $SYNC_KEY --arg prefix $POSITION_PREFIX --argjson count ${#hosts[@]} '
+        INDEX(.kvs[]? | .value |= (. // "" | @base64d); .key | @base64d) | [
+            .[$leader].value,
+            ([.[$sync].value // "{}" | fromjson | .leader, .sync_standby | strings] | join(",")),
+            "\(.[$sync].mod_revision // 0)",
+            ([range($count) as $index | .["\($prefix)/member-\($index)"].value // "unknown"] | join(" "))
+        ] | join(";")') || return
+    IFS=';' read -r leader electable_members sync_revision positions <<<"$state"
+    read -ra log_positions <<<"$positions"
+}
+
+is_member_electable() {
+    [[ ,$electable_members, == *,member-$1,* ]]
+}
+
+# Runs the etcd requests $3... atomically, and fails unless key $1 was last modified at revision $2. A missing key has 0.
+update_etcd() {
+    [[ $(printf '%s\n' "mod(\"$1\") = \"$2\"" '' "${@:3}" '' '' | call_etcd txn) == SUCCESS* ]]
 }
 
 # Starts the election without waiting for the key to expire.
 delete_own_leader_key() {
-    printf 'value("%s") = "member-%s"\n\ndel %s\n\n\n' $PATRONI_PREFIX/leader "$index" $PATRONI_PREFIX/leader |
-        call_etcd txn &>/dev/null
+    printf '%s\n' "value(\"$LEADER_KEY\") = \"$name\"" '' "del $LEADER_KEY" '' '' | call_etcd txn >/dev/null
 }
 
-read_checkpoint_field() {
-    LC_ALL=C pg_controldata "$directory/postgresql/data" 2>/dev/null | sed --quiet "s/^Latest checkpoint's $1: *//p"
+read_control_field() {
+    pg_controldata "$database_directory" | sed --quiet "/^WARNING/q1; s/^$1: *//p" | grep .
 }
 
 parse_lsn() {
     echo $((0x${1%/*} << 32 | 0x${1#*/}))
 }
 
-call_waldump() {
-    pg_waldump --path "$directory/postgresql/data" --timeline "$timeline" --start "$start_lsn" "$@" 2>/dev/null
-}
-
-# Sets timeline to this disk's last one, start_lsn to a record on it, and commit_lsn to a number that no commit exceeds.
-inspect_log() {
-    local history_paths=("$directory"/postgresql/data/pg_wal/*.history) lsn
-    timeline=$(read_checkpoint_field TimeLineID) && start_lsn=$(read_checkpoint_field 'REDO location') ||
-        timeline=1 start_lsn=0/0
-    if [[ ${history_paths[-1]} =~ ([0-9A-F]{8})\.history$ ]] && ((0x${BASH_REMATCH[1]} > timeline)); then
-        timeline=$((0x${BASH_REMATCH[1]}))
-        start_lsn=$(awk 'NF { lsn = $2 } END { print lsn }' "${history_paths[-1]}")
+# Prints the position of the last record of timeline $1, or nothing if it has none from LSN $2. Fails after a read error.
+find_last_record() {
+    local segment_bytes segment_name segment_paths output
+    segment_bytes=$(read_control_field 'Bytes per WAL segment') || return
+    printf -v segment_name %08X%08X%08X "$1" "0x${2%/*}" $((0x${2#*/} / segment_bytes))
+    [[ -e $database_directory/pg_wal/$segment_name ]] || return 0
+    segment_paths=("$database_directory/pg_wal/${segment_name:0:8}"????????????????)
+    # Without segment names, pg_waldump reads the segment size from any file, and fails if that one is preallocated.
+    # It reports the end of the log as an error in a record.
+    if ! output=$({ pg_waldump --path "$database_directory/pg_wal" --start "$2" "$segment_name" \
+        "${segment_paths[-1]##*/}" | cut --bytes -200 | awk '/^rmgr: / { record = $0 } END { print record }'; } 2>&1) &&
+        [[ ! $output =~ 'error in WAL record at'|'could not find a valid record after' ]]; then
+        log_message "$output"
+        return 1
     fi
-    # pg_waldump reports the end of the log as an error.
-    lsn=$(call_waldump --rmgr Transaction | tail --lines 1 | grep --only-matching --perl-regexp 'lsn: \K[^,]+') || true
-    commit_lsn=$(parse_lsn "${lsn:-$start_lsn}")
+    [[ ! $output =~ lsn:\ ([0-9A-F]+/[0-9A-F]+) ]] || printf '%08X:%016X\n' "$1" "$(parse_lsn "${BASH_REMATCH[1]}")"
 }
 
-# Succeeds if the member named $1 has not started PostgreSQL since it published a commit_lsn of at most this member's.
-has_commits_of_waiting_member() {
-    local lsn
-    lsn=$(call_etcd get "$COMMIT_LSN_PREFIX/$1" --print-value-only) && [[ $lsn =~ ^[0-9]+$ ]] && ((lsn <= commit_lsn))
+# pg_basebackup writes backup_label first and pg_control last.
+is_database_missing() {
+    local paths
+    paths=$(find "$directory/postgresql" -maxdepth 3 -path "$database_directory/*" -printf '/%P/\n') || return
+    [[ $paths != */global/pg_control/* && ($paths != */base/* || $paths == */backup_label/*) ]]
 }
 
-# Succeeds if the Patroni of member index $1 reports no log record that this disk lacks.
-has_log_of_running_member() {
-    local lsn
-    lsn=$(call_patroni "$1" patroni | jq --exit-status --argjson timeline "$timeline" '
-        if .role == "uninitialized" or (.timeline // $timeline) < $timeline then 0
-        else [.xlog | .received_location, .replayed_location] | max end') || return
-    ((lsn <= $(parse_lsn "$start_lsn"))) ||
-        call_waldump --quiet --end "$(printf %X/%X $((lsn >> 32)) $((lsn & 0xFFFFFFFF)))"
-}
-
-is_member_outdated() {
-    [[ $(call_etcd get "$COMMIT_LSN_PREFIX/$1" --print-value-only) == outdated ]]
-}
-
-# One of any two disks is current, so one other electable member suffices. If that one runs, Patroni promotes it instead.
-# If there is none, or only an outdated one, any member may have confirmed a commit.
-has_confirmed_commits() {
-    local member member_index has_other_candidate=false
-    [[ -n $electable_members ]] || return
-    for member in $electable_members; do
-        [[ $member == "member-$index" ]] || is_member_outdated "$member" && continue
-        has_commits_of_waiting_member "$member" && return
-        has_other_candidate=true
+# Prints TIMELINE:LSN of this disk's last record, in fixed width, or 0 without a database. Fails if that is unknown.
+read_log_position() {
+    local checkpoint_timeline timeline history_paths path_index start_lsn position
+    if is_database_missing; then
+        echo 0
+        return
+    fi
+    checkpoint_timeline=$(read_control_field "Latest checkpoint's TimeLineID") || return
+    # A standby receives a timeline's history file before the records that precede that timeline.
+    history_paths=("$database_directory"/pg_wal/*.history)
+    for ((path_index = ${#history_paths[@]} - 1; path_index >= 0; path_index--)); do
+        [[ ${history_paths[path_index]} =~ ([0-9A-F]{8})\.history$ ]] || continue
+        timeline=$((0x${BASH_REMATCH[1]}))
+        ((timeline > checkpoint_timeline)) || break
+        start_lsn=$(awk 'NF { lsn = $2 } END { print lsn }' "${history_paths[path_index]}" |
+            grep --line-regexp --extended-regexp '[0-9A-F]+/[0-9A-F]+') || return
+        position=$(find_last_record "$timeline" "$start_lsn") || return
+        [[ -z $position ]] || { echo "$position" && return; }
     done
-    ! $has_other_candidate || return
+    start_lsn=$(read_control_field "Latest checkpoint's REDO location") || return
+    position=$(find_last_record "$checkpoint_timeline" "$start_lsn") && [[ -n $position ]] && echo "$position"
+}
+
+# Succeeds if every member has published a position, and none is later than $1.
+has_latest_log() {
+    local member_index position blocking_members=''
     for member_index in "${!hosts[@]}"; do
-        ((member_index == index)) || is_member_outdated "member-$member_index" ||
-            has_commits_of_waiting_member "member-$member_index" || has_log_of_running_member "$member_index" || return
+        position=${log_positions[member_index]}
+        [[ $position =~ ^(0|[0-9A-F]{8}:[0-9A-F]{16})$ && ! $position > $1 ]] ||
+            blocking_members+=", member-$member_index: $position"
     done
+    [[ -n $blocking_members ]] || return 0
+    log_message "PostgreSQL waits for a primary, or for every member's log position; $name: $1$blocking_members"
+    return 1
 }
 
-# A copy with the last generation looks like a current disk, so only another member's log can show that it is old.
-wait_for_log_comparison() {
-    inspect_log
-    until call_etcd put "$COMMIT_LSN_PREFIX/member-$index" "$commit_lsn" &>/dev/null; do sleep 1; done
-    until is_excluded_from_election || has_confirmed_commits; do
-        echo "PostgreSQL starts once it cannot be elected, or another member's log shows that this disk is current" >&2
-        sleep 2
-    done
-    until call_etcd del "$COMMIT_LSN_PREFIX/member-$index" &>/dev/null; do sleep 1; done
+can_follow_primary() {
+    [[ $leader == member-* && $electable_members, == "$leader",* ]] && ! is_member_electable "$index" &&
+        call_patroni "${leader#member-}" primary --fail >/dev/null
 }
 
-wait_for_current_generation() {
+# Returns once PostgreSQL can start although its disk may be old: either it cannot be elected before it has caught up with
+# a primary, or it has the latest log of all members. A position stays published only while its PostgreSQL is stopped.
+wait_for_role() {
+    local position=''
     while true; do
-        if read_generations; then
-            ((disk_generation < published_generation)) || return 0
-            report_outdated_disk 'PostgreSQL starts once this member cannot be elected'
-            call_etcd put "$COMMIT_LSN_PREFIX/member-$index" outdated &>/dev/null || true
+        if ! find_quorum || ! read_cluster_state; then
+            log_message 'PostgreSQL waits for a quorum of etcd'
+        elif ((sync_revision == 0)); then
+            # In a new cluster, these keys stop a Patroni that resumes from a pause before watch_process does.
+            update_etcd $SYNC_KEY 0 "put $SYNC_KEY {\"leader\":\"$NO_MEMBER\"}" "put $LEADER_KEY $NO_MEMBER" && continue
+        elif [[ $leader == "$name" ]]; then
+            delete_own_leader_key && continue
+        elif can_follow_primary; then
+            check_free_space && call_etcd del "$POSITION_PREFIX/$name" >/dev/null && return
+        elif [[ $leader == member-* ]]; then
+            log_message "PostgreSQL waits until $leader is the primary, and $name cannot be elected"
+        elif [[ -z $position ]] && ! position=$(read_log_position); then
+            log_message "cannot read the log position of $database_directory; PostgreSQL waits for a primary"
+        elif [[ ${log_positions[index]} != "$position" ]]; then
+            call_etcd put "$POSITION_PREFIX/$name" "$position" >/dev/null && continue
+        elif has_latest_log "$position" && check_free_space && settle_etcd_version; then
+            update_etcd $SYNC_KEY "$sync_revision" "put $SYNC_KEY {\"leader\":\"$name\"}" "del $LEADER_KEY" \
+                "del $POSITION_PREFIX/$name" && return
         fi
         sleep 2
     done
 }
 
-has_free_space() {
-    (($(df --block-size 1M --output=avail "$directory" | tail --lines 1) >= MIN_FREE_MIB))
-}
-
-# Patroni does not repeat a failed write of postgresql.conf, so it would keep the wrong synchronous standbys afterwards.
-stop_process_on_full_disk() {
-    while sleep 1 && kill -0 "$1" 2>/dev/null; do
-        has_free_space || kill "$1"
+# Succeeds if Patroni can promote nobody, because every electable member waits in wait_for_role or is declared lost.
+is_log_comparison_pending() {
+    local member_index
+    [[ $leader != member-* ]] || return
+    for member_index in "${!hosts[@]}"; do
+        ! is_member_electable "$member_index" || [[ ${log_positions[member_index]} != unknown ]] || return
     done
 }
 
+check_free_space() {
+    (($(df --block-size 1M --output=avail "$directory" | tail --lines 1) < MIN_FREE_MIB)) || return 0
+    log_message "PostgreSQL needs $MIN_FREE_MIB MiB of free space in $directory"
+    return 1
+}
+
+# Succeeds if synchronous_standby_names differs from the standbys that stream.
+has_stale_standby_names() {
+    [[ $(PGPASSWORD=$password PGCONNECT_TIMEOUT=3 timeout 5 psql --no-psqlrc --no-align --tuples-only \
+        "postgres://relaysim@$(format_bind_address $POSTGRESQL_OFFSET)/postgres" --command "
+        SELECT count(*) FILTER (WHERE sync_state = 'sync') < greatest(least(count(*), 2),
+            (SELECT count(*) FROM regexp_matches(current_setting('synchronous_standby_names'), 'member-', 'g')))
+            OR count(*) > 0 AND current_setting('synchronous_standby_names') = '*'
+        FROM pg_stat_replication WHERE state = 'streaming' AND application_name LIKE 'member-%'") == t ]]
+}
+
+# Prints the replay position of a standby that runs and reaches the primary, but receives nothing from it.
+get_stalled_position() {
+    local leader_index=${leader#member-}
+    can_follow_primary &&
+        pg_isready --quiet --host "${hosts[leader_index]}" --port $((ports[leader_index] + POSTGRESQL_OFFSET)) &&
+        call_patroni "$leader_index" patroni |
+        jq --exit-status --arg name "$name" 'all(.replication[]?; .application_name != $name)' >/dev/null &&
+        curl --silent --max-time 5 "http://$(format_bind_address $PATRONI_OFFSET)/patroni" |
+        jq --exit-status .xlog.replayed_location
+}
+
+# Handles the states that Patroni, with process ID $1, does not leave by itself.
+monitor_patroni() {
+    local stale_names_count=0 stall_count=0 position last_position=''
+    while sleep 2 && check_free_space; do
+        read_cluster_state || continue
+        ! is_log_comparison_pending || break
+        # A member that was declared lost while it was cut off must not count as lost in a later comparison.
+        [[ ${log_positions[index]} == unknown ]] || break
+        # Patroni repeats a failed write of postgresql.conf only after SIGHUP.
+        if [[ $leader == "$name" ]] && has_stale_standby_names; then
+            ((++stale_names_count % 3)) || kill -HUP "$1"
+        else
+            stale_names_count=0
+        fi
+        # The primary has removed the log that this standby needs, or has another history.
+        if position=$(get_stalled_position) && [[ $position == "$last_position" ]]; then
+            ((++stall_count < 15)) || { touch "$directory/needs-copy" && break; }
+        else
+            stall_count=0 last_position=$position
+        fi
+        ! is_member_electable "$index" || [[ $leader == "$name" ]] || rm --recursive --force "$database_directory.old"
+    done
+    kill "$1"
+}
+
+# Patroni copies the primary's database only into an empty directory.
+prepare_database_directory() {
+    if is_database_missing; then
+        rm --recursive --force "$database_directory"
+    elif [[ -e $directory/needs-copy && $leader == member-* ]]; then
+        log_message "$database_directory cannot catch up, so the primary's database is copied"
+        rm --recursive --force "$database_directory.old"
+        mv "$database_directory" "$database_directory.old"
+    fi
+    rm --force "$directory/needs-copy"
+}
+
+# Patroni reads these settings from etcd. It keeps a copy on the disk, from which a new cluster takes any others.
+publish_settings() {
+    local response published_settings settings
+    response=$(call_etcd get $SETTINGS_KEY --write-out json)
+    published_settings=$(jq --raw-output '.kvs[]?.value | @base64d' <<<"$response")
+    settings=$published_settings
+    if [[ -z $settings && -e $database_directory/patroni.dynamic.json ]]; then
+        settings=$(<"$database_directory/patroni.dynamic.json")
+    fi
+    settings=$(jq --compact-output --arg old "$settings" '(($old | fromjson?) // {}) * .' <<<"$PATRONI_SETTINGS")
+    [[ $settings == "$published_settings" ]] || update_etcd $SETTINGS_KEY \
+        "$(jq '.kvs[0].mod_revision // 0' <<<"$response")" "put $SETTINGS_KEY $(jq tojson <<<"$settings")"
+}
+
+# PostgreSQL leaves Patroni's process group, and an old disk has a wrong postmaster.pid.
+kill_postgresql() {
+    local path
+    while read -r path; do
+        path=${path%/comm}
+        if [[ $path/cwd -ef $database_directory || $path/cwd -ef $directory/postgresql ]]; then
+            kill -KILL "${path#/proc/}" || ! is_process_running "${path#/proc/}"
+        fi
+    done < <(grep --no-messages --files-with-matches --line-regexp 'postgres\|pg_basebackup\|pg_rewind' /proc/[0-9]*/comm)
+}
+
 run_patroni() {
-    local user_command=() process_id=$BASHPID
-    has_free_space || exit_with_error "PostgreSQL needs $MIN_FREE_MIB MiB of free space in $directory"
-    stop_process_on_full_disk "$process_id" &
-    until delete_own_leader_key; do sleep 1; done
-    wait_for_current_generation
-    # A server that has outlived Patroni still has its disk, and still extends its log.
-    pg_isready --quiet --host "${hosts[index]}" --port $((ports[index] + POSTGRESQL_OFFSET)) || wait_for_log_comparison
+    local user_command=() process_id monitor_id exit_status=0
+    kill_postgresql
     install --directory --mode 700 "$directory/postgresql"
     if ((EUID == 0)); then
-        chown "$user" "$directory/postgresql"
+        chown "$user" "$directory/postgresql" "$tls_directory"{,/*.pem}
         user_command=(setpriv --reuid "$user" --regid "$(id --group "$user")" --init-groups)
     fi
-    cd "$directory/postgresql"
-    # In strict synchronous mode a commit waits for two standbys, or for one if only one streams. No other is promoted.
+    wait_for_role
+    prepare_database_directory
+    publish_settings
     PATRONI_CONFIGURATION="
 scope: relaysim
-name: member-$index
+name: $name
 log: {level: WARNING}
 watchdog: {mode: 'off'}
-etcd3: {hosts: '$(format_member_list $ETCD_CLIENT_OFFSET ADDRESS)'}
+etcd3:
+  hosts: '$etcd_addresses'
+  protocol: $etcd_scheme
+  cacert: '$tls_directory/ca.pem'
+  cert: '$tls_directory/certificate.pem'
+  key: '$tls_directory/key.pem'
 restapi:
   listen: $(format_bind_address $PATRONI_OFFSET)
   connect_address: $(format_address "$index" $PATRONI_OFFSET)
   authentication: {username: relaysim, password: '$password'}
 bootstrap:
   initdb: [data-checksums, encoding: UTF8, locale: C]
-  dcs:
-    ttl: 20
-    loop_wait: 2
-    retry_timeout: 8
-    primary_start_timeout: 30
-    synchronous_mode: true
-    synchronous_mode_strict: true
-    synchronous_node_count: 2
-    postgresql:
-      use_pg_rewind: true
-      parameters: {max_connections: 300, max_slot_wal_keep_size: 2GB, wal_sender_timeout: 10s}
 postgresql:
   listen: $(format_bind_address $POSTGRESQL_OFFSET)
   connect_address: $(format_address "$index" $POSTGRESQL_OFFSET)
-  data_dir: '$PWD/data'
-  pgpass: '$PWD/pgpass'
+  data_dir: '$database_directory'
+  pgpass: '$directory/postgresql/pgpass'
   remove_data_directory_on_rewind_failure: true
   basebackup: {checkpoint: fast}
   parameters: {unix_socket_directories: ''}
@@ -295,11 +540,20 @@ postgresql:
   authentication:
     superuser: {username: relaysim, password: '$password'}
     replication: {username: replicator, password: '$password'}
-" HOME=$PWD exec "${user_command[@]}" patroni
+" HOME=$directory/postgresql env --chdir "$directory/postgresql" "${user_command[@]}" patroni &
+    process_id=$!
+    monitor_patroni $process_id &
+    monitor_id=$!
+    watch_process $process_id probe_quorum_and_disk || exit_status=$?
+    ! is_process_running $monitor_id || kill $monitor_id
+    kill_postgresql
+    delete_own_leader_key
+    return $exit_status
 }
 
 stop_jobs() {
     trap '' TERM INT
+    # A job can exit between the listing and the signal.
     jobs -pr | xargs --no-run-if-empty kill || true
     wait
     exit 0
@@ -308,29 +562,68 @@ stop_jobs() {
 supervise_program() {
     trap stop_jobs TERM INT
     while true; do
-        "run_$1" &
-        wait $! || echo "$1 exited with status $?; restarting it" >&2 || true
+        (
+            trap stop_jobs TERM INT
+            "run_$1"
+        ) &
+        wait $! || log_message "$1 exited with status $?; restarting it"
         sleep 2
     done
 }
 
-run_member() {
-    local program
+resolve_host() {
+    getent ahostsv4 "$1" | awk 'NR == 1 { print $1 }'
+}
+
+check_index() {
     [[ $index =~ ^(0|[1-9][0-9]*)$ && $index -lt ${#hosts[@]} ]] || exit_with_error "--index must be below ${#hosts[@]}"
+}
+
+run_member() {
+    local host etcd_supervisor_id patroni_supervisor_id
+    check_index
     [[ $data_directory =~ ^/[[:alnum:]/._-]+$ ]] ||
         exit_with_error "--data-directory must be an absolute path of letters, digits and /._-"
-    require_programs curl jq etcd etcdctl patroni postgres pg_controldata pg_isready pg_waldump
+    require_programs curl jq etcd etcdctl openssl patroni postgres pg_controldata pg_isready pg_waldump psql
     printf '%s\n' "$MIN_PATRONI_VERSION" "$(patroni --version)" | sort --version-sort --check=quiet ||
         exit_with_error "$(patroni --version) can lose confirmed commits; install $MIN_PATRONI_VERSION or later"
-    [[ -n $bind_address ]] || bind_address=$(getent ahostsv4 "${hosts[index]}" | awk 'NR == 1 { print $1 }') ||
-        exit_with_error "cannot resolve ${hosts[index]}; pass --bind-address"
-    directory=$data_directory/member-$index
-    mkdir --parents "$directory"
+    if [[ -z $bind_address ]]; then
+        bind_address=$(resolve_host "${hosts[index]}") || exit_with_error "cannot resolve ${hosts[index]}; pass --bind-address"
+        for host in "${hosts[@]}"; do
+            [[ $bind_address != 127.* || $(resolve_host "$host") == 127.* ]] ||
+                exit_with_error "${hosts[index]} resolves to $bind_address, which $host cannot reach; pass --bind-address"
+        done
+    fi
+    name=member-$index
+    directory=$data_directory/$name
+    database_directory=$directory/postgresql/data
+    # PostgreSQL's account must be able to enter the directories.
+    (umask 022 && mkdir --parents "$directory")
+    exec 9<"$directory"
+    flock --timeout 60 9 || exit_with_error "another process runs the member in $directory"
+    tls_directory=$directory/tls
+    rm --recursive --force "$tls_directory"
+    mkdir --mode 700 "$tls_directory"
+    create_credentials
     trap stop_jobs TERM INT
-    for program in generation_counter etcd patroni; do
-        supervise_program "$program" &
-    done
+    supervise_program etcd &
+    etcd_supervisor_id=$!
+    supervise_program patroni &
+    patroni_supervisor_id=$!
+    # Releases the lock if this process is killed.
+    (
+        while is_process_running $$; do sleep 1; done
+        kill $etcd_supervisor_id $patroni_supervisor_id
+    ) &
     wait
+}
+
+declare_member_lost() {
+    check_index
+    create_temporary_credentials
+    ! call_patroni "$index" patroni >/dev/null || exit_with_error "member-$index is running"
+    find_quorum || exit_with_error 'no quorum of etcd accepts the password; start a majority of the members, with empty disks if necessary'
+    call_etcd put "$POSITION_PREFIX/member-$index" 0
 }
 
 # Prints the number of members whose Patroni answers the health check $1 with success.
@@ -343,12 +636,12 @@ count_patroni_members() {
 }
 
 is_ledger_redundant() {
-    call_etcd endpoint health &>/dev/null && (($(count_patroni_members primary) == 1)) &&
+    find_quorum && call_etcd endpoint health &>/dev/null && (($(count_patroni_members primary) == 1)) &&
         (($(count_patroni_members synchronous) == 2 && $(count_patroni_members replica) == ${#hosts[@]} - 1))
 }
 
 wait_until_ready() {
-    require_programs curl etcdctl
+    create_temporary_credentials
     until is_ledger_redundant; do
         ((SECONDS < 300)) || exit_with_error 'after 300 s, etcd or PostgreSQL is not replicated on every member'
         sleep 1
@@ -364,11 +657,12 @@ case ${1:-} in
     run) action=run_member ;;
     wait) action=wait_until_ready ;;
     environment) action=print_environment ;;
+    declare-lost) action=declare_member_lost ;;
     -h | --help) print_usage && exit ;;
     *) print_usage >&2 && exit 2 ;;
 esac
 shift
-members=() hosts=() ports=() index='' data_directory='' bind_address='' user=postgres
+members=() hosts=() ports=() index='' data_directory='' directory='' bind_address='' user=postgres
 while (($# > 0)); do
     (($# > 1)) || exit_with_error "$1 needs a value"
     case $1 in
@@ -388,6 +682,7 @@ for member in "${members[@]}"; do
     hosts+=("${BASH_REMATCH[1]}")
     ports+=("${BASH_REMATCH[3]:-7410}")
 done
+etcd_addresses=$(format_member_list $ETCD_CLIENT_OFFSET ADDRESS)
 password=${RELAYSIM_STACK_PASSWORD:-}
 [[ $password =~ ^[[:alnum:]]{16,}$ ]] || exit_with_error "RELAYSIM_STACK_PASSWORD must have 16 or more letters and digits"
 "$action"

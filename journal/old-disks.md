@@ -1,5 +1,7 @@
 # Recognizing an old disk
 
+The generation counter and this log comparison lost data, and were replaced: see [bug-stack-elects-old-log.md](bug-stack-elects-old-log.md).
+
 ## Problem
 
 A verdict is confirmed once the primary and the synchronous standby have it, and Patroni can elect either. The stack

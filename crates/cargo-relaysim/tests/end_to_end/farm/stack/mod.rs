@@ -1,26 +1,56 @@
 //! Three members of `deploy/replicated-stack.sh`, whose disks are lost, full or rolled back.
 //!
 //! The members use fixed ports and leave their process group, so each test has its own network and PID namespaces.
+//! Their disks are in memory: the syncs of concurrent builds could stall etcd, and cause an unplanned failover.
 
+mod failover;
 mod old_disks;
+mod rejoining;
+mod setup;
 
 use super::fixture::{
     Farm, Process, REFERENCE, REFERENCE_OPTIONS, REFERENCE_PATH_VARIABLE, assert_reference_verdicts, wait_until,
 };
 use super::postgresql::find_program_directory;
-use crate::fixture::{create_temporary_directory, get_repository_root, run_command};
+use crate::fixture::{CommandOutput, create_temporary_directory, get_repository_root, run_command};
 use rustix::process::{Pid, Signal, kill_process};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::{Condvar, Mutex};
 
 const MEMBER_INDEXES: [u16; 3] = [0, 1, 2];
 const MEMBER_ADDRESS: &str = "192.0.2.1";
 const FIRST_PORT: u16 = 7410;
 const PORTS_PER_MEMBER: u16 = 4;
 const ETCD_PEER_PORT_OFFSET: u16 = 1;
+const POSTGRESQL_PORT_OFFSET: u16 = 2;
 const PATRONI_PORT_OFFSET: u16 = 3;
+const PASSWORD: &str = "passwordOfTheTest";
+const LOG_COMPARISON_MESSAGE: &str = "or for every member's log position";
+const CORES_PER_STACK: usize = 4;
+
+static RUNNING_STACK_COUNT: Mutex<usize> = Mutex::new(0);
+static STACK_EXIT: Condvar = Condvar::new();
+
+/// Limits the number of concurrent stacks, whose timeouts are in wall-clock time.
+struct StackPermit;
+
+impl StackPermit {
+    fn acquire() -> Self {
+        let max_count = std::thread::available_parallelism().unwrap().get().div_ceil(CORES_PER_STACK);
+        *STACK_EXIT.wait_while(RUNNING_STACK_COUNT.lock().unwrap(), |count| *count >= max_count).unwrap() += 1;
+        Self
+    }
+}
+
+impl Drop for StackPermit {
+    fn drop(&mut self) {
+        *RUNNING_STACK_COUNT.lock().unwrap() -= 1;
+        STACK_EXIT.notify_one();
+    }
+}
 
 /// Restarts the current test in new namespaces, and calls `run_test` there. When it ends, the kernel kills every process
 /// of its PID namespace.
@@ -31,24 +61,46 @@ fn run_in_namespaces(run_test: impl FnOnce(Farm)) {
     let directory = create_temporary_directory();
     let reference_path = directory.path().join("reference.json");
     fs::write(&reference_path, serde_json::to_vec(&*REFERENCE).unwrap()).unwrap();
+    let _permit = StackPermit::acquire();
     let mut command = Command::new("unshare");
     if !rustix::process::geteuid().is_root() {
         command.args(["--map-current-user", "--keep-caps"]);
     }
     // The shell remains process 1, which must reap orphans.
-    let script = format!("ip link set lo up && ip address add {MEMBER_ADDRESS} dev lo && \"$@\"; exit");
+    let script = format!(
+        "ip link set lo up && ip address add {MEMBER_ADDRESS} dev lo && \
+         mount --mkdir --types=tmpfs disks \"$TMPDIR\" && \"$@\"; exit"
+    );
     command.args(["--net", "--pid", "--mount-proc", "--kill-child", "bash", "-c", &script, "bash"]);
     command.arg(std::env::current_exe().unwrap()).args([
         "--ignored",
         "--exact",
         std::thread::current().name().unwrap(),
     ]);
-    command.env(REFERENCE_PATH_VARIABLE, reference_path).env("TMPDIR", directory.path());
+    command.env(REFERENCE_PATH_VARIABLE, reference_path).env("TMPDIR", directory.path().join("tmp"));
     run_command(&mut command).assert_exit_code(0).assert_contains("1 passed");
 }
 
 fn format_address(index: u16, port_offset: u16) -> String {
     format!("{MEMBER_ADDRESS}:{}", FIRST_PORT + index * PORTS_PER_MEMBER + port_offset)
+}
+
+fn format_database_url(index: u16) -> String {
+    format!("postgres://relaysim:{PASSWORD}@{}/postgres", format_address(index, POSTGRESQL_PORT_OFFSET))
+}
+
+#[track_caller]
+fn execute_sql(index: u16, statements: &[&str]) -> String {
+    let mut command = Command::new("psql");
+    command.args(["-XAtq", "--set=ON_ERROR_STOP=1", &format_database_url(index)]);
+    command.args(statements.iter().flat_map(|statement| ["--command", statement]));
+    Process::spawn(&mut command).wait_for_exit().assert_exit_code(0).stdout.trim().to_owned()
+}
+
+/// Commits 64 MiB of log without waiting for a standby. Returns the position of its end.
+fn write_unconfirmed_log(primary_index: u16) -> u64 {
+    let statement = "SELECT pg_logical_emit_message(true, 'test', repeat('x', 64 << 20)) - '0/0'";
+    execute_sql(primary_index, &["SET synchronous_commit = local", statement]).parse().unwrap()
 }
 
 /// Returns the number of processes. PostgreSQL leaves the process group, so the working directory identifies them.
@@ -62,35 +114,51 @@ fn signal_processes(working_directory: &Path, signal: Signal) -> usize {
 
 struct Stack {
     directory: PathBuf,
+    script_path: PathBuf,
     processes: BTreeMap<u16, Process>,
 }
 
 impl Stack {
-    /// Starts the members, and makes them the ledger of `farm`.
+    fn new(farm: &Farm) -> Self {
+        Self {
+            directory: farm.get_path("").canonicalize().unwrap(),
+            script_path: get_repository_root().join("deploy/replicated-stack.sh"),
+            processes: BTreeMap::new(),
+        }
+    }
+
     fn start(farm: &mut Farm) -> Self {
-        let mut stack = Self { directory: farm.get_path("").canonicalize().unwrap(), processes: BTreeMap::new() };
+        Self::new(farm).start_as_ledger(farm)
+    }
+
+    /// Starts the members, and makes them the ledger of `farm`.
+    fn start_as_ledger(mut self, farm: &mut Farm) -> Self {
         // `cargo xtask test` installs Patroni in the repository, which PostgreSQL's account may be unable to enter.
-        let directories = [get_repository_root().join("target/test-patroni"), stack.directory.join("patroni")];
+        let directories = [get_repository_root().join("target/test-patroni"), self.directory.join("patroni")];
         run_command(Command::new("cp").arg("--recursive").args(directories)).assert_exit_code(0);
-        MEMBER_INDEXES.into_iter().for_each(|index| stack.start_member(index));
-        stack.wait_until_redundant();
-        let environment = run_command(&mut stack.create_command("environment")).assert_exit_code(0).stdout.leak();
+        MEMBER_INDEXES.into_iter().for_each(|index| self.start_member(index));
+        self.wait_until_redundant();
+        let environment = run_command(&mut self.create_command("environment")).assert_exit_code(0).stdout.leak();
         let variables = environment.lines().map(|line| line.split_once('=').unwrap());
         farm.variables.extend(variables.map(|(name, value)| (name, value.to_owned())));
-        stack
+        self
     }
 
     fn get_member_directory(&self, index: u16) -> PathBuf {
         self.directory.join(format!("member-{index}"))
     }
 
+    fn get_database_directory(&self, index: u16) -> PathBuf {
+        self.get_member_directory(index).join("postgresql/data")
+    }
+
     fn create_command(&self, action: &str) -> Command {
-        let mut command = Command::new(get_repository_root().join("deploy/replicated-stack.sh"));
+        let mut command = Command::new(&self.script_path);
         command.args([action, "--members", &MEMBER_INDEXES.map(|index| format_address(index, 0)).join(",")]);
         let program_directories = std::iter::once(self.directory.join("patroni/bin")).chain(find_program_directory());
         command.arg("--program-path").arg(std::env::join_paths(program_directories).unwrap());
         command.env_clear().env("PATH", std::env::var_os("PATH").unwrap()).env("HOME", &self.directory);
-        command.env("RELAYSIM_STACK_PASSWORD", "passwordOfTheTest").env("PYTHONPATH", self.directory.join("patroni"));
+        command.env("RELAYSIM_STACK_PASSWORD", PASSWORD).env("PYTHONPATH", self.directory.join("patroni"));
         command
     }
 
@@ -127,7 +195,10 @@ impl Stack {
         let mut indexes = MEMBER_INDEXES;
         wait_until(|| {
             indexes.rotate_left(1);
+            // Patroni reports the role before the promotion is complete.
+            let url = format_database_url(indexes[0]) + "?target_session_attrs=read-write";
             self.has_role(indexes[0], "primary")
+                && run_command(Command::new("psql").args(["-X", &url, "--command="])).exit_code == Some(0)
         });
         indexes
     }
@@ -137,47 +208,50 @@ impl Stack {
         signal_processes(&self.get_member_directory(index).join("postgresql"), Signal::STOP);
     }
 
+    /// Sends SIGTERM to the script, and waits for its exit.
+    fn stop_member(&mut self, index: u16) {
+        let process = self.processes.remove(&index).unwrap();
+        process.send_signal(Signal::TERM);
+        process.wait_for_exit().assert_exit_code(0);
+    }
+
+    fn declare_lost(&self, index: u16) -> CommandOutput {
+        run_command(self.create_command("declare-lost").args(["--index", &index.to_string()]))
+    }
+
     fn call_etcd(&self, index: u16, arguments: &[&str]) -> String {
         let mut command = Command::new("etcdctl");
-        command
-            .env_clear()
-            .env("PATH", std::env::var_os("PATH").unwrap())
-            .args(["--endpoints", &format_address(index, 0)]);
+        command.env_clear().env("PATH", std::env::var_os("PATH").unwrap());
+        command.args(["--cacert=ca.pem", "--cert=certificate.pem", "--key=key.pem", "--dial-timeout=60s"]);
+        command.args(["--command-timeout=60s", "--endpoints", &format!("https://{}", format_address(index, 0))]);
+        command.current_dir(self.get_member_directory(index).join("tls"));
         run_command(command.args(arguments)).assert_exit_code(0).stdout
     }
 
-    fn get_snapshot_directory(&self) -> PathBuf {
-        self.directory.join("snapshot")
+    fn read_patroni_key(&self, index: u16, name: &str) -> String {
+        self.call_etcd(index, &["get", "--print-value-only", &format!("/service/relaysim/{name}")])
     }
 
-    /// Copies the disk of a running member, and returns after the member has published a later generation.
+    fn get_snapshot_directory(&self, index: u16) -> PathBuf {
+        self.directory.join(format!("snapshot-{index}"))
+    }
+
+    /// Copies the disk of a member, which may be running.
     fn save_snapshot(&self, index: u16) {
-        let directories = [self.get_member_directory(index), self.get_snapshot_directory()];
+        let directories = [self.get_member_directory(index), self.get_snapshot_directory(index)];
         // A process that was forked during the signal's delivery can still delete a file.
         wait_until(|| {
             self.signal_member(index, Signal::STOP);
-            let _ = fs::remove_dir_all(self.get_snapshot_directory());
+            let _ = fs::remove_dir_all(self.get_snapshot_directory(index));
             Command::new("cp").arg("--archive").args(&directories).status().unwrap().success()
         });
         self.signal_member(index, Signal::CONT);
-        wait_until(|| {
-            let [generation, snapshot_generation]: [u64; 2] = (directories.each_ref())
-                .map(|directory| fs::read_to_string(directory.join("generation")).unwrap().trim().parse().unwrap());
-            generation >= snapshot_generation + 2
-        });
     }
 
     fn start_from_snapshot(&mut self, index: u16) {
         fs::remove_dir_all(self.get_member_directory(index)).unwrap();
-        fs::rename(self.get_snapshot_directory(), self.get_member_directory(index)).unwrap();
+        fs::rename(self.get_snapshot_directory(index), self.get_member_directory(index)).unwrap();
         self.start_member(index);
-    }
-
-    /// Imitates a copy from the member's last second.
-    fn start_from_snapshot_with_last_generation(&mut self, index: u16) {
-        let generation_path = self.get_member_directory(index).join("generation");
-        fs::copy(generation_path, self.get_snapshot_directory().join("generation")).unwrap();
-        self.start_from_snapshot(index);
     }
 
     /// Asserts that a member logs `expected_message` twice more, without becoming the primary.
@@ -196,6 +270,27 @@ impl Drop for Stack {
     fn drop(&mut self) {
         self.kill_members(&MEMBER_INDEXES);
     }
+}
+
+/// Returns the campaign's ID. No coordinator or worker remains.
+fn run_reference_campaign(farm: &Farm) -> String {
+    let _supervisor = farm.start_server(0, &["up", "--workers=1"]);
+    let output = farm.run_campaign(&REFERENCE_OPTIONS);
+    let id = regex::Regex::new(r"/campaigns/(\d+)").unwrap().captures(&output.stderr).unwrap()[1].to_owned();
+    assert_reference_verdicts(output);
+    id
+}
+
+/// `run_scenario` must leave every member running, and return the result of [`run_reference_campaign`].
+fn assert_scenario_loses_no_verdict(run_scenario: impl FnOnce(&Farm, &mut Stack) -> String) {
+    run_in_namespaces(|mut farm| {
+        let mut stack = Stack::start(&mut farm);
+        let campaign_id = run_scenario(&farm, &mut stack);
+        stack.wait_until_redundant();
+        // Without a worker, no lost verdict is computed again.
+        let _coordinator = farm.start_server(0, &["coordinator"]);
+        assert_reference_verdicts(farm.run_relaysim(&["farm", "attach", &campaign_id, "--message-format=json"]));
+    });
 }
 
 #[test]
@@ -259,19 +354,5 @@ fn primary_with_a_full_disk_stops_until_space_is_freed() {
         stack.assert_member_waits(full_index, "MiB of free space");
         set_free_space(8 << 30);
         stack.wait_until_redundant();
-    });
-}
-
-#[test]
-#[ignore = "needs the replicated stack"]
-fn patroni_that_can_overwrite_the_leader_key_is_refused() {
-    run_in_namespaces(|farm| {
-        let stack = Stack { directory: farm.get_path(""), processes: BTreeMap::new() };
-        let script =
-            "mkdir -p patroni/bin && cd patroni/bin && echo 'echo patroni 3.0.2' > patroni && chmod +x patroni";
-        run_command(Command::new("sh").args(["-c", script]).current_dir(&farm.directory)).assert_exit_code(0);
-        let mut command = stack.create_command("run");
-        let output = run_command(command.args(["--index", "0", "--data-directory"]).arg(&stack.directory));
-        output.assert_exit_code(2).assert_contains("install patroni 3.0.3 or later");
     });
 }

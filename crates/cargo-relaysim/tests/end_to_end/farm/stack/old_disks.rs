@@ -1,16 +1,17 @@
-//! A member returns with an earlier copy of its disk.
+//! A member returns with an earlier copy of its disk, or with a log that another history has replaced.
 
-use super::{ETCD_PEER_PORT_OFFSET, MEMBER_INDEXES, Stack, format_address, run_in_namespaces};
-use crate::farm::fixture::{Farm, REFERENCE_OPTIONS, assert_reference_verdicts, wait_until};
-use std::net::TcpStream;
-
-const LOG_COMPARISON_MESSAGE: &str = "another member's log shows that this disk is current";
-const OUTDATED_DISK_MESSAGE: &str = "PostgreSQL starts once this member cannot be elected";
+use super::{
+    LOG_COMPARISON_MESSAGE, MEMBER_INDEXES, Stack, assert_scenario_loses_no_verdict, execute_sql,
+    run_reference_campaign, write_unconfirmed_log,
+};
+use crate::farm::fixture::{Farm, wait_until};
+use rustix::process::Signal;
+use std::fs;
 
 #[test]
 #[ignore = "needs the replicated stack"]
 fn primary_that_returns_with_an_old_disk_loses_no_verdict() {
-    assert_rollback_loses_no_verdict(|farm, stack| {
+    assert_scenario_loses_no_verdict(|farm, stack| {
         let [primary_index, ..] = stack.find_members();
         stack.save_snapshot(primary_index);
         let campaign_id = run_reference_campaign(farm);
@@ -22,8 +23,8 @@ fn primary_that_returns_with_an_old_disk_loses_no_verdict() {
 
 #[test]
 #[ignore = "needs the replicated stack"]
-fn two_restarted_members_elect_the_current_disk_without_the_third() {
-    assert_rollback_loses_no_verdict(|farm, stack| {
+fn two_restarted_members_elect_the_current_disk_once_the_third_is_declared_lost() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
         // After a failover, the remaining standby's last restartpoint is on the previous timeline.
         let [lost_index, ..] = stack.find_members();
         stack.kill_members(&[lost_index]);
@@ -35,26 +36,34 @@ fn two_restarted_members_elect_the_current_disk_without_the_third() {
 
         stack.save_snapshot(primary_index);
         let campaign_id = run_reference_campaign(farm);
+        stack.declare_lost(lost_index).assert_exit_code(2).assert_contains("is running");
         stack.kill_members(&MEMBER_INDEXES);
-        stack.start_from_snapshot_with_last_generation(primary_index);
+        stack.start_from_snapshot(primary_index);
         stack.start_member(standby_index);
-        assert_eq!(stack.find_members()[0], standby_index);
-        stack.start_member(lost_index);
+        assert_election_needs_declaration(stack, standby_index, lost_index);
         campaign_id
     });
 }
 
+/// Starts the lost member afterwards.
+#[track_caller]
+fn assert_election_needs_declaration(stack: &mut Stack, expected_index: u16, lost_index: u16) {
+    stack.assert_member_waits(expected_index, &format!("member-{lost_index}: unknown"));
+    stack.declare_lost(lost_index).assert_exit_code(0);
+    assert_eq!(stack.find_members()[0], expected_index);
+    stack.start_member(lost_index);
+}
+
 #[test]
 #[ignore = "needs the replicated stack"]
-fn running_standby_replaces_a_primary_with_the_last_generation() {
-    assert_rollback_loses_no_verdict(|farm, stack| {
+fn running_standby_replaces_an_old_primary_once_the_third_is_declared_lost() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
         let [primary_index, stopped_index, running_index] = stack.find_members();
         stack.save_snapshot(primary_index);
         let campaign_id = run_reference_campaign(farm);
         stack.kill_members(&[primary_index, stopped_index]);
-        stack.start_from_snapshot_with_last_generation(primary_index);
-        assert_eq!(stack.find_members()[0], running_index);
-        stack.start_member(stopped_index);
+        stack.start_from_snapshot(primary_index);
+        assert_election_needs_declaration(stack, running_index, stopped_index);
         campaign_id
     });
 }
@@ -62,141 +71,156 @@ fn running_standby_replaces_a_primary_with_the_last_generation() {
 #[test]
 #[ignore = "needs the replicated stack"]
 fn primary_with_an_old_disk_waits_although_no_running_member_has_the_verdicts() {
-    assert_rollback_loses_no_verdict(|farm, stack| {
+    assert_scenario_loses_no_verdict(|farm, stack| {
         let indexes = stack.find_members();
-        restore_snapshot_beside_lagging_member(farm, stack, indexes, Stack::start_from_snapshot, OUTDATED_DISK_MESSAGE)
+        restore_snapshot_beside_lagging_member(farm, stack, indexes)
     });
 }
 
 #[test]
 #[ignore = "needs the replicated stack"]
-fn primary_with_the_last_generation_waits_for_its_only_synchronous_standby() {
-    assert_rollback_loses_no_verdict(|farm, stack| {
-        let indexes = stack.find_members();
-        restore_snapshot_beside_lagging_member(
-            farm,
-            stack,
-            indexes,
-            Stack::start_from_snapshot_with_last_generation,
-            LOG_COMPARISON_MESSAGE,
-        )
-    });
-}
-
-#[test]
-#[ignore = "needs the replicated stack"]
-fn only_synchronous_standby_with_the_last_generation_waits_for_the_primary() {
-    assert_rollback_loses_no_verdict(|farm, stack| {
+fn only_synchronous_standby_with_an_old_disk_waits_for_the_primary() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
         let [primary_index, standby_index, lagging_index] = stack.find_members();
-        restore_snapshot_beside_lagging_member(
-            farm,
-            stack,
-            [standby_index, primary_index, lagging_index],
-            Stack::start_from_snapshot_with_last_generation,
-            LOG_COMPARISON_MESSAGE,
-        )
+        restore_snapshot_beside_lagging_member(farm, stack, [standby_index, primary_index, lagging_index])
     });
 }
 
-/// The two members that lack a campaign's verdicts form a quorum before the third returns.
-fn restore_snapshot_beside_lagging_member(
-    farm: &Farm,
-    stack: &mut Stack,
-    indexes: [u16; 3],
-    start_from_snapshot: fn(&mut Stack, u16),
-    expected_message: &str,
-) -> String {
+/// The two members that lack a campaign's verdicts form a quorum before the third returns. Neither disk shows that the
+/// lagging member was removed from the synchronous standbys.
+fn restore_snapshot_beside_lagging_member(farm: &Farm, stack: &mut Stack, indexes: [u16; 3]) -> String {
     let [restored_index, current_index, lagging_index] = indexes;
+    stack.signal_member(lagging_index, Signal::STOP);
     stack.save_snapshot(restored_index);
-    stack.pause_postgresql(lagging_index);
+    stack.kill_members(&[lagging_index]);
     let campaign_id = run_reference_campaign(farm);
     stack.kill_members(&MEMBER_INDEXES);
     stack.start_member(lagging_index);
-    start_from_snapshot(stack, restored_index);
-    stack.assert_member_waits(restored_index, expected_message);
+    stack.start_from_snapshot(restored_index);
+    stack.assert_member_waits(restored_index, LOG_COMPARISON_MESSAGE);
+    stack.assert_member_waits(lagging_index, LOG_COMPARISON_MESSAGE);
     stack.start_member(current_index);
     campaign_id
 }
 
 #[test]
 #[ignore = "needs the replicated stack"]
-fn primary_without_a_synchronous_standby_waits_for_every_member_that_is_not_declared_lost() {
-    assert_rollback_loses_no_verdict(|farm, stack| {
-        let [primary_index, standby_index, lost_index] = stack.find_members();
+fn paused_standby_and_an_old_disk_wait_for_the_primary() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
+        let [primary_index, restored_index, paused_index] = stack.find_members();
+        stack.signal_member(paused_index, Signal::STOP);
+        stack.save_snapshot(restored_index);
         let campaign_id = run_reference_campaign(farm);
-        kill_members_after_excluding_standbys(stack, [primary_index, standby_index, lost_index]);
-        [primary_index, standby_index].into_iter().for_each(|index| stack.start_member(index));
-        wait_until(|| stack.has_role(standby_index, "replica"));
-        stack.assert_member_waits(primary_index, LOG_COMPARISON_MESSAGE);
-        stack.call_etcd(primary_index, &["put", &format!("/relaysim/commit-lsn/member-{lost_index}"), "0"]);
-        assert_eq!(stack.find_members()[0], primary_index);
-        stack.start_member(lost_index);
-        campaign_id
-    });
-}
-
-#[test]
-#[ignore = "needs the replicated stack"]
-fn primary_without_a_synchronous_standby_waits_if_a_running_member_has_a_later_log() {
-    run_in_namespaces(|mut farm| {
-        let mut stack = Stack::start(&mut farm);
-        let indexes @ [primary_index, standby_indexes @ ..] = stack.find_members();
-        stack.save_snapshot(primary_index);
-        run_reference_campaign(&farm);
-        kill_members_after_excluding_standbys(&stack, indexes);
-        standby_indexes.into_iter().for_each(|index| stack.start_member(index));
-        wait_until(|| standby_indexes.into_iter().all(|index| stack.has_role(index, "replica")));
-        stack.start_from_snapshot_with_last_generation(primary_index);
-        stack.assert_member_waits(primary_index, LOG_COMPARISON_MESSAGE);
-    });
-}
-
-fn kill_members_after_excluding_standbys(stack: &Stack, [primary_index, standby_indexes @ ..]: [u16; 3]) {
-    standby_indexes.into_iter().for_each(|index| stack.pause_postgresql(index));
-    wait_until(|| stack.call_etcd(primary_index, &["get", "/service/relaysim/sync"]).matches("member-").count() == 1);
-    stack.kill_members(&MEMBER_INDEXES);
-}
-
-#[test]
-#[ignore = "needs the replicated stack"]
-fn synchronous_standby_with_an_old_disk_waits_for_the_primary() {
-    assert_rollback_loses_no_verdict(|farm, stack| {
-        let [primary_index, standby_index, other_standby_index] = stack.find_members();
-        stack.save_snapshot(standby_index);
-        let campaign_id = run_reference_campaign(farm);
-        stack.kill_members(&[primary_index, standby_index]);
-        stack.start_from_snapshot(standby_index);
-        stack.assert_member_waits(standby_index, "etcd exited");
-        assert!(TcpStream::connect(format_address(standby_index, ETCD_PEER_PORT_OFFSET)).is_err());
-
-        // A restarted etcd answers no read before it has a quorum, so the old disk's etcd starts too.
-        stack.kill_members(&[other_standby_index]);
-        wait_until(|| TcpStream::connect(format_address(standby_index, ETCD_PEER_PORT_OFFSET)).is_ok());
-        stack.start_member(other_standby_index);
-        stack.assert_member_waits(standby_index, OUTDATED_DISK_MESSAGE);
-        stack.assert_member_waits(other_standby_index, LOG_COMPARISON_MESSAGE);
+        stack.kill_members(&[primary_index, restored_index]);
+        stack.start_from_snapshot(restored_index);
+        stack.signal_member(paused_index, Signal::CONT);
+        stack.assert_member_waits(paused_index, LOG_COMPARISON_MESSAGE);
+        stack.assert_member_waits(restored_index, LOG_COMPARISON_MESSAGE);
         stack.start_member(primary_index);
         campaign_id
     });
 }
 
-/// Returns the campaign's ID. No coordinator or worker remains.
-fn run_reference_campaign(farm: &Farm) -> String {
-    let _supervisor = farm.start_server(0, &["up", "--workers=1"]);
-    let output = farm.run_campaign(&REFERENCE_OPTIONS);
-    let id = regex::Regex::new(r"/campaigns/(\d+)").unwrap().captures(&output.stderr).unwrap()[1].to_owned();
-    assert_reference_verdicts(output);
-    id
+#[test]
+#[ignore = "needs the replicated stack"]
+fn primary_without_a_synchronous_standby_waits_for_every_member_that_is_not_declared_lost() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
+        let campaign_id = run_reference_campaign(farm);
+        let indexes @ [primary_index, standby_index, lost_index] = stack.find_members();
+        exclude_standbys(stack, indexes);
+        write_unconfirmed_log(primary_index);
+        stack.kill_members(&MEMBER_INDEXES);
+        [primary_index, standby_index].into_iter().for_each(|index| stack.start_member(index));
+        assert_election_needs_declaration(stack, primary_index, lost_index);
+        campaign_id
+    });
 }
 
-/// `run_scenario` must leave every member running, and return the result of [`run_reference_campaign`].
-fn assert_rollback_loses_no_verdict(run_scenario: impl FnOnce(&Farm, &mut Stack) -> String) {
-    run_in_namespaces(|mut farm| {
-        let mut stack = Stack::start(&mut farm);
-        let campaign_id = run_scenario(&farm, &mut stack);
-        stack.wait_until_redundant();
-        // Without a worker, no lost verdict is computed again.
-        let _coordinator = farm.start_server(0, &["coordinator"]);
-        assert_reference_verdicts(farm.run_relaysim(&["farm", "attach", &campaign_id, "--message-format=json"]));
+#[test]
+#[ignore = "needs the replicated stack"]
+fn later_log_is_elected_although_only_the_old_disk_was_electable() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
+        let indexes @ [primary_index, standby_indexes @ ..] = stack.find_members();
+        stack.save_snapshot(primary_index);
+        let campaign_id = run_reference_campaign(farm);
+        exclude_standbys(stack, indexes);
+        stack.kill_members(&[primary_index]);
+        standby_indexes.into_iter().for_each(|index| _ = stack.signal_member(index, Signal::CONT));
+        stack.start_from_snapshot(primary_index);
+        assert_ne!(stack.find_members()[0], primary_index);
+        campaign_id
+    });
+}
+
+fn exclude_standbys(stack: &Stack, [primary_index, standby_indexes @ ..]: [u16; 3]) {
+    standby_indexes.into_iter().for_each(|index| stack.pause_postgresql(index));
+    wait_until(|| stack.read_patroni_key(primary_index, "sync").matches("member-").count() == 1);
+}
+
+#[test]
+#[ignore = "needs the replicated stack"]
+fn preallocated_or_unreadable_segment_does_not_elect_an_old_disk() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
+        let [primary_index, restored_index, empty_index] = stack.find_members();
+        stack.save_snapshot(restored_index);
+        let campaign_id = run_reference_campaign(farm);
+        let [last_path, next_path] = [0, 16 << 20].map(|offset| {
+            let statement = format!("SELECT pg_walfile_name(pg_current_wal_lsn() + {offset})");
+            stack.get_database_directory(primary_index).join("pg_wal").join(execute_sql(primary_index, &[&statement]))
+        });
+        stack.kill_members(&MEMBER_INDEXES);
+        // Reading a directory fails. tmpfs lists the newest file first.
+        let saved_path = farm.get_path("segment");
+        fs::rename(&last_path, &saved_path).unwrap();
+        fs::create_dir(&last_path).unwrap();
+        fs::remove_dir_all(stack.get_member_directory(empty_index)).unwrap();
+        [primary_index, empty_index].into_iter().for_each(|index| stack.start_member(index));
+        stack.start_from_snapshot(restored_index);
+        stack.assert_member_waits(restored_index, &format!("member-{primary_index}: unknown"));
+        stack.assert_member_waits(primary_index, "cannot read the log position");
+
+        stack.kill_members(&[primary_index]);
+        fs::remove_dir(&last_path).unwrap();
+        fs::rename(&saved_path, &last_path).unwrap();
+        fs::write(&next_path, vec![0; 16 << 20]).unwrap();
+        let owner_id = std::os::unix::fs::MetadataExt::uid(&last_path.metadata().unwrap());
+        std::os::unix::fs::chown(next_path, Some(owner_id), None).unwrap();
+        stack.start_member(primary_index);
+        campaign_id
+    });
+}
+
+#[test]
+#[ignore = "needs the replicated stack"]
+fn longer_log_of_an_abandoned_timeline_is_not_elected() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
+        let [deposed_index, standby_indexes @ ..] = stack.find_members();
+        super::failover::kill_primary_with_unreplicated_log(stack, deposed_index, standby_indexes);
+        let [primary_index, ..] = stack.find_members();
+        let campaign_id = run_reference_campaign(farm);
+        let empty_index = standby_indexes.into_iter().find(|&index| index != primary_index).unwrap();
+        stack.kill_members(&MEMBER_INDEXES);
+        fs::remove_dir_all(stack.get_member_directory(empty_index)).unwrap();
+        [empty_index, deposed_index].into_iter().for_each(|index| stack.start_member(index));
+        stack.assert_member_waits(deposed_index, LOG_COMPARISON_MESSAGE);
+        stack.start_member(primary_index);
+        campaign_id
+    });
+}
+
+#[test]
+#[ignore = "needs the replicated stack"]
+fn backups_of_one_stopped_member_at_a_time_can_be_restored() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
+        let campaign_id = run_reference_campaign(farm);
+        for index in MEMBER_INDEXES {
+            stack.stop_member(index);
+            stack.save_snapshot(index);
+            stack.start_member(index);
+            stack.wait_until_redundant();
+        }
+        stack.kill_members(&MEMBER_INDEXES);
+        MEMBER_INDEXES.into_iter().for_each(|index| stack.start_from_snapshot(index));
+        campaign_id
     });
 }

@@ -1,0 +1,85 @@
+//! Faults of the primary, after which the stack resumes without an operator.
+
+use super::{Stack, assert_scenario_loses_no_verdict, execute_sql, run_reference_campaign, write_unconfirmed_log};
+use crate::farm::fixture::wait_until;
+use crate::fixture::run_command;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use std::fs;
+use std::process::Command;
+
+/// Both standbys remain electable, far behind the position that the primary has published.
+pub(super) fn kill_primary_with_unreplicated_log(stack: &Stack, primary_index: u16, standby_indexes: [u16; 2]) {
+    execute_sql(primary_index, &["ALTER SYSTEM SET wal_sender_timeout = 0", "SELECT pg_reload_conf()"]);
+    let receiver_ids = standby_indexes
+        .map(|index| Pid::from_raw(execute_sql(index, &["SELECT pid FROM pg_stat_wal_receiver"]).parse().unwrap()));
+    let signal_receivers = |signal| receiver_ids.iter().for_each(|id| kill_process(id.unwrap(), signal).unwrap());
+    signal_receivers(Signal::STOP);
+    let position = write_unconfirmed_log(primary_index);
+    wait_until(|| {
+        let status: Value = serde_json::from_str(&stack.read_patroni_key(primary_index, "status")).unwrap();
+        status["optime"].as_u64().unwrap() >= position
+    });
+    stack.kill_members(&[primary_index]);
+    signal_receivers(Signal::CONT);
+}
+
+#[test]
+#[ignore = "needs the replicated stack"]
+fn standby_replaces_a_primary_that_dies_during_an_upload() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
+        let campaign_id = run_reference_campaign(farm);
+        let [primary_index, standby_indexes @ ..] = stack.find_members();
+        kill_primary_with_unreplicated_log(stack, primary_index, standby_indexes);
+        execute_sql(stack.find_members()[0], &["CREATE TABLE after_failover ()"]);
+        stack.start_member(primary_index);
+        campaign_id
+    });
+}
+
+#[test]
+#[ignore = "needs the replicated stack"]
+fn crash_between_election_and_promotion_is_survived() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
+        let campaign_id = run_reference_campaign(farm);
+        let [primary_index, successor_index, _] = stack.find_members();
+        // This is the successor's last step before its promotion.
+        [primary_index, successor_index].into_iter().for_each(|index| stack.pause_postgresql(index));
+        let value = format!(r#"{{"leader":"member-{successor_index}"}}"#);
+        stack.call_etcd(successor_index, &["put", "/service/relaysim/sync", &value]);
+        stack.kill_members(&[primary_index]);
+        stack.start_member(primary_index);
+        stack.assert_member_waits(primary_index, &format!("member-{successor_index}: unknown"));
+        stack.kill_members(&[successor_index]);
+        stack.start_member(successor_index);
+        campaign_id
+    });
+}
+
+#[test]
+#[ignore = "needs the replicated stack"]
+fn primary_recovers_from_a_failed_write_and_is_replaced_after_a_hung_one() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
+        let [primary_index, standby_index, _] = stack.find_members();
+        let path = stack.get_database_directory(primary_index).join("postgresql.conf");
+        run_command(Command::new("mount").args(["--bind", "--read-only"]).args([&path, &path])).assert_exit_code(0);
+        stack.kill_members(&[standby_index]);
+        stack.processes[&primary_index].wait_for_text("in write_postgresql_conf");
+        run_command(Command::new("umount").arg("--lazy").arg(&path)).assert_exit_code(0);
+        execute_sql(primary_index, &["CREATE TABLE after_failed_write ()"]);
+        let campaign_id = run_reference_campaign(farm);
+        stack.start_member(standby_index);
+        stack.wait_until_redundant();
+
+        // Freezing a file system needs a block device. Opening a FIFO without a reader blocks too.
+        let [primary_index, standby_indexes @ ..] = stack.find_members();
+        let path = stack.get_member_directory(primary_index).join("disk-probe");
+        run_command(Command::new("mkfifo").arg(farm.get_path("fifo"))).assert_exit_code(0);
+        fs::rename(farm.get_path("fifo"), &path).unwrap();
+        wait_until(|| standby_indexes.into_iter().any(|index| stack.has_role(index, "primary")));
+        stack.kill_members(&[primary_index]);
+        fs::remove_file(path).unwrap();
+        stack.start_member(primary_index);
+        campaign_id
+    });
+}

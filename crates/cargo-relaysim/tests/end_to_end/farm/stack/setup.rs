@@ -1,0 +1,90 @@
+//! Installation, credentials and upgrades.
+
+use super::{ETCD_PEER_PORT_OFFSET, MEMBER_INDEXES, Stack, format_address, run_in_namespaces};
+use crate::farm::fixture::{Process, REFERENCE_OPTIONS, assert_reference_verdicts, wait_until};
+use crate::fixture::{get_repository_root, run_command};
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::process::Command;
+
+#[test]
+#[ignore = "needs the replicated stack"]
+fn patroni_that_can_overwrite_the_leader_key_is_refused() {
+    run_in_namespaces(|farm| {
+        let stack = Stack::new(&farm);
+        let script =
+            "mkdir -p patroni/bin && cd patroni/bin && echo 'echo patroni 3.0.2' > patroni && chmod +x patroni";
+        run_command(Command::new("sh").args(["-c", script]).current_dir(&farm.directory)).assert_exit_code(0);
+        let mut command = stack.create_command("run");
+        let output = run_command(command.args(["--index", "0", "--data-directory"]).arg(&stack.directory));
+        output.assert_exit_code(2).assert_contains("install patroni 3.0.3 or later");
+    });
+}
+
+#[test]
+#[ignore = "needs the replicated stack"]
+fn member_is_reachable_despite_a_loopback_name_or_a_strict_umask() {
+    run_in_namespaces(|farm| {
+        let stack = Stack::new(&farm);
+        let script =
+            "mkdir -p patroni/bin && cd patroni/bin && echo 'echo patroni 4.1.0' > patroni && chmod +x patroni";
+        run_command(Command::new("sh").args(["-c", script]).current_dir(&farm.directory)).assert_exit_code(0);
+        let create_command = || {
+            let mut command = stack.create_command("run");
+            command.args(["--user", "nobody", "--index", "0", "--data-directory"]).arg(stack.directory.join("new"));
+            command
+        };
+        let process = Process::spawn(create_command().args(["--members", "localhost,192.0.2.1:7414,192.0.2.1:7418"]));
+        process.wait_for_exit().assert_exit_code(2).assert_contains("localhost resolves to 127.0.0.1");
+
+        rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o027));
+        let _process = Process::spawn(&mut create_command());
+        wait_until(|| stack.directory.join("new/member-0").exists());
+        for path in ["new", "new/member-0"] {
+            assert_eq!(stack.directory.join(path).metadata().unwrap().mode() & 0o777, 0o755, "{path}");
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs the replicated stack"]
+fn upgrade_under_load_applies_the_settings_and_requires_credentials() {
+    run_in_namespaces(|mut farm| {
+        let mut stack = Stack::new(&farm);
+        let old_path =
+            get_repository_root().join("crates/cargo-relaysim/tests/fixtures/previous-stack/replicated-stack.sh");
+        let new_path = std::mem::replace(&mut stack.script_path, old_path);
+        let mut stack = stack.start_as_ledger(&mut farm);
+        stack.script_path = new_path;
+        let count_open_ports = || {
+            let addresses =
+                MEMBER_INDEXES.map(|index| [0, ETCD_PEER_PORT_OFFSET].map(|offset| format_address(index, offset)));
+            (addresses.as_flattened().iter())
+                .flat_map(|address| ["http", "https"].map(|scheme| format!("{scheme}://{address}/version")))
+                .map(|url| run_command(Command::new("curl").args(["--insecure", "--http1.1", "--noproxy", "*", &url])))
+                .filter(|output| output.stdout.contains("etcdserver"))
+                .count()
+        };
+        assert_eq!(count_open_ports(), 6);
+
+        let _coordinator = farm.start_server(0, &["coordinator"]);
+        let _worker = farm.start_worker("a", "[ -e is-upgraded ] || sleep 1");
+        let client = farm.start_campaign(&REFERENCE_OPTIONS);
+        client.wait_for_text("trace_hash");
+        for index in stack.find_members() {
+            stack.stop_member(index);
+            stack.start_member(index);
+            stack.wait_until_redundant();
+            let settings_path = stack.get_database_directory(stack.find_members()[0]).join("patroni.dynamic.json");
+            wait_until(|| fs::read_to_string(&settings_path).unwrap().contains("maximum_lag_on_failover"));
+        }
+        fs::write(farm.get_path("is-upgraded"), "").unwrap();
+        assert_reference_verdicts(client.wait_for_exit());
+        assert_eq!(count_open_ports(), 0);
+        let mut command = stack.create_command("declare-lost");
+        stack.stop_member(0);
+        let output =
+            run_command(command.args(["--index", "0"]).env("RELAYSIM_STACK_PASSWORD", "passwordOfAnotherStack"));
+        output.assert_exit_code(2).assert_contains("no quorum");
+    });
+}
