@@ -40,6 +40,17 @@ pub(super) async fn check_warning_capture(pool: &AnyPool) -> Result<(), Campaign
     warning.await?.map(drop).ok_or_else(|| CampaignError::Unavailable(message.into()))
 }
 
+/// Fails while a commit has waited 10 s for a synchronous standby. Its backend does not notice that the client has
+/// left, so each new pool would use up more of `max_connections`.
+pub(super) async fn check_replication_progress(pool: &AnyPool) -> Result<(), CampaignError> {
+    let sql = "SELECT COUNT(*) FROM pg_stat_activity WHERE datname = current_database() AND usename = session_user
+        AND wait_event = 'SyncRep' AND query_start < clock_timestamp() - INTERVAL '10 seconds'";
+    match sqlx::query_scalar::<_, i64>(sql).fetch_one(pool).await? {
+        0 => Ok(()),
+        count => Err(CampaignError::Unavailable(format!("{count} commits have waited 10 s for a synchronous standby"))),
+    }
+}
+
 /// After an error the transaction may or may not be committed. Any warning counts, because its text is localized.
 pub(super) async fn commit_transaction(transaction: Transaction<'_, Any>) -> Result<(), CampaignError> {
     match capture_warning(transaction.commit()).await? {

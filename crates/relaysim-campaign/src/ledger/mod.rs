@@ -143,13 +143,14 @@ impl Ledger {
 
     /// Opens or creates the SQLite ledger at `path`. Two processes must not create it concurrently.
     pub async fn open_sqlite(path: &Path) -> Result<Self, CampaignError> {
+        let high_water_mark = HighWaterMark::open_beside(path)?;
         let path =
             percent_encoding::percent_encode(path.as_os_str().as_encoded_bytes(), percent_encoding::NON_ALPHANUMERIC);
         Self::connect_database(
             &format!("sqlite:{path}?mode=rwc"),
             &SQLITE,
             Self::DEFAULT_CONNECTION_COUNT,
-            HighWaterMark::default(),
+            high_water_mark,
         )
         .await?
         .migrate_schema()
@@ -172,6 +173,7 @@ impl Ledger {
     ) -> Result<Self, CampaignError> {
         let ledger = Self::connect_database(url, &POSTGRESQL, max_connection_count, high_water_mark).await?;
         commit::check_warning_capture(&ledger.pool).await?;
+        commit::check_replication_progress(&ledger.pool).await?;
         Ok(ledger)
     }
 
@@ -211,7 +213,15 @@ impl Ledger {
     /// This transaction follows them in the write-ahead log and takes no lock.
     pub async fn wait_for_replication(&self) -> Result<(), CampaignError> {
         let statement = "BEGIN; DO $$ BEGIN PERFORM pg_logical_emit_message(true, 'relaysim', ''); END $$";
-        commit::commit_transaction(self.pool.begin_with(statement).await?).await
+        let mut transaction = self.pool.begin_with(statement).await?;
+        let revision = self.high_water_mark.read_checked_revision(&mut transaction).await?;
+        commit::commit_transaction(transaction).await?;
+        self.high_water_mark.record_commit(revision).await
+    }
+
+    /// Fails if the ledger lacks a confirmed commit, as after a restore.
+    pub async fn check_revision(&self) -> Result<(), CampaignError> {
+        Ok(self.high_water_mark.check_ledger(&mut *self.pool.acquire().await?).await?)
     }
 
     /// Fails if the database refuses writes. It changes nothing.
@@ -237,7 +247,9 @@ impl Ledger {
             "UPDATE ledger SET revision = revision + 1 RETURNING revision, {}",
             self.dialect.clock_ms_expression
         );
-        let (revision, now_ms) = sqlx::query_as(AssertSqlSafe(sql)).fetch_one(&mut *connection).await?;
+        let confirmed_revision = self.high_water_mark.get_revision();
+        let (revision, now_ms): (i64, i64) = sqlx::query_as(AssertSqlSafe(sql)).fetch_one(&mut *connection).await?;
+        self.high_water_mark.check_revision(revision - 1, confirmed_revision)?;
         let high_water_mark = self.high_water_mark.clone();
         Ok(WriteTransaction {
             connection,
@@ -263,8 +275,7 @@ async fn prepare_connection(
 impl WriteTransaction {
     async fn commit(self) -> Result<(), CampaignError> {
         commit::commit_transaction(self.connection).await?;
-        self.high_water_mark.record_commit(self.revision);
-        Ok(())
+        self.high_water_mark.record_commit(self.revision).await
     }
 
     fn get_lease_expiry_ms(&self) -> i64 {

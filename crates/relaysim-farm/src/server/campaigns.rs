@@ -24,6 +24,7 @@ pub(super) struct ListQuery {
 
 pub(super) async fn check_health(state: State) -> Result<&'static str, HttpError> {
     state.exchange_queue.check_last_exchange()?;
+    state.ledger.check_storage().await?;
     state.ledger.run_operation(|ledger| async move { ledger.check_write_access().await }).await?;
     state.store.check_access().await?;
     Ok("ok\n")

@@ -13,6 +13,10 @@ use tokio::time::timeout;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Exceeds the time after which PostgreSQL ends the transaction of a paused coordinator.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(15);
+/// A load balancer sends no write to a coordinator that fails `/health`, so an error must expire.
+const STORAGE_ERROR_LIFETIME: Duration = Duration::from_secs(10);
+/// PostgreSQL's `disk_full` and `io_error`.
+const STORAGE_ERROR_CODES: [&str; 2] = ["53100", "58030"];
 
 /// Where a farm's ledger is.
 #[derive(Clone)]
@@ -49,6 +53,7 @@ pub(super) struct Cluster {
     max_connection_count: u32,
     policy: LeasePolicy,
     high_water_mark: HighWaterMark,
+    last_storage_error: moka::future::Cache<(), String>,
 }
 
 impl LedgerPool {
@@ -62,7 +67,13 @@ impl LedgerPool {
             }
             LedgerLocation::Sqlite(path) => Ok(Self::Sqlite(Ledger::open_sqlite(&path).await?.with_policy(policy))),
             LedgerLocation::Postgresql { urls, max_connection_count } => {
-                let cluster = Cluster { urls, max_connection_count, policy, high_water_mark: HighWaterMark::default() };
+                let cluster = Cluster {
+                    urls,
+                    max_connection_count,
+                    policy,
+                    high_water_mark: HighWaterMark::default(),
+                    last_storage_error: moka::future::Cache::builder().time_to_live(STORAGE_ERROR_LIFETIME).build(),
+                };
                 connect_primary(&cluster).await?.migrate_schema().await?.close().await;
                 Ok(Self::Postgresql { cluster, primary: moka::future::Cache::builder().build() })
             }
@@ -76,6 +87,16 @@ impl LedgerPool {
         }
     }
 
+    /// Fails if PostgreSQL has recently reported a full or failing disk. A small write can succeed on a full one.
+    pub async fn check_storage(&self) -> Result<(), CampaignError> {
+        if let Self::Postgresql { cluster, .. } = self
+            && let Some(message) = cluster.last_storage_error.get(&()).await
+        {
+            return Err(CampaignError::Unavailable(format!("a recent ledger operation failed: {message}")));
+        }
+        Ok(())
+    }
+
     /// Runs `operation` once, and returns its result when no failover can undo what it has read.
     pub async fn run_operation<T, F: Future<Output = Result<T, CampaignError>>>(
         &self,
@@ -84,8 +105,11 @@ impl LedgerPool {
         self.run_committing_operation(|ledger| async move {
             let result = operation(ledger.clone()).await;
             // A replaced primary lacks newer rows, and a client does not retry after `NotFound`.
-            if let (Self::Postgresql { .. }, Ok(_) | Err(CampaignError::NotFound(_))) = (self, &result) {
-                ledger.wait_for_replication().await?;
+            if let Ok(_) | Err(CampaignError::NotFound(_)) = &result {
+                match self {
+                    Self::Sqlite(_) => ledger.check_revision().await?,
+                    Self::Postgresql { .. } => ledger.wait_for_replication().await?,
+                }
             }
             result
         })
@@ -117,6 +141,12 @@ impl LedgerPool {
         let result = timeout(duration, operation(ledger)).await.unwrap_or_else(|_| {
             Err(CampaignError::Unavailable(format!("the ledger did not respond within {duration:?}")))
         });
+        if let Err(CampaignError::Database(error)) = &result
+            && let Some(code) = error.as_database_error().and_then(|error| error.code())
+            && STORAGE_ERROR_CODES.contains(&&*code)
+        {
+            cluster.last_storage_error.insert((), error.to_string()).await;
+        }
         if let Err(CampaignError::Database(_) | CampaignError::Unavailable(_)) = result {
             primary.invalidate(&()).await;
         }

@@ -1,8 +1,9 @@
 //! A ledger that is replaced, rolled back or damaged while the farm runs.
 
-use super::fixture::{Farm, REFERENCE_OPTIONS, TOKEN, assert_reference_verdicts, wait_until};
+use super::fixture::{Farm, Process, REFERENCE_OPTIONS, TOKEN, assert_reference_verdicts, wait_until};
 use super::servers::{execute_sql, start_postgresql};
 use crate::fixture::run_command;
+use relaysim_campaign::protocol::ExchangeRequest;
 use std::process::Command;
 
 #[test]
@@ -52,6 +53,99 @@ fn coordinator_refuses_a_truncated_ledger() {
     std::fs::write(farm.get_path(".relaysim-farm/farm.sqlite"), "").unwrap();
     let output = farm.run_relaysim(&["farm", "coordinator", "--listen", &farm.addresses[0]]);
     output.assert_exit_code(4).assert_contains("farm.sqlite is empty");
+}
+
+#[test]
+fn coordinator_refuses_a_damaged_write_ahead_log_until_the_loss_is_accepted() {
+    let farm = Farm::new(1);
+    let log_path = farm.get_path(".relaysim-farm/farm.sqlite-wal");
+    let coordinator = farm.start_server(0, &["coordinator"]);
+    let worker = farm.start_worker("a", "");
+    let log_size = log_path.metadata().unwrap().len() as usize;
+    farm.run_campaign(&["--seeds=1"]).assert_passed(1);
+    drop((coordinator, worker));
+    let mut log = std::fs::read(&log_path).unwrap();
+    log[log_size + 100] ^= 1;
+    std::fs::write(log_path, log).unwrap();
+    for _ in 0..2 {
+        let process = Process::spawn(&mut farm.create_command(&["farm", "coordinator", "--listen=127.0.0.1:0"]));
+        wait_until(|| {
+            let output = process.read_output().concat();
+            assert!(!output.contains("Listening on"), "{output}");
+            output.contains("was confirmed")
+        });
+        process.wait_for_exit().assert_exit_code(4).assert_contains("farm.sqlite-revision");
+    }
+    std::fs::remove_file(farm.get_path(".relaysim-farm/farm.sqlite-revision")).unwrap();
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    assert!(farm.list_campaigns().is_empty());
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn logical_restore_is_refused_until_the_coordinators_restart() {
+    let mut farm = Farm::new(4);
+    let postgresql = start_postgresql(&mut farm);
+    let run_script = |script: &str| {
+        let mut command = Command::new("sh");
+        command.args(["-c", script, &postgresql.format_url()]).current_dir(&postgresql.directory);
+        run_command(&mut command).assert_exit_code(0);
+    };
+    let coordinators = [0, 1, 2, 3].map(|index| farm.start_server(index, &["coordinator"]));
+    let worker = farm.start_worker("a", "");
+    let verdicts = assert_reference_verdicts(farm.run_campaign(&REFERENCE_OPTIONS));
+    run_script("pg_dump --format custom --file farm.dump $0");
+    farm.run_campaign(&["--seeds=1"]).assert_passed(1);
+    drop(worker);
+
+    // An error ends a coordinator's connections, so each kind of request goes to another one.
+    let body = serde_json::to_string(&ExchangeRequest { worker: "a".into(), ..Default::default() }).unwrap();
+    let mut assert_statuses = |expected_status| {
+        for request_line in ["GET /api/campaigns", "GET /health", "POST /api/exchange", "GET /api/workers"] {
+            let (status, response) = farm.send_request(TOKEN, request_line, &["--json", &body]);
+            assert_eq!(status, expected_status, "{request_line}: {response}");
+            farm.addresses.rotate_left(1);
+        }
+    };
+    assert_statuses(200);
+    run_script("pg_restore --clean --if-exists --single-transaction --dbname $0 farm.dump");
+    assert_statuses(503);
+
+    drop(coordinators);
+    let _coordinators = [0, 1, 2, 3].map(|index| farm.start_server(index, &["coordinator"]));
+    assert_eq!(farm.list_campaigns().len(), 1);
+    farm.assert_failures_replay(&verdicts);
+}
+
+#[test]
+fn copy_of_a_stopped_embedded_farm_is_a_complete_backup() {
+    let farm = Farm::new(1);
+    let processes = (farm.start_server(0, &["coordinator"]), farm.start_worker("a", ""));
+    assert_reference_verdicts(farm.run_campaign(&REFERENCE_OPTIONS));
+    let id = farm.list_campaigns()[0]["id"].to_string();
+    drop(processes);
+    let script = "cp --archive .relaysim-farm backup && rm --recursive .relaysim-farm";
+    run_command(Command::new("sh").args(["-c", script]).current_dir(&farm.directory)).assert_exit_code(0);
+    let _coordinator = farm.start_server(0, &["coordinator", "--data-directory=backup"]);
+    let output = farm.run_relaysim(&["farm", "attach", &id, "--message-format=json"]);
+    farm.assert_failures_replay(&assert_reference_verdicts(output));
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn health_check_fails_after_a_submission_that_finds_the_disk_full() {
+    let mut farm = Farm::new(1);
+    let postgresql = start_postgresql(&mut farm);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    execute_sql(
+        &postgresql,
+        "CREATE FUNCTION fail_write() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE disk_full; END';
+         CREATE TRIGGER full_disk BEFORE INSERT ON submissions EXECUTE FUNCTION fail_write()",
+    );
+    let _client = farm.start_campaign(&["--seeds=1"]);
+    wait_until(|| matches!(farm.send_request(TOKEN, "GET /health", &[]), (503, body) if body.contains("disk_full")));
+    execute_sql(&postgresql, "DROP TRIGGER full_disk ON submissions");
+    wait_until(|| farm.send_request(TOKEN, "GET /health", &[]).0 == 200);
 }
 
 #[test]

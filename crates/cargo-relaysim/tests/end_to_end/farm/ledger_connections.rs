@@ -79,3 +79,24 @@ fn four_coordinators_fit_in_the_default_pool_of_pgbouncer() {
     let _worker = farm.start_worker("a", "");
     assert_reference_verdicts(farm.run_campaign(&REFERENCE_OPTIONS));
 }
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn outage_of_the_synchronous_standbys_leaks_no_connection() {
+    let (farm, postgresql) = (Farm::new(1), PostgresqlServer::new());
+    let _coordinator = farm.start_server(0, &["coordinator", "--ledger-url", &postgresql.format_url()]);
+    execute_sql(&postgresql, "ALTER SYSTEM SET synchronous_standby_names = 'absent'");
+    postgresql.abort_server();
+    postgresql.start_server();
+    let send_request = || farm.send_request(TOKEN, "GET /api/campaigns", &[]);
+    wait_until(|| send_request().1.contains("the ledger did not respond"));
+    for _ in 0..2 {
+        assert_eq!(send_request().0, 503);
+    }
+    let statement =
+        "DO $$ BEGIN ASSERT (SELECT COUNT(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep') = 1; END $$";
+    execute_sql(&postgresql, statement);
+    execute_sql(&postgresql, "ALTER SYSTEM RESET synchronous_standby_names");
+    execute_sql(&postgresql, "SELECT pg_reload_conf()");
+    wait_until(|| send_request().0 == 200);
+}

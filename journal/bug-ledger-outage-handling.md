@@ -1,0 +1,21 @@
+# A coordinator leaked connections, and was healthy with a full ledger
+
+## Connections
+
+Read from PostgreSQL's source, and then reproduced by an independent test: without a synchronous standby, a coordinator with a limit of
+5 connections held 65 backends after 45 s. A backend that waits for a standby does not notice that its client has left, and each timeout
+started a new pool.
+
+A new pool is now refused while one of the role's commits has waited 10 s for a standby. It could commit nothing either.
+Terminating the old backends at each new pool was tried first, and only lowered the count to 40. It would also cancel a slow upload.
+
+**Cost:** during such an outage, requests get 503 at once, and a coordinator does not start.
+**Test:** `outage_of_the_synchronous_standbys_leaks_no_connection`.
+
+## Health
+
+Found by an independent test of the operator's tools: `/health` answered 200 while submissions failed with `No space left on device`. Its
+own write needs no new page, and only failed exchanges were remembered. Now any `disk_full` or `io_error` of PostgreSQL fails it for 10 s.
+Other errors do not count, so that a bad request cannot take a coordinator out of a load balancer.
+
+**Test:** `health_check_fails_after_a_submission_that_finds_the_disk_full`.
