@@ -3,14 +3,14 @@
 
 pub use crate::relaysim::{
     accept, accept4, bind, connect, epoll_create, epoll_create1, epoll_ctl, epoll_wait, eventfd, getaddrinfo, listen,
-    pipe, pipe2, poll, recv, recvfrom, recvmmsg, recvmsg, send, sendmmsg, sendmsg, sendto, sigaction, signal, socket,
-    socketpair, syscall, timerfd_create, timerfd_gettime, timerfd_settime,
+    pipe, pipe2, poll, pthread_sigmask, raise, recv, recvfrom, recvmmsg, recvmsg, send, sendmmsg, sendmsg, sendto,
+    sigaction, signal, sigprocmask, socket, socketpair, syscall, timerfd_create, timerfd_gettime, timerfd_settime,
 };
 
 mod relaysim {
     use crate::{
         addrinfo, c_char, c_int, c_long, c_uint, c_void, epoll_event, itimerspec, mmsghdr, msghdr, nfds_t, pollfd,
-        sockaddr, socklen_t, timespec,
+        sigset_t, sockaddr, socklen_t, timespec,
     };
 
     unsafe extern "C" {
@@ -92,6 +92,12 @@ mod relaysim {
         pub fn signal(number: c_int, handler: usize) -> usize;
         #[link_name = "relaysim_sigaction"]
         pub fn sigaction(number: c_int, action: *const crate::sigaction, output: *mut crate::sigaction) -> c_int;
+        #[link_name = "relaysim_raise"]
+        pub fn raise(number: c_int) -> c_int;
+        #[link_name = "relaysim_pthread_sigmask"]
+        pub fn pthread_sigmask(operation: c_int, set: *const sigset_t, output: *mut sigset_t) -> c_int;
+        #[link_name = "relaysim_sigprocmask"]
+        pub fn sigprocmask(operation: c_int, set: *const sigset_t, output: *mut sigset_t) -> c_int;
         #[link_name = "relaysim_getaddrinfo"]
         pub fn getaddrinfo(
             name: *const c_char,

@@ -41,6 +41,15 @@ pub(crate) fn list_logging_packages(graph: &Metadata) -> Vec<String> {
     packages.map(|package| format!("{}@{}", package.name, package.version)).collect()
 }
 
+/// Whether a panic ends the process in production: `panic` of `[profile.relaysim]`, or else of the release profile.
+pub(crate) fn aborts_on_panic(manifest: &Table) -> bool {
+    let read_strategy = |profile: &str| {
+        let variable = std::env::var(format!("CARGO_PROFILE_{}_PANIC", profile.to_uppercase())).ok();
+        variable.or_else(|| manifest.get("profile")?.get(profile)?.get("panic")?.as_str().map(String::from))
+    };
+    [PROFILE_NAME, "release"].into_iter().find_map(read_strategy).is_some_and(|strategy| strategy == "abort")
+}
+
 /// Adds `[profile.relaysim]` to the root manifest. Values that the user has set there take precedence.
 pub(crate) fn add_profile(
     manifest: &mut Table,

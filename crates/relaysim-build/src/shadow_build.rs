@@ -87,6 +87,10 @@ impl<'a> ShadowBuild<'a> {
         target_selection::configure_targets(mirror, self.workspace, &targets)?;
         let logging_packages = profile::list_logging_packages(&patched_graph);
         mirror.edit_manifest(workspace_root, |manifest| {
+            self.cargo
+                .toolchain
+                .rustflags
+                .extend(profile::aborts_on_panic(manifest).then(|| "--cfg=relaysim_panic_abort".into()));
             profile::add_profile(manifest, optimization, &user_packages, &logging_packages);
         })?;
         let is_dynamic = requires_dynamic_linking(&packages, &targets)?;

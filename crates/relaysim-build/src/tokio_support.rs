@@ -23,8 +23,8 @@ pub(crate) const EDITS: &[Edit] = &[
 pub(crate) const SUPPORTED_MINOR_VERSIONS: RangeInclusive<u64> = 38..=55;
 
 /// The overlay's files that only some minor versions have.
-const VERSIONED_FILES: [(&str, RangeInclusive<u64>); 2] =
-    [("runtime/coop.rs", 0..=43), ("task/coop/mod.rs", 44..=u64::MAX)];
+const VERSIONED_FILES: [(&str, RangeInclusive<u64>); 3] =
+    [("runtime/coop.rs", 0..=43), ("task/coop/mod.rs", 44..=u64::MAX), ("util/blocking_check.rs", 44..=u64::MAX)];
 
 /// Fails if `version` is too old, or one of `overlay_files` replaces no file below `source_directory`.
 pub(crate) fn check_overlay<'a>(

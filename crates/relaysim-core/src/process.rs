@@ -132,6 +132,24 @@ pub fn get_descriptor_limit() -> Option<u32> {
     with_idle_world(|world| world.network.get_descriptor_limit(world.executor.get_current_host()))?
 }
 
+/// Returns how many files the current process can have open beside its sockets. `with_host` has no limit.
+pub fn get_file_limit() -> Option<u32> {
+    with_idle_world(|world| {
+        let owner = world.executor.get_incarnation(world.executor.get_current_incarnation());
+        world.network.count_free_descriptors(owner).filter(|_| world.hosts.inspected_host.is_none())
+    })?
+}
+
+/// Marks the caller's next wait for a futex as that of a condition variable, which no dead process can hold.
+pub fn expect_condition_wait() {
+    with_idle_world(|world| world.executor.blocking.thread.expects_condition_wait = true);
+}
+
+/// Returns the number of tasks and threads of the current process.
+pub fn count_tasks() -> usize {
+    with_idle_world(|world| world.executor.list_tasks(world.executor.get_current_incarnation()).len()).unwrap_or(0)
+}
+
 /// Limits the descriptors of the current process, until it ends.
 pub fn set_descriptor_limit(limit: u32) {
     with_idle_world(|world| {

@@ -1,8 +1,11 @@
 //! Unix signals of a process.
 
 use crate::executor::IncarnationId;
+use crate::host::ProcessChange;
 use crate::outcome::reject_usage;
 use crate::ownership::with_owner;
+use crate::task::blocking::can_wait;
+use crate::timed_wait::block_thread;
 use crate::world::{World, with_world};
 use std::fmt::Debug;
 use std::panic::Location;
@@ -41,5 +44,27 @@ impl SignalListener {
                 ready!(handler.poll_delivery(executor, self.observed_delivery_count, context.waker()));
             Poll::Ready(())
         })
+    }
+}
+
+/// Passes a signal that the current process has raised to its listeners. Returns false if it never had one.
+pub fn notify_listeners(signal_number: i32) -> bool {
+    with_world(|World { executor, hosts, .. }| {
+        executor.is_current_alive() && hosts.wake_signal_listeners(executor, executor.get_current_host(), signal_number)
+    })
+}
+
+/// Takes the default action of a signal that a fault has sent to the current process, as if that had had no handler.
+///
+/// It returns if no fault has sent the signal, or if the process is a client.
+pub fn terminate_process(signal_number: i32) {
+    let find_host = |World { executor, hosts, .. }: &mut World| {
+        let owner = executor.get_incarnation(executor.get_current_incarnation());
+        let has_received_signal = hosts.get_signal_handler(owner, signal_number)?.delivery_count > 0;
+        (has_received_signal && !hosts.get_host(owner.host).is_client).then_some(owner.host)
+    };
+    if let Some(host) = with_world(find_host).filter(|_| can_wait()) {
+        with_world(|world| world.hosts.request_change(&mut world.executor, ProcessChange::Terminate(host)));
+        block_thread(std::future::pending::<()>(), None);
     }
 }

@@ -12,6 +12,13 @@ pub fn get_monotonic_ns() -> u64 {
     with_world(|world| world.timeline.get_monotonic_ns(|| world.executor.get_current_host()))
 }
 
+/// A timer fires strictly after its deadline, unless `group` has a paused clock.
+#[inline]
+fn adjust_deadline(group: TaskGroup, deadline_ns: u64) -> u64 {
+    let is_paused = || with_world(|world| world.executor.task_groups.get_options(group).has_paused_clock);
+    deadline_ns.saturating_sub((!group.is_default() && deadline_ns != u64::MAX && is_paused()).into())
+}
+
 /// A timer that fires at the first whole millisecond strictly after its deadline, at any resolution.
 #[derive(Debug)]
 pub struct Timer(TimerState);
@@ -26,7 +33,8 @@ impl Timer {
     /// As [`Self::new`], in the caller's group, which must have timers. A poll panics once that group is closed.
     #[track_caller]
     pub fn new_in_group(deadline_ns: u64) -> Self {
-        Self(TimerState::new(deadline_ns, TaskGroup::require_timers()))
+        let group = TaskGroup::require_timers();
+        Self(TimerState::new(adjust_deadline(group, deadline_ns), group))
     }
 
     /// The deadline on the monotonic clock.
@@ -60,6 +68,7 @@ impl Timer {
         if !self.is_in_own_default_group() {
             self.check_owner();
         }
+        let deadline_ns = adjust_deadline(self.0.group, deadline_ns);
         with_world(|world| self.0.reset(&mut world.timeline, &mut world.executor, deadline_ns));
     }
 

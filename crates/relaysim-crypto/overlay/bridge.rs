@@ -138,6 +138,12 @@ impl PacketKey {
 const CHUNK_LENGTH: usize = 256;
 pub const SHA1_LENGTH: usize = 20;
 
+/// Whether the HMAC type `T` uses SHA-1. RIPEMD-160 has the same length, and hmac does not depend on either crate.
+#[inline]
+pub fn is_sha1<T>(tag_length: usize) -> bool {
+    tag_length == SHA1_LENGTH && core::any::type_name::<T>().contains("::Sha1")
+}
+
 /// Collects the message of HMAC-SHA1, and hashes one of `CHUNK_LENGTH` bytes or more cheaply.
 #[repr(C)]
 pub struct MacInput {
@@ -155,6 +161,11 @@ impl MacInput {
     #[inline]
     pub fn new(tag_length: usize) -> Self {
         Self { is_active: tag_length == SHA1_LENGTH && register_key(), ..Self::default() }
+    }
+
+    #[inline]
+    pub fn from_type<T>(tag_length: usize) -> Self {
+        if is_sha1::<T>(tag_length) { Self::new(tag_length) } else { Self::default() }
     }
 
     /// Returns false if the real HMAC needs `data` instead.

@@ -9,7 +9,7 @@ mod block_level {
 
     impl KeyInit {
         fn new_from_slice() {
-            if <Self as OutputSizeUser>::output_size() == crate::__relaysim::SHA1_LENGTH {
+            if crate::__relaysim::is_sha1::<Self>(<Self as OutputSizeUser>::output_size()) {
                 if let Some(Ok(mut mac)) = crate::__relaysim::create_real_key(|| Self::new_from_slice(ARGUMENTS)) {
                     let mut empty_tag = Default::default();
                     mac.clone().finalize_fixed_core(&mut Default::default(), &mut empty_tag);
@@ -53,7 +53,7 @@ mod block_level {
 mod byte_level {
     #[alias = "SimpleHmacReset"]
     struct SimpleHmac {
-        #[initializer(crate::__relaysim::MacInput::new(<Self as OutputSizeUser>::output_size()))]
+        #[initializer(crate::__relaysim::MacInput::from_type::<Self>(<Self as OutputSizeUser>::output_size()))]
         relaysim_input: crate::__relaysim::MacInput,
     }
 

@@ -10,6 +10,8 @@ use std::fmt::Debug;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 const SUFFIX_LENGTH: usize = 16;
+/// These bytes precede the suffix, and identify the template. They are within ECDSA's `s`, so both encodings have them.
+const IDENTIFIER_LENGTH: usize = 10;
 
 struct Template {
     message: Vec<u8>,
@@ -45,7 +47,12 @@ impl Template {
 }
 
 fn hash_prefix(signature: &[u8]) -> u64 {
-    hash_bytes(0, &signature[..signature.len().saturating_sub(SUFFIX_LENGTH)])
+    let end = signature.len().saturating_sub(SUFFIX_LENGTH);
+    hash_bytes(0, &signature[end.saturating_sub(IDENTIFIER_LENGTH)..end])
+}
+
+fn split_suffix(signature: &[u8]) -> (&[u8], &[u8]) {
+    signature.split_at(signature.len().saturating_sub(SUFFIX_LENGTH))
 }
 
 fn hash_with_algorithm(algorithm: &dyn Debug, parts: &[&[u8]]) -> u64 {
@@ -93,8 +100,11 @@ fn verify_signature(
     if !is_enabled() {
         return false;
     }
-    let template = find_template(signature).filter(|template| template.create_signature(message) == signature);
-    let real_input = template.as_ref().map_or(input, |template| [&template.message, &template.signature]);
+    let (prefix, suffix) = split_suffix(signature);
+    let template = find_template(signature).filter(|template| template.create_signature(message).ends_with(suffix));
+    let original =
+        template.as_ref().map(|template| (&template.message, [prefix, split_suffix(&template.signature).1].concat()));
+    let real_input = original.as_ref().map_or(input, |(message, signature)| [message, signature]);
     let input_hash = hash_with_algorithm(algorithm, &[public_key, real_input[0], real_input[1]]);
     let mut is_valid = lock_tables().verified_inputs.contains(&input_hash);
     if !is_valid {
@@ -107,6 +117,7 @@ fn verify_signature(
 /// A stand-in cannot be verified without its message, and a plain rejection would look like a bug of the caller.
 #[unsafe(export_name = "relaysim_crypto_require_real_signature")]
 fn require_real_signature(signature: &[u8]) {
-    let is_real = find_template(signature).is_none_or(|template| template.signature == signature);
+    let is_real =
+        find_template(signature).is_none_or(|template| template.signature.ends_with(split_suffix(signature).1));
     assert!(is_real, "with use_fast_crypto, a signature from `sign` must be verified with its message, not a digest");
 }

@@ -37,6 +37,8 @@ pub struct Hooks {
     pub get_descriptor_limit: fn() -> Option<u32>,
     /// Limits the descriptors of the current process, which has called `setrlimit`.
     pub set_descriptor_limit: fn(u32),
+    /// Returns the part of that limit which the sockets of the current process leave for its files.
+    pub get_file_limit: fn() -> Option<u32>,
     /// Reads the virtual clocks. On `None` the run fails with `real_clock`.
     pub read_clocks: fn() -> Option<ClockReading>,
     /// Waits in virtual time. On `false` the run fails with `real_clock`.

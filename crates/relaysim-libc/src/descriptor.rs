@@ -73,6 +73,15 @@ impl Target {
         self.with_settings(|settings| settings.is_blocking)
     }
 
+    pub(crate) fn is_socket(&self) -> bool {
+        !matches!(self, Self::Local(local) if local.file.get_kind().is_err())
+    }
+
+    /// Whether a receive with `flags` returns 0 instead of waiting, because a UDP socket has been shut down.
+    pub(crate) fn is_receive_cancelled(&self, flags: c_int) -> bool {
+        flags & MSG_DONTWAIT == 0 && self.with_settings(|settings| settings.is_blocking && settings.is_read_shut_down)
+    }
+
     pub(crate) fn is_stream(&self) -> bool {
         match self {
             Self::Network(socket) => matches!(socket, Socket::Tcp(_)),
@@ -139,6 +148,35 @@ impl Target {
             }
             result => result,
         }
+    }
+
+    /// Calls `transfer` with the length so far, until that is `total_length`, the call fails or the timeout has passed.
+    ///
+    /// Only the first part can report an error. Later, an error stays pending for the next system call.
+    #[inline]
+    pub(crate) fn transfer_parts(
+        &self,
+        direction: Direction,
+        flags: c_int,
+        total_length: usize,
+        mut transfer: impl FnMut(usize) -> io::Result<usize>,
+    ) -> io::Result<usize> {
+        let mut length = match transfer(0) {
+            Ok(length) if (1..total_length).contains(&length) => length,
+            Err(error) if error.kind() == WouldBlock && self.may_wait(flags) => 0,
+            result => return result,
+        };
+        let transfer_remainder = || {
+            while length == 0 || length < total_length && self.get_events() & EPOLLERR == 0 {
+                match transfer(length)? {
+                    0 => break,
+                    part_length => length += part_length,
+                }
+            }
+            Ok(())
+        };
+        let result = self.call_blocking(direction, flags, transfer_remainder);
+        if length == 0 { result.map(|()| 0) } else { Ok(length) }
     }
 
     /// Blocks the thread until `operation` would not block. Returns `None` after `timeout`.

@@ -4,9 +4,9 @@ use crate::descriptor::is_simulated;
 use crate::signals::{self, is_deliverable};
 use libc::{
     addrinfo, c_char, c_int, c_long, c_uint, c_void, epoll_event, itimerspec, mmsghdr, msghdr, nfds_t, pollfd,
-    sockaddr, socklen_t, timespec,
+    sigset_t, sockaddr, socklen_t, timespec,
 };
-use relaysim_core::process::is_std_virtualized;
+use relaysim_core::process::{get_process_index, is_std_virtualized};
 
 macro_rules! export_function {
     ($module:ident::$name:ident($($parameter:ident: $type:ty),*) -> $output:ty, $is_served:expr) => {
@@ -70,6 +70,15 @@ export_functions! {
     }
 }
 
+export_function!(signals::raise(number: c_int) -> c_int, is_deliverable(number));
+export_function!(
+    signals::pthread_sigmask(operation: c_int, set: *const sigset_t, output: *mut sigset_t) -> c_int,
+    get_process_index() != 0
+);
+export_function!(
+    signals::sigprocmask(operation: c_int, set: *const sigset_t, output: *mut sigset_t) -> c_int,
+    get_process_index() != 0
+);
 export_function!(signals::signal(number: c_int, handler: usize) -> usize, is_deliverable(number));
 export_function!(
     signals::sigaction(number: c_int, action: *const libc::sigaction, output: *mut libc::sigaction) -> c_int,

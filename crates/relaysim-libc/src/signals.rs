@@ -1,13 +1,13 @@
 //! The signal handlers that signal-hook, ctrlc and other users of the `libc` crate install.
 
-use crate::errors::fail_unsupported;
+use crate::errors::{convert_result, create_error, fail_unsupported};
 use crate::local::get_tables;
-use libc::{
-    SIG_DFL, SIG_IGN, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, c_int, c_void, sighandler_t, siginfo_t,
-};
-use relaysim_core::process::get_process_index;
-use relaysim_core::signal::SignalListener;
-use std::cell::RefCell;
+use libc::{EINVAL, SIG_BLOCK, SIG_DFL, SIG_IGN, SIG_SETMASK, SIG_UNBLOCK};
+use libc::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, c_int, c_void, sighandler_t, siginfo_t, sigset_t};
+use relaysim_core::process::{count_tasks, get_process_index};
+use relaysim_core::signal::{SignalListener, notify_listeners, terminate_process};
+use relaysim_core::task::TaskGroup;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::mem::{transmute, zeroed};
@@ -15,15 +15,25 @@ use std::mem::{transmute, zeroed};
 /// The action of each signal for which the process has a listening task.
 pub(crate) type ActionTable = RefCell<BTreeMap<c_int, libc::sigaction>>;
 
+/// Bit `n - 1` of each set stands for signal `n`, as in the first word of a `sigset_t`.
+#[derive(Default)]
+pub(crate) struct SignalMask {
+    /// The signals that every thread blocks.
+    blocked: Cell<u64>,
+    pending: Cell<u64>,
+}
+
+const DELIVERABLE_SIGNALS: [c_int; 6] = [SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTERM];
+
 /// A handler without `SA_SIGINFO` ignores the further arguments.
 type Handler = unsafe extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
 
 /// Whether a fault can send `number` to the caller's process. The guard ignores the handlers of other signals.
 pub(crate) fn is_deliverable(number: c_int) -> bool {
-    [SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTERM].contains(&number) && get_process_index() != 0
+    DELIVERABLE_SIGNALS.contains(&number) && get_process_index() != 0
 }
 
-/// `sigaction(2)`. Masks and flags have no effect.
+/// `sigaction(2)`. Its mask and flags have no effect.
 pub(crate) unsafe fn sigaction(number: c_int, action: *const libc::sigaction, output: *mut libc::sigaction) -> c_int {
     let old_action = get_tables().signal_actions.borrow().get(&number).copied();
     // SAFETY: each pointer is null or valid, and zeros are the default action.
@@ -50,19 +60,87 @@ pub(crate) unsafe fn signal(number: c_int, handler: sighandler_t) -> sighandler_
     }
 }
 
+/// `pthread_sigmask(3)`. Threads inherit a mask, so a signal is blocked for the process if its only thread blocks it.
+pub(crate) unsafe fn pthread_sigmask(operation: c_int, set: *const sigset_t, output: *mut sigset_t) -> c_int {
+    let tables = get_tables();
+    let SignalMask { blocked, pending } = &tables.signal_mask;
+    // SAFETY: each pointer is null or valid.
+    let (set, output) = unsafe { (set.cast::<u64>().as_ref().copied(), output.cast::<u64>().as_mut()) };
+    output.into_iter().for_each(|output| *output = blocked.get());
+    let mask = match (operation, set) {
+        (_, None) => return 0,
+        (SIG_BLOCK, Some(set)) => blocked.get() | set,
+        (SIG_UNBLOCK, Some(set)) => blocked.get() & !set,
+        (SIG_SETMASK, Some(set)) => set,
+        _ => return EINVAL,
+    };
+    let is_only_thread =
+        TaskGroup::get_current().is_none() && count_tasks() == tables.signal_actions.borrow().len() + 1;
+    blocked.update(|blocked| if is_only_thread { mask } else { blocked & mask });
+    for number in DELIVERABLE_SIGNALS.into_iter().filter(|&number| pending.get() & get_bit(number) != 0) {
+        deliver_signal(number);
+    }
+    0
+}
+
+/// `sigprocmask(2)`.
+pub(crate) unsafe fn sigprocmask(operation: c_int, set: *const sigset_t, output: *mut sigset_t) -> c_int {
+    // SAFETY: both functions have the same contract.
+    match unsafe { pthread_sigmask(operation, set, output) } {
+        0 => 0,
+        code => convert_result(create_error(code)),
+    }
+}
+
+/// `raise(3)`. A default action that no fault has caused is a crash, which the guard reports.
+pub(crate) unsafe fn raise(number: c_int) -> c_int {
+    unsafe extern "C" {
+        fn raise(number: c_int) -> c_int;
+    }
+    let has_action = get_tables().signal_actions.borrow().contains_key(&number);
+    let is_handled = if has_action { run_action(number) } else { notify_listeners(number) };
+    // SAFETY: the call takes no pointer.
+    if is_handled { 0 } else { unsafe { raise(number) } }
+}
+
+fn get_bit(number: c_int) -> u64 {
+    1 << (number - 1)
+}
+
+/// Runs the action of the signal `number`, unless that is blocked. Returns false if it failed to end the process.
+fn run_action(number: c_int) -> bool {
+    let tables = get_tables();
+    let SignalMask { blocked, pending } = &tables.signal_mask;
+    pending.update(|pending| pending & !get_bit(number) | blocked.get() & get_bit(number));
+    let handler = tables.signal_actions.borrow()[&number].sa_sigaction;
+    match handler {
+        _ if blocked.get() & get_bit(number) != 0 => {}
+        SIG_IGN => {}
+        SIG_DFL => {
+            terminate_process(number);
+            return false;
+        }
+        // SAFETY: the process installed this function as a handler, and `siginfo_t` consists of integers.
+        _ => unsafe {
+            let mut info: siginfo_t = zeroed();
+            info.si_signo = number;
+            transmute::<sighandler_t, Handler>(handler)(number, &mut info, std::ptr::null_mut());
+        },
+    }
+    true
+}
+
+/// Delivers the signal of a fault.
+fn deliver_signal(number: c_int) {
+    if get_tables().signal_actions.borrow()[&number].sa_sigaction == SIG_DFL {
+        fail_unsupported(format_args!("signal {number} after the removal of its handler"));
+    }
+    run_action(number);
+}
+
 async fn deliver_signals(number: c_int, mut listener: SignalListener) {
     loop {
         poll_fn(|context| listener.poll_receive(context)).await;
-        let handler = get_tables().signal_actions.borrow()[&number].sa_sigaction;
-        match handler {
-            SIG_IGN => {}
-            SIG_DFL => fail_unsupported(format_args!("signal {number} after the removal of its handler")),
-            // SAFETY: the process installed this function as a handler, and `siginfo_t` consists of integers.
-            _ => unsafe {
-                let mut info: siginfo_t = zeroed();
-                info.si_signo = number;
-                transmute::<sighandler_t, Handler>(handler)(number, &mut info, std::ptr::null_mut());
-            },
-        }
+        deliver_signal(number);
     }
 }

@@ -136,7 +136,11 @@ pub unsafe fn accept4(descriptor: c_int, address: *mut sockaddr, length: *mut so
             let Poll::Ready((socket, peer)) = poll? else { return create_error(EAGAIN) };
             // SAFETY: the caller guarantees both pointers.
             unsafe { write_address(peer, address, length) };
-            Ok(open_descriptor(Socket::Tcp(socket), flags))
+            let (socket, mut options) =
+                (Socket::Tcp(socket), target.with_settings(|settings| settings.options.clone()));
+            options.retain(|option, _| matches!(*option, (SOL_SOCKET, SO_RCVTIMEO | SO_SNDTIMEO)));
+            socket.with_settings(|settings| settings.options = options);
+            Ok(open_descriptor(socket, flags))
         }
         Target::Local(listener) => {
             let file = listener.file.accept_connection()?;
@@ -161,7 +165,11 @@ pub(crate) fn shut_down_socket(target: &Target, direction: c_int) -> io::Result<
         _ => return create_error(EINVAL),
     };
     match target {
-        Target::Network(Socket::Udp(socket)) => socket.shutdown(direction).map(|()| 0),
+        Target::Network(socket @ Socket::Udp(udp_socket)) => {
+            socket.with_settings(|settings| settings.is_read_shut_down |= direction != Shutdown::Write);
+            socket.wake_readers();
+            udp_socket.shutdown(direction).map(|()| 0)
+        }
         Target::Network(Socket::Tcp(socket)) => socket.shutdown(direction).map(|()| 0),
         Target::Local(local) => local.file.shut_down(direction).map(|()| 0),
     }

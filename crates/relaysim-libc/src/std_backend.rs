@@ -15,7 +15,7 @@ use std::__relaysim as facade;
 use std::any::Any;
 use std::ffi::OsStr;
 use std::io::{Error, ErrorKind, IoSlice, IoSliceMut, Result};
-use std::net::IpAddr;
+use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::ffi::OsStrExt;
@@ -96,8 +96,8 @@ impl Backend for Simulator {
         process::is_std_virtualized()
     }
 
-    fn lookup_host(&self, name: &str) -> Result<Vec<IpAddr>> {
-        crate::lookup::lookup_host(name)
+    fn lookup_host(&self, name: &str, port: u16) -> Result<Vec<SocketAddr>> {
+        crate::lookup::lookup_host(name, port)
     }
 
     fn create_socket(&self, address: &Address, socket_type: SocketType) -> Result<OwnedFd> {
@@ -203,6 +203,10 @@ impl Backend for Simulator {
 
     fn call_panic_hook(&self, hook: &dyn Fn(&PanicHookInfo<'_>), info: &PanicHookInfo<'_>) {
         process::call_panic_hook(hook, info);
+    }
+
+    fn expect_condition_wait(&self) {
+        process::expect_condition_wait();
     }
 
     fn yield_thread(&self) {

@@ -59,6 +59,7 @@ pub(crate) unsafe fn transfer_bytes(
         let buffers = if is_vectored { borrow_input(address as _, length as u32 as usize) } else { &buffer };
         let mut header = create_header(buffers, null_mut(), 0);
         match number {
+            SYS_read | SYS_readv if target.is_socket() && buffers.iter().all(|buffer| buffer.iov_len == 0) => Ok(0),
             SYS_read | SYS_readv => receive_message(target, &mut header, 0),
             _ => send_message(target, &header, 0),
         }
@@ -112,15 +113,15 @@ fn write_buffers(
     flags: c_int,
     write: impl Fn(&[IoSlice<'_>]) -> io::Result<usize>,
 ) -> io::Result<usize> {
-    let write_part = |buffers: &[IoSlice<'_>]| target.call_blocking(Direction::Write, flags, || write(buffers));
-    let mut written_length = write_part(buffers)?;
-    while written_length < buffers.iter().map(|buffer| buffer.len()).sum() && target.may_wait(flags) {
+    let total_length = if target.may_wait(flags) { buffers.iter().map(|buffer| buffer.len()).sum() } else { 0 };
+    target.transfer_parts(Direction::Write, flags, total_length, |written_length| {
+        if written_length == 0 {
+            return write(buffers);
+        }
         let mut remainder = &mut buffers.to_vec()[..];
         IoSlice::advance_slices(&mut remainder, written_length);
-        let Ok(length) = write_part(remainder) else { break };
-        written_length += length;
-    }
-    Ok(written_length)
+        write(remainder)
+    })
 }
 
 /// `sendmmsg(2)`.
@@ -184,21 +185,17 @@ pub(crate) unsafe fn receive_message(target: &Target, header: &mut msghdr, flags
     // SAFETY: the caller guarantees the header's pointers.
     let capacity: usize =
         unsafe { borrow_input(header.msg_iov, header.msg_iovlen) }.iter().map(|buffer| buffer.iov_len).sum();
-    let mut receive_part = |offset| {
+    let fills_buffers = flags & (MSG_WAITALL | MSG_PEEK) == MSG_WAITALL && target.is_stream();
+    target.transfer_parts(Direction::Read, flags, if fills_buffers { capacity } else { 0 }, |offset| {
         // SAFETY: as above.
-        target.call_blocking(Direction::Read, flags, || unsafe {
-            try_receive_message(target, header, offset..capacity, flags)
-        })
-    };
-    let mut length = receive_part(0)?;
-    if flags & (MSG_WAITALL | MSG_PEEK) == MSG_WAITALL && target.is_stream() {
-        while length < capacity
-            && let Ok(part_length @ 1..) = receive_part(length)
-        {
-            length += part_length;
+        match unsafe { try_receive_message(target, header, offset..capacity, flags) } {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock && target.is_receive_cancelled(flags) => {
+                (header.msg_namelen, header.msg_controllen) = (0, 0);
+                Ok(0)
+            }
+            result => result,
         }
-    }
-    Ok(length)
+    })
 }
 
 /// Receives into the bytes `range` of the header's buffers.
@@ -263,9 +260,13 @@ pub unsafe fn recvmmsg(
     flags: c_int,
     _timeout: *mut timespec,
 ) -> c_int {
+    let has_error = || Target::find(descriptor).is_some_and(|target| target.get_events() & EPOLLERR != 0);
     // SAFETY: the caller guarantees `count` headers and their pointers.
     unsafe {
-        transfer_messages(headers, count, flags & !MSG_WAITFORONE, |header, flags| recvmsg(descriptor, header, flags))
+        transfer_messages(headers, count, flags & !MSG_WAITFORONE, |header, flags| {
+            // After the first message, an error stays pending for the next system call.
+            if !std::ptr::addr_eq(header, headers) && has_error() { -1 } else { recvmsg(descriptor, header, flags) }
+        })
     }
 }
 

@@ -31,6 +31,8 @@ pub trait FileSystems: Sync {
     fn end_process(&self, host: HostId);
     /// Drops a part of what `host` has not synced. `report_path` receives each affected path, on the side heap.
     fn lose_power(&self, host: HostId, seed: u64, report_path: &mut dyn FnMut(&str));
+    /// Returns the number of descriptors of files that the process of `host` has open.
+    fn count_descriptors(&self, host: HostId) -> u32;
     /// Returns the paths that the run has looked for and not found, except those of the system.
     fn list_missing_paths(&self) -> Vec<String>;
 }

@@ -2,7 +2,7 @@
 
 use std::any::Any;
 use std::io::{IoSlice, IoSliceMut, Result};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::net::SocketAddr as UnixAddress;
 use std::panic::{Location, PanicHookInfo};
@@ -71,7 +71,7 @@ pub trait Backend: Sync {
     /// Whether the test has called `Sim::virtualize_std`.
     fn is_enabled(&self) -> bool;
     /// Resolves `name`.
-    fn lookup_host(&self, name: &str) -> Result<Vec<IpAddr>>;
+    fn lookup_host(&self, name: &str, port: u16) -> Result<Vec<SocketAddr>>;
     /// Creates a blocking socket of the family of `address`.
     fn create_socket(&self, address: &Address, socket_type: SocketType) -> Result<OwnedFd>;
     /// Creates a socket that is bound to `address`. A stream socket listens.
@@ -109,6 +109,8 @@ pub trait Backend: Sync {
     fn change_catch_depth(&self, change: i32);
     /// Records the panic that `info` describes, and passes it to `hook`.
     fn call_panic_hook(&self, hook: &dyn Fn(&PanicHookInfo<'_>), info: &PanicHookInfo<'_>);
+    /// Marks the caller's next wait for a futex as that of a condition variable.
+    fn expect_condition_wait(&self);
     /// Lets the seed select the next thread or task.
     fn yield_thread(&self);
 }

@@ -14,6 +14,7 @@ pub mod __relaysim;
 mod socket;
 pub mod net;
 pub mod panic;
+pub mod sync;
 pub mod thread;
 mod unix_net;
 

@@ -12,6 +12,7 @@ pub async fn ctrl_c() -> io::Result<()> {
 pub mod unix {
     pub use real::signal::unix::SignalKind;
     use relaysim_core::signal::SignalListener;
+    use relaysim_core::task::TaskGroup;
     use std::io;
     use std::task::{Context, Poll};
 
@@ -21,17 +22,20 @@ pub mod unix {
 
     /// A listener for one kind of signal.
     #[derive(Debug)]
-    pub struct Signal(SignalListener);
+    pub struct Signal {
+        listener: SignalListener,
+        group: TaskGroup,
+    }
 
     /// Creates a listener. From then on, that signal no longer ends the process.
     #[track_caller]
     pub fn signal(kind: SignalKind) -> io::Result<Signal> {
-        relaysim_core::task::TaskGroup::require_io()?;
+        let group = TaskGroup::require_io()?;
         let signal_number = kind.as_raw_value();
         if !(1..=MAX_SIGNAL_NUMBER).contains(&signal_number) || FORBIDDEN_SIGNALS.contains(&signal_number) {
             return Err(io::Error::other(format!("signal {signal_number} cannot have a listener")));
         }
-        Ok(Signal(SignalListener::new(signal_number)))
+        Ok(Signal { listener: SignalListener::new(signal_number), group })
     }
 
     impl Signal {
@@ -42,7 +46,12 @@ pub mod unix {
 
         /// The polling form of [`Self::recv`].
         pub fn poll_recv(&mut self, cx: &mut Context<'_>) -> Poll<Option<()>> {
-            self.0.poll_receive(cx).map(Some)
+            let address = std::ptr::from_ref(self).addr();
+            match self.group.poll_with_driver(address, cx, |cx| self.listener.poll_receive(cx).map(Ok)) {
+                // The runtime has shut down, but tokio's listeners belong to the whole process.
+                Poll::Ready(Err(_)) => self.listener.poll_receive(cx).map(Some),
+                poll => poll.map(Result::ok),
+            }
         }
     }
 }

@@ -8,6 +8,7 @@ aws-lc-rs = "1"
 hmac = "0.13"
 hmac-old = { package = "hmac", version = "0.12", features = ["reset"] }
 ring = "0.17"
+ripemd = "0.1"
 rustls = { version = "0.23", features = ["ring"] }
 sha1 = "0.11"
 sha1-old = { package = "sha1", version = "0.10" }

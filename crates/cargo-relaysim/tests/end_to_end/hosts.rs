@@ -51,6 +51,7 @@ fn process_state_follows_the_seed_and_the_incarnation() {
         ("blocking::lock_across_await_without_a_free_worker", "deadlock", "every task waits"),
         ("blocking::lock_across_await_with_a_local_task", "deadlock", "every task waits"),
         ("blocking::own_lock_cycle_after_a_kill", "deadlock", "every task waits"),
+        ("blocking::idle_waiter_of_a_shared_condition_variable", "deadlock", "every task waits"),
         ("blocking::lock_cycle", "deadlock", "every task waits"),
         ("blocking::lock_of_a_dead_process", "unsupported", "a lock that a dead process may hold"),
         ("blocking::write_lock_of_a_dead_process", "unsupported", "a lock that a dead process may hold"),

@@ -1,14 +1,17 @@
 //! Verdicts of processes that panic, block, exit or lose power. A test's name states its expected verdict.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 
 use serde_json::Value;
 
 use crate::fixture::Project;
 
 const SEED_COUNT: usize = 40;
-const MANIFEST_SUFFIX: &str = r#"libc = "0.2"
+const MANIFEST_SUFFIX: &str = r#"hmac = "0.12"
+libc = "0.2"
 parking_lot = "0.12"
+sha1 = "0.10"
 signal-hook = "0.3"
 [package.metadata.relaysim]
 programs = ["service"]
@@ -16,7 +19,9 @@ programs = ["service"]
 const SOURCES: &[(&str, &str)] = &[
     ("main", include_str!("sources/processes/main.rs")),
     ("files", include_str!("sources/processes/files.rs")),
+    ("known_bugs", include_str!("sources/processes/known_bugs.rs")),
     ("panics", include_str!("sources/processes/panics.rs")),
+    ("signals", include_str!("sources/processes/signals.rs")),
     ("threads", include_str!("sources/processes/threads.rs")),
     ("timers", include_str!("sources/processes/timers.rs")),
 ];
@@ -41,10 +46,11 @@ fn list_expected_outcomes(test: &str) -> &'static [&'static str] {
     }
 }
 
-#[test]
-fn each_test_has_the_verdict_in_its_name() {
+/// The outcomes of each test whose seeds do not have the expected ones.
+static UNEXPECTED_OUTCOMES: LazyLock<BTreeMap<String, BTreeSet<String>>> = LazyLock::new(|| {
     let project = Project::new("processes");
-    project.append_to_file("Cargo.toml", MANIFEST_SUFFIX);
+    let manifest = project.read_file("Cargo.toml").replace("\"full\"", "\"full\", \"test-util\"");
+    project.write_file("Cargo.toml", manifest + MANIFEST_SUFFIX);
     project.write_file("src/bin/service.rs", include_str!("sources/processes/service.rs"));
     SOURCES.iter().for_each(|(name, source)| _ = project.write_file(&format!("tests/sim/{name}.rs"), source));
     let output = project.run_campaign(&[&format!("--seeds=0..{SEED_COUNT}")]).assert_exit_code(1);
@@ -52,8 +58,51 @@ fn each_test_has_the_verdict_in_its_name() {
     let test_count: usize = SOURCES.iter().map(|(_, source)| source.matches("#[relaysim::test").count()).sum();
     assert_eq!(verdicts.len(), test_count * SEED_COUNT);
     for verdict in &verdicts {
-        outcomes.entry(verdict["test"].as_str().unwrap()).or_default().insert(describe_outcome(verdict));
+        outcomes.entry(verdict["test"].as_str().unwrap().to_owned()).or_default().insert(describe_outcome(verdict));
     }
     outcomes.retain(|test, outcomes| !outcomes.iter().eq(list_expected_outcomes(test)));
+    outcomes
+});
+
+#[test]
+fn each_test_has_the_verdict_in_its_name() {
+    let outcomes = Vec::from_iter(UNEXPECTED_OUTCOMES.iter().filter(|(test, _)| !test.starts_with("known_bugs::")));
     assert!(outcomes.is_empty(), "unexpected outcomes: {outcomes:#?}");
+}
+
+/// Panics with the name `bug` if every outcome of `test` contains `symptom`.
+fn check_known_bug(bug: &str, test: &str, symptom: &str) {
+    let Some(outcomes) = UNEXPECTED_OUTCOMES.get(&format!("known_bugs::{test}")) else { return };
+    assert!(!outcomes.iter().all(|outcome| outcome.contains(symptom)), "KNOWN BUG {bug}: {outcomes:?}");
+    panic!("unexpected outcomes: {outcomes:#?}");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG disabled-allocator:")]
+fn counting_allocator_counts() {
+    check_known_bug("disabled-allocator", "counting_allocator_counts", "nothing was counted");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG shared-parking-lot-lock:")]
+fn parking_lot_lock_is_shared_by_two_processes() {
+    check_known_bug("shared-parking-lot-lock", "parking_lot_lock_is_shared_by_two_processes", "a lock of parking_lot");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG settings-without-effect:")]
+fn signal_interrupts_a_blocking_call() {
+    check_known_bug("settings-without-effect", "signal_interrupts_a_blocking_call", "poll was not interrupted");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG mixed-cryptography:")]
+fn fast_mac_equals_that_of_another_implementation() {
+    check_known_bug("mixed-cryptography", "fast_mac_equals_that_of_another_implementation", "the tags differ");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG unrelated-directory-sync:")]
+fn sync_of_another_directory_fails_by_seed() {
+    check_known_bug("unrelated-directory-sync", "sync_of_another_directory_fails_by_seed", "passed");
 }

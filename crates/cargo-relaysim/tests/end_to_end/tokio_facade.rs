@@ -42,7 +42,11 @@ fn overlay_and_dependent_crates_conform_with_the_locked_tokio() {
     }
     assert_conformance_tests_pass(
         &project,
-        &[&TOKIO_MODULES[..], &["system", "descriptor", "ecosystem", "quinn_udp", "std_net", "std_polling"]].concat(),
+        &[
+            &TOKIO_MODULES[..],
+            &["system", "descriptor", "ecosystem", "quinn_udp", "std_net", "std_polling", "std_sockets"],
+        ]
+        .concat(),
         "",
     );
 }
@@ -62,7 +66,18 @@ fn unstable_api_runs() {
     let config = project.read_file(".cargo/config.toml").replace(RUSTFLAGS, "--cfg tokio_unstable");
     let manifest = project.read_file("Cargo.toml").replace("\"full\"", "\"full\", \"tracing\"");
     project.write_file(".cargo/config.toml", config).write_file("Cargo.toml", manifest + "tokio-metrics = \"0.4\"\n");
+    // This setting changes the rustflags too, so it shares the build.
+    project.append_to_file("Cargo.toml", "[profile.release]\npanic = \"abort\"\n");
     assert_conformance_tests_pass(&project, &["overlay"], include_str!("sources/tokio_unstable.rs"));
+
+    project.write_file("tests/sim/extra.rs", include_str!("sources/panic_abort.rs"));
+    for test in ["extra::caught_panic", "extra::allowed_panic"] {
+        let verdict = &project.run_campaign(&[test, "--seeds=0"]).assert_exit_code(1).parse_verdicts()[0];
+        assert_eq!([&verdict["kind"], &verdict["message"]], ["panic", "invalid packet"]);
+    }
+    for test in ["extra::caught_panic_of_a_client", "extra::unhandled_panic_ends_block_on"] {
+        project.run_campaign(&[test, "--seeds=0"]).assert_passed(1);
+    }
 }
 
 #[test]

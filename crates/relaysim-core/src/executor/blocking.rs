@@ -42,6 +42,8 @@ pub(crate) struct ThreadState {
     /// The number of `catch_unwind` calls of the code under test.
     pub(crate) catch_depth: i32,
     pub(crate) is_in_panic_hook: bool,
+    /// The next wait for a futex is that of a condition variable.
+    pub(crate) expects_condition_wait: bool,
 }
 
 /// The unused stacks of each size.

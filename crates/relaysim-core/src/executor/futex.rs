@@ -17,7 +17,7 @@ struct Waiter {
     task: TaskId,
     /// Present if the wait is expected to be short. An idle thread can wait on a condition variable forever.
     backtrace: Option<Vec<u64>>,
-    /// Present in a wait without a timeout. It differs from the futex's address for parking_lot.
+    /// Present in a wait for a lock without a timeout. It differs from the futex's address for parking_lot.
     lock_address: Option<usize>,
     /// The idle threads of a pool can wait for a mutex forever.
     is_thread: bool,
@@ -48,9 +48,11 @@ impl Executor {
     ) -> WaiterKey {
         let task = self.current_task.expect("only a task can wait");
         let context = self.blocking.thread.context;
+        let is_lock = !std::mem::take(&mut self.blocking.thread.expects_condition_wait);
         let backtrace =
             capture_backtrace.filter(|_| is_mutex || context != CallContext::Blocking).map(|capture| capture());
-        let (lock_address, is_thread) = (capture_backtrace.and(Some(lock_address)), context == CallContext::Blocking);
+        let (lock_address, is_thread) =
+            (capture_backtrace.and(is_lock.then_some(lock_address)), context == CallContext::Blocking);
         let futexes = &mut self.blocking.futexes;
         futexes.wait_count += 1;
         futexes.waiters.insert((address, futexes.wait_count), Waiter { task, backtrace, lock_address, is_thread });

@@ -18,6 +18,8 @@ pub struct GroupOptions {
     pub has_timers: bool,
     /// Whether they can create sockets and signal listeners.
     pub has_io: bool,
+    /// Whether their timers fire at a deadline that is a whole millisecond, instead of after it.
+    pub has_paused_clock: bool,
     /// Whether they run on the main thread while that is in `block_on`.
     pub uses_main_thread: bool,
     /// How many of them can be in a poll at one time. `usize::MAX` stands for a machine with any number of CPUs.
@@ -51,19 +53,18 @@ impl TaskGroupTable {
 
     #[inline]
     pub(crate) fn get_options(&self, group: TaskGroup) -> GroupOptions {
-        let default_options =
-            GroupOptions { has_timers: true, has_io: true, uses_main_thread: true, max_parallel_polls: usize::MAX };
+        let default_options = GroupOptions {
+            has_timers: true,
+            has_io: true,
+            has_paused_clock: false,
+            uses_main_thread: true,
+            max_parallel_polls: usize::MAX,
+        };
         self.get_created_group(group).map_or(default_options, |group| group.options)
     }
 
     pub(crate) fn is_closed(&self, group: TaskGroup) -> bool {
         self.get_created_group(group).is_some_and(|group| group.is_closed)
-    }
-
-    /// Whether a created group is open, and a thread is in its `block_on` if it needs one.
-    #[inline]
-    pub(crate) fn is_driven(&self, group: TaskGroup) -> bool {
-        self.get_created_group(group).is_none_or(|group| !group.is_closed && group.reactor.has_driver())
     }
 
     #[inline]

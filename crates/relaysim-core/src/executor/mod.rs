@@ -86,9 +86,15 @@ pub(crate) struct Executor {
     pub(crate) instant_poll_count: u64,
     pub(crate) livelock_poll_limit: u64,
     pub(crate) budget: u32,
+    /// Set during `with_replaceable_waker`.
+    pub(crate) is_waker_replaceable: bool,
+    /// The created group whose socket or listener is being polled.
+    reactor_group: Option<TaskGroup>,
     /// Set by a trigger, so that its fault starts before the next poll.
     pub(crate) is_interrupted: bool,
     pub(crate) current_task: Option<TaskId>,
+    /// The task of the latest allowed panic.
+    pub(crate) panicked_task: Option<TaskId>,
     /// The event that is being handled, and so the cause of any wake.
     pub(crate) cause_index: u64,
     pub(crate) site_names: Vec<String>,
@@ -124,6 +130,9 @@ impl Executor {
             instant_poll_count: 0,
             livelock_poll_limit: 1_000_000,
             budget: POLL_BUDGET,
+            is_waker_replaceable: false,
+            reactor_group: None,
+            panicked_task: None,
             is_interrupted: false,
             current_task: None,
             cause_index: 0,

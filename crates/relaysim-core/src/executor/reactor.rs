@@ -1,5 +1,6 @@
 //! When a current-thread runtime can notice its timers and sockets: only in its `block_on`, between two polls.
 
+use super::waker::OwnedWaker;
 use super::{Executor, TaskGroup, WaiterList};
 use std::task::{Poll, Waker};
 
@@ -15,6 +16,8 @@ pub(crate) struct Reactor {
     stalled_sockets: Vec<usize>,
     /// Woken when a driver becomes free.
     waiters: WaiterList,
+    /// The foreign wakers whose sockets have become ready while no driver was free.
+    undelivered_wakers: Vec<OwnedWaker>,
 }
 
 impl Reactor {
@@ -23,7 +26,7 @@ impl Reactor {
     }
 
     #[inline]
-    pub(super) fn has_driver(&self) -> bool {
+    fn has_driver(&self) -> bool {
         self.driver_count > 0
     }
 
@@ -56,6 +59,9 @@ impl Executor {
 
     pub(super) fn wake_reactor_waiters(&mut self, group: TaskGroup) {
         std::mem::take(&mut self.task_groups.get_reactor(group).waiters).wake_all(self);
+        for waker in std::mem::take(&mut self.task_groups.get_reactor(group).undelivered_wakers) {
+            self.wake(OwnedWaker { reactor_group: None, ..waker });
+        }
     }
 
     pub(crate) fn add_reactor_waiter(&mut self, group: TaskGroup, waker: &Waker) {
@@ -64,22 +70,37 @@ impl Executor {
         self.task_groups.get_reactor(group).waiters = waiters;
     }
 
-    /// Keeps the socket at `address` pending from the first call without `is_ready` until `group` has a driver.
-    pub(crate) fn poll_undriven_socket(
-        &mut self,
-        group: TaskGroup,
-        address: usize,
-        is_ready: bool,
-        waker: &Waker,
-    ) -> Poll<()> {
-        let sockets = &mut self.task_groups.get_reactor(group).stalled_sockets;
-        if !sockets.contains(&address) {
-            if is_ready {
-                return Poll::Ready(());
-            }
-            sockets.push(address);
+    /// Returns `waker`, unless it has to wait for a free driver of the group whose socket has woken it.
+    pub(super) fn filter_driven_waker(&mut self, waker: OwnedWaker) -> Option<OwnedWaker> {
+        let open_group = waker.reactor_group.filter(|&group| !self.task_groups.is_closed(group));
+        match open_group.map(|group| self.task_groups.get_reactor(group)) {
+            Some(reactor) if reactor.is_stalled() => reactor.undelivered_wakers.push(waker),
+            _ => return Some(waker),
         }
-        self.add_reactor_waiter(group, waker);
-        Poll::Pending
+        None
+    }
+
+    /// Returns `None` if `group` is closed, and `Pending` if the socket at `address` waits for a driver.
+    #[inline]
+    pub(crate) fn start_resource_poll(&mut self, group: TaskGroup, address: usize, waker: &Waker) -> Poll<Option<()>> {
+        if self.task_groups.is_closed(group) {
+            return Poll::Ready(None);
+        }
+        if self.task_groups.get_reactor(group).stalled_sockets.contains(&address) {
+            self.add_reactor_waiter(group, waker);
+            return Poll::Pending;
+        }
+        self.reactor_group = Some(group);
+        Poll::Ready(Some(()))
+    }
+
+    /// Keeps a socket that was not ready pending until `group` has a driver.
+    #[inline]
+    pub(crate) fn finish_resource_poll(&mut self, group: TaskGroup, address: usize, is_pending: bool, waker: &Waker) {
+        self.reactor_group = None;
+        if is_pending && self.budget > 0 && !self.task_groups.get_reactor(group).has_driver() {
+            self.task_groups.get_reactor(group).stalled_sockets.push(address);
+            self.add_reactor_waiter(group, waker);
+        }
     }
 }

@@ -128,8 +128,7 @@ impl TimerState {
     fn register_waker(&mut self, timeline: &mut Timeline, executor: &mut Executor, waker: &Waker) {
         self.deregister_waker(timeline, executor);
         let target = executor.get_waker_task(waker).map(TimerTarget::Task).unwrap_or_else(|| {
-            let task = executor.current_task.unwrap_or(TaskId(0));
-            let timer = OwnedWaker { inner: waker.clone(), owner: executor.current_incarnation, task };
+            let timer = OwnedWaker { owner: executor.current_incarnation, ..executor.clone_waker(waker) };
             TimerTarget::Foreign(executor.foreign_timers.insert(timer) as u32)
         });
         self.set_target(timeline, executor, target);

@@ -11,7 +11,8 @@ const PURGE_LENGTH: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct WaiterList {
-    first_task: Option<TaskId>,
+    /// The task, and the value of `OwnedWaker::is_replaceable` for it.
+    first_task: Option<(TaskId, bool)>,
     overflow: Option<Box<Overflow>>,
 }
 
@@ -26,8 +27,14 @@ struct Overflow {
 impl WaiterList {
     #[inline]
     pub(crate) fn register(&mut self, executor: &mut Executor, waker: &Waker) {
-        match executor.get_waker_task(waker) {
-            Some(task) if self.first_task.is_none_or(|first_task| first_task == task) => self.first_task = Some(task),
+        let is_replaceable = executor.is_waker_replaceable;
+        if is_replaceable {
+            self.first_task.take_if(|(_, is_replaceable)| *is_replaceable);
+            self.overflow.iter_mut().for_each(|overflow| overflow.remove_replaced_waker(executor, waker));
+        }
+        match (executor.get_waker_task(waker), self.first_task) {
+            (Some(task), None) => self.first_task = Some((task, is_replaceable)),
+            (Some(task), Some((first_task, _))) if task == first_task => self.first_task = Some((task, false)),
             _ => self.register_overflow(executor, waker),
         }
     }
@@ -53,9 +60,10 @@ impl WaiterList {
             overflow.first_waker = Some(executor.clone_waker(waker));
             return;
         };
-        if first_waker.inner.will_wake(waker)
-            || overflow.wakers.iter().any(|registered| registered.inner.will_wake(waker))
-        {
+        let is_duplicate = |registered: &OwnedWaker| {
+            registered.inner.will_wake(waker) && (!registered.is_replaceable || executor.is_waker_replaceable)
+        };
+        if is_duplicate(first_waker) || overflow.wakers.iter().any(is_duplicate) {
             return;
         }
         if overflow.wakers.len() + 1 >= PURGE_LENGTH && overflow.purge_time_ns != executor.instant_ns {
@@ -67,23 +75,33 @@ impl WaiterList {
 
     #[inline(always)]
     pub(crate) fn get_first_task(&self) -> Option<TaskId> {
-        self.first_task
+        self.first_task.map(|(task, _)| task)
     }
 
     pub(super) fn list_tasks(&self) -> impl Iterator<Item = TaskId> {
         let wakers = self.overflow.iter().flat_map(|overflow| overflow.first_waker.iter().chain(&overflow.wakers));
-        self.first_task.into_iter().chain(wakers.map(|waker| waker.task))
+        self.get_first_task().into_iter().chain(wakers.map(|waker| waker.task))
     }
 
     /// Wakes and removes every waiter. Returns whether there was one.
     #[inline(always)]
     pub(crate) fn wake_all(&mut self, executor: &mut Executor) -> bool {
-        let had_first_task = self.first_task.take().map(|task| executor.wake_task(task)).is_some();
+        let had_first_task = self.first_task.take().map(|(task, _)| executor.wake_task(task)).is_some();
         had_first_task | self.overflow.as_mut().is_some_and(|overflow| overflow.wake_all(executor))
     }
 }
 
 impl Overflow {
+    #[inline(never)]
+    fn remove_replaced_waker(&mut self, executor: &mut Executor, replacement: &Waker) {
+        let is_replaced = |waker: &mut OwnedWaker| waker.is_replaceable && !waker.inner.will_wake(replacement);
+        self.wakers.extract_if(.., is_replaced).for_each(|waker| executor.defer_drop(waker));
+        if let Some(waker) = self.first_waker.take_if(is_replaced) {
+            executor.defer_drop(waker);
+            self.first_waker = self.wakers.pop();
+        }
+    }
+
     #[inline(never)]
     fn wake_all(&mut self, executor: &mut Executor) -> bool {
         self.purge_time_ns = executor.instant_ns;

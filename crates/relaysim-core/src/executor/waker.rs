@@ -1,7 +1,7 @@
 //! Wakes of the executor's own wakers, and deferred calls of foreign ones.
 
-use super::Executor;
 use super::incarnation::IncarnationId;
+use super::{Executor, TaskGroup};
 use relaysim_model::TaskId;
 use std::task::Waker;
 
@@ -12,6 +12,10 @@ pub(crate) struct OwnedWaker {
     pub(super) owner: IncarnationId,
     /// The task that passed the waker.
     pub(super) task: TaskId,
+    /// The next such waker replaces it in a `WaiterList`.
+    pub(super) is_replaceable: bool,
+    /// The created group to whose socket or listener the waker was passed.
+    pub(super) reactor_group: Option<TaskGroup>,
 }
 
 /// An operation on a foreign waker, which can run arbitrary code and so waits until the world is not borrowed.
@@ -33,6 +37,8 @@ impl Executor {
             inner: waker.clone(),
             owner: self.get_current_owner(),
             task: self.current_task.unwrap_or(TaskId(0)),
+            is_replaceable: self.is_waker_replaceable,
+            reactor_group: self.reactor_group,
         }
     }
 
@@ -54,7 +60,7 @@ impl Executor {
         let (waker, consume): (_, fn(Waker)) = match self.deferred_calls.pop_front()? {
             DeferredCall::Wake { waker, cause_index } => {
                 self.cause_index = cause_index;
-                (waker, Waker::wake)
+                (self.filter_driven_waker(waker)?, Waker::wake)
             }
             DeferredCall::Drop(waker) => (waker, drop),
         };

@@ -17,6 +17,8 @@ pub(crate) struct RunningProgram {
 #[derive(Clone, Copy)]
 pub(crate) enum ProcessChange {
     Exit(HostId),
+    /// A signal has ended the process. The next one starts at once, or at the end of the outage.
+    Terminate(HostId),
     Restart(HostId),
 }
 
@@ -35,11 +37,14 @@ impl Hosts {
         timeline.events.schedule(tick, Event::ProgramRestart(host));
     }
 
+    /// Whether `host` has no process, and no fault will start one when it ends.
+    pub(crate) fn is_idle(&self, host: HostId) -> bool {
+        let host = self.get_host(host);
+        host.incarnation == IncarnationId::NONE && host.process.outage_count == 0
+    }
+
     /// Returns false if a fault has started another incarnation since the exit, or will start one when it ends.
     pub(crate) fn is_restart_due(&self, timeline: &Timeline, host: HostId) -> bool {
-        let host = self.get_host(host);
-        host.incarnation == IncarnationId::NONE
-            && host.process.outage_count == 0
-            && host.process.restart_tick == Some(timeline.clock.get_current_tick())
+        self.is_idle(host) && self.get_host(host).process.restart_tick == Some(timeline.clock.get_current_tick())
     }
 }

@@ -54,7 +54,12 @@ impl Hosts {
         signal: Signal,
     ) -> bool {
         executor.record_lifecycle_event(timeline, host, EventKind::Signal { signal_number: signal as u16 }, &[]);
-        let Some(handler) = self.hosts[host.0 as usize].process.signal_handlers.get_mut(&(signal as i32)) else {
+        self.wake_signal_listeners(executor, host, signal as i32)
+    }
+
+    /// As [`Self::deliver_signal`], without an event.
+    pub(crate) fn wake_signal_listeners(&mut self, executor: &mut Executor, host: HostId, signal_number: i32) -> bool {
+        let Some(handler) = self.hosts[host.0 as usize].process.signal_handlers.get_mut(&signal_number) else {
             return false;
         };
         handler.delivery_count += 1;

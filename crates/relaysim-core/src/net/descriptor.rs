@@ -44,11 +44,12 @@ impl Socket {
         std::mem::ManuallyDrop::new(self).get_descriptor()
     }
 
-    /// As [`Self::into_descriptor`], for `dup`. The number is the same, but it counts towards the limit again.
+    /// As [`Self::into_descriptor`], for `dup`. The result is a new number, which counts towards the limit.
     pub fn into_duplicate(self) -> std::io::Result<RawFd> {
         let descriptor = self.get_descriptor();
-        with_world(|world| world.network.duplicate_descriptor(&world.executor, descriptor))?;
-        Ok(self.into_descriptor())
+        let duplicate = with_world(|world| world.network.duplicate_descriptor(&world.executor, descriptor))?;
+        std::mem::forget(self);
+        Ok(duplicate)
     }
 
     /// Sets `SO_BINDTODEVICE`. An empty `name` clears it.
@@ -71,7 +72,15 @@ impl Socket {
     /// Wakes `waker` at the next event for a writer, or else for a reader, even if the socket is already ready.
     pub fn watch_readiness(&self, is_writer: bool, waker: &Waker) {
         let (key, owner) = self.get_identity();
-        _ = with_live_owner(owner, |world| world.network.watch_socket(&mut world.executor, key, is_writer, waker));
+        _ = with_live_owner(owner, |world| {
+            world.network.get_socket_waiters(key, is_writer).register(&mut world.executor, waker)
+        });
+    }
+
+    /// Makes every reader that waits repeat its attempt.
+    pub fn wake_readers(&self) {
+        let (key, owner) = self.get_identity();
+        _ = with_live_owner(owner, |world| world.network.get_socket_waiters(key, false).wake_all(&mut world.executor));
     }
 
     fn get_identity(&self) -> (SocketKey, crate::executor::IncarnationId) {

@@ -3,10 +3,28 @@
 use crate::network::parse_numeric_host;
 use crate::time::{Timer, get_monotonic_ns};
 use crate::world::{try_with_world, with_world};
-use relaysim_model::normalize_name;
+use relaysim_model::{Interface, normalize_name};
 use std::future::poll_fn;
 use std::io;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
+
+/// As [`lookup_host`], with `port`. An IPv6 literal can have a zone, which is the name or index of an interface.
+pub async fn lookup_socket_addresses(name: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
+    match parse_zoned_address(name, port) {
+        Some(address) => Ok(vec![address]),
+        None => Ok(lookup_host(name).await?.into_iter().map(|ip| SocketAddr::new(ip, port)).collect()),
+    }
+}
+
+/// Parses an IPv6 literal that has a zone. As in glibc, only a link-local address can name an interface.
+pub fn parse_zoned_address(name: &str, port: u16) -> Option<SocketAddr> {
+    let (ip, zone) = name.split_once('%')?;
+    let ip: Ipv6Addr = ip.parse().ok()?;
+    let is_link_local = ip.is_unicast_link_local() || matches!(ip.segments()[0] & 0xff0f, 0xff01 | 0xff02);
+    let interface = Interface::ALL.into_iter().find(|interface| interface.get_name().to_bytes() == zone.as_bytes());
+    let index = interface.filter(|_| is_link_local).map(|interface| interface.get_index()).or(zone.parse().ok())?;
+    Some(SocketAddrV6::new(ip, port, 0, index).into())
+}
 
 /// Resolves a record, a simulated host's name, `localhost` or an IP address literal.
 ///

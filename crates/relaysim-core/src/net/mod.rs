@@ -12,7 +12,7 @@ pub use crate::network::{
     ReceiveMode, Routing, SegmentCounts, SendOptions, SocketOption, TcpInfo, TcpOption, TcpReadiness,
 };
 pub use descriptor::Socket;
-pub use lookup::lookup_host;
+pub use lookup::{lookup_host, lookup_socket_addresses, parse_zoned_address};
 pub use relaysim_model::Link;
 #[doc(hidden)]
 pub use relaysim_prefetch::record_receive_buffer;

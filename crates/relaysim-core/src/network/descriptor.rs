@@ -1,6 +1,7 @@
 //! File descriptors of simulated sockets, for code that passes a socket through `socket2` or a `std::net` type.
 //!
-//! A socket gets its descriptor on first request and keeps it. Numbers are never reused. Each socket value and each
+//! A socket gets its descriptor on first request and keeps it. Each duplicate has another number. Numbers are never reused,
+//! and stay valid as long as their socket. Each socket value and each
 //! owned descriptor is one reference, and the socket closes when the last one is released.
 
 use super::Network;
@@ -27,6 +28,8 @@ pub(crate) enum SocketKey {
 pub struct DescriptorSettings {
     /// Whether `O_NONBLOCK` is clear.
     pub is_blocking: bool,
+    /// Whether `shutdown` has ended the reading direction of a UDP socket.
+    pub is_read_shut_down: bool,
     /// Whether `IP_PKTINFO` is on. Every receive reads it, so it is a copy of the entry in `options`.
     pub reports_ipv4_destination: bool,
     /// The same for `IPV6_RECVPKTINFO`.
@@ -45,6 +48,8 @@ struct Entry {
     reference_count: u32,
     /// The references that `dup` created, each of which counts towards the descriptor limit.
     duplicate_count: u32,
+    /// The numbers that `dup` has returned.
+    aliases: Vec<RawFd>,
     settings: DescriptorSettings,
 }
 
@@ -53,6 +58,8 @@ pub(crate) struct DescriptorTable {
     entries: FxHashMap<RawFd, Entry>,
     /// A dead incarnation's socket index can be reused while its references exist, so the owner is part of the key.
     descriptors: FxHashMap<(SocketKey, usize), RawFd>,
+    /// The key in `entries` for each alias.
+    originals: FxHashMap<RawFd, RawFd>,
     created_count: RawFd,
 }
 
@@ -63,7 +70,14 @@ impl DescriptorTable {
             self.created_count += 1;
             self.entries.insert(
                 descriptor,
-                Entry { key, owner, reference_count: 1, duplicate_count: 0, settings: Default::default() },
+                Entry {
+                    key,
+                    owner,
+                    reference_count: 1,
+                    duplicate_count: 0,
+                    aliases: Vec::new(),
+                    settings: Default::default(),
+                },
             );
             descriptor
         })
@@ -71,7 +85,7 @@ impl DescriptorTable {
 
     /// Returns the socket that `descriptor` names, and its owner.
     pub(crate) fn add_references(&mut self, descriptor: RawFd, added_count: u32) -> Option<(SocketKey, IncarnationId)> {
-        let entry = self.entries.get_mut(&descriptor)?;
+        let entry = self.entries.get_mut(self.originals.get(&descriptor).unwrap_or(&descriptor))?;
         entry.reference_count += added_count;
         Some((entry.key, entry.owner))
     }
@@ -99,7 +113,9 @@ impl Network {
                 }
                 return false;
             }
-            table.entries.remove(&descriptor);
+            for alias in table.entries.remove(&descriptor).into_iter().flat_map(|entry| entry.aliases) {
+                table.originals.remove(&alias);
+            }
             table.descriptors.remove(&(key, owner.index()));
         }
         self.descriptor_limits.release_descriptor(incarnation);
@@ -109,14 +125,18 @@ impl Network {
 
     /// Counts a new socket towards the limit of `owner`.
     pub(crate) fn acquire_descriptor(&mut self, executor: &Executor, owner: IncarnationId) -> Result<(), Errno> {
-        self.descriptor_limits.acquire_descriptor(executor.get_incarnation(owner))
+        self.descriptor_limits.acquire_descriptor(executor, executor.get_incarnation(owner))
     }
 
-    /// Counts a reference to `descriptor` towards the limit of its owner, for `dup`.
-    pub(crate) fn duplicate_descriptor(&mut self, executor: &Executor, descriptor: RawFd) -> Result<(), Errno> {
+    /// Counts a reference to `descriptor` towards the limit of its owner, for `dup`. Returns its new number.
+    pub(crate) fn duplicate_descriptor(&mut self, executor: &Executor, descriptor: RawFd) -> Result<RawFd, Errno> {
+        let alias = FIRST_DESCRIPTOR + self.descriptors.created_count;
         let entry = self.descriptors.get_entry_mut(descriptor);
-        self.descriptor_limits.acquire_descriptor(executor.get_incarnation(entry.owner))?;
+        self.descriptor_limits.acquire_descriptor(executor, executor.get_incarnation(entry.owner))?;
         entry.duplicate_count += 1;
-        Ok(())
+        entry.aliases.push(alias);
+        self.descriptors.originals.insert(alias, descriptor);
+        self.descriptors.created_count += 1;
+        Ok(alias)
     }
 }

@@ -1,8 +1,8 @@
-//! `RLIMIT_NOFILE`, as far as sockets use it.
+//! `RLIMIT_NOFILE`, as far as network sockets and files use it.
 
 use super::Network;
 use super::errno::Errno;
-use crate::executor::Incarnation;
+use crate::executor::{Executor, Incarnation};
 use relaysim_model::HostId;
 use rustc_hash::FxHashMap;
 
@@ -29,9 +29,10 @@ impl DescriptorLimits {
         Some(usage)
     }
 
-    pub(super) fn acquire_descriptor(&mut self, owner: &Incarnation) -> Result<(), Errno> {
+    pub(super) fn acquire_descriptor(&mut self, executor: &Executor, owner: &Incarnation) -> Result<(), Errno> {
         let Some(usage) = self.get_usage(owner) else { return Ok(()) };
-        if usage.process_limit.or(usage.host_limit).is_some_and(|limit| usage.open_count >= limit) {
+        let count_files = || executor.hooks.file_systems.map_or(0, |files| files.count_descriptors(owner.host));
+        if usage.process_limit.or(usage.host_limit).is_some_and(|limit| usage.open_count + count_files() >= limit) {
             return Err(Errno::TooManyOpenFiles);
         }
         usage.open_count += 1;
@@ -48,6 +49,15 @@ impl DescriptorLimits {
 impl Network {
     pub(crate) fn get_descriptor_limit(&self, host: HostId) -> Option<u32> {
         self.descriptor_limits.0.get(&host)?.host_limit
+    }
+
+    /// Returns the limit of `owner`, less its sockets.
+    pub(crate) fn count_free_descriptors(&self, owner: &Incarnation) -> Option<u32> {
+        let usage = self.descriptor_limits.0.get(&owner.host)?;
+        if usage.incarnation_number != owner.number {
+            return usage.host_limit;
+        }
+        Some(usage.process_limit.or(usage.host_limit)?.saturating_sub(usage.open_count))
     }
 
     pub(crate) fn set_descriptor_limit(&mut self, pattern: &str, limit: u32) -> Result<(), String> {

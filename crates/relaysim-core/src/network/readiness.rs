@@ -3,7 +3,7 @@
 use super::Network;
 use super::descriptor::SocketKey;
 use super::tcp::TcpReadiness;
-use crate::executor::Executor;
+use crate::executor::{Executor, WaiterList};
 use crate::timeline::Timeline;
 use relaysim_model::{EventKind, HostId};
 use std::task::Waker;
@@ -16,13 +16,12 @@ impl Network {
         }
     }
 
-    /// Adds `waker` to the writers of the socket, or else to its readers.
-    pub(crate) fn watch_socket(&mut self, executor: &mut Executor, key: SocketKey, is_writer: bool, waker: &Waker) {
-        let waiters = match key {
+    /// Returns the writers of the socket, or else its readers.
+    pub(crate) fn get_socket_waiters(&mut self, key: SocketKey, is_writer: bool) -> &mut WaiterList {
+        match key {
             SocketKey::Udp(id) => self.udp.get_waiters(id, is_writer),
             SocketKey::Tcp(id) => self.tcp.get_waiters(id, is_writer),
-        };
-        waiters.register(executor, waker);
+        }
     }
 
     pub(crate) fn watch_addresses(&mut self, executor: &mut Executor, waker: &Waker) {

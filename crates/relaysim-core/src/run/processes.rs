@@ -35,6 +35,12 @@ pub(super) fn apply_process_changes() {
     while let Some(change) = with_world(|world| world.hosts.pending_changes.pop_front()) {
         match change {
             ProcessChange::Exit(host) => exit_process(host),
+            ProcessChange::Terminate(host) => {
+                kill_process(host);
+                if with_world(|world| world.hosts.is_idle(host)) {
+                    start_process(host);
+                }
+            }
             ProcessChange::Restart(host) if with_world(|world| world.hosts.is_restart_due(&world.timeline, host)) => {
                 start_process(host)
             }

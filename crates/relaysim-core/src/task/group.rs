@@ -8,7 +8,7 @@ use std::any::Any;
 use std::fmt::Debug;
 use std::io;
 use std::rc::Rc;
-use std::task::{Poll, Waker};
+use std::task::{Context, Poll, ready};
 
 /// The message of an operation that needs a group where there is none. Programs compare it with tokio's.
 pub const MISSING_GROUP_MESSAGE: &str =
@@ -74,18 +74,27 @@ impl TaskGroup {
         if !self.is_default() && self.is_closed() { Err(create_closed_error()) } else { Ok(()) }
     }
 
-    /// Whether the group is open, and a thread is in its `block_on` if it needs one.
-    #[inline]
-    pub fn is_driven(self) -> bool {
-        self.is_default() || with_world(|world| world.executor.task_groups.is_driven(self))
-    }
-
-    /// Precedes a wait for the socket at `address`, if the group is not [driven](Self::is_driven).
+    /// Calls `poll` of the socket or listener with the unique `address`. Fails if the group is closed.
     ///
-    /// Only a driver notices that a socket has become ready, so the result is pending after a call without `is_ready`.
-    pub fn poll_undriven_socket(self, address: usize, is_ready: bool, waker: &Waker) -> Poll<io::Result<()>> {
-        self.check_open()?;
-        with_world(|world| world.executor.poll_undriven_socket(self, address, is_ready, waker)).map(Ok)
+    /// Only a free driver notices that it has become ready, so a wait for it is also a wait for a driver.
+    #[inline(always)]
+    pub fn poll_with_driver<T>(
+        self,
+        address: usize,
+        context: &mut Context<'_>,
+        poll: impl FnOnce(&mut Context<'_>) -> Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
+        if !self.is_default() {
+            ready!(with_world(|world| world.executor.start_resource_poll(self, address, context.waker())))
+                .ok_or_else(create_closed_error)?;
+        }
+        let result = poll(context);
+        if !self.is_default() {
+            with_world(|world| {
+                world.executor.finish_resource_poll(self, address, result.is_pending(), context.waker())
+            });
+        }
+        result
     }
 
     /// Counts the caller as a thread in the `block_on` of a current-thread group, until the result is dropped.

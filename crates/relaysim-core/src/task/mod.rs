@@ -25,7 +25,7 @@ pub use join::{
     AbortHandle, Cancelled, JoinHandle, find_running_waker, postpone_abort, spawn, spawn_boxed, spawn_parallel,
     spawn_with,
 };
-pub use panics::PanicPayload;
+pub use panics::{PanicPayload, has_task_panicked};
 pub(crate) use polling::poll_runnable_tasks;
 pub use preemption::offer_preemption;
 pub use relaysim_prefetch::HeapScanner;
@@ -62,6 +62,14 @@ pub fn with_unconstrained_budget<T>(operation: impl FnOnce() -> T) -> T {
     let budget = with_world(|world| std::mem::replace(&mut world.executor.budget, u32::MAX));
     let _guard = scopeguard::guard(budget, |budget| with_world(|world| world.executor.budget = budget));
     operation()
+}
+
+/// Calls `poll` of a socket. As with tokio's `poll_*` methods, its waker replaces that of the previous such call.
+#[inline]
+pub fn with_replaceable_waker<T>(poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
+    with_world(|world| world.executor.is_waker_replaceable = true);
+    let _guard = scopeguard::guard((), |()| with_world(|world| world.executor.is_waker_replaceable = false));
+    poll()
 }
 
 /// Completes when no task is runnable, before virtual time advances. Any wake of the current task completes it too.

@@ -35,10 +35,16 @@ pub(super) fn store_panic(task: Option<TaskId>, payload: PanicPayload) {
     let mut output: Option<Box<dyn Any>> = Some(Box::new(TaskPanic(payload)));
     with_world(|world| {
         world.executor.blocking.tasks.remove(&task);
+        world.executor.panicked_task = Some(task);
         if let Some(entry) = world.executor.register_join(task) {
             std::mem::swap(&mut entry.output, &mut output);
         }
     });
+}
+
+/// Whether the poll that has just completed the current task ended with an allowed panic.
+pub fn has_task_panicked() -> bool {
+    with_world(|world| world.executor.panicked_task == world.executor.current_task)
 }
 
 /// Drops the future or the output of `task`.

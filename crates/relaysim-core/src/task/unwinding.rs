@@ -20,6 +20,8 @@ pub struct PanicRecorder {
     pub record_panic: fn(&PanicHookInfo<'_>),
     /// Returns the latest panic of a task or, if that only resumed one, of the current process.
     pub find_latest_panic: fn(Option<TaskId>) -> Option<Failure>,
+    /// The production build has `panic = "abort"`.
+    pub aborts_on_panic: bool,
 }
 
 run_local! {
@@ -58,10 +60,18 @@ pub fn call_panic_hook(hook: &dyn Fn(&PanicHookInfo<'_>), info: &PanicHookInfo<'
         executor.blocking.fatal_panic_hooks.extend(entry);
     });
     hook(info);
+    if !is_fatal && RECORDER.get().is_some_and(|recorder| recorder.aborts_on_panic) && is_host_panicking() {
+        std::process::abort();
+    }
     with_idle_world(|World { executor, .. }| {
         executor.blocking.thread.is_in_panic_hook = false;
         executor.blocking.fatal_panic_hooks.retain(|&(_, task)| Some(task) != executor.current_task);
     });
+}
+
+/// A client is a part of the test, whose panics always unwind.
+fn is_host_panicking() -> bool {
+    std::thread::panicking() && with_world(|world| !world.hosts.get_host(world.executor.get_current_host()).is_client)
 }
 
 pub(crate) fn is_in_panic_hook() -> bool {

@@ -66,6 +66,8 @@ pub struct Contents {
     current: Version,
     synced: Version,
     unsynced_blocks: BTreeSet<usize>,
+    /// The previous version of each block that has been overwritten twice since the last sync.
+    superseded_blocks: BTreeMap<usize, Rc<[u8; BLOCK_SIZE]>>,
     /// The shortest length since the last sync.
     min_length: usize,
 }
@@ -93,15 +95,20 @@ impl Contents {
 
     pub fn write_at(&mut self, offset: usize, bytes: &[u8]) {
         for (index, block_range, range) in split_transfer(offset, bytes.len()).filter(|_| !bytes.is_empty()) {
+            if !self.unsynced_blocks.insert(index) && offset + range.end <= self.min_length {
+                self.superseded_blocks.insert(index, self.current.blocks[&index].clone());
+            } else {
+                self.superseded_blocks.remove(&index);
+            }
             self.current.length = self.current.length.max(offset + range.end);
             self.current.get_block_mut(index)[block_range].copy_from_slice(&bytes[range]);
-            self.unsynced_blocks.insert(index);
         }
     }
 
     pub fn set_length(&mut self, length: usize) {
         self.current.set_length(length);
         self.unsynced_blocks.split_off(&length.div_ceil(BLOCK_SIZE));
+        self.superseded_blocks.split_off(&(length / BLOCK_SIZE));
         self.min_length = self.min_length.min(length);
     }
 
@@ -111,9 +118,11 @@ impl Contents {
 
     /// Stores the truncations, the appended bytes up to `length`, and each overwritten block that `is_stored` accepts.
     fn write_back(&mut self, length: usize, mut is_stored: impl FnMut() -> bool) {
+        self.superseded_blocks.clear();
         self.synced.set_length(self.min_length);
         for index in std::mem::take(&mut self.unsynced_blocks) {
-            if (index + 1) * BLOCK_SIZE > self.min_length || is_stored() {
+            let has_appended_bytes = length.min((index + 1) * BLOCK_SIZE) > self.min_length;
+            if has_appended_bytes || is_stored() {
                 self.synced.blocks.insert(index, self.current.blocks[&index].clone());
             }
         }
@@ -134,6 +143,12 @@ impl Contents {
                 (length, has_loss) = ((length / SECTOR_SIZE * SECTOR_SIZE).max(self.min_length), true);
             }
             let stores_all_blocks = rng.bool();
+            for (index, block) in std::mem::take(&mut self.superseded_blocks) {
+                if !stores_all_blocks && rng.bool() {
+                    has_loss = true;
+                    self.current.blocks.insert(index, block);
+                }
+            }
             self.write_back(length, || {
                 let is_stored = stores_all_blocks || rng.bool();
                 has_loss |= !is_stored;
@@ -150,7 +165,7 @@ impl Contents {
         let is_replaced = |(index, block): &(&usize, &Rc<_>)| {
             self.current.blocks.get(index).is_none_or(|current_block| !Rc::ptr_eq(block, current_block))
         };
-        self.current.blocks.len() + self.synced.blocks.iter().filter(is_replaced).count()
+        self.current.blocks.len() + self.superseded_blocks.len() + self.synced.blocks.iter().filter(is_replaced).count()
     }
 
     /// Frees all blocks. The file keeps its length, and what is appended later can be read.
@@ -161,7 +176,7 @@ impl Contents {
     }
 
     fn from_version(current: Version) -> Self {
-        Self { synced: current.clone(), min_length: current.length, current, unsynced_blocks: BTreeSet::new() }
+        Self { synced: current.clone(), min_length: current.length, current, ..Self::default() }
     }
 }
 
@@ -194,12 +209,14 @@ mod tests {
             ..Default::default()
         })]
         #[test]
-        fn each_byte_after_a_power_loss_is_synced_or_latest(
+        fn each_byte_after_a_power_loss_is_synced_or_one_of_its_last_two_versions(
             steps in prop::collection::vec((0..6, 0..3 * BLOCK_SIZE, 1..2 * BLOCK_SIZE, any::<u8>()), 0..24),
         ) {
             const INITIAL_BYTES: &[u8] = &[7; 5000];
             let (mut contents, mut latest, mut synced) =
                 (Contents::new(INITIAL_BYTES), INITIAL_BYTES.to_vec(), INITIAL_BYTES.to_vec());
+            // The file before the latest write to each block, since the last sync.
+            let mut previous_versions = BTreeMap::<usize, Vec<u8>>::new();
             for (operation, offset, length, byte) in steps {
                 match operation {
                     0 => {
@@ -209,16 +226,22 @@ mod tests {
                     1 => {
                         contents.sync_data();
                         synced = latest.clone();
+                        previous_versions.clear();
                     }
                     2 => {
                         contents.lose_power(&mut fastrand::Rng::with_seed(offset as u64));
                         let actual = read_all(&contents);
-                        let is_known = |(index, byte)| [synced.get(index), latest.get(index)].contains(&Some(byte));
+                        let is_known = |(index, byte): (usize, _)| {
+                            let previous = previous_versions.get(&(index / BLOCK_SIZE)).and_then(|bytes| bytes.get(index));
+                            [synced.get(index), previous, latest.get(index)].contains(&Some(byte))
+                        };
                         assert!(actual.iter().enumerate().all(is_known) && (synced != latest || actual == synced));
+                        previous_versions.clear();
                         (synced, latest) = (actual.clone(), actual);
                     }
                     _ => {
                         contents.write_at(offset, &vec![byte; length]);
+                        previous_versions.extend(split_transfer(offset, length).map(|(index, ..)| (index, latest.clone())));
                         latest.resize(latest.len().max(offset + length), 0);
                         latest[offset..][..length].fill(byte);
                     }

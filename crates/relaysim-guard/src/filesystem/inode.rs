@@ -12,6 +12,8 @@ pub enum InodeKind {
     File(RefCell<Contents>),
     Directory(RefCell<Entries>),
     Symlink(Vec<u8>),
+    /// The path of a Unix socket.
+    Socket,
     /// Opening it returns this descriptor.
     Device(c_int),
 }
@@ -23,6 +25,8 @@ pub struct Inode {
     pub permissions: Cell<u32>,
     pub link_count: Cell<u32>,
     pub modification_ns: Cell<i64>,
+    /// The number of the host's changes, up to the latest one in this directory.
+    pub(super) change_count: Cell<usize>,
     /// The test has declared or written the file.
     pub is_input: Cell<bool>,
     pub has_reader: Cell<bool>,
@@ -33,8 +37,18 @@ pub struct Inode {
 impl Inode {
     pub(super) fn new(kind: InodeKind, number: u64) -> Rc<Self> {
         let permissions = Cell::new(if matches!(kind, InodeKind::Directory(_)) { 0o755 } else { 0o600 });
-        let (link_count, modification_ns, is_input, has_reader, link) = Default::default();
-        Rc::new(Self { kind, number, permissions, link_count, modification_ns, is_input, has_reader, link })
+        let (link_count, modification_ns, change_count, is_input, has_reader, link) = Default::default();
+        Rc::new(Self {
+            kind,
+            number,
+            permissions,
+            link_count,
+            modification_ns,
+            change_count,
+            is_input,
+            has_reader,
+            link,
+        })
     }
 
     /// Returns the `S_IFMT` bits.
@@ -43,6 +57,7 @@ impl Inode {
             InodeKind::File(_) => libc::S_IFREG,
             InodeKind::Directory(_) => libc::S_IFDIR,
             InodeKind::Symlink(_) => libc::S_IFLNK,
+            InodeKind::Socket => libc::S_IFSOCK,
             InodeKind::Device(_) => libc::S_IFCHR,
         }
     }

@@ -4,14 +4,14 @@
 
 use super::{Contents, Errno, Inode, InodeKind, draw_surviving_count};
 use libc::{EBUSY, EEXIST, EINVAL, EISDIR, ELOOP, ENAMETOOLONG, ENOENT, ENOTDIR, ENOTEMPTY, W_OK, X_OK};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::{Rc, Weak};
 
 pub(super) const DEFAULT_UMASK: u32 = 0o022;
 const MAX_NAME_LENGTH: usize = 255;
 const MAX_SYMLINK_COUNT: u32 = 40;
-/// An older change counts as synced.
-const MAX_UNSYNCED_CHANGE_COUNT: usize = 4096;
+/// Older unsynced changes are merged into one.
+const MAX_SEPARATE_CHANGE_COUNT: usize = 4096;
 
 /// A name in a directory, and its inode if it has one.
 #[derive(Clone)]
@@ -60,13 +60,25 @@ impl Entry {
     }
 }
 
+/// The unsynced change of one entry.
+struct Update {
+    /// Has the inode from before the change.
+    previous_entry: Entry,
+    inode_number: Option<u64>,
+}
+
 pub struct Tree {
     root: Rc<Inode>,
     pub working_directory: Rc<Inode>,
     /// That of the host's process.
     pub umask: u32,
-    /// The previous values of the entries of each change, oldest first.
-    unsynced_changes: VecDeque<Vec<Entry>>,
+    /// The net effect of the changes before `unsynced_changes`, by the number of the directory and the name.
+    merged_change: BTreeMap<(u64, Vec<u8>), Update>,
+    /// Oldest first.
+    unsynced_changes: VecDeque<Vec<Update>>,
+    /// The number of all changes so far, and of the synced ones.
+    change_count: usize,
+    synced_count: usize,
     inodes: Vec<Weak<Inode>>,
     last_inode_number: u64,
     /// The host's wall clock.
@@ -82,7 +94,10 @@ impl Tree {
             root,
             working_directory,
             umask: DEFAULT_UMASK,
+            merged_change: BTreeMap::new(),
             unsynced_changes,
+            change_count: 0,
+            synced_count: 0,
             inodes: Vec::new(),
             last_inode_number: 1,
             now_ns: 0,
@@ -136,14 +151,33 @@ impl Tree {
     }
 
     fn apply_change<const COUNT: usize>(&mut self, entries: [Entry; COUNT]) {
-        let previous_entries = entries.map(|Entry { directory, name, inode }| {
+        let updates = entries.map(|Entry { directory, name, inode }| {
             directory.modification_ns.set(self.now_ns);
-            Entry { inode: directory.replace_entry(&name, inode), directory, name }
+            directory.change_count.set(self.change_count + 1);
+            let inode_number = inode.as_ref().map(|inode| inode.number);
+            Update {
+                previous_entry: Entry { inode: directory.replace_entry(&name, inode), directory, name },
+                inode_number,
+            }
         });
-        if self.unsynced_changes.len() == MAX_UNSYNCED_CHANGE_COUNT {
-            self.unsynced_changes.pop_front();
+        self.change_count += 1;
+        self.unsynced_changes.push_back(updates.into());
+        self.merge_old_changes(MAX_SEPARATE_CHANGE_COUNT);
+    }
+
+    /// Merges all but the latest `separate_count` changes, which frees the files that they created and removed.
+    pub fn merge_old_changes(&mut self, separate_count: usize) {
+        for mut update in
+            self.unsynced_changes.drain(..self.unsynced_changes.len().saturating_sub(separate_count)).flatten()
+        {
+            let key = (update.previous_entry.directory.number, update.previous_entry.name.clone());
+            if let Some(earlier_update) = self.merged_change.remove(&key) {
+                update.previous_entry = earlier_update.previous_entry;
+            }
+            if update.previous_entry.inode.as_ref().map(|inode| inode.number) != update.inode_number {
+                self.merged_change.insert(key, update);
+            }
         }
-        self.unsynced_changes.push_back(previous_entries.into());
     }
 
     pub fn add_link(&mut self, entry: Entry, inode: Rc<Inode>) -> Result<(), Errno> {
@@ -209,13 +243,20 @@ impl Tree {
         if let Ok(mut contents) = inode.borrow_contents() {
             return contents.sync_data();
         }
-        let is_in_directory = |entries: &Vec<Entry>| entries.iter().any(|entry| Rc::ptr_eq(&entry.directory, inode));
-        self.unsynced_changes
-            .drain(..self.unsynced_changes.iter().rposition(is_in_directory).map_or(0, |index| index + 1));
+        self.sync_changes(inode.change_count.get());
+    }
+
+    /// Syncs the first `count` changes, and those that are merged with one of them.
+    fn sync_changes(&mut self, count: usize) {
+        if count > self.synced_count {
+            self.merged_change.clear();
+            self.unsynced_changes.drain(..self.unsynced_changes.len().saturating_sub(self.change_count - count));
+            self.synced_count = self.change_count - self.unsynced_changes.len();
+        }
     }
 
     pub fn sync_directories(&mut self) {
-        self.unsynced_changes.clear();
+        self.sync_changes(self.change_count);
     }
 
     pub fn sync_all(&mut self) {
@@ -225,11 +266,19 @@ impl Tree {
 
     /// Drops a part of what is not synced, and returns the affected paths.
     pub fn lose_power(&mut self, rng: &mut fastrand::Rng) -> BTreeSet<Vec<u8>> {
-        let (mut paths, changes) = (BTreeSet::new(), std::mem::take(&mut self.unsynced_changes));
+        let (mut paths, mut changes) = (BTreeSet::new(), std::mem::take(&mut self.unsynced_changes));
+        if !self.merged_change.is_empty() {
+            changes.push_front(std::mem::take(&mut self.merged_change).into_values().collect());
+        }
+        self.synced_count = self.change_count;
         let surviving_count = draw_surviving_count(rng, changes.len());
-        for Entry { directory, name, inode } in changes.into_iter().skip(surviving_count).flatten().rev() {
-            paths.insert(directory.get_child_path(&name));
-            directory.replace_entry(&name, inode);
+        for updates in changes.into_iter().skip(surviving_count).rev() {
+            // The parents of directories can form a cycle until a merged change has been undone completely.
+            let entries = Vec::from_iter(updates.into_iter().rev().map(|update| update.previous_entry));
+            paths.extend(entries.iter().map(|entry| entry.directory.get_child_path(&entry.name)));
+            for Entry { directory, name, inode } in entries {
+                directory.replace_entry(&name, inode);
+            }
         }
         for inode in self.list_inodes().iter().filter(|inode| inode.link_count.get() > 0) {
             let has_loss = inode.borrow_contents().is_ok_and(|mut contents| contents.lose_power(rng));
@@ -262,6 +311,29 @@ mod tests {
             find_entry(&tree, "state/epoch").inode.unwrap().borrow_contents().unwrap().get_length()
         };
         BTreeSet::from_iter((0..100).map(run_seed)).into_iter().collect()
+    }
+
+    #[test]
+    fn merged_changes_are_lost_together_until_their_directory_is_synced() {
+        let run_seed = |seed, synced_directory| {
+            let mut tree = Tree::new();
+            _ = [&b"outer/inner/file"[..], b"unchanged/file"].map(|path| tree.install_file(path, b"").unwrap());
+            for (source, destination) in [("outer/inner", "inner"), ("outer", "inner/outer")] {
+                tree.rename_link(find_entry(&tree, source), find_entry(&tree, destination)).unwrap();
+            }
+            for _ in 0..MAX_SEPARATE_CHANGE_COUNT {
+                let file = tree.create_inode(InodeKind::File(Default::default()));
+                tree.add_link(find_entry(&tree, "inner/new"), file).unwrap();
+                tree.remove_link(find_entry(&tree, "inner/new"), false).unwrap();
+            }
+            assert!(tree.list_inodes().len() < MAX_SEPARATE_CHANGE_COUNT);
+            tree.sync_inode(&find_entry(&tree, synced_directory).inode.unwrap());
+            tree.lose_power(&mut fastrand::Rng::with_seed(seed));
+            [&b"outer/inner/file"[..], b"inner/outer/."].map(|path| tree.resolve_path(&tree.root, path, true).is_ok())
+        };
+        let list_outcomes = |directory| BTreeSet::from_iter((0..12).map(|seed| run_seed(seed, directory)));
+        assert_eq!(list_outcomes("unchanged"), [[false, true], [true, false]].into());
+        assert_eq!(list_outcomes("/"), [[false, true]].into());
     }
 
     #[test]

@@ -135,6 +135,7 @@ pub(crate) struct ProcessTables {
     descriptors: RefCell<BTreeMap<c_int, Rc<OpenFile>>>,
     unix_names: unix::NameTable,
     pub(crate) signal_actions: crate::signals::ActionTable,
+    pub(crate) signal_mask: crate::signals::SignalMask,
 }
 
 pub(crate) fn get_tables() -> Rc<ProcessTables> {

@@ -10,13 +10,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ffi::OsStr;
 use std::io::{ErrorKind, IoSlice, Result};
 use std::net::Shutdown;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 const FAMILY: [u8; 2] = (AF_UNIX as sa_family_t).to_ne_bytes();
 
-/// The bound sockets, by canonical path or abstract name.
+/// The bound sockets, by the number of their file or their abstract name.
 pub(super) type NameTable = RefCell<BTreeMap<Vec<u8>, Weak<UnixSocket>>>;
 
 #[derive(Default)]
@@ -32,6 +33,8 @@ pub(crate) struct UnixSocket {
     datagrams: RefCell<VecDeque<(usize, Vec<u8>)>>,
     is_read_closed: Cell<bool>,
     is_write_closed: Cell<bool>,
+    /// The peer has closed with unread data, and no receive has reported that.
+    is_reset: Cell<bool>,
     /// `None` unless the socket listens.
     backlog: Cell<Option<u32>>,
     accept_queue: RefCell<VecDeque<Rc<Self>>>,
@@ -56,7 +59,16 @@ fn format_name(path: &[u8]) -> Vec<u8> {
 fn resolve_path(path: &[u8]) -> Result<Vec<u8>> {
     match path {
         [0, ..] => Ok(path.into()),
-        _ => Ok(std::fs::canonicalize(OsStr::from_bytes(path))?.into_os_string().into_vec()),
+        _ => Ok(std::fs::metadata(OsStr::from_bytes(path))?.ino().to_string().into()),
+    }
+}
+
+fn create_socket_file(path: &[u8]) -> Result<()> {
+    let path = std::ffi::CString::new(path)?;
+    // SAFETY: the only pointer is a C string.
+    match unsafe { syscall(SYS_mknodat, AT_FDCWD as c_long, path.as_ptr(), (S_IFSOCK | 0o777) as c_long, 0_usize) } {
+        0 => Ok(()),
+        _ => Err(std::io::Error::last_os_error()),
     }
 }
 
@@ -126,6 +138,9 @@ impl UnixSocket {
 
 impl Drop for UnixSocket {
     fn drop(&mut self) {
+        if let Some(peer) = self.find_peer().filter(|_| self.socket_type != SOCK_DGRAM) {
+            peer.is_reset.set(self.has_queued_data());
+        }
         _ = self.shut_down(Shutdown::Both);
     }
 }
@@ -176,6 +191,9 @@ impl LocalFile for UnixSocket {
             return create_error(EINVAL);
         }
         if !self.has_queued_data() {
+            if self.is_reset.take() {
+                return create_error(ECONNRESET);
+            }
             return if self.is_read_closed.get() { Ok(Message::default()) } else { create_error(EAGAIN) };
         }
         let (length, source) = self.datagrams.borrow().front().cloned().unwrap_or((capacity, Vec::new()));
@@ -207,7 +225,7 @@ impl LocalFile for UnixSocket {
         let is_in_use = match path {
             _ if !self.path.borrow().is_empty() => return create_error(EINVAL),
             [0, ..] => find_bound_socket(path)?.is_some(),
-            _ => match std::fs::File::create_new(OsStr::from_bytes(path)) {
+            _ => match create_socket_file(path) {
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
                 result => result.is_err(),
             },

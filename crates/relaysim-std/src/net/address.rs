@@ -46,7 +46,7 @@ impl<T: ToSocketAddrs + ?Sized> ToSocketAddrs for &T {
 
 fn resolve_host(host: &str, port: u16) -> Result<IntoIter<SocketAddr>> {
     let Some(backend) = get_backend() else { return real::ToSocketAddrs::to_socket_addrs(&(host, port)) };
-    Ok(Vec::from_iter(backend.lookup_host(host)?.into_iter().map(|ip| SocketAddr::new(ip, port))).into_iter())
+    Ok(backend.lookup_host(host, port)?.into_iter())
 }
 
 fn resolve_host_and_port(text: &str) -> Result<IntoIter<SocketAddr>> {

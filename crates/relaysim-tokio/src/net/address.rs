@@ -31,9 +31,7 @@ pub(super) async fn resolve_target(target: Target<'_>) -> io::Result<Vec<SocketA
     Ok(match target {
         Target::Address(address) => vec![address],
         Target::List(addresses) => addresses.to_vec(),
-        Target::Name(name, port) => {
-            relaysim_core::net::lookup_host(name).await?.into_iter().map(|ip| SocketAddr::new(ip, port)).collect()
-        }
+        Target::Name(name, port) => relaysim_core::net::lookup_socket_addresses(name, port).await?,
     })
 }
 

@@ -45,7 +45,9 @@ macro_rules! define_std_conversions {
             /// Takes over a socket that `socket2` or [`Self::into_std`] created.
             #[track_caller]
             pub fn from_std(socket: net::$name) -> io::Result<Self> {
-                Ok(Self { socket: Registered::new(take_socket!(socket.into_raw_fd(), $protocol, $name))? })
+                let socket = Self { socket: Registered::new(take_socket!(socket.into_raw_fd(), $protocol, $name))? };
+                reject_blocking_socket(&socket);
+                Ok(socket)
             }
 
             /// Converts to a value that can be configured, cloned and converted back. I/O on it ends the run.
@@ -85,6 +87,16 @@ macro_rules! define_device_access {
 }
 
 define_device_access!(UdpSocket, TcpSocket);
+
+/// Panics as a debug build of tokio does.
+#[track_caller]
+fn reject_blocking_socket(socket: &impl AsRawFd) {
+    assert!(
+        cfg!(any(not(tokio_since_1_44), tokio_allow_from_blocking_fd))
+            || !get_socket(socket).with_settings(|settings| settings.is_blocking),
+        "from_std was called with a blocking socket; call set_nonblocking(true) first"
+    );
+}
 
 fn get_socket(socket: &impl AsRawFd) -> Socket {
     Socket::find(socket.as_raw_fd()).expect("a socket's descriptor is valid as long as the socket")

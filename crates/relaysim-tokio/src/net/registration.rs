@@ -1,9 +1,8 @@
 //! The tie between a socket and the runtime in which it was created.
 
-use relaysim_core::net::{TcpSocket, UdpSocket};
 use relaysim_core::task::TaskGroup;
 use std::ops::Deref;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 use std::{fmt, io};
 
 /// A socket whose I/O fails once its runtime has shut down. `Deref` is for the operations that need no runtime.
@@ -25,19 +24,30 @@ impl<S> Registered<S> {
         self.group.check_open().map(|()| &self.socket)
     }
 
-    /// Borrows the socket for a wait until `is_ready`. If it has to wait, it also waits for a driver of its runtime.
+    /// Calls `poll`, which waits for data or a connection, and then for a driver of the runtime.
     #[inline(always)]
-    pub(super) fn poll_for_wait(&self, cx: &Context<'_>, is_ready: fn(&S) -> io::Result<bool>) -> Poll<io::Result<&S>> {
-        if !self.group.is_driven() {
-            ready!(self.poll_without_driver(cx, is_ready))?;
-        }
-        Poll::Ready(Ok(&self.socket))
+    pub(super) fn poll_input<T>(
+        &self,
+        cx: &mut Context<'_>,
+        poll: impl FnOnce(&S, &mut Context<'_>) -> Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
+        self.group.poll_with_driver(
+            std::ptr::from_ref(self).addr(),
+            cx,
+            #[inline(always)]
+            |cx| poll(&self.socket, cx),
+        )
     }
 
-    #[cold]
-    #[inline(never)]
-    fn poll_without_driver(&self, cx: &Context<'_>, is_ready: fn(&S) -> io::Result<bool>) -> Poll<io::Result<()>> {
-        self.group.poll_undriven_socket(std::ptr::from_ref(self).addr(), is_ready(&self.socket)?, cx.waker())
+    /// Calls `poll`, which waits for room in the send buffer, and then for a driver of the runtime.
+    #[inline(always)]
+    pub(super) fn poll_output<T>(
+        &self,
+        cx: &mut Context<'_>,
+        poll: impl FnOnce(&S, &mut Context<'_>) -> Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
+        // The address of `self` stands for its reading direction.
+        self.group.poll_with_driver(std::ptr::from_ref(self).addr() + 1, cx, |cx| poll(&self.socket, cx))
     }
 
     /// Ties `socket` to the runtime of `self`.
@@ -47,20 +57,6 @@ impl<S> Registered<S> {
 
     pub(super) fn into_inner(self) -> S {
         self.socket
-    }
-}
-
-impl Registered<TcpSocket> {
-    #[inline(always)]
-    pub(super) fn poll_for_read(&self, cx: &Context<'_>) -> Poll<io::Result<&TcpSocket>> {
-        self.poll_for_wait(cx, |socket| Ok(socket.get_readiness()?.is_readable))
-    }
-}
-
-impl Registered<UdpSocket> {
-    #[inline(always)]
-    pub(super) fn poll_for_read(&self, cx: &Context<'_>) -> Poll<io::Result<&UdpSocket>> {
-        self.poll_for_wait(cx, |socket| Ok(socket.is_readable()))
     }
 }
 

@@ -21,6 +21,8 @@ pub struct Builder {
     name: Option<Arc<str>>,
     has_timers: bool,
     has_io: bool,
+    has_paused_clock: bool,
+    closes_on_panic: bool,
     worker_count: Option<usize>,
     max_blocking_threads: usize,
     hooks: Hooks,
@@ -64,6 +66,8 @@ impl Builder {
             name: None,
             has_timers: false,
             has_io: false,
+            has_paused_clock: false,
+            closes_on_panic: false,
             worker_count: None,
             max_blocking_threads: DEFAULT_MAX_BLOCKING_THREADS,
             hooks: Hooks::default(),
@@ -98,6 +102,12 @@ impl Builder {
     /// Allows timers.
     pub fn enable_time(&mut self) -> &mut Self {
         self.has_timers = true;
+        self
+    }
+
+    /// Makes each timer fire exactly at its deadline, rounded up to a millisecond, as tokio's paused clock does.
+    pub fn start_paused(&mut self, is_paused: bool) -> &mut Self {
+        self.has_paused_clock = is_paused;
         self
     }
 
@@ -142,9 +152,11 @@ impl Builder {
             blocking_pool: BlockingPool::new(self.max_blocking_threads),
             ..default_state
         });
+        state.tasks.closes_on_panic.set(self.closes_on_panic);
         let options = GroupOptions {
             has_timers,
             has_io,
+            has_paused_clock: self.has_paused_clock,
             uses_main_thread: !is_multi_thread,
             max_parallel_polls: worker_count.unwrap_or(usize::MAX),
         };
@@ -173,7 +185,6 @@ impl Builder {
     }
 
     define_ignored_settings! {
-        fn start_paused(bool);
         fn thread_keep_alive(Duration);
         fn thread_name(impl Into<String>);
         fn thread_name_fn[F: Fn() -> String + Send + Sync + 'static](F);
@@ -183,6 +194,13 @@ impl Builder {
 
 #[cfg(tokio_unstable)]
 impl Builder {
+    /// Selects what a panic that the test allows does to the runtime. Only a current-thread one can shut down.
+    pub fn unhandled_panic(&mut self, behavior: super::UnhandledPanic) -> &mut Self {
+        self.closes_on_panic = matches!(behavior, super::UnhandledPanic::ShutdownRuntime);
+        assert!(!(self.closes_on_panic && self.is_multi_thread), "`ShutdownRuntime` needs a current-thread runtime");
+        self
+    }
+
     define_hooks! {
         fn on_after_task_poll(&super::TaskMeta<'_>);
         fn on_before_task_poll(&super::TaskMeta<'_>);
@@ -207,7 +225,6 @@ impl Builder {
         fn metrics_schedule_latency_histogram_configuration(impl Sized);
         fn rng_seed(super::RngSeed);
         fn track_task_schedule_latency();
-        fn unhandled_panic(super::UnhandledPanic);
     }
 }
 

@@ -113,9 +113,10 @@ impl LocalSet {
         self.id
     }
 
-    /// Has no effect: a panic fails the run, or ends only its task if the test allows it.
+    /// Selects what a panic that the test allows does to the set.
     #[cfg(tokio_unstable)]
-    pub fn unhandled_panic(&mut self, _behavior: runtime::UnhandledPanic) -> &mut Self {
+    pub fn unhandled_panic(&mut self, behavior: runtime::UnhandledPanic) -> &mut Self {
+        self.state.tasks.closes_on_panic.set(matches!(behavior, runtime::UnhandledPanic::ShutdownRuntime));
         self
     }
 }

@@ -5,8 +5,8 @@
 
 use super::{Id, TaskMeta};
 use relaysim_core::task::{
-    AbortHandle, Affinity, BoxedFuture, Driver, ThreadPin, find_running_waker, has_fatal_panic, postpone_abort,
-    spawn_boxed,
+    AbortHandle, Affinity, BoxedFuture, Driver, ThreadPin, find_running_waker, has_fatal_panic, has_task_panicked,
+    postpone_abort, spawn_boxed,
 };
 use relaysim_model::TaskId;
 use slab::Slab;
@@ -65,6 +65,8 @@ pub(crate) struct TaskSet {
     /// Woken when the set becomes empty or is closed.
     observers: RefCell<Vec<Waker>>,
     is_closed: Cell<bool>,
+    /// `UnhandledPanic::ShutdownRuntime`.
+    pub(crate) closes_on_panic: Cell<bool>,
 }
 
 impl TaskSet {
@@ -102,6 +104,14 @@ impl TaskSet {
         let members = self.members.borrow().clone();
         members.into_iter().filter_map(|(_, handle)| handle).for_each(|handle| abort_task(&handle));
         self.wake_observers();
+    }
+
+    /// Precedes each poll of a driver. Panics, as tokio does, if the panic of a member has closed the set.
+    fn check_unhandled_panic(&self, cx: &Context<'_>) {
+        assert!(
+            !self.closes_on_panic.get() || self.poll_condition(cx, self.is_closed()).is_pending(),
+            "a spawned task panicked, and `unhandled_panic` is `ShutdownRuntime`"
+        );
     }
 
     /// Returns `Ready` if the set has no member.
@@ -150,6 +160,7 @@ impl<S: Scheduler> DriverGuard<S> {
     ) -> Poll<T> {
         Driver::poll_as_driver(is_exclusive, cx, |driver, cx| {
             let tasks = self.scheduler.get_tasks();
+            tasks.check_unhandled_panic(cx);
             match self.index {
                 Some(index) => tasks.replace_driver(index, driver),
                 None => (self.index, self.thread_pin) = (Some(tasks.add_driver(driver)), driver.pin_thread()),
@@ -240,6 +251,10 @@ impl<S: Scheduler> Future for Member<S> {
             false => entry.scheduler.poll_member(&meta, || future.as_mut().poll(cx)),
         }));
         *state = MemberState::Finished;
+        let tasks = entry.scheduler.get_tasks();
+        if tasks.closes_on_panic.get() && has_task_panicked() {
+            tasks.close(AbortHandle::abort);
+        }
         Poll::Ready(())
     }
 }

@@ -97,6 +97,7 @@ mod std_files;
 mod std_net;
 mod std_polling;
 mod std_runtimes;
+mod std_sockets;
 mod std_threads;
 mod system;
 mod task;

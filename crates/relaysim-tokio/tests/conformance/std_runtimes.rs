@@ -146,6 +146,13 @@ test_main_in_shadow_build! {
         });
     }
 
+    fn built_runtime_forbids_what_the_runtime_of_a_host_permits() {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            assert!(std::panic::catch_unwind(|| drop(tokio::task::spawn_local(async {}))).is_err());
+            assert!(std::panic::catch_unwind(|| drop(tokio::sync::Mutex::new(()).blocking_lock())).is_err());
+        });
+    }
+
     fn worker_with_a_hook_is_occupied_during_a_nested_wait() {
         tokio::task_local!(static TASK_INDEX: u32);
         let mut builder = tokio::runtime::Builder::new_multi_thread();

@@ -33,7 +33,8 @@ type PanicHook = Box<dyn Fn(&PanicHookInfo<'_>) + Send + Sync>;
 /// Call this after the core has installed its panic hook, which this replaces. The facade of std wraps every hook in a
 /// call of the recorder.
 pub(super) fn install_hook() {
-    process::set_panic_recorder(process::PanicRecorder { record_panic, find_latest_panic });
+    let aborts_on_panic = cfg!(relaysim_panic_abort);
+    process::set_panic_recorder(process::PanicRecorder { record_panic, find_latest_panic, aborts_on_panic });
     std::panic::set_hook(Box::new(|_| {}));
 }
 

@@ -218,3 +218,11 @@ fn std_channel(sim: &mut Sim) {
         task.await
     });
 }
+
+#[relaysim::test]
+fn idle_waiter_of_a_shared_condition_variable(sim: &mut Sim) {
+    let queue = Arc::<(Mutex<()>, std::sync::Condvar)>::default();
+    sim.add_process("server", move || queue.1.wait_while(queue.0.lock().unwrap(), |()| true).map(drop).or(Err(())));
+    sim.schedule_fault(DELAY / 2, Fault::restart("server", DELAY));
+    sim.add_client("client", std::future::pending::<std::io::Result<()>>());
+}

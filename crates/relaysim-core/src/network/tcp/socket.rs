@@ -72,7 +72,7 @@ impl Network {
             return Poll::Pending;
         };
         ready!(executor.poll_budget(waker));
-        self.descriptor_limits.acquire_descriptor(executor.get_incarnation(owner))?;
+        self.descriptor_limits.acquire_descriptor(executor, executor.get_incarnation(owner))?;
         queue.pop_front();
         Poll::Ready(Ok((accepted_id, self.get_peer_address(accepted_id))))
     }

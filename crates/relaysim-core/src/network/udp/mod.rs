@@ -184,7 +184,7 @@ impl Network {
         if !incarnation.is_alive {
             return Err(Errno::AddressNotAvailable);
         }
-        self.descriptor_limits.acquire_descriptor(incarnation)?;
+        self.descriptor_limits.acquire_descriptor(executor, incarnation)?;
         let socket = self.udp.insert_socket(SocketState {
             queue: PacketQueue::default(),
             readers: WaiterList::default(),

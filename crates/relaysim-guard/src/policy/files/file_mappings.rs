@@ -151,6 +151,7 @@ impl HostFiles<'_> {
     }
 
     fn load_mapping(&mut self, mapping: &FileMapping) -> Result<(), Errno> {
+        self.get_mappings().store_changes(&mapping.inode, mapping.intersect_offsets(&WHOLE_FILE));
         mapping.load_bytes(&mapping.get_file_offsets()).map_or_else(|| self.report_discarded_data(&mapping.inode), Ok)
     }
 }

@@ -20,6 +20,7 @@ pub(super) fn describe_inode(inode: &Inode) -> libc::stat {
         InodeKind::File(contents) => contents.borrow().get_length(),
         InodeKind::Directory(_) => BLOCK_SIZE,
         InodeKind::Symlink(target) => target.len(),
+        InodeKind::Socket => 0,
         InodeKind::Device(_) => return metadata,
     };
     (metadata.st_size, metadata.st_blocks) = (length as i64, length.div_ceil(512) as i64);

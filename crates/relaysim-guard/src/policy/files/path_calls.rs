@@ -42,6 +42,7 @@ pub(super) unsafe fn emulate_path_call(number: c_long, arguments: [usize; 4]) ->
         SYS_readlinkat => ("readlink", arguments),
         SYS_realpath => ("realpath", arguments),
         SYS_mkdirat => ("mkdir", arguments),
+        SYS_mknodat if third as u32 & S_IFMT == S_IFSOCK => ("mknod", arguments),
         SYS_unlinkat => ("unlink", arguments),
         SYS_renameat => ("rename", arguments),
         SYS_linkat => ("link", arguments),
@@ -75,7 +76,8 @@ fn follows_symlink(number: c_long, [_, _, third, fourth]: [usize; 4]) -> bool {
     match number {
         SYS_openat => third as c_int & (O_NOFOLLOW | O_EXCL) == 0,
         SYS_newfstatat | SYS_faccessat2 | SYS_utimensat => fourth as c_int & AT_SYMLINK_NOFOLLOW == 0,
-        SYS_readlinkat | SYS_mkdirat | SYS_unlinkat | SYS_renameat | SYS_linkat | SYS_symlinkat | SYS_fchownat => false,
+        SYS_readlinkat | SYS_mkdirat | SYS_mknodat | SYS_unlinkat | SYS_renameat | SYS_linkat | SYS_symlinkat
+        | SYS_fchownat => false,
         _ => true,
     }
 }
@@ -147,6 +149,7 @@ impl HostFiles<'_> {
                     ));
                 }
                 SYS_mkdirat => _ = self.create_file(Some(entry), InodeKind::Directory(Default::default()), third)?,
+                SYS_mknodat => _ = self.create_file(Some(entry), InodeKind::Socket, third)?,
                 SYS_symlinkat => {
                     self.create_file(Some(entry), InodeKind::Symlink(borrow_path(third)?.to_bytes().into()), 0o777)?;
                 }
@@ -188,6 +191,7 @@ impl HostFiles<'_> {
     }
 
     fn open_entry(&mut self, entry: Entry, flags: c_int, mode: usize) -> CallResult {
+        self.check_descriptor_limit()?;
         let has_flags = |expected| flags & expected == expected;
         let is_created = entry.inode.is_none() || has_flags(O_TMPFILE);
         let inode = match entry.inode.clone() {
@@ -203,6 +207,7 @@ impl HostFiles<'_> {
         };
         match inode.kind {
             InodeKind::Device(descriptor) => return Ok(descriptor as usize),
+            InodeKind::Socket if !has_flags(O_PATH) => return Err(ENXIO),
             InodeKind::Symlink(_) if !has_flags(O_PATH) => return Err(ELOOP),
             InodeKind::Directory(_) if flags & (O_ACCMODE | O_CREAT) != O_RDONLY => return Err(EISDIR),
             _ if !is_created && let Err(code) = inode.check_access(get_required_access(flags)) => return Err(code),

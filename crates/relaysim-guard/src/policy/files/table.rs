@@ -118,8 +118,15 @@ impl HostFiles<'_> {
         self.table.descriptors.values().map(|(_, file)| file)
     }
 
+    pub(super) fn check_descriptor_limit(&self) -> Result<(), Errno> {
+        let limit = state::get_active_hooks().and_then(|hooks| (hooks.get_file_limit)());
+        let is_reached = limit.is_some_and(|limit| self.table.count_descriptors(self.context.host) >= limit);
+        if is_reached { Err(libc::EMFILE) } else { Ok(()) }
+    }
+
     /// A number is reused as late as possible, so that a stream of a dead process cannot reach another file.
     pub(super) fn add_descriptor(&mut self, file: Rc<OpenFile>) -> CallResult {
+        self.check_descriptor_limit()?;
         let FileTable { descriptors, descriptor_count, .. } = self.table;
         while descriptors.len() < MAX_DESCRIPTOR_COUNT {
             let descriptor = DESCRIPTORS.start + (*descriptor_count % DESCRIPTORS.len()) as c_int;
@@ -160,27 +167,48 @@ impl FileTable {
         })
     }
 
-    /// Discards the largest files first, and those that a process has opened for reading last. Returns the inode count.
-    fn discard_excess_blocks(&mut self) -> usize {
+    fn count_descriptors(&self, host: HostId) -> u32 {
+        self.descriptors.values().filter(|(owner, _)| *owner == host).count() as u32
+    }
+
+    /// Discards the largest files that `is_candidate` accepts, and those that a process has opened for reading last.
+    /// Returns whether that was enough.
+    fn discard_files(&mut self, is_candidate: fn(&Inode) -> bool) -> bool {
         let count_blocks = |inode: &Rc<Inode>| inode.borrow_contents().map_or(0, |contents| contents.count_blocks());
         let inodes = self.trees.values_mut().flat_map(Tree::list_inodes);
         let mut inodes = Vec::from_iter(inodes.map(|inode| (count_blocks(&inode), inode)));
         let mut total_count: usize = inodes.iter().map(|(count, _)| count).sum();
-        if total_count > MAX_BLOCK_COUNT {
-            // A power loss can then no longer restore a deleted file.
-            self.trees.values_mut().for_each(Tree::sync_directories);
-            inodes.sort_by_key(|(count, inode)| (Rc::strong_count(inode) > 1, inode.has_reader.get(), Reverse(*count)));
-            for (count, inode) in &inodes {
-                if total_count > MAX_BLOCK_COUNT
-                    && let (1.., Ok(mut contents)) = (count, inode.borrow_contents())
-                {
-                    contents.discard_blocks();
-                    total_count -= count;
-                }
+        inodes.retain(|(count, inode)| *count > 0 && is_candidate(inode));
+        inodes.sort_by_key(|(count, inode)| (inode.has_reader.get(), Reverse(*count)));
+        for (count, inode) in &inodes {
+            if total_count > MAX_BLOCK_COUNT
+                && let Ok(mut contents) = inode.borrow_contents()
+            {
+                contents.discard_blocks();
+                total_count -= count;
             }
         }
+        total_count <= MAX_BLOCK_COUNT
+    }
+
+    /// Returns the inode count.
+    fn discard_excess_blocks(&mut self) -> usize {
+        let is_large_log = |inode: &Inode| {
+            let is_large =
+                inode.borrow_contents().is_ok_and(|contents| contents.count_blocks() >= MEASUREMENT_INTERVAL);
+            is_large && !inode.has_reader.get()
+        };
+        // This frees the files that were created and deleted without a sync.
+        if !self.discard_files(|_| false) {
+            self.trees.values_mut().for_each(|tree| tree.merge_old_changes(0));
+        }
+        if !self.discard_files(is_large_log) {
+            // A power loss can then no longer restore a deleted file.
+            self.trees.values_mut().for_each(Tree::sync_directories);
+            self.discard_files(|_| true);
+        }
         self.unmeasured_count = 0;
-        inodes.len()
+        self.trees.values_mut().map(|tree| tree.list_inodes().len()).sum()
     }
 }
 
@@ -217,9 +245,15 @@ impl FileSystems for HostFileSystems {
 
     fn lose_power(&self, host: HostId, seed: u64, report_path: &mut dyn FnMut(&str)) {
         with_table(|table| {
+            // A store to a mapping is an unsynced change too.
+            table.mappings.end_process(host);
             let paths = table.trees.get_mut(&host).map(|tree| tree.lose_power(&mut fastrand::Rng::with_seed(seed)));
             paths.iter().flatten().for_each(|path| report_path(&String::from_utf8_lossy(path)));
         });
+    }
+
+    fn count_descriptors(&self, host: HostId) -> u32 {
+        with_table(|table| table.count_descriptors(host))
     }
 
     fn list_missing_paths(&self) -> Vec<String> {

@@ -39,6 +39,7 @@ const HOOKS: Hooks = Hooks {
     is_std_virtualized: || false,
     get_descriptor_limit: || None,
     set_descriptor_limit: |_| (),
+    get_file_limit: || None,
     sleep_thread: |_| false,
     can_wait_on_futex: || false,
     wait_on_futex: |_, _, _, _| unreachable!("a probe has one thread"),

@@ -87,6 +87,11 @@ impl Registration {
     pub(crate) fn assume_ready(&self, _: Ready) {}
 
     fn poll_ready(&self, cx: &mut Context<'_>, interest: Interest) -> Poll<io::Result<ReadyEvent>> {
+        let address = self as *const Self as usize + usize::from(interest.is_writable());
+        self.group.poll_with_driver(address, cx, |cx| self.poll_event(cx, interest))
+    }
+
+    fn poll_event(&self, cx: &mut Context<'_>, interest: Interest) -> Poll<io::Result<ReadyEvent>> {
         let event = self.update_readiness(interest)?;
         if event.ready.is_empty() {
             relaysim_libc::watch_descriptor(self.lock_state().poll.as_raw_fd(), cx.waker());

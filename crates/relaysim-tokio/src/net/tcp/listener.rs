@@ -3,6 +3,8 @@
 use super::{TcpSocket, TcpStream};
 use crate::net::address::{ToSocketAddrs, try_each_address};
 use crate::net::registration::Registered;
+use relaysim_core::net::TcpSocket as CoreSocket;
+use relaysim_core::task::with_replaceable_waker;
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
@@ -14,7 +16,7 @@ const DEFAULT_BACKLOG: u32 = 128;
 /// A listening socket of the incarnation that bound it.
 #[derive(Debug)]
 pub struct TcpListener {
-    pub(crate) socket: Registered<relaysim_core::net::TcpSocket>,
+    pub(crate) socket: Registered<CoreSocket>,
 }
 
 impl TcpListener {
@@ -31,14 +33,21 @@ impl TcpListener {
 
     /// Waits for a connection, and returns it with the address of its peer.
     pub fn accept(&self) -> impl Future<Output = io::Result<(TcpStream, SocketAddr)>> {
-        poll_fn(|cx| self.poll_accept(cx))
+        poll_fn(|cx| self.poll_connection(cx, CoreSocket::poll_accept))
     }
 
     /// The polling form of [`Self::accept`].
     pub fn poll_accept(&self, cx: &mut Context<'_>) -> Poll<io::Result<(TcpStream, SocketAddr)>> {
-        // For a listener, this count is the length of the accept queue.
-        std::task::ready!(self.socket.poll_for_wait(cx, |socket| Ok(socket.get_info()?.unacknowledged_count > 0)))?
-            .poll_accept(cx)?
+        self.poll_connection(cx, |socket, cx| with_replaceable_waker(|| socket.poll_accept(cx)))
+    }
+
+    fn poll_connection(
+        &self,
+        cx: &mut Context<'_>,
+        poll_accept: impl FnOnce(&CoreSocket, &mut Context<'_>) -> Poll<io::Result<(CoreSocket, SocketAddr)>>,
+    ) -> Poll<io::Result<(TcpStream, SocketAddr)>> {
+        self.socket
+            .poll_input(cx, poll_accept)?
             .map(|(socket, peer)| Ok((TcpStream { socket: Registered::new(socket)? }, peer)))
     }
 

@@ -36,8 +36,7 @@ impl TcpSocket {
     pub async fn connect(self, peer: SocketAddr) -> io::Result<TcpStream> {
         self.socket.start_connect(peer)?;
         let socket = Registered::new(self.socket)?;
-        let is_connected = |socket: &relaysim_core::net::TcpSocket| Ok(socket.get_readiness()?.is_writable);
-        poll_fn(|cx| std::task::ready!(socket.poll_for_wait(cx, is_connected))?.poll_connect(cx)).await?;
+        poll_fn(|cx| socket.poll_output(cx, relaysim_core::net::TcpSocket::poll_connect)).await?;
         Ok(TcpStream { socket })
     }
 

@@ -9,7 +9,7 @@ use std::future::poll_fn;
 use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{Shutdown, SocketAddr};
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 /// A connection of the incarnation that opened or accepted it.
 #[derive(Debug)]
@@ -55,7 +55,9 @@ impl TcpStream {
 
     /// The polling form of [`Self::readable`].
     pub fn poll_read_ready(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        ready!(self.socket.poll_for_read(cx))?.poll_readiness(cx, |readiness| readiness.is_readable).map_ok(drop)
+        self.socket
+            .poll_input(cx, |socket, cx| socket.poll_readiness(cx, |readiness| readiness.is_readable))
+            .map_ok(drop)
     }
 
     /// Waits until a write would not block.
@@ -65,7 +67,9 @@ impl TcpStream {
 
     /// The polling form of [`Self::writable`].
     pub fn poll_write_ready(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.socket.get_for_io()?.poll_readiness(cx, |readiness| readiness.is_writable).map_ok(drop)
+        self.socket
+            .poll_output(cx, |socket, cx| socket.poll_readiness(cx, |readiness| readiness.is_writable))
+            .map_ok(drop)
     }
 
     /// Copies received data to `buffer` without consuming it.
@@ -86,8 +90,11 @@ impl TcpStream {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<usize>> {
         let (address, max_length) = (buffer.filled().as_ptr_range().end.addr(), buffer.remaining());
-        ready!(self.socket.poll_for_read(cx))?
-            .poll_read_in_place(cx, mode, address, max_length, |data| buffer.put_slice(data))
+        self.socket.poll_input(
+            cx,
+            #[inline(always)]
+            |socket, cx| socket.poll_read_in_place(cx, mode, address, max_length, |data| buffer.put_slice(data)),
+        )
     }
 
     /// Reads without waiting.
@@ -191,7 +198,7 @@ macro_rules! implement_io {
                 cx: &mut Context<'_>,
                 buffers: &[IoSlice<'_>],
             ) -> Poll<io::Result<usize>> {
-                Self::as_ref(&self).socket.get_for_io()?.poll_write(cx, buffers)
+                Self::as_ref(&self).socket.poll_output(cx, |socket, cx| socket.poll_write(cx, buffers))
             }
 
             fn is_write_vectored(&self) -> bool {

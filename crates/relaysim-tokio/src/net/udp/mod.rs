@@ -10,7 +10,7 @@ use super::address::{ToSocketAddrs, create_input_error, resolve_target, try_each
 use crate::net::registration::Registered;
 use crate::unsupported::fail_unsupported;
 use real::io::{Interest, Ready};
-use relaysim_core::task::poll_budget;
+use relaysim_core::task::{poll_budget, with_replaceable_waker};
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::pin::Pin;
@@ -152,13 +152,13 @@ impl UdpSocket {
     /// Waits until a datagram is queued. An ICMP error does not end the wait.
     #[inline]
     pub fn readable(&self) -> impl Future<Output = io::Result<()>> {
-        poll_fn(move |cx| self.poll_recv_ready(cx))
+        poll_fn(move |cx| self.socket.poll_input(cx, |socket, cx| socket.poll_readable(cx).map(Ok)))
     }
 
     /// The polling form of [`Self::readable`].
     #[inline]
     pub fn poll_recv_ready(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        std::task::ready!(self.socket.poll_for_read(cx))?.poll_readable(cx).map(Ok)
+        self.socket.poll_input(cx, |socket, cx| with_replaceable_waker(|| socket.poll_readable(cx)).map(Ok))
     }
 
     /// Waits until a send would not block.
@@ -170,7 +170,7 @@ impl UdpSocket {
     /// The polling form of [`Self::writable`].
     #[inline]
     pub fn poll_send_ready(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.socket.get_for_io()?.poll_writable(cx).map(Ok)
+        self.socket.poll_output(cx, |socket, cx| socket.poll_writable(cx).map(Ok))
     }
 
     /// Calls `operation`. Readiness may be spurious in tokio too, so `operation` must handle an empty queue.

@@ -10,7 +10,7 @@ use relaysim_core::net::ReceiveMode::{self, Consume, Peek};
 use relaysim_core::net::record_receive_buffer;
 use std::io;
 use std::net::SocketAddr;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
 /// Defines a receive operation's asynchronous and non-blocking methods from one copy expression.
 macro_rules! define_receive {
@@ -25,7 +25,7 @@ macro_rules! define_receive {
             -> impl Future<Output = io::Result<$output>>
         {
             poll_inline(#[inline(always)] move |cx| {
-                ready!(self.socket.poll_for_read(cx))?.poll_receive_in_place(cx, $mode, $copy)
+                self.socket.poll_input(cx, #[inline(always)] |socket, cx| socket.poll_receive_in_place(cx, $mode, $copy))
             })
         }
 
@@ -73,7 +73,7 @@ impl UdpSocket {
         mode: ReceiveMode,
         copy: impl FnOnce(&[u8], SocketAddr) -> T,
     ) -> Poll<io::Result<T>> {
-        ready!(self.socket.poll_for_read(cx))?.poll_readable(cx).map(|()| self.socket.try_receive_in_place(mode, copy))
+        self.poll_recv_ready(cx)?.map(|()| self.socket.try_receive_in_place(mode, copy))
     }
 
     /// The polling form of [`Self::recv`].

@@ -40,10 +40,16 @@ const MACS: [ComputeTag; 8] = [
     define_rust_crypto_mac!(hmac_old, SimpleHmac<sha1_old::Sha1>, reset, finalize_reset),
 ];
 
+/// Their tags are as long as those of HMAC-SHA1.
+const OTHER_MACS: [ComputeTag; 2] = [
+    define_rust_crypto_mac!(hmac_old, Hmac<ripemd::Ripemd160>),
+    define_rust_crypto_mac!(hmac_old, SimpleHmac<ripemd::Ripemd160>),
+];
+
 /// RFC 2104, for a key of 20 bytes with the value 1.
-fn compute_real_tag(message: &[u8]) -> Vec<u8> {
+fn compute_real_tag<D: sha1_old::Digest>(message: &[u8]) -> Vec<u8> {
     [0x36, 0x5c].iter().fold(message.to_vec(), |input, &padding| {
-        <sha1::Sha1 as sha1::Digest>::digest([&[padding ^ 1; 20][..], &[padding; 44], &input].concat()).to_vec()
+        D::digest([&[padding ^ 1; 20][..], &[padding; 44], &input].concat()).to_vec()
     })
 }
 
@@ -52,12 +58,14 @@ pub fn check_macs(is_fast: bool) {
     for length in [0, 64, 255, 256, 257, 512, 700] {
         let message = Vec::from_iter((0..length).map(|index| index as u8));
         let tag = MACS[0](&key, &message, 1000);
-        assert_eq!((tag.len(), tag != compute_real_tag(&message)), (20, is_fast && length >= 256));
+        assert_eq!((tag.len(), tag != compute_real_tag::<sha1_old::Sha1>(&message)), (20, is_fast && length >= 256));
         for (index, compute_tag) in MACS.iter().enumerate() {
             for part_length in [1, 100, 1000] {
                 assert_eq!(compute_tag(&key, &message, part_length), tag, "MAC {index}, length {length}");
             }
         }
+        let expected_tag = compute_real_tag::<ripemd::Ripemd160>(&message);
+        assert!(OTHER_MACS.iter().all(|compute_tag| compute_tag(&key, &message, 100) == expected_tag));
         assert!(list_corruptions(&key).all(|key| MACS[0](&key, &message, 1000) != tag));
         assert!(list_corruptions(&message).all(|message| MACS[0](&key, &message, 1000) != tag));
     }

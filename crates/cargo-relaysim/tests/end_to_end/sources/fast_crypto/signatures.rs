@@ -60,6 +60,7 @@ pub fn check_signatures(is_fast: bool) {
             assert!(list_corruptions(signature).step_by(13).all(|signature| !verify(index, key, message, &signature)));
         }
     }
+    check_reencoded_signatures();
     check_other_key_types(&results[0][2].0, &results[0][2].1[2]);
 }
 
@@ -72,5 +73,27 @@ fn check_other_key_types(key: &[u8], signature: &[u8]) {
         assert_eq!(components.verify(&RSA_PKCS1_2048_8192_SHA256, message, signature).is_ok(), expected);
         assert_eq!(aws_components.verify(&aws::RSA_PKCS1_2048_8192_SHA256, message, signature).is_ok(), expected);
         assert_eq!(parsed_key.verify_sig(message, signature).is_ok(), expected);
+    }
+}
+
+/// Converts an ECDSA signature from `r || s` to DER.
+fn encode_der_signature(signature: &[u8]) -> Vec<u8> {
+    let encode_integer = |bytes: &[u8]| {
+        let digits = &bytes[bytes.iter().take_while(|&&byte| byte == 0).count()..];
+        let padding = &[0][..usize::from(digits[0] >= 0x80)];
+        [&[2, (padding.len() + digits.len()) as u8], padding, digits].concat()
+    };
+    let body = Vec::from_iter(signature.chunks(32).flat_map(encode_integer));
+    [&[0x30, body.len() as u8], &body[..]].concat()
+}
+
+fn check_reencoded_signatures() {
+    use ring::signature::*;
+    let (generator, algorithm) = (ring::rand::SystemRandom::new(), &ECDSA_P256_SHA256_FIXED_SIGNING);
+    let document = EcdsaKeyPair::generate_pkcs8(algorithm, &generator).unwrap();
+    let key = EcdsaKeyPair::from_pkcs8(algorithm, document.as_ref(), &generator).unwrap();
+    for message in MESSAGES {
+        let signature = encode_der_signature(key.sign(&generator, message).unwrap().as_ref());
+        assert!(VERIFIERS.iter().all(|verify| verify(0, key.public_key().as_ref(), message, &signature)));
     }
 }

@@ -1,8 +1,10 @@
-//! Races between file operations.
+//! Races between file operations, what a power loss leaves, and the limit on descriptors.
 
-use crate::{add_awaited_server, add_checking_client};
-use relaysim::{Sim, with_host};
+use crate::{SECOND, add_awaited_server, add_checking_client, add_server};
+use relaysim::{Fault, Sim, with_host};
 use std::fs;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use tokio::io::AsyncWriteExt;
 
 fn block_on<F: Future>(future: F) -> F::Output {
@@ -44,4 +46,81 @@ fn read_after_an_unflushed_write_fails(sim: &mut Sim) {
 fn host_completes_an_unflushed_write_before_its_exit(sim: &mut Sim) {
     sim.add_host("server", write_without_flush);
     add_checking_client(sim, || assert_eq!(with_host("server", || fs::read("state").unwrap()), b"data"));
+}
+
+fn open_state() -> fs::File {
+    fs::File::options().read(true).write(true).open("state").unwrap()
+}
+
+fn map_state(flags: i32) -> &'static mut u8 {
+    unsafe { &mut *libc::mmap(0 as _, 1, libc::PROT_READ | libc::PROT_WRITE, flags, open_state().as_raw_fd(), 0).cast() }
+}
+
+/// Calls `modify` while `state` has 6000 synced zeros, and passes that file to `is_valid` after a power loss.
+pub fn lose_power_after(sim: &mut Sim, modify: fn(), is_valid: fn(&[u8]) -> bool) {
+    sim.write_file("server", "state", [0; 6000]);
+    add_server(sim, move || (modify(), std::thread::sleep(2 * SECOND)).1);
+    sim.schedule_fault(SECOND, Fault::power_loss("server", SECOND));
+    add_checking_client(sim, move || assert!(is_valid(&with_host("server", || fs::read("state")).unwrap()), "planted bug"));
+}
+
+fn set_bytes(offsets: [u64; 2]) {
+    offsets.into_iter().for_each(|offset| open_state().write_all_at(&[1], offset).unwrap());
+}
+
+pub fn rename_without_sync() {
+    fs::write("new", [1]).and(fs::File::open("new").unwrap().sync_all()).and(fs::rename("new", "state")).unwrap();
+}
+
+#[relaysim::test]
+fn unsynced_store_to_a_live_mapping_fails_by_seed(sim: &mut Sim) {
+    lose_power_after(sim, || *map_state(libc::MAP_SHARED) = 1, |bytes| bytes[0] == 1);
+}
+
+#[relaysim::test]
+fn commit_flag_before_a_sync_of_the_last_block_fails_by_seed(sim: &mut Sim) {
+    lose_power_after(sim, || set_bytes([5000, 0]), |bytes| bytes[0] <= bytes[5000]);
+}
+
+#[relaysim::test]
+fn two_writes_to_one_block_as_one_update_fails_by_seed(sim: &mut Sim) {
+    lose_power_after(sim, || set_bytes([0, 1]), |bytes| bytes[0] == bytes[1]);
+}
+
+#[relaysim::test]
+fn writes_to_one_block_keep_their_order(sim: &mut Sim) {
+    lose_power_after(sim, || set_bytes([0, 1]), |bytes| bytes[0] >= bytes[1]);
+}
+
+#[relaysim::test]
+fn unsynced_rename_before_many_changes_fails_by_seed(sim: &mut Sim) {
+    let modify = || {
+        rename_without_sync();
+        (0..2100).try_for_each(|_| fs::create_dir("/tmp/job").and(fs::remove_dir("/tmp/job"))).unwrap();
+    };
+    lose_power_after(sim, modify, |bytes| bytes[0] == 1);
+}
+
+#[relaysim::test]
+fn private_mapping_has_the_stores_of_a_shared_one(sim: &mut Sim) {
+    sim.write_file("server", "state", [0]);
+    add_awaited_server(sim, || {
+        *map_state(libc::MAP_SHARED) = 9;
+        assert_eq!(*map_state(libc::MAP_PRIVATE), 9);
+    });
+}
+
+#[relaysim::test]
+fn files_and_sockets_share_the_descriptor_limit(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        let bind_socket = || std::net::UdpSocket::bind("127.0.0.1:0");
+        let (socket, file) = (bind_socket().unwrap(), fs::File::create("first").unwrap());
+        for error in [fs::File::create("second").err(), file.try_clone().err(), bind_socket().err()] {
+            assert_eq!(error.and_then(|error| error.raw_os_error()), Some(libc::EMFILE));
+        }
+        assert!(!fs::exists("second").unwrap());
+        drop((socket, file));
+        (bind_socket().unwrap(), fs::File::create("second").unwrap());
+    });
+    sim.set_descriptor_limit("server", 2);
 }

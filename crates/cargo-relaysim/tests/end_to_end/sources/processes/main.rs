@@ -1,7 +1,9 @@
 //! A test passes, unless its name ends with `_fails` or `_fails_by_seed`. Those panic with the message `planted bug`.
 
 mod files;
+mod known_bugs;
 mod panics;
+mod signals;
 mod threads;
 mod timers;
 

@@ -1,4 +1,4 @@
-//! `timerfd` under faults of the clock.
+//! `timerfd` under faults of the clock, and tokio's paused clock.
 
 use crate::{SECOND, add_awaited_server};
 use relaysim::{Fault, Sim};
@@ -30,4 +30,16 @@ fn timer_descriptor_fires_after_a_suspension(sim: &mut Sim) {
 fn timer_descriptor_follows_a_drifting_clock(sim: &mut Sim) {
     let ppm = if sim.seed() % 4 < 2 { 10_000 } else { -10_000 };
     wait_for_expirations(sim, Fault::clock_drift("server", ppm, SECOND * 6 / 5));
+}
+
+#[relaysim::test]
+fn paused_clock_advances_exactly_to_each_deadline(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap().block_on(async {
+            let (start, mut timer) = (tokio::time::Instant::now(), Box::pin(tokio::time::sleep(SECOND)));
+            assert_eq!((timer.as_mut().await, start.elapsed()).1, SECOND);
+            timer.as_mut().reset(start + 2 * SECOND);
+            assert_eq!((timer.await, start.elapsed()).1, 2 * SECOND);
+        })
+    });
 }

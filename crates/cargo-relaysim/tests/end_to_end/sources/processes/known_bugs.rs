@@ -1,0 +1,69 @@
+//! Each name states the verdict of real processes, which the simulator does not reach.
+
+use crate::{SECOND, add_awaited_server, add_checking_client};
+use relaysim::{Fault, Signal, Sim};
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+struct CountingAllocator(AtomicUsize);
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator(AtomicUsize::new(0));
+
+unsafe impl GlobalAlloc for CountingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        self.0.fetch_add(1, SeqCst);
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { System.dealloc(block, layout) }
+    }
+}
+
+#[relaysim::test]
+fn counting_allocator_counts(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        let initial_count = ALLOCATOR.0.load(SeqCst);
+        std::hint::black_box(Box::new(0));
+        assert!(ALLOCATOR.0.load(SeqCst) > initial_count, "nothing was counted");
+    });
+}
+
+#[relaysim::test]
+fn parking_lot_lock_is_shared_by_two_processes(sim: &mut Sim) {
+    let lock = std::sync::Arc::new(parking_lot::Mutex::new(()));
+    sim.virtualize_std();
+    for (name, lock) in [("first", lock.clone()), ("second", lock)] {
+        sim.add_client(name, async move { Ok::<_, ()>(drop((lock.lock(), std::thread::sleep(SECOND)))) });
+    }
+}
+
+#[relaysim::test]
+fn signal_interrupts_a_blocking_call(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        signal_hook::flag::register(libc::SIGHUP, Default::default()).unwrap();
+        assert!(unsafe { libc::poll(0 as _, 0, 2000) } == -1, "poll was not interrupted");
+    });
+    sim.schedule_fault(SECOND, Fault::signal("server", Signal::Sighup));
+}
+
+#[relaysim::test]
+fn fast_mac_equals_that_of_another_implementation(sim: &mut Sim) {
+    use {hmac::Mac, sha1::{Digest, Sha1}};
+    sim.use_fast_crypto();
+    add_checking_client(sim, || {
+        let expected_tag = Sha1::digest([&[0x5c; 64][..], &Sha1::digest([0x36; 64 + 300])].concat());
+        let mac = hmac::Hmac::<Sha1>::new_from_slice(&[]).unwrap().chain_update([0x36; 300]);
+        assert!(mac.verify_slice(&expected_tag).is_ok(), "the tags differ");
+    });
+}
+
+#[relaysim::test]
+fn sync_of_another_directory_fails_by_seed(sim: &mut Sim) {
+    let modify = || {
+        crate::files::rename_without_sync();
+        std::fs::write("/tmp/other", "").and(std::fs::File::open("/tmp").unwrap().sync_all()).unwrap();
+    };
+    crate::files::lose_power_after(sim, modify, |bytes| bytes[0] == 1);
+}

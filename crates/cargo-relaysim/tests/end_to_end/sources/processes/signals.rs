@@ -1,0 +1,57 @@
+//! Signals that a process raises or blocks, or that no runtime is there to notice.
+
+use crate::{SECOND, add_awaited_server, add_checking_client};
+use relaysim::{Fault, HostState, Signal, Sim};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+#[relaysim::test]
+fn raising_the_stop_signal_again_ends_the_process(sim: &mut Sim) {
+    let start_count = HostState::<u32>::new_persistent();
+    let count = start_count.clone();
+    sim.add_process("server", move || -> std::io::Result<()> {
+        count.update_value(|count| *count += 1);
+        let signal = signal_hook::iterator::Signals::new([libc::SIGINT])?.forever().next().unwrap();
+        signal_hook::low_level::emulate_default_handler(signal)?;
+        unreachable!()
+    });
+    sim.schedule_fault(SECOND, Fault::stop_with_signal("server", Signal::Sigint, SECOND));
+    sim.schedule_fault(3 * SECOND, Fault::signal("server", Signal::Sigint));
+    add_checking_client(sim, move || assert_eq!(start_count.read_value("server", |count| *count), 3));
+}
+
+#[relaysim::test]
+fn raise_calls_the_handler_before_it_returns(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        let flag = Arc::<AtomicBool>::default();
+        signal_hook::flag::register(libc::SIGUSR1, flag.clone()).and(signal_hook::low_level::raise(libc::SIGUSR1)).unwrap();
+        assert!(flag.load(SeqCst));
+    });
+}
+
+#[relaysim::test]
+fn handler_waits_until_the_only_thread_unblocks_its_signal(sim: &mut Sim) {
+    add_awaited_server(sim, || unsafe {
+        let (flag, mut mask) = (Arc::<AtomicBool>::default(), std::mem::zeroed());
+        signal_hook::flag::register(libc::SIGHUP, flag.clone()).unwrap();
+        libc::sigaddset(&mut mask, libc::SIGHUP);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &mask, 0 as _);
+        std::thread::sleep(2 * SECOND);
+        assert!(!flag.load(SeqCst));
+        libc::sigprocmask(libc::SIG_UNBLOCK, &mask, 0 as _);
+        assert!(flag.load(SeqCst));
+    });
+    sim.schedule_fault(SECOND, Fault::signal("server", Signal::Sighup));
+}
+
+#[relaysim::test]
+fn listener_needs_a_driver_of_its_runtime(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        use tokio::signal::unix::{SignalKind, signal};
+        let [idle_runtime, runtime] = [(); 2].map(|()| tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap());
+        let mut listener = idle_runtime.block_on(async { signal(SignalKind::hangup()) }).unwrap();
+        runtime.block_on(async { tokio::time::timeout(2 * SECOND, listener.recv()).await }).unwrap_err();
+        idle_runtime.block_on(listener.recv());
+    });
+    sim.schedule_fault(SECOND, Fault::signal("server", Signal::Sighup));
+}
