@@ -24,8 +24,8 @@ pub use error::format_error;
 pub use ledger::HighWaterMark;
 pub use ledger::{
     ExchangeCommit, LeasePolicy, Ledger, QuarantinedWorker, Removal, RetentionPolicy, RunningSeed, SubmissionHistory,
-    SubmissionProgress, SubmissionResponse, SubmissionState, SubmissionStatus, VerdictCursor, WorkerState,
-    WorkerStatus,
+    SubmissionProgress, SubmissionResponse, SubmissionState, SubmissionStatus, VerdictConflict, VerdictCursor,
+    WorkerState, WorkerStatus,
 };
 pub use local::{LocalCampaign, OutputDirectory};
 pub use protocol::Coordinator;

@@ -60,12 +60,7 @@ mod tests {
             ..RunSummary::from_usage_error(String::new())
         };
         let outcome = Outcome::from_summary(&summary, Duration::ZERO, "").unwrap();
-        let hang = ProvisionalOutcome {
-            outcome,
-            bundle_key: String::new(),
-            replaced_wall_seconds: 0.0,
-            spec_digest: String::new(),
-        };
+        let hang = ProvisionalOutcome::new(outcome, String::new());
         let mut lease = Lease { hang_timeout: Duration::from_mins(5), ..Lease::default() };
         assert_eq!(compute_run_timeout(&lease, Duration::from_mins(10)), Duration::from_mins(10));
         lease.provisional_outcome = Some(hang);

@@ -147,7 +147,9 @@ impl LocalCampaign {
         }
         let status = self.read_status().await?;
         self.audit.check_totals(&status.progress)?;
-        if status.progress.count_remaining_seeds() == 0 {
+        if status.progress.count_remaining_seeds() == 0
+            && !self.directory.ledger.needs_provisional_bundles(self.submission.id).await?
+        {
             self.directory.store.delete_provisional_bundles(self.submission.id).await?;
         }
         Ok(status)

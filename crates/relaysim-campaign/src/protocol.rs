@@ -26,6 +26,14 @@ pub struct LeaseId {
     pub fencing_token: i64,
     /// A random value. A ledger that was emptied or rolled back can repeat the other fields.
     pub nonce: u32,
+    /// Identifies the spec once the lease has ended, so that a late result is compared only with runs of that spec.
+    #[serde(default)]
+    pub spec_checksum: u32,
+}
+
+/// Returns the [`LeaseId::spec_checksum`] of the spec with `spec_digest`.
+pub(crate) fn compute_spec_checksum(spec_digest: &str) -> u32 {
+    xxhash_rust::xxh3::xxh3_64(spec_digest.as_bytes()) as u32
 }
 
 /// The expiring right to report one attempt of a seed.
@@ -39,6 +47,9 @@ pub struct Lease {
     pub spec_digest: String,
     /// Whether the seed runs twice even if it passes.
     pub is_sampled: bool,
+    /// Whether the seed already has a verdict, with which the result is only compared.
+    #[serde(default)]
+    pub is_audit: bool,
     /// The CPU time within one poll that ends the seed's first execution.
     pub hang_timeout: Duration,
     /// The submission's run timeout, if it sets one.
@@ -47,7 +58,8 @@ pub struct Lease {
     pub concurrent_tokens: Vec<i64>,
     /// The earlier execution to compare with.
     pub provisional_outcome: Option<ProvisionalOutcome>,
-    /// An execution that ran concurrently with `provisional_outcome`. The holder compares the two instead of executing.
+    /// An execution that ran concurrently with `provisional_outcome`, or differed from it. The holder compares the two,
+    /// and executes the seed only if they do not decide it.
     pub concurrent_outcome: Option<ProvisionalOutcome>,
 }
 
@@ -61,9 +73,16 @@ pub struct ProvisionalOutcome {
     /// The wall time of the provisional executions that this one replaced.
     #[serde(default)]
     pub replaced_wall_seconds: f64,
-    /// That of its lease. It identifies the campaign once the lease has ended.
-    #[serde(default)]
-    pub spec_digest: String,
+    /// If it differs from the provisional outcome of its lease: the worker of that one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub contradicted_worker: Option<String>,
+}
+
+impl ProvisionalOutcome {
+    /// Describes an execution that neither replaced nor contradicted another.
+    pub fn new(outcome: Outcome, bundle_key: String) -> Self {
+        Self { outcome, bundle_key, replaced_wall_seconds: 0.0, contradicted_worker: None }
+    }
 }
 
 /// How an attempt ended. Any bundle that it names is already durable.
@@ -76,6 +95,13 @@ pub enum AttemptResult {
     Provisional(ProvisionalOutcome),
     /// The infrastructure failed with this error. The seed is retried.
     Failed(String),
+    /// Like `Failed`, after an execution had ended.
+    Unsaved {
+        /// That execution, which has no bundle. The seed's verdict is still compared with it.
+        outcome: Outcome,
+        /// Why the attempt failed.
+        error: String,
+    },
     /// The test, a parameter or the schedule is invalid for this seed, which is not retried.
     UsageError(String),
     /// The execution exceeded the run timeout. The seed is not retried.
@@ -113,7 +139,7 @@ pub struct ExchangeRequest {
 pub struct ExchangeResponse {
     /// New leases.
     pub leases: Vec<Lease>,
-    /// The leases of the request that are not current. Their results were ignored, and their attempts should stop.
+    /// The leases of the request that are not current. Their results decide no verdict, and their runs should stop.
     pub stale_leases: Vec<LeaseId>,
     /// Whether another live process has the worker's name. Then all leases are stale, and the worker must rename itself.
     pub is_name_taken: bool,

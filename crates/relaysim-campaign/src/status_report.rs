@@ -1,6 +1,6 @@
 //! The parts of a campaign's report that its verdicts do not contain.
 
-use crate::{CampaignSpec, SubmissionStatus};
+use crate::{CampaignSpec, SubmissionStatus, VerdictConflict};
 use relaysim_format::{AbandonedSeed, AbandonmentReason};
 use relaysim_report::{CampaignReport, NotRunSeed};
 use std::path::PathBuf;
@@ -33,7 +33,11 @@ impl SubmissionStatus {
         // Some formats show only the start of the list.
         report.not_run_seeds.sort_by_key(|seed| seed.abandoned.unconfirmed_failure.is_none());
         (report.state, report.stop_reason) = (Some(self.progress.format_state()), self.progress.stop_reason.clone());
-        report.verdict_conflicts.clone_from(&self.verdict_conflicts);
+        for VerdictConflict { seed, message, bundle_key } in &self.verdict_conflicts {
+            let command = bundle_key.as_ref().map(|key| relaysim_runner::format_replay_command(&locate_bundle(key)));
+            let replay_line = command.map(|command| format!("\n  replay: {command}")).unwrap_or_default();
+            report.verdict_conflicts.push(format!("seed {seed}: {message}{replay_line}"));
+        }
         if self.progress.has_pruned_passes {
             (report.passed_count, report.not_run_count) =
                 (self.progress.passed_count, self.progress.count_remaining_seeds());

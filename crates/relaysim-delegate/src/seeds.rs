@@ -12,7 +12,7 @@ use relaysim_format::{
 use relaysim_runner::verdict_policy::{compute_default_run_timeout, compute_hang_timeout, extend_run_timeout};
 use relaysim_runner::{
     Cancellation, EarlierExecution, Executable, Resolution, RunTimeout, SeedExecution, VerificationRate, archive_build,
-    capture_bundle_divergence, format_failure_key, render_failure, render_log_line, resolve_seed,
+    capture_bundle_divergence, format_failure_key, merge_mismatch, render_failure, render_log_line, resolve_seed,
 };
 
 use crate::Result;
@@ -55,6 +55,7 @@ pub(crate) fn run_seeds(
                 SeedExecution::new(build_id, Some(description.clone()), request.spec, execution, "cargo-test")?;
             match resolve_seed(earlier, current, is_sampled)? {
                 Resolution::Rerun(execution) => earlier = Some(execution.into()),
+                Resolution::Mismatch(executions) => break merge_mismatch(*executions),
                 Resolution::Verdict { execution, .. } => break execution,
             }
         };

@@ -136,3 +136,10 @@ pub struct Verdict {
     /// For a failure: the bundle's path relative to the root of the store.
     pub bundle_key: Option<String>,
 }
+
+impl Verdict {
+    /// Returns whether two completed executions were compared.
+    pub fn is_verified(&self) -> bool {
+        self.compared_worker.is_some() && self.outcome.get_failure_kind() != Some(FailureKind::Hang)
+    }
+}

@@ -46,7 +46,7 @@ pub use render::{
 };
 pub use run_timeout::RunTimeout;
 pub use seed_resolution::{
-    EarlierExecution, MissingBundleError, Resolution, SeedExecution, needs_earlier_bundle, resolve_seed,
+    EarlierExecution, MissingBundleError, Resolution, SeedExecution, merge_mismatch, needs_earlier_bundle, resolve_seed,
 };
 pub use snapshot::{DEFAULT_SNAPSHOT_MEMORY_BYTES, ResumedRun, SnapshotClient, SnapshotServer, SnapshotSet};
 pub use storage::{

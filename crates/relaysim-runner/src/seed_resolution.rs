@@ -39,13 +39,19 @@ pub struct EarlierExecution {
     pub outcome: Outcome,
     /// `None` if it is lost, or if [`needs_earlier_bundle`] returns false.
     pub bundle: Option<Bundle>,
-    /// Whether both executions ran at the same time, so that load decided which ended first.
-    pub is_concurrent: bool,
+}
+
+impl EarlierExecution {
+    /// Replaces a lost bundle with one that has no events. `other` is from another execution of the seed.
+    pub fn into_execution(self, other: &Bundle) -> SeedExecution {
+        let bundle = self.bundle.unwrap_or_else(|| reconstruct_bundle(&self.outcome, other));
+        SeedExecution { outcome: self.outcome, bundle }
+    }
 }
 
 impl From<SeedExecution> for EarlierExecution {
     fn from(SeedExecution { outcome, bundle }: SeedExecution) -> Self {
-        Self { outcome, bundle: Some(bundle), is_concurrent: false }
+        Self { outcome, bundle: Some(bundle) }
     }
 }
 
@@ -54,11 +60,13 @@ impl From<SeedExecution> for EarlierExecution {
 pub enum Resolution {
     /// The seed runs again, and this execution is the earlier one then.
     Rerun(SeedExecution),
-    /// The seed is decided. Call [`crate::capture_bundle_divergence`] before saving the bundle.
+    /// The earlier and the current execution differ. [`merge_mismatch`] gives the verdict.
+    Mismatch(Box<[SeedExecution; 2]>),
+    /// The seed is decided.
     Verdict {
         /// The deciding execution.
         execution: SeedExecution,
-        /// The worker of the execution that confirmed or contradicted it.
+        /// The worker of the execution that confirmed it.
         compared_worker: Option<String>,
     },
 }
@@ -84,27 +92,29 @@ pub fn resolve_seed(
     let earlier_outcome = earlier.as_ref().map(|earlier| &earlier.outcome);
     let (execution, compared_worker) =
         match (decide_seed(earlier_outcome, &current.outcome, summaries, is_sampled), earlier) {
-            (Decision::AcceptCurrent, earlier) => (current, earlier.map(|earlier| earlier.outcome.worker)),
-            (Decision::AcceptEarlier, Some(EarlierExecution { outcome, bundle, .. })) => {
+            (Decision::AcceptCurrent, earlier) => {
+                // A hang has verified only the start of a completed execution.
+                let earlier = earlier.filter(|earlier| is_hang(&earlier.outcome) == is_hang(&current.outcome));
+                (current, earlier.map(|earlier| earlier.outcome.worker))
+            }
+            (Decision::AcceptEarlier, Some(EarlierExecution { outcome, bundle })) => {
                 (SeedExecution { outcome, bundle: bundle.ok_or(MissingBundleError)? }, None)
             }
-            (Decision::ReportNondeterminism, Some(EarlierExecution { outcome, bundle, is_concurrent })) => {
-                let bundle = bundle.unwrap_or_else(|| reconstruct_bundle(&outcome, &current.bundle));
-                let mut executions = [SeedExecution { outcome, bundle }, current];
-                if is_concurrent {
-                    executions.sort_by_key(|execution| execution.outcome.failure.is_some());
-                }
-                let [mut first, second] = executions;
-                first.outcome.failure = Some(describe_nondeterminism(&first.outcome, &second.outcome));
-                first.bundle.divergent_summary = Some(second.bundle.summary);
-                (first, Some(second.outcome.worker))
+            (Decision::ReportNondeterminism, Some(earlier)) => {
+                return Ok(Resolution::Mismatch(Box::new([earlier.into_execution(&current.bundle), current])));
             }
             (Decision::Rerun, _) | (_, None) => return Ok(Resolution::Rerun(current)),
         };
     Ok(Resolution::Verdict { execution, compared_worker })
 }
 
-/// Replaces the lost bundle of `outcome` with one that has no events. `other` is from another execution of the seed.
+/// Returns the `nondeterminism` verdict of two executions. Call [`crate::capture_bundle_divergence`] on its bundle.
+pub fn merge_mismatch([mut first, second]: [SeedExecution; 2]) -> SeedExecution {
+    first.outcome.failure = Some(describe_nondeterminism(&first.outcome, &second.outcome));
+    first.bundle.divergent_summary = Some(second.bundle.summary);
+    first
+}
+
 fn reconstruct_bundle(outcome: &Outcome, other: &Bundle) -> Bundle {
     let result = outcome.failure.clone().map_or(
         RunResult::Passed,

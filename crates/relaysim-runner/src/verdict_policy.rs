@@ -49,6 +49,35 @@ pub fn is_hang(outcome: &Outcome) -> bool {
     outcome.get_failure_kind() == Some(FailureKind::Hang)
 }
 
+/// What the outcomes of two executions of a seed show, without their traces.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Comparison {
+    /// They have one trace and one result.
+    Equal,
+    /// The shorter one is a hang, which load can cause. Only the traces show whether it is a prefix of the other.
+    PossiblyTruncated,
+    /// They differ in a way that load cannot cause.
+    Different,
+}
+
+/// Compares two executions of a seed, in either order.
+pub fn compare_outcomes(first: &Outcome, second: &Outcome) -> Comparison {
+    // Load changes in which poll a trace ends, but not the hash of a given number of events.
+    let can_be_prefix = |prefix: &Outcome, whole: &Outcome| {
+        is_hang(prefix)
+            && (prefix.counters.event_count < whole.counters.event_count || prefix.trace_hash == whole.trace_hash)
+    };
+    // The hash of a hang ends at the start of the poll, so equal hashes mean the same poll.
+    let has_same_result = first.failure == second.failure || (is_hang(first) && is_hang(second));
+    if first.trace_hash == second.trace_hash && has_same_result {
+        Comparison::Equal
+    } else if can_be_prefix(first, second) || can_be_prefix(second, first) {
+        Comparison::PossiblyTruncated
+    } else {
+        Comparison::Different
+    }
+}
+
 /// Compares `current` with the provisional outcome `earlier`. Load can cause a hang, so a completed execution wins.
 ///
 /// `summaries` are those of both executions, if they are available. They matter only if one of the two is a hang.
@@ -62,19 +91,14 @@ pub fn decide_seed(
         Some(_) if summaries.is_some_and(|[first, second]| crate::has_divergent_hang(first, second)) => {
             Decision::ReportNondeterminism
         }
-        Some(earlier) if is_hang(current) && !is_hang(earlier) => Decision::AcceptEarlier,
-        // The hash of a hang ends at the start of the poll, so equal hashes mean the same poll.
-        Some(earlier) if is_hang(current) && earlier.trace_hash == current.trace_hash => Decision::AcceptCurrent,
-        // Load changes in which poll a trace ends, but not the hash of a given number of events.
-        Some(earlier) if is_hang(current) && earlier.counters.event_count == current.counters.event_count => {
-            Decision::ReportNondeterminism
-        }
-        Some(earlier) if !is_hang(earlier) => {
-            let is_equal = earlier.trace_hash == current.trace_hash && earlier.failure == current.failure;
-            if is_equal { Decision::AcceptCurrent } else { Decision::ReportNondeterminism }
-        }
-        _ if is_sampled || current.failure.is_some() => Decision::Rerun,
-        _ => Decision::AcceptCurrent,
+        Some(earlier) => match compare_outcomes(earlier, current) {
+            Comparison::Different => Decision::ReportNondeterminism,
+            Comparison::Equal => Decision::AcceptCurrent,
+            Comparison::PossiblyTruncated if is_hang(earlier) => decide_seed(None, current, None, is_sampled),
+            Comparison::PossiblyTruncated => Decision::AcceptEarlier,
+        },
+        None if is_sampled || current.failure.is_some() => Decision::Rerun,
+        None => Decision::AcceptCurrent,
     }
 }
 
@@ -96,16 +120,6 @@ pub fn describe_nondeterminism(first: &Outcome, second: &Outcome) -> FailureCaus
         dependency_location: None,
         fingerprint: None,
         task_digest: None,
-    }
-}
-
-/// Describes how the `later` verdict of a seed contradicts the `stored` one, unless load can explain the difference.
-pub fn describe_conflict(stored: &Outcome, later: &Outcome) -> Option<String> {
-    match (stored.get_failure_kind(), &later.failure) {
-        (Some(FailureKind::Nondeterminism), _) => None,
-        (_, Some(FailureCause { kind: FailureKind::Nondeterminism, message, .. })) => Some(message.clone()),
-        _ => (decide_seed(Some(stored), later, None, false) == Decision::ReportNondeterminism)
-            .then(|| describe_nondeterminism(stored, later).message),
     }
 }
 
@@ -165,6 +179,7 @@ mod tests {
             (Some(hang), hang, false, AcceptCurrent),
             (Some(hang), later_hang, false, Rerun),
             (Some(hang), divergent_hang, false, ReportNondeterminism),
+            (Some(pass), &create_outcome(Some(FailureKind::Hang), 6, 10), true, ReportNondeterminism),
             (Some(hang), pass, false, AcceptCurrent),
             (Some(hang), pass, true, Rerun),
             (Some(hang), panic, false, Rerun),

@@ -68,10 +68,15 @@ impl Campaign {
         self.status["abandoned_seeds"].as_array().into_iter().flatten()
     }
 
+    pub(crate) fn list_conflicts(&self) -> impl Iterator<Item = &Value> {
+        self.status["verdict_conflicts"].as_array().into_iter().flatten()
+    }
+
     /// Returns the keys of the canary's bundle and of every failure's, confirmed or not.
     pub(crate) fn list_bundle_keys(&self) -> impl Iterator<Item = &str> {
         let keys = self.verdicts.iter().map(|verdict| &verdict["bundle_key"]);
         let keys = keys.chain(self.list_abandoned_seeds().map(|entry| &entry["unconfirmed_failure"]["bundle"]));
+        let keys = keys.chain(self.list_conflicts().map(|conflict| &conflict["bundle_key"]));
         keys.chain([&self.status["canary_bundle_key"]]).filter_map(Value::as_str)
     }
 }

@@ -187,8 +187,18 @@ impl<'a> Reporter<'a> {
         let report = self.create_report(status);
         let mut summary_text = String::new();
         let quarantined_workers = status.map(|status| &status.quarantined_workers[..]).unwrap_or_default();
-        for QuarantinedWorker { worker, last_error } in quarantined_workers.iter().take(MAX_LIST_LENGTH) {
+        for QuarantinedWorker { worker, last_error, unconfirmed_failures } in
+            quarantined_workers.iter().take(MAX_LIST_LENGTH)
+        {
             writeln!(summary_text, "QUARANTINED worker {worker}: {}", escape_control_characters(last_error))?;
+            for (seed, failure) in unconfirmed_failures.iter().take(MAX_LIST_LENGTH) {
+                let (cause, bundle) = (format_cause(&failure.cause), self.store.locate_bundle(&failure.bundle));
+                writeln!(
+                    summary_text,
+                    "  not counted: seed {seed}, {cause}\n  replay: {}",
+                    format_replay_command(&bundle)
+                )?;
+            }
         }
         if let Some(reason) = status.and_then(|status| status.progress.stop_reason.as_ref()) {
             writeln!(summary_text, "STOPPED: {}", escape_control_characters(reason))?;
@@ -240,7 +250,7 @@ impl<'a> Reporter<'a> {
             unfired_fault_count: outcome.unfired_fault_count,
             markers: &outcome.markers,
             values: &outcome.values,
-            verified: verdict.compared_worker.is_some(),
+            verified: verdict.is_verified(),
             resumed: self.summary.count_verdicts() <= self.resumed_count,
             build_id: self.spec.build_id,
             missing_guard_layers: &outcome.missing_guard_layers,

@@ -97,7 +97,7 @@ fn get_exit_status(report: &CampaignReport, state: Option<SubmissionState>) -> E
         Some(SubmissionState::Stopped) if report.failed_count > report.tolerated_count => {
             !report.not_run_seeds.is_empty()
         }
-        _ => report.not_run_count > 0,
+        _ => report.not_run_count > 0 || !report.not_run_seeds.is_empty(),
     };
     if is_incomplete {
         ExitStatus::Incomplete

@@ -1,5 +1,6 @@
 //! The transaction that records workers' results and renews their leases.
 
+use super::executions::ReportedExecution;
 use super::heartbeat::WorkerRecords;
 use super::job::{Job, JobKey, JobLease};
 use super::quarantine::{HealthEvent, HealthEvents};
@@ -8,9 +9,9 @@ use super::{Ledger, WriteTransaction};
 use crate::protocol::{AttemptResult, ExchangeRequest, ExchangeResponse, LeaseId, ProvisionalOutcome};
 use crate::{CampaignError, SubmissionId};
 use itertools::Itertools;
-use relaysim_format::{AbandonmentReason, Verdict};
+use relaysim_format::{AbandonmentReason, Outcome, Verdict};
 use relaysim_runner::verdict_policy::is_hang;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -30,12 +31,15 @@ pub struct ExchangeCommit {
 #[derive(Default)]
 struct Changes<'a> {
     jobs: BTreeMap<JobKey, Job>,
-    verdicts: Vec<(SubmissionId, &'a Verdict)>,
-    /// The failures whose leases had ended. Each can contradict the verdict of a concurrent lease.
-    late_failures: Vec<(&'a LeaseId, &'a ProvisionalOutcome)>,
+    verdicts: Vec<(&'a (LeaseId, AttemptResult), &'a Verdict)>,
+    decided_jobs: Vec<Job>,
+    /// The results that are not in `verdicts`, of current and stale leases alike.
+    other_results: Vec<&'a (LeaseId, AttemptResult)>,
+    /// Each with whether its worker still holds it.
+    stale_leases: Vec<(LeaseId, bool)>,
     /// The submissions with a new usage error or run timeout.
     limited_submissions: BTreeSet<SubmissionId>,
-    obsolete_outcomes: Vec<ProvisionalOutcome>,
+    obsolete_bundle_keys: Vec<String>,
     health_events: HealthEvents,
 }
 
@@ -80,9 +84,8 @@ impl Ledger {
         let has_repeated_failures = |id| changes.jobs.get(&get_job_key(id)).is_some_and(Job::has_repeated_failures);
         let failing_job_flags =
             requests.iter().map(|request| request.held_leases.iter().any(has_repeated_failures)).collect_vec();
-        let obsolete_bundle_keys = changes.obsolete_outcomes.drain(..).map(|outcome| outcome.bundle_key).collect();
         let health_events = std::mem::take(&mut changes.health_events);
-        transaction.save_changes(changes).await?;
+        let obsolete_bundle_keys = transaction.save_changes(changes).await?;
         if is_farm {
             transaction.record_health_events(health_events).await?;
         }
@@ -130,9 +133,7 @@ impl WriteTransaction {
     ) -> Result<(), CampaignError> {
         if response.is_name_taken {
             // The results would be attributed to the process that has the name.
-            response.stale_leases.extend(list_lease_ids(request));
-            response.stale_leases.iter().for_each(|id| _ = changes.end_lease(id, self.now_ms));
-            return Ok(());
+            list_lease_ids(request).for_each(|id| _ = changes.end_lease(id, self.now_ms));
         }
         for id in &request.held_leases {
             match changes.jobs.get_mut(&get_job_key(id)).and_then(|job| job.find_lease(id)) {
@@ -140,19 +141,17 @@ impl WriteTransaction {
                 None => response.stale_leases.push(*id),
             }
         }
-        for (id, result) in &request.results {
+        changes.stale_leases.extend(response.stale_leases.iter().map(|id| (*id, true)));
+        for report @ (id, result) in &request.results {
             // A concurrent lease has not seen the provisional outcome, so its pass would discard a saved failure.
             let needs_comparison = matches!(result, AttemptResult::Verdict(_))
                 && changes.jobs.get(&get_job_key(id)).is_some_and(|job| job.provisional_outcome.is_some());
             match changes.end_lease(id, self.now_ms).filter(|lease| lease.is_rerun || !needs_comparison) {
-                Some(lease) => self.apply_result(get_job_key(id), lease, result, workers, changes).await?,
+                Some(lease) => self.apply_result(lease, report, workers, changes).await?,
                 None => {
                     response.stale_leases.push(*id);
-                    if let AttemptResult::Provisional(late) = result
-                        && late.outcome.failure.is_some()
-                    {
-                        changes.late_failures.push((id, late));
-                    }
+                    changes.stale_leases.push((*id, false));
+                    changes.other_results.push(report);
                 }
             }
         }
@@ -162,18 +161,20 @@ impl WriteTransaction {
     /// Applies the `result` that ended `lease`.
     async fn apply_result<'a>(
         &mut self,
-        key @ (submission_id, seed): JobKey,
         lease: JobLease,
-        result: &'a AttemptResult,
+        report @ (id, result): &'a (LeaseId, AttemptResult),
         workers: &mut WorkerRecords,
         changes: &mut Changes<'a>,
     ) -> Result<(), CampaignError> {
+        let key @ (submission_id, seed) = get_job_key(id);
         let job = changes.jobs.get_mut(&key).expect("the lease was in this job");
         let health_events = changes.health_events.entry(submission_id).or_default();
         let worker = &lease.worker;
         let is_unhealthy = workers.is_unhealthy(worker);
         // The verdict of a comparison needs no execution.
-        if job.concurrent_outcome.is_none() || matches!(result, AttemptResult::Failed(_)) {
+        if job.concurrent_outcome.is_none()
+            || matches!(result, AttemptResult::Failed(_) | AttemptResult::Unsaved { .. })
+        {
             workers.record_result(worker, result);
         }
         match result {
@@ -181,17 +182,27 @@ impl WriteTransaction {
                 let error = format!("worker {worker} sent the verdict of seed {}", verdict.seed);
                 job.record_failed_attempt(worker, &error, self.now_ms, &self.policy);
             }
+            AttemptResult::Verdict(verdict)
+                if is_hang(&verdict.outcome) && self.has_completed_execution(job).await? =>
+            {
+                let error = format!("the seed hung on worker {worker}, although another execution completed it");
+                job.record_failed_attempt(worker, &error, self.now_ms, &self.policy);
+            }
             AttemptResult::Verdict(verdict) => {
                 health_events.extend(HealthEvent::from_verdict(verdict, job.provisional_outcome.as_ref()));
-                changes.obsolete_outcomes.extend(job.provisional_outcome.take());
-                changes.obsolete_outcomes.extend(job.concurrent_outcome.take());
-                changes.jobs.remove(&key);
-                changes.verdicts.push((submission_id, verdict));
+                job.revoke_leases(self.now_ms);
+                let outcomes = job.take_outcomes().collect();
+                changes.decided_jobs.extend(changes.jobs.remove(&key));
+                changes.verdicts.push((report, verdict));
+                self.release_outcomes(id, outcomes, &verdict.outcome, changes).await?;
             }
-            AttemptResult::Provisional(outcome) => {
-                changes.obsolete_outcomes.extend(self.add_provisional_outcome(job, &lease, outcome.clone()));
+            AttemptResult::Provisional(provisional) => {
+                let outcomes = self.add_provisional_outcome(job, &lease, provisional.clone());
+                changes.other_results.push(report);
+                self.release_outcomes(id, outcomes, &provisional.outcome, changes).await?;
             }
-            AttemptResult::Failed(error) => {
+            AttemptResult::Failed(error) | AttemptResult::Unsaved { error, .. } => {
+                changes.other_results.push(report);
                 let is_first_failure = job.count_failed_attempts(worker) == 0;
                 if is_first_failure {
                     health_events.push((worker.clone(), HealthEvent::FailedAttempt(error.clone())));
@@ -218,6 +229,32 @@ impl WriteTransaction {
         Ok(())
     }
 
+    /// Returns whether an execution of the seed in the job's campaign ended without a hang.
+    async fn has_completed_execution(&mut self, job: &Job) -> Result<bool, CampaignError> {
+        let campaign_id = self.find_campaign_id(job.submission_id).await?;
+        let rows = self.load_executions(job.submission_id, &[job.seed]).await?;
+        let is_hang_audit = job.is_audit && job.provisional_outcome.iter().any(|earlier| is_hang(&earlier.outcome));
+        Ok(is_hang_audit || rows.iter().any(|row| row.campaign_id == campaign_id && !is_hang(&row.execution.outcome)))
+    }
+
+    /// Disposes of a job's `outcomes`, which the holder of lease `id` has compared with `successor`.
+    async fn release_outcomes(
+        &mut self,
+        id: &LeaseId,
+        outcomes: Vec<ProvisionalOutcome>,
+        successor: &Outcome,
+        changes: &mut Changes<'_>,
+    ) -> Result<(), CampaignError> {
+        for ProvisionalOutcome { outcome, bundle_key, .. } in outcomes {
+            if is_hang(&outcome) && outcome.counters.event_count <= successor.counters.event_count {
+                self.mark_hang_truncated(id, &bundle_key).await?;
+            }
+            // An audit can have the bundle of a late verdict, which equal verdicts share.
+            changes.obsolete_bundle_keys.extend(Some(bundle_key).filter(|key| !key.starts_with("failures/")));
+        }
+        Ok(())
+    }
+
     /// Returns the outcomes that `job` no longer needs.
     fn add_provisional_outcome(
         &self,
@@ -234,14 +271,15 @@ impl WriteTransaction {
                 return obsolete_outcomes;
             }
             None => job.provisional_outcome = Some(provisional),
-            Some(_) if !lease.is_rerun && is_hang => return vec![provisional],
-            Some(_) if !lease.is_rerun => job.concurrent_outcome = Some(provisional),
+            Some(_) if !lease.is_rerun || provisional.contradicted_worker.is_some() => {
+                job.concurrent_outcome = Some(provisional)
+            }
             Some(_) => {
                 obsolete_outcomes.extend(job.provisional_outcome.replace(provisional));
                 obsolete_outcomes.extend(job.concurrent_outcome.take());
             }
         }
-        job.end_leases(self.now_ms, |_| true);
+        job.revoke_leases(self.now_ms);
         // Counting replacements bounds the reruns of a seed that hangs in a different poll each time.
         if !obsolete_outcomes.is_empty() {
             job.record_failed_attempt(&lease.worker, "a hang did not recur in the same poll", 0, &self.policy);
@@ -249,19 +287,40 @@ impl WriteTransaction {
         obsolete_outcomes
     }
 
-    async fn save_changes(&mut self, changes: Changes<'_>) -> Result<(), CampaignError> {
+    /// Returns the keys of the bundles that the ledger no longer names.
+    async fn save_changes(&mut self, mut changes: Changes<'_>) -> Result<Vec<String>, CampaignError> {
         self.save_jobs(&Vec::from_iter(changes.jobs.into_values())).await?;
-        let decided_keys = changes.verdicts.iter().map(|(id, verdict)| (*id, verdict.seed)).collect();
-        self.delete_jobs(decided_keys).await?;
-        for (submission_id, verdicts) in changes.verdicts.into_iter().into_group_map() {
-            self.insert_verdicts(submission_id, &verdicts).await?;
+        self.save_revoked_leases(&changes.decided_jobs).await?;
+        for (id, is_held) in changes.stale_leases {
+            self.update_revoked_lease(&id, is_held).await?;
         }
-        for (id, late) in changes.late_failures {
-            self.compare_late_failure(id, late).await?;
+        let mut compared_keys = Vec::from_iter(changes.decided_jobs.iter().map(|job| (job.submission_id, job.seed)));
+        self.delete_jobs(compared_keys.clone()).await?;
+        for (submission_id, reports) in changes.verdicts.into_iter().into_group_map_by(|((id, _), _)| id.submission_id)
+        {
+            let verdicts = Vec::from_iter(reports.iter().map(|(_, verdict)| *verdict));
+            let inserted_seeds = self.insert_verdicts(submission_id, &verdicts).await?;
+            let superseded = reports.into_iter().filter(|(_, verdict)| !inserted_seeds.contains(&verdict.seed));
+            changes.other_results.extend(superseded.map(|(report, _)| report));
         }
+        let executions = (changes.other_results.into_iter())
+            .filter(|(id, _)| !id.submission_id.is_canary())
+            .filter_map(|(id, result)| Some((*id, ReportedExecution::from_result(result)?)))
+            .into_group_map_by(|(id, _)| id.submission_id);
+        for (submission_id, executions) in executions {
+            compared_keys.extend(executions.iter().map(|(id, _)| get_job_key(id)));
+            self.record_executions(submission_id, executions).await?;
+        }
+        compared_keys.retain(|(submission_id, _)| !submission_id.is_canary());
+        let mut named_keys = HashSet::new();
+        for (submission_id, seeds) in compared_keys.into_iter().into_group_map() {
+            named_keys.extend(self.compare_verdicts(submission_id, &seeds).await?);
+        }
+        named_keys.extend(self.find_conflict_bundles(&changes.obsolete_bundle_keys).await?);
+        changes.obsolete_bundle_keys.retain(|key| !named_keys.contains(key));
         for submission_id in changes.limited_submissions {
             self.apply_abandonment_limits(submission_id).await?;
         }
-        Ok(())
+        Ok(changes.obsolete_bundle_keys)
     }
 }

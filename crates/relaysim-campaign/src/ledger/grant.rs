@@ -74,16 +74,17 @@ impl WriteTransaction {
         Ok(())
     }
 
-    /// Returns whether `submission` has an active canary, or a job that is not abandoned.
+    /// Returns whether `submission` has an active canary, a job that is not abandoned, or an unanswered lease.
     async fn has_pending_work(&mut self, submission: &ActiveSubmission) -> Result<bool, CampaignError> {
         if submission.available_at_ms > Some(self.now_ms) {
             return Ok(true);
         }
         let query = sqlx::query(
             "SELECT 1 WHERE EXISTS (SELECT 1 FROM jobs WHERE submission_id = $1 AND available_at_ms IS NOT NULL)
-             OR EXISTS (SELECT 1 FROM submissions WHERE id = 0 - $1 AND id < 0 AND state = 'active')",
+             OR EXISTS (SELECT 1 FROM submissions WHERE id = 0 - $1 AND id < 0 AND state = 'active')
+             OR EXISTS (SELECT 1 FROM revoked_leases WHERE submission_id = $1 AND expires_at_ms > $2)",
         );
-        Ok(query.bind(submission.id.0).fetch_optional(&mut *self.connection).await?.is_some())
+        Ok(query.bind(submission.id.0).bind(self.now_ms).fetch_optional(&mut *self.connection).await?.is_some())
     }
 
     /// Returns enough live workers that one of them, if any exists, has had no part in each of `jobs`.
@@ -226,7 +227,7 @@ impl WriteTransaction {
     async fn revoke_straggling_duplicates(&mut self, submission: &ActiveSubmission) -> Result<(), CampaignError> {
         let cutoff_ms = submission.compute_straggler_cutoff_ms(self.now_ms);
         let mut jobs = self.find_jobs(submission.id, "lease_count > 1 AND changed_at_ms < $2", &[cutoff_ms]).await?;
-        jobs.iter_mut().for_each(|job| job.leases.truncate(1));
+        jobs.iter_mut().for_each(|job| job.revoked_leases = job.leases.split_off(1));
         self.save_jobs(&jobs).await
     }
 }

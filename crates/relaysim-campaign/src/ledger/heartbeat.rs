@@ -103,7 +103,7 @@ impl WorkerRecords {
             AttemptResult::Verdict(_) | AttemptResult::Provisional(_) => {
                 (record.execution_count, record.is_failing) = (record.execution_count + 1, 0);
             }
-            AttemptResult::Failed(error) => {
+            AttemptResult::Failed(error) | AttemptResult::Unsaved { error, .. } => {
                 (record.failed_attempt_count, record.is_failing) = (record.failed_attempt_count + 1, 1);
                 record.last_error = Some(encode_text(error));
             }

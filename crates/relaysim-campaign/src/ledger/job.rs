@@ -5,6 +5,7 @@ use super::sql::encode_text;
 use crate::SubmissionId;
 use crate::protocol::{LeaseId, ProvisionalOutcome};
 use relaysim_format::AbandonmentReason;
+use relaysim_runner::verdict_policy::is_hang;
 use serde::{Deserialize, Serialize};
 
 pub(super) type JobKey = (SubmissionId, u64);
@@ -27,7 +28,10 @@ pub(super) struct Job {
     pub submission_id: SubmissionId,
     pub seed: u64,
     pub is_sampled: bool,
+    pub is_audit: bool,
     pub leases: Vec<JobLease>,
+    /// The leases that were revoked since the job was loaded. Saving it adds them to `revoked_leases`.
+    pub revoked_leases: Vec<JobLease>,
     pub changed_at_ms: i64,
     /// The end of the retry delay, or of the wait for an overlapping submission.
     pub retry_at_ms: i64,
@@ -59,6 +63,16 @@ impl Job {
         leases
     }
 
+    /// Ends all leases. The submission still waits for the answers of their holders.
+    pub fn revoke_leases(&mut self, now_ms: i64) {
+        let leases = self.end_leases(now_ms, |_| true);
+        self.revoked_leases.extend(leases);
+    }
+
+    pub fn take_outcomes(&mut self) -> impl Iterator<Item = ProvisionalOutcome> + use<> {
+        self.provisional_outcome.take().into_iter().chain(self.concurrent_outcome.take())
+    }
+
     /// Unless a lease continues, either schedules a retry or abandons the job.
     pub fn record_failed_attempt(&mut self, worker: &str, error: &str, failed_at_ms: i64, policy: &LeasePolicy) {
         let delay_ms = (policy.retry_delay.as_millis() as i64) << self.failed_workers.len().min(10);
@@ -71,7 +85,7 @@ impl Job {
 
     /// Ends all leases, and prevents further attempts.
     pub fn abandon_seed(&mut self, reason: AbandonmentReason, error: &str) {
-        self.leases.clear();
+        self.revoked_leases.append(&mut self.leases);
         (self.abandonment_reason, self.last_error) = (Some(reason), Some(encode_text(error)));
     }
 
@@ -95,7 +109,8 @@ impl Job {
 
     /// Returns the worker whose outcome the next execution verifies.
     pub fn get_verified_worker(&self) -> Option<&str> {
-        let earlier = self.provisional_outcome.as_ref().filter(|_| self.concurrent_outcome.is_none())?;
+        let needs_execution = self.concurrent_outcome.as_ref().is_none_or(|concurrent| is_hang(&concurrent.outcome));
+        let earlier = self.provisional_outcome.as_ref().filter(|_| needs_execution)?;
         Some(&earlier.outcome.worker)
     }
 

@@ -11,7 +11,7 @@ use sqlx::{AnyConnection, AssertSqlSafe, Row};
 
 const COLUMNS: &str = "submission_id, seed, is_sampled, leases, lease_count, changed_at_ms, available_at_ms, \
                        failed_workers, unhealthy_workers, last_error, has_usage_error, timed_out_run, \
-                       provisional_outcome, concurrent_outcome";
+                       provisional_outcome, concurrent_outcome, is_audit";
 
 fn shift_leases(leases: Vec<JobLease>, shift_ms: i64) -> Vec<JobLease> {
     let shift_lease = |lease: JobLease| JobLease {
@@ -34,6 +34,8 @@ fn decode_job(row: &AnyRow) -> Result<Job, CampaignError> {
         submission_id: SubmissionId(row.try_get("submission_id")?),
         seed: decode_seed(&row.try_get::<String, _>("seed")?)?,
         is_sampled: row.try_get::<i64, _>("is_sampled")? == 1,
+        is_audit: row.try_get::<i64, _>("is_audit")? == 1,
+        revoked_leases: Vec::new(),
         leases: shift_leases(get_json(row, "leases")?, changed_at_ms),
         changed_at_ms,
         retry_at_ms: available_at_ms.unwrap_or(0),
@@ -90,6 +92,7 @@ impl WriteTransaction {
     }
 
     pub(super) async fn save_jobs(&mut self, jobs: &[Job]) -> Result<(), CampaignError> {
+        self.save_revoked_leases(jobs).await?;
         self.upsert_rows("jobs", COLUMNS, 2, jobs, |query, job| {
             let timed_out_run = match &job.abandonment_reason {
                 Some(AbandonmentReason::RunTimeout(run)) => Some(run),
@@ -109,7 +112,8 @@ impl WriteTransaction {
                 .bind(i64::from(job.abandonment_reason == Some(AbandonmentReason::UsageError)))
                 .bind(encode_json(&timed_out_run)?)
                 .bind(encode_json(&job.provisional_outcome)?)
-                .bind(encode_json(&job.concurrent_outcome)?))
+                .bind(encode_json(&job.concurrent_outcome)?)
+                .bind(i64::from(job.is_audit)))
         })
         .await
     }

@@ -5,12 +5,15 @@
 //!   the leases that they grant and the order in which verdicts are read.
 //! - Every seed below a submission's `next_seed` has a job or a verdict.
 //! - A verdict is inserted only with a current lease of its job, and is never updated.
+//! - Every other reported execution stays in `executions` until the seed's verdict agrees with it.
 //! - Only the database's clock expires a lease.
 
 mod canary;
 mod commit;
+mod conflict;
 mod demand;
 mod exchange;
+mod executions;
 mod grant;
 mod heartbeat;
 mod high_water_mark;
@@ -24,6 +27,7 @@ mod overlap;
 mod quarantine;
 mod resumption;
 mod retention;
+mod revocation;
 mod sharing;
 mod sql;
 mod status;
@@ -33,6 +37,7 @@ mod totals;
 mod verdict;
 mod workers;
 
+pub use conflict::VerdictConflict;
 pub use exchange::ExchangeCommit;
 pub use high_water_mark::HighWaterMark;
 pub use history::SubmissionHistory;

@@ -4,6 +4,7 @@
 
 use super::{Ledger, commit};
 use crate::CampaignError;
+use itertools::Itertools;
 use relaysim_format::BuildId;
 use std::collections::HashSet;
 
@@ -98,10 +99,16 @@ impl Ledger {
         rows.into_iter().map(|(id, prefix)| Ok((serde_json::from_value(id.into())?, prefix))).collect()
     }
 
-    /// Returns the bundle of each execution that awaits its comparison.
+    /// Returns the bundles that jobs, recorded executions and conflicts name.
     pub async fn list_provisional_bundle_keys(&self) -> Result<Vec<String>, CampaignError> {
-        let query = sqlx::query_scalar("SELECT provisional_outcome FROM jobs WHERE provisional_outcome IS NOT NULL");
-        Ok(parse_bundle_keys(query.fetch_all(&self.pool).await?.iter())?)
+        let query = sqlx::query_scalar(
+            "SELECT provisional_outcome FROM jobs WHERE provisional_outcome IS NOT NULL
+             UNION ALL SELECT concurrent_outcome FROM jobs WHERE concurrent_outcome IS NOT NULL
+             UNION ALL SELECT execution FROM executions WHERE state <> 'truncated'",
+        );
+        let keys = parse_bundle_keys(query.fetch_all(&self.pool).await?.iter())?;
+        let query = sqlx::query_scalar("SELECT bundle_key FROM verdict_conflicts WHERE bundle_key IS NOT NULL");
+        Ok(keys.into_iter().chain(query.fetch_all(&self.pool).await?).unique().collect())
     }
 
     /// Returns the bundles of a page of the verdicts after `position`, and the position of the page's last verdict.

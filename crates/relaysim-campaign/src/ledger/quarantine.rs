@@ -5,8 +5,8 @@
 use super::sql::{encode_text, implement_from_row};
 use super::{Ledger, SubmissionState, WriteTransaction};
 use crate::protocol::ProvisionalOutcome;
-use crate::{CampaignError, SubmissionId};
-use relaysim_format::{AbandonmentReason, FailureKind, Verdict};
+use crate::{CampaignError, Submission, SubmissionId};
+use relaysim_format::{AbandonmentReason, FailureKind, UnconfirmedFailure, Verdict};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 
@@ -20,9 +20,11 @@ pub struct QuarantinedWorker {
     pub worker: String,
     /// The error that caused the quarantine.
     pub last_error: String,
+    /// The seeds for which it saved a failure that no other worker confirmed. They ran again instead.
+    pub unconfirmed_failures: Vec<(u64, UnconfirmedFailure)>,
 }
 
-implement_from_row!(QuarantinedWorker { columns: [worker, last_error] });
+implement_from_row!(QuarantinedWorker { columns: [worker, last_error], defaults: [unconfirmed_failures] });
 
 /// Evidence about a worker.
 pub(super) enum HealthEvent {
@@ -63,11 +65,17 @@ impl HealthEvent {
 impl Ledger {
     pub(super) async fn read_quarantined_workers(
         &self,
-        id: SubmissionId,
+        submission: &Submission,
     ) -> Result<Vec<QuarantinedWorker>, CampaignError> {
         let sql =
             "SELECT worker, last_error FROM worker_failures WHERE submission_id = $1 AND seed_count >= $2 ORDER BY 1";
-        Ok(sqlx::query_as(sql).bind(id.0).bind(QUARANTINE_SEED_COUNT).fetch_all(&self.pool).await?)
+        let query = sqlx::query_as(sql).bind(submission.id.0).bind(QUARANTINE_SEED_COUNT);
+        let mut workers: Vec<QuarantinedWorker> = query.fetch_all(&self.pool).await?;
+        let failures = self.read_unconfirmed_failures(submission, "discounted").await?;
+        for QuarantinedWorker { worker, unconfirmed_failures, .. } in &mut workers {
+            unconfirmed_failures.extend(failures.clone().into_iter().filter(|(_, failure)| failure.worker == *worker));
+        }
+        Ok(workers)
     }
 }
 
@@ -124,6 +132,7 @@ impl WriteTransaction {
         if seed_count == QUARANTINE_SEED_COUNT {
             self.discard_mismatches(id, worker).await?;
             self.discard_attempts(id, worker).await?;
+            self.discount_executions(id, worker).await?;
             let canary_id = SubmissionId(-id.0);
             self.discard_attempts(canary_id, worker).await?;
         }
@@ -138,12 +147,18 @@ impl WriteTransaction {
             if has_failed_attempt && job.count_remaining_attempts(&self.policy) > 0 {
                 job.abandonment_reason.take_if(|reason| *reason == AbandonmentReason::FailedAttempts);
             }
-            let mut outcomes =
-                Vec::from_iter(job.provisional_outcome.take().into_iter().chain(job.concurrent_outcome.take()));
-            let has_outcome = outcomes.extract_if(.., |earlier| earlier.outcome.worker == worker).count() > 0;
+            let mut outcomes = Vec::from_iter(job.take_outcomes());
+            // An execution that contradicted the worker can have had the worker's schedule as its input.
+            let depends_on_worker = |earlier: &mut ProvisionalOutcome| {
+                earlier.outcome.worker == worker || earlier.contradicted_worker.as_deref() == Some(worker)
+            };
+            let has_outcome = outcomes.extract_if(.., depends_on_worker).count() > 0;
             let mut outcomes = outcomes.into_iter();
             (job.provisional_outcome, job.concurrent_outcome) = (outcomes.next(), outcomes.next());
-            let ended_leases = job.end_leases(self.now_ms, |lease| has_outcome || lease.worker == worker);
+            let ended_leases = job.end_leases(self.now_ms, |lease| lease.worker == worker);
+            if has_outcome {
+                job.revoke_leases(self.now_ms);
+            }
             has_failed_attempt || has_outcome || !ended_leases.is_empty()
         });
         self.save_jobs(&jobs).await

@@ -122,8 +122,11 @@ impl WriteTransaction {
         is_shared: bool,
     ) -> Result<(), CampaignError> {
         sqlx::query(
-            "INSERT INTO campaigns (id, spec_digest, spec, verification_ppm, created_at_ms, build_id, is_shared)
-             VALUES ($1, $2, $3, $4, $5, $6, $7) ON CONFLICT (id) DO NOTHING",
+            "INSERT INTO campaigns (id, spec_digest, spec, verification_ppm, created_at_ms, build_id, is_shared,
+                                    first_compared_id)
+             VALUES ($1, $2, $3, $4, $5, $6, $7,
+                     (SELECT COALESCE(MAX(first_compared_id), $1) FROM campaigns WHERE spec_digest = $2 AND $8 = 0))
+             ON CONFLICT (id) DO NOTHING",
         )
         .bind(id.0)
         .bind(request.spec.compute_digest())
@@ -132,6 +135,7 @@ impl WriteTransaction {
         .bind(self.now_ms)
         .bind(request.spec.build_id.to_string())
         .bind(i64::from(is_shared))
+        .bind(i64::from(request.is_fresh))
         .execute(&mut *self.connection)
         .await?;
         Ok(())

@@ -113,7 +113,10 @@ impl WriteTransaction {
     ) -> Result<Vec<SubmissionId>, CampaignError> {
         let query = sqlx::query_as::<_, (i64, i64)>(AssertSqlSafe(format!(
             "SELECT id, campaign_id FROM submissions WHERE campaign_id =
-             ({OLD_CAMPAIGNS_QUERY} AND MAX(failed_count) * $2 = 0 ORDER BY campaign_id LIMIT 1)",
+             ({OLD_CAMPAIGNS_QUERY} AND ($2 = 0 OR MAX(failed_count) = 0 AND campaign_id NOT IN (
+                 SELECT campaign_id FROM verdict_conflicts
+                 UNION SELECT campaign_id FROM executions WHERE is_failure = 1 AND state <> 'truncated'
+             )) ORDER BY campaign_id LIMIT 1)",
         )));
         let rows = query.bind(cutoff_ms).bind(i64::from(keeps_failures)).fetch_all(&mut *self.connection).await?;
         for &(id, campaign_id) in &rows {

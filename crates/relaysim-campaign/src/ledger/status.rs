@@ -2,10 +2,10 @@
 
 use super::job::Job;
 use super::job_table::query_jobs;
-use super::sql::{decode_seed, encode_seed, get_json};
-use super::{Ledger, QuarantinedWorker};
+use super::sql::get_json;
+use super::{Ledger, QuarantinedWorker, VerdictConflict};
 use crate::{CampaignError, CampaignId, Submission, SubmissionId};
-use relaysim_format::{AbandonedSeed, Expectations, UnconfirmedFailure};
+use relaysim_format::{AbandonedSeed, Expectations};
 use serde::{Deserialize, Serialize};
 use sqlx::any::AnyRow;
 use sqlx::{AssertSqlSafe, Row};
@@ -53,6 +53,10 @@ pub struct SubmissionProgress {
     pub passed_count: u64,
     /// The number of seeds that failed.
     pub failed_count: u64,
+    /// The number of those seeds, passed or failed, that also had another result than their verdict.
+    pub conflict_count: u64,
+    /// The number of those seeds that still need another execution, to be compared with their verdict.
+    pub audit_count: u64,
     /// Whether enough seeds have passed to show that no run meets an expectation of the test.
     pub is_vacuous: bool,
     /// Whether its passing verdicts were deleted. `passed_count` still includes them.
@@ -97,8 +101,8 @@ pub struct SubmissionStatus {
     pub abandoned_seeds: Vec<AbandonedSeed>,
     /// The ten seeds with the oldest leases, oldest first.
     pub running_seeds: Vec<RunningSeed>,
-    /// A message for each seed that an overlapping submission executed with another result than its verdict.
-    pub verdict_conflicts: Vec<String>,
+    /// The seeds that also had another result than their verdict.
+    pub verdict_conflicts: Vec<VerdictConflict>,
     /// The workers that get none of its seeds.
     pub quarantined_workers: Vec<QuarantinedWorker>,
 }
@@ -120,10 +124,13 @@ impl SubmissionProgress {
         self.submission.seeds.count_seeds() - u128::from(self.passed_count + self.failed_count)
     }
 
-    /// Returns the name of the state. A finished submission can also be `incomplete` or `vacuous`.
+    /// Returns the name of the state. A finished submission can also be `incomplete`, `mismatch` or `vacuous`.
     pub fn format_state(&self) -> String {
         match self.state {
-            SubmissionState::Finished if self.count_remaining_seeds() > 0 => "incomplete".to_owned(),
+            SubmissionState::Finished if self.count_remaining_seeds() > 0 || self.audit_count > 0 => {
+                "incomplete".to_owned()
+            }
+            SubmissionState::Finished if self.conflict_count > 0 => "mismatch".to_owned(),
             SubmissionState::Finished if self.is_vacuous => "vacuous".to_owned(),
             state => state.to_string(),
         }
@@ -157,6 +164,8 @@ impl SubmissionProgress {
             stop_reason: row.try_get("stop_reason")?,
             passed_count: get_count("passed_count")?,
             failed_count: get_count("failed_count")?,
+            conflict_count: get_count("conflict_count")?,
+            audit_count: get_count("audit_count")?,
             is_vacuous: get_count("failed_count")? == get_count("tolerated_count")?
                 && get_json::<Expectations>(row, "expectations")?.is_vacuous(get_count("passed_count")?),
             has_pruned_passes: get_count("has_pruned_passes")? == 1,
@@ -197,7 +206,10 @@ impl Ledger {
     async fn query_progress(&self, clause: &str, parameter: i64) -> Result<Vec<SubmissionProgress>, CampaignError> {
         let elapsed_ms = format!("COALESCE(stopped_at_ms, {}) - submitted_at_ms", self.dialect.clock_ms_expression);
         let sql = format!(
-            "SELECT submissions.*, spec_digest, has_pruned_passes, {elapsed_ms} AS elapsed_ms
+            "SELECT submissions.*, spec_digest, has_pruned_passes, {elapsed_ms} AS elapsed_ms,
+                 (SELECT COUNT(*) FROM verdict_conflicts
+                  WHERE campaign_id = campaigns.id AND seed BETWEEN first_seed AND last_seed) AS conflict_count,
+                 (SELECT COUNT(*) FROM jobs WHERE submission_id = submissions.id AND is_audit = 1) AS audit_count
              FROM submissions JOIN campaigns ON campaigns.id = campaign_id WHERE submissions.id > 0 {clause}"
         );
         let rows = sqlx::query(AssertSqlSafe(sql)).bind(parameter).fetch_all(&self.pool).await?;
@@ -211,7 +223,7 @@ impl Ledger {
             abandoned_seeds: self.read_abandoned_seeds(&progress).await?,
             running_seeds: self.read_running_seeds(&progress).await?,
             verdict_conflicts: self.read_verdict_conflicts(&progress.submission).await?,
-            quarantined_workers: self.read_quarantined_workers(id).await?,
+            quarantined_workers: self.read_quarantined_workers(&progress.submission).await?,
             progress,
         })
     }
@@ -220,21 +232,13 @@ impl Ledger {
     /// unconfirmed failure.
     async fn read_abandoned_seeds(&self, progress: &SubmissionProgress) -> Result<Vec<AbandonedSeed>, CampaignError> {
         let Submission { id, campaign_id, .. } = progress.submission;
-        let condition = "lease_count = 0
-            AND NOT EXISTS (SELECT 1 FROM verdicts WHERE campaign_id = $2 AND verdicts.seed = jobs.seed) ORDER BY seed";
+        let mut failures = self.read_unconfirmed_failures(&progress.submission, "counted").await?;
+        let condition = "lease_count = 0 AND (is_audit = 1
+            OR NOT EXISTS (SELECT 1 FROM verdicts WHERE campaign_id = $2 AND verdicts.seed = jobs.seed)) ORDER BY seed";
         let jobs = query_jobs(&mut *self.pool.acquire().await?, id, condition, &[campaign_id.0]).await?;
         let describe_job = |job: Job| {
             let attempt_count = job.list_failed_attempts().count() as u64;
-            let unconfirmed_failure =
-                job.provisional_outcome.into_iter().chain(job.concurrent_outcome).find_map(|execution| {
-                    let (outcome, bundle) = (execution.outcome, execution.bundle_key);
-                    Some(UnconfirmedFailure {
-                        cause: outcome.failure?,
-                        trace_hash: outcome.trace_hash,
-                        worker: outcome.worker,
-                        bundle,
-                    })
-                });
+            let unconfirmed_failure = failures.remove(&job.seed);
             let is_abandoned = match progress.state {
                 _ if job.abandonment_reason.is_some() => true,
                 SubmissionState::Aborted => job.last_error.is_some() || unconfirmed_failure.is_some(),
@@ -269,15 +273,5 @@ impl Ledger {
         seeds.sort_by_key(|running| (Reverse(running.elapsed_ms), running.seed));
         seeds.truncate(MAX_RUNNING_SEED_COUNT);
         Ok(seeds)
-    }
-
-    async fn read_verdict_conflicts(&self, submission: &Submission) -> Result<Vec<String>, CampaignError> {
-        let query = sqlx::query_as(
-            "SELECT seed, message FROM verdict_conflicts WHERE campaign_id = $1 AND seed BETWEEN $2 AND $3 ORDER BY seed",
-        );
-        let query = query.bind(submission.campaign_id.0).bind(encode_seed(submission.seeds.first()));
-        let rows: Vec<(String, String)> =
-            query.bind(encode_seed(submission.seeds.last())).fetch_all(&self.pool).await?;
-        rows.iter().map(|(seed, message)| Ok(format!("seed {}: {message}", decode_seed(seed)?))).collect()
     }
 }

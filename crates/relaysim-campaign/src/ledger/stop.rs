@@ -85,6 +85,8 @@ impl WriteTransaction {
              WHERE submission_id = $1 AND lease_count > 0",
         );
         query.bind(id.0).execute(&mut *self.connection).await?;
+        let query = sqlx::query("DELETE FROM revoked_leases WHERE submission_id = $1");
+        query.bind(id.0).execute(&mut *self.connection).await?;
         Ok(())
     }
 }

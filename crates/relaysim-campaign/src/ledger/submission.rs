@@ -41,7 +41,15 @@ impl Ledger {
                 let receipt = transaction.submit_campaign(request).await?;
                 let id = receipt.submission.id;
                 let has_pending_canary = transaction.start_canary(id, request).await?;
-                if !has_pending_canary && u128::from(receipt.resumed_count) == request.seeds.count_seeds() {
+                let query = sqlx::query(
+                    "SELECT 1 FROM jobs WHERE submission_id = $1 UNION ALL
+                                         SELECT 1 FROM revoked_leases WHERE submission_id = $1 LIMIT 1",
+                );
+                let has_pending_seed = query.bind(id.0).fetch_optional(&mut *transaction.connection).await?.is_some();
+                if !has_pending_canary
+                    && !has_pending_seed
+                    && u128::from(receipt.resumed_count) == request.seeds.count_seeds()
+                {
                     transaction.stop_submission(id, SubmissionState::Finished, None).await?;
                 }
                 let query = sqlx::query("INSERT INTO receipts VALUES ($1, $2, $3)").bind(&key).bind(id.0);
@@ -147,7 +155,8 @@ impl WriteTransaction {
         for sql in [
             // A submission with an overlapping range can have decided some of the seeds.
             "DELETE FROM jobs WHERE submission_id = $1 AND EXISTS (SELECT 1 FROM verdicts WHERE verdicts.seed = jobs.seed
-             AND campaign_id = (SELECT campaign_id FROM submissions WHERE id = $1))",
+             AND campaign_id = (SELECT campaign_id FROM submissions WHERE id = $1))
+             AND lease_count = 0 AND provisional_outcome IS NULL AND is_audit = 0",
             "UPDATE jobs SET failed_workers = '[]', unhealthy_workers = '[]', last_error = NULL, has_usage_error = 0,
              timed_out_run = NULL, available_at_ms = COALESCE(available_at_ms, 0) WHERE submission_id = $1",
             "DELETE FROM worker_failures WHERE submission_id = $1",

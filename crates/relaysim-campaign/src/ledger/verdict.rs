@@ -1,13 +1,11 @@
 //! The append-only table of verdicts.
 
-use super::sql::{decode_seed, encode_seed, encode_text, implement_from_row};
+use super::sql::{decode_seed, encode_seed, format_seed_list, implement_from_row};
 use super::{Ledger, WriteTransaction};
-use crate::protocol::{LeaseId, ProvisionalOutcome};
 use crate::{CampaignError, CampaignId, Submission, SubmissionId};
-use relaysim_format::{Outcome, Verdict};
-use relaysim_runner::verdict_policy::describe_conflict;
+use relaysim_format::Verdict;
 use serde::{Deserialize, Serialize};
-use sqlx::Row;
+use sqlx::{AssertSqlSafe, Row};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
@@ -97,14 +95,18 @@ impl Ledger {
 }
 
 impl WriteTransaction {
-    /// Inserts `verdicts`, except for seeds that a submission with an overlapping range has decided.
+    pub(super) async fn find_campaign_id(&mut self, id: SubmissionId) -> Result<i64, CampaignError> {
+        let query = sqlx::query_scalar("SELECT campaign_id FROM submissions WHERE id = $1");
+        Ok(query.bind(id.0).fetch_one(&mut *self.connection).await?)
+    }
+
+    /// Inserts `verdicts`, except those that a submission with an overlapping range has decided. Returns their seeds.
     pub(super) async fn insert_verdicts(
         &mut self,
         submission_id: SubmissionId,
         verdicts: &[&Verdict],
-    ) -> Result<(), CampaignError> {
-        let query = sqlx::query_scalar("SELECT campaign_id FROM submissions WHERE id = $1").bind(submission_id.0);
-        let campaign_id: i64 = query.fetch_one(&mut *self.connection).await?;
+    ) -> Result<BTreeSet<u64>, CampaignError> {
+        let campaign_id = self.find_campaign_id(submission_id).await?;
         let revision = self.revision;
         let columns = "campaign_id, seed, revision, failure_kind, verdict";
         let conflict_clause = "(campaign_id, seed) DO NOTHING RETURNING seed";
@@ -120,11 +122,8 @@ impl WriteTransaction {
         for row in insertion.await? {
             inserted_seeds.insert(decode_seed(&row.try_get::<String, _>(0)?)?);
         }
-        let (inserted, superseded): (Vec<&Verdict>, _) =
-            verdicts.iter().partition(|verdict| inserted_seeds.contains(&verdict.seed));
-        for verdict in superseded {
-            self.record_conflict(campaign_id, verdict.seed, &verdict.outcome).await?;
-        }
+        let inserted =
+            Vec::from_iter(verdicts.iter().copied().filter(|verdict| inserted_seeds.contains(&verdict.seed)));
         let submission_count = self.add_to_totals(campaign_id, &inserted).await?;
         if submission_count > 1 {
             self.delete_waiting_jobs(campaign_id, &Vec::from_iter(verdicts.iter().map(|verdict| verdict.seed))).await?;
@@ -135,36 +134,17 @@ impl WriteTransaction {
             self.count_known_failures(CampaignId(campaign_id), &inserted).await?;
             self.apply_failure_limits(CampaignId(campaign_id)).await?;
         }
-        Ok(())
+        Ok(inserted_seeds)
     }
 
-    /// Records a contradiction between the verdict of a seed and the `late` result of its ended lease `id`.
-    pub(super) async fn compare_late_failure(
+    pub(super) async fn load_verdicts(
         &mut self,
-        id: &LeaseId,
-        late: &ProvisionalOutcome,
-    ) -> Result<(), CampaignError> {
-        let query = sqlx::query_scalar(
-            "SELECT campaign_id FROM submissions JOIN campaigns ON campaigns.id = campaign_id
-             WHERE submissions.id = $1 AND spec_digest = $2",
-        );
-        match query.bind(id.submission_id.0).bind(&late.spec_digest).fetch_optional(&mut *self.connection).await? {
-            Some(campaign_id) => self.record_conflict(campaign_id, id.seed, &late.outcome).await,
-            None => Ok(()),
-        }
-    }
-
-    /// Compares `outcome` with the stored verdict of `seed`, if there is one, and records a contradiction.
-    async fn record_conflict(&mut self, campaign_id: i64, seed: u64, outcome: &Outcome) -> Result<(), CampaignError> {
-        let query = sqlx::query_as("SELECT * FROM verdicts WHERE campaign_id = $1 AND seed = $2").bind(campaign_id);
-        let row: Option<VerdictRow> = query.bind(encode_seed(seed)).fetch_optional(&mut *self.connection).await?;
-        if let Some(row) = row
-            && let Some(message) = describe_conflict(&row.decode_verdict()?.outcome, outcome)
-        {
-            let query = sqlx::query("INSERT INTO verdict_conflicts VALUES ($1, $2, $3, NULL) ON CONFLICT DO NOTHING");
-            query.bind(campaign_id).bind(row.seed).bind(encode_text(&message)).execute(&mut *self.connection).await?;
-        }
-        Ok(())
+        campaign_id: i64,
+        seeds: &[u64],
+    ) -> Result<Vec<Verdict>, CampaignError> {
+        let sql = format!("SELECT * FROM verdicts WHERE campaign_id = $1 AND seed IN ({})", format_seed_list(seeds));
+        let query = sqlx::query_as::<_, VerdictRow>(AssertSqlSafe(sql)).persistent(false).bind(campaign_id);
+        query.fetch_all(&mut *self.connection).await?.iter().map(VerdictRow::decode_verdict).collect()
     }
 
     pub(super) async fn find_decided_seeds(

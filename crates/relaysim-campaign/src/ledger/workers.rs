@@ -156,6 +156,8 @@ impl WriteTransaction {
                  WHERE available_at_ms IS NOT NULL",
             );
             query.bind(shift_ms).execute(&mut *self.connection).await?;
+            let query = sqlx::query("UPDATE revoked_leases SET expires_at_ms = expires_at_ms + $1");
+            query.bind(shift_ms).execute(&mut *self.connection).await?;
             let query =
                 sqlx::query("UPDATE workers SET last_seen_at_ms = last_seen_at_ms + $1 WHERE last_seen_at_ms > $2");
             let seen_after_ms = last_exchange_ms.min(self.now_ms) - LOST_WORKER_TIMEOUT_FACTOR * lease_ms;

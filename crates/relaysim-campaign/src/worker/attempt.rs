@@ -6,13 +6,15 @@ use crate::limits::compute_hang_timeout;
 use crate::protocol::{AttemptResult, Coordinator, Lease, ProvisionalOutcome};
 use crate::store::{format_pass_key, format_provisional_key};
 use crate::{CampaignError, CampaignSpec, VerifiedBuild};
-use relaysim_format::{BuildId, Bundle, BundleError, RunRequest, Verdict};
+use relaysim_format::{BuildId, Bundle, BundleError, Outcome, RunRequest, Verdict};
+use relaysim_runner::verdict_policy::{Comparison, compare_outcomes, is_hang};
 use relaysim_runner::{
     AttemptError, Cancellation, EarlierExecution, Executable, Execution, LocationCache, MissingBundleError, Resolution,
-    RunTimeout, SeedExecution, capture_bundle_divergence, format_failure_key, needs_earlier_bundle, resolve_seed,
+    RunTimeout, SeedExecution, capture_bundle_divergence, format_failure_key, merge_mismatch, needs_earlier_bundle,
+    resolve_seed,
 };
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit, oneshot};
 use tokio_util::sync::CancellationToken;
@@ -21,6 +23,8 @@ use tokio_util::sync::CancellationToken;
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// An attempt that waits longer than this for its build leaves its core to other submissions.
 const MAX_BUILD_WAIT: Duration = Duration::from_secs(5);
+/// The time that a stopping worker has to save the bundles of ended executions.
+const SHUTDOWN_SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the attempts of one campaign share.
 #[derive(Default)]
@@ -36,6 +40,8 @@ pub(super) struct AttemptContext<C> {
     pub options: WorkerOptions,
     /// One permit per concurrent execution.
     pub execution_permits: Semaphore,
+    /// Cancelled when the worker stops.
+    pub shutdown: CancellationToken,
 }
 
 pub(super) struct Attempt<C> {
@@ -44,9 +50,12 @@ pub(super) struct Attempt<C> {
     pub worker_name: String,
     pub lease: Lease,
     pub run_timeout: RunTimeout,
+    /// Ends the executions of the attempt, but not the report of one that has ended.
     pub cancellation: CancellationToken,
     pub start_time: Instant,
     pub has_build: AtomicBool,
+    /// The last execution that ended, which is reported even if the attempt then fails.
+    pub last_outcome: Mutex<Option<Outcome>>,
 }
 
 /// Makes the attempts of one campaign start in the ledger's order, although tasks are first polled in any order.
@@ -54,15 +63,6 @@ pub(super) struct QueuePosition {
     /// Closes when the preceding attempt has its permit or needs none.
     pub predecessor: Option<oneshot::Receiver<()>>,
     pub _successor: oneshot::Sender<()>,
-}
-
-impl QueuePosition {
-    async fn acquire_permit(self, permits: &Semaphore) -> SemaphorePermit<'_> {
-        if let Some(predecessor) = self.predecessor {
-            let _ = predecessor.await;
-        }
-        permits.acquire().await.expect("the semaphore is never closed")
-    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -75,6 +75,8 @@ enum InfrastructureError {
     Bundle(#[from] BundleError),
     #[error(transparent)]
     MissingBundle(#[from] MissingBundleError),
+    #[error("the worker stopped before the store had saved the bundle")]
+    Shutdown,
 }
 
 /// Kills an execution when the future that waits for it is dropped.
@@ -93,25 +95,71 @@ impl<C: Coordinator> Attempt<C> {
     }
 
     pub async fn compute_result(&self, position: QueuePosition) -> AttemptResult {
-        match self.cancellation.run_until_cancelled(self.try_compute_result(position)).await {
-            Some(Ok(result)) => result,
-            Some(Err(InfrastructureError::Execution(AttemptError::RunTimeout(run)))) => AttemptResult::RunTimeout(run),
-            Some(Err(error)) => AttemptResult::Failed(format_error(&error)),
-            None => AttemptResult::Released,
-        }
+        let wait_for_timeout = async {
+            self.context.shutdown.cancelled().await;
+            tokio::time::sleep(SHUTDOWN_SAVE_TIMEOUT).await;
+        };
+        let result = tokio::select! {
+            biased;
+            result = self.try_compute_result(position) => result,
+            () = wait_for_timeout => Err(InfrastructureError::Shutdown),
+        };
+        result.unwrap_or_else(|error| match (error, self.replace_last_outcome(None)) {
+            (InfrastructureError::Execution(AttemptError::RunTimeout(run)), _) => AttemptResult::RunTimeout(run),
+            (InfrastructureError::Execution(AttemptError::Cancelled), _) => AttemptResult::Released,
+            (error, Some(outcome)) => AttemptResult::Unsaved { outcome, error: format_error(&error) },
+            (error, None) => AttemptResult::Failed(format_error(&error)),
+        })
+    }
+
+    fn replace_last_outcome(&self, outcome: Option<Outcome>) -> Option<Outcome> {
+        std::mem::replace(&mut self.last_outcome.lock().expect("no holder of the lock panics"), outcome)
+    }
+
+    async fn run_until_cancelled<T>(
+        &self,
+        operation: impl Future<Output = Result<T, InfrastructureError>>,
+    ) -> Result<T, InfrastructureError> {
+        self.cancellation.run_until_cancelled(operation).await.ok_or(AttemptError::Cancelled)?
     }
 
     async fn try_compute_result(&self, position: QueuePosition) -> Result<AttemptResult, InfrastructureError> {
-        if let Some(concurrent) = &self.lease.concurrent_outcome
-            && let Some(bundle) = self.load_bundle(concurrent).await?
-        {
-            drop(position);
-            return self.decide_result(SeedExecution { outcome: concurrent.outcome.clone(), bundle }).await;
+        let mut position = Some(position);
+        if let Some(concurrent) = &self.lease.concurrent_outcome {
+            position = None;
+            if let Some(result) = self.run_until_cancelled(self.compare_saved_executions(concurrent)).await? {
+                return Ok(result);
+            }
         }
-        let spec = self.campaign.spec.get_or_try_init(|| self.fetch_spec()).await?;
-        let build = self.fetch_build(spec.build_id).await?;
-        let permit = position.acquire_permit(&self.context.execution_permits);
-        let Ok(permit) = tokio::time::timeout(PERMIT_TIMEOUT, permit).await else { return Ok(AttemptResult::Released) };
+        let current = match self.execute_lease(position).await? {
+            Ok(execution) => execution,
+            Err(message) => return Ok(AttemptResult::UsageError(message)),
+        };
+        self.replace_last_outcome(Some(current.outcome.clone()));
+        if let (Some(earlier), Some(lost)) = (&self.lease.provisional_outcome, &self.lease.concurrent_outcome)
+            && is_known_mismatch(earlier, lost)
+        {
+            let second =
+                EarlierExecution { outcome: lost.outcome.clone(), bundle: None }.into_execution(&current.bundle);
+            return self.report_mismatch(earlier, second).await;
+        }
+        let wall_seconds = current.outcome.wall_seconds;
+        let resolution = self.resolve_execution(current).await?;
+        self.report_resolution(resolution, wall_seconds).await
+    }
+
+    /// The inner error is the message of the run's usage error.
+    async fn execute_lease(
+        &self,
+        position: Option<QueuePosition>,
+    ) -> Result<Result<SeedExecution, String>, InfrastructureError> {
+        let preparation = async {
+            let spec = self.campaign.spec.get_or_try_init(|| self.fetch_spec()).await?;
+            let build = self.fetch_build(spec.build_id).await?;
+            let permit = tokio::time::timeout(PERMIT_TIMEOUT, self.acquire_permit(position)).await;
+            Ok((spec, build, permit.map_err(|_| AttemptError::Cancelled)?))
+        };
+        let (spec, build, _permit) = self.run_until_cancelled(preparation).await?;
         let run_spec = spec.to_run_spec(self.lease.id.seed);
         let request = RunRequest { hang_timeout: compute_hang_timeout(&self.lease), ..RunRequest::new(run_spec) };
         let execution = match self.execute_seed(request.clone(), &build).await {
@@ -121,11 +169,14 @@ impl<C: Coordinator> Attempt<C> {
             }
             result => result?,
         };
-        drop((permit, build));
-        match SeedExecution::new(spec.build_id, spec.description.clone(), request.spec, execution, &self.worker_name) {
-            Ok(execution) => self.decide_result(execution).await,
-            Err(message) => Ok(AttemptResult::UsageError(message)),
+        Ok(SeedExecution::new(spec.build_id, spec.description.clone(), request.spec, execution, &self.worker_name))
+    }
+
+    async fn acquire_permit(&self, mut position: Option<QueuePosition>) -> SemaphorePermit<'_> {
+        if let Some(predecessor) = position.as_mut().and_then(|position| position.predecessor.take()) {
+            let _ = predecessor.await;
         }
+        self.context.execution_permits.acquire().await.expect("the semaphore is never closed")
     }
 
     async fn fetch_spec(&self) -> Result<CampaignSpec, CampaignError> {
@@ -144,24 +195,72 @@ impl<C: Coordinator> Attempt<C> {
         Ok(build)
     }
 
+    /// Returns `None` if the two executions of the lease do not decide the seed, or the store has lost `concurrent`.
+    async fn compare_saved_executions(
+        &self,
+        concurrent: &ProvisionalOutcome,
+    ) -> Result<Option<AttemptResult>, InfrastructureError> {
+        let Some(bundle) = self.load_bundle(concurrent).await? else { return Ok(None) };
+        let second = SeedExecution { outcome: concurrent.outcome.clone(), bundle };
+        let Some(earlier) = &self.lease.provisional_outcome else { return Ok(None) };
+        if is_known_mismatch(earlier, concurrent) {
+            return self.report_mismatch(earlier, second).await.map(Some);
+        }
+        match self.resolve_execution(second.clone()).await {
+            Ok(Resolution::Mismatch(_)) => self.report_mismatch(earlier, second).await.map(Some),
+            // It had the short hang timeout, so it does not replace the second execution.
+            Ok(_) | Err(InfrastructureError::MissingBundle(_)) if is_hang(&concurrent.outcome) => Ok(None),
+            resolution => self.report_resolution(resolution?, concurrent.outcome.wall_seconds).await.map(Some),
+        }
+    }
+
     /// Compares `current` with the lease's provisional outcome.
-    async fn decide_result(&self, current: SeedExecution) -> Result<AttemptResult, InfrastructureError> {
-        let total_wall_seconds = self.sum_earlier_wall_seconds() + current.outcome.wall_seconds;
+    async fn resolve_execution(&self, current: SeedExecution) -> Result<Resolution, InfrastructureError> {
         let mut earlier = None;
         if let Some(provisional @ ProvisionalOutcome { outcome, .. }) = &self.lease.provisional_outcome {
             let needs_bundle = needs_earlier_bundle(outcome, &current.outcome);
             let bundle = if needs_bundle { self.load_bundle(provisional).await? } else { None };
-            let is_concurrent = self.lease.concurrent_outcome.is_some();
-            earlier = Some(EarlierExecution { outcome: outcome.clone(), bundle, is_concurrent });
+            earlier = Some(EarlierExecution { outcome: outcome.clone(), bundle });
         }
-        match resolve_seed(earlier, current, self.lease.is_sampled)? {
-            Resolution::Rerun(execution) => self.request_rerun(execution).await,
-            Resolution::Verdict { execution: SeedExecution { outcome, bundle }, compared_worker } => {
-                let seed = self.lease.id.seed;
-                let verdict = Verdict { seed, outcome, compared_worker, total_wall_seconds, bundle_key: None };
-                self.finalize_verdict(verdict, &self.capture_divergence(bundle).await?).await
+        Ok(resolve_seed(earlier, current, self.lease.is_sampled)?)
+    }
+
+    /// `wall_seconds` is that of the execution that led to `resolution`.
+    async fn report_resolution(
+        &self,
+        resolution: Resolution,
+        wall_seconds: f64,
+    ) -> Result<AttemptResult, InfrastructureError> {
+        match resolution {
+            Resolution::Rerun(execution) => self.request_rerun(execution, None).await,
+            // The search for the divergence is long, so the ledger gets the mismatch first. The next lease searches.
+            Resolution::Mismatch(executions) => {
+                let [earlier, current] = *executions;
+                self.request_rerun(current, Some(earlier.outcome.worker)).await
+            }
+            Resolution::Verdict { execution, compared_worker } => {
+                self.finalize_verdict(execution, compared_worker, wall_seconds).await
             }
         }
+    }
+
+    /// Gives the verdict `nondeterminism` to two executions that the ledger has recorded.
+    async fn report_mismatch(
+        &self,
+        earlier: &ProvisionalOutcome,
+        second: SeedExecution,
+    ) -> Result<AttemptResult, InfrastructureError> {
+        let first = EarlierExecution { outcome: earlier.outcome.clone(), bundle: self.load_bundle(earlier).await? };
+        let wall_seconds = second.outcome.wall_seconds;
+        let mut executions = [first.into_execution(&second.bundle), second];
+        if self.lease.concurrent_outcome.iter().all(|concurrent| concurrent.contradicted_worker.is_none()) {
+            // Both ran at the same time, so load decided which ended first.
+            executions.sort_by_key(|execution| execution.outcome.failure.is_some());
+        }
+        let compared_worker = Some(executions[1].outcome.worker.clone());
+        let SeedExecution { outcome, bundle } = merge_mismatch(executions);
+        let bundle = self.run_until_cancelled(self.capture_divergence(bundle)).await?;
+        self.finalize_verdict(SeedExecution { outcome, bundle }, compared_worker, wall_seconds).await
     }
 
     /// Calls the blocking `operation`, and discards its result unless `build` is intact before and after it.
@@ -175,9 +274,17 @@ impl<C: Coordinator> Attempt<C> {
             .with_run_timeout(self.run_timeout.clone())
             .with_location_cache(self.campaign.locations.clone());
         let cancellation = Cancellation::new();
-        let _guard = ExecutionGuard(cancellation.clone());
+        let guard = ExecutionGuard(cancellation.clone());
         build.verify_digest().await?;
-        let result = tokio::task::spawn_blocking(move || operation(&executable, &cancellation)).await?;
+        let mut task = tokio::task::spawn_blocking(move || operation(&executable, &cancellation));
+        let result = match self.cancellation.run_until_cancelled(&mut task).await {
+            Some(result) => result?,
+            None => {
+                // The run can have ended already, and its result then counts.
+                drop(guard);
+                task.await?
+            }
+        };
         build.verify_digest().await?;
         Ok(result)
     }
@@ -187,13 +294,10 @@ impl<C: Coordinator> Attempt<C> {
         Ok(self.with_executable(build, execute).await??)
     }
 
-    /// If `bundle` has two executions, tries to find their first differing event.
+    /// Tries to find the first differing event of the two executions in `bundle`.
     async fn capture_divergence(&self, mut bundle: Bundle) -> Result<Bundle, InfrastructureError> {
-        if bundle.divergent_summary.is_none() {
-            return Ok(bundle);
-        }
         let build = self.fetch_build(bundle.build_id).await?;
-        let _permit = self.context.execution_permits.acquire().await;
+        let _permit = self.acquire_permit(None).await;
         let capture = self.with_executable(&build, move |executable, cancellation| {
             capture_bundle_divergence(executable, &mut bundle, cancellation);
             bundle
@@ -210,6 +314,7 @@ impl<C: Coordinator> Attempt<C> {
     async fn request_rerun(
         &self,
         SeedExecution { outcome, bundle }: SeedExecution,
+        contradicted_worker: Option<String>,
     ) -> Result<AttemptResult, InfrastructureError> {
         let bundle_key = format_provisional_key(self.lease.id);
         self.context.coordinator.save_bundle(&bundle_key, bundle.encode()?).await?;
@@ -217,7 +322,7 @@ impl<C: Coordinator> Attempt<C> {
             outcome,
             bundle_key,
             replaced_wall_seconds: self.sum_earlier_wall_seconds(),
-            spec_digest: self.lease.spec_digest.clone(),
+            contradicted_worker,
         }))
     }
 
@@ -229,9 +334,12 @@ impl<C: Coordinator> Attempt<C> {
     /// For a failure, returns only after `bundle` is durable.
     async fn finalize_verdict(
         &self,
-        mut verdict: Verdict,
-        bundle: &Bundle,
+        SeedExecution { outcome, bundle }: SeedExecution,
+        compared_worker: Option<String>,
+        wall_seconds: f64,
     ) -> Result<AttemptResult, InfrastructureError> {
+        let (seed, total_wall_seconds) = (self.lease.id.seed, self.sum_earlier_wall_seconds() + wall_seconds);
+        let mut verdict = Verdict { seed, outcome, compared_worker, total_wall_seconds, bundle_key: None };
         if verdict.outcome.failure.is_some() {
             let bytes = bundle.encode()?;
             let prefix = self.context.coordinator.format_failure_prefix(self.lease.campaign_id);
@@ -243,4 +351,9 @@ impl<C: Coordinator> Attempt<C> {
         }
         Ok(AttemptResult::Verdict(verdict))
     }
+}
+
+/// Returns whether two executions differ, if that is known without their bundles.
+fn is_known_mismatch(earlier: &ProvisionalOutcome, later: &ProvisionalOutcome) -> bool {
+    later.contradicted_worker.is_some() || compare_outcomes(&earlier.outcome, &later.outcome) == Comparison::Different
 }

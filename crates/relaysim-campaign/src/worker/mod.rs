@@ -72,7 +72,12 @@ impl<C: Coordinator> Worker<C> {
         Self {
             name: options.name.clone(),
             instance_id: uuid::Uuid::new_v4().as_fields().0,
-            context: Arc::new(AttemptContext { coordinator, options, execution_permits }),
+            context: Arc::new(AttemptContext {
+                coordinator,
+                options,
+                execution_permits,
+                shutdown: CancellationToken::new(),
+            }),
             campaigns: BTreeMap::new(),
             held_leases: HashMap::new(),
             attempts: JoinSet::new(),
@@ -100,6 +105,7 @@ impl<C: Coordinator> Worker<C> {
             shutdown.run_until_cancelled(self.collect_batch(timeout)).await;
         }
         self.held_leases.values().for_each(|attempt| attempt.cancellation.cancel());
+        self.context.shutdown.cancel();
         while !self.held_leases.is_empty() {
             self.collect_result().await;
         }
@@ -177,6 +183,7 @@ impl<C: Coordinator> Worker<C> {
             cancellation: CancellationToken::new(),
             start_time: Instant::now().into_std(),
             has_build: false.into(),
+            last_outcome: None.into(),
         });
         if self.campaigns.len() > MAX_CACHED_CAMPAIGN_COUNT {
             self.campaigns.pop_first();
@@ -207,7 +214,7 @@ impl<C: Coordinator> Worker<C> {
             match &result {
                 AttemptResult::Verdict(verdict) => self.record_execution(verdict.outcome.wall_seconds),
                 AttemptResult::Provisional(provisional) => self.record_execution(provisional.outcome.wall_seconds),
-                AttemptResult::Failed(error) => {
+                AttemptResult::Failed(error) | AttemptResult::Unsaved { error, .. } => {
                     if !self.context.options.is_local {
                         let (LeaseId { seed, submission_id, .. }, error) =
                             (lease_id, relaysim_runner::escape_control_characters(error));

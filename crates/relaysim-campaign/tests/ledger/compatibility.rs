@@ -31,6 +31,27 @@ async fn version_3_farm_sample_keeps_its_jobs() {
     assert_eq!((lease.id.seed, lease.concurrent_tokens.len()), (4, 0));
 }
 
+/// The coordinator was killed during the second executions of seed 2, which had failed, and seed 3, which had passed.
+#[tokio::test]
+async fn version_4_farm_sample_keeps_its_leases_and_first_executions() {
+    let (ledger, _directory) = open_sample(include_bytes!("samples/version-4-farm.sqlite.zst")).await;
+    let status = ledger.read_status(SubmissionId(3)).await.unwrap();
+    assert_eq!((status.progress.state, status.running_seeds.len()), (SubmissionState::Active, 2));
+    let verdicts = ledger.read_verdicts(&status.progress.submission, &mut VerdictCursor::default()).await.unwrap();
+    assert_eq!(Vec::from_iter(verdicts.iter().map(|verdict| (verdict.seed, verdict.is_verified()))), [(1, true)]);
+
+    ledger.cancel_submission(SubmissionId(3)).await.unwrap();
+    let [abandoned] = ledger.read_status(SubmissionId(3)).await.unwrap().abandoned_seeds.try_into().unwrap();
+    let spec = ledger.read_spec(status.progress.submission.campaign_id).await.unwrap();
+    let submission = ledger.submit_campaign(&SubmissionRequest { spec, ..crate::create_request("2") }).await.unwrap();
+    let mut request = ExchangeRequest { worker: "b".into(), requested_lease_count: 1, ..Default::default() };
+    let lease_id = ledger.exchange_leases(&[request.clone()], None).await.unwrap().responses[0].leases[0].id;
+    request.results.push((lease_id, crate::create_pass(2, "b")));
+    ledger.exchange_leases(&[request], None).await.unwrap();
+    let [conflict] = ledger.read_status(submission.id).await.unwrap().verdict_conflicts.try_into().unwrap();
+    assert_eq!(conflict.bundle_key, Some(abandoned.unconfirmed_failure.unwrap().bundle));
+}
+
 async fn open_sample(sample: &[u8]) -> (Ledger, tempfile::TempDir) {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("ledger.sqlite");

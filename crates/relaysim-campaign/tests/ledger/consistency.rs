@@ -77,8 +77,9 @@ async fn reader_detects_a_rollback_and_damaged_columns() {
 #[tokio::test]
 async fn differing_verdict_of_an_overlapping_submission_is_a_conflict() {
     let other_hash = Outcome { trace_hash: TraceHash(1), ..create_outcome("slow") };
-    let hang = Outcome { trace_hash: TraceHash(1), ..create_failure(1, "slow", FailureKind::Hang).outcome };
-    for (outcome, expected_count) in [(create_outcome("slow"), 0), (other_hash, 1), (hang, 0)] {
+    let hang = create_failure(1, "slow", FailureKind::Hang).outcome;
+    let divergent_hang = Outcome { trace_hash: TraceHash(1), ..hang.clone() };
+    for (outcome, expected_count) in [(create_outcome("slow"), 0), (other_hash, 1), (hang, 0), (divergent_hang, 1)] {
         let fixture = Fixture::new(LONG_LEASES).await;
         let narrow_submission = fixture.submit_seeds("1..3").await;
         let slow_id = fixture.acquire_leases("slow", 1).await[0].id;

@@ -60,6 +60,7 @@ impl Fixture {
         let sql = format!(
             "UPDATE workers SET last_seen_at_ms = last_seen_at_ms - ({step_ms}), heartbeat_at_ms = heartbeat_at_ms - ({step_ms});
              UPDATE jobs SET available_at_ms = available_at_ms - ({step_ms}) WHERE available_at_ms > 0;
+             UPDATE revoked_leases SET expires_at_ms = expires_at_ms - ({step_ms});
              UPDATE jobs SET changed_at_ms = changed_at_ms - ({step_ms})"
         );
         self.execute_sql(&sql).await;

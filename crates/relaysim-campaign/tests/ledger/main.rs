@@ -3,6 +3,7 @@
 mod abandonment;
 mod compatibility;
 mod consistency;
+mod executions;
 mod farm;
 mod postgresql;
 mod quarantine;
@@ -180,12 +181,8 @@ fn create_pass(seed: u64, worker: &str) -> AttemptResult {
 
 /// The key of the bundle is the name of the worker.
 fn create_provisional(outcome: Outcome) -> AttemptResult {
-    AttemptResult::Provisional(ProvisionalOutcome {
-        bundle_key: outcome.worker.clone(),
-        outcome,
-        replaced_wall_seconds: 0.0,
-        spec_digest: create_request("0").spec.compute_digest(),
-    })
+    let bundle_key = outcome.worker.clone();
+    AttemptResult::Provisional(ProvisionalOutcome::new(outcome, bundle_key))
 }
 
 fn create_verdict(seed: u64, outcome: Outcome) -> AttemptResult {
@@ -277,12 +274,7 @@ async fn renewal_extends_a_lease_and_revocation_ends_it() {
 async fn rerun_goes_to_another_worker_where_there_is_one() {
     let fixture = Fixture::new(LONG_LEASES).await;
     let submission = fixture.submit_seeds("7").await;
-    let provisional = ProvisionalOutcome {
-        outcome: create_outcome("a"),
-        bundle_key: "first".into(),
-        replaced_wall_seconds: 0.0,
-        spec_digest: String::new(),
-    };
+    let provisional = ProvisionalOutcome::new(create_outcome("a"), "first".into());
     let lease_id = fixture.acquire_leases("a", 1).await[0].id;
     assert!(fixture.send_result("a", lease_id, AttemptResult::Provisional(provisional.clone())).await);
     assert_eq!(fixture.read_verdicts(&submission).await, []);

@@ -59,7 +59,7 @@ impl Fixture {
     }
 
     /// Only `live_worker` sends heartbeats meanwhile.
-    async fn advance_time(&self, lease_duration_count: usize, live_worker: &str) {
+    pub(super) async fn advance_time(&self, lease_duration_count: usize, live_worker: &str) {
         for _ in 0..3 * lease_duration_count {
             self.step_clock(LONG_LEASES.lease_duration.as_millis() as i64 / 3).await;
             self.acquire_leases(live_worker, 0).await;

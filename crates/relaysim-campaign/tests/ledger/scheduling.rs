@@ -4,17 +4,17 @@ use super::farm::create_failure;
 use super::*;
 use relaysim_format::FailureKind;
 
-const MINUTE_MS: i64 = 60_000;
+pub(super) const MINUTE_MS: i64 = 60_000;
 
 impl Fixture {
     /// Returns whether the lease is current.
-    async fn renew_lease(&self, worker: &str, id: LeaseId) -> bool {
+    pub(super) async fn renew_lease(&self, worker: &str, id: LeaseId) -> bool {
         let request = ExchangeRequest { worker: worker.into(), held_leases: vec![id], ..Default::default() };
         self.send_request(request).await.stale_leases.is_empty()
     }
 
     /// Returns the lease of worker `slow` in a submission whose other seed has passed in 10 minutes.
-    async fn create_straggler(&self) -> (Submission, LeaseId) {
+    pub(super) async fn create_straggler(&self) -> (Submission, LeaseId) {
         let submission = self.submit_seeds("0..2").await;
         let id = self.acquire_leases("slow", 1).await[0].id;
         self.pass_available_seeds("a").await;
@@ -117,10 +117,8 @@ async fn late_failure_of_a_straggler_contradicts_the_pass_of_its_duplicate() {
         let (submission, id) = fixture.create_straggler().await;
         let duplicate_id = fixture.acquire_leases("b", 1).await[0].id;
         assert!(fixture.send_result("b", duplicate_id, create_pass(0, "b")).await);
-        let mut result = create_provisional(create_failure(0, "slow", kind).outcome);
-        if let (AttemptResult::Provisional(late), false) = (&mut result, has_same_spec) {
-            late.spec_digest = "a spec that the ledger has lost".into();
-        }
+        let result = create_provisional(create_failure(0, "slow", kind).outcome);
+        let id = LeaseId { spec_checksum: id.spec_checksum ^ u32::from(!has_same_spec), ..id };
         assert!(!fixture.send_result("slow", id, result).await);
         assert_eq!(fixture.read_status(&submission).await.verdict_conflicts.len(), expected_count);
     }

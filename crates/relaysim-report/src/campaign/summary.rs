@@ -39,7 +39,7 @@ impl CampaignSummary {
     /// Adds `verdict` to the totals. Returns whether it is the first failure with its cause.
     pub fn add_verdict(&mut self, verdict: &Verdict) -> bool {
         let outcome = &verdict.outcome;
-        self.verified_count += u64::from(verdict.compared_worker.is_some());
+        self.verified_count += u64::from(verdict.is_verified());
         self.fault_count += outcome.fault_count;
         self.unfired_fault_count += outcome.unfired_fault_count;
         self.faults.add_outcome(outcome);

@@ -11,8 +11,17 @@ pub(super) fn check_clients(evidence: &Evidence, violations: &mut Violations) {
     for (path, lines) in &evidence.client_outputs {
         // A line does not name its campaign, so every command whose campaigns have these lines is a candidate.
         let candidates = commands.iter().filter(|campaigns| is_output_of_campaigns(lines, campaigns));
-        let expected_codes =
-            candidates.map(|campaigns| campaigns.iter().copied().map(compute_exit_code).max()).collect_vec();
+        // The failure of an expired lease can arrive after a client's last read.
+        let list_codes = |campaigns: &Vec<&Campaign>| {
+            [false, true].map(|is_final| {
+                let has_conflict = |campaign: &Campaign| {
+                    campaign.list_conflicts().next().is_some()
+                        && (is_final || !has_read_without_conflict(evidence, campaign))
+                };
+                campaigns.iter().map(|campaign| compute_exit_code(campaign, has_conflict(campaign))).max()
+            })
+        };
+        let expected_codes = candidates.flat_map(list_codes).unique().collect_vec();
         violations.check_promise(Promise::ClientOutput, !expected_codes.is_empty(), || {
             format!("no command has exactly the {} lines of {} as its final result", lines.len(), path.display())
         });
@@ -58,13 +67,19 @@ fn is_line_of_verdict(line: &Value, verdict: &Value) -> bool {
         && bundle_key == verdict["bundle_key"].as_str()
 }
 
-fn compute_exit_code(campaign: &Campaign) -> i32 {
+fn has_read_without_conflict(evidence: &Evidence, campaign: &Campaign) -> bool {
+    let path = format!("/api/campaigns/{}", campaign.id);
+    let mut statuses = evidence.calls.iter().filter_map(|call| Some(&call.match_success("GET", &path)?.1.body));
+    statuses.any(|status| status["state"] != "active" && status["verdict_conflicts"][0].is_null())
+}
+
+fn compute_exit_code(campaign: &Campaign, has_conflict: bool) -> i32 {
     let mut kinds = campaign.verdicts.iter().filter_map(|verdict| verdict["outcome"]["failure"]["kind"].as_str());
     let state = campaign.status["state"].as_str().unwrap_or_default();
     match state {
         "rejected" => 2,
         _ if !["finished", "stopped"].contains(&state) || campaign.list_abandoned_seeds().next().is_some() => 4,
-        _ if kinds.clone().contains(&"nondeterminism") || campaign.status["verdict_conflicts"][0].is_string() => 3,
+        _ if kinds.clone().contains(&"nondeterminism") || has_conflict => 3,
         _ if kinds.next().is_some() => 1,
         _ if is_vacuous(campaign) => 2,
         _ => 0,

@@ -31,7 +31,8 @@ pub(super) fn check_hangs(evidence: &Evidence, subject: &str, history: &SeedHist
             let is_completed = other.get_outcome().is_some_and(|outcome| !is_hang(outcome));
             is_completed && other.is_accepted_before(report.request_index) && !evidence.is_faulty(other.worker)
         });
-        let is_verdict = report.result["verdict"].is_object() && report.acceptance_index.is_some();
+        let is_verdict =
+            evidence.campaigns.iter().any(|campaign| campaign.verdicts.contains(&report.result["verdict"]));
         violations.check_promise(Promise::Hang, !(is_verdict && has_completed_execution), || {
             format!("{subject}: the hang of request {} overrules a completed execution", report.request_index)
         });

@@ -7,6 +7,7 @@ pub(crate) mod fairness;
 mod fencing;
 pub(crate) mod hangs;
 mod isolation;
+mod mismatches;
 mod quarantine;
 mod reads;
 mod storage;
@@ -64,6 +65,8 @@ pub enum Promise {
     Options,
     /// Two live processes never work under one name.
     WorkerName,
+    /// A campaign reports a mismatch exactly if a worker sent an execution that differs from the verdict.
+    Mismatch,
 }
 
 /// Evidence against a promise.
@@ -104,6 +107,7 @@ pub fn find_violations(evidence: &Evidence) -> anyhow::Result<Vec<Violation>> {
         endings::check_ending(evidence, campaign, &histories, &mut violations);
         endings::check_retries(evidence, campaign, &histories, &mut violations);
         isolation::check_options(evidence, campaign, &histories, &mut violations);
+        mismatches::check_mismatches(evidence, campaign, &histories, &mut violations);
         quarantine::check_quarantines(evidence, campaign, &histories, &mut violations);
         reads::check_reads(evidence, campaign, &histories, &mut violations)?;
     }

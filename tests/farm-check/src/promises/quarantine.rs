@@ -45,7 +45,7 @@ pub(super) fn check_quarantines(
 }
 
 fn is_failed_attempt(report: &Report) -> bool {
-    report.result["failed"].is_string() && !report.is_rejected
+    (report.result["failed"].is_string() || report.result["unsaved"].is_object()) && !report.is_rejected
 }
 
 /// Returns the index of the response after which `worker` must be quarantined, whatever became of unanswered requests.

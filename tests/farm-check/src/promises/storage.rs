@@ -21,14 +21,18 @@ pub(super) fn check_objects(evidence: &Evidence, histories: &SeedHistories, viol
         violations.check_promise(Promise::Replay, digest == Some(&Ok(build_id.to_owned())), || {
             format!("the download of build {build_id} gave {digest:?}")
         });
-        let canary_reports = histories.get(&(-campaign.id, 0)).into_iter().flat_map(|history| &history.reports);
-        let canary_outcome = canary_reports.filter_map(|report| report.get_outcome()).next();
+        let mut canary_reports = histories.get(&(-campaign.id, 0)).into_iter().flat_map(|history| &history.reports);
+        let canary_outcome = canary_reports.clone().filter_map(|report| report.get_outcome()).next();
         let canary = canary_outcome.map(|outcome| (&campaign.status["canary_bundle_key"], outcome));
         // A campaign that ends early can do so between the two executions of its canary.
-        let canary = canary.filter(|(key, _)| key.is_string() || campaign.status["state"] == "finished");
+        let is_decided =
+            canary_reports.any(|report| report.result["verdict"].is_object() && report.acceptance_index.is_some());
+        let canary = canary.filter(|(key, _)| is_decided || key.is_string() || campaign.status["state"] == "finished");
         let verdicts = campaign.verdicts.iter().map(|verdict| (&verdict["bundle_key"], &verdict["outcome"]));
         for (key, outcome) in verdicts.filter(|(_, outcome)| !outcome["failure"].is_null()).chain(canary) {
-            check_replay(evidence, &uploads, key.as_str().unwrap_or_default(), outcome, violations);
+            let is_deterministic = campaign.spec["test"].as_str() != evidence.nondeterministic_test.as_deref();
+            let expected = list_expected_replay_texts(outcome, is_deterministic);
+            check_replay(evidence, &uploads, key.as_str().unwrap_or_default(), &expected, violations);
         }
     }
 }
@@ -36,7 +40,9 @@ pub(super) fn check_objects(evidence: &Evidence, histories: &SeedHistories, viol
 pub(super) fn check_removals(evidence: &Evidence, violations: &mut Violations) {
     let requests = evidence.calls.iter().map(|call| &call.request).filter(|request| request.target == "/api/prune");
     for campaign in evidence.campaigns.iter().filter(|campaign| campaign.is_removed) {
-        let has_failure = campaign.verdicts.iter().any(|verdict| !verdict["outcome"]["failure"].is_null());
+        let has_failure = campaign.verdicts.iter().any(|verdict| !verdict["outcome"]["failure"].is_null())
+            || campaign.list_conflicts().next().is_some()
+            || campaign.list_abandoned_seeds().any(|entry| entry["unconfirmed_failure"].is_object());
         let is_requested = requests.clone().any(|request| !has_failure || request.body["keeps_failures"] == false);
         violations.check_promise(Promise::Retention, is_requested, || {
             format!("campaign {} is missing, and no request pruned it", campaign.id)
@@ -63,7 +69,7 @@ fn check_save_order(evidence: &Evidence, histories: &SeedHistories, uploads: &Up
     }
 }
 
-fn check_replay(evidence: &Evidence, uploads: &Uploads, key: &str, outcome: &Value, violations: &mut Violations) {
+fn check_replay(evidence: &Evidence, uploads: &Uploads, key: &str, expected: &[String], violations: &mut Violations) {
     let download = evidence.bundle_digests.get(key);
     let uploads = uploads.get(&*format!("/bundles/{key}")).into_iter().flatten();
     let uploaded_digests = uploads.filter_map(|(_, digest)| digest.as_str()).dedup().collect_vec();
@@ -73,7 +79,6 @@ fn check_replay(evidence: &Evidence, uploads: &Uploads, key: &str, outcome: &Val
     });
     if let Some(digest) = digest {
         let output = evidence.replay_outputs.get(digest);
-        let expected = list_expected_replay_texts(outcome);
         let is_match = matches!(output, Some(Ok(text)) if expected.iter().all(|part| text.contains(part)));
         violations.check_promise(Promise::Replay, is_match, || {
             format!("the replay of {key} gave {output:?}, expected {expected:?}")
@@ -81,10 +86,12 @@ fn check_replay(evidence: &Evidence, uploads: &Uploads, key: &str, outcome: &Val
     }
 }
 
-fn list_expected_replay_texts(outcome: &Value) -> Vec<String> {
+fn list_expected_replay_texts(outcome: &Value, is_deterministic: bool) -> Vec<String> {
     let hash = outcome["trace_hash"].as_str().unwrap_or("null");
     match parse_divergent_hashes(outcome) {
         Some((first, second)) => ["exit status: 3", "records two executions", first, second].map(String::from).into(),
+        // Two executions can agree by chance, and the replay still differ.
+        None if !is_deterministic => vec![format!("hash {hash}")],
         None => vec!["exit status: 0".into(), format!("matched the record: trace hash {hash}")],
     }
 }

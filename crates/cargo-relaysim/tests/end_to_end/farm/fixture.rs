@@ -165,14 +165,24 @@ impl Farm {
         process
     }
 
-    /// Starts a worker whose runner executes the shell `statement` before it runs `$seed`.
-    pub fn start_worker(&self, name: &str, statement: &str) -> Process {
+    /// Returns a `--runner` option that executes the shell `statement` before it runs `$seed`. The statement can set
+    /// `mode`, which then replaces the value `pass` of that parameter.
+    pub fn create_runner(&self, name: &str, statement: &str) -> String {
         let script = format!(
-            "cat > request-$$\nseed=$(sed -n 's/.*\"seed\":\\([0-9]*\\).*/\\1/p' request-$$)\n{statement}\nexec \"$@\" < request-$$"
+            r#"cat > request-$$
+            seed=$(sed -n 's/.*"seed":\([0-9]*\).*/\1/p' request-$$)
+            {statement}
+            [ -z "$mode" ] || sed -i 's/"mode":"pass"/"mode":"'$mode'"/' request-$$
+            exec "$@" < request-$$"#
         );
         fs::write(self.get_path(&format!("{name}.sh")), script).unwrap();
+        format!("--runner=sh {name}.sh")
+    }
+
+    /// Starts a worker with [`Self::create_runner`].
+    pub fn start_worker(&self, name: &str, statement: &str) -> Process {
         let jobs_option = format!("--jobs={}", self.job_count);
-        let runner_option = format!("--runner=sh {name}.sh");
+        let runner_option = self.create_runner(name, statement);
         let process =
             Process::spawn(&mut self.create_command(&["farm", "worker", &jobs_option, "--name", name, &runner_option]));
         wait_until(|| self.send_request(TOKEN, "GET /api/workers", &[]).1.contains(&format!("{name:?}")));

@@ -9,6 +9,7 @@ mod findings;
 pub mod fixture;
 mod history;
 mod ledger_connections;
+mod mismatches;
 mod pages;
 #[path = "../../../../relaysim-campaign/tests/ledger/postgresql.rs"]
 mod postgresql;

@@ -5,6 +5,9 @@ use std::time::Duration;
 fn periodic(sim: &mut relaysim::Sim) {
     let (seed, failure_period) = (sim.seed(), sim.get_parameter::<u64>("failure_period"));
     let is_endless = sim.get_parameter("endless_seed") == Some(seed);
+    // A runner edits `mode` to change single executions. All values have four letters, so the request keeps its length.
+    let mode = sim.get_parameter::<String>("mode").unwrap_or_default();
+    let step_count = sim.get_parameter("step_count").unwrap_or(0);
     if sim.get_parameter("invalid_seed") == Some(seed) {
         return;
     }
@@ -13,6 +16,13 @@ fn periodic(sim: &mut relaysim::Sim) {
             (0..100_000).for_each(|index: u64| _ = std::hint::black_box([index; 128]));
             tokio::time::sleep(Duration::from_micros(1)).await;
         }
+        for step_index in 0..step_count {
+            let is_middle = step_index == step_count / 2;
+            let diverges = is_middle && matches!(&*mode, "leak" | "both");
+            tokio::time::sleep(Duration::from_millis(1 + u64::from(diverges))).await;
+            while std::hint::black_box(is_middle && matches!(&*mode, "hang" | "both")) {}
+        }
+        assert!(mode != "fail", "this execution is unlucky");
         tokio::time::sleep(Duration::from_millis(seed % 10_000)).await;
         assert!(failure_period.is_none_or(|period| seed % period != 0), "<i>seed</i> {seed} is unlucky");
         Ok::<(), ()>(())

@@ -81,6 +81,8 @@ const CORRUPTIONS: &[Corruption] = &[
     (Hang, |evidence| {
         let outcome = &mut get_sent_failure(evidence)[1]["verdict"]["outcome"];
         (outcome["failure"]["kind"], outcome["wall_seconds"]) = ("hang".into(), 1000.into());
+        let outcome = outcome.clone();
+        get_failure(evidence)["outcome"] = outcome;
     }),
     (Hang, |evidence| {
         let pair = list_results(evidence).find(|pair| pair[1]["provisional"].is_object()).unwrap();
@@ -142,6 +144,18 @@ const CORRUPTIONS: &[Corruption] = &[
         request.body["max_failure_count"] = 1.into();
         append_call(evidence, "POST /api/campaigns", request.body, response.unwrap().body);
         append_leases(evidence, &[], &[1]);
+    }),
+    (Mismatch, |evidence| evidence.campaigns[0].status["verdict_conflicts"] = json!([{ "seed": FAILING_SEED }])),
+    (Mismatch, |evidence| {
+        let mut pair = get_sent_failure(evidence).clone();
+        pair[1]["verdict"]["outcome"]["failure"] = Value::Null;
+        append_exchange(evidence, json!([pair]), json!([]));
+        evidence.calls.last_mut().unwrap().response.as_mut().unwrap().body["stale_leases"] = json!([pair[0]]);
+    }),
+    (Replay, |evidence| {
+        for Campaign { status, .. } in &mut evidence.campaigns {
+            (status["state"], status["canary_bundle_key"]) = ("stopped".into(), Value::Null);
+        }
     }),
     (WorkerName, |evidence| {
         (0..3).for_each(|_| append_exchange(evidence, json!([]), json!([])));

@@ -22,6 +22,8 @@ struct RecordedFarm<'a> {
     farm: &'a Farm,
     runtime: Runtime,
     farm_option: String,
+    /// The workers' `--runner`, if that makes the test nondeterministic.
+    runner_option: Option<String>,
     coordinators: Vec<Process>,
     workers: Vec<Process>,
     /// Each client, with its expected exit code.
@@ -32,6 +34,10 @@ struct RecordedFarm<'a> {
 
 impl<'a> RecordedFarm<'a> {
     fn new(farm: &'a Farm) -> Self {
+        Self::with_runner(farm, None)
+    }
+
+    fn with_runner(farm: &'a Farm, runner_option: Option<String>) -> Self {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let proxy = Proxy::new(&farm.get_path("history.jsonl"), MESSAGE_FAULT_PROBABILITY).unwrap();
         let (mut urls, mut coordinators) = (Vec::new(), Vec::new());
@@ -42,19 +48,33 @@ impl<'a> RecordedFarm<'a> {
             coordinators.push(farm.start_server(index, &COORDINATOR_ARGUMENTS));
         }
         let farm_option = format!("--farm={}", urls.join(","));
-        let mut this =
-            Self { farm, runtime, farm_option, coordinators, workers: Vec::new(), clients: Vec::new(), seed_count: 0 };
+        let mut this = Self {
+            farm,
+            runtime,
+            farm_option,
+            runner_option,
+            coordinators,
+            workers: Vec::new(),
+            clients: Vec::new(),
+            seed_count: 0,
+        };
         this.workers = (0..3).map(|_| this.start_worker()).collect();
         this.start_fresh_campaign();
         this
     }
 
     fn start_worker(&self) -> Process {
-        Process::spawn(&mut self.farm.create_command(&["farm", "worker", "--jobs=1", &self.farm_option]))
+        let mut command = self.farm.create_command(&["farm", "worker", "--jobs=1", &self.farm_option]);
+        Process::spawn(command.args(&self.runner_option))
     }
 
     /// Starts a campaign and returns at its first verdict, so that the next fault occurs under load.
     fn start_fresh_campaign(&mut self) {
+        if self.runner_option.is_some() {
+            let parameters = ["--parameter=mode=pass", "--parameter=step_count=10"];
+            let options = ["--fresh", "--seeds=0..60", "--verify=50%", "--hang-timeout=200ms"];
+            return self.start_client(&[&options[..], &parameters].concat(), 60, 3);
+        }
         self.start_client(&[&["--fresh"], &REFERENCE_OPTIONS[..]].concat(), REFERENCE.1.len(), 1);
     }
 
@@ -103,7 +123,7 @@ impl<'a> RecordedFarm<'a> {
             history_path: self.farm.get_path("history.jsonl"),
             reference_path: write_file("reference", REFERENCE.1.iter().map(|line| line.to_string() + "\n").collect()),
             farm_url: format!("http://{}", self.farm.addresses[0]),
-            nondeterministic_test: None,
+            nondeterministic_test: self.runner_option.as_ref().map(|_| "periodic".into()),
             faulty_workers: Vec::new(),
             relaysim_path: env!("CARGO_BIN_EXE_relaysim").into(),
         };
@@ -111,7 +131,8 @@ impl<'a> RecordedFarm<'a> {
         let (violations, statistics) = (find_violations(&evidence).unwrap(), compute_statistics(&evidence).unwrap());
         assert!(violations.is_empty(), "{violations:#?}");
         assert_eq!(statistics["verdicts"], self.seed_count);
-        assert!(statistics["calls_failed"] > 0 && statistics["bundles_replayed"] > 1, "{statistics:?}");
+        let fault_counts = ["calls_failed", "results_rejected", "leases_lost"].map(|name| statistics[name]);
+        assert!(!fault_counts.contains(&0) && statistics["bundles_replayed"] > 1, "{statistics:?}");
         evidence
     }
 }
@@ -145,6 +166,20 @@ fn campaigns_with_an_endless_seed_and_different_options_pass_the_check() {
     }
     let statistics = compute_statistics(&recorded_farm.assert_promises()).unwrap();
     assert!(statistics["seeds_abandoned"] == 2 && statistics["exit_codes"] == 3, "{statistics:?}");
+}
+
+#[test]
+fn nondeterministic_test_with_hangs_passes_the_check() {
+    let farm = Farm::new(1);
+    // Seed 30 always hangs. The executions of the others vary with their index.
+    let statement = "index=0; until mkdir $seed-$index 2> /dev/null || [ ! -e $0 ]; do index=$((index + 1)); done
+        case $seed:$((index % 2)) in 30:*|?1:0) mode=hang ;; ?2:0) mode=both ;; ?[345]:0|?6:1) mode=fail ;; ?7:1) mode=leak ;; esac";
+    let mut recorded_farm = RecordedFarm::with_runner(&farm, Some(farm.create_runner("worker", statement)));
+    recorded_farm.inject_process_faults();
+    let statistics = compute_statistics(&recorded_farm.assert_promises()).unwrap();
+    for name in ["verdicts_nondeterminism", "verdicts_hang", "results_provisional_hang", "leases_for_comparison"] {
+        assert!(statistics[name] > 0, "{statistics:?}");
+    }
 }
 
 fn inject_ledger_faults<'a>(farm: &'a Farm, postgresql: &PostgresqlServer) -> RecordedFarm<'a> {

@@ -1,0 +1,127 @@
+//! Executions that differ, in the orders in which one of them could be lost.
+
+use super::fixture::{Farm, Process, TOKEN, wait_until};
+use rustix::process::Signal;
+use serde_json::Value;
+use std::fs;
+
+const OPTIONS: [&str; 2] = ["--parameter=mode=pass", "--parameter=step_count=10"];
+/// The trace is too long for its excerpt to show the first difference.
+const LONG_OPTIONS: [&str; 2] = ["--parameter=mode=pass", "--parameter=step_count=20000"];
+
+/// Returns a statement that executes the shell `case` branches in `plan` for the index of each execution of seed 1.
+/// `wait_for NAME` waits until that file exists.
+fn format_plan(plan: &str) -> String {
+    format!(
+        r#"wait_for() {{ until [ -e $1 ] || [ ! -e $0 ]; do sleep 0.05; done; }}
+        if [ "$seed" = 1 ]; then
+            index=0; until mkdir started-$index 2> /dev/null || [ ! -e $0 ]; do index=$((index + 1)); done
+            case $index in {plan} ;; esac
+        fi"#
+    )
+}
+
+impl Farm {
+    fn wait_for_execution(&self, index: u32) {
+        wait_until(|| self.get_path(&format!("started-{index}")).exists());
+    }
+
+    fn start_local_campaign(&self, plan: &str, options: [&[&str]; 2]) -> Process {
+        let runner_option = self.create_runner("local", &format_plan(plan));
+        let mut command = self.create_command(&["run", "--message-format=json", &runner_option]);
+        Process::spawn(command.arg("--executable").arg(&self.executable_path).args(options.concat()))
+    }
+
+    fn read_progress(&self) -> Value {
+        serde_json::from_str::<Value>(&self.send_request(TOKEN, "GET /api/campaigns", &[]).1).unwrap()[0].clone()
+    }
+}
+
+fn parse_mismatch_bundle(stderr: &str) -> &str {
+    let (_, text) = stderr.split_once("MISMATCH seed 1").expect(stderr);
+    text.split_once("relaysim replay ").expect(stderr).1.lines().next().unwrap().trim_matches('\'')
+}
+
+#[test]
+fn interruption_of_the_search_for_a_divergence_keeps_the_mismatch() {
+    let farm = Farm::new(0);
+    let plan = "1|4) mode=leak ;; 2) wait_for never";
+    let start_campaign =
+        || farm.start_local_campaign(plan, [&LONG_OPTIONS, &["--seeds=1", "--verify=all", "--jobs=1"]]);
+    let client = start_campaign();
+    farm.wait_for_execution(2);
+    client.send_signal(Signal::KILL);
+    client.wait_for_exit();
+    assert_eq!(start_campaign().wait_for_exit().assert_exit_code(3).parse_verdicts()[0]["kind"], "nondeterminism");
+}
+
+#[test]
+fn failure_before_an_interruption_contradicts_the_pass_of_a_wider_or_stricter_command() {
+    for options in [["--seeds=1..3", "--verify=0%"], ["--seeds=1", "--verify=all"]] {
+        let farm = Farm::new(0);
+        let start_campaign =
+            |options| farm.start_local_campaign("0) mode=fail ;; 1) wait_for never", [&OPTIONS, options]);
+        let client = start_campaign(&["--seeds=1", "--verify=0%"]);
+        farm.wait_for_execution(1);
+        client.send_signal(Signal::INT);
+        client.wait_for_exit().assert_exit_code(4);
+        for options in [&options, &["--seeds=1", "--verify=0%"]] {
+            let output = start_campaign(options).wait_for_exit().assert_exit_code(3);
+            let replay = farm.run_relaysim(&["replay", parse_mismatch_bundle(&output.stderr)]);
+            replay.assert_exit_code(3).assert_contains("this execution is unlucky");
+        }
+        start_campaign(&["--seeds=1", "--fresh"]).wait_for_exit().assert_exit_code(0);
+    }
+}
+
+#[test]
+fn failure_whose_bundle_cannot_be_saved_contradicts_a_later_pass() {
+    let farm = Farm::new(0);
+    let plan = "0) mode=fail; touch .relaysim/provisional ;; 1) rm .relaysim/provisional";
+    let client = farm.start_local_campaign(plan, [&OPTIONS, &["--seeds=1", "--verify=0%"]]);
+    client.wait_for_exit().assert_exit_code(3).assert_contains("this execution is unlucky");
+}
+
+#[test]
+fn hang_that_ends_after_a_concurrent_pass_is_compared_with_it() {
+    for (mode, expected_code) in [("both", 3), ("hang", 0)] {
+        let farm = Farm::new(0);
+        let plan = format!("0) wait_for started-1 ;; 1) wait_for .relaysim/provisional; mode={mode}");
+        let options = ["--seeds=1", "--verify=all", "--jobs=2", "--hang-timeout=300ms"];
+        let output = farm.start_local_campaign(&plan, [&OPTIONS, &options]).wait_for_exit();
+        assert_eq!(output.assert_exit_code(expected_code).parse_verdicts()[0]["verified"], true);
+    }
+}
+
+#[test]
+fn pass_after_a_hang_is_not_verified() {
+    let farm = Farm::new(0);
+    let options = ["--seeds=1", "--verify=0%", "--hang-timeout=300ms"];
+    let output = farm.start_local_campaign("0) mode=hang", [&OPTIONS, &options]).wait_for_exit();
+    assert_eq!(output.assert_exit_code(0).parse_verdicts()[0]["verified"], false);
+}
+
+#[test]
+fn campaign_waits_for_a_straggler_whose_failure_the_store_delays() {
+    let farm = Farm::new(1);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let statement = format_plan("0) wait_for outage; mode=fail ;; *) wait_for failed");
+    let workers = ["a", "b"].map(|name| farm.start_worker(name, &statement));
+    let client = farm.start_campaign(&[OPTIONS, ["--seeds=1..3", "--verify=0%"]].concat());
+    wait_until(|| farm.read_progress()["canary_bundle_key"].is_string());
+    farm.wait_for_execution(0);
+    let directory = farm.get_path(&format!(".relaysim-farm/store/provisional/{}", farm.read_progress()["id"]));
+    fs::write(&directory, "").unwrap();
+    fs::write(farm.get_path("outage"), "").unwrap();
+    wait_until(|| workers.iter().any(|worker| worker.read_output()[1].contains("PUT /bundles/provisional")));
+    fs::write(farm.get_path("failed"), "").unwrap();
+    wait_until(|| farm.read_progress()["passed_count"] == 2);
+    // The straggler's next heartbeat shows that its lease has ended.
+    std::thread::sleep(std::time::Duration::from_secs(11));
+    fs::remove_file(directory).unwrap();
+
+    let output = client.wait_for_exit().assert_exit_code(3);
+    farm.run_relaysim(&["farm", "prune", "--older-than=0s"]).assert_exit_code(0);
+    farm.run_relaysim(&["farm", "list"]).assert_contains("mismatch");
+    farm.run_relaysim(&["replay", parse_mismatch_bundle(&output.stderr)]).assert_contains("this execution is unlucky");
+}

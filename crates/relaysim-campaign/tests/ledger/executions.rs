@@ -1,0 +1,149 @@
+//! Every reported execution is compared with the verdict of its seed.
+
+use super::farm::{create_failure, create_panic};
+use super::scheduling::MINUTE_MS;
+use super::*;
+use relaysim_format::FailureKind;
+
+pub(super) fn create_saved_failure(worker: &str, kind: FailureKind) -> AttemptResult {
+    create_provisional(create_failure(0, worker, kind).outcome)
+}
+
+impl Fixture {
+    pub(super) async fn read_state(&self, submission: &Submission) -> String {
+        self.read_status(submission).await.progress.format_state()
+    }
+
+    async fn list_conflict_bundles(&self, submission: &Submission) -> Vec<String> {
+        let conflicts = self.read_status(submission).await.verdict_conflicts;
+        conflicts.into_iter().map(|conflict| conflict.bundle_key.unwrap()).collect()
+    }
+
+    /// Returns whether a submission remains after a prune without `--include-failures`.
+    async fn survives_pruning(&self) -> bool {
+        self.prune_campaigns(RetentionPolicy { keeps_failures: true, ..Default::default() }).await;
+        !self.ledger.list_submissions(1).await.unwrap().is_empty()
+    }
+}
+
+#[tokio::test]
+async fn result_of_an_expired_lease_contradicts_an_earlier_or_a_later_verdict() {
+    let mismatch = AttemptResult::Verdict(create_failure(7, "slow", FailureKind::Nondeterminism));
+    for (late_result, verdict, expected_bundle) in [
+        (create_saved_failure("slow", FailureKind::Panic), create_pass(7, "b"), "slow"),
+        (mismatch, create_pass(7, "b"), "key"),
+        (create_pass(7, "slow"), create_panic(7), "key"),
+    ] {
+        for first_index in [0, 1] {
+            let fixture = Fixture::new(EXPIRED_LEASES).await;
+            let submission = fixture.submit_seeds("7").await;
+            let mut reports = [
+                ("slow", fixture.acquire_leases("slow", 1).await[0].id, late_result.clone()),
+                ("b", fixture.acquire_leases("b", 1).await[0].id, verdict.clone()),
+            ];
+            reports.rotate_left(first_index);
+            for (worker, id, result) in reports {
+                assert_eq!(fixture.send_result(worker, id, result).await, worker == "b");
+            }
+            assert_eq!(fixture.list_conflict_bundles(&submission).await, [expected_bundle]);
+            assert_eq!(fixture.read_state(&submission).await, "mismatch");
+            assert_eq!(fixture.ledger.list_provisional_bundle_keys().await.unwrap(), [expected_bundle]);
+            assert!(fixture.survives_pruning().await);
+        }
+    }
+}
+
+#[tokio::test]
+async fn failure_of_a_replaced_worker_is_recorded() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let submission = fixture.submit_seeds("7").await;
+    let results = vec![(fixture.acquire_leases("a", 1).await[0].id, create_saved_failure("a", FailureKind::Panic))];
+    let request = ExchangeRequest { worker: "a".into(), instance_id: 1, results, ..Default::default() };
+    assert!(fixture.send_request(request).await.is_name_taken);
+    fixture.pass_available_seeds("a").await;
+    assert_eq!(fixture.list_conflict_bundles(&submission).await, ["a"]);
+}
+
+#[tokio::test]
+async fn submission_finishes_once_a_revoked_lease_has_answered_or_expired() {
+    for answers in [true, false] {
+        let fixture = Fixture::new(LONG_LEASES).await;
+        let (submission, id) = fixture.create_straggler().await;
+        assert_eq!(fixture.pass_available_seeds("b").await, [0]);
+        for _ in 0..4 {
+            fixture.step_clock(21 * MINUTE_MS).await;
+            assert!(!fixture.renew_lease("slow", id).await);
+        }
+        assert_eq!(fixture.read_state(&submission).await, "active");
+        if answers {
+            fixture.send_result("slow", id, AttemptResult::Released).await;
+        } else {
+            fixture.advance_time(2, "b").await;
+        }
+        assert_eq!(fixture.read_state(&submission).await, "finished");
+    }
+}
+
+#[tokio::test]
+async fn late_hang_is_compared_with_a_further_execution() {
+    let create_failed_verdict = |kind| AttemptResult::Verdict(create_failure(0, "b", kind));
+    for (result, expected_state, expected_abandoned_count) in [
+        (create_pass(0, "b"), "finished", 0),
+        (create_failed_verdict(FailureKind::Nondeterminism), "mismatch", 0),
+        (create_failed_verdict(FailureKind::Hang), "incomplete", 1),
+    ] {
+        let fixture = Fixture::new(LeasePolicy { max_attempt_count: 1, ..LONG_LEASES }).await;
+        let (submission, id) = fixture.create_straggler().await;
+        fixture.pass_available_seeds("b").await;
+        let hang = create_saved_failure("slow", FailureKind::Hang);
+        fixture.send_result("slow", id, hang.clone()).await;
+        let lease = fixture.acquire_leases("slow", 1).await.remove(0);
+        assert_eq!(lease.provisional_outcome.unwrap().bundle_key, "slow");
+        assert!(fixture.send_result("slow", lease.id, result).await);
+        // A repeated request starts no second comparison.
+        fixture.send_result("slow", id, hang).await;
+        assert_eq!(fixture.read_state(&submission).await, expected_state);
+        assert_eq!(fixture.read_status(&submission).await.abandoned_seeds.len(), expected_abandoned_count);
+        assert_eq!(fixture.survives_pruning().await, expected_state != "finished");
+    }
+}
+
+#[tokio::test]
+async fn hang_does_not_overrule_the_pass_of_an_ended_lease() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let (submission, id) = fixture.create_straggler().await;
+    let duplicate_id = fixture.acquire_leases("b", 1).await[0].id;
+    fixture.send_result("slow", id, create_saved_failure("slow", FailureKind::Hang)).await;
+    assert!(!fixture.send_result("b", duplicate_id, create_pass(0, "b")).await);
+    let hang = AttemptResult::Verdict(create_failure(0, "a", FailureKind::Hang));
+    fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, hang).await;
+    assert_eq!(fixture.pass_available_seeds("b").await, [0]);
+    assert_eq!(fixture.read_state(&submission).await, "finished");
+}
+
+#[tokio::test]
+async fn unconfirmed_failure_of_a_concurrent_lease_is_copied_and_not_pruned() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let request = SubmissionRequest { verification_rate: "all".parse().unwrap(), ..create_request("7") };
+    let submission = fixture.ledger.submit_campaign(&request).await.unwrap();
+    let ids = [fixture.acquire_leases("a", 1).await[0].id, fixture.acquire_leases("b", 1).await[0].id];
+    fixture.send_result("a", ids[0], create_provisional(create_outcome("a"))).await;
+    fixture.send_result("b", ids[1], create_saved_failure("b", FailureKind::Panic)).await;
+    fixture.ledger.cancel_submission(submission.id).await.unwrap();
+    assert_eq!(fixture.ledger.list_provisional_bundle_keys().await.unwrap(), ["a", "b"]);
+    assert!(fixture.survives_pruning().await);
+}
+
+#[tokio::test]
+async fn failure_of_a_quarantined_worker_is_kept_but_not_counted() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let submission = fixture.submit_seeds("0..20").await;
+    fixture.acquire_leases("good", 0).await;
+    let id = fixture.acquire_leases("faulty", 1).await[0].id;
+    fixture.send_result("faulty", id, create_saved_failure("faulty", FailureKind::Panic)).await;
+    fixture.fail_available_seeds("faulty").await;
+    assert_eq!(fixture.pass_available_seeds("good").await.len(), 20);
+    assert_eq!(fixture.read_state(&submission).await, "finished");
+    assert_eq!(fixture.read_status(&submission).await.quarantined_workers[0].unconfirmed_failures[0].0, 0);
+    assert!(fixture.survives_pruning().await);
+}
