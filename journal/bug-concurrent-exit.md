@@ -7,6 +7,9 @@
 **Cause.** Preempted polls resume before an exit takes effect. std lets one thread exit, and parks each further one in `pause`, which
 the guard rejected.
 
-**Fix.** `pause` blocks the simulated thread. It cost nothing.
+**Fix.** `pause` blocks the simulated thread until a signal handler has run. It cost nothing.
 
-**Test.** `tasks_exit_at_one_instant`.
+**Failed attempt.** The first version blocked forever. An independent test showed that a program which waits for `SIGTERM` in `pause` then
+never reached its shutdown code, and passed.
+
+**Tests.** `tasks_exit_at_one_instant` and `pause_returns_after_a_handler`.

@@ -16,7 +16,7 @@ which fails the run today. Clients unwind too, because they are the test's code.
 
 **Cost.** Tests that relied on a setting being ignored can fail. `panic = "abort"` adds a rustflag, so such a project is rebuilt once.
 
-**Still open.** No call fails with `EINTR`. TTL, other resource limits, `SO_BINDTODEVICE`, a non-zero `SO_LINGER` and `atexit` have no effect. A
+**Still open.** Only `pause` fails with `EINTR`. TTL, other resource limits, `SO_BINDTODEVICE`, a non-zero `SO_LINGER` and `atexit` have no effect. A
 mask affects neither tokio's listeners nor a default action, and `panic = "abort"` in a configuration file of cargo is not read. None was attempted.
 
 **Tests.** `end_to_end/sources/panic_abort.rs`, and `signals.rs`, `timers.rs` and `files.rs` in `end_to_end/sources/processes`.

@@ -32,6 +32,9 @@ only. `with_host` reads a pinned thread, so it still sees the thread-locals of a
 wait of a host's future as blocking its `LocalSet` would deadlock `futures::executor::block_on(set.run_until(..))`, because a wake of
 a member does not wake the set.
 
+**A regression,** which an independent test found: that same call did deadlock inside a runtime's `block_on`, whose driver it blocks. Such a
+member now wakes the waker of the set, as in tokio, and the set's next poll becomes a nested driver for its members alone.
+
 **Cost.** Each poll of a task of a current-thread `main` now switches the thread pointer three times.
 
 **Tests.** `conformance/std_runtimes.rs`, which also runs on real tokio, and `end_to_end/sources/processes/threads.rs`.

@@ -17,6 +17,7 @@ a `catch_unwind` of the program is on its stack.
   waits in a destructor instead of after catching the panic.
 - A fatal panic whose hook waits fails the run when its process or the run ends. It cannot fail earlier: the hook may yet exit,
   which `restart_on_exit` covers.
+- After a fatal panic, a blocking call skips the destructors of its thread-locals, which could wait too.
 - The facade of std wraps `catch_unwind`, `set_hook` and `take_hook`. That replaces the harness's guard, which noticed a new hook
   only when the old one was dropped.
 

@@ -15,6 +15,10 @@ other task can observe that order, and a `real_file` error keeps the caller's li
 
 **Rejected.** A simulated `spawn_blocking` would also take a stack and a set of thread-locals per operation, although none waits.
 
+**Two regressions,** which an independent test found. A host that returned an error first waited for its unflushed write, and a triggered
+restart then discarded the error; now only `Ok` waits. And 200 hosts that each made 5,000 reads at their start were a `livelock`; now
+one operation in 16 counts towards that limit. Exempting all would leave an endless loop to the run timeout.
+
 **Cost.** A spawn and two polls per operation. After `virtualize_std`, an `unsupported` error inside `tokio::fs` has no line of the
 caller. Operations do not count towards `max_blocking_threads`.
 

@@ -39,6 +39,8 @@ pub struct Hooks {
     pub set_descriptor_limit: fn(u32),
     /// Returns the part of that limit which the sockets of the current process leave for its files.
     pub get_file_limit: fn() -> Option<u32>,
+    /// Blocks the current thread until a signal handler of its process has run.
+    pub wait_for_signal_handler: fn(),
     /// Reads the virtual clocks. On `None` the run fails with `real_clock`.
     pub read_clocks: fn() -> Option<ClockReading>,
     /// Waits in virtual time. On `false` the run fails with `real_clock`.

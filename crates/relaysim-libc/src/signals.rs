@@ -1,16 +1,17 @@
 //! The signal handlers that signal-hook, ctrlc and other users of the `libc` crate install.
 
 use crate::errors::{convert_result, create_error, fail_unsupported};
-use crate::local::get_tables;
+use crate::local::{Waiters, get_tables};
 use libc::{EINVAL, SIG_BLOCK, SIG_DFL, SIG_IGN, SIG_SETMASK, SIG_UNBLOCK};
 use libc::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, c_int, c_void, sighandler_t, siginfo_t, sigset_t};
-use relaysim_core::process::{count_tasks, get_process_index};
+use relaysim_core::process::{block_thread, count_tasks, get_process_index};
 use relaysim_core::signal::{SignalListener, notify_listeners, terminate_process};
 use relaysim_core::task::TaskGroup;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::mem::{transmute, zeroed};
+use std::task::Poll;
 
 /// The action of each signal for which the process has a listening task.
 pub(crate) type ActionTable = RefCell<BTreeMap<c_int, libc::sigaction>>;
@@ -21,6 +22,12 @@ pub(crate) struct SignalMask {
     /// The signals that every thread blocks.
     blocked: Cell<u64>,
     pending: Cell<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct HandlerCalls {
+    count: Cell<u64>,
+    waiters: Waiters,
 }
 
 const DELIVERABLE_SIGNALS: [c_int; 6] = [SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTERM];
@@ -103,6 +110,17 @@ pub(crate) unsafe fn raise(number: c_int) -> c_int {
     if is_handled { 0 } else { unsafe { raise(number) } }
 }
 
+/// Serves `pause(2)`.
+pub fn wait_for_signal_handler() {
+    let tables = get_tables();
+    let initial_count = tables.handler_calls.count.get();
+    let handler_call = poll_fn(move |context| {
+        tables.handler_calls.waiters.add_waker(context.waker());
+        if tables.handler_calls.count.get() == initial_count { Poll::Pending } else { Poll::Ready(()) }
+    });
+    block_thread(handler_call, None);
+}
+
 fn get_bit(number: c_int) -> u64 {
     1 << (number - 1)
 }
@@ -125,6 +143,8 @@ fn run_action(number: c_int) -> bool {
             let mut info: siginfo_t = zeroed();
             info.si_signo = number;
             transmute::<sighandler_t, Handler>(handler)(number, &mut info, std::ptr::null_mut());
+            tables.handler_calls.count.update(|count| count + 1);
+            tables.handler_calls.waiters.wake_all();
         },
     }
     true

@@ -26,14 +26,14 @@ const SOURCES: &[(&str, &str)] = &[
     ("timers", include_str!("sources/processes/timers.rs")),
 ];
 
-/// Returns `passed`, `planted bug` for a panic with that message and a location in the package, or else the failure.
+/// Returns `passed`, `planted bug` for a failure with that message and a location in the package, or else its details.
 fn describe_outcome(verdict: &Value) -> String {
     let [kind, message, location] =
         ["kind", "message", "location"].map(|key| verdict[key].as_str().unwrap_or_default());
     let is_in_package = location.starts_with("tests/sim/") || location.starts_with("src/bin/");
     match (kind, message) {
         _ if verdict["status"] == "passed" => "passed".into(),
-        ("panic", "planted bug") if is_in_package => message.into(),
+        ("panic" | "error", "planted bug") if is_in_package => message.into(),
         _ => format!("{kind} at {location}: {message:.200}"),
     }
 }

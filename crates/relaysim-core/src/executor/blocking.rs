@@ -75,6 +75,7 @@ pub(crate) struct BlockingState {
     pub(crate) fatal_panic_hooks: Vec<(IncarnationId, TaskId)>,
     /// The number of unfinished operations of `tokio::fs`.
     pub(crate) file_operation_counts: FxHashMap<TaskGroup, usize>,
+    pub(crate) started_file_operation_count: u64,
     /// Destructors of a dead process are running.
     pub(crate) is_in_teardown: bool,
     /// A dead process had frames that were never unwound, and that may hold a lock.

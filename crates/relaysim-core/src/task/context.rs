@@ -116,10 +116,15 @@ impl Driver {
         self.thread.is_none().then(ThreadPin::new)
     }
 
+    /// Whether a suspended poll occupies the driver.
+    pub fn is_blocked(self) -> bool {
+        is_driver_blocked(self.driving.id)
+    }
+
     /// Whether a task needs another driver, because a suspended poll occupies this one or its `block_on` has returned.
     pub fn is_replaceable(self) -> bool {
         self.driving.id.is_some_and(|id| with_world(|world| world.executor.blocking.drivers.has_finished(id)))
-            || !self.driving.is_exclusive && is_driver_blocked(self.driving.id)
+            || !self.driving.is_exclusive && self.is_blocked()
     }
 
     /// Calls `poll` through [`Self::call_function`], or waits while a suspended poll occupies the driver or the

@@ -5,10 +5,14 @@
 use super::blocking::can_suspend;
 use super::preemption::yield_once;
 use super::{JoinHandle, TaskGroup, spawn_parallel};
-use crate::world::{update_world, with_world};
+use crate::world::{World, update_world, with_world};
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
+
+/// Operations take no virtual time, so all hosts read their files in the first instant. Only one in this many counts
+/// towards the livelock limit, which still ends an endless loop.
+const LIVELOCK_SAMPLING_INTERVAL: u64 = 16;
 
 /// The output of an operation. Dropping it does not cancel the operation.
 #[derive(Debug)]
@@ -37,11 +41,22 @@ pub fn start_file_operation<T: 'static>(is_inline: bool, operation: impl FnOnce(
         FileOperation::Ready(std::future::ready(group.check_open().map(|()| operation())))
     } else if is_inline {
         let output = operation();
-        FileOperation::Spawned(spawn_parallel(async { output }))
+        spawn_operation(async { output })
     } else {
         let guard = count_operation(group);
-        FileOperation::Spawned(spawn_parallel(async { (operation(), drop(guard)).0 }))
+        spawn_operation(async { (operation(), drop(guard)).0 })
     }
+}
+
+fn spawn_operation<T: 'static>(future: impl Future<Output = T> + 'static) -> FileOperation<T> {
+    with_world(|World { executor, .. }| {
+        executor.blocking.started_file_operation_count += 1;
+        if !executor.blocking.started_file_operation_count.is_multiple_of(LIVELOCK_SAMPLING_INTERVAL) {
+            // The poll of the operation, and that of its caller.
+            executor.instant_poll_count = executor.instant_poll_count.saturating_sub(2);
+        }
+    });
+    FileOperation::Spawned(spawn_parallel(future))
 }
 
 fn count_operation(group: TaskGroup) -> impl Drop {

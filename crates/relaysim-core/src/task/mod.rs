@@ -15,6 +15,7 @@ pub(crate) mod unwinding;
 pub use crate::executor::{Affinity, BoxedFuture, GroupOptions, TaskGroup};
 pub use blocking::{
     block_in_place, block_on, call_blocking, can_block, is_in_async_code, is_on_worker_thread, replace_local_set,
+    yield_as_driver,
 };
 pub(crate) use blocking::{drop_dead_futures, release_std_locks, run_main, run_workers};
 pub(crate) use context::call_outside_runtime;

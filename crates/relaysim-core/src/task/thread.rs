@@ -1,6 +1,6 @@
 //! Calls of code under test on a simulated thread.
 
-use crate::task::unwinding::catch_unwind;
+use crate::task::unwinding::{catch_unwind, is_panic_tolerated};
 use crate::world::with_world;
 use relaysim_model::{Isolation, ThreadSlot};
 
@@ -45,7 +45,10 @@ pub(crate) fn call_on_thread<R>(thread: Option<ThreadSlot>, function: impl FnOnc
     });
     // The panic count is a thread-local, so a panic must end on the thread on which it started.
     let result = call_outlined(|| catch_unwind(std::panic::AssertUnwindSafe(function)));
-    isolation.run_thread_destructors();
+    // A destructor can wait forever, which would hide the panic.
+    if result.is_ok() || with_world(is_panic_tolerated) {
+        isolation.run_thread_destructors();
+    }
     drop(guard);
     result.unwrap_or_else(|payload| std::panic::resume_unwind(payload))
 }

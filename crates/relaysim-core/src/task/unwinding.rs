@@ -84,8 +84,9 @@ pub fn has_fatal_panic() -> bool {
     std::thread::panicking() && with_idle_world(is_panic_tolerated) != Some(true)
 }
 
+/// Whether the run would continue after a panic of the caller.
 #[cold]
-fn is_panic_tolerated(World { timeline, executor, hosts, .. }: &mut World) -> bool {
+pub(super) fn is_panic_tolerated(World { timeline, executor, hosts, .. }: &mut World) -> bool {
     let (host, thread) = (executor.get_current_host(), &executor.blocking.thread);
     if host == HostId::NONE || !executor.is_current_alive() || timeline.has_ended {
         return false;

@@ -1,6 +1,7 @@
 //! What a managed thread asks of glibc directly, whose own versions would bypass the policy with a system call.
 
 use super::emulated::set_errno;
+use crate::policy::escape::Escape;
 use crate::policy::futex::emulate_futex;
 use std::ffi::c_int;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -40,19 +41,11 @@ extern "C" fn pthread_setname_np() -> c_int {
     0
 }
 
-/// std calls it in each further thread that exits, until the first has ended the process.
+/// std also calls it in each further thread that exits, until the first has ended the process.
 #[unsafe(no_mangle)]
-extern "C" fn pause() -> ! {
-    let word = 0_u32;
-    loop {
-        // SAFETY: the address is that of a futex word, and the timeout is null.
-        _ = unsafe {
-            crate::policy::futex::emulate_futex(
-                (&raw const word).expose_provenance(),
-                libc::FUTEX_WAIT,
-                0,
-                std::ptr::null(),
-            )
-        };
-    }
+extern "C" fn pause() -> c_int {
+    let hooks = crate::state::get_active_hooks().unwrap_or_else(|| Escape::BlockingWait.report("pause()"));
+    (hooks.wait_for_signal_handler)();
+    set_errno(libc::EINTR);
+    -1
 }

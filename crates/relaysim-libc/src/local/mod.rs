@@ -136,6 +136,7 @@ pub(crate) struct ProcessTables {
     unix_names: unix::NameTable,
     pub(crate) signal_actions: crate::signals::ActionTable,
     pub(crate) signal_mask: crate::signals::SignalMask,
+    pub(crate) handler_calls: crate::signals::HandlerCalls,
 }
 
 pub(crate) fn get_tables() -> Rc<ProcessTables> {

@@ -5,8 +5,8 @@
 
 use super::{Id, TaskMeta};
 use relaysim_core::task::{
-    AbortHandle, Affinity, BoxedFuture, Driver, ThreadPin, find_running_waker, has_fatal_panic, has_task_panicked,
-    postpone_abort, spawn_boxed,
+    AbortHandle, Affinity, BoxedFuture, Driver, ThreadPin, find_running_waker, get_current_id, has_fatal_panic,
+    has_task_panicked, postpone_abort, spawn_boxed, yield_as_driver,
 };
 use relaysim_model::TaskId;
 use slab::Slab;
@@ -64,6 +64,11 @@ pub(crate) struct TaskSet {
     deferred_wakers: RefCell<Vec<Waker>>,
     /// Woken when the set becomes empty or is closed.
     observers: RefCell<Vec<Waker>>,
+    /// The waker of the set's latest poll, unless it is that of a task. It can belong to another executor, which blocks the
+    /// driver while it waits, and polls the set when it is woken.
+    foreign_waker: Cell<Option<Waker>>,
+    /// A member has woken `foreign_waker`.
+    has_blocked_member: Cell<bool>,
     is_closed: Cell<bool>,
     /// `UnhandledPanic::ShutdownRuntime`.
     pub(crate) closes_on_panic: Cell<bool>,
@@ -160,6 +165,13 @@ impl<S: Scheduler> DriverGuard<S> {
     ) -> Poll<T> {
         Driver::poll_as_driver(is_exclusive, cx, |driver, cx| {
             let tasks = self.scheduler.get_tasks();
+            if let Some(index) = self.index.filter(|_| tasks.has_blocked_member.take()) {
+                yield_as_driver(|driver| tasks.replace_driver(index, driver));
+            }
+            let task_waker = get_current_id().and_then(find_running_waker);
+            tasks
+                .foreign_waker
+                .set(task_waker.filter(|waker| !waker.will_wake(cx.waker())).map(|_| cx.waker().clone()));
             tasks.check_unhandled_panic(cx);
             match self.index {
                 Some(index) => tasks.replace_driver(index, driver),
@@ -199,7 +211,13 @@ impl<S: Scheduler> Entry<S> {
     fn poll_on_driver(&self, cx: &mut Context<'_>, poll: impl FnOnce(&mut Context<'_>) -> Poll<()>) -> Poll<()> {
         let tasks = self.scheduler.get_tasks();
         match tasks.find_driver() {
-            Some(driver) => driver.poll_task(cx, poll),
+            Some(driver) => {
+                if let Some(waker) = driver.is_blocked().then(|| tasks.foreign_waker.take()).flatten() {
+                    tasks.has_blocked_member.set(true);
+                    waker.wake();
+                }
+                driver.poll_task(cx, poll)
+            }
             None if tasks.is_closed() && tasks.drivers.borrow().is_empty() => poll(cx),
             None => {
                 tasks.deferred_wakers.borrow_mut().push(cx.waker().clone());

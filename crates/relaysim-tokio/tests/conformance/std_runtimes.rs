@@ -121,6 +121,29 @@ test_main_in_shadow_build! {
         runtime.block_on(set);
     }
 
+    fn foreign_executor_inside_block_on_drives_a_local_set() {
+        struct ThreadWaker(thread::Thread);
+        #[rustfmt::skip]
+        impl std::task::Wake for ThreadWaker { fn wake(self: Arc<Self>) { self.0.unpark() } }
+        let run_set = || {
+            let (set, waker) = (tokio::task::LocalSet::new(), Arc::new(ThreadWaker(thread::current())).into());
+            let (sender, receiver) = tokio::sync::oneshot::channel();
+            thread::spawn(move || (thread::sleep(DELAY), sender.send(7)));
+            set.spawn_local(async { (THREAD_VALUE.set(receiver.await.unwrap()), thread::sleep(DELAY)) });
+            let mut set = std::pin::pin!(set);
+            while set.as_mut().poll(&mut std::task::Context::from_waker(&waker)).is_pending() {
+                thread::park();
+            }
+            assert_eq!(THREAD_VALUE.take(), 7);
+        };
+        tokio::runtime::Runtime::new().unwrap().block_on(async { (run_set(), tokio::task::block_in_place(run_set)) });
+        create_current_thread_runtime!().block_on(async {
+            let task = tokio::spawn(async {});
+            run_set();
+            assert!(!task.is_finished());
+        });
+    }
+
     fn aborted_task_is_not_dropped_while_its_thread_is_blocked() {
         tokio::task::LocalSet::new().block_on(&create_current_thread_runtime!(), async {
             let drop_count: &RefCell<u32> = Box::leak(Box::default());

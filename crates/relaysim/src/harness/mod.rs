@@ -79,6 +79,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
             get_descriptor_limit: process::get_descriptor_limit,
             set_descriptor_limit: process::set_descriptor_limit,
             get_file_limit: process::get_file_limit,
+            wait_for_signal_handler: relaysim_libc::wait_for_signal_handler,
             read_clocks: process::read_std_clocks,
             manage_descriptor: relaysim_libc::manage_descriptor,
             with_host_name: |callback| _ = process::with_host_name(callback),

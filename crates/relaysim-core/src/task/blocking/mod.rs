@@ -17,7 +17,7 @@ pub use teardown::abandon_dead_destructor;
 pub(crate) use teardown::{drop_dead_futures, release_std_locks};
 pub(crate) use worker::run_workers;
 
-use super::context::{ThreadPin, poll_driver_unblocked, with_context_field};
+use super::context::{Driver, ThreadPin, poll_driver_unblocked, with_context_field};
 use super::thread::call_on_thread;
 use super::thread_limit::poll_free_thread;
 use super::unwinding::{catch_unwind, report_waiting_destructor};
@@ -78,7 +78,9 @@ fn with_call_context<R>(context: CallContext, function: impl FnOnce() -> R) -> R
 }
 
 /// Creates a host's main future and polls it once, as a blocking call. Later polls do not pay for a stack switch.
-pub(crate) async fn run_main<T: 'static>(create_main: impl FnOnce() -> BoxedFuture<T> + 'static) -> T {
+pub(crate) async fn run_main<E: 'static>(
+    create_main: impl FnOnce() -> BoxedFuture<Result<(), E>> + 'static,
+) -> Result<(), E> {
     let start_main = || {
         let mut main = create_main();
         let first_poll = main.as_mut().poll(&mut Context::from_waker(&get_current_waker()));
@@ -103,13 +105,14 @@ pub(crate) async fn run_main<T: 'static>(create_main: impl FnOnce() -> BoxedFutu
         (output, task_context) = with_context_field(|context| context, task_context, poll);
         output
     };
-    let output = poll_fn(move |context| first_poll.take().unwrap_or_else(|| poll_main(context))).await;
+    // An error must not wait, because a kill would discard it.
+    poll_fn(move |context| first_poll.take().unwrap_or_else(|| poll_main(context))).await?;
     super::wait_for_file_operations(TaskGroup::get_default(with_world(|world| {
         world.executor.get_current_incarnation()
     })))
     .await;
     super::preemption::wait_for_preempted_polls().await;
-    output
+    Ok(())
 }
 
 fn copy_task_context() -> TaskContext {
@@ -152,10 +155,27 @@ pub fn block_on<F: Future>(future: F) -> F::Output {
         world.executor.blocking.thread.context == CallContext::Main
             && group.is_some_and(|group| world.executor.task_groups.get_options(group).uses_main_thread)
     };
-    let pin = with_world(polls_on_main_thread).then(ThreadPin::new);
+    let _pin = with_world(polls_on_main_thread).then(ThreadPin::new);
+    wait_as_new_driver(future)
+}
+
+/// Lets tasks run on the caller's thread in the middle of its poll. `add_driver` receives their driver, which ends with
+/// this call. Where the caller cannot wait, it has no effect.
+pub fn yield_as_driver(add_driver: impl Fn(Driver)) {
+    let mut start_driver =
+        |context: &mut Context<'_>| Driver::poll_as_driver(true, context, |driver, _| Poll::Ready(driver));
+    if can_wait() {
+        wait_as_new_driver(async {
+            add_driver(poll_fn(&mut start_driver).await);
+            super::preemption::yield_once().await;
+        });
+    }
+}
+
+fn wait_as_new_driver<F: Future>(future: F) -> F::Output {
     let driver = with_world(|world| world.executor.blocking.drivers.start_block_on());
-    let finish_call = move |_| update_world(move |world| world.executor.blocking.drivers.finish_block_on(driver));
-    let _guard = scopeguard::guard(pin, finish_call);
+    let finish_call = move |()| update_world(move |world| world.executor.blocking.drivers.finish_block_on(driver));
+    let _guard = scopeguard::guard((), finish_call);
     wait_as_driver(future, Some(driver))
 }
 

@@ -40,6 +40,7 @@ const HOOKS: Hooks = Hooks {
     get_descriptor_limit: || None,
     set_descriptor_limit: |_| (),
     get_file_limit: || None,
+    wait_for_signal_handler: || (),
     sleep_thread: |_| false,
     can_wait_on_futex: || false,
     wait_on_futex: |_, _, _, _| unreachable!("a probe has one thread"),

@@ -48,6 +48,27 @@ fn host_completes_an_unflushed_write_before_its_exit(sim: &mut Sim) {
     add_checking_client(sim, || assert_eq!(with_host("server", || fs::read("state").unwrap()), b"data"));
 }
 
+#[relaysim::test]
+fn many_reads_at_one_instant_are_no_livelock(sim: &mut Sim) {
+    sim.set_livelock_poll_limit(1000);
+    add_awaited_server(sim, || block_on(async {
+        for _ in 0..2000 {
+            tokio::fs::metadata(".").await.unwrap();
+        }
+    }));
+}
+
+#[relaysim::test]
+fn error_with_an_unflushed_write_before_a_restart_fails(sim: &mut Sim) {
+    sim.add_host("server", || async {
+        write_without_flush().await.unwrap();
+        relaysim::reach_marker("return");
+        Err(format_args!("planted bug"))
+    });
+    sim.schedule_fault_after(relaysim::Trigger::marker("return"), 0 * SECOND, Fault::restart("server", 9 * SECOND));
+    add_checking_client(sim, || ());
+}
+
 fn open_state() -> fs::File {
     fs::File::options().read(true).write(true).open("state").unwrap()
 }

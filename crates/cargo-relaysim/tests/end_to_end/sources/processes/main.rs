@@ -1,4 +1,4 @@
-//! A test passes, unless its name ends with `_fails` or `_fails_by_seed`. Those panic with the message `planted bug`.
+//! A test passes, unless its name ends with `_fails` or `_fails_by_seed`. Those fail with the message `planted bug`.
 
 mod files;
 mod known_bugs;

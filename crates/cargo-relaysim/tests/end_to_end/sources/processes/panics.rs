@@ -48,6 +48,15 @@ fn unwinding_of_a_task_inside_catch_unwind_fails(sim: &mut Sim) {
 }
 
 #[relaysim::test]
+fn panic_of_a_blocking_call_with_a_slow_thread_local_fails(sim: &mut Sim) {
+    thread_local!(static GUARD: DropGuard<fn()> = DropGuard(|| thread::sleep(10 * SECOND)));
+    sim.isolate_statics("sim::panics::*");
+    add_server_thread(sim, true, || {
+        tokio::runtime::Runtime::new().unwrap().spawn_blocking(|| GUARD.with(|_| panic!("planted bug")));
+    });
+}
+
+#[relaysim::test]
 fn kill_during_a_caught_panic(sim: &mut Sim) {
     let bodies = [|| _ = panic::catch_unwind(panic_with_slow_destructor), || _ = panic::catch_unwind(panic_with_slow_hook)];
     add_server_thread(sim, true, bodies[sim.seed() as usize % 2]);

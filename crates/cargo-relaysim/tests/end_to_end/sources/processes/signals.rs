@@ -55,3 +55,14 @@ fn listener_needs_a_driver_of_its_runtime(sim: &mut Sim) {
     });
     sim.schedule_fault(SECOND, Fault::signal("server", Signal::Sighup));
 }
+
+#[relaysim::test]
+fn pause_returns_after_a_handler(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        let flag = Arc::<AtomicBool>::default();
+        signal_hook::flag::register(libc::SIGHUP, flag.clone()).unwrap();
+        assert_eq!((unsafe { libc::pause() }, std::io::Error::last_os_error().raw_os_error()), (-1, Some(libc::EINTR)));
+        assert!(flag.load(SeqCst));
+    });
+    sim.schedule_fault(SECOND, Fault::signal("server", Signal::Sighup));
+}
