@@ -1,6 +1,6 @@
 # Invariants that missed a violation
 
-Found by the independent test of fault injection. Each showed in 100 of 100 seeds.
+Found by the independent test of fault injection. The first four showed in 100 of 100 seeds.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
@@ -8,6 +8,7 @@ Found by the independent test of fault injection. Each showed in 100 of 100 seed
 | No last check before `deadlock` or `timeout` | The end was recognized by "no running client" alone | `is_last_instant` covers all three ends |
 | The state after a fault that an invariant's marker triggered was never checked | A second check ran only if the last client had returned | The check repeats while a task ran or a fault started |
 | The last check read the default for a client's volatile `HostState` | The client had exited before it | The values of the clients that returned at the last instant stay readable |
+| `--causality` exited with 3 if a check reached a marker (found later, by an independent test of the core) | The stop before a branch is an extra instant, and had its own check | An instant without a trace event has no check, unless a periodic one is due |
 
 Wrong guesses and rejected options:
 

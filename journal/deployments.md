@@ -26,6 +26,8 @@ incidents come from that.
 
 ## Queues
 
+Superseded: queues now hold their packets ([bug-queued-packets.md](bug-queued-packets.md)).
+
 A bandwidth queue is one time stamp, and its packets are already in the event queue, so they cannot be rescheduled when
 the rate changes. Keeping the idle time would turn the end of a 32 kbit/s fault with 64 kB queued into 16 s of total
 loss. The backlog keeps its size in bytes instead. New packets get the right delay and drops, and can overtake old ones.

@@ -94,12 +94,20 @@ impl FaultBudget {
         self.get_usage(host, time).filter(|usage| time < usage.delay_end).unwrap_or_default().total_delay
     }
 
+    /// Adds to the active delay of `host`. Only a profile without a budget can do so in a quiet period, which is ignored.
+    pub(super) fn record_delay(&mut self, host: HostId, start_time: Duration, end_time: Duration, delay: Duration) {
+        if let Some(usage) = self.get_usage(host, start_time).filter(|_| !delay.is_zero()) {
+            let (total_delay, delay_end) =
+                (self.get_active_delay(host, start_time) + delay, usage.delay_end.max(end_time));
+            self.hosts[host.0 as usize] = HostUsage { total_delay, delay_end, ..usage };
+        }
+    }
+
     /// A fault that adds a `delay` counts until the last packet that it delays has arrived.
     pub(super) fn record_fault(&mut self, host: HostId, start_time: Duration, mut end_time: Duration, delay: Duration) {
+        self.record_delay(host, start_time, end_time, delay);
         let mut usage = self.get_usage(host, start_time).expect("the fault was admitted");
         if !delay.is_zero() {
-            usage.total_delay = self.get_active_delay(host, start_time) + delay;
-            usage.delay_end = usage.delay_end.max(end_time);
             end_time += usage.total_delay;
         }
         usage.faulted_time += end_time.saturating_sub(usage.latest_end);

@@ -2,6 +2,7 @@
 
 use super::availability::HostGroup;
 use super::context::Topology;
+use super::degradation::merge_links;
 use super::distribution::{choose_item, draw_log_uniform};
 use super::kinds::{draw_kind, is_outage};
 use super::mix::FaultMix;
@@ -9,7 +10,7 @@ use super::plan::FaultPlan;
 use crate::network::{PacketWatch, Path};
 use crate::rng::Rng;
 use relaysim_model::{Fault, FaultKind, FaultType, HostId, ScheduledFault, Trigger};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// The probability that a fault is timed from the end of the burst's outages, not from the start of its predecessor.
@@ -84,7 +85,8 @@ impl Burst {
     }
 
     /// Draws the fault that starts at `next_time`, and when its successor starts. A host must be eligible.
-    pub(super) fn draw_fault(&mut self, topology: &Topology<'_>, plan: &mut FaultPlan) -> ScheduledFault {
+    pub(super) fn draw_fault(&mut self, topology: &Topology<'_>, plans: &mut [FaultPlan]) -> ScheduledFault {
+        let plan = &plans[self.profile_index];
         let (start_time, mix) = (self.next_time, &plan.mix);
         self.remaining_count -= 1;
         if self.path[1] == HostId::NONE {
@@ -104,7 +106,7 @@ impl Burst {
             .filter(is_admitted);
         let fault_type = if split.is_some() { FaultType::Partition } else { fault_type };
         let (group, peer_pattern) = (split
-            .or_else(|| self.draw_group(topology, plan, fault_type, host).filter(is_admitted)))
+            .or_else(|| self.draw_group(topology, plan, fault_type, [host, peer]).filter(is_admitted)))
         .unwrap_or_else(|| {
             (
                 HostGroup { pattern: topology.hosts.get_host(host).name.clone(), hosts: vec![host] },
@@ -115,7 +117,8 @@ impl Burst {
         let (available_ms, rng) =
             (plan.get_available_ms(&group.hosts, start_time).expect("the hosts are eligible"), &mut self.rng);
         let mut duration_ms = mix.draw_duration_ms(fault_type, available_ms, self.remaining_count > 0, rng);
-        let link = topology.network.get_link_settings(host, peer);
+        let link =
+            merge_links(topology.network.get_link_settings(host, peer), topology.network.get_link_settings(peer, host));
         let max_delay = plan.get_max_delay(&group.hosts, start_time, Duration::from_millis(available_ms - duration_ms));
         let (mut kind, delay) = draw_kind(fault_type, &peer_pattern, link, mix.max_duration_ms, max_delay, rng);
         if let FaultKind::Loss { probability } = &mut kind {
@@ -133,8 +136,16 @@ impl Burst {
         }
         self.previous_time = Some(start_time);
         self.plan_next_fault(mix);
-        plan.record_fault(&group.hosts, start_time, start_time + duration, delay);
-        self.schedule_fault(&plan.mix, start_time, Fault { kind, traffic, host: group.pattern, duration })
+        for (index, plan) in plans.iter_mut().enumerate() {
+            let record =
+                if index == self.profile_index { FaultPlan::record_fault } else { FaultPlan::record_foreign_delay };
+            record(plan, &group.hosts, start_time, start_time + duration, delay);
+        }
+        self.schedule_fault(
+            &plans[self.profile_index].mix,
+            start_time,
+            Fault { kind, traffic, host: group.pattern, duration },
+        )
     }
 
     /// Draws a group of at least two and at most half of the profile's hosts. Returns it with the pattern of the others.
@@ -154,12 +165,23 @@ impl Burst {
         topology: &Topology<'_>,
         plan: &FaultPlan,
         fault_type: FaultType,
-        host: HostId,
+        [host, peer]: Path,
     ) -> Option<(HostGroup, String)> {
         let domain = plan.availability.domains.get(&host).filter(|_| self.rng.draw_bool(DOMAIN_PROBABILITY))?;
         let hosts = domain.hosts.iter().copied().filter(|&host| topology.is_applicable(fault_type, host));
         let group = topology.create_host_group(&domain.pattern, hosts.collect());
-        topology.exclude_host_group("*", &group).map(|peer_pattern| (group, peer_pattern))
+        let peer_pattern = topology.exclude_host_group("*", &group)?;
+        if fault_type != FaultType::Link {
+            return Some((group, peer_pattern));
+        }
+        // The fault has one link, so it covers only the peers whose links to the domain equal those of the path.
+        let get_links =
+            |host, peer| [(host, peer), (peer, host)].map(|ends| topology.network.get_link_settings(ends.0, ends.1));
+        let (links, mut peers) = (get_links(host, peer), topology.network.match_hosts(&peer_pattern).ok()?);
+        let members =
+            BTreeMap::from_iter(group.hosts.iter().map(|&host| (topology.network.get_link_class(host), host)));
+        peers.retain(|&peer| members.values().all(|&host| get_links(host, peer) == links));
+        (!peers.is_empty()).then(|| (group, topology.create_host_group(&peer_pattern, peers).pattern))
     }
 
     /// Redraws when the next fault starts, given that it is not before `min_ms`, and the host if there is no path yet.

@@ -16,6 +16,31 @@ const MIN_QUEUE_SIZE: u64 = 3000;
 /// Those of IPv6's minimum, IPsec and WireGuard.
 const TUNNEL_MTUS: [u16; 3] = [1280, 1400, 1420];
 
+/// Returns the worse value of each setting. A `link` fault replaces both directions, and must improve neither.
+pub(super) fn merge_links(first: Link, second: Link) -> Link {
+    let get_maximum = |get: fn(&Link) -> Option<f64>| get(&first).into_iter().chain(get(&second)).reduce(f64::max);
+    let get_burst_loss = |link: &Link| {
+        let (burst, gap) = (link.mean_burst?.as_secs_f64(), link.mean_gap?.as_secs_f64());
+        Some(link.burst_loss_probability? * burst / (burst + gap))
+    };
+    let mut link = if get_burst_loss(&second) > get_burst_loss(&first) { second } else { first };
+    let [first_latency, second_latency] = [first, second].map(|link| link.get_latency_range().into_inner());
+    if first_latency != second_latency {
+        link = link.latency(first_latency.0.max(second_latency.0)..=first_latency.1.max(second_latency.1));
+    }
+    let bandwidth = [first, second].iter().filter_map(|link| link.bits_per_second.zip(link.queue_size)).min();
+    (link.bits_per_second, link.queue_size) = bandwidth.unzip();
+    link.max_jitter = first.max_jitter.max(second.max_jitter);
+    link.max_reorder_delay = first.max_reorder_delay.max(second.max_reorder_delay);
+    link.loss_probability = get_maximum(|link| link.loss_probability);
+    link.reorder_probability = get_maximum(|link| link.reorder_probability);
+    link.duplicate_probability = get_maximum(|link| link.duplicate_probability);
+    link.corruption_probability = get_maximum(|link| link.corruption_probability);
+    link.mtu = first.mtu.into_iter().chain(second.mtu).min();
+    link.drop_fragments = first.drop_fragments.max(second.drop_fragments);
+    link
+}
+
 /// Returns `link` with one setting degraded, and the delay that this adds: about `delay` or none, and at most `max_delay`.
 pub(super) fn draw_degraded_link(link: Link, delay: Duration, max_delay: Duration, rng: &mut Rng) -> (Link, Duration) {
     let (delay, probability) = (delay.max(MIN_DELAY), rng.draw_between(5, 90) as f64 / 100.0);
@@ -36,7 +61,9 @@ pub(super) fn draw_degraded_link(link: Link, delay: Duration, max_delay: Duratio
             (link.bandwidth(bits_per_second, queue_size), drain_time)
         }
     };
-    std::iter::repeat(link).map(draw_candidate).find(|&(_, delay)| delay <= max_delay).expect("the iterator is endless")
+    let mut candidates = std::iter::repeat(link).map(draw_candidate);
+    let (candidate, delay) = candidates.find(|&(_, delay)| delay <= max_delay).expect("the iterator is endless");
+    (merge_links(candidate, link), delay)
 }
 
 /// Returns a log-uniform rate, the size of a queue that takes about `delay` to drain, and that time in whole milliseconds.

@@ -77,7 +77,7 @@ impl Generator {
     fn draw_next_fault(&mut self, topology: &Topology<'_>) -> Option<(ScheduledFault, Duration)> {
         let (_, mut burst) = self.bursts.pop_first()?;
         let (profile_index, is_first) = (burst.profile_index, burst.path[1] == HostId::NONE);
-        let scheduled = burst.draw_fault(topology, &mut self.plans[profile_index]);
+        let scheduled = burst.draw_fault(topology, &mut self.plans);
         let event_time = burst.cause.as_ref().map(|cause| cause.event_time);
         if burst.is_timed() {
             self.plans[profile_index].consume_timed_faults(1);

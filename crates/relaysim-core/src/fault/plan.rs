@@ -77,6 +77,19 @@ impl FaultPlan {
         }
     }
 
+    /// Counts the `delay` of a fault of another profile, which adds to those of this one.
+    pub(super) fn record_foreign_delay(
+        &mut self,
+        hosts: &[HostId],
+        start_time: Duration,
+        end_time: Duration,
+        delay: Duration,
+    ) {
+        if let Some(budget) = &mut self.budget {
+            hosts.iter().for_each(|&host| budget.record_delay(host, start_time, end_time, delay));
+        }
+    }
+
     /// Draws whether a poll of `host`, whose rarest edge has `hit_count` hits, starts a burst on its path.
     pub(super) fn draw_automatic_burst(
         &mut self,
@@ -287,6 +300,12 @@ impl FaultProfile {
             self.burst_count.as_ref().filter(|range| range.is_empty() || *range.end() > MAX_BURST_COUNT)
         {
             return Err(format!("the profile's burst_count {range:?} is empty or exceeds {MAX_BURST_COUNT}"));
+        }
+        let is_unlistable = |name: &&String| name.starts_with('!') || name.contains(',') || name.trim() != *name;
+        if let Some(name) = topology.hosts.iter().map(|host| &host.name).find(is_unlistable) {
+            return Err(format!(
+                "a profile cannot name the host {name:?} in a pattern; remove its comma, leading ! or outer spaces"
+            ));
         }
         if self.max_unavailable == Some(0) {
             return Err("the profile's max_unavailable is 0, so it could draw no fault".to_owned());

@@ -120,7 +120,8 @@ impl Hosts {
                 executor.record_lifecycle_event(timeline, host, event, &[]);
                 timeline.adjust_clock(host).is_suspended = !is_end;
                 network.set_interface_down(host, !is_end);
-                network.set_tcp_suspended(timeline, executor, host, !is_end);
+                network.discard_host_queues(timeline, executor, host);
+                network.reschedule_tcp_timers(timeline, host);
                 self.update_pause(executor, host);
             }
             FaultKind::ClockSet { offset, direction } => {
@@ -130,7 +131,8 @@ impl Hosts {
                 timeline.adjust_clock(host).wall_offset_ns += i128::from(step_ns);
             }
             FaultKind::ClockDrift { ppm } => {
-                self.change_clock_rate(timeline, executor, host, (if is_end { -ppm } else { ppm }).into())
+                self.change_clock_rate(timeline, executor, host, (if is_end { -ppm } else { ppm }).into());
+                network.reschedule_tcp_timers(timeline, host);
             }
             _ => {}
         }
@@ -142,6 +144,7 @@ impl Hosts {
     fn power_off(&mut self, timeline: &mut Timeline, executor: &mut Executor, network: &mut Network, host: HostId) {
         executor.record_lifecycle_event(timeline, host, EventKind::PowerOff {}, &[]);
         network.set_interface_down(host, true);
+        network.discard_host_queues(timeline, executor, host);
         network.discard_tcp_sockets(timeline, executor, host);
         self.drop_unsynced_files(timeline, executor, host);
     }

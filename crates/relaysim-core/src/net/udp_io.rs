@@ -91,7 +91,7 @@ impl UdpSocket {
 
     /// `SIOCINQ`, which is the length of the next datagram, and `SIOCOUTQ`, which is the used part of the send buffer.
     pub fn get_queue_lengths(&self) -> std::io::Result<[u32; 2]> {
-        Ok(self.with_open_socket(|world| world.network.get_udp_queue_lengths(&world.timeline, self.id))?)
+        Ok(self.with_open_socket(|world| world.network.get_udp_queue_lengths(self.id))?)
     }
 
     /// Waits until a send would not block. Any number of tasks may wait.

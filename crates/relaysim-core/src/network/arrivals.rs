@@ -28,6 +28,8 @@ pub(crate) struct ArrivalQueue {
     overflow_packets: Slab<Packet>,
     /// The packets that arrive at the current tick, in the order of scheduling.
     pub(super) due_packets: Vec<Packet>,
+    /// Set while a queue forwards the packets that have left it since the previous tick. They can arrive in this one.
+    pub(super) accepts_due_packets: bool,
     /// The last tick whose packets have been prefetched.
     pub(super) prefetched_tick: u64,
 }
@@ -42,6 +44,7 @@ impl ArrivalQueue {
             window_shift: 0,
             overflow_packets: Slab::new(),
             due_packets: Vec::new(),
+            accepts_due_packets: false,
             prefetched_tick: 0,
         }
     }

@@ -17,7 +17,7 @@ use std::os::fd::RawFd;
 /// Exceeds the kernel's default limit on descriptors, so no number names a real file.
 pub const FIRST_DESCRIPTOR: RawFd = 1 << 30;
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum SocketKey {
     Udp(SocketId),
     Tcp(TcpSocketId),

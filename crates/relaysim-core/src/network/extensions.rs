@@ -1,9 +1,10 @@
 //! The network state that a plain host lacks.
 
 use super::Network;
-use super::bandwidth::{Bandwidth, HostQueues};
+use super::bandwidth::Bandwidth;
 use super::faults::ActiveFault;
 use super::nat::GatewayId;
+use crate::executor::IncarnationId;
 use relaysim_model::{AddressId, HostId};
 
 #[derive(Default)]
@@ -14,8 +15,8 @@ pub(super) struct HostExtensions {
     pub(super) down_count: u32,
     pub(super) gateway: Option<GatewayId>,
     pub(super) bandwidth: Option<Bandwidth>,
-    /// Created by the first packet under a bandwidth limit.
-    pub(super) queues: Option<Box<HostQueues>>,
+    /// Each change of the live incarnation, with the number of trace events before it.
+    pub(super) incarnation_changes: Vec<(u64, IncarnationId)>,
     /// The service addresses of which the host is a member.
     pub(super) services: Vec<AddressId>,
     /// Whether the source pattern of a filter matches the host.

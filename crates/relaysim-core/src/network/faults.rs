@@ -187,8 +187,13 @@ impl Network {
             matches!(fault.kind, FaultKind::Partition { one_way: true, .. } | FaultKind::Hold { one_way: true, .. });
         let paths = fault.kind.get_peer().map(|peer| self.start_path_fault(peer, is_one_way));
         let (start_index, traffic) = (timeline.trace.event_count(), fault.traffic.clone());
-        let fault = ActiveFault { index, start_index, traffic, paths, effect };
-        self.update_extensions(host, |extensions| extensions.faults.push(fault));
+        let active_fault = ActiveFault { index, start_index, traffic, paths, effect };
+        self.update_extensions(host, |extensions| extensions.faults.push(active_fault));
+        match fault.kind {
+            FaultKind::Link { .. } => self.update_link_queues(timeline, executor, host),
+            FaultKind::Bandwidth { .. } => self.update_host_queues(timeline, executor, host),
+            _ => {}
+        }
     }
 
     fn start_path_fault(&mut self, pattern: &str, is_one_way: bool) -> PathSet {
@@ -220,9 +225,12 @@ impl Network {
                 // They arrive now, not at the next tick, where packets that were never held would precede them.
                 for packet in packets {
                     self.path_faults.held_size -= get_held_size(&packet);
-                    self.receive_on_slow_path(timeline, executor, packet);
+                    self.receive_on_slow_path(timeline, executor, timeline.clock.now_ns(), packet);
                 }
+                self.enqueue_ingress_packets(timeline, executor);
             }
+            Effect::Link(_) => self.update_link_queues(timeline, executor, host),
+            Effect::Bandwidth(_) => self.update_host_queues(timeline, executor, host),
             Effect::NoAddress if self.has_primary_address(host) => {
                 self.acquire_primary_addresses(timeline, executor, host)
             }
@@ -327,8 +335,32 @@ impl Network {
         Some((**link, (!fault.traffic.is_empty()).then_some(fault.index)))
     }
 
-    /// Applies the `loss` faults of both hosts, and returns the sum of their `delay` faults in nanoseconds.
-    pub(super) fn draw_fault_delay(&self, header: &PacketHeader, rng: &mut Rng) -> Result<u64, DropReason> {
+    /// Returns the bandwidth from `source` to `destination` for the traffic that no `link` fault selects specifically.
+    pub(super) fn find_link_bandwidth(&mut self, source: HostId, destination: HostId) -> Option<Bandwidth> {
+        let links = [(source, destination), (destination, source)].into_iter().flat_map(|(host, peer)| {
+            self.get_extensions(host).faults.iter().filter_map(move |fault| match (&fault.effect, &fault.paths) {
+                (Effect::Link(link), Some(paths))
+                    if fault.traffic.is_empty() && paths.peers.binary_search(&peer).is_ok() =>
+                {
+                    Some((fault.start_index, link.bandwidth))
+                }
+                _ => None,
+            })
+        });
+        links.max().map_or_else(|| self.get_configured_link(source, destination).bandwidth, |(_, bandwidth)| bandwidth)
+    }
+
+    pub(super) fn has_fault(&self, host: HostId, index: u32) -> bool {
+        self.get_extensions(host).faults.iter().any(|fault| fault.index == index)
+    }
+
+    /// Applies the `loss` faults of both hosts to each fragment, and returns the sum of their `delay` faults in nanoseconds.
+    pub(super) fn draw_fault_delay(
+        &self,
+        header: &PacketHeader,
+        fragment_count: u32,
+        rng: &mut Rng,
+    ) -> Result<u64, DropReason> {
         let mut total_delay = Duration::ZERO;
         for host in [header.source_host, header.destination_host] {
             let mut delivery_probability = 1.0;
@@ -339,7 +371,7 @@ impl Network {
                     _ => {}
                 }
             }
-            if delivery_probability < 1.0 && rng.draw_bool(1.0 - delivery_probability) {
+            if delivery_probability < 1.0 && (0..fragment_count).any(|_| rng.draw_bool(1.0 - delivery_probability)) {
                 return Err(DropReason::FaultLoss);
             }
         }

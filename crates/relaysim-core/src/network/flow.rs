@@ -1,9 +1,10 @@
 //! Flows, and the conditions that restrict a fault to some of them.
 
 use super::address::AddressTable;
-use super::packet::PacketHeader;
+use super::packet::{Packet, PacketHeader};
+use super::tcp::INITIAL_SEQUENCE_SHIFT;
 use crate::rng::Rng;
-use relaysim_model::{Endpoint, Protocol, Traffic};
+use relaysim_model::{Endpoint, Protocol, SegmentHeader, Traffic};
 use rustc_hash::FxHashMap;
 use std::net::IpAddr;
 
@@ -58,11 +59,12 @@ impl FlowTable {
         Self { fraction_rng: Rng::from_name(seed, "flow-fraction"), first_send_indices: FxHashMap::default() }
     }
 
-    /// A SYN starts a new flow, even between endpoints that were connected before.
-    pub(super) fn record_packet(&mut self, header: &PacketHeader, is_syn: bool) {
-        let first_send_index = self.first_send_indices.entry(header.get_flow()).or_insert(header.send_index);
-        if is_syn {
-            *first_send_index = header.send_index;
+    /// A SYN starts a new flow, even between endpoints that were connected before. Its retransmission does not.
+    pub(super) fn record_packet(&mut self, flow: Flow, packet: &Packet) {
+        let first_send_index = self.first_send_indices.entry(flow).or_insert(packet.send_index);
+        if packet.get_tcp_flags() == SegmentHeader::SYN {
+            *first_send_index =
+                (packet.decode_segment_header().sequence >> INITIAL_SEQUENCE_SHIFT).max(*first_send_index);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use super::Network;
 use super::address::get_subnet_ips;
+use super::packet::PacketHeader;
 use super::path_rules::HostClass;
 use super::udp::SocketId;
 use crate::executor::{Executor, Incarnation, IncarnationId};
@@ -77,17 +78,33 @@ impl Network {
         incarnation: IncarnationId,
     ) {
         let &Incarnation { host, number, .. } = executor.get_incarnation(incarnation);
-        let interface = self.get_interface_mut(host);
-        (interface.incarnation, interface.incarnation_count) = (incarnation, number);
+        self.get_interface_mut(host).incarnation_count = number;
+        self.set_incarnation(timeline, host, incarnation);
         self.update_service_membership(timeline, executor, host, true);
     }
 
     /// Closes the sockets of the process of `host`, which has ended.
     pub(crate) fn detach_process(&mut self, timeline: &mut Timeline, executor: &mut Executor, host: HostId) {
-        self.get_interface_mut(host).incarnation = IncarnationId::NONE;
+        self.set_incarnation(timeline, host, IncarnationId::NONE);
         self.close_udp_sockets(executor, host);
         self.close_tcp_sockets(timeline, executor, host);
         self.update_service_membership(timeline, executor, host, false);
+    }
+
+    fn set_incarnation(&mut self, timeline: &Timeline, host: HostId, incarnation: IncarnationId) {
+        self.get_interface_mut(host).incarnation = incarnation;
+        self.extensions[host.0 as usize].incarnation_changes.push((timeline.trace.event_count(), incarnation));
+    }
+
+    /// Addresses a packet to the incarnation that `host` had when the packet was sent, unless it already goes to `host`.
+    #[inline]
+    pub(super) fn redirect_packet(&mut self, header: &mut PacketHeader, host: HostId) {
+        if std::mem::replace(&mut header.destination_host, host) != host {
+            let mut changes = self.get_extensions(host).incarnation_changes.iter();
+            let change = changes.rfind(|&&(event_count, _)| event_count <= header.send_index);
+            header.destination_incarnation = change.map_or(IncarnationId::NONE, |&(_, incarnation)| incarnation);
+            self.packet_observer.record_path(header.source_host, host);
+        }
     }
 
     /// Moves the service addresses of `host`, whose incarnation has started or ended.

@@ -1,6 +1,7 @@
 //! What a link does to a packet.
 
-use super::bandwidth::{Bandwidth, BandwidthQueue};
+use super::address::AddressTable;
+use super::bandwidth::Bandwidth;
 use super::burst_loss::BurstLoss;
 use super::jitter::get_jitter_ns;
 use super::packet::{PacketHeader, PacketMode};
@@ -33,12 +34,12 @@ pub(super) struct LinkModel {
     /// A packet whose first draw is below the first value is lost. Below the second it is reordered, and below the
     /// third it is only duplicated.
     thresholds: [u64; 3],
-    /// Whether `apply_impairments` has any effect besides jitter.
+    /// Whether the link has a bandwidth, an MTU, burst loss or corruption.
     pub(super) has_impairments: bool,
     max_jitter_ns: u64,
     loss_probability: f64,
     burst_loss: Option<BurstLoss>,
-    bandwidth: Option<Bandwidth>,
+    pub(super) bandwidth: Option<Bandwidth>,
     pub(super) mtu: Option<u16>,
     drops_fragments: bool,
     corruption_probability: f64,
@@ -46,9 +47,7 @@ pub(super) struct LinkModel {
 
 /// What impairments need to know about a packet, besides its header.
 pub(super) struct LinkContext {
-    pub(super) now_ns: u64,
-    pub(super) wire_size: u32,
-    pub(super) is_ipv4: bool,
+    pub(super) fragment_count: u32,
     pub(super) packet_rng: Rng,
     /// The stream that both directions share.
     pub(super) pair_rng: Rng,
@@ -164,31 +163,26 @@ impl LinkModel {
         Ok(transit)
     }
 
-    /// Applies the MTU, bandwidth, jitter, burst loss and corruption to a packet that enters the link at its
+    /// Applies the jitter, burst loss and corruption to a packet that has left the link's queue at its
     /// `scheduled_ns`. Returns the time from which its latency counts, and the index of a corrupted bit.
     #[inline]
-    pub(super) fn apply_impairments<'a>(
+    pub(super) fn apply_impairments(
         &self,
         header: &PacketHeader,
         context: LinkContext,
-        get_queue: impl FnOnce() -> &'a mut BandwidthQueue,
     ) -> Result<(u64, Option<u32>), DropReason> {
         let mut time_ns = header.scheduled_ns;
         if !self.has_impairments {
             return Ok((time_ns + self.get_jitter_ns(|| context.pair_rng, context.source_key, time_ns), None));
         }
-        let (fragment_count, size) = self.fragment_packet(header, &context)?;
-        let LinkContext { now_ns, packet_rng: mut rng, pair_rng, source_key, .. } = context;
-        if let Some(bandwidth) = self.bandwidth {
-            time_ns = get_queue().enqueue_packet(size, bandwidth, time_ns, now_ns).ok_or(DropReason::QueueFull)?;
-        }
+        let LinkContext { fragment_count, packet_rng: mut rng, pair_rng, source_key, .. } = context;
         // `draw_transit` draws for the first fragment.
         if (1..fragment_count).any(|_| rng.draw_bool(self.loss_probability)) {
             return Err(DropReason::LinkLoss);
         }
         if let Some(burst_loss) = self.burst_loss
             && (0..fragment_count).any(|_| rng.draw_bool(burst_loss.probability))
-            && burst_loss.is_in_burst(&pair_rng.derive_stream(1 ^ context.branch_key), now_ns)
+            && burst_loss.is_in_burst(&pair_rng.derive_stream(1 ^ context.branch_key), time_ns)
         {
             return Err(DropReason::BurstLoss);
         }
@@ -204,15 +198,21 @@ impl LinkModel {
 
     /// Returns the number of IP packets that carry the payload, and their total size.
     #[inline]
-    fn fragment_packet(&self, header: &PacketHeader, context: &LinkContext) -> Result<(u32, u32), DropReason> {
-        let Some(mtu) = self.mtu.map(u32::from).filter(|&mtu| context.wire_size > mtu) else {
-            return Ok((1, context.wire_size));
+    pub(super) fn fragment_packet(
+        &self,
+        header: &PacketHeader,
+        addresses: &AddressTable,
+    ) -> Result<(u32, u32), DropReason> {
+        let wire_size = header.get_wire_size(addresses);
+        let Some(mtu) = self.mtu.map(u32::from).filter(|&mtu| wire_size > mtu) else {
+            return Ok((1, wire_size));
         };
-        if self.drops_fragments || header.mode == PacketMode::DontFragment {
+        if self.drops_fragments || matches!(header.mode, PacketMode::DontFragment | PacketMode::DontFragmentGroup) {
             return Err(DropReason::MtuExceeded);
         }
-        let (ip_header_size, fragment_header_size) = if context.is_ipv4 { (20, 20) } else { (40, 48) };
-        let transport_size = context.wire_size - ip_header_size;
+        let (ip_header_size, fragment_header_size) =
+            if addresses.is_ipv4(header.source_address) { (20, 20) } else { (40, 48) };
+        let transport_size = wire_size - ip_header_size;
         let fragment_count = transport_size.div_ceil((mtu - fragment_header_size) / 8 * 8);
         Ok((fragment_count, transport_size + fragment_count * fragment_header_size))
     }

@@ -56,6 +56,9 @@ impl Network {
         }
         drop(remaining);
         self.arrivals.due_packets = packets;
+        if !self.queues.ingress_packets.is_empty() {
+            self.enqueue_ingress_packets(timeline, executor);
+        }
     }
 
     /// Prefetches for `due_packets` and for the packets of the following ticks. Returns the last of those ticks.

@@ -24,9 +24,12 @@ mod link;
 mod link_table;
 mod lookahead;
 mod nat;
+mod nat_flows;
+mod overflow;
 mod packet;
 mod packet_observer;
 mod path_rules;
+mod queues;
 mod readiness;
 mod resolver;
 mod route;
@@ -36,6 +39,7 @@ mod slow_path;
 mod stale_delivery;
 mod tcp;
 mod transit;
+mod translated_flows;
 mod udp;
 
 pub(crate) use address::is_in_subnet;
@@ -62,14 +66,12 @@ use slab::Slab;
 
 /// The argument of an `Event::Network`.
 enum NetworkEvent {
-    /// The packet has passed the ingress queue of its destination.
-    IngressDeparture(Packet),
+    /// A packet may have left this bandwidth queue.
+    Departure(queues::QueueKey),
     /// A record, by its name and the time of its version, takes effect.
     RecordChange(Box<str>, u64),
     /// The name server sends its response to the query with this header.
     NameResponse(packet::PacketHeader, Box<[u8]>),
-    /// The send buffer of a UDP socket, which was full, is half empty.
-    SendBufferDrained(SocketId),
 }
 
 pub(crate) struct Network {
@@ -85,10 +87,12 @@ pub(crate) struct Network {
     pub(crate) stale_deliveries: stale_delivery::StaleDeliveryLog,
     links: link_table::LinkTable,
     packet_streams: link_table::PacketStreams,
-    link_queues: bandwidth::LinkQueues,
+    queues: queues::QueueTable,
+    overflow: overflow::OverflowTable,
     /// By host.
     extensions: Vec<extensions::HostExtensions>,
     services: service::ServiceTable,
+    translated_flows: translated_flows::TranslatedFlows,
     flows: flow::FlowTable,
     pending_events: Slab<NetworkEvent>,
     path_faults: faults::PathFaults,
@@ -123,9 +127,11 @@ impl Network {
             stale_deliveries: Default::default(),
             links: link_table::LinkTable::new(seed),
             packet_streams: link_table::PacketStreams::new(seed),
-            link_queues: Default::default(),
+            queues: Default::default(),
+            overflow: Default::default(),
             extensions: Vec::new(),
             services: service::ServiceTable::new(seed),
+            translated_flows: Default::default(),
             flows: flow::FlowTable::new(seed),
             pending_events: Slab::new(),
             path_faults: Default::default(),
@@ -156,8 +162,11 @@ impl Network {
     #[inline(never)]
     pub(crate) fn handle_network_event(&mut self, timeline: &mut Timeline, executor: &mut Executor, index: u32) {
         match self.pending_events.remove(index as usize) {
-            NetworkEvent::IngressDeparture(packet) => self.receive_from_ingress_queue(timeline, executor, packet),
-            NetworkEvent::SendBufferDrained(socket) => self.unblock_udp_socket(timeline, executor, socket),
+            NetworkEvent::Departure(key) => {
+                self.arrivals.accepts_due_packets = true;
+                self.forward_departures(timeline, executor, key);
+                self.arrivals.accepts_due_packets = false;
+            }
             NetworkEvent::NameResponse(query, response) => self.send_name_response(timeline, &query, &response),
             NetworkEvent::RecordChange(name, time_ns) => self.trace_record_change(timeline, executor, &name, time_ns),
         }

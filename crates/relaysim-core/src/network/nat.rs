@@ -1,13 +1,14 @@
 //! NAT gateways: address and port translation for IPv4, and a stateful firewall for both families.
 //!
-//! A gateway is adjacent to its private hosts: it translates a source when the packet is sent, and a destination when
-//! the packet arrives.
+//! A gateway is adjacent to its private hosts: it translates a source when the packet leaves its host, and a destination
+//! when the packet arrives.
 
 use super::Network;
+use super::nat_flows::{FlowPacket, MappedFlows};
 use super::packet::PacketHeader;
 use crate::duration::to_nanoseconds;
 use crate::rng::Rng;
-use relaysim_model::{AddressId, DropReason, Endpoint, EventKind, HostId, Protocol};
+use relaysim_model::{AddressId, DropReason, Endpoint, EventKind, HostId, Protocol, SegmentHeader};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::fmt::Debug;
 use std::net::{IpAddr, Ipv4Addr};
@@ -86,8 +87,17 @@ impl Nat {
         Ok(())
     }
 
-    fn get_timeout_ns(&self, protocol: Protocol) -> u64 {
-        to_nanoseconds(if protocol == Protocol::Tcp { self.tcp_timeout } else { self.udp_timeout })
+    fn describe_packet(&self, header: &PacketHeader, tcp_flags: u8, is_outbound: bool) -> FlowPacket {
+        let timeout = if header.protocol == Protocol::Tcp { self.tcp_timeout } else { self.udp_timeout };
+        let is_refresh = is_outbound || self.refreshes_on_inbound || tcp_flags & SegmentHeader::SYN != 0;
+        FlowPacket {
+            peer: if is_outbound { header.destination() } else { header.source() },
+            is_outbound,
+            tcp_flags,
+            send_index: header.send_index,
+            timeout_ns: is_refresh.then(|| to_nanoseconds(timeout)),
+            opens_address: self.nat_type == NatType::AddressRestricted,
+        }
     }
 }
 
@@ -113,17 +123,14 @@ struct MappingKey {
 
 struct Mapping {
     key: MappingKey,
-    /// The peer of the flow that expires last, and that time. Most mappings have no other.
-    latest_peer: Endpoint,
-    expiry_ns: u64,
-    /// The same for the other flows. An address-restricted gateway also has an entry per address, with port 0.
-    peer_expiries: FxHashMap<Endpoint, u64>,
+    flows: MappedFlows,
 }
 
 pub(super) struct Gateway {
     settings: Nat,
     public_address: AddressId,
     rng: Rng,
+    pub(super) hosts: Vec<HostId>,
     /// The inverse of `mappings`.
     public_endpoints: FxHashMap<MappingKey, Endpoint>,
     /// By public endpoint, which for IPv6 is the private one. An expired mapping stays until its key or its public
@@ -134,64 +141,36 @@ pub(super) struct Gateway {
     rebound_flows: FxHashMap<(MappingKey, Endpoint), u64>,
 }
 
-impl Mapping {
-    fn has_live_flow(&self, peer: Endpoint, now_ns: u64) -> bool {
-        let expiry_ns = if peer == self.latest_peer { Some(&self.expiry_ns) } else { self.peer_expiries.get(&peer) };
-        expiry_ns.is_some_and(|&expiry_ns| expiry_ns > now_ns)
-    }
-
-    #[inline(never)]
-    fn replace_latest_peer(&mut self, peer: Endpoint, now_ns: u64) {
-        // The table grows only if at least half of its flows are live, so removal takes amortized constant time.
-        if self.peer_expiries.len() == self.peer_expiries.capacity() {
-            self.peer_expiries.retain(|_, expiry_ns| *expiry_ns > now_ns);
-            self.peer_expiries.reserve(self.peer_expiries.len());
-        }
-        self.peer_expiries.insert(std::mem::replace(&mut self.latest_peer, peer), self.expiry_ns);
-    }
-
-    #[inline]
-    fn refresh_flow(&mut self, peer: Endpoint, settings: &Nat, now_ns: u64) {
-        let address_entry = (settings.nat_type == NatType::AddressRestricted).then_some(Endpoint { port: 0, ..peer });
-        for peer in std::iter::once(peer).chain(address_entry) {
-            if peer != self.latest_peer {
-                self.replace_latest_peer(peer, now_ns);
-            }
-            self.expiry_ns = now_ns + settings.get_timeout_ns(self.key.protocol);
-        }
-    }
-}
-
 impl Gateway {
     /// Translates an outbound packet. Returns the trace event of a new mapping.
     pub(super) fn translate_source(
         &mut self,
         header: &mut PacketHeader,
         is_ipv4: bool,
-        is_syn: bool,
+        tcp_flags: u8,
         now_ns: u64,
     ) -> Result<Option<EventKind>, DropReason> {
         let (protocol, private, peer) = (header.get_flow_protocol(), header.source(), header.destination());
         let destination = (is_ipv4 && self.settings.nat_type == NatType::Symmetric).then_some(peer);
         let key = MappingKey { host: header.source_host, protocol, private, destination };
         let can_open_flow = header.protocol == Protocol::Udp
-            || is_syn
+            || tcp_flags & SegmentHeader::SYN != 0
             || self.rebound_flows.get(&(key, peer)).is_some_and(|&expiry_ns| expiry_ns > now_ns);
         let (public, event) = if let Some(&public) = self.public_endpoints.get(&key)
             && let Some(mapping) =
-                self.mappings.get_mut(&(protocol, public)).filter(|mapping| mapping.expiry_ns > now_ns)
+                self.mappings.get_mut(&(protocol, public)).filter(|mapping| mapping.flows.expiry_ns > now_ns)
         {
             if header.protocol != Protocol::Icmp {
-                if !can_open_flow && !mapping.has_live_flow(peer, now_ns) {
+                if !can_open_flow && !mapping.flows.has_live_flow(peer, now_ns) {
                     return Err(DropReason::NoNatMapping);
                 }
-                mapping.refresh_flow(peer, &self.settings, now_ns);
+                mapping.flows.record_packet(self.settings.describe_packet(header, tcp_flags, true), now_ns);
             }
             (public, None)
         } else if can_open_flow {
             let public = if is_ipv4 { self.choose_public_endpoint(key, now_ns) } else { private };
-            let mut mapping = Mapping { key, latest_peer: peer, expiry_ns: 0, peer_expiries: FxHashMap::default() };
-            mapping.refresh_flow(peer, &self.settings, now_ns);
+            let mut mapping = Mapping { key, flows: MappedFlows::default() };
+            mapping.flows.record_packet(self.settings.describe_packet(header, tcp_flags, true), now_ns);
             self.insert_mapping(public, mapping);
             (public, Some(EventKind::NatMapping { protocol, private, public }))
         } else {
@@ -205,45 +184,46 @@ impl Gateway {
     pub(super) fn translate_destination(
         &mut self,
         header: &mut PacketHeader,
-        is_syn: bool,
+        tcp_flags: u8,
         now_ns: u64,
     ) -> Result<(), DropReason> {
-        let (peer, needs_own_flow) = (header.source(), header.protocol == Protocol::Tcp && !is_syn);
+        let (peer, needs_own_flow) =
+            (header.source(), header.protocol == Protocol::Tcp && tcp_flags & SegmentHeader::SYN == 0);
         let is_admitted = |mapping: &Mapping| match self.settings.nat_type {
-            NatType::FullCone if !needs_own_flow => mapping.expiry_ns > now_ns,
+            NatType::FullCone if !needs_own_flow => mapping.flows.expiry_ns > now_ns,
             NatType::AddressRestricted if !needs_own_flow => {
-                mapping.has_live_flow(Endpoint { port: 0, ..peer }, now_ns)
+                mapping.flows.has_live_flow(Endpoint { port: 0, ..peer }, now_ns)
             }
-            _ => mapping.has_live_flow(peer, now_ns),
+            _ => mapping.flows.has_live_flow(peer, now_ns),
         };
         let mapping = (self.mappings.get_mut(&(header.get_flow_protocol(), header.destination())))
             .filter(|mapping| mapping.key.host == header.destination_host && is_admitted(mapping))
             .ok_or(DropReason::NoNatMapping)?;
-        if is_syn || self.settings.refreshes_on_inbound && header.protocol != Protocol::Icmp {
-            mapping.refresh_flow(peer, &self.settings, now_ns);
+        if header.protocol != Protocol::Icmp {
+            mapping.flows.record_packet(self.settings.describe_packet(header, tcp_flags, false), now_ns);
         }
         (header.destination_address, header.destination_port) = (mapping.key.private.address, mapping.key.private.port);
         Ok(())
     }
 
-    /// Returns the host of the mapping to which a packet is addressed, even if the mapping has expired.
-    pub(super) fn find_mapped_host(&self, header: &PacketHeader) -> Option<HostId> {
-        self.mappings.get(&(header.get_flow_protocol(), header.destination())).map(|mapping| mapping.key.host)
+    /// Returns the host of the mapping to which a packet is addressed, unless that has expired by `time_ns`.
+    pub(super) fn find_mapped_host(&self, header: &PacketHeader, time_ns: u64) -> Option<HostId> {
+        let mapping = self.mappings.get(&(header.get_flow_protocol(), header.destination()))?;
+        (mapping.flows.expiry_ns > time_ns).then_some(mapping.key.host)
     }
 
     pub(super) fn delete_mappings(&mut self, host: HostId) {
         self.rebound_hosts.insert(host);
         for (_, mapping) in self.mappings.extract_if(|_, mapping| mapping.key.host == host) {
-            let Mapping { key, latest_peer, expiry_ns, mut peer_expiries } = mapping;
+            let Mapping { key, flows } = mapping;
             self.public_endpoints.remove(&key);
             if key.protocol == Protocol::Tcp {
-                peer_expiries.insert(latest_peer, expiry_ns);
-                self.rebound_flows.extend(peer_expiries.into_iter().map(|(peer, expiry_ns)| ((key, peer), expiry_ns)));
+                self.rebound_flows.extend(flows.list_expiries().map(|(peer, expiry_ns)| ((key, peer), expiry_ns)));
             }
         }
     }
 
-    /// Returns a free endpoint or, if there is none, the least recently used.
+    /// Returns a free endpoint or, if there is none, the one that would be free first.
     #[cold]
     fn choose_public_endpoint(&mut self, key: MappingKey, now_ns: u64) -> Endpoint {
         let preserves_port = self.settings.preserves_ports && !self.rebound_hosts.contains(&key.host);
@@ -251,10 +231,11 @@ impl Gateway {
         let ports = preserves_port.then_some(key.private.port).into_iter();
         let ports = ports.chain(first_port..=u16::MAX).chain(MIN_PUBLIC_PORT..first_port);
         let endpoints = ports.map(|port| Endpoint { address: self.public_address, port });
-        let get_expiry_ns =
-            |public: &Endpoint| self.mappings.get(&(key.protocol, *public)).map_or(0, |mapping| mapping.expiry_ns);
-        let free_endpoint = endpoints.clone().find(|public| get_expiry_ns(public) <= now_ns);
-        free_endpoint.or_else(|| endpoints.min_by_key(get_expiry_ns)).expect("the port range is not empty")
+        let get_release_ns = |public: &Endpoint| {
+            self.mappings.get(&(key.protocol, *public)).map_or(0, |mapping| mapping.flows.get_release_ns())
+        };
+        let free_endpoint = endpoints.clone().find(|public| get_release_ns(public) <= now_ns);
+        free_endpoint.or_else(|| endpoints.min_by_key(get_release_ns)).expect("the port range is not empty")
     }
 
     #[cold]
@@ -285,6 +266,7 @@ impl NatTable {
             settings,
             public_address,
             rng,
+            hosts: Vec::new(),
             public_endpoints,
             mappings,
             rebound_hosts,
@@ -310,6 +292,25 @@ impl Network {
     #[inline]
     pub(super) fn find_host_gateway(&self, host: HostId) -> Option<GatewayId> {
         self.extensions.get(host.0 as usize)?.gateway
+    }
+
+    /// Selects the host whose link carries a packet that leaves for `gateway` at its `scheduled_ns`.
+    ///
+    /// The mapping can appear while the packet is in flight, so without one this is the host that is likely to get it.
+    pub(super) fn predict_private_host(&self, gateway: &Gateway, header: &PacketHeader) -> Option<HostId> {
+        let has_port = |&host: &HostId| match header.protocol {
+            Protocol::Tcp => self.tcp.is_port_bound(host, header.destination_port),
+            _ => self.udp.is_port_bound(host, header.destination_port),
+        };
+        let find_likely_host = || match gateway.hosts[..] {
+            [host] => Some(host),
+            _ if gateway.settings.preserves_ports => gateway.hosts.iter().copied().find(has_port),
+            _ => None,
+        };
+        gateway
+            .find_mapped_host(header, header.scheduled_ns)
+            .or_else(find_likely_host)
+            .or_else(|| gateway.find_mapped_host(header, 0))
     }
 
     pub(crate) fn is_behind_nat(&self, host: HostId) -> bool {

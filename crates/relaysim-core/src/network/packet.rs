@@ -32,6 +32,8 @@ pub(super) enum PacketMode {
     DontFragment,
     /// One host's copy of a broadcast or multicast datagram.
     Group,
+    /// As `Group`, and dropped if it exceeds the MTU.
+    DontFragmentGroup,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -93,6 +95,11 @@ impl PacketHeader {
             traffic_class: 0,
             storage: PayloadStorage::Inline,
         }
+    }
+
+    #[inline]
+    pub(super) fn is_group(&self) -> bool {
+        matches!(self.mode, PacketMode::Group | PacketMode::DontFragmentGroup)
     }
 
     #[inline]
@@ -321,6 +328,12 @@ impl Packet {
     #[inline(always)]
     pub(super) fn decode_segment_header(&self) -> SegmentHeader {
         SegmentHeader::decode(self.payload()).expect("a TCP packet has a segment header").0
+    }
+
+    /// The control bits of a TCP packet, or 0 for another protocol.
+    #[inline]
+    pub(super) fn get_tcp_flags(&self) -> u8 {
+        if self.protocol == Protocol::Tcp { self.decode_segment_header().flags } else { 0 }
     }
 
     /// The length of the data of a TCP packet, or of the first segment of a burst.

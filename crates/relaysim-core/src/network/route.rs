@@ -5,8 +5,9 @@ use super::address::{AddressTable, InternedAddress, is_broadcast, is_group_addre
 use super::binding::LocalAddress;
 use super::errno::Errno;
 use super::packet::PacketHeader;
+use super::tcp::WIRE_HEADER_LENGTH;
 use crate::timeline::Timeline;
-use relaysim_model::{AddressId, Endpoint, HostId, Link, Protocol};
+use relaysim_model::{AddressId, Endpoint, HostId, Link, Protocol, SegmentHeader};
 use std::hint::cold_path;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
@@ -32,7 +33,8 @@ impl PacketHeader {
     #[inline]
     pub(super) fn get_wire_size(&self, addresses: &AddressTable) -> u32 {
         let ip_header_size = if addresses.is_ipv4(self.source_address) { 20 } else { 40 };
-        ip_header_size + u32::from(self.length) + if self.protocol == Protocol::Tcp { 0 } else { 8 }
+        let size = ip_header_size + u32::from(self.length);
+        if self.protocol == Protocol::Tcp { size - SegmentHeader::LENGTH as u32 + WIRE_HEADER_LENGTH } else { size + 8 }
     }
 
     /// The route of a reply.
@@ -82,22 +84,25 @@ impl Network {
         Ok(())
     }
 
-    /// The MTU of the link that the TCP segments on `route` cross now, if it has one.
-    pub(super) fn get_path_mtu(&mut self, route: Route) -> Option<u16> {
-        let mut header = PacketHeader::new(Protocol::Tcp, 0);
+    /// The MTU of the link that the TCP segments on `route` cross now or after its fault, if it has one.
+    pub(super) fn get_path_mtu(&mut self, route: Route, now_ns: u64) -> Option<u16> {
+        let mut header = PacketHeader { scheduled_ns: now_ns, ..PacketHeader::new(Protocol::Tcp, 0) };
         (header.source_address, header.source_port) = (route.source.address, route.source.port);
         (header.destination_address, header.destination_port) = (route.destination.address, route.destination.port);
         header.source_host = route.source_host;
         header.destination_host = self.find_destination_host(&header).ok().filter(|_| !self.is_local_route(route))?;
-        match self.find_fault_link(&header) {
-            Some((link, _)) => link.mtu,
-            None => self.get_link_settings(header.source_host, header.destination_host).mtu,
-        }
+        let fault_mtu = self.find_fault_link(&header).and_then(|(link, _)| link.mtu);
+        fault_mtu.into_iter().chain(self.get_link_settings(header.source_host, header.destination_host).mtu).min()
     }
 
     /// The link that the test has set from `source` to `destination`.
     pub(crate) fn get_link_settings(&self, source: HostId, destination: HostId) -> Link {
         self.links.get_settings(self.get_interface(source), self.get_interface(destination))
+    }
+
+    /// Hosts of one class have equal link settings towards every other host.
+    pub(crate) fn get_link_class(&self, host: HostId) -> u32 {
+        self.get_interface(host).link_class.0
     }
 
     /// Routes from a socket of `host` to `destination`, as `connect` and `sendto` do.

@@ -3,7 +3,7 @@
 use super::address::AddressTable;
 use super::packet::PacketHeader;
 use crate::rng::Rng;
-use relaysim_model::{AddressId, Endpoint, EventKind, HostId, Protocol};
+use relaysim_model::{AddressId, EventKind, HostId};
 use rustc_hash::FxHashMap;
 use std::fmt::Debug;
 
@@ -27,7 +27,7 @@ pub enum Routing {
     /// As `Ecmp`, but no member has the address: each sees its own, and its replies are translated back.
     ///
     /// With a single member this is one-to-one NAT: all its packets of that address family leave with the service
-    /// address, and other hosts cannot reach its own.
+    /// address, other hosts cannot reach its own, and it receives packets even while it has no process.
     Translated,
 }
 
@@ -38,20 +38,20 @@ struct Service {
     running_members: Vec<HostId>,
 }
 
-/// The protocol, a member's own endpoint and its peer.
-type TranslatedFlow = (Protocol, Endpoint, Endpoint);
+impl Service {
+    fn is_one_to_one_nat(&self) -> bool {
+        self.routing == Routing::Translated && self.members.len() == 1
+    }
+}
 
 pub(super) struct ServiceTable {
     services: FxHashMap<AddressId, Service>,
-    /// The service address to which the peer of each translated flow sends.
-    translated_flows: FxHashMap<TranslatedFlow, AddressId>,
     flow_rng: Rng,
 }
 
 impl ServiceTable {
     pub(super) fn new(seed: u64) -> Self {
-        let (services, translated_flows) = Default::default();
-        Self { services, translated_flows, flow_rng: Rng::from_name(seed, "services") }
+        Self { services: FxHashMap::default(), flow_rng: Rng::from_name(seed, "services") }
     }
 
     pub(super) fn add_service(&mut self, address: AddressId, members: Vec<HostId>, routing: Routing) {
@@ -65,7 +65,12 @@ impl ServiceTable {
         host: HostId,
         is_running: bool,
     ) -> Vec<(HostId, EventKind)> {
-        let Service { routing, running_members, .. } = self.services.get_mut(&address).expect("the host is a member");
+        let service = self.services.get_mut(&address).expect("the host is a member");
+        // A NAT does not look at processes, so its member counts as running from its first start.
+        if service.is_one_to_one_nat() && !service.running_members.is_empty() {
+            return Vec::new();
+        }
+        let Service { routing, running_members, .. } = service;
         let index = running_members.partition_point(|&member| member < host);
         let (acquisition, release) = (EventKind::AddressAcquire { address }, EventKind::AddressRelease { address });
         if !is_running {
@@ -109,29 +114,13 @@ impl ServiceTable {
         addresses: &AddressTable,
     ) -> Option<AddressId> {
         services.iter().copied().find(|address| {
-            matches!(&self.services[address], Service { routing: Routing::Translated, members, .. } if members.len() == 1)
+            self.services[address].is_one_to_one_nat()
                 && addresses.is_ipv4(*address) == addresses.is_ipv4(private_address)
                 && !self.services.contains_key(&private_address)
         })
     }
 
-    /// Returns the service address to which the peer sent, if the packet is a member's reply in a translated flow.
-    pub(super) fn find_reply_address(&self, header: &PacketHeader) -> Option<AddressId> {
-        self.translated_flows.get(&(header.get_flow_protocol(), header.source(), header.destination())).copied()
-    }
-
-    /// Translates a packet that arrives at a member whose primary address is `own_address`.
-    pub(super) fn translate_destination(&mut self, header: &mut PacketHeader, own_address: AddressId) {
-        let address = header.destination_address;
-        let is_translated = self.services.get(&address).is_some_and(|service| service.routing == Routing::Translated);
-        if is_translated {
-            header.destination_address = own_address;
-        }
-        let flow = (header.get_flow_protocol(), header.destination(), header.source());
-        if is_translated {
-            self.translated_flows.insert(flow, address);
-        } else {
-            self.translated_flows.remove(&flow);
-        }
+    pub(super) fn is_translated(&self, address: AddressId) -> bool {
+        self.services.get(&address).is_some_and(|service| service.routing == Routing::Translated)
     }
 }

@@ -135,6 +135,7 @@ impl Network {
             if self.update_extensions(host, |extensions| extensions.gateway.replace(gateway)).is_some() {
                 return Err(format!("{} is already behind a NAT gateway", self.get_interface(host).name));
             }
+            self.nat.get_gateway_mut(gateway).hosts.push(host);
             self.check_service_member(host)
         })
     }

@@ -1,22 +1,19 @@
 //! The stages that a packet passes if either host has extensions, or its link has impairments.
 //!
-//! Sending: the source's faults and bandwidth, address translation, routing, partitions, filters, the link, loss and
-//! delay faults. Arrival: the destination incarnation, blocking faults, holds, address translation, the destination's
-//! bandwidth.
+//! Sending: the source's faults, its service address, its queue, its gateway, routing, partitions, filters, the link's
+//! queue, the link, loss and delay faults. Arrival: the destination incarnation, blocking faults, holds, the gateway, the
+//! destination's queue, its service address.
 
+use super::Network;
 use super::faults::Effect;
-use super::link::LinkContext;
+use super::link::{LinkContext, LinkModel};
 use super::link_table::get_direction_key;
-use super::packet::{Packet, PacketHeader, PacketMode};
+use super::packet::{Packet, PacketHeader};
+use super::queues::{QueueKey, QueuedPacket};
 use super::transit::record_drop;
-use super::{Network, NetworkEvent};
 use crate::executor::Executor;
 use crate::timeline::Timeline;
-use relaysim_model::{DropReason, EventKind, HostId, Protocol, SegmentHeader};
-
-fn is_syn(packet: &Packet) -> bool {
-    packet.protocol == Protocol::Tcp && packet.decode_segment_header().has_flag(SegmentHeader::SYN)
-}
+use relaysim_model::{DropReason, EventKind, HostId, Protocol};
 
 impl Network {
     /// Whether a packet stays on its host. One that a NAT gateway returns to its sender does not.
@@ -25,61 +22,51 @@ impl Network {
         header.source_host == header.destination_host && self.nat.find_gateway(header.destination_address).is_none()
     }
 
-    /// Applies the stages before the filters. Sets `scheduled_ns` to the time at which the packet leaves its host, and
-    /// `destination_host` to an existing host. `mapping_event` receives the event of a new NAT mapping.
-    fn admit_outbound(
-        &mut self,
-        header: &mut PacketHeader,
-        is_syn: bool,
-        now_ns: u64,
-        mapping_event: &mut Option<EventKind>,
-    ) -> Result<(), DropReason> {
+    /// Applies the stages before the source's queue to `header`, a copy of that of `packet`. Returns whether the packet
+    /// stays on its host.
+    fn admit_outbound(&mut self, header: &mut PacketHeader, packet: &Packet) -> Result<bool, DropReason> {
         let (source, route) = (header.source_host, header.get_route());
         let extensions = &self.extensions[source.0 as usize];
         if extensions.can_lose_address() && !self.has_address(source, header.source_address) {
             return Err(DropReason::AddressMoved);
         }
-        let reply_address = extensions.services.first().and_then(|_| self.services.find_reply_address(header));
-        if self.is_local_route(route) {
-            (header.source_address, header.destination_host) = (reply_address.unwrap_or(header.source_address), source);
-            return Ok(());
+        let (is_local, is_member) = (self.is_local_route(route), !extensions.services.is_empty());
+        if is_local {
+            self.redirect_packet(header, source);
+        } else {
+            if extensions.tracks_flows {
+                self.flows.record_packet(header.get_flow(), packet);
+            }
+            self.check_interface(source)?;
+            if self.find_send_error(header.get_flow_protocol(), route).is_some() {
+                return Err(DropReason::SendError);
+            }
         }
-        if extensions.tracks_flows {
-            self.flows.record_packet(header, is_syn);
+        if is_member && !header.is_group() {
+            self.translate_member_source(header, packet.get_tcp_flags(), is_local);
         }
-        self.check_interface(source)?;
-        if self.find_send_error(header.get_flow_protocol(), route).is_some() {
-            return Err(DropReason::SendError);
-        }
-        header.scheduled_ns = match self.find_host_bandwidth(source) {
-            Some(limit) => (self.extensions[source.0 as usize].queues.get_or_insert_default())
-                .enqueue_outbound(header.send_index, header.get_wire_size(&self.addresses), limit, now_ns)
-                .ok_or(DropReason::HostQueueFull)?,
-            None => now_ns,
-        };
-        if header.mode != PacketMode::Group {
-            let services = &self.get_extensions(source).services;
-            header.source_address = reply_address
-                .or_else(|| self.services.find_public_address(services, header.source_address, &self.addresses))
-                .unwrap_or(header.source_address);
-            *mapping_event = self.pass_source_gateway(header, is_syn, now_ns)?;
-            header.destination_host = self.find_destination_host(header)?;
-        }
-        if [source, header.destination_host].iter().any(|&host| self.get_extensions(host).tracks_flows) {
-            self.flows.record_packet(header, is_syn);
-        }
-        if self.has_faults(header) { self.check_path(header, false) } else { Ok(()) }
+        Ok(is_local)
     }
 
-    /// Whether any bandwidth queue between the hosts of `header` is more than half full.
-    fn is_path_congested(&self, header: &PacketHeader, fault_index: Option<u32>, now_ns: u64) -> bool {
-        let (source, destination) = (header.source_host, header.destination_host);
-        let queues = [
-            self.get_extensions(source).queues.as_ref().map(|queues| &queues.egress),
-            self.link_queues.find_queue((source, destination, fault_index)),
-            self.get_extensions(destination).queues.as_ref().map(|queues| &queues.ingress),
-        ];
-        queues.into_iter().flatten().any(|queue| queue.is_congested(now_ns))
+    /// Applies the stages between the source's queue and the filters, and sets `destination_host` to an existing host.
+    fn route_packet(
+        &mut self,
+        timeline: &mut Timeline,
+        header: &mut PacketHeader,
+        packet: &Packet,
+    ) -> Result<(), DropReason> {
+        let source = header.source_host;
+        self.check_interface(source)?;
+        if !header.is_group() {
+            if let Some(event) = self.pass_source_gateway(header, packet.get_tcp_flags(), timeline.clock.now_ns())? {
+                timeline.record_event(source, event, &[]);
+            }
+            self.redirect_packet(header, self.find_destination_host(header)?);
+        }
+        if [source, header.destination_host].iter().any(|&host| self.get_extensions(host).tracks_flows) {
+            self.flows.record_packet(header.get_flow(), packet);
+        }
+        if self.has_faults(header) { self.check_path(header, false) } else { Ok(()) }
     }
 
     /// Passes a packet through the gateway of its source, if it leaves that gateway's private network.
@@ -87,7 +74,7 @@ impl Network {
     fn pass_source_gateway(
         &mut self,
         header: &mut PacketHeader,
-        is_syn: bool,
+        tcp_flags: u8,
         now_ns: u64,
     ) -> Result<Option<EventKind>, DropReason> {
         let Some(gateway) = self.find_host_gateway(header.source_host) else { return Ok(None) };
@@ -98,7 +85,7 @@ impl Network {
             return Err(DropReason::NoNatMapping);
         }
         let is_ipv4 = self.addresses.is_ipv4(header.source_address);
-        self.nat.get_gateway_mut(gateway).translate_source(header, is_ipv4, is_syn, now_ns)
+        self.nat.get_gateway_mut(gateway).translate_source(header, is_ipv4, tcp_flags, now_ns)
     }
 
     /// Finds the host that receives a unicast packet for another host. The route that its socket holds may be outdated.
@@ -112,7 +99,7 @@ impl Network {
         let owner = self.addresses.get_owner(address);
         let Some(extensions) = self.extensions.get(owner.0 as usize) else {
             return match self.nat.find_gateway(address) {
-                Some(gateway) => gateway.find_mapped_host(header).ok_or(DropReason::NoNatMapping),
+                Some(gateway) => self.predict_private_host(gateway, header).ok_or(DropReason::NoNatMapping),
                 None => self.services.select_member(header, &self.addresses).ok_or(DropReason::NoRoute),
             };
         };
@@ -127,16 +114,28 @@ impl Network {
 
     #[inline(never)]
     pub(super) fn transmit_on_slow_path(&mut self, timeline: &mut Timeline, packet: Packet) {
-        let (mut header, mut mapping_event) = (*packet, None);
-        let result = self.admit_outbound(&mut header, is_syn(&packet), timeline.clock.now_ns(), &mut mapping_event);
-        self.charge_send_buffer(timeline, &header);
-        if let Some(event) = mapping_event {
-            timeline.record_event(header.source_host, event, &[]);
+        let mut header = PacketHeader { scheduled_ns: timeline.clock.now_ns(), ..*packet };
+        let result = self.admit_outbound(&mut header, &packet);
+        let (source, packet) = (header.source_host, packet.with_header(header));
+        match (result, self.find_host_bandwidth(source)) {
+            (Err(reason), _) => record_drop(timeline, &header, reason),
+            (Ok(true), _) => self.schedule_transit(timeline, packet, Default::default()),
+            (Ok(false), None) => self.transmit_from_interface(timeline, packet),
+            (Ok(false), Some(limit)) => {
+                let socket = self.udp.sending_socket.take_if(|_| header.protocol == Protocol::Udp);
+                let (key, size) = (QueueKey::Egress(source), header.get_wire_size(&self.addresses));
+                if self.enqueue_packet(timeline, (key, limit), QueuedPacket { socket, ..packet.into() }, size) {
+                    socket.inspect(|&socket| self.charge_send_buffer(socket, &header));
+                    self.schedule_departure(timeline, key);
+                }
+            }
         }
-        if header.destination_host != packet.destination_host {
-            header.destination_incarnation = self.get_live_incarnation(header.destination_host);
-            self.packet_observer.record_path(header.source_host, header.destination_host);
-        }
+    }
+
+    /// Continues with a packet that leaves its host at its `scheduled_ns`.
+    pub(super) fn transmit_from_interface(&mut self, timeline: &mut Timeline, packet: Packet) {
+        let mut header = *packet;
+        let result = self.route_packet(timeline, &mut header, &packet);
         let packet = packet.with_header(header);
         match result {
             Ok(()) if self.is_loopback(&header) => self.schedule_transit(timeline, packet, Default::default()),
@@ -146,7 +145,37 @@ impl Network {
         }
     }
 
+    /// Returns the link that a packet crosses now, and the index of a fault that has its own queues.
+    #[inline]
+    fn find_packet_link(&mut self, header: &PacketHeader) -> (LinkModel, Option<u32>) {
+        let fault_link = self.path_faults.is_any_active().then(|| self.find_fault_link(header)).flatten();
+        fault_link.unwrap_or_else(|| (*self.get_configured_link(header.source_host, header.destination_host), None))
+    }
+
+    #[inline]
+    pub(super) fn get_configured_link(&mut self, source: HostId, destination: HostId) -> &LinkModel {
+        let [source, destination] = [source, destination].map(|host| &self.interfaces[host.0 as usize]);
+        let link_index = self.links.get_link_index(source, destination);
+        self.links.get_model(link_index)
+    }
+
+    /// Continues with a packet that reaches its link at its `scheduled_ns`.
     pub(super) fn transmit_over_link(&mut self, timeline: &mut Timeline, packet: Packet, added_delay_ns: u64) {
+        let (link, fault_index) = self.find_packet_link(&packet);
+        let Some(limit) = link.bandwidth else { return self.propagate_packet(timeline, packet, added_delay_ns) };
+        let size = match link.fragment_packet(&packet, &self.addresses) {
+            Ok((_, size)) => size,
+            Err(reason) => return record_drop(timeline, &packet, reason),
+        };
+        let key = QueueKey::Link(packet.source_host, packet.destination_host, fault_index);
+        self.enqueue_packet(timeline, (key, limit), QueuedPacket { added_delay_ns, ..packet.into() }, size);
+        while let Some(QueuedPacket { packet, added_delay_ns, .. }) = self.pop_departure(timeline, key) {
+            self.propagate_packet(timeline, packet, added_delay_ns);
+        }
+    }
+
+    /// Continues with a packet that leaves the queue of its link, if there is one, at its `scheduled_ns`.
+    pub(super) fn propagate_packet(&mut self, timeline: &mut Timeline, packet: Packet, added_delay_ns: u64) {
         let header = *packet;
         if let Err(reason) = self.try_transmit_over_link(timeline, packet, added_delay_ns) {
             record_drop(timeline, &header, reason);
@@ -159,38 +188,28 @@ impl Network {
         mut packet: Packet,
         added_delay_ns: u64,
     ) -> Result<(), DropReason> {
-        let now_ns = timeline.clock.now_ns();
+        let (now_ns, (link, _)) = (timeline.clock.now_ns(), self.find_packet_link(&packet));
         let [source, destination] =
             [packet.source_host, packet.destination_host].map(|host| &self.interfaces[host.0 as usize]);
         let mut rng = self.packet_streams.create_packet_rng(get_direction_key(source, destination), now_ns);
-        let (pair_rng, has_faults) = (self.links.create_pair_rng(source, destination), self.has_faults(&packet));
-        let fault_link =
-            if has_faults && self.path_faults.is_any_active() { self.find_fault_link(&packet) } else { None };
-        let ((link, latency_ns), fault_index) = match &fault_link {
-            Some((link, fault_index)) => ((link, link.draw_latency_ns(pair_rng.clone())), *fault_index),
-            None => (self.links.get_link(source, destination), None),
-        };
+        let pair_rng = self.links.create_pair_rng(source, destination);
+        let latency_ns = link.draw_latency_ns(pair_rng.clone());
+        let (fragment_count, _) = link.fragment_packet(&packet, &self.addresses)?;
         // Impairments have their own stream, and faults draw last, so that neither changes the link's other draws.
         let (departure_ns, corrupted_bit) = link.apply_impairments(
             &packet,
             LinkContext {
-                now_ns,
-                wire_size: packet.get_wire_size(&self.addresses),
-                is_ipv4: self.addresses.is_ipv4(packet.source_address),
+                fragment_count,
                 packet_rng: rng.derive_stream(1),
                 pair_rng,
                 branch_key: self.branch_key,
                 source_key: source.link_key,
             },
-            || self.link_queues.get_or_insert_queue((packet.source_host, packet.destination_host, fault_index), now_ns),
         )?;
-        let mut transit = link.draw_transit(latency_ns, &mut rng)?;
-        if packet.is_ecn_capable() && self.marks_congestion && self.is_path_congested(&packet, fault_index, now_ns) {
-            packet.mark_congestion();
-        }
-        transit.delay_ns += added_delay_ns + (departure_ns - now_ns);
-        if has_faults {
-            transit.delay_ns += self.draw_fault_delay(&packet, &mut rng)?;
+        let transit = link.draw_transit(latency_ns, &mut rng)?;
+        let mut arrival_ns = departure_ns + transit.delay_ns + added_delay_ns;
+        if self.has_faults(&packet) {
+            arrival_ns += self.draw_fault_delay(&packet, fragment_count, &mut rng)?;
         }
         if let Some(bit_index) = corrupted_bit {
             let mut payload = packet.payload().to_vec();
@@ -199,14 +218,41 @@ impl Network {
             let event = EventKind::Corruption { send_index: packet.send_index, bit_index };
             timeline.record_event(packet.destination_host, event, &[]);
         }
-        self.schedule_transit(timeline, packet, transit);
+        if transit.duplicate_offset_ns.is_some() {
+            self.schedule_arrival_at(timeline, packet.clone(), arrival_ns);
+        }
+        self.schedule_arrival_at(timeline, packet, arrival_ns + transit.duplicate_offset_ns.unwrap_or(0));
         Ok(())
     }
 
+    fn schedule_arrival_at(&mut self, timeline: &mut Timeline, mut packet: Packet, arrival_ns: u64) {
+        match arrival_ns.saturating_sub(timeline.clock.now_ns()) {
+            0 if self.arrivals.accepts_due_packets => {
+                packet.set_scheduled_time(arrival_ns);
+                self.arrivals.due_packets.push(packet);
+            }
+            delay_ns => self.schedule_arrival(timeline, packet, delay_ns),
+        }
+    }
+
+    /// The caller must then call [`Self::enqueue_ingress_packets`]. A held packet has a later `arrival_ns` than was scheduled.
     #[inline(never)]
-    pub(super) fn receive_on_slow_path(&mut self, timeline: &mut Timeline, executor: &mut Executor, packet: Packet) {
-        let header = *packet;
-        if let Err(reason) = self.admit_inbound(timeline, executor, packet) {
+    pub(super) fn receive_on_slow_path(
+        &mut self,
+        timeline: &mut Timeline,
+        executor: &mut Executor,
+        arrival_ns: u64,
+        packet: Packet,
+    ) {
+        let mut header = *packet;
+        if let Some(host) = self
+            .nat
+            .find_gateway(header.destination_address)
+            .and_then(|gateway| gateway.find_mapped_host(&header, arrival_ns))
+        {
+            self.redirect_packet(&mut header, host);
+        }
+        if let Err(reason) = self.admit_inbound(timeline, executor, arrival_ns, packet.with_header(header)) {
             record_drop(timeline, &header, reason);
         }
     }
@@ -239,6 +285,7 @@ impl Network {
         &mut self,
         timeline: &mut Timeline,
         executor: &mut Executor,
+        arrival_ns: u64,
         mut packet: Packet,
     ) -> Result<(), DropReason> {
         let (mut header, now_ns, is_loopback) = (*packet, timeline.clock.now_ns(), self.is_loopback(&packet));
@@ -253,36 +300,30 @@ impl Network {
             && (self.find_host_gateway(header.source_host) != Some(gateway)
                 || self.nat.find_gateway(header.destination_address).is_some())
         {
-            self.nat.get_gateway_mut(gateway).translate_destination(&mut header, is_syn(&packet), now_ns)?;
+            self.nat.get_gateway_mut(gateway).translate_destination(&mut header, packet.get_tcp_flags(), now_ns)?;
         }
-        if !self.get_extensions(host).services.is_empty() {
-            let (interface, is_ipv4) =
-                (&self.interfaces[host.0 as usize], self.addresses.is_ipv4(header.destination_address));
-            self.services.translate_destination(&mut header, if is_ipv4 { interface.ipv4 } else { interface.ipv6 });
+        if is_loopback || self.find_host_bandwidth(host).is_none() {
+            return self.deliver_packet(timeline, executor, packet.with_header(header));
         }
-        if !is_loopback && let Some(limit) = self.find_host_bandwidth(host) {
-            // A held packet arrives later than its `scheduled_ns`.
-            let arrival_ns =
-                if header.scheduled_ns + timeline.clock.resolution_ns > now_ns { header.scheduled_ns } else { now_ns };
-            header.scheduled_ns = (self.extensions[host.0 as usize].queues.get_or_insert_default().ingress)
-                .enqueue_packet(header.get_wire_size(&self.addresses), limit, arrival_ns, now_ns)
-                .ok_or(DropReason::HostQueueFull)?;
+        let packet = packet.with_header(PacketHeader { scheduled_ns: arrival_ns, ..header });
+        match self.split_aggregate(&packet) {
+            Some(segments) => self.queues.ingress_packets.extend(segments),
+            None => self.queues.ingress_packets.push(packet),
         }
-        let packet = packet.with_header(header);
-        if header.scheduled_ns > now_ns {
-            self.schedule_network_event(timeline, header.scheduled_ns, NetworkEvent::IngressDeparture(packet));
-            return Ok(());
-        }
-        self.deliver_packet(timeline, executor, packet)
+        Ok(())
     }
 
     fn deliver_packet(
         &mut self,
         timeline: &mut Timeline,
         executor: &mut Executor,
-        packet: Packet,
+        mut packet: Packet,
     ) -> Result<(), DropReason> {
         let host = packet.destination_host;
+        if !self.get_extensions(host).services.is_empty() {
+            let header = self.translate_member_destination(*packet, timeline.clock.now_ns());
+            packet = packet.with_header(header);
+        }
         if self.get_extensions(host).can_lose_address() && !self.has_address(host, packet.destination_address) {
             return Err(DropReason::AddressMoved);
         }

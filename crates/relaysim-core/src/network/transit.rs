@@ -185,7 +185,7 @@ impl Network {
         let may_have_path_fault = self.path_faults.is_any_active() && has_extensions(packet.source_host);
         if self.is_stale(&packet) | has_extensions(packet.destination_host) | may_have_path_fault {
             std::hint::cold_path();
-            return self.receive_on_slow_path(timeline, executor, packet);
+            return self.receive_on_slow_path(timeline, executor, packet.scheduled_ns, packet);
         }
         self.dispatch_packet(timeline, executor, packet);
     }

@@ -70,7 +70,9 @@ fn run_until_idle() {
             with_world(|world| world.network.send_deferred_acknowledgments(&mut world.timeline, &mut world.executor));
             let has_woken_task =
                 with_world(|world| world.hosts.wake_queued_tasks(&mut world.timeline, &mut world.executor));
-            if !(has_woken_task || apply_packet_filters() || apply_deferred_updates()) {
+            let retry_overflow =
+                |world: &mut World| world.network.retry_overflow(&mut world.timeline, &mut world.executor);
+            if !(has_woken_task || apply_packet_filters() || apply_deferred_updates() || with_world(retry_overflow)) {
                 return;
             }
         }

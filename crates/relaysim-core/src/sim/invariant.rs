@@ -55,6 +55,7 @@ impl Sim {
             interval_ns: to_nanoseconds(interval),
             next_check_ns: 0,
             thread_index: 0,
+            checked_event_count: 0,
             check: Box::new(move || check().map_err(|error| format!("{error:#}"))),
         };
         with_world(|world| world.invariants.push(invariant));
@@ -66,13 +67,21 @@ pub(crate) fn check_invariants(is_final: bool) -> bool {
     let mut invariants = with_world(|world| std::mem::take(&mut world.invariants));
     let has_checked =
         invariants.iter_mut().fold(false, |has_checked, invariant| check_if_due(invariant, is_final) | has_checked);
-    with_world(|world| world.invariants = invariants);
+    with_world(|world| {
+        invariants.iter_mut().for_each(|invariant| invariant.checked_event_count = world.timeline.trace.event_count());
+        world.invariants = invariants;
+    });
     has_checked
 }
 
 fn check_if_due(invariant: &mut Invariant, is_final: bool) -> bool {
     let is_due = with_world(|world| {
-        world.summary.is_none() && (world.timeline.clock.now_ns() >= invariant.next_check_ns || is_final)
+        // An instant without an event, such as the stop before a branch, must not add a check, which can reach a marker.
+        let is_due = match invariant.interval_ns {
+            0 => world.timeline.trace.event_count() != invariant.checked_event_count,
+            _ => world.timeline.clock.now_ns() >= invariant.next_check_ns,
+        };
+        world.summary.is_none() && (is_due || is_final)
     });
     if !is_due {
         return false;

@@ -92,6 +92,23 @@ impl Timeline {
         self.read_clocks(get_host()).monotonic_ns
     }
 
+    /// The time that the monotonic clock of a host has counted since the start of the run.
+    #[inline]
+    pub(crate) fn get_kernel_time_ns(&self, get_host: impl FnOnce() -> HostId) -> u64 {
+        self.get_monotonic_ns(get_host) - MONOTONIC_START_NS
+    }
+
+    /// The first tick at which that time has reached the future `deadline_ns`, unless `host` is suspended.
+    #[inline]
+    pub(crate) fn find_kernel_expiry_tick(&self, deadline_ns: u64, host: HostId) -> Option<u64> {
+        let time_ns = match self.host_clocks.get(host.0 as usize) {
+            None => deadline_ns,
+            Some(clock) if clock.is_suspended => return None,
+            Some(clock) => clock.convert_deadline(MONOTONIC_START_NS + deadline_ns - 1) + 1,
+        };
+        Some(self.clock.round_up_to_tick(time_ns))
+    }
+
     /// A host's monotonic clock at the latest timer tick, or at a later change of that clock.
     #[inline]
     pub(crate) fn get_timer_monotonic_ns(&self, get_host: impl FnOnce() -> HostId) -> u64 {

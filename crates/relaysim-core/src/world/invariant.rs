@@ -9,5 +9,7 @@ pub(crate) struct Invariant {
     pub(crate) next_check_ns: u64,
     /// The thread whose thread-locals the latest check had.
     pub(crate) thread_index: u32,
+    /// The number of trace events after the latest round of checks.
+    pub(crate) checked_event_count: u64,
     pub(crate) check: Box<dyn FnMut() -> Result<(), String>>,
 }

@@ -205,3 +205,23 @@ fn update_during_a_read_of_the_same_value_is_a_usage_error() {
     });
     assert!(matches!(&summary.result, RunResult::UsageError(message) if message.contains("already borrowed")));
 }
+
+#[test]
+fn stop_before_a_branch_adds_no_check() {
+    let get_hash = |branch| {
+        let summary = relaysim_core::run(relaysim_core::RunOptions { branch, ..Default::default() }, |sim| {
+            sim.add_client("client", async {
+                sleep(ms(100)).await;
+                OK
+            });
+            for interval in [ms(0), ms(30)] {
+                sim.add_periodic_invariant("marker", interval, || {
+                    reach_marker("checked");
+                    OK
+                });
+            }
+        });
+        summary.trace_hash
+    };
+    assert_eq!(get_hash(Some(relaysim_model::Branch { time_ns: 50_000_000, seed: 1 })), get_hash(None));
+}

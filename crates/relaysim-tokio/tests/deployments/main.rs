@@ -3,10 +3,17 @@
 extern crate relaysim_tokio as tokio;
 
 mod address_changes;
+mod buffer_limits;
 mod incidents;
+mod missing_outcomes;
 mod nat;
+mod overlapping_faults;
 mod packet_cost;
+mod profile_limits;
+mod queue_model;
+mod queues;
 mod services;
+mod tcp_under_faults;
 mod traffic;
 mod transfers;
 
@@ -45,6 +52,34 @@ fn assert_seeds_pass(set_up: impl Fn(&mut Sim)) {
     for seed in SEEDS {
         assert_eq!(run_seed(seed, &set_up).result, RunResult::Passed, "seed {seed}");
     }
+}
+
+fn create_link() -> Link {
+    Link::new().latency(ms(10)..=ms(10))
+}
+
+#[track_caller]
+fn assert_passes_on_default_link(set_up: impl Fn(&mut Sim)) {
+    assert_seeds_pass(|sim| {
+        sim.set_link("*", "*", create_link());
+        set_up(sim);
+    });
+}
+
+async fn run_echo_server() -> io::Result<()> {
+    let listener = TcpListener::bind("0.0.0.0:7000").await?;
+    loop {
+        let (mut stream, _) = listener.accept().await?;
+        tokio::spawn(async move {
+            let (mut reader, mut writer) = stream.split();
+            tokio::io::copy(&mut reader, &mut writer).await
+        });
+    }
+}
+
+async fn exchange_byte(stream: &mut TcpStream) -> io::Result<()> {
+    stream.write_u8(1).await?;
+    timeout(ms(60_000), stream.read_u8()).await?.map(drop)
 }
 
 /// What a reflector saw.

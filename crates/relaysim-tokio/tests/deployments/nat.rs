@@ -52,3 +52,62 @@ fn simultaneous_open_traverses_two_gateways_that_preserve_ports() {
         }
     });
 }
+
+/// 18 viewers behind one gateway each open and close `connection_count` connections in turn, within 9 minutes.
+fn set_up_short_connections(sim: &mut Sim, connection_count: u32) {
+    sim.set_timeout(ms(1_000_000));
+    sim.add_host("server", run_echo_server);
+    for index in 0..18 {
+        sim.add_client(format!("viewer-{index}"), async move {
+            for _ in 0..connection_count {
+                sleep(ms(90)).await;
+                exchange_byte(&mut TcpStream::connect("server:7000").await?).await?;
+            }
+            io::Result::Ok(())
+        });
+    }
+    sim.add_client("viewer-idle", async {
+        let mut stream = TcpStream::connect("server:7000").await?;
+        sleep(ms(540_000)).await;
+        let result = exchange_byte(&mut stream).await;
+        assert!(
+            result.is_ok(),
+            "a connection that was idle for 9 of the 124 minutes of tcp_timeout failed: {result:?}"
+        );
+        io::Result::Ok(())
+    });
+    sim.add_nat("viewer-*", Nat::new(NatType::PortRestricted));
+}
+
+#[test]
+fn closed_connections_do_not_evict_an_idle_one() {
+    assert_eq!(run_seed(0, |sim| set_up_short_connections(sim, 4000)).result, RunResult::Passed);
+}
+
+/// Two peers behind port-preserving gateways send to each other at the same instant.
+fn set_up_hole_punch(sim: &mut Sim, has_earlier_mapping: bool) {
+    let names = ["peer-0", "peer-1"];
+    let public_ips = names.map(|name| sim.add_nat(name, Nat::new(NatType::PortRestricted).preserve_ports(true)));
+    for (index, name) in names.into_iter().enumerate() {
+        sim.add_client(name, async move {
+            let socket = UdpSocket::bind("0.0.0.0:7000").await?;
+            if has_earlier_mapping {
+                socket.send_to(b"unrelated", "203.0.113.1:9").await?;
+            }
+            sleep(ms(100)).await;
+            socket.send_to(b"hello", (public_ips[1 - index], 7000)).await?;
+            let result = timeout(ms(1_000), socket.recv(&mut [0; 16])).await;
+            assert!(
+                result.is_ok(),
+                "a datagram was dropped although {name} had sent to its source 10ms before it arrived"
+            );
+            io::Result::Ok(())
+        });
+    }
+}
+
+#[test]
+fn mapping_admits_a_datagram_that_was_already_in_flight() {
+    assert_passes_on_default_link(|sim| set_up_hole_punch(sim, true));
+    assert_passes_on_default_link(|sim| set_up_hole_punch(sim, false));
+}

@@ -124,3 +124,141 @@ fn segments_to_a_service_fit_the_link_of_its_member() {
         });
     });
 }
+
+fn configure_server_address(sim: &mut Sim, has_one_to_one_nat: bool) -> SocketAddr {
+    if !has_one_to_one_nat {
+        return (sim.get_host_address("server"), 7000).into();
+    }
+    sim.add_service_address(SERVICE_IP, "server", Routing::Translated);
+    (SERVICE_IP, 7000).into()
+}
+
+/// The server writes a response and exits. There is no fault.
+fn set_up_response_before_exit(sim: &mut Sim, has_one_to_one_nat: bool) {
+    const RESPONSE_LENGTH: usize = 40_000;
+    sim.add_host("server", || async {
+        let (mut stream, _) = TcpListener::bind("0.0.0.0:7000").await?.accept().await?;
+        stream.write_all(&[7; RESPONSE_LENGTH]).await?;
+        stream.shutdown().await
+    });
+    let address = configure_server_address(sim, has_one_to_one_nat);
+    sim.add_client("client", async move {
+        let (mut stream, mut response) = (TcpStream::connect(address).await?, Vec::new());
+        let result = timeout(ms(300_000), stream.read_to_end(&mut response)).await;
+        let length = response.len();
+        assert!(matches!(result, Ok(Ok(RESPONSE_LENGTH))), "read {length} of {RESPONSE_LENGTH} bytes, then {result:?}");
+        io::Result::Ok(())
+    });
+}
+
+#[test]
+fn written_data_drains_through_a_one_to_one_nat() {
+    assert_passes_on_default_link(|sim| set_up_response_before_exit(sim, false));
+    assert_passes_on_default_link(|sim| set_up_response_before_exit(sim, true));
+}
+
+fn set_up_connect_during_restart(sim: &mut Sim, has_one_to_one_nat: bool) {
+    sim.add_host("server", run_echo_server);
+    let address = configure_server_address(sim, has_one_to_one_nat);
+    sim.schedule_fault(ms(1_000), Fault::restart("server", ms(20_000)));
+    sim.add_client("client", async move {
+        sleep(ms(2_000)).await;
+        let result = timeout(ms(10_000), TcpStream::connect(address)).await;
+        let is_refused = matches!(&result, Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused);
+        assert!(is_refused, "expected ECONNREFUSED from a host without a process, got {result:?}");
+        io::Result::Ok(())
+    });
+}
+
+#[test]
+fn connect_is_refused_through_a_one_to_one_nat() {
+    assert_passes_on_default_link(|sim| set_up_connect_during_restart(sim, false));
+    assert_passes_on_default_link(|sim| set_up_connect_during_restart(sim, true));
+}
+
+/// One host has 200 connections to the service address and 100 to each member. There is no fault.
+fn set_up_direct_and_service_connections(sim: &mut Sim, routing: Routing) {
+    sim.add_host("edge-0", run_echo_server);
+    sim.add_host("edge-1", run_echo_server);
+    sim.add_service_address(SERVICE_IP, "edge-*", routing);
+    sim.add_client("client", async {
+        let mut streams = Vec::new();
+        for address in ["192.0.2.1:7000", "edge-0:7000", "192.0.2.1:7000", "edge-1:7000"].repeat(100) {
+            streams.push((address, TcpStream::connect(address).await?));
+        }
+        for (address, stream) in &mut streams {
+            let result = exchange_byte(stream).await;
+            assert!(result.is_ok(), "the connection from {} to {address} failed: {result:?}", stream.local_addr()?);
+        }
+        io::Result::Ok(())
+    });
+}
+
+#[test]
+fn direct_and_translated_connections_stay_separate() {
+    assert_passes_on_default_link(|sim| set_up_direct_and_service_connections(sim, Routing::Ecmp));
+    assert_passes_on_default_link(|sim| set_up_direct_and_service_connections(sim, Routing::Translated));
+}
+
+/// edge-0 receives a datagram through the service at 1 s, and sends its own request to that peer at `request_time`.
+fn set_up_request_after_translated_flow(sim: &mut Sim, request_time: Duration, moves_flow: bool) {
+    let socket_count = 16;
+    let (sender, receiver) = tokio::sync::watch::channel(());
+    sim.add_host("edge-0", move || {
+        let mut receiver = receiver.clone();
+        async move {
+            let socket = UdpSocket::bind("0.0.0.0:7000").await?;
+            receiver.changed().await.unwrap();
+            for port in 1..=socket_count {
+                socket.send_to(&[0], ("client", 8000 + port)).await?;
+            }
+            OK
+        }
+    });
+    add_reflector(sim, "edge-1");
+    sim.add_service_address(SERVICE_IP, "edge-*", Routing::Translated);
+    sim.schedule_fault(ms(500), Fault::restart("edge-1", secs(1)));
+    let own_ip = sim.get_host_address("edge-0");
+    sim.add_client("client", async move {
+        let (start, mut checks) = (Instant::now(), Vec::new());
+        for port in 1..=socket_count {
+            checks.push(tokio::spawn(async move {
+                let socket = UdpSocket::bind(("0.0.0.0", 8000 + port)).await?;
+                for _ in 0..=u8::from(moves_flow) {
+                    sleep(secs(1)).await;
+                    socket.send_to(&[0], SERVICE).await?;
+                }
+                if moves_flow && timeout(ms(100), socket.recv(&mut [0])).await.is_err() {
+                    return Ok(None);
+                }
+                socket.recv_from(&mut [0]).await.map(|(_, source)| Some(source.ip()))
+            }));
+        }
+        tokio::time::sleep_until(start + request_time).await;
+        sender.send(()).unwrap();
+        let mut source_ips = BTreeSet::new();
+        for check in checks {
+            source_ips.extend(check.await??);
+        }
+        assert_eq!(source_ips, [own_ip].into());
+        OK
+    });
+}
+
+#[test]
+fn translated_udp_flow_expires() {
+    assert_seeds_pass(|sim| set_up_request_after_translated_flow(sim, secs(122), false));
+}
+
+#[test]
+fn translated_udp_flow_ends_when_it_moves_to_another_member() {
+    assert_seeds_pass(|sim| set_up_request_after_translated_flow(sim, secs(5), true));
+}
+
+#[test]
+fn translated_udp_flow_ends_with_its_incarnation() {
+    assert_seeds_pass(|sim| {
+        set_up_request_after_translated_flow(sim, secs(5), false);
+        sim.schedule_fault(secs(3), Fault::restart("edge-0", ms(1)));
+    });
+}

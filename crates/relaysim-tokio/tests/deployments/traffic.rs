@@ -102,3 +102,45 @@ fn send_error_fails_sends_but_not_receives_loopback_or_established_connections()
     });
     assert_eq!(error_kinds.take(), [ErrorKind::PermissionDenied, ErrorKind::NetworkUnreachable].into());
 }
+
+/// Each datagram has 21 fragments, so 11% survive a loss of 10%.
+fn set_up_fragment_loss(sim: &mut Sim, is_fault: bool) {
+    sim.set_link("*", "*", create_link().mtu(1500).loss(if is_fault { 0.0 } else { 0.1 }));
+    if is_fault {
+        sim.schedule_fault(ms(0), Fault::loss("sender", 0.1, ms(60_000)));
+    }
+    sim.add_client("sender", async {
+        let socket = UdpSocket::bind("0.0.0.0:0").await?;
+        for _ in 0..1000 {
+            sleep(ms(1)).await;
+            socket.send_to(&[0; 30_000], "receiver:7000").await?;
+        }
+        io::Result::Ok(())
+    });
+    sim.add_client("receiver", async {
+        let (socket, mut datagram_count) = (UdpSocket::bind("0.0.0.0:7000").await?, 0);
+        while timeout(ms(5_000), socket.recv(&mut [0; 1])).await.is_ok() {
+            datagram_count += 1;
+        }
+        assert!(datagram_count < 200, "{datagram_count} of 1,000 fragmented datagrams arrived, expected about 110");
+        io::Result::Ok(())
+    });
+}
+
+#[test]
+fn loss_applies_to_each_fragment() {
+    assert_passes_on_default_link(|sim| set_up_fragment_loss(sim, false));
+    assert_passes_on_default_link(|sim| set_up_fragment_loss(sim, true));
+}
+
+#[test]
+fn retransmitted_handshake_stays_an_existing_flow() {
+    assert_passes_on_default_link(|sim| {
+        sim.add_host("server", run_echo_server);
+        sim.schedule_fault(ms(15), Fault::partition("client", "server", secs(10)).only(Traffic::ExistingFlows));
+        sim.add_client("client", async {
+            assert!(timeout(secs(9), TcpStream::connect("server:7000")).await.is_err());
+            OK
+        });
+    });
+}

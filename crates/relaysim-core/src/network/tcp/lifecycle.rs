@@ -1,11 +1,12 @@
 //! Opening, closing and freeing sockets, and what a host's kernel does to them when the host's state changes.
 
 use super::connection::{Connection, Effects, MAX_SEGMENT_LENGTH, ReadSplitter, State};
-use super::{ConnectionKey, TcpSocketId};
+use super::{ConnectionKey, INITIAL_SEQUENCE_SHIFT, TcpSocketId, WIRE_HEADER_LENGTH};
 use crate::executor::{Executor, IncarnationId};
 use crate::network::Network;
 use crate::network::address::is_group_address;
 use crate::network::errno::Errno;
+use crate::network::packet::{Packet, PacketHeader};
 use crate::network::route::Route;
 use crate::rng::Rng;
 use crate::timeline::Timeline;
@@ -14,8 +15,6 @@ use std::net::{Shutdown, SocketAddr};
 
 /// The MTU from which the segment size is derived if the link sets none.
 const ETHERNET_MTU: u16 = 1500;
-/// The length of a TCP header with timestamps on the wire.
-const WIRE_HEADER_LENGTH: u32 = 32;
 
 type CloseOperation = fn(&mut Connection, &mut Effects);
 
@@ -64,10 +63,9 @@ impl Network {
         } else {
             let mut rng = self.create_connection_rng(route, "tcp/reads");
             rng.apply_branch_key(self.branch_key);
-            (self.get_segment_size(route), ReadSplitter::new(rng))
+            (self.get_segment_size(timeline, route), ReadSplitter::new(rng))
         };
-        // Each packet is an event and takes fewer than 2^16 sequence numbers, so this exceeds all that were used.
-        let initial_sequence = timeline.trace.event_count() << 16;
+        let initial_sequence = timeline.trace.event_count() << INITIAL_SEQUENCE_SHIFT;
         let socket = self.tcp.socket_mut(id);
         socket.route = route;
         socket.local = socket.local.with_address(route.source.address, &self.addresses);
@@ -79,12 +77,50 @@ impl Network {
         });
     }
 
-    fn get_segment_size(&mut self, route: Route) -> u32 {
-        let ip_header_length = if self.addresses.get_ip(route.source.address).is_ipv4() { 20 } else { 40 };
-        match self.get_path_mtu(route) {
-            Some(mtu) => u32::from(mtu).saturating_sub(ip_header_length + SegmentHeader::LENGTH as u32).max(1),
-            None => u32::from(ETHERNET_MTU) - ip_header_length - WIRE_HEADER_LENGTH,
+    fn get_segment_size(&mut self, timeline: &Timeline, route: Route) -> u32 {
+        let mtu = self.get_path_mtu(route, timeline.clock.now_ns());
+        self.subtract_headers(mtu.unwrap_or(ETHERNET_MTU), route)
+    }
+
+    fn subtract_headers(&self, mtu: u16, route: Route) -> u32 {
+        let ip_header_length = if self.addresses.is_ipv4(route.source.address) { 20 } else { 40 };
+        u32::from(mtu).saturating_sub(ip_header_length + WIRE_HEADER_LENGTH).max(1)
+    }
+
+    /// Lowers the segment size of a socket whose SYN gets an answer. Its first SYN may have had no path, or another one.
+    #[cold]
+    pub(super) fn fit_segment_size_to_path(&mut self, timeline: &Timeline, id: TcpSocketId) {
+        let (state, route) = (self.tcp.socket(id).connection.state, self.tcp.socket(id).route);
+        if state == State::SynSent
+            && let Some(mtu) = self.get_path_mtu(route, timeline.clock.now_ns())
+        {
+            let segment_size = self.subtract_headers(mtu, route);
+            self.tcp.socket_mut(id).connection.reduce_segment_size(segment_size);
         }
+    }
+
+    /// Returns the segments that `packet` represents, if it is an aggregate. Only a link without an MTU carries those.
+    pub(in crate::network) fn split_aggregate(&mut self, packet: &Packet) -> Option<Vec<Packet>> {
+        if packet.protocol != Protocol::Tcp
+            || packet.get_wire_size(&self.addresses) <= ETHERNET_MTU.into()
+            || self.get_configured_link(packet.source_host, packet.destination_host).mtu.is_some()
+        {
+            return None;
+        }
+        let (mut segment_header, segment_size) =
+            (packet.decode_segment_header(), self.subtract_headers(ETHERNET_MTU, packet.get_route()));
+        let segments = packet.get_data().chunks(segment_size as usize).map(|data| {
+            let segment = Packet::create_segment(&segment_header, [data, &[]]).packet;
+            segment_header.sequence += data.len() as u64;
+            let header = PacketHeader { length: segment.length, ..**packet };
+            segment.with_header(header)
+        });
+        Some(segments.collect())
+    }
+
+    /// Whether the source host of `route` has a connection with its four-tuple.
+    pub(in crate::network) fn has_four_tuple(&self, route: Route) -> bool {
+        self.tcp.connections.contains_key(&ConnectionKey::new(route))
     }
 
     pub(super) fn create_connection_rng(&self, route: Route, name: &str) -> Rng {
@@ -224,23 +260,10 @@ impl Network {
         }
     }
 
-    /// Stops or restarts the TCP timers of `host`.
-    pub(crate) fn set_tcp_suspended(
-        &mut self,
-        timeline: &mut Timeline,
-        executor: &mut Executor,
-        host: HostId,
-        is_suspended: bool,
-    ) {
-        let now_ns = timeline.clock.now_ns();
-        if is_suspended {
-            self.tcp.suspension_times.entry(host).or_insert(now_ns);
-        } else if let Some(suspension_ns) = self.tcp.suspension_times.remove(&host) {
-            for id in self.list_tcp_sockets(host) {
-                self.update_connection(timeline, executor, id, |connection, _| {
-                    connection.postpone_timers(now_ns - suspension_ns)
-                });
-            }
+    /// Applies a change of the rate of the clock of `host`, or the start or end of its suspension.
+    pub(crate) fn reschedule_tcp_timers(&mut self, timeline: &mut Timeline, host: HostId) {
+        for id in self.list_tcp_sockets(host) {
+            self.replace_timer_entry(timeline, id, self.tcp.socket(id).connection.get_deadline_ns());
         }
     }
 }

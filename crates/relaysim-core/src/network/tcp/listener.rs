@@ -3,10 +3,10 @@
 use super::connection::{Connection, State, create_reset};
 use super::{TcpSocketId, TcpTable};
 use crate::executor::{Executor, IncarnationId};
-use crate::network::Network;
 use crate::network::errno::Errno;
 use crate::network::packet::Packet;
 use crate::network::transit::record_drop;
+use crate::network::{Network, SocketKey};
 use crate::timeline::Timeline;
 use relaysim_model::{DropReason, SegmentHeader};
 use std::collections::{BTreeSet, VecDeque};
@@ -24,6 +24,11 @@ pub(super) struct Listener {
 }
 
 impl TcpTable {
+    pub(in crate::network) fn is_accept_queue_full(&self, id: TcpSocketId) -> bool {
+        let listener = self.sockets.get(id.0 as usize).and_then(|socket| socket.listener.as_ref());
+        listener.is_some_and(|listener| listener.accept_queue.len() > listener.backlog as usize)
+    }
+
     fn listener_mut(&mut self, id: TcpSocketId) -> &mut Listener {
         self.socket_mut(id).listener.as_mut().expect("the socket listens")
     }
@@ -91,7 +96,8 @@ impl Network {
         self.open_connection(timeline, executor, id, route, Some(&header));
     }
 
-    /// Linux ignores a handshake while the accept queue is full, and the peer retransmits.
+    /// Linux ignores a handshake while the accept queue is full, and the peer retransmits. Returns whether the segment
+    /// was dropped, or waits for the acceptor.
     pub(super) fn drop_if_backlog_full(
         &mut self,
         timeline: &mut Timeline,
@@ -99,16 +105,16 @@ impl Network {
         listener: TcpSocketId,
         packet: &Packet,
     ) -> bool {
+        if !self.tcp.is_accept_queue_full(listener) || packet.decode_segment_header().has_flag(SegmentHeader::RST) {
+            return false;
+        }
         let is_paused = executor.get_incarnation(self.tcp.socket(listener).owner).is_paused;
-        let listener = self.tcp.listener_mut(listener);
-        // A waiting acceptor would have drained the queue between arrivals that only rounding made simultaneous.
-        let is_dropped = listener.accept_queue.len() > listener.backlog as usize
-            && (is_paused || listener.acceptor_wake_ns != timeline.clock.now_ns())
-            && !packet.decode_segment_header().has_flag(SegmentHeader::RST);
-        if is_dropped {
+        if !is_paused && self.tcp.listener_mut(listener).acceptor_wake_ns == timeline.clock.now_ns() {
+            self.defer_overflow(SocketKey::Tcp(listener), packet.clone());
+        } else {
             record_drop(timeline, packet, DropReason::BacklogFull);
         }
-        is_dropped
+        true
     }
 
     /// Moves a socket whose handshake has ended to the accept queue, or abandons it if the handshake failed.

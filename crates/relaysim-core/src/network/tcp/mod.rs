@@ -5,7 +5,8 @@
 //! - A socket is freed when its connection is `Closed` and no handle or accept queue refers to it.
 //! - A socket has at most one entry in the event queue, at or before its earliest deadline. A deadline that moves
 //!   later leaves the entry in place, so a busy connection rarely touches the queue. For a socket in
-//!   `deferring_sockets`, the entry is updated at the end of the instant.
+//!   `deferring_sockets`, the entry is updated at the end of the instant. The sockets of a suspended host have none.
+//! - Every time in a socket is a [`Timeline::get_kernel_time_ns`] of its host, which drifts and stops with that host.
 
 mod burst;
 mod connection;
@@ -36,6 +37,12 @@ use std::fmt::Debug;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct TcpSocketId(pub(crate) u32);
+
+/// An initial sequence number is the number of trace events, shifted by this. Each packet is an event and takes fewer than
+/// 2^16 sequence numbers, so it exceeds all that were used.
+pub(super) const INITIAL_SEQUENCE_SHIFT: u32 = 16;
+/// The length of a TCP header with timestamps on the wire. A [`relaysim_model::SegmentHeader`] is longer.
+pub(super) const WIRE_HEADER_LENGTH: u32 = 32;
 
 /// The fields from `local` on are used only to open and close a connection.
 #[repr(C, align(64))]
@@ -97,8 +104,6 @@ pub(super) struct TcpTable {
     input_socket: Option<TcpSocketId>,
     bindings: ports::BindingTable,
     host_sockets: BTreeSet<(HostId, TcpSocketId)>,
-    /// When each suspended host was suspended.
-    suspension_times: FxHashMap<HostId, u64>,
 }
 
 impl TcpTable {
@@ -219,9 +224,9 @@ impl Network {
         operation: impl FnOnce(&mut Connection, &mut Effects) -> T,
     ) -> T {
         let tcp = &mut self.tcp;
-        let connection = &mut tcp.sockets[id.0 as usize].connection;
+        let SocketState { connection, route, .. } = &mut tcp.sockets[id.0 as usize];
         let previous_state = connection.state;
-        tcp.effects.now_ns = timeline.clock.now_ns();
+        tcp.effects.now_ns = timeline.get_kernel_time_ns(|| route.source_host);
         let output = operation(connection, &mut tcp.effects);
         self.apply_effects(timeline, executor, id, previous_state);
         output
@@ -263,14 +268,18 @@ impl Network {
     #[inline(never)]
     fn replace_timer_entry(&mut self, timeline: &mut Timeline, id: TcpSocketId, deadline_ns: u64) {
         let socket = self.tcp.socket_mut(id);
+        let now_ns = timeline.get_kernel_time_ns(|| socket.route.source_host);
         // The entries of the current tick have left the queue.
-        if (timeline.clock.now_ns() + 1..NEVER).contains(&socket.timer_ns) {
+        if (now_ns + 1..NEVER).contains(&socket.timer_ns) {
             timeline.events.cancel(socket.timer_entry);
         }
-        socket.timer_ns = deadline_ns.max(timeline.clock.now_ns() + 1);
-        if deadline_ns != NEVER {
-            let tick = timeline.clock.round_up_to_tick(socket.timer_ns);
-            socket.timer_entry = timeline.events.schedule(tick, Event::TcpTimer(id.0));
+        socket.timer_ns = NEVER;
+        let deadline_ns = deadline_ns.max(now_ns + 1);
+        if deadline_ns != NEVER
+            && let Some(tick) = timeline.find_kernel_expiry_tick(deadline_ns, socket.route.source_host)
+        {
+            (socket.timer_ns, socket.timer_entry) =
+                (deadline_ns, timeline.events.schedule(tick, Event::TcpTimer(id.0)));
         }
     }
 
@@ -363,6 +372,7 @@ impl Network {
             if socket.parent.is_some_and(|listener| self.drop_if_backlog_full(timeline, executor, listener, &packet)) {
                 return;
             }
+            self.fit_segment_size_to_path(timeline, id);
         }
         self.record_delivery(timeline, executor, &packet);
         self.enable_aggregation(id, 0);
@@ -390,16 +400,14 @@ impl Network {
 
     #[inline(never)]
     pub(crate) fn expire_tcp_timer(&mut self, timeline: &mut Timeline, executor: &mut Executor, id: TcpSocketId) {
-        let (tcp, now_ns) = (&mut self.tcp, timeline.clock.now_ns());
         // An earlier event of this tick may have freed the socket or set another timer.
-        let Some(socket) = tcp.sockets.get_mut(id.0 as usize).filter(|socket| socket.timer_ns <= now_ns) else {
-            return;
-        };
-        socket.timer_ns = NEVER;
+        let Some(socket) = self.tcp.sockets.get_mut(id.0 as usize) else { return };
         let Route { source: local, destination: remote, source_host, .. } = socket.route;
-        if tcp.suspension_times.contains_key(&source_host) {
+        let now_ns = timeline.get_kernel_time_ns(|| source_host);
+        if socket.timer_ns > now_ns {
             return;
         }
+        socket.timer_ns = NEVER;
         if socket.connection.get_deadline_ns() <= now_ns {
             executor.cause_index = timeline.record_event(source_host, EventKind::TcpTimeout { local, remote }, &[]);
         }

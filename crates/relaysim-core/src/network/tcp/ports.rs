@@ -50,6 +50,10 @@ impl BindingTable {
 }
 
 impl TcpTable {
+    pub(in crate::network) fn is_port_bound(&self, host: HostId, port: u16) -> bool {
+        !self.bindings.ports.get_sockets(host, port).is_empty()
+    }
+
     /// Returns a binding with the current options of the socket.
     fn create_binding(&self, id: TcpSocketId, local: LocalAddress, is_automatic: bool) -> Binding {
         let options = &self.socket(id).connection.options;

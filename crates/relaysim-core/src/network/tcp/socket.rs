@@ -34,10 +34,10 @@ impl Network {
         max_length: usize,
         copy: impl FnMut(&[u8]),
     ) -> Result<usize, Errno> {
-        let connection = &mut self.tcp.sockets[id.0 as usize].connection;
-        let length =
-            connection.read(mode, max_length, copy, timeline.clock.now_ns(), &mut self.tcp.effects.block_pool)?;
-        if connection.needs_window_update(timeline.clock.now_ns()) {
+        let super::SocketState { connection, route, .. } = &mut self.tcp.sockets[id.0 as usize];
+        let now_ns = timeline.get_kernel_time_ns(|| route.source_host);
+        let length = connection.read(mode, max_length, copy, now_ns, &mut self.tcp.effects.block_pool)?;
+        if connection.needs_window_update(now_ns) {
             self.update_connection(timeline, executor, id, Connection::update_window);
         }
         Ok(length)
@@ -132,7 +132,7 @@ impl Network {
 
     pub(crate) fn get_tcp_info(&self, timeline: &Timeline, id: TcpSocketId) -> TcpInfo {
         let socket = self.tcp.socket(id);
-        let info = socket.connection.get_info(timeline.clock.now_ns());
+        let info = socket.connection.get_info(timeline.get_kernel_time_ns(|| socket.route.source_host));
         socket.listener.as_ref().map_or(info, |listener| TcpInfo {
             state: TcpInfo::LISTEN_STATE,
             unacknowledged_count: listener.accept_queue.len() as u32,

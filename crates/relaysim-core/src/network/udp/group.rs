@@ -131,11 +131,13 @@ impl Network {
         };
         hosts.dedup();
         hosts.retain(|&host| self.find_host_gateway(host) == self.find_host_gateway(sender));
+        let mode =
+            if header.mode == PacketMode::DontFragment { PacketMode::DontFragmentGroup } else { PacketMode::Group };
         for destination_host in hosts {
             let destination_incarnation = self.get_live_incarnation(destination_host);
             self.transmit_packet(
                 timeline,
-                PacketHeader { destination_host, destination_incarnation, mode: PacketMode::Group, ..header },
+                PacketHeader { destination_host, destination_incarnation, mode, ..header },
                 payload,
             );
         }
@@ -152,6 +154,21 @@ impl Network {
         }
         for socket in sockets {
             self.enqueue_datagram(timeline, executor, socket, Packet::new(**packet, packet.payload()));
+        }
+    }
+
+    /// Delivers the copy that did not fit the buffer of `socket`. The other sockets of the port have their own.
+    pub(in crate::network) fn redeliver_group_datagram(
+        &mut self,
+        timeline: &mut Timeline,
+        executor: &mut Executor,
+        socket: SocketId,
+        packet: Packet,
+    ) {
+        if self.list_accepting_sockets(&packet).any(|other| other == socket) {
+            self.enqueue_datagram(timeline, executor, socket, packet);
+        } else {
+            record_drop(timeline, &packet, DropReason::PortClosed);
         }
     }
 }

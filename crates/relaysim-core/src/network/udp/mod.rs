@@ -16,13 +16,13 @@ pub use receive::{Datagram, ReceiveMode};
 pub(crate) use send::MAX_IPV4_PAYLOAD_LENGTH;
 pub use send::SendOptions;
 
-use super::Network;
 use super::binding::{LocalAddress, PortTable};
 use super::errno::Errno;
 use super::interface::Interface;
 use super::packet::{Packet, PacketHeader, PacketMode, PacketQueue};
 use super::route::Route;
 use super::transit::record_drop;
+use super::{Network, SocketKey};
 use crate::executor::{Executor, IncarnationId, TaskWaits, WaiterList};
 use crate::timeline::Timeline;
 use relaysim_model::{DropReason, HostId};
@@ -110,14 +110,24 @@ pub(super) struct UdpTable {
     memberships: group::Memberships,
     icmp_limits: icmp::RateLimits,
     /// The sender of the datagram that is being transmitted, until its send buffer has been charged.
-    sending_socket: Option<SocketId>,
+    pub(super) sending_socket: Option<SocketId>,
     offload_policy: offload::OffloadPolicy,
+    /// The number of the latest poll that sent over loopback, and the charged size that it has sent to each socket.
+    loopback_burst: (u64, FxHashMap<SocketId, u32>),
 }
 
 impl UdpTable {
     #[inline(always)]
     pub(super) fn is_prefetched(&self) -> bool {
         self.sockets.len() >= MIN_PREFETCHED_SOCKET_COUNT
+    }
+
+    pub(super) fn is_port_bound(&self, host: HostId, port: u16) -> bool {
+        !self.ports.get_sockets(host, port).is_empty()
+    }
+
+    pub(super) fn is_receive_buffer_full(&self, id: SocketId) -> bool {
+        self.socket(id).queued_size >= self.socket(id).receive_buffer_size
     }
 
     pub(super) fn get_readiness(&self, id: SocketId) -> super::TcpReadiness {
@@ -301,6 +311,21 @@ impl Network {
         list_group().nth(flow_hash as usize % list_group().count())
     }
 
+    /// Counts a datagram that the current poll sends over loopback. Returns whether that poll alone has filled its buffer.
+    ///
+    /// Linux delivers it inside the system call, so a reader on the sender's thread cannot make room in between.
+    #[inline(never)]
+    fn charge_loopback_burst(&mut self, timeline: &Timeline, header: &PacketHeader) -> bool {
+        let Some(socket) = self.find_receiving_socket(header) else { return false };
+        let (capacity, (poll_count, sizes)) =
+            (self.udp.socket(socket).receive_buffer_size, &mut self.udp.loopback_burst);
+        if std::mem::replace(poll_count, timeline.counters.poll_count) != timeline.counters.poll_count {
+            sizes.clear();
+        }
+        let size = sizes.entry(socket).or_default();
+        std::mem::replace(size, size.saturating_add(get_charged_size(header.length))) >= capacity
+    }
+
     /// Loads the sockets of `packets`, and then the slots of their readers.
     #[inline]
     pub(super) fn prefetch_udp_sockets<'a>(&self, executor: &Executor, packets: impl Iterator<Item = &'a Packet>) {
@@ -331,7 +356,7 @@ impl Network {
     #[inline(always)]
     pub(super) fn receive_datagram(&mut self, timeline: &mut Timeline, executor: &mut Executor, packet: Packet) {
         match *self.list_bound_sockets(&packet) {
-            [socket] if packet.mode != PacketMode::Group && self.accepts_datagram(socket, &packet) => {
+            [socket] if !packet.is_group() && self.accepts_datagram(socket, &packet) => {
                 self.enqueue_datagram(timeline, executor, socket, packet);
             }
             _ => self.demultiplex_datagram(timeline, executor, packet),
@@ -340,7 +365,7 @@ impl Network {
 
     #[cold]
     fn demultiplex_datagram(&mut self, timeline: &mut Timeline, executor: &mut Executor, packet: Packet) {
-        if packet.mode == PacketMode::Group {
+        if packet.is_group() {
             return self.receive_group_datagram(timeline, executor, &packet);
         }
         match self.find_receiving_socket(&packet) {
@@ -353,10 +378,11 @@ impl Network {
     #[inline(always)]
     fn enqueue_datagram(&mut self, timeline: &mut Timeline, executor: &mut Executor, socket: SocketId, packet: Packet) {
         let state = self.udp.socket(socket);
-        // A waiting reader would have drained the queue between arrivals that only rounding made simultaneous.
-        let is_draining =
-            || state.reader_wake_ns == timeline.clock.now_ns() && !executor.get_incarnation(state.owner).is_paused;
-        if state.queued_size >= state.receive_buffer_size && !is_draining() {
+        if state.queued_size >= state.receive_buffer_size || self.overflow.contains_key(&SocketKey::Udp(socket)) {
+            std::hint::cold_path();
+            if state.reader_wake_ns == timeline.clock.now_ns() && !executor.get_incarnation(state.owner).is_paused {
+                return self.defer_overflow(SocketKey::Udp(socket), packet);
+            }
             return record_drop(timeline, &packet, DropReason::ReceiveBufferFull);
         }
         let block_logs = &mut executor.prefetcher.block_logs;

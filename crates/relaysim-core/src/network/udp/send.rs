@@ -8,8 +8,9 @@ use crate::network::address::{is_broadcast, is_group_address};
 use crate::network::errno::Errno;
 use crate::network::packet::{Packet, PacketHeader, PacketMode};
 use crate::network::route::Route;
+use crate::network::transit::record_drop;
 use crate::timeline::Timeline;
-use relaysim_model::{HostId, Protocol};
+use relaysim_model::{DropReason, HostId, Protocol};
 use std::fmt::Debug;
 use std::hint::cold_path;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -125,6 +126,8 @@ impl Network {
         {
             cold_path();
             self.transmit_group_datagram(timeline, socket, *packet, packet.payload());
+        } else if route.source_host == route.destination_host && self.charge_loopback_burst(timeline, &packet) {
+            record_drop(timeline, &packet, DropReason::ReceiveBufferFull);
         } else {
             self.transmit_addressed_packet(timeline, packet);
         }

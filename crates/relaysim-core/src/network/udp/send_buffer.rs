@@ -3,94 +3,57 @@
 use super::options::SocketOption;
 use super::{SocketId, get_charged_size};
 use crate::executor::{Executor, WaiterList};
+use crate::network::Network;
 use crate::network::errno::Errno;
 use crate::network::packet::PacketHeader;
-use crate::network::{Network, NetworkEvent};
-use crate::timeline::Timeline;
-use relaysim_model::Protocol;
-use std::collections::VecDeque;
 use std::task::{Poll, Waker};
 
 #[derive(Default)]
 pub(super) struct SendBuffer {
-    /// The departure time and the charged size of each datagram, oldest first.
-    datagrams: VecDeque<(u64, u32)>,
     queued_size: u32,
-    /// When a buffer that has filled is half empty.
-    writable_ns: u64,
+    /// Set from when the buffer fills until it is half empty.
+    is_blocked: bool,
+    /// The `send_index` of its first datagram. An earlier one belongs to a closed socket with the same identifier.
+    first_send_index: Option<u64>,
     pub(super) writers: WaiterList,
 }
 
-impl SendBuffer {
-    /// Returns the size of the datagrams that remain.
-    fn remove_departed(&mut self, now_ns: u64) -> u32 {
-        while let Some((_, size)) = self.datagrams.pop_front_if(|datagram| datagram.0 <= now_ns) {
-            self.queued_size -= size;
-        }
-        self.queued_size
-    }
-
-    /// Returns whether the datagram fills the buffer.
-    fn add_datagram(&mut self, departure_ns: u64, size: u32, capacity: u32, now_ns: u64) -> bool {
-        self.queued_size = self.remove_departed(now_ns) + size;
-        self.datagrams.push_back((departure_ns, size));
-        if self.queued_size < capacity {
-            return false;
-        }
-        let mut remaining_size = self.queued_size;
-        for &(departure_ns, size) in &self.datagrams {
-            (self.writable_ns, remaining_size) = (self.writable_ns.max(departure_ns), remaining_size - size);
-            if remaining_size < capacity / 2 {
-                break;
-            }
-        }
-        true
-    }
-}
-
 impl Network {
-    /// Accounts for a datagram that was just sent, if it waits in its host's queue.
-    #[inline]
-    pub(in crate::network) fn charge_send_buffer(&mut self, timeline: &mut Timeline, header: &PacketHeader) {
-        if let Some(queues) = &self.get_extensions(header.source_host).queues
-            && header.protocol == Protocol::Udp
-            && let Some(departure_ns) = queues.find_departure_ns(header.send_index)
-            && let Some(socket) = self.udp.sending_socket.take()
-        {
-            self.add_buffered_datagram(timeline, socket, departure_ns, header.length);
-        }
-    }
-
-    #[inline(never)]
-    fn add_buffered_datagram(&mut self, timeline: &mut Timeline, socket: SocketId, departure_ns: u64, length: u16) {
+    /// Accounts for a datagram that has entered its host's queue.
+    pub(in crate::network) fn charge_send_buffer(&mut self, socket: SocketId, header: &PacketHeader) {
         let capacity = self.udp.get_option(socket, SocketOption::SendBufferSize);
         let state = self.udp.socket_mut(socket);
         let buffer = state.send_buffer.get_or_insert_default();
-        if buffer.add_datagram(departure_ns, get_charged_size(length), capacity, timeline.clock.now_ns()) {
-            state.send_error = Some(Errno::WouldBlock);
-            let writable_ns = buffer.writable_ns;
-            self.schedule_network_event(timeline, writable_ns, NetworkEvent::SendBufferDrained(socket));
+        buffer.first_send_index.get_or_insert(header.send_index);
+        buffer.queued_size += get_charged_size(header.length);
+        if buffer.queued_size >= capacity {
+            (state.send_error, buffer.is_blocked) = (Some(Errno::WouldBlock), true);
         }
     }
 
-    pub(in crate::network) fn unblock_udp_socket(
+    /// Accounts for a datagram that has left its host's queue.
+    pub(in crate::network) fn release_send_buffer(
         &mut self,
-        timeline: &Timeline,
         executor: &mut Executor,
         socket: SocketId,
+        header: &PacketHeader,
     ) {
+        let capacity = self.udp.get_option(socket, SocketOption::SendBufferSize);
         let state = self.udp.socket_mut(socket);
-        // The identifier may have been reused since the event was scheduled.
-        if let Some(buffer) = state.send_buffer.as_mut().filter(|buffer| buffer.writable_ns <= timeline.clock.now_ns())
+        if let Some(buffer) = &mut state.send_buffer
+            && buffer.first_send_index.is_some_and(|index| index <= header.send_index)
         {
-            state.send_error.take_if(|error| *error == Errno::WouldBlock);
-            buffer.writers.wake_all(executor);
+            buffer.queued_size -= get_charged_size(header.length);
+            if buffer.queued_size < capacity / 2 && std::mem::take(&mut buffer.is_blocked) {
+                state.send_error.take_if(|error| *error == Errno::WouldBlock);
+                buffer.writers.wake_all(executor);
+            }
         }
     }
 
-    pub(crate) fn get_udp_queue_lengths(&mut self, timeline: &Timeline, socket: SocketId) -> [u32; 2] {
-        let state = self.udp.socket_mut(socket);
-        let used_size = state.send_buffer.as_mut().map_or(0, |buffer| buffer.remove_departed(timeline.clock.now_ns()));
+    pub(crate) fn get_udp_queue_lengths(&self, socket: SocketId) -> [u32; 2] {
+        let state = self.udp.socket(socket);
+        let used_size = state.send_buffer.as_ref().map_or(0, |buffer| buffer.queued_size);
         [state.queue.front().map_or(0, |packet| packet.length.into()), used_size]
     }
 

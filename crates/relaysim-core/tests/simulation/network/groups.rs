@@ -68,3 +68,19 @@ fn every_socket_on_a_shared_port_receives_one_copy() {
         OK
     }));
 }
+
+#[test]
+fn broadcast_keeps_dont_fragment() {
+    let observation = observe_network(|testbed| {
+        testbed.add_peer("sender", async |socket| {
+            socket.set_option(SocketOption::Broadcast, 1).unwrap();
+            for (length, dont_fragment) in [(2000, 0), (2001, 1), (100, 1)] {
+                socket.set_option(SocketOption::DontFragment, dont_fragment).unwrap();
+                send_datagram(socket, vec![0; length], ([255; 4], PORT));
+            }
+        });
+        testbed.add_peer("peer", async |_| {});
+        testbed.sim.set_link("*", "*", relaysim_core::Link::new().mtu(1500));
+    });
+    assert_eq!(observation.map_arrivals("peer", |arrival| arrival.payload.len()), [2000, 100]);
+}

@@ -60,6 +60,10 @@ impl Connection {
                 if is_empty && self.sender.backoff_count < self.options.count_deferred_retries() {
                     return false;
                 }
+                // In a simultaneous open, the first SYN may have been that of an earlier connection.
+                if header.has_flag(SegmentHeader::SYN) {
+                    self.receive_syn(header);
+                }
                 self.establish_connection(header, effects);
                 return !header.has_flag(SegmentHeader::SYN);
             }
@@ -80,7 +84,11 @@ impl Connection {
 
     pub(super) fn receive_syn(&mut self, header: &SegmentHeader) {
         self.receiver.synchronize_sequence(header);
-        self.sender.segment_size = self.sender.segment_size.min(header.sack_offsets[0]);
+        self.reduce_segment_size(header.sack_offsets[0]);
+    }
+
+    pub(in crate::network::tcp) fn reduce_segment_size(&mut self, max_size: u32) {
+        self.sender.segment_size = self.sender.segment_size.min(max_size);
     }
 
     fn receive_reset(&mut self, header: &SegmentHeader, acknowledges_syn: bool, effects: &mut Effects) {

@@ -85,6 +85,12 @@ fn to_timestamp(time_ns: u64) -> u32 {
     (time_ns / 1000) as u32
 }
 
+/// Compares two past timestamps of this host by their ages. A signed difference is wrong after 36 minutes.
+#[inline]
+fn is_timestamp_before(first: u32, second: u32, now_ns: u64) -> bool {
+    to_timestamp(now_ns).wrapping_sub(first) > to_timestamp(now_ns).wrapping_sub(second)
+}
+
 /// What `epoll` reports for a TCP socket.
 ///
 /// [Example](../../relaysim/runtime/index.html#name-lookup-tcp-and-tasks).

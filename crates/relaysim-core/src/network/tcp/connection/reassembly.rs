@@ -4,6 +4,9 @@ use crate::network::packet::Packet;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+/// How much older than the recent one the timestamp of a discarded segment is. A greater difference may have wrapped around.
+const OUTDATED_AGES_US: Range<u32> = 1001..120_000_000;
+
 #[derive(Default)]
 pub(super) struct Reassembly {
     /// By the start and the end of their sequence numbers.
@@ -12,8 +15,8 @@ pub(super) struct Reassembly {
     blocks: BTreeMap<u64, u64>,
     /// The block that the next acknowledgment reports.
     pub(super) latest_block: Range<u64>,
-    /// When the last segment that filled the first gap was sent.
-    recent_sent_us: u64,
+    /// The timestamp of the last segment that filled the first gap.
+    recent_timestamp: Option<u32>,
     /// The segments that have arrived since `RCV.NXT` last advanced.
     pub(super) out_of_order_count: u32,
 }
@@ -28,14 +31,15 @@ impl Reassembly {
     }
 
     /// Stores the segment with the sequence numbers `range`. `next` is `RCV.NXT`.
-    pub(super) fn insert_segment(&mut self, range: Range<u64>, packet: Packet, sent_us: u64, next: u64) {
+    pub(super) fn insert_segment(&mut self, range: Range<u64>, packet: Packet, next: u64) {
         // PAWS (RFC 7323) discards a segment that a retransmission has overtaken, so reordering causes loss.
-        if sent_us + 1000 < self.recent_sent_us {
+        let timestamp = packet.decode_segment_header().timestamp;
+        if self.recent_timestamp.is_some_and(|recent| OUTDATED_AGES_US.contains(&recent.wrapping_sub(timestamp))) {
             return;
         }
         self.out_of_order_count += 1;
         if range.start <= next {
-            (self.recent_sent_us, self.out_of_order_count) = (sent_us, 0);
+            (self.recent_timestamp, self.out_of_order_count) = (Some(timestamp), 0);
         }
         self.packets.insert((range.start, range.end), packet);
         let mut block = range;

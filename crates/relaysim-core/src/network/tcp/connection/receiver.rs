@@ -178,7 +178,7 @@ impl Receiver {
             self.acknowledgment_deadline_ns = get_expiry_ns(effects.now_ns, ACKNOWLEDGMENT_DELAY_NS);
         }
         self.is_measurement_complete |=
-            header.timestamp_echo.wrapping_sub(self.measurement_timestamp).cast_signed() >= 0;
+            !super::is_timestamp_before(header.timestamp_echo, self.measurement_timestamp, effects.now_ns);
         // A FIN carries no data, and takes one sequence number.
         let range = header.sequence..header.sequence + length.max(1);
         if range.start != self.next || self.reassembly.is_some() {
@@ -228,8 +228,7 @@ impl Receiver {
     #[cold]
     fn reassemble_segment(&mut self, range: Range<u64>, packet: Packet, effects: &mut Effects) {
         let mut reassembly = self.reassembly.take().unwrap_or_default();
-        let age_us = effects.get_timestamp().wrapping_sub(packet.decode_segment_header().timestamp);
-        reassembly.insert_segment(range, packet, effects.now_ns / 1000 - u64::from(age_us), self.next);
+        reassembly.insert_segment(range, packet, self.next);
         while let Some((end, packet)) = reassembly.pop_segment(self.next) {
             if end > self.next {
                 self.append_segment(end, packet, effects);

@@ -70,6 +70,12 @@ impl SentSegment {
         self.end - self.get_data().len().max(1) as u64
     }
 
+    /// An ingress queue splits an aggregate. `acknowledgment` must be below `end`.
+    #[inline(always)]
+    pub(super) fn is_partly_acknowledged_aggregate(&self, acknowledgment: u64) -> bool {
+        self.segment_count > 1 && self.data.get_block().is_none() && self.get_start() < acknowledgment
+    }
+
     /// Removes the segments of a burst that `acknowledgment`, which is below `end`, covers. Returns their number.
     #[inline(always)]
     pub(super) fn remove_acknowledged_segments(&mut self, acknowledgment: u64, segment_size: u32) -> u32 {
@@ -96,7 +102,7 @@ pub(super) struct Arrival {
 impl Arrival {
     /// RFC 3522: whether the acknowledgment answers a segment that was sent before `timestamp`.
     pub(super) fn is_echo_before(self, timestamp: u32) -> bool {
-        self.timestamp_echo.wrapping_sub(timestamp).cast_signed() < 0
+        super::is_timestamp_before(self.timestamp_echo, timestamp, self.now_ns)
     }
 }
 

@@ -125,22 +125,10 @@ impl Connection {
         }
     }
 
-    /// Moves every deadline by `duration_ns`, for which the host's kernel did not run.
-    pub(in crate::network::tcp) fn postpone_timers(&mut self, duration_ns: u64) {
-        for time_ns in [
-            &mut self.sender.deadline_ns,
-            &mut self.sender.wait_start_ns,
-            &mut self.receiver.acknowledgment_deadline_ns,
-            &mut self.idle_deadline_ns,
-            &mut self.last_arrival_ns,
-        ] {
-            *time_ns = time_ns.saturating_add(duration_ns);
-        }
-    }
-
     pub(super) fn set_handshake_timer(&mut self, now_ns: u64) {
         let linear_count = if self.state == State::SynSent { LINEAR_SYN_COUNT } else { 0 };
-        self.sender.deadline_ns = now_ns + (SECOND_NS << self.sender.backoff_count.saturating_sub(linear_count));
+        let factor = 2_u64.saturating_pow(self.sender.backoff_count.saturating_sub(linear_count).into());
+        self.sender.deadline_ns = now_ns + SECOND_NS.saturating_mul(factor).min(MAX_TIMEOUT_NS);
     }
 
     /// `TCP_SYNCNT` is the total, but Linux adds the linear timeouts to its default, which gives 131 s.

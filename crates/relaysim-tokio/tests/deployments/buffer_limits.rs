@@ -1,0 +1,122 @@
+//! Receive buffers and backlogs overflow unless the process drains them.
+
+use super::*;
+
+/// 1,000 datagrams arrive while the receiver sleeps. The default buffer holds 109.
+fn set_up_receive_overflow(sim: &mut Sim, has_cancelled_receive: bool) {
+    sim.add_client("sender", async {
+        let socket = UdpSocket::bind("0.0.0.0:0").await?;
+        sleep(ms(1_000)).await;
+        for _ in 0..1000 {
+            socket.send_to(&[0; 1200], "receiver:7000").await?;
+        }
+        io::Result::Ok(())
+    });
+    sim.add_client("receiver", async move {
+        let (socket, mut buffer) = (UdpSocket::bind("0.0.0.0:7000").await?, [0; 1500]);
+        if has_cancelled_receive {
+            timeout(ms(10), socket.recv(&mut buffer)).await.expect_err("no datagram has been sent");
+        }
+        sleep(ms(2_000)).await;
+        let mut datagram_count = 0;
+        while timeout(ms(10), socket.recv(&mut buffer)).await.is_ok() {
+            datagram_count += 1;
+        }
+        assert!(datagram_count <= 109, "a socket without a reader buffered {datagram_count} datagrams of 1,200 bytes");
+        io::Result::Ok(())
+    });
+}
+
+#[test]
+fn cancelled_receive_does_not_lift_the_buffer_size() {
+    assert_passes_on_default_link(|sim| set_up_receive_overflow(sim, false));
+    assert_passes_on_default_link(|sim| set_up_receive_overflow(sim, true));
+}
+
+/// 100 handshakes end while the server sleeps. Its accept queue holds 5.
+fn set_up_backlog_overflow(sim: &mut Sim, has_cancelled_accept: bool) {
+    sim.add_host("client", || async {
+        sleep(ms(1_000)).await;
+        let _streams = Vec::from_iter((0..100).map(|_| tokio::spawn(TcpStream::connect("server:7000"))));
+        std::future::pending::<io::Result<()>>().await
+    });
+    sim.add_client("server", async move {
+        let socket = tokio::net::TcpSocket::new_v4()?;
+        socket.bind(([0; 4], 7000).into())?;
+        let listener = socket.listen(4)?;
+        if has_cancelled_accept {
+            timeout(ms(10), listener.accept()).await.expect_err("no client has connected");
+        }
+        sleep(ms(1_500)).await;
+        let mut connection_count = 0;
+        while timeout(ms(10), listener.accept()).await.is_ok() {
+            connection_count += 1;
+        }
+        assert!(
+            connection_count <= 5,
+            "a listener with a backlog of 4 and no acceptor queued {connection_count} connections"
+        );
+        io::Result::Ok(())
+    });
+}
+
+#[test]
+fn cancelled_accept_does_not_lift_the_backlog() {
+    assert_passes_on_default_link(|sim| set_up_backlog_overflow(sim, false));
+    assert_passes_on_default_link(|sim| set_up_backlog_overflow(sim, true));
+}
+
+/// Receives until no datagram arrives for 100 ms. Returns the index in each.
+async fn receive_indices(socket: &UdpSocket) -> Vec<u16> {
+    let (mut buffer, mut indices) = ([0; 2], Vec::new());
+    while timeout(ms(100), socket.recv(&mut buffer)).await.is_ok() {
+        indices.push(u16::from_le_bytes(buffer));
+    }
+    indices
+}
+
+fn send_burst(socket: &UdpSocket, indices: std::ops::Range<u16>) {
+    indices.for_each(|index| _ = socket.try_send(&index.to_le_bytes().repeat(600)).unwrap());
+}
+
+#[test]
+fn waiting_reader_makes_room_only_for_as_many_datagrams_as_it_reads() {
+    for (read_count, expected_end) in [(1, 110), (500, 609), (1000, 1000)] {
+        assert_seeds_pass(|sim| {
+            sim.add_client("sender", async {
+                connect_udp("receiver:7000").await.map(|socket| send_burst(&socket, 0..1000))
+            });
+            sim.add_client("receiver", async move {
+                let socket = UdpSocket::bind("0.0.0.0:7000").await?;
+                for _ in 0..read_count {
+                    socket.recv(&mut [0]).await?;
+                }
+                sleep(ms(1)).await;
+                assert_eq!(receive_indices(&socket).await, Vec::from_iter(read_count..expected_end));
+                OK
+            });
+        });
+    }
+}
+
+#[test]
+fn loopback_burst_of_one_poll_overflows_a_waiting_reader() {
+    for (burst_length, expected_count) in [(1000, 109), (100, 1000)] {
+        assert_seeds_pass(|sim| {
+            sim.add_client("client", async move {
+                let receiver = UdpSocket::bind("127.0.0.1:7000").await?;
+                let (reader, sender) = (
+                    tokio::spawn(async move { receive_indices(&receiver).await }),
+                    connect_udp("127.0.0.1:7000").await?,
+                );
+                sleep(ms(1)).await;
+                for start in (0..1000).step_by(burst_length.into()) {
+                    send_burst(&sender, start..start + burst_length);
+                    tokio::task::yield_now().await;
+                }
+                assert_eq!(reader.await?, Vec::from_iter(0..expected_count));
+                OK
+            });
+        });
+    }
+}

@@ -1,0 +1,15 @@
+# A gateway evicted live connections, and filtered packets too early
+
+Both were found by the independent test of the network.
+
+**After 64,512 short connections, one that had been idle for 9 minutes lost every segment.** FIN and RST did not free a port, so
+closed connections filled the range, and the least recently used mapping was the live one. A port is now free 120 s after both
+FINs, or 10 s after a reset, which are Linux's timeouts. The first version also expired the flow then, as Linux does. That
+would drop a retransmission after a lost reset long before the documented `tcp_timeout`, so the flow now stays until another
+mapping needs its port. It costs a hash lookup per packet, because the cache of a mapping's latest peer is gone.
+Test: `nat::closed_connections_do_not_evict_an_idle_one`.
+
+**In simultaneous hole punching, the first datagram was dropped although its mapping existed on arrival.** The mapping was
+needed at the send, to choose the link. Without one, the link is now that of the gateway's only host or, with `preserve_ports`,
+of the host that has the port bound. The mapping on arrival decides the receiver. Choosing any host of a larger gateway was
+rejected: a stream to a dead port would fill an unrelated host's link. Test: `nat::mapping_admits_a_datagram_that_was_already_in_flight`.

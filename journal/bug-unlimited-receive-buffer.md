@@ -1,0 +1,22 @@
+# A waiter lifted the limit of a receive buffer or a backlog
+
+The independent test of the network found that a socket kept 1,000 of 1,000 datagrams, instead of 109, while its task slept
+after a cancelled `recv`, and that a backlog of 4 queued 100 connections after a cancelled `accept`. The manual already listed
+a related difference: a burst of 5,000 over loopback lost nothing, and overflows on Linux.
+
+**Cause.** Rounding makes the arrivals of a tick simultaneous, so a socket whose reader had just been woken accepted them all.
+Waiters never deregister, so that also held for one that was gone, or that read only once.
+
+**Fix.** The excess waits outside the socket. Whenever all tasks are idle, as much as fits is delivered; once nothing fits, the
+rest is dropped. So the limit is never exceeded, and the trace has no delivery for a packet that is later dropped. Deregistering
+waiters would have cost every poll, and would not have covered a reader that stops.
+
+Over loopback, Linux delivers inside the system call, so what one poll sends cannot be read in between on that thread. Such
+datagrams are now counted against the buffer when they are sent.
+
+**What remains.** A reader that keeps reading never overflows from another host's burst, because reading takes no time unless
+the test sets a packet cost. Any default speed would fail correct programs whose arrivals only rounding made simultaneous.
+
+**Cost.** A lookup per loopback datagram, and further polls of a reader whose tick exceeds its buffer. Not measured.
+
+**Tests.** `buffer_limits.rs` in relaysim-tokio's `deployments` tests.
