@@ -84,7 +84,8 @@ impl Cargo<'_> {
 
     /// Runs `command` and returns its stdout. Forwards its stderr, with the user's paths in place of the mirror's.
     pub fn run_command(&self, command: &mut Command) -> Result<String, BuildError> {
-        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let keepalive = self.mirror.create_keepalive().with_path("run", command.get_program())?;
+        command.stdin(keepalive).stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut child = command.spawn().with_path("run", command.get_program())?;
         let stderr = BufReader::new(child.stderr.take().expect("stderr is piped"));
         let mut has_collision = false;

@@ -36,6 +36,7 @@ mod options;
 mod pgo;
 mod post_link;
 mod profile;
+mod profile_overrides;
 mod programs;
 mod reference_tree;
 mod resolve;
@@ -53,6 +54,7 @@ mod workspace;
 use std::fs::File;
 use std::path::PathBuf;
 
+pub use cargo_metadata::Package;
 pub use coverage::{CoverageExporter, list_unexecuted_functions};
 pub use description::describe_target;
 pub use error::BuildError;

@@ -6,11 +6,13 @@
 //! Invariants:
 //! - The files that the build writes, manifests and the root `Cargo.lock`, are never symlinks.
 //! - Modification times do not depend on when the mirror was created, so cargo's fingerprints stay valid.
-//! - The mirror is removed on drop, and if the process is killed: an archiver that follows symlinks must not leave
-//!   `target/` through it.
+//! - The mirror is removed on drop, and once this process and its cargo have exited: an archiver that follows symlinks
+//!   must not leave `target/` through it.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io::Write;
+use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -25,7 +27,7 @@ use crate::resolve::LOCK_FILE;
 
 pub(crate) struct Mirror {
     root: PathBuf,
-    /// Removes `root` when its standard input is closed, and holds the build lock until then.
+    /// Removes `root` after a line or the end of its standard input, and holds the build lock until then.
     cleanup_process: Child,
 }
 
@@ -55,9 +57,14 @@ impl Mirror {
                 let mut manifest = manifest::read_manifest(directory)?;
                 let map_path = |path: PathBuf| if packages.contains(&path) { mirror.map_path(&path) } else { path };
                 manifest::rewrite_paths(&mut manifest, directory, map_path);
-                if directory == workspace_root {
+                if directory == workspace_root && !manifest.contains_key("workspace") {
                     // Ends cargo's search for a workspace root, which would continue above the mirror.
-                    manifest::get_or_insert_table(&mut manifest, &["workspace"]);
+                    // A mirrored dependency below the root must not become a member.
+                    let dependencies = packages.iter().filter(|path| *path != workspace_root);
+                    let paths = Vec::from_iter(
+                        dependencies.filter_map(|path| path.strip_prefix(workspace_root).ok()?.to_str()),
+                    );
+                    manifest::get_or_insert_table(&mut manifest, &["workspace"]).insert("exclude".into(), paths.into());
                 }
                 manifest::add_directory_to_fingerprint(&mut manifest, directory);
                 mirror.write_manifest(directory, &manifest)?;
@@ -76,6 +83,12 @@ impl Mirror {
 
     pub fn root(&self) -> &Path {
         &self.root
+    }
+
+    /// Returns a standard input that keeps the mirror for its process if this one is killed. Otherwise cargo would
+    /// cache the output of a build script that saw an empty package.
+    pub fn create_keepalive(&self) -> std::io::Result<Stdio> {
+        Ok(self.cleanup_process.stdin.as_ref().expect("stdin is piped").as_fd().try_clone_to_owned()?.into())
     }
 
     /// Returns the mirror of the absolute path `original`.
@@ -133,7 +146,9 @@ fn spawn_cleanup_process(root: &Path, lock: &File) -> std::io::Result<Child> {
 
 impl Drop for Mirror {
     fn drop(&mut self) {
-        // `wait` closes the standard input. The next build repeats the removal and reports its error.
+        // A daemon that cargo has started can still have the keepalive.
+        let _ = self.cleanup_process.stdin.take().map(|mut stdin| writeln!(stdin));
+        // The next build repeats the removal and reports its error.
         let _ = self.cleanup_process.wait();
     }
 }

@@ -21,7 +21,8 @@ pub(crate) fn finish_executable(
     write_tables: impl FnOnce(&Path) -> Result<SourceTable, BuildError>,
 ) -> Result<PathBuf, BuildError> {
     let [mut temporary_path, path] = ["unfinished", "build"].map(|extension| executable.with_extension(extension));
-    if is_current(&path, executable, description).unwrap_or(false) {
+    // A shared library can change without cargo's knowledge.
+    if !is_dynamic && is_current(&path, executable, description).unwrap_or(false) {
         return Ok(path);
     }
     fs::copy(executable, &temporary_path).with_path("write", &temporary_path)?;

@@ -42,17 +42,18 @@ pub(crate) fn list_logging_packages(graph: &Metadata) -> Vec<String> {
 }
 
 /// Whether a panic ends the process in production: `panic` of `[profile.relaysim]`, or else of the release profile.
-pub(crate) fn aborts_on_panic(manifest: &Table) -> bool {
-    let read_strategy = |profile: &str| {
-        let variable = std::env::var(format!("CARGO_PROFILE_{}_PANIC", profile.to_uppercase())).ok();
-        variable.or_else(|| manifest.get("profile")?.get(profile)?.get("panic")?.as_str().map(String::from))
-    };
-    [PROFILE_NAME, "release"].into_iter().find_map(read_strategy).is_some_and(|strategy| strategy == "abort")
+pub(crate) fn aborts_on_panic(manifest: &Table, overrides: [&Table; 2]) -> bool {
+    let mut profiles = [PROFILE_NAME, "release"].into_iter().zip(overrides);
+    let strategy = profiles.find_map(|(name, overrides)| {
+        overrides.get("panic").or_else(|| manifest.get("profile")?.get(name)?.get("panic"))
+    });
+    strategy.is_some_and(|strategy| strategy.as_str() == Some("abort"))
 }
 
-/// Adds `[profile.relaysim]` to the root manifest. Values that the user has set there take precedence.
+/// Adds `[profile.relaysim]` to the root manifest. Values that the user has set there or in `overrides` take precedence.
 pub(crate) fn add_profile(
     manifest: &mut Table,
+    overrides: &Table,
     optimization: Optimization,
     user_packages: &BTreeSet<&str>,
     logging_packages: &[String],
@@ -70,10 +71,7 @@ pub(crate) fn add_profile(
             codegen-units = 256
         });
     }
-    user_package_defaults.retain(|key, _| {
-        let variable = format!("CARGO_PROFILE_{PROFILE_NAME}_{key}").to_uppercase().replace('-', "_");
-        !profile.contains_key(key) && std::env::var_os(variable).is_none()
-    });
+    user_package_defaults.retain(|key, _| !profile.contains_key(key) && !overrides.contains_key(key));
     if let Some(value) = user_package_defaults.get("debug-assertions") {
         for specification in logging_packages {
             // Cargo refuses two overrides that match one package.
@@ -124,7 +122,7 @@ mod tests {
             overflow-checks = false
             package.codec.debug-assertions = false
         };
-        add_profile(&mut manifest, Optimization::Release, &["codec", "relay"].into(), &[]);
+        add_profile(&mut manifest, &Table::new(), Optimization::Release, &["codec", "relay"].into(), &[]);
         let profile = &manifest["profile"]["relaysim"];
         assert_eq!(profile["opt-level"], 1.into());
         assert_eq!(profile["debug"], "line-tables-only".into());

@@ -1,5 +1,6 @@
 //! Dependency resolution in the mirror: first as the user declared it, then with the facades patched in.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::Command;
 
@@ -8,7 +9,6 @@ use cargo_metadata::{Metadata, MetadataCommand};
 use crate::BuildError;
 use crate::cargo::Cargo;
 use crate::filesystem::{clear_modification_time, hash_to_file_name, read_or_empty, write_if_changed};
-use crate::manifest::MANIFEST_FILE;
 
 pub(crate) const LOCK_FILE: &str = "Cargo.lock";
 /// relaysim depends on its facades under this cfg, which no compilation sets.
@@ -17,6 +17,8 @@ const FACADE_SOURCES_FLAG: &str = "--cfg=relaysim_facade_sources";
 pub(crate) struct Resolver<'a> {
     pub cargo: &'a Cargo<'a>,
     pub workspace_root: &'a Path,
+    /// The manifest at which the user's command starts.
+    pub manifest_path: &'a Path,
     pub state_directory: &'a Path,
 }
 
@@ -48,19 +50,21 @@ impl Resolver<'_> {
 
     fn create_command(&self, extra_rustflags: &[&str]) -> Command {
         let Cargo { options, toolchain, .. } = self.cargo;
-        let manifest_path = self.workspace_root.join(MANIFEST_FILE);
-        let mut command = self.cargo.create_command("metadata", &manifest_path, extra_rustflags);
+        let mut command = self.cargo.create_command("metadata", self.manifest_path, extra_rustflags);
         command.arg("--format-version=1");
         command.args(["--filter-platform", &toolchain.target_triple, "--filter-platform", &toolchain.host_triple]);
         // `cargo metadata` has no `--package` to scope feature names, so it resolves a superset.
         command.args((options.all_features || !options.features.is_empty()).then_some("--all-features"));
+        // That covers only the members' own features.
+        let features = options.features.iter().flat_map(|list| list.split([',', ' ']));
+        command.args(features.filter(|name| name.contains('/')).map(|name| format!("--features={name}")));
         command
     }
 
     /// Runs `command` on `input_lock`.
     ///
-    /// The result of the previous build is tried first. That avoids registry queries, and keeps versions stable while the
-    /// user's lock file is missing or out of date. It is accepted only if no input of the resolution has changed.
+    /// The result of the previous build is tried first, which avoids registry queries. It is accepted only if no input of
+    /// the resolution has changed, and if it chose no version that `input_lock` leaves open.
     fn resolve(&self, mut command: Command, input_lock: String, cache_name: &str) -> Result<Metadata, BuildError> {
         let lock_path = self.cargo.mirror.map_path(&self.workspace_root.join(LOCK_FILE));
         let mut resolve_from = |lock: &str| {
@@ -78,7 +82,12 @@ impl Resolver<'_> {
         // A cached lock file that makes cargo fail must not be tried again.
         write_if_changed(&cache_path, "")?;
         let cached_result = match &cache {
-            Some([cached_input, _, cached_output]) if *cached_input == input_lock => Some(resolve_from(cached_output)?),
+            Some([cached_input, _, cached_output])
+                if *cached_input == input_lock
+                    && list_remote_packages(cached_output).is_subset(&list_remote_packages(&input_lock)) =>
+            {
+                Some(resolve_from(cached_output)?)
+            }
             _ => None,
         };
         let (graph, entry) = match cached_result {
@@ -88,4 +97,12 @@ impl Resolver<'_> {
         write_if_changed(&cache_path, &serde_json::json!(entry).to_string())?;
         Ok(graph)
     }
+}
+
+/// Returns the name, version and source of each package in `lock` that has a source.
+fn list_remote_packages(lock: &str) -> BTreeSet<Vec<String>> {
+    let table: toml::Table = lock.parse().unwrap_or_default();
+    let packages = table.get("package").and_then(toml::Value::as_array).into_iter().flatten();
+    let keys = ["name", "version", "source"];
+    packages.filter_map(|package| keys.iter().map(|key| Some(package.get(key)?.to_string())).collect()).collect()
 }

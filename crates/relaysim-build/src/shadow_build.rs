@@ -10,6 +10,7 @@ use crate::cargo::Cargo;
 use crate::error::{BuildError, IoContext};
 use crate::facade::Patch;
 use crate::mirror::Mirror;
+use crate::profile_overrides::read_profile_overrides;
 use crate::programs::{Program, ProgramPlanner};
 use crate::reference_tree::{self, ReferenceTree};
 use crate::resolve::Resolver;
@@ -86,12 +87,14 @@ impl<'a> ShadowBuild<'a> {
         let targets = target_selection::select_targets(&packages, options)?;
         target_selection::configure_targets(mirror, self.workspace, &targets)?;
         let logging_packages = profile::list_logging_packages(&patched_graph);
+        let overrides = read_profile_overrides(options, profile::PROFILE_NAME)?;
+        let release_overrides = read_profile_overrides(options, "release")?;
         mirror.edit_manifest(workspace_root, |manifest| {
-            self.cargo
-                .toolchain
-                .rustflags
-                .extend(profile::aborts_on_panic(manifest).then(|| "--cfg=relaysim_panic_abort".into()));
-            profile::add_profile(manifest, optimization, &user_packages, &logging_packages);
+            self.cargo.toolchain.rustflags.extend(
+                profile::aborts_on_panic(manifest, [&overrides, &release_overrides])
+                    .then(|| "--cfg=relaysim_panic_abort".into()),
+            );
+            profile::add_profile(manifest, &overrides, optimization, &user_packages, &logging_packages);
         })?;
         let is_dynamic = requires_dynamic_linking(&packages, &targets)?;
         let linking_flag = if is_dynamic { rustflags::DYNAMIC_LINKING_FLAG } else { rustflags::STATIC_LINKING_FLAG };
@@ -134,7 +137,8 @@ impl<'a> ShadowBuild<'a> {
 
     fn resolve_packages(&self, manifest_path: &Path) -> Result<Resolution<'a>, BuildError> {
         let workspace_root = self.workspace.workspace_root.as_std_path();
-        let resolver = Resolver { cargo: &self.cargo, workspace_root, state_directory: self.state_directory };
+        let resolver =
+            Resolver { cargo: &self.cargo, workspace_root, manifest_path, state_directory: self.state_directory };
         let (graph, directory) = (resolver.resolve_original()?, &self.state_directory.join("programs"));
         let programs = ProgramPlanner { mirror: self.cargo.mirror, graph: &graph, directory }.add_programs()?;
         let original_graph = if programs.is_empty() { graph } else { resolver.resolve_with_programs()? };

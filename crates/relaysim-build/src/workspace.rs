@@ -49,8 +49,12 @@ pub(crate) fn select_packages<'a>(
     Ok(selected)
 }
 
+/// The attribute also works through a crate that re-exports relaysim under that name.
 pub(crate) fn depends_on_relaysim(package: &Package) -> bool {
-    package.dependencies.iter().any(|dependency| dependency.name == "relaysim")
+    package
+        .dependencies
+        .iter()
+        .any(|dependency| dependency.name == "relaysim" || dependency.rename.as_deref() == Some("relaysim"))
 }
 
 fn join_names(packages: &[&Package]) -> String {

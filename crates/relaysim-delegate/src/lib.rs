@@ -9,11 +9,12 @@ mod schedules;
 mod seeds;
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
 
-use relaysim_build::{BuildOptions, build_tests, describe_target, read_workspace};
+use relaysim_build::{BuildOptions, Package, TestExecutable, build_tests, describe_target, read_workspace};
 use relaysim_format::{RunSpec, TestTarget};
 use relaysim_runner::Executable;
+
+use crate::schedules::RegressionTest;
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
@@ -38,8 +39,8 @@ pub struct DelegatedTest<'a> {
 pub fn run_test(test: &DelegatedTest<'_>) -> Result<()> {
     let default_seeds = format!("0..{}", seeds::read_seed_count()?).parse()?;
     let mut options = cargo_arguments::parse_arguments(test.cargo_arguments)?;
-    let (target, tests_directory) = find_target(test, &options)?;
-    let regression_tests = schedules::list_regression_tests(&tests_directory, test.name, &target)?;
+    let (target, package) = find_target(test, &options)?;
+    let regression_tests = schedules::list_regression_tests(package.manifest_path.with_file_name("tests").as_ref())?;
     options.only_target = Some(target);
     let build = build_tests(&options)?;
     let (output_directory, file) = (build.workspace_root.join(".relaysim"), build.executables[0].clone());
@@ -64,15 +65,41 @@ pub fn run_test(test: &DelegatedTest<'_>) -> Result<()> {
     std::fs::hard_link(&file.path, executable.path())?;
     drop(build);
     let run_seeds = |spec, seeds| seeds::run_seeds(&executable, &file.description, &spec, seeds, &output_directory);
-    for schedules::RegressionTest { path, spec, seeds } in regression_tests {
-        println!("with the schedule {}:", path.display());
-        run_seeds(spec, seeds.unwrap_or(default_seeds))?;
+    for regression_test in regression_tests {
+        let (path, names) = (regression_test.path.display(), regression_test.select_tests(&file));
+        if names.contains(&test.name) {
+            println!("with the schedule {path}:");
+            run_seeds(regression_test.create_spec(test.name)?, regression_test.seeds.unwrap_or(default_seeds))?;
+        } else if names.is_empty() && is_orphaned(&regression_test, &package, &options, &file)? {
+            return Err(format!("the first line of {path} selects no test of package `{}`", test.package_name).into());
+        }
     }
     run_seeds(RunSpec { test: test.name.into(), ..RunSpec::default() }, default_seeds)
 }
 
-/// Also returns the `tests` directory of its package.
-fn find_target(test: &DelegatedTest<'_>, options: &BuildOptions) -> Result<(TestTarget, PathBuf)> {
+/// Returns whether no other target of `package` runs `regression_test`, which selects no test of `executable`.
+fn is_orphaned(
+    regression_test: &RegressionTest,
+    package: &Package,
+    options: &BuildOptions,
+    executable: &TestExecutable,
+) -> Result<bool> {
+    if regression_test.needs_other_build(options, executable) {
+        return Ok(false);
+    }
+    if regression_test.names_targets() {
+        // The tests of that target check the name.
+        let mut targets = package.targets.iter().map(|target| describe_target(package, target));
+        return Ok(
+            !targets.any(|target| target != executable.description.target && regression_test.selects_target(&target))
+        );
+    }
+    let build = build_tests(&BuildOptions { only_target: None, ..options.clone() })?;
+    let mut executables = build.executables.iter().filter(|other| other.description.target.package == *package.name);
+    Ok(executables.all(|other| regression_test.select_tests(other).is_empty()))
+}
+
+fn find_target(test: &DelegatedTest<'_>, options: &BuildOptions) -> Result<(TestTarget, Package)> {
     let workspace = read_workspace(options)?;
     let packages = workspace.packages.iter().filter(|package| *package.name == test.package_name);
     let mut targets = packages.flat_map(|package| package.targets.iter().map(move |target| (package, target)));
@@ -87,5 +114,5 @@ fn find_target(test: &DelegatedTest<'_>, options: &BuildOptions) -> Result<(Test
                 test.crate_root
             )
         })?;
-    Ok((describe_target(package, target), package.manifest_path.with_file_name("tests").into()))
+    Ok((describe_target(package, target), package.clone()))
 }

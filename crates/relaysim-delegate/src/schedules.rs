@@ -1,29 +1,76 @@
-//! Finds a test's checked-in schedules: the TOML files whose first line is the command that `shrink` writes.
+//! Finds a package's checked-in schedules: the TOML files whose first line is the command that `shrink` writes.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use lexopt::{Arg, Parser, ValueExt};
-use relaysim_format::{RunSpec, SeedRange, TestTarget};
+use relaysim_build::{BuildOptions, TestExecutable};
+use relaysim_format::{BuildDescription, RunSpec, SeedRange, TestTarget};
 use relaysim_runner::{RunnerCommand, read_schedule};
 
 use crate::Result;
 
 const COMMAND_PREFIX: &str = "# cargo relaysim run ";
 
+/// The options of `cargo relaysim run` that take no value, and do not select tests.
+const FLAGS: [&str; 8] = ["fresh", "locked", "no-pgo", "offline", "pgo", "release", "save-bundles", "workspace"];
+
+#[derive(Default)]
 pub(crate) struct RegressionTest {
     pub path: PathBuf,
-    pub spec: RunSpec,
+    pub parameters: BTreeMap<String, String>,
     pub seeds: Option<SeedRange>,
+    test_filter: Option<String>,
+    /// Each is a suffix of `/PACKAGE/KIND/NAME`, or `lib`.
+    target_filters: Vec<String>,
+    options: BuildOptions,
 }
 
-/// Returns the schedules below `directory` whose command names `test_name` and no other target than `target`.
-pub(crate) fn list_regression_tests(
-    directory: &Path,
-    test_name: &str,
-    target: &TestTarget,
-) -> Result<Vec<RegressionTest>> {
+impl RegressionTest {
+    pub fn selects_target(&self, target: &TestTarget) -> bool {
+        let is_match =
+            |filter: &String| *filter == target.kind || filter.contains('/') && format!("/{target}").ends_with(filter);
+        self.target_filters.is_empty() || self.target_filters.iter().any(is_match)
+    }
+
+    pub fn names_targets(&self) -> bool {
+        !self.target_filters.is_empty()
+    }
+
+    /// As in the command, the filter can omit the module path unless a test of the target has that name.
+    pub fn select_tests<'a>(&self, executable: &'a TestExecutable) -> Vec<&'a str> {
+        let is_match = |name: &&str| match &self.test_filter {
+            Some(filter) if executable.test_names.contains(filter) => name == filter,
+            Some(filter) => name.ends_with(&format!("::{filter}")),
+            None => true,
+        };
+        let is_target_selected = self.selects_target(&executable.description.target);
+        executable.test_names.iter().map(String::as_str).filter(|name| is_target_selected && is_match(name)).collect()
+    }
+
+    /// Returns whether the command's package or features can have tests that a build with `options` lacks.
+    pub fn needs_other_build(&self, options: &BuildOptions, executable: &TestExecutable) -> bool {
+        let BuildDescription { features, target, .. } = &executable.description;
+        let is_enabled = |name: &str| {
+            let (package, feature) = name.split_once('/').unwrap_or((&target.package, name));
+            name.is_empty() || features.get(package).is_some_and(|features| features.contains(feature))
+        };
+        !self.options.features.iter().flat_map(|list| list.split([',', ' '])).all(is_enabled)
+            || self.options.all_features && !options.all_features
+            || self.options.no_default_features != options.no_default_features
+            || !self.options.packages.is_empty() && !self.options.packages.contains(&target.package)
+    }
+
+    pub fn create_spec(&self, test_name: &str) -> Result<RunSpec> {
+        let schedule = Some(read_schedule(&self.path)?.0);
+        Ok(RunSpec { test: test_name.into(), parameters: self.parameters.clone(), schedule, ..RunSpec::default() })
+    }
+}
+
+/// Returns the schedules below `directory`.
+pub(crate) fn list_regression_tests(directory: &Path) -> Result<Vec<RegressionTest>> {
     let mut tests = Vec::new();
     // A directory with a manifest is another package.
     if !directory.is_dir() || directory.join("Cargo.toml").exists() {
@@ -32,46 +79,46 @@ pub(crate) fn list_regression_tests(
     for entry in fs::read_dir(directory).map_err(|error| format!("{}: {error}", directory.display()))? {
         let path = entry?.path();
         if path.is_file() && path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("toml")) {
-            tests.extend(
-                read_regression_test(&path, test_name, target)
-                    .map_err(|error| format!("{}: {error}", path.display()))?,
-            );
+            tests.extend(read_regression_test(&path).map_err(|error| format!("{}: {error}", path.display()))?);
         } else if !path.is_symlink() {
-            tests.extend(list_regression_tests(&path, test_name, target)?);
+            tests.extend(list_regression_tests(&path)?);
         }
     }
     tests.sort_by(|first, second| first.path.cmp(&second.path));
     Ok(tests)
 }
 
-fn read_regression_test(path: &Path, test_name: &str, target: &TestTarget) -> Result<Option<RegressionTest>> {
+fn read_regression_test(path: &Path) -> Result<Option<RegressionTest>> {
     let mut line = Vec::new();
     BufReader::new(File::open(path)?).read_until(b'\n', &mut line)?;
     let line = String::from_utf8_lossy(&line);
     let Some(command) = line.trim_start_matches('\u{feff}').trim().strip_prefix(COMMAND_PREFIX) else {
         return Ok(None);
     };
-    let RunnerCommand { program: test, arguments } = command.parse()?;
-    if test != test_name {
-        return Ok(None);
-    }
-    let (mut parser, mut spec, mut seeds) =
-        (Parser::from_args(arguments), RunSpec { test, ..RunSpec::default() }, None);
-    let mut is_selected = true;
+    let RunnerCommand { program, arguments } = command.parse()?;
+    let mut parser = Parser::from_args(std::iter::once(program).chain(arguments));
+    let mut test = RegressionTest { path: path.into(), ..RegressionTest::default() };
     while let Some(argument) = parser.next()? {
         match argument {
-            Arg::Long("seeds" | "seed") => seeds = Some(parser.value()?.parse()?),
+            Arg::Long("seeds" | "seed") => test.seeds = Some(parser.value()?.parse()?),
             Arg::Long("parameter") => {
                 let text = parser.value()?.string()?;
                 let (name, value) = text.split_once('=').ok_or("--parameter does not have the form NAME=VALUE")?;
-                spec.parameters.insert(name.into(), value.into());
+                test.parameters.insert(name.into(), value.into());
             }
-            Arg::Long("test") => is_selected &= parser.value()? == *target.name && target.kind == "test",
-            Arg::Long("only") => is_selected &= parser.value()? == *target.to_string(),
-            Arg::Long(_) | Arg::Short(_) => drop(parser.optional_value()),
-            Arg::Value(_) => {}
+            Arg::Long("test") => test.target_filters.push(format!("/test/{}", parser.value()?.string()?)),
+            Arg::Long("bin") => test.target_filters.push(format!("/bin/{}", parser.value()?.string()?)),
+            Arg::Long("only") => test.target_filters.push(format!("/{}", parser.value()?.string()?)),
+            Arg::Long("lib") => test.target_filters.push("lib".into()),
+            Arg::Long("package") | Arg::Short('p') => test.options.packages.push(parser.value()?.string()?),
+            Arg::Long("features") | Arg::Short('F') => test.options.features.push(parser.value()?.string()?),
+            Arg::Long("all-features") => test.options.all_features = true,
+            Arg::Long("no-default-features") => test.options.no_default_features = true,
+            Arg::Long(name) if FLAGS.contains(&name) => {}
+            Arg::Short('r') => {}
+            Arg::Long(_) | Arg::Short(_) => drop(parser.value()?),
+            Arg::Value(filter) => test.test_filter = test.test_filter.or(Some(filter.string()?)),
         }
     }
-    spec.schedule = Some(read_schedule(path)?.0);
-    Ok(is_selected.then(|| RegressionTest { path: path.into(), spec, seeds }))
+    Ok(Some(test))
 }

@@ -57,8 +57,8 @@ pub struct Arguments {
     #[arg(long = "max-failures", value_name = "N")]
     pub max_failure_count: Option<NonZeroU32>,
     /// A TOML file of causes that, up to a rate, count towards neither --max-failures nor the exit code
-    #[arg(long, value_name = "FILE", value_parser = read_known_failures)]
-    pub known_failures: Option<KnownFailures>,
+    #[arg(long = "known-failures", value_name = "FILE")]
+    pub known_failures_path: Option<String>,
     /// How much of each failure's trace to save
     #[arg(long = "trace", value_name = "AMOUNT", default_value = "excerpt", ignore_case = true)]
     pub trace_retention: TraceRetention,
@@ -149,7 +149,7 @@ fn read_text(path: &str, max_bytes: u64) -> anyhow::Result<String> {
     Ok(String::from_utf8(bytes)?)
 }
 
-fn read_known_failures(path: &str) -> anyhow::Result<KnownFailures> {
+pub(super) fn read_known_failures(path: &str) -> anyhow::Result<KnownFailures> {
     Ok(read_text(path, 1 << 20)?.parse()?)
 }
 

@@ -36,6 +36,10 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     for file in &arguments.output.report_files {
         file.remove_previous_report(arguments.output.baseline.is_some()).map_err(CommandError::from_infrastructure)?;
     }
+    let known_failures = arguments.known_failures_path.as_deref().map(|path| {
+        arguments::read_known_failures(path).map_err(|error| error.context(format!("--known-failures {path}")))
+    });
+    let known_failures = known_failures.transpose().map_err(CommandError::from_usage)?.unwrap_or_default();
     let parameters = arguments.parse_parameters().map_err(CommandError::from_usage)?;
     let schedule = arguments.schedule.as_deref().map(relaysim_runner::read_schedule);
     let (schedule, fault_locations) = schedule.transpose().map_err(CommandError::from_usage)?.unzip();
@@ -92,7 +96,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
         is_fresh: arguments.is_fresh || arguments.saves_passes,
         hang_timeout: arguments.hang_timeout.into(),
         max_failure_count: arguments.max_failure_count,
-        known_failures: arguments.known_failures.clone().unwrap_or_default(),
+        known_failures: known_failures.clone(),
         run_timeout: arguments.run_timeout,
         command_id,
     });

@@ -52,12 +52,26 @@ pub fn select_tests(executables: &mut Vec<Candidate<'_>>, arguments: &Arguments)
         let status = if arguments.recorded_schedule.is_some() { ExitStatus::Untestable } else { ExitStatus::Usage };
         return Err(CommandError { status, cause });
     }
-    let is_selected = arguments.test.as_ref().map(|filter| create_matcher(executables, filter));
+    if let Some(filter) = &arguments.test {
+        // A bundle has the full name of its test. Otherwise a test of one target must not hide those of another.
+        let is_recorded_name = arguments.recorded_schedule.is_some() && all_names.contains(filter);
+        for executable in executables.iter_mut() {
+            let is_match = create_matcher(std::slice::from_ref(executable), filter);
+            executable.test_names.retain(|name| {
+                if is_recorded_name {
+                    return name == filter;
+                }
+                if !is_match(name) && name.ends_with(&format!("::{filter}")) {
+                    print_diagnostic!("note: {filter} is the full name of a test, so it does not select {name}");
+                }
+                is_match(name)
+            });
+        }
+    }
     let skip_matchers =
         Vec::from_iter(arguments.skipped_tests.iter().map(|filter| create_matcher(executables, filter)));
     let mut skipped_names = Vec::new();
     executables.retain_mut(|Candidate { test_names, description, .. }| {
-        test_names.retain(|name| is_selected.as_ref().is_none_or(|is_selected| is_selected(name)));
         let names = test_names.extract_if(.., |name| skip_matchers.iter().any(|is_skipped| is_skipped(name)));
         let target = description.as_ref().map(|description| &description.target);
         skipped_names.extend(names.map(|name| relaysim_report::format_test_name(&name, target)));

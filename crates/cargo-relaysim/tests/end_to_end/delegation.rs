@@ -40,6 +40,17 @@ fn cargo_test_runs_seeds_in_the_simulation_build() {
         .assert_contains("planted error");
     run_schedule(command, "absent-host").assert_exit_code(101).assert_contains("absent-host");
     run_schedule(&format!("{command} --parameter size=1"), "client").assert_contains("no parameter \"size\"");
+    run_schedule(&format!("--release --jobs 1 {command}"), "client")
+        .assert_exit_code(101)
+        .assert_contains("planted error");
+    for orphaned_command in ["renamed", "renamed --test sim", "fails_on_seed_20 --test other"] {
+        run_schedule(orphaned_command, "client").assert_exit_code(101).assert_contains("selects no test");
+    }
+    run_schedule("gated --features disabled", "client").assert_exit_code(0);
+    let other_tests = ["fails_on_seed_20", "elsewhere"].map(|name| format_client_test(name, "()")).concat();
+    project.write_file("tests/other.rs", format!("mod nested {{ {other_tests} }}"));
+    run_schedule("elsewhere", "absent-host").assert_exit_code(0);
+    project.run_cargo(&["test", "--test=other", "elsewhere"]).assert_exit_code(101).assert_contains("absent-host");
     run_schedule(&format!("{command} --test other"), "client").assert_exit_code(0);
     run_schedule("fails_on_seed_20 --seeds 30..33", "client").assert_exit_code(0);
 }

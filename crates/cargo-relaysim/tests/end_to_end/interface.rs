@@ -27,3 +27,12 @@ fn documented_interface_runs_and_leaves_the_manifest_and_lock_file_unchanged() {
     }
     assert_eq!(read_inputs(), original_inputs);
 }
+
+#[test]
+fn invalid_known_failures_remove_the_previous_report() {
+    let project = Project::new("invalid-known-failures");
+    project.write_file("junit.xml", "").write_file("known.toml", "invalid");
+    let output = project.run_campaign(&["--report=junit.xml", "--known-failures=known.toml"]);
+    output.assert_exit_code(2).assert_contains("known.toml");
+    assert!(!project.root.join("junit.xml").exists());
+}

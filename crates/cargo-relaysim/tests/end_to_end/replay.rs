@@ -95,6 +95,7 @@ fn a_dynamically_linked_build_replays_without_its_shared_library() {
     project.run_relaysim(&["replay", &bundle, "--runner=qemu-x86_64"]).assert_exit_code(0);
     compile_library("0");
     project.run_relaysim(&["replay", &bundle]).assert_exit_code(0).assert_contains("error[panic]");
+    project.run_campaign(&["--seeds=0"]).assert_passed(1);
     fs::remove_file(project.root.join("libcodec.so")).unwrap();
     project.run_relaysim(&["replay", &bundle]).assert_exit_code(0).assert_contains("error[panic]");
 }

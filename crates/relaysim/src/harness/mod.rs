@@ -168,7 +168,11 @@ fn report_unknown_test(name: &str) -> ! {
     guard::enable_layers();
     #[cfg(relaysim_coverage)]
     llvm_profile::write_profile();
-    let message = format!("the build has no test `{name}`; its tests are: {}", registry::list_test_names().join(", "));
+    let names = registry::list_test_names();
+    let message = match names.iter().filter(|other| **other == name).count() {
+        0 => format!("the build has no test `{name}`; its tests are: {}", names.join(", ")),
+        count => format!("the build has {count} tests named `{name}`; give each its own name or module"),
+    };
     exit_with_summary(&RunSummary::from_usage_error(message))
 }
 

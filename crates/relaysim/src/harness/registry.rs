@@ -48,11 +48,13 @@ async fn fail_canary() -> std::io::Result<()> {
     panic!("the canary fails on purpose, to prove that failures are reported")
 }
 
+/// Returns `None` unless exactly one test has `name`. Blocks are not part of a name, so several can.
 pub(super) fn find_test(name: &str) -> Option<&'static TestEntry> {
     if name == CANARY_TEST_NAME {
         return Some(&CANARY_TEST);
     }
-    RELAYSIM_TESTS.iter().find(|test| strip_crate_name(test.path) == name)
+    let mut tests = RELAYSIM_TESTS.iter().filter(|test| strip_crate_name(test.path) == name);
+    tests.next().filter(|_| tests.next().is_none())
 }
 
 pub(super) fn list_test_names() -> Vec<&'static str> {

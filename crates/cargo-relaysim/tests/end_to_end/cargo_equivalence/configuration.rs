@@ -49,3 +49,14 @@ fn patch_of_the_configuration_that_refers_to_a_member_is_a_clear_error() {
     project.append_to_file(".cargo/config.toml", "[patch.crates-io]\neither.path = 'crates/either'");
     project.run_campaign(ONE_SEED).assert_exit_code(2).assert_contains("move that entry to the root Cargo.toml");
 }
+
+#[test]
+fn profile_of_the_configuration_applies_to_members() {
+    let project = Project::new("configured-profile");
+    let statements = "assert!(!cfg!(debug_assertions)); let _ = std::hint::black_box(255_u8) + 1";
+    project.write_file("tests/sim.rs", format_client_test("unchecked", statements));
+    project.append_to_file(".cargo/config.toml", "debug-assertions = false\n");
+    project.run_campaign(ONE_SEED).assert_exit_code(1).assert_contains("add with overflow");
+    let arguments = ["--seeds=0", "--config=profile.relaysim.overflow-checks=false"];
+    project.run_campaign(&arguments).assert_passed(1);
+}

@@ -170,3 +170,47 @@ fn feature_reaches_every_member_of_a_workspace_without_a_resolver_key() {
     }
     project.run_campaign(&["--workspace", "--features=fec", "--seeds=0"]).assert_passed(2);
 }
+
+#[test]
+fn dependency_of_a_package_without_a_workspace_is_no_member() {
+    let project = Project::new("implicit-workspace");
+    project.append_to_file("Cargo.toml", "[features]\nmock = []\n[dev-dependencies.support]\npath = 'support'");
+    let dependencies = "[dependencies]\nimplicit-workspace.path = '..'\n\
+                        [dev-dependencies]\nimplicit-workspace = { path = '..', features = ['mock'] }";
+    project.write_package("support", format_package("support") + dependencies, "");
+    project.write_file("tests/sim.rs", format_client_test("unmocked", "assert!(!cfg!(feature = \"mock\"))"));
+    project.run_campaign(&["--seeds=0", "--workspace"]).assert_passed(1);
+}
+
+#[test]
+fn path_dependency_behind_a_feature_of_a_dependency_has_overflow_checks() {
+    let project = Project::new("indirect-feature");
+    project.append_to_file("Cargo.toml", "codec.path = '../codec'");
+    let manifest = format_package("codec") + "[dependencies]\nfec = { path = '../fec', optional = true }";
+    project.write_package("../codec", manifest, "pub use fec::*;");
+    project.write_package("../fec", format_package("fec"), "pub fn increment_number(number: u8) -> u8 { number + 1 }");
+    project.write_file("tests/sim.rs", format_client_test("wraps", "codec::increment_number(255)"));
+    project.run_campaign(&["--seeds=0", "--features=codec/fec"]).assert_exit_code(1).assert_contains("overflow");
+}
+
+#[test]
+fn no_test_is_omitted_because_of_a_reexport_or_an_equal_name() {
+    let project = create_workspace("omitted-tests");
+    let test = format_client_test("reconnect", "()");
+    let manifest = format_manifest("support").replace("[dependencies]\n", "").replace("[dev-", "[");
+    project.write_package("crates/support", manifest, "pub use relaysim::*;");
+    project.write_file("crates/support/tests/sim.rs", format!("{test} mod shadowed {{ {test} }}"));
+    let dependency = "[dev-dependencies]\nrelaysim = { package = 'support', path = '../support' }";
+    project.write_package("crates/reexported", format_package("reexported") + dependency, "");
+    project.write_file("crates/reexported/tests/sim.rs", format!("mod nested {{ {test} }}"));
+    project.run_campaign(ONE_SEED).assert_passed(3);
+    let output = project.run_campaign(&["reconnect", "--seeds=0"]).assert_passed(2);
+    output.assert_contains("nested::reconnect").assert_contains("does not select shadowed::reconnect");
+
+    let failing_test = format_client_test("reconnect", "assert!(false)");
+    project.write_file(
+        "crates/reexported/tests/sim.rs",
+        format!("const _: () = {{ {test} }}; const _: () = {{ {failing_test} }};"),
+    );
+    project.run_campaign(&["--seeds=0", "-p=reexported"]).assert_exit_code(2).assert_contains("2 tests named");
+}

@@ -65,3 +65,48 @@ fn killed_build_leaves_no_mirror() {
     std::fs::File::open(mirror.with_file_name("lock")).unwrap().lock().unwrap();
     assert!(!mirror.exists());
 }
+
+/// A build script's statement that sets `RULE_COUNT` to the number of `*.rules` entries that satisfy `condition`.
+fn format_rule_count_statement(condition: &str) -> String {
+    format!(
+        r#"let entries = std::fs::read_dir(".").into_iter().flatten().flatten();
+        let count = entries.filter(|entry| entry.path().extension() == Some("rules".as_ref()) && {condition}).count();
+        println!("cargo::rustc-env=RULE_COUNT={{count}}\ncargo::rerun-if-changed=build.rs");"#
+    )
+}
+
+#[test]
+fn build_script_that_outlives_a_killed_command_still_sees_its_package() {
+    let project = Project::new("orphaned-build");
+    let (started_path, killed_path) = (project.root.join("../started"), project.root.join("../killed"));
+    // The delay gives an early removal of the mirror the time to complete.
+    let build_script = format!(
+        "fn main() {{ std::fs::write({started_path:?}, []).unwrap();
+        while !std::fs::exists({killed_path:?}).unwrap() {{ std::thread::yield_now(); }}
+        std::thread::sleep(std::time::Duration::from_secs(2)); {} }}",
+        format_rule_count_statement("true")
+    );
+    project.write_file("build.rs", build_script).write_file("firewall.rules", "");
+    project.write_file("tests/sim.rs", format_client_test("rules", r#"assert_eq!(env!("RULE_COUNT"), "1")"#));
+    let mut child = project.create_relaysim_command(&["run", "--seeds=0"]).stderr(Stdio::null()).spawn().unwrap();
+    while !started_path.exists() {
+        assert_eq!(child.try_wait().unwrap(), None);
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    child.kill().unwrap();
+    child.wait().unwrap();
+    project.write_file("../killed", "").run_campaign(ONE_SEED).assert_passed(1);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG mirrored-symlinks:")]
+fn build_script_sees_regular_files() {
+    let project = Project::new("regular-files");
+    let statement = format_rule_count_statement("entry.file_type().unwrap().is_file()");
+    project.write_file("build.rs", format!("fn main() {{ {statement} }}")).write_file("firewall.rules", "");
+    project
+        .write_file("tests/sim.rs", format_client_test("rules", r#"assert_ne!(env!("RULE_COUNT"), "0", "no rules")"#));
+    let output = project.run_campaign(ONE_SEED);
+    assert!(!output.stdout.contains("no rules"), "KNOWN BUG mirrored-symlinks: the build script found no regular file");
+    output.assert_passed(1);
+}

@@ -1,7 +1,7 @@
 //! Locked versions.
 
 use super::ONE_SEED;
-use crate::fixture::{Project, format_client_test, format_package};
+use crate::fixture::{Project, format_client_test, format_package, run_command};
 
 #[test]
 fn reverted_requirement_gets_the_locked_version_again() {
@@ -36,4 +36,19 @@ fn facade_keeps_the_locked_dependency_of_its_original() {
     let [.., lock]: [String; 3] = serde_json::from_slice(&cache).unwrap();
     let entry = lock.split("[[package]]").find(|entry| entry.contains("name = \"quinn-udp-facade\"")).unwrap();
     assert!(version.starts_with("0.6") && entry.contains(&format!("socket2 {version}")), "{version}: {entry}");
+}
+
+#[test]
+fn unlocked_git_dependency_is_resolved_in_each_build() {
+    let project = Project::new("unlocked-dependency");
+    let url = format!("file://{}", project.root.with_file_name("codec").display()).replace(' ', "%20");
+    project.append_to_file("Cargo.toml", &format!("codec.git = {url:?}"));
+    project.write_file("tests/sim.rs", format_client_test("limit", "assert_eq!(codec::LIMIT, 0)"));
+    for limit in [0, 1] {
+        project.write_package("../codec", format_package("codec"), &format!("pub const LIMIT: u8 = {limit};"));
+        let script =
+            "cd ../codec && git init && git add . && git -c user.name=test -c user.email=test@localhost commit -m edit";
+        run_command(&mut project.create_command("sh", &["-c", script])).assert_exit_code(0);
+        project.run_campaign(ONE_SEED).assert_exit_code(limit);
+    }
 }

@@ -1,0 +1,30 @@
+# The simulation build tested other code than `cargo test`
+
+Found by an independent test of the build and of local campaigns, except for the last row, which was a documented limit. Each
+ended with exit code 0.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| After SIGTERM to the CLI during a build, every later build lacked a generated test | The mirror was removed under the surviving cargo, which cached a build script's view of an empty package | Cargo's standard input is the pipe whose end removes the mirror |
+| A changed shared library was not tested | The finished build was reused while cargo's executable was unchanged | A dynamically linked build is finished again each time |
+| Without `Cargo.lock`, a git dependency stayed at its first commit | The private resolution was reused whenever the input was equal | It is reused only if the input locks each of its versions |
+| `--workspace` without a `[workspace]` table enabled a feature | The table that the mirror adds made a mirrored dependency a member | That table excludes them |
+| A path dependency behind `--features DEPENDENCY/FEATURE` had no overflow checks | `cargo metadata --all-features` covers only the members' features | It gets those features too |
+| A member that gets relaysim through a re-export was omitted | Only the dependency's package name was compared | The name in the manifest counts too. The attribute needs that name |
+| Settings in `[profile.relaysim]` of `.cargo/config.toml` did not reach the members | The build's per-package defaults overrode them | The build reads cargo's configuration first, also for `panic` |
+
+**Cost:** a build without a complete lock file queries the registry each time, and a new release starts a new campaign. A
+dynamically linked build repeats its steps after the link.
+
+**Tests:** one for each row in `cargo_equivalence/`, and `a_dynamically_linked_build_replays_without_its_shared_library`.
+
+## Not fixed: build scripts see symlinks
+
+A build script that counts the regular files of its package finds none (`build_script_sees_regular_files`, an expected failure).
+These were rejected by reasoning, not tried:
+
+| Option | Why not |
+| --- | --- |
+| Hard links | An editor that saves by renaming during a build leaves the old contents in the mirror, and cargo records the output as newer than the edit. That is a false pass in plain use |
+| Copies | A script that generates sources in its package would write to the copy, and would not run again in the next mirror |
+| Bind mounts over the manifests | They need a user namespace, which containers usually refuse |
