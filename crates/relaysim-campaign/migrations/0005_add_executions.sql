@@ -40,3 +40,11 @@ CREATE TABLE revoked_leases (
     expires_at_ms BIGINT NOT NULL,
     PRIMARY KEY (submission_id, seed, fencing_token)
 );
+
+-- The time of its last request, and its number of verdicts then.
+ALTER TABLE submissions ADD COLUMN requested_at_ms BIGINT NOT NULL DEFAULT 0;
+ALTER TABLE submissions ADD COLUMN resumed_count BIGINT NOT NULL DEFAULT 0;
+-- The totals of its deleted passing verdicts, as JSON.
+CREATE TABLE pruned_passes (submission_id BIGINT PRIMARY KEY, summary TEXT NOT NULL);
+-- The progress of computing `record`, as JSON.
+ALTER TABLE history ADD COLUMN partial_record TEXT;

@@ -102,3 +102,12 @@ fn hang_continues_the_causes_that_an_earlier_release_stored_for_its_lines() {
     report.apply_history(history);
     assert_eq!((report.failure_groups[0].trend.status, report.absent_causes.len()), (Ongoing, 0));
 }
+
+#[test]
+fn junit_report_of_an_aborted_campaign_has_an_error_although_every_seed_passed() {
+    for (state, expected) in [("aborted", true), ("cancelled", true), ("finished", false)] {
+        let report = CampaignReport { state: Some(state.into()), ..create_report("a", 3, &[]) };
+        let document = relaysim_report::render_junit_report(&[report], &Default::default());
+        assert_eq!(document.contains("<error"), expected, "{document}");
+    }
+}

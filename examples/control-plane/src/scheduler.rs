@@ -46,7 +46,7 @@ pub async fn run_server(identity: Identity) -> Result<()> {
 /// Returns a client that connects on first use and reconnects after an error.
 pub fn create_client(certificate: Certificate) -> Result<Client> {
     let channel = Channel::from_static("https://scheduler:50051")
-        .tls_config(ClientTlsConfig::new().ca_certificate(certificate))?
+        .tls_config(ClientTlsConfig::new().ca_certificate(certificate).timeout(Duration::from_secs(3)))?
         .connect_timeout(Duration::from_secs(3))
         .timeout(Duration::from_secs(3))
         .http2_keep_alive_interval(Duration::from_secs(5))

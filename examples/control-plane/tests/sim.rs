@@ -43,6 +43,23 @@ fn control_plane(sim: &mut Sim) {
     sim.generate_faults(FaultProfile::new("*").window(ms(0)..=ms(30_000)));
 }
 
+/// A scheduler that loses power during the TLS handshake never completes it.
+#[relaysim::test]
+fn request_ends_if_the_handshake_stalls(sim: &mut Sim) {
+    sim.virtualize_std();
+    sim.add_host("scheduler", || async {
+        let _listener = tokio::net::TcpListener::bind("0.0.0.0:50051").await?;
+        std::future::pending::<Result<()>>().await
+    });
+    let generated = rcgen::generate_simple_self_signed(["scheduler".into()]).unwrap();
+    sim.add_client("gateway", async move {
+        sleep(Duration::from_secs(1)).await;
+        let mut client = scheduler::create_client(Certificate::from_pem(generated.cert.pem()))?;
+        timeout(STEP_TIMEOUT, client.assign_relay(tonic::Request::new(Default::default()))).await?.unwrap_err();
+        anyhow::Ok(())
+    });
+}
+
 /// The longest description spans several TCP segments.
 fn draw_description(rng: &mut Rng) -> String {
     (0..=rng.draw_below(300)).map(|_| rng.next_u64().to_string()).collect()

@@ -113,6 +113,12 @@ pub struct OutputArguments {
     pub baseline: Option<Baseline>,
 }
 
+impl OutputArguments {
+    pub fn remove_previous_reports(&self) -> anyhow::Result<()> {
+        self.report_files.iter().try_for_each(|file| file.remove_previous_report(self.baseline.is_some()))
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum MessageFormat {
     /// Failure reports and a summary

@@ -33,9 +33,7 @@ use std::time::Duration;
 use tokio_util::sync::CancellationToken;
 
 pub fn execute_command(arguments: Arguments) -> CommandResult {
-    for file in &arguments.output.report_files {
-        file.remove_previous_report(arguments.output.baseline.is_some()).map_err(CommandError::from_infrastructure)?;
-    }
+    arguments.output.remove_previous_reports().map_err(CommandError::from_infrastructure)?;
     let known_failures = arguments.known_failures_path.as_deref().map(|path| {
         arguments::read_known_failures(path).map_err(|error| error.context(format!("--known-failures {path}")))
     });

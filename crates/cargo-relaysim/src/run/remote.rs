@@ -33,6 +33,7 @@ pub struct AttachArguments {
 }
 
 pub async fn attach_campaign(arguments: AttachArguments) -> CommandResult {
+    arguments.output.remove_previous_reports().map_err(CommandError::from_infrastructure)?;
     let client = create_client(&arguments.connection.urls)?;
     let first_client = client.clone().with_retry_timeout(FIRST_CONTACT_TIMEOUT);
     let status = first_client.read_status(SubmissionId(arguments.id)).await?;

@@ -159,7 +159,10 @@ impl<'a> Reporter<'a> {
         self.progress_bar.iter().for_each(|progress_bar| progress_bar.suspend(|| print_running_seeds(status)));
     }
 
-    pub fn set_history(&mut self, history: SubmissionHistory) {
+    pub fn set_history(&mut self, mut history: SubmissionHistory) {
+        if let Some(passes) = history.pruned_passes.take().filter(|_| self.summary.count_verdicts() == 0) {
+            self.summary = passes;
+        }
         self.summary.known_failures = self.known_failures.get_or_insert_with(|| history.known_failures.clone()).clone();
         self.history = history;
     }

@@ -62,8 +62,11 @@ impl CampaignResults {
         }
         let state = progress.map(|progress| progress.state);
         let coverage_counts = std::mem::take(&mut reporter.coverage_counts);
-        let report = reporter.report_summary(status);
-        let mut report = result.and(report).map_err(CommandError::from_infrastructure)?;
+        let mut report = reporter.report_summary(status).map_err(CommandError::from_infrastructure)?;
+        // The missing status makes the command incomplete. Its other campaigns and its reports are still needed.
+        if let Err(error) = &result {
+            self.print_message("error", &report.test, &format!("{error:#}"));
+        }
         if let Some(file) = &mut self.coverage_file {
             file.add_campaign(report.build_id, &coverage_counts);
         }

@@ -3,24 +3,28 @@
 //! A transaction removes the references and records the obsolete prefixes. Objects are deleted afterwards, so an
 //! interruption leaves unreferenced objects for the next request, and never a verdict without its bundle or build.
 
+use super::sql::decode_seed;
 use super::{Ledger, WriteTransaction};
 use crate::store::{format_failure_prefix, format_provisional_prefix};
 use crate::{CampaignError, CampaignId, SubmissionId};
-use relaysim_format::BuildId;
+use relaysim_format::{BuildId, Verdict};
+use relaysim_report::CampaignSummary;
 use serde::{Deserialize, Serialize};
 use sqlx::AssertSqlSafe;
 use std::time::Duration;
 
 /// Bounds the time for which a deletion blocks the workers' exchanges.
 const MAX_DELETED_VERDICT_COUNT: i64 = 20_000;
-/// Selects the campaigns whose submissions all stopped at `$1` or earlier. It ends in its `HAVING` clause.
+/// The same for passing verdicts, which are decoded.
+const MAX_SUMMARIZED_VERDICT_COUNT: i64 = 500;
+/// Selects the campaigns whose submissions all stopped, and were last requested, by `$1`. It ends in its `HAVING` clause.
 const OLD_CAMPAIGNS_QUERY: &str = "SELECT campaign_id FROM submissions WHERE id > 0 GROUP BY campaign_id
-    HAVING COUNT(NULLIF(state, 'active')) = COUNT(*) AND MAX(stopped_at_ms) <= $1";
+    HAVING COUNT(NULLIF(state, 'active')) = COUNT(*) AND MAX(stopped_at_ms) <= $1 AND MAX(requested_at_ms) <= $1";
 
 /// Selects the campaigns to remove. An active campaign is never removed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RetentionPolicy {
-    /// The minimum time since the campaign stopped.
+    /// The minimum time since the campaign stopped, and since it was last requested.
     pub min_age: Duration,
     /// Whether to keep every campaign that has a failure.
     pub keeps_failures: bool,
@@ -50,7 +54,20 @@ pub(super) async fn query_build_prefix(
     query.fetch_optional(connection).await?.ok_or_else(|| CampaignError::NotFound(format!("build {id}")))
 }
 
+async fn query_pruned_passes(
+    connection: &mut sqlx::AnyConnection,
+    submission_id: i64,
+) -> Result<Option<CampaignSummary>, CampaignError> {
+    let query = sqlx::query_scalar::<_, String>("SELECT summary FROM pruned_passes WHERE submission_id = $1");
+    Ok(query.bind(submission_id).fetch_optional(connection).await?.as_deref().map(serde_json::from_str).transpose()?)
+}
+
 impl Ledger {
+    /// Returns the totals of the submission's deleted passing verdicts.
+    pub async fn read_pruned_passes(&self, id: SubmissionId) -> Result<Option<CampaignSummary>, CampaignError> {
+        query_pruned_passes(&mut *self.pool.acquire().await?, id.0).await
+    }
+
     /// Records that the build is durable under `prefix`, which replaces any earlier upload.
     pub async fn register_build(&self, id: BuildId, prefix: &str) -> Result<(), CampaignError> {
         let mut transaction = self.begin_write().await?;
@@ -73,6 +90,10 @@ impl Ledger {
         let mut transaction = self.begin_write().await?;
         let cutoff_ms = transaction.now_ms - i64::try_from(policy.min_age.as_millis()).unwrap_or(i64::MAX);
         let mut removal = Removal::default();
+        if let Some(revision) = transaction.find_stale_history_entry(cutoff_ms).await? {
+            transaction.commit().await?;
+            return self.preserve_record(revision).await.map(|()| removal);
+        }
         if !transaction.delete_unreferenced_verdicts().await? {
             removal.submission_ids = transaction.unlink_campaign(cutoff_ms, policy.keeps_failures).await?;
             if removal.submission_ids.is_empty() && policy.drops_passes {
@@ -105,6 +126,15 @@ impl Ledger {
 }
 
 impl WriteTransaction {
+    /// Returns the revision of an old campaign's entry whose record lacks some of its verdicts.
+    async fn find_stale_history_entry(&mut self, cutoff_ms: i64) -> Result<Option<i64>, CampaignError> {
+        let query = sqlx::query_scalar(AssertSqlSafe(format!(
+            "SELECT history.revision FROM history JOIN submissions ON submissions.id = submission_id
+             WHERE passed_count + failed_count <> verdict_count AND campaign_id IN ({OLD_CAMPAIGNS_QUERY}) LIMIT 1"
+        )));
+        Ok(query.bind(cutoff_ms).fetch_optional(&mut *self.connection).await?)
+    }
+
     /// Deletes the submissions of one campaign that stopped before `cutoff_ms`, and returns them.
     async fn unlink_campaign(
         &mut self,
@@ -125,6 +155,7 @@ impl WriteTransaction {
                     ("DELETE FROM jobs WHERE submission_id = $1", id),
                     ("DELETE FROM worker_failures WHERE submission_id = $1", id),
                     ("DELETE FROM mismatches WHERE submission_id = $1", id),
+                    ("DELETE FROM pruned_passes WHERE submission_id = $1", id),
                     ("DELETE FROM receipts WHERE submission_id = $1", id),
                     ("DELETE FROM submissions WHERE id = $1", id),
                     ("DELETE FROM executions WHERE campaign_id = $1", campaign_id),
@@ -146,7 +177,8 @@ impl WriteTransaction {
     async fn delete_unreferenced_verdicts(&mut self) -> Result<bool, CampaignError> {
         let query = sqlx::query_scalar::<_, i64>("SELECT id FROM campaigns WHERE spec_digest = '' LIMIT 1");
         let Some(id) = query.fetch_optional(&mut *self.connection).await? else { return Ok(false) };
-        if self.delete_verdicts(id, "TRUE").await? < MAX_DELETED_VERDICT_COUNT as u64 {
+        let query = sqlx::query(AssertSqlSafe(format_verdict_deletion("TRUE", MAX_DELETED_VERDICT_COUNT)));
+        if query.bind(id).execute(&mut *self.connection).await?.rows_affected() < MAX_DELETED_VERDICT_COUNT as u64 {
             sqlx::query("DELETE FROM campaigns WHERE id = $1").bind(id).execute(&mut *self.connection).await?;
         }
         Ok(true)
@@ -161,20 +193,34 @@ impl WriteTransaction {
                  IS NOT NULL LIMIT 1
              ) RETURNING id"
         )));
-        match query.bind(cutoff_ms).fetch_optional(&mut *self.connection).await? {
-            Some(id) => self.delete_verdicts(id, "failure_kind IS NULL").await,
-            None => Ok(0),
-        }
+        let Some(campaign_id) = query.bind(cutoff_ms).fetch_optional(&mut *self.connection).await? else {
+            return Ok(0);
+        };
+        let sql = format_verdict_deletion("failure_kind IS NULL", MAX_SUMMARIZED_VERDICT_COUNT) + " RETURNING verdict";
+        let query = sqlx::query_scalar::<_, String>(AssertSqlSafe(sql)).bind(campaign_id);
+        let texts = query.fetch_all(&mut *self.connection).await?;
+        let verdicts: Vec<Verdict> = texts.iter().map(|text| serde_json::from_str(text)).collect::<Result<_, _>>()?;
+        self.add_pruned_passes(campaign_id, &verdicts).await?;
+        Ok(verdicts.len() as u64)
     }
 
-    /// Deletes up to [`MAX_DELETED_VERDICT_COUNT`] verdicts that satisfy the SQL `condition`, and returns their number.
-    async fn delete_verdicts(&mut self, campaign_id: i64, condition: &'static str) -> Result<u64, CampaignError> {
-        let rows = format!("FROM verdicts WHERE campaign_id = $1 AND {condition}");
-        let sql = format!(
-            "DELETE {rows} AND seed <= (SELECT MAX(seed) FROM (SELECT seed {rows} ORDER BY seed LIMIT $2) AS page)"
+    /// Adds `verdicts` to the totals of every submission of the campaign whose range contains their seeds.
+    async fn add_pruned_passes(&mut self, campaign_id: i64, verdicts: &[Verdict]) -> Result<(), CampaignError> {
+        let query = sqlx::query_as::<_, (i64, String, String)>(
+            "SELECT id, first_seed, last_seed FROM submissions WHERE campaign_id = $1",
         );
-        let query = sqlx::query(AssertSqlSafe(sql)).bind(campaign_id).bind(MAX_DELETED_VERDICT_COUNT);
-        Ok(query.execute(&mut *self.connection).await?.rows_affected())
+        for (id, first_seed, last_seed) in query.bind(campaign_id).fetch_all(&mut *self.connection).await? {
+            let seeds = decode_seed(&first_seed)?..=decode_seed(&last_seed)?;
+            let mut summary = query_pruned_passes(&mut self.connection, id).await?.unwrap_or_default();
+            for verdict in verdicts.iter().filter(|verdict| seeds.contains(&verdict.seed)) {
+                summary.add_verdict(verdict);
+            }
+            let query = sqlx::query(
+                "INSERT INTO pruned_passes VALUES ($1, $2) ON CONFLICT (submission_id) DO UPDATE SET summary = $2",
+            );
+            query.bind(id).bind(serde_json::to_string(&summary)?).execute(&mut *self.connection).await?;
+        }
+        Ok(())
     }
 
     async fn delete_unreferenced_builds(&mut self, cutoff_ms: i64) -> Result<usize, CampaignError> {
@@ -193,4 +239,12 @@ impl WriteTransaction {
         .await
         .map(drop)
     }
+}
+
+/// Returns a statement that deletes up to `limit` verdicts of the campaign `$1` that satisfy the SQL `condition`.
+fn format_verdict_deletion(condition: &'static str, limit: i64) -> String {
+    let rows = format!("FROM verdicts WHERE campaign_id = $1 AND {condition}");
+    format!(
+        "DELETE {rows} AND seed <= (SELECT MAX(seed) FROM (SELECT seed {rows} ORDER BY seed LIMIT {limit}) AS page)"
+    )
 }

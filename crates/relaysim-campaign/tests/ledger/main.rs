@@ -7,6 +7,7 @@ mod executions;
 mod farm;
 mod postgresql;
 mod quarantine;
+mod retention;
 mod scheduling;
 
 use relaysim_campaign::protocol::{

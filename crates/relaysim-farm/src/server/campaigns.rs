@@ -137,7 +137,9 @@ pub(super) async fn prune_campaigns(state: State, Json(policy): Json<RetentionPo
     });
     let (removal, prefix) = step.await?;
     let Some(prefix) = prefix else { return Ok(Json(removal)) };
-    if state.store.delete_page(&prefix).await? {
+    // An error of the store must not discard the counts of a committed step.
+    let has_counts = removal != Removal { is_complete: removal.is_complete, ..Removal::default() };
+    if !has_counts && state.store.delete_page(&prefix).await? {
         state.ledger.run_operation(|ledger| async move { ledger.remove_obsolete_prefix(&prefix).await }).await?;
     }
     Ok(Json(Removal { is_complete: false, ..removal }))

@@ -2,14 +2,14 @@
 
 use relaysim_format::{Compressed, Outcome};
 use relaysim_runner::format_count;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 /// The length of the lists of the most and of the least faulted hosts.
 const LISTED_HOST_COUNT: usize = 3;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct FaultSummary {
     virtual_ms: u128,
     faulted_ms: u128,

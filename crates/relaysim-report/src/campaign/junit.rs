@@ -24,7 +24,10 @@ fn create_suite(report: &CampaignReport, name: &str) -> TestSuite {
     if report.passed_count > 0 {
         cases.push(TestCase::new("passed seeds", TestCaseStatus::success()));
     }
-    if report.not_run_count > 0 {
+    // Every seed can have a verdict although the canary or a comparison has none.
+    let is_unfinished =
+        matches!(report.state.as_deref(), Some("aborted" | "cancelled")) || !report.not_run_seeds.is_empty();
+    if report.not_run_count > 0 || is_unfinished {
         let has_reached_failure_limit = report.state.as_deref() == Some("stopped")
             && report.failed_count > report.tolerated_count
             && report.not_run_seeds.is_empty();
@@ -33,7 +36,8 @@ fn create_suite(report: &CampaignReport, name: &str) -> TestSuite {
         } else {
             ("incomplete campaign", TestCaseStatus::non_success(NonSuccessKind::Error))
         };
-        status.set_message(format!("{} not run", format_seed_count(report.not_run_count)));
+        let reason = report.stop_reason.clone().filter(|_| report.not_run_count == 0);
+        status.set_message(reason.unwrap_or_else(|| format!("{} not run", format_seed_count(report.not_run_count))));
         if !report.not_run_seeds.is_empty() {
             status.set_description(Vec::from_iter(report.not_run_seeds.iter().map(ToString::to_string)).join("\n"));
         }

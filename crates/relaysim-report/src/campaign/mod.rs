@@ -19,7 +19,7 @@ pub(crate) use values::{format_number, format_rate};
 
 use crate::{CampaignContext, CampaignRecord, CauseKey, CauseTrend, KnownFailure, TestHistory, TrackedCause};
 use relaysim_format::BuildId;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -130,7 +130,7 @@ impl CampaignReport {
 }
 
 /// The failures with one cause.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FailureGroup {
     /// See [`CauseKey::compute_id`].
     pub id: String,
@@ -153,7 +153,7 @@ pub struct FailureGroup {
 }
 
 /// One failure of a group.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FailedSeed {
     /// The seed.
     pub seed: u64,

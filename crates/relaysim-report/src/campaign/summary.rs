@@ -5,6 +5,7 @@ use super::values::{SeedValue, ValueSummary, find_unusual_seeds, insert_ranked};
 use super::{CampaignReport, FailedSeed, FailureGroup, MarkerCoverage, MissingFile, RunTimePercentiles};
 use crate::{CauseKey, KnownFailures};
 use relaysim_format::{BuildId, Expectations, FailureCause, Verdict};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +13,7 @@ const MAX_SEEDS_PER_GROUP: usize = 10;
 const MAX_MISSING_FILE_COUNT: usize = 1000;
 
 /// The running totals of a campaign. It retains 24 bytes per verdict, and the details of ten seeds per cause.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CampaignSummary {
     /// The failures that its reports tolerate.
     pub known_failures: KnownFailures,
@@ -25,7 +26,8 @@ pub struct CampaignSummary {
     missing_guard_layers: BTreeSet<String>,
     marker_seed_counts: BTreeMap<String, u64>,
     /// The seed counts of the shortest paths, by length and path. Generated names, which can be many, are usually long.
-    missing_files: BTreeMap<(usize, String), u64>,
+    #[serde(serialize_with = "serialize_entries", deserialize_with = "deserialize_entries")]
+    missing_files: PathCounts,
     expectations: Expectations,
     /// By the cause's ID.
     failure_groups: BTreeMap<String, FailureGroup>,
@@ -33,6 +35,17 @@ pub struct CampaignSummary {
     slowest_seeds: Vec<SeedValue>,
     /// The number of deliveries and the seed of each pass.
     delivery_counts: Vec<(u64, u64)>,
+}
+
+type PathCounts = BTreeMap<(usize, String), u64>;
+
+/// JSON has no map with tuples as keys.
+fn serialize_entries<S: Serializer>(counts: &PathCounts, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(counts)
+}
+
+fn deserialize_entries<'de, D: Deserializer<'de>>(deserializer: D) -> Result<PathCounts, D::Error> {
+    Vec::deserialize(deserializer).map(PathCounts::from_iter)
 }
 
 impl CampaignSummary {

@@ -2,14 +2,14 @@
 
 use crate::CampaignReference;
 use relaysim_format::Distribution;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 const MAX_SEED_COUNT: usize = 5;
 /// A passing seed is unusual if its deliveries differ from the median by this factor.
 const UNUSUAL_FACTOR: f64 = 3.0;
 
 /// A figure of one seed.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the list that contains it describes the value")]
 pub struct SeedValue {
     pub seed: u64,
@@ -56,7 +56,7 @@ pub struct ValueBaseline {
 }
 
 /// The running totals of one name.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct ValueSummary {
     distribution: Distribution,
     highest_seeds: Vec<SeedValue>,

@@ -16,6 +16,7 @@ mod postgresql;
 mod proxies;
 mod replicated;
 mod resumption;
+mod retention;
 mod servers;
 mod stack;
 mod stores;

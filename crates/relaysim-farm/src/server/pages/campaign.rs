@@ -16,7 +16,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 
 const MAX_CAUSE_COUNT: usize = 200;
 const SEEDS_PER_PAGE: usize = 1000;
-/// The rate is measured from the last load of the page that is at least this old, or else from the submission.
+/// The rate is measured from the last load of the page that is at least this old, or from a later request.
 const RATE_WINDOW_MS: u64 = 120_000;
 
 pub(in crate::server) type SummaryCache = moka::future::Cache<SubmissionId, Arc<Mutex<CachedSummary>>>;
@@ -40,13 +40,14 @@ pub(in crate::server) struct CachedSummary {
 
 impl CachedSummary {
     /// Returns the verdicts per second.
-    fn measure_rate(&mut self, progress: &SubmissionProgress) -> f64 {
+    fn measure_rate(&mut self, progress: &SubmissionProgress, (requested_at_ms, resumed_count): (u64, u64)) -> f64 {
         let (now_ms, verdict_count) = (progress.elapsed_ms, progress.passed_count + progress.failed_count);
         self.samples.push_back((now_ms, verdict_count));
         while let Some(sample) = self.samples.pop_front_if(|(time_ms, _)| now_ms.abs_diff(*time_ms) >= RATE_WINDOW_MS) {
             self.window_start = sample;
         }
-        let (start_ms, start_count) = self.window_start;
+        let (start_ms, start_count) =
+            self.window_start.max((requested_at_ms.saturating_sub(progress.submitted_at_ms), resumed_count));
         1000.0 * verdict_count.saturating_sub(start_count) as f64 / now_ms.abs_diff(start_ms).max(1) as f64
     }
 }
@@ -91,6 +92,11 @@ async fn update_summary(
     let mut cached = state.summary_cache.get_with(submission.id, async { Arc::default() }).await.lock_owned().await;
     let mut is_reset = false;
     loop {
+        if progress.has_pruned_passes && cached.summary.count_verdicts() == 0 {
+            let passes =
+                state.ledger.run_operation(|ledger| async move { ledger.read_pruned_passes(submission.id).await });
+            cached.summary = passes.await?.unwrap_or_default();
+        }
         let mut cursor = cached.cursor;
         let page = state
             .ledger
@@ -140,7 +146,7 @@ pub(in crate::server) async fn render_campaign(
     report.apply_history(history.earlier_campaigns);
     let activity = workers.map(|workers| Activity {
         live_worker_count: workers.iter().filter(|worker| worker.is_live).count(),
-        verdicts_per_second: cached.measure_rate(progress),
+        verdicts_per_second: cached.measure_rate(progress, history.last_request),
     });
     let findings = relaysim_report::render_farm_findings(&report, MAX_CAUSE_COUNT);
     Ok(Html(CampaignPage { progress, status: &status, activity, findings }.to_string()))

@@ -1,0 +1,71 @@
+//! What a prune keeps.
+
+use super::farm::create_panic;
+use super::*;
+
+impl Fixture {
+    /// Runs one seed of a new campaign, whose parameter is `index`.
+    async fn run_campaign(&self, index: u32, result: AttemptResult) -> Submission {
+        let mut request = create_request("0");
+        request.spec.parameters.insert("index".into(), index.to_string());
+        let submission = self.ledger.submit_campaign(&request).await.unwrap();
+        assert!(self.send_result("a", self.acquire_leases("a", 1).await[0].id, result).await);
+        submission
+    }
+
+    async fn read_earlier_campaigns(&self, submission: Submission) -> serde_json::Value {
+        serde_json::json!(self.ledger.read_history(submission.id).await.unwrap().earlier_campaigns)
+    }
+}
+
+#[tokio::test]
+async fn history_has_the_unread_campaigns_that_a_prune_deletes_before_or_during_its_read() {
+    for is_concurrent in [true, false] {
+        let fixture = Fixture::new(LONG_LEASES).await;
+        for index in 0..20 {
+            fixture.run_campaign(index, create_panic(0)).await;
+        }
+        let submission = fixture.submit_seeds("0").await;
+        if !is_concurrent {
+            fixture.prune_campaigns(RetentionPolicy::default()).await;
+        }
+        let (history, ()) = tokio::join!(
+            fixture.read_earlier_campaigns(submission),
+            fixture.prune_campaigns(RetentionPolicy::default())
+        );
+        let rates = history["causes"][0]["rates"].as_array().unwrap();
+        assert_eq!(rates.iter().filter(|rate| rate["seed_count"] == 1).count(), 20);
+    }
+}
+
+#[tokio::test]
+async fn old_campaign_is_kept_after_a_new_request() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let submission = fixture.submit_seeds("1").await;
+    fixture.pass_available_seeds("a").await;
+    fixture.execute_sql("UPDATE submissions SET stopped_at_ms = 1, submitted_at_ms = 0").await;
+    fixture.submit_seeds("1").await;
+    fixture.pass_available_seeds("a").await;
+    fixture.prune_campaigns(RetentionPolicy { min_age: Duration::from_hours(1), ..Default::default() }).await;
+    assert!(!fixture.ledger.read_progress(submission.id).await.unwrap().is_active());
+}
+
+/// A damaged verdict stands in for the request's timeout.
+#[tokio::test]
+async fn record_of_a_large_campaign_continues_after_an_interruption() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    fixture.submit_seeds("0..400").await;
+    for seed in 0..400 {
+        let mut outcome =
+            Outcome { missing_files: vec![format!("<{seed}>") + &" ".repeat(100_000)], ..create_outcome("a") };
+        outcome.values.entry("value".into()).or_default().add_value(1.0);
+        let id = fixture.acquire_leases("a", 1).await[0].id;
+        fixture.send_result("a", id, create_verdict(id.seed, outcome)).await;
+    }
+    let submission = fixture.submit_seeds("400").await;
+    fixture.execute_sql("UPDATE verdicts SET verdict = '!' || verdict WHERE verdict LIKE '%<399>%'").await;
+    fixture.ledger.read_history(submission.id).await.unwrap_err();
+    fixture.execute_sql("UPDATE verdicts SET verdict = SUBSTR(verdict, 2) WHERE verdict LIKE '!%'").await;
+    fixture.execute_sql("UPDATE verdicts SET verdict = '!' || verdict WHERE verdict LIKE '%<0>%'").await;
+    assert_eq!(fixture.read_earlier_campaigns(submission).await["values"][0][1]["value"]["count"], 400);
+}
