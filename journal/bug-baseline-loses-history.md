@@ -9,8 +9,8 @@ erased that test's history: its causes were `new` the next night. Repeating a jo
 A report held only the state after its campaign, so that campaign could not be taken out again.
 
 **Fix.** The baseline is applied whenever a report is created. Each campaign stores the history before it, and the next command adds
-that campaign unless it has no verdict or is being repeated. A repetition with fewer verdicts replaces nothing, so an interrupted
-one cannot erase a cause. The baseline's other tests are copied to `retained_campaigns`. Older reports are read as before.
+that campaign unless it has no verdict or is being repeated. After a repetition with fewer verdicts the original is retained, so an interrupted
+one cannot erase a cause. At first the original was added to the history then, which made its causes `ongoing`. The baseline's other tests are copied to `retained_campaigns`. Older reports are read as before.
 
 **Cost.** A JSON report holds its history twice. A deleted test stays in `retained_campaigns`.
 

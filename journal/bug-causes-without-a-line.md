@@ -9,7 +9,12 @@ one endless loop had 3 IDs in 12 campaigns, so `recheck`, `shrink` and `--causal
 of a hang is the line at which the watchdog's signal arrived. A crash or an escape without a frame in the user's code has none.
 
 **Fix.** The runner gives such a failure a `task_digest`, which replaces the location in the ID. It covers the test's name, and the
-fingerprint of each unfinished client's `add_client` with its name without digits, or else that of the running task's spawn.
+unfinished clients with the line of a blocked lock, or else the fingerprint of the running task's spawn.
+
+**The first version failed** an independent test in four ways. It ignored the line of a blocked lock, so two deadlocks that had
+different IDs got one. It hashed each `add_client` line, whose fingerprint changes when another test uses the name "client", so an
+unfixed timeout became `resolved`; a client is now its name without digits and an ordinal. A hang without a task kept its random ID.
+And an outcome from before the upgrade, which has no digest, differed from its second execution.
 
 | Rejected, without building it | Reason |
 | --- | --- |
@@ -21,7 +26,8 @@ fingerprint of each unfinished client's `add_client` with its name without digit
 A stored cause has no digest, and continues as a cause of its kind and message. The further IDs of one hang are merged into
 it, since they would otherwise become `resolved`. An older build lists no unfinished clients, so its first waiting task is used.
 
-**Limits.** Two reasons for one client's stall are one cause, and so are two loops in one task. A stall of two kinds of client is
+**Limits.** Two reasons for one client's stall are one cause, and so are two loops in tasks of one spawn site. A sample of the stack
+cannot tell the loop's frames from those that it calls, and sometimes has none of the user's. A stall of two kinds of client is
 another cause than a stall of either, so `shrink` keeps the faults of both.
 
 **Cost.** These IDs change once, so `--known-failures` files need the new ones. They also change when the test is renamed.

@@ -9,7 +9,7 @@
 Only the hosts before the path were split, and the query was decoded as an HTML form.
 
 **Fix.** Those variables are refused by name unless every connection satisfies them, as the manual promises. Lists in parameters
-are split by host, `+` is literal, and credentials without a host become parameters.
+are split by host, `+` and `#` are literal (a later test found that `#` hid a following `sslmode`), and credentials without a host become parameters.
 
 **Cost.** A coordinator with `PGSERVICE` in its environment no longer starts.
 

@@ -10,6 +10,9 @@
 Ignoring reused verdicts would not fix the first: a seed that was chosen because it failed is as biased with `--fresh`, or in a build
 with one more log line. Pooling all earlier rates would let old, low rates delay the result for campaigns of equal size.
 
+An independent test broke the second fix twice. Overlapping ranges, now in the history, counted the same passes repeatedly, so common
+seeds are subtracted. A campaign with other parameters between two ranges ended the widening, so it is passed over.
+
 **Cost.** A cause that was rare in a large campaign and then frequent in a small one needs more passes to be resolved.
 
 **Tests.** `repeated_failing_seed_does_not_resolve_a_cause_sooner` and `causes::overlapping_range_keeps_the_earlier_campaigns`.

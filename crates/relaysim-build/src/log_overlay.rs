@@ -50,6 +50,7 @@ pub(crate) const TRACING_EDITS: &[Edit] = &[
         "macros.rs",
         &[
             ("$crate::__macro_support::format_args!($($rest)+)", "$crate::__relaysim::wrap_message(%)"),
+            ("::core::format_args!($($rest)+)", "$crate::__relaysim::wrap_message(%)"),
             ("format_args!($($rest)+)", "$crate::__relaysim::wrap_message(%)"),
         ],
     ),

@@ -126,9 +126,10 @@ pub struct Failure {
     pub task: Option<TaskDescription>,
     /// For a deadlock or timeout: a bounded sample of the waiting tasks, unfinished clients first.
     pub waiting_tasks: Vec<TaskDescription>,
-    /// For a deadlock or timeout: the name of each unfinished client, without its digits, and where it was added.
+    /// For a deadlock or timeout: the name of each unfinished client, without its digits, and the ordinal of the line that
+    /// added it among those that added such a name.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub unfinished_clients: BTreeSet<(String, String)>,
+    pub unfinished_clients: BTreeSet<(String, usize)>,
     /// Code addresses in the build, innermost frame first.
     pub backtrace: Vec<u64>,
     /// The kernel layer of the guard that detected the failure. Without that layer, the failure does not recur.

@@ -110,12 +110,8 @@ impl CauseKey {
     pub(crate) fn compute_distance(&self, other: &Self) -> Option<u64> {
         match (self.task_digest, other.task_digest) {
             (Some(first), Some(second)) => (first == second).then_some(0),
-            // An earlier release stored no digest, so its cause can be that of any task.
-            (Some(_), None) | (None, Some(_))
-                if matches!(self.kind, FailureKind::Hang | FailureKind::Timeout | FailureKind::Deadlock) =>
-            {
-                Some(1)
-            }
+            // An earlier release stored no digest, and the line of its hang is random.
+            (Some(_), None) | (None, Some(_)) if self.kind == FailureKind::Hang => Some(1),
             _ => self.compute_line_distance(other),
         }
     }

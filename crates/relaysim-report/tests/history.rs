@@ -40,6 +40,7 @@ fn only_new_passes_of_another_build_with_the_same_configuration_resolve_a_cause(
         ("b", "0..100", Some(""), (Unresolved, 0)),
         ("b", "0..100", None, (Unresolved, 100)),
         ("b", "0..100", None, (Unresolved, 100)),
+        ("b", "1..100", None, (Unresolved, 100)),
         ("b", "100..200", None, (Resolved, 200)),
     ] {
         let mut report = create_report(build, 100, &[]);

@@ -2,40 +2,39 @@
 
 use crate::source_origin::{SourceOrigin, classify_source, read_source_roots};
 use relaysim_format::{Failure, FailureKind, SourceTable};
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::Path;
 
 /// Returns the digest of `test` and of the tasks that failed, or `None` if the location identifies `failure`.
 pub(crate) fn compute_task_digest(build_path: &Path, test: &str, failure: &Failure) -> Option<u32> {
-    let tasks = list_failed_tasks(failure);
-    if tasks.is_empty() {
-        return None;
+    let mut clients = failure.unfinished_clients.clone();
+    if clients.is_empty() {
+        // An older build names only its waiting tasks, those of clients first.
+        clients.extend(failure.waiting_tasks.first().map(|task| (task.host.replace(char::is_numeric, ""), 0)));
     }
-    let table = File::open(build_path).and_then(|mut file| SourceTable::read_from_build(&mut file)).ok()?;
-    let roots = read_source_roots(build_path);
-    let identify_line = |location: &str| match table.find_fingerprint(location) {
-        Some(line) if line.is_unique => format!("{:x}", line.text_hash),
-        Some(line) => format!("{:x} {:x}", line.text_hash, line.context_hash),
-        None => match classify_source(roots.as_ref(), location.as_ref()) {
-            SourceOrigin::Dependency(path) => path.display().to_string(),
-            _ => location.to_owned(),
-        },
+    let location = if !clients.is_empty() {
+        // A stall has a location if a task is blocked on a lock.
+        failure.location.as_ref()
+    } else if failure.kind == FailureKind::Hang || failure.location.is_none() {
+        // The location of a hang is wherever the watchdog's signal arrived.
+        failure.task.as_ref().map(|task| &task.spawn_location)
+    } else {
+        return None;
     };
-    let lines =
-        BTreeSet::from_iter(tasks.iter().map(|(name, location)| format!("\n{name} {}", identify_line(location))));
-    let digest = blake3::hash((test.to_owned() + &String::from_iter(lines)).as_bytes());
-    digest.as_bytes().first_chunk().copied().map(u32::from_le_bytes)
+    let mut text =
+        format!("{test}\n{}", location.map(|location| identify_line(build_path, location)).unwrap_or_default());
+    text.extend(clients.iter().map(|(name, ordinal)| format!("\n{name} {ordinal}")));
+    blake3::hash(text.as_bytes()).as_bytes().first_chunk().copied().map(u32::from_le_bytes)
 }
 
-/// Returns the client's name, or an empty one, and the spawn location of each task.
-fn list_failed_tasks(failure: &Failure) -> Vec<(&str, &str)> {
-    if !failure.unfinished_clients.is_empty() {
-        return failure.unfinished_clients.iter().map(|(name, location)| (&**name, &**location)).collect();
+/// The result stays when the line moves within its function, or gets a duplicate elsewhere.
+fn identify_line(build_path: &Path, location: &str) -> String {
+    let table = File::open(build_path).and_then(|mut file| SourceTable::read_from_build(&mut file)).unwrap_or_default();
+    if let Some(line) = table.find_fingerprint(location) {
+        return format!("{:x}", line.context_hash);
     }
-    // The location of a hang is wherever the watchdog's signal arrived.
-    let running_task =
-        failure.task.as_ref().filter(|_| failure.kind == FailureKind::Hang || failure.location.is_none());
-    // An older build names only its waiting tasks, those of clients first.
-    Vec::from_iter(failure.waiting_tasks.first().or(running_task).map(|task| ("", &*task.spawn_location)))
+    match classify_source(read_source_roots(build_path).as_ref(), location.as_ref()) {
+        SourceOrigin::Dependency(path) => path.display().to_string(),
+        _ => location.to_owned(),
+    }
 }

@@ -187,4 +187,12 @@ mod tests {
             assert_eq!(decide_seed(earlier, current, None, is_sampled), expected, "{earlier:?} then {current:?}");
         }
     }
+
+    #[test]
+    fn outcome_of_an_earlier_release_equals_one_with_a_task_digest() {
+        let stored = create_outcome(Some(FailureKind::Timeout), 1, 1);
+        let mut current = stored.clone();
+        current.failure.as_mut().unwrap().task_digest = Some(7);
+        assert_eq!(compare_outcomes(&stored, &current), Comparison::Equal);
+    }
 }

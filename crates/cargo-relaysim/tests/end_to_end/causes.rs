@@ -7,6 +7,10 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
 
+/// The run of the first test interrupts the command, and ends only when it is killed.
+const INTERRUPTING_RUNNER: &str =
+    r#"--runner=sh -c '[ "$2" = --relaysim-run ] || exec "$@"; kill $PPID; exec sleep 600' sh"#;
+
 static BUILD: LazyLock<(Project, PathBuf)> = LazyLock::new(|| {
     let project = Project::new("causes");
     project.write_file("tests/sim.rs", include_str!("sources/causes_test.rs"));
@@ -51,12 +55,37 @@ fn cause_of_a_hang_is_its_task_and_not_the_interrupted_line() {
     assert_eq!(group_ids(&list_cause_ids(&["endless_loop", "--seeds=0..4", "--hang-timeout=200ms"])), [0, 0, 2, 2]);
 }
 
+#[test]
+fn deadlocks_on_different_locks_have_different_causes() {
+    assert_eq!(group_ids(&list_cause_ids(&["lock_deadlock", "--seeds=0..3"])), [0, 1, 1]);
+}
+
+#[test]
+fn hang_without_a_task_has_one_cause() {
+    assert_eq!(group_ids(&list_cause_ids(&["other_loops", "--seeds=0..2", "--hang-timeout=200ms"])), [0, 0]);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG hangs-of-one-spawn-site:")]
+fn hangs_of_different_tasks_from_one_spawn_site_have_different_causes() {
+    let ids = list_cause_ids(&["other_loops", "--seeds=2..4", "--hang-timeout=200ms"]);
+    assert_ne!(ids[0], ids[1], "KNOWN BUG hangs-of-one-spawn-site: they have one ID");
+}
+
 /// Runs a job in a new output directory. Returns the status and the number of rates of the first cause of `playback`.
 fn run_nightly_job(directory: &Path, arguments: &[&str], expected_exit_code: i32) -> Option<(String, usize)> {
     let path = directory.join("last.json");
     let baseline_option = Vec::from_iter(path.exists().then_some("--baseline=last.json"));
-    run_campaign(directory, &[&["--skip=endless_loop", "--report=last.json"], arguments, &baseline_option].concat())
-        .assert_exit_code(expected_exit_code);
+    run_campaign(
+        directory,
+        &[
+            &["--skip=endless_loop", "--skip=other_loops", "--skip=lock_deadlock", "--report=last.json"],
+            arguments,
+            &baseline_option,
+        ]
+        .concat(),
+    )
+    .assert_exit_code(expected_exit_code);
     fs::remove_dir_all(directory.join(".relaysim")).unwrap();
     let report: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
     let campaign = report["campaigns"].as_array()?.iter().find(|campaign| campaign["test"] == "playback")?;
@@ -66,9 +95,7 @@ fn run_nightly_job(directory: &Path, arguments: &[&str], expected_exit_code: i32
 
 #[test]
 fn baseline_keeps_the_history_of_a_test_that_did_not_run() {
-    // The run of the first test interrupts the command, and ends only when it is killed.
-    let runner = r#"--runner=sh -c '[ "$2" = --relaysim-run ] || exec "$@"; kill $PPID; exec sleep 600' sh"#;
-    for (option, expected_exit_code) in [("--skip=playback", 1), (runner, 4)] {
+    for (option, expected_exit_code) in [("--skip=playback", 1), (INTERRUPTING_RUNNER, 4)] {
         let directory = create_temporary_directory();
         assert_eq!(run_nightly_job(directory.path(), &["--seeds=0..2"], 1), Some(("new".into(), 1)));
         for seeds in ["--seeds=8..10", "--seeds=16..18"] {
@@ -89,6 +116,16 @@ fn repeated_job_repeats_its_statuses() {
 }
 
 #[test]
+fn interrupted_repetition_changes_no_status() {
+    let directory = create_temporary_directory();
+    assert_eq!(run_nightly_job(directory.path(), &["--seeds=0..2"], 1), Some(("new".into(), 1)));
+    for (seeds, status, rate_count) in [("--seeds=0..2", "new", 1), ("--seeds=8..10", "ongoing", 2)] {
+        run_nightly_job(directory.path(), &["--seeds=0..2", INTERRUPTING_RUNNER], 4);
+        assert_eq!(run_nightly_job(directory.path(), &[seeds], 1), Some((status.into(), rate_count)));
+    }
+}
+
+#[test]
 fn overlapping_range_keeps_the_earlier_campaigns() {
     let directory = create_temporary_directory();
     for (seeds, expected) in [("0..2", "new"), ("0..3", "new"), ("3..12", "ongoing"), ("0..4", "ongoing")] {
@@ -96,6 +133,7 @@ fn overlapping_range_keeps_the_earlier_campaigns() {
         let report: Value = serde_json::from_slice(&fs::read(directory.path().join("report.json")).unwrap()).unwrap();
         let groups = report["campaigns"][0]["failure_groups"].as_array().unwrap();
         assert_eq!(groups.last().unwrap()["status"], expected, "{seeds}");
+        run_campaign(directory.path(), &["playback", "--seeds=0", "--parameter=deadlock=true"]).assert_passed(1);
     }
 }
 

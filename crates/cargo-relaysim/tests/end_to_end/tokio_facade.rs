@@ -55,7 +55,9 @@ fn overlay_and_dependent_crates_conform_with_the_locked_tokio() {
 fn overlay_conforms_with_the_oldest_supported_tokio() {
     let project = Project::new("oldest_conformance");
     let manifest = project.read_file("Cargo.toml").replace("version = \"1\"", "version = \"=1.38.2\"");
-    project.write_file("Cargo.toml", manifest).run_cargo(&["update", "tokio"]).assert_exit_code(0);
+    let manifest = manifest + &crate::fixture::TRACING_DEPENDENCY.replace("0.1", "=0.1.40");
+    project.write_file("src/lib.rs", "pub fn log_event() { tracing::info!(id = %1, \"text\"); }");
+    project.write_file("Cargo.toml", manifest).run_cargo(&["update", "tokio", "tracing"]).assert_exit_code(0);
     assert!(project.read_file("Cargo.lock").contains("name = \"tokio\"\nversion = \"1.38.2\""));
     assert_conformance_tests_pass(&project, &TOKIO_MODULES, "");
 }

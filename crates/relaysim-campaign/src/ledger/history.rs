@@ -101,6 +101,11 @@ impl Ledger {
             if let Some((earlier_context, record)) = self.load_record(entry, includes_values).await?
                 && earlier_context.has_same_target(&context)
             {
+                if (&earlier_context.parameters, &earlier_context.schedule) != (&context.parameters, &context.schedule)
+                {
+                    earlier_campaigns.add_campaign(record);
+                    continue;
+                }
                 pending_records.push(record);
                 if entry.is_contained == 0 {
                     pending_records.drain(..).for_each(|record| earlier_campaigns.add_campaign(record));

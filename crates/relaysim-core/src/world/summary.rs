@@ -4,6 +4,7 @@ use super::World;
 use crate::executor::IncarnationId;
 use crate::fault::Topology;
 use relaysim_model::{Failure, FailureKind, RunCounters, RunResult, RunSummary, TraceNames};
+use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_WAITING_TASK_COUNT: usize = 32;
 const MAX_MESSAGE_LENGTH: usize = 16 * 1024;
@@ -11,18 +12,20 @@ const MAX_MESSAGE_LENGTH: usize = 16 * 1024;
 /// Creates a failure that lists waiting tasks: one per host and spawn location, those of clients first.
 pub(crate) fn describe_stall(world: &World, kind: FailureKind, reason: &str) -> Failure {
     let message = format!("{} client(s) did not finish: {reason}", world.hosts.running_client_count);
-    let mut listed = std::collections::BTreeSet::new();
+    let mut listed = BTreeSet::new();
     let waiting_tasks = world
         .describe_tasks()
         .filter(|task| listed.insert((task.host.clone(), task.spawn_location.clone())))
         .take(MAX_WAITING_TASK_COUNT)
         .collect();
-    let clients = world.hosts.iter().filter(|host| host.is_client && host.incarnation != IncarnationId::NONE);
-    let unfinished_clients = clients
-        .map(|host| {
-            (host.name.replace(char::is_numeric, ""), format!("{}:{}", host.location.file(), host.location.line()))
-        })
-        .collect();
+    let (mut locations, mut unfinished_clients) = (BTreeMap::<_, BTreeMap<_, _>>::new(), BTreeSet::new());
+    for client in world.hosts.iter().filter(|host| host.is_client) {
+        let name = client.name.replace(char::is_numeric, "");
+        let ordinals = locations.entry(name.clone()).or_default();
+        let next_ordinal = ordinals.len();
+        let ordinal = *ordinals.entry(client.location).or_insert(next_ordinal);
+        unfinished_clients.extend((client.incarnation != IncarnationId::NONE).then_some((name, ordinal)));
+    }
     Failure { waiting_tasks, unfinished_clients, ..Failure::new(kind, message) }
 }
 

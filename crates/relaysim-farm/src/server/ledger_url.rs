@@ -63,9 +63,10 @@ pub(super) fn split_ledger_url(
 fn list_host_urls(remainder: &str, read_variable: impl Fn(&str) -> Option<String>) -> Result<Vec<String>, String> {
     let (authority, suffix) = remainder.split_at(remainder.find(['/', '?']).unwrap_or(remainder.len()));
     let (credentials, hosts) = authority.split_at(authority.rfind('@').map_or(0, |index| index + 1));
-    // libpq does not decode `+` as a space.
+    // libpq does not decode `+` as a space, and has no fragments.
     let parse_url = |authority: &str| {
-        Url::parse(&format!("postgres://{authority}{}", suffix.replace('+', "%2B"))).map_err(|error| error.to_string())
+        Url::parse(&format!("postgres://{authority}{}", suffix.replace('+', "%2B").replace('#', "%23")))
+            .map_err(|error| error.to_string())
     };
     let mut parameters = collect_parameters(&parse_url("")?, read_variable)?;
     resolve_tls_mode(&mut parameters)?;
@@ -169,6 +170,7 @@ mod tests {
         for (query, variable, expected) in [
             ("target_session_attrs=read-write", ("", ""), "sslmode=prefer"),
             ("sslmode=Require", ("PGSSLMODE", "disable"), "sslmode=require"),
+            ("application_name=a#1&sslmode=require", ("", ""), "application_name=a%231&sslmode=require"),
             ("sslmode=verify-ca", ("", ""), "sslmode=verify-full"),
             ("sslmode=require", ("PGSSLROOTCERT", "ca.pem"), "sslmode=verify-full&sslrootcert=ca.pem"),
             ("sslrootcert=system", ("", ""), "sslmode=verify-full&sslrootcert=%2Fdev%2Fnull"),

@@ -56,30 +56,43 @@ struct Value {
 impl Baseline {
     /// Returns the history before the campaign of `report`. That replaces the baseline's campaign if it repeats it.
     pub fn find_history(&self, report: &CampaignReport) -> Option<TestHistory> {
-        let campaign = self.list_campaigns().find(|campaign| campaign.has_test_of(report))?;
-        let (record, next_record) = (campaign.to_record(), report.to_record());
+        let campaign = self.find_campaign(report)?;
         let Some(mut history) = campaign.earlier_campaigns.clone() else { return Some(campaign.restore_history()) };
-        let is_repeated = next_record.campaign.contains_campaign(&record.campaign)
-            && next_record.verdict_count >= record.verdict_count;
-        if record.verdict_count > 0 && !is_repeated {
+        let record = campaign.to_record();
+        if record.verdict_count > 0 && !campaign.is_repeated_by(report) {
             history.add_campaign(record);
         }
         Some(history)
     }
 
-    /// Returns the campaigns of the tests that `reports` lack. The next baseline retains them.
+    /// Returns the campaigns that the next baseline retains: those whose test `reports` lack, or have repeated only in part.
     pub fn list_other_campaigns(&self, reports: &[CampaignReport]) -> Vec<&BaselineCampaign> {
-        self.list_campaigns().filter(|campaign| !reports.iter().any(|report| campaign.has_test_of(report))).collect()
+        let larger_campaigns = reports.iter().filter_map(|report| {
+            self.find_campaign(report).filter(|campaign| {
+                campaign.is_repeated_by(report) && campaign.to_record().verdict_count > report.to_record().verdict_count
+            })
+        });
+        let other_tests =
+            self.list_campaigns().filter(|campaign| !reports.iter().any(|report| campaign.has_test_of(report)));
+        other_tests.chain(larger_campaigns).collect()
+    }
+
+    fn find_campaign(&self, report: &CampaignReport) -> Option<&BaselineCampaign> {
+        self.list_campaigns().find(|campaign| campaign.has_test_of(report))
     }
 
     fn list_campaigns(&self) -> impl Iterator<Item = &BaselineCampaign> {
-        self.campaigns.iter().chain(&self.retained_campaigns)
+        self.retained_campaigns.iter().chain(&self.campaigns)
     }
 }
 
 impl BaselineCampaign {
     fn has_test_of(&self, report: &CampaignReport) -> bool {
         self.test == report.test && self.context.has_same_target(&report.context)
+    }
+
+    fn is_repeated_by(&self, report: &CampaignReport) -> bool {
+        report.context.to_reference(report.build_id).contains_campaign(&self.context.to_reference(self.build_id))
     }
 
     fn to_record(&self) -> CampaignRecord {

@@ -63,6 +63,15 @@ pub struct CampaignReference {
 }
 
 impl CampaignReference {
+    /// An old report has no range, and can have had any seed.
+    fn count_common_seeds(&self, other: &Self) -> u64 {
+        let [Ok(seeds), Ok(other_seeds)] = [self, other].map(|campaign| campaign.seeds.parse::<SeedRange>()) else {
+            return u64::MAX;
+        };
+        let distance = seeds.last().min(other_seeds.last()).checked_sub(seeds.first().max(other_seeds.first()));
+        distance.map_or(0, |distance| distance.saturating_add(1))
+    }
+
     /// Returns whether this campaign has every run of `other`, at the same commit.
     fn contains_campaign(&self, other: &Self) -> bool {
         let [Ok(seeds), Ok(other_seeds)] = [self, other].map(|campaign| campaign.seeds.parse::<SeedRange>()) else {

@@ -78,12 +78,16 @@ impl CauseTrend {
         let has_same_configuration =
             |rate: &CauseRate| rate.campaign.configuration_digest == campaign.configuration_digest;
         // A build that had the cause still has it, and a repetition of the same runs is no further evidence.
-        let repeats_build = self.rates.iter().filter(|rate| has_same_configuration(rate)).any(|rate| {
-            rate.campaign.build_id == campaign.build_id
-                && (rate.seed_count > 0 || rate.campaign.seeds == campaign.seeds)
-        });
-        if self.last_seen.as_ref().is_some_and(has_same_configuration) && !repeats_build {
-            self.passed_count_since = self.passed_count_since.saturating_add(record.passed_count);
+        let mut passed_count = record.passed_count;
+        for rate in
+            self.rates.iter().filter(|rate| has_same_configuration(rate) && rate.campaign.build_id == campaign.build_id)
+        {
+            let repeated_count =
+                if rate.seed_count > 0 { u64::MAX } else { campaign.count_common_seeds(&rate.campaign) };
+            passed_count = passed_count.saturating_sub(repeated_count);
+        }
+        if self.last_seen.as_ref().is_some_and(has_same_configuration) {
+            self.passed_count_since = self.passed_count_since.saturating_add(passed_count);
         }
         match self.status {
             CauseStatus::Resolved => {}

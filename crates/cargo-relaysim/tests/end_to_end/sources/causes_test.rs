@@ -43,3 +43,32 @@ fn endless_loop(sim: &mut Sim) {
         tokio::task::spawn(spin).await
     });
 }
+
+/// Each seed blocks the client on another line.
+#[relaysim::test]
+fn lock_deadlock(sim: &mut Sim) {
+    let seed = sim.seed();
+    sim.add_client("client", async move {
+        let (mutex, lock) = (std::sync::Mutex::new(()), std::sync::RwLock::new(()));
+        if seed == 0 {
+            drop([mutex.lock(), mutex.lock()]);
+        }
+        drop([lock.write(), lock.write()]);
+        Ok::<(), ()>(())
+    });
+}
+
+/// Seeds 0 and 1 hang in the set-up function. Seeds 2 and 3 hang in different tasks that one line spawns.
+#[relaysim::test]
+fn other_loops(sim: &mut Sim) {
+    fn spawn_task(future: impl Future<Output = ()> + Send + 'static) -> tokio::task::JoinHandle<()> {
+        tokio::spawn(future)
+    }
+    let seed = sim.seed();
+    while black_box(seed == 0) {}
+    while black_box(seed == 1) {}
+    sim.add_client("client", async move {
+        spawn_task(async move { while black_box(seed == 2) {} }).await?;
+        spawn_task(async move { while black_box(seed == 3) {} }).await
+    });
+}
