@@ -67,8 +67,11 @@ pub fn compare_outcomes(first: &Outcome, second: &Outcome) -> Comparison {
         is_hang(prefix)
             && (prefix.counters.event_count < whole.counters.event_count || prefix.trace_hash == whole.trace_hash)
     };
+    // The other fields are derived by the runner, whose release can differ between the two.
+    let [first_result, second_result] =
+        [first, second].map(|outcome| outcome.failure.as_ref().map(|failure| (failure.kind, &failure.message)));
     // The hash of a hang ends at the start of the poll, so equal hashes mean the same poll.
-    let has_same_result = first.failure == second.failure || (is_hang(first) && is_hang(second));
+    let has_same_result = first_result == second_result || (is_hang(first) && is_hang(second));
     if first.trace_hash == second.trace_hash && has_same_result {
         Comparison::Equal
     } else if can_be_prefix(first, second) || can_be_prefix(second, first) {
