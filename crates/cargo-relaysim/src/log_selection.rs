@@ -7,7 +7,7 @@ use relaysim_format::{Capture, LogFilter};
 
 #[derive(clap::Args)]
 pub struct LogSelection {
-    /// The `tracing` and `log` events to include, such as debug or info,relay::session=trace [default: printed lines only]
+    /// The `tracing` and `log` events to include, such as debug or info,relay::session=trace [default: printed lines only; info for an HTML page]
     #[arg(long = "log", value_name = "FILTER")]
     log_filter: Option<LogFilter>,
     /// Only log lines that match this regular expression

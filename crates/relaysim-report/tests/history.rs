@@ -112,3 +112,35 @@ fn junit_report_of_an_aborted_campaign_has_an_error_although_every_seed_passed()
         assert_eq!(document.contains("<error"), expected, "{document}");
     }
 }
+
+#[test]
+fn rate_of_a_campaign_with_other_parameters_is_marked() {
+    let failures = [create_failure("a.rs:1", Some(1))];
+    let (mut history, mut other) = (TestHistory::default(), create_report("a", 10, &[]));
+    other.context.parameters.insert("size".into(), "small".into());
+    let mut report = create_report("a", 10, &failures);
+    [&report, &other].into_iter().for_each(|report| history.add_campaign(report.to_record()));
+    report.apply_history(history);
+    assert!(report.to_string().contains("10%, 0% (other parameters or schedule), 10%"), "{report}");
+}
+
+#[test]
+fn interrupted_campaign_is_not_active_and_its_unconfirmed_cause_is_not_absent() {
+    let (failure, mut history) = (create_failure("a.rs:1", Some(1)), TestHistory::default());
+    let mut report = CampaignReport { state: Some("active".into()), ..create_report("b", 10, &[]) };
+    let unconfirmed_failure = Some(relaysim_format::UnconfirmedFailure {
+        cause: (&failure).into(),
+        trace_hash: relaysim_format::TraceHash(1),
+        worker: "worker".into(),
+        bundle: "bundle".into(),
+    });
+    let (reason, last_error) = (relaysim_format::AbandonmentReason::FailedAttempts, String::new());
+    let abandoned =
+        relaysim_format::AbandonedSeed { seed: 10, attempt_count: 0, last_error, reason, unconfirmed_failure };
+    report.not_run_seeds.push(relaysim_report::NotRunSeed { abandoned, command: String::new() });
+    history.add_campaign(create_report("a", 10, &[failure]).to_record());
+    report.apply_history(history);
+    let text = report.to_string();
+    let page = relaysim_report::render_report_page(&[report], &Default::default(), |_| None);
+    assert_eq!((text.contains("did not recur"), page.contains("· interrupted")), (false, true));
+}

@@ -118,15 +118,22 @@ impl CampaignReport {
 
     /// Returns the absent causes that this campaign resolved, or could have.
     pub(crate) fn list_current_absences(&self) -> Vec<&TrackedCause> {
-        self.absent_causes.iter().filter(|cause| cause.trend.is_current()).collect()
+        let failures = self.not_run_seeds.iter().filter_map(|seed| seed.abandoned.unconfirmed_failure.as_ref());
+        let unconfirmed_causes = Vec::from_iter(failures.map(|failure| CauseKey::new(&failure.cause)));
+        let has_recurred = |cause| unconfirmed_causes.iter().any(|unconfirmed| unconfirmed.matches_cause(cause));
+        self.absent_causes.iter().filter(|absent| absent.trend.is_current() && !has_recurred(&absent.cause)).collect()
     }
 
     /// Names `campaign`, and says whether it is comparable with this one.
     pub(crate) fn describe_campaign(&self, campaign: &crate::CampaignReference) -> String {
         let is_comparable =
             self.context.to_reference(self.build_id).configuration_digest == campaign.configuration_digest;
-        format!("{campaign}{}", if is_comparable { "" } else { " (other parameters or schedule)" })
+        format!("{campaign}{}", describe_comparability(is_comparable))
     }
+}
+
+pub(crate) fn describe_comparability(is_comparable: bool) -> &'static str {
+    if is_comparable { "" } else { " (other parameters or schedule)" }
 }
 
 /// The failures with one cause.

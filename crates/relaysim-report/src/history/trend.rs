@@ -1,6 +1,7 @@
 //! The status of one cause from campaign to campaign.
 
 use super::{CampaignRecord, CampaignReference};
+use crate::campaign::describe_comparability;
 use crate::{format_rate, format_seed_count};
 use serde::{Deserialize, Serialize};
 use std::fmt::{self, Display, Formatter};
@@ -164,7 +165,11 @@ impl Display for CauseTrend {
             let suffix = if self.status == CauseStatus::Resolved { "" } else { ", too few to exclude chance" };
             parts.push(format!("{} of other builds passed since{suffix}", format_seed_count(self.passed_count_since)));
         }
-        let rates = self.rates[self.rates.len().saturating_sub(MAX_SHOWN_RATE_COUNT)..].iter().map(ToString::to_string);
+        let rates = self.rates[self.rates.len().saturating_sub(MAX_SHOWN_RATE_COUNT)..].iter().map(|rate| {
+            let digest = &rate.campaign.configuration_digest;
+            let is_comparable = self.rates.last().is_some_and(|last| last.campaign.configuration_digest == *digest);
+            format!("{rate}{}", describe_comparability(is_comparable))
+        });
         parts.push(format!("rate per campaign: {}", Vec::from_iter(rates).join(", ")));
         formatter.write_str(&parts.join("; "))
     }
