@@ -33,7 +33,8 @@ wait of a host's future as blocking its `LocalSet` would deadlock `futures::exec
 a member does not wake the set.
 
 **A regression,** which an independent test found: that same call did deadlock inside a runtime's `block_on`, whose driver it blocks. Such a
-member now wakes the waker of the set, as in tokio, and the set's next poll becomes a nested driver for its members alone.
+member now wakes the waker of the set, as in tokio, and the set's next poll becomes a nested driver for its members alone. That also gives them
+the thread of such an executor outside `block_on`.
 
 **Cost.** Each poll of a task of a current-thread `main` now switches the thread pointer three times.
 

@@ -46,12 +46,12 @@ pub mod unix {
 
         /// The polling form of [`Self::recv`].
         pub fn poll_recv(&mut self, cx: &mut Context<'_>) -> Poll<Option<()>> {
-            let address = std::ptr::from_ref(self).addr();
-            match self.group.poll_with_driver(address, cx, |cx| self.listener.poll_receive(cx).map(Ok)) {
-                // The runtime has shut down, but tokio's listeners belong to the whole process.
-                Poll::Ready(Err(_)) => self.listener.poll_receive(cx).map(Some),
-                poll => poll.map(Result::ok),
+            // In tokio, the driver of any runtime notifies the listeners of all.
+            if !self.group.is_only_io_group() || self.group.is_closed() {
+                return self.listener.poll_receive(cx).map(Some);
             }
+            let address = std::ptr::from_ref(self).addr();
+            self.group.poll_with_driver(address, cx, |cx| self.listener.poll_receive(cx).map(Ok)).map(Result::ok)
         }
     }
 }

@@ -31,6 +31,8 @@ pub struct GroupOptions {
 pub(crate) struct TaskGroupTable {
     created_groups: Vec<CreatedGroup>,
     default_group_states: FxHashMap<TaskGroup, Rc<dyn Any>>,
+    /// By the index of each incarnation that does not use its default group, until it creates a second group with I/O.
+    only_io_groups: FxHashMap<usize, Option<TaskGroup>>,
 }
 
 struct CreatedGroup {
@@ -61,6 +63,14 @@ impl TaskGroupTable {
             max_parallel_polls: usize::MAX,
         };
         self.get_created_group(group).map_or(default_options, |group| group.options)
+    }
+
+    pub(crate) fn disable_default_group(&mut self, owner: IncarnationId) {
+        self.only_io_groups.insert(owner.index(), None);
+    }
+
+    pub(crate) fn is_only_io_group(&self, group: TaskGroup) -> bool {
+        self.only_io_groups.get(&self.get_owner(group).index()) == Some(&Some(group))
     }
 
     pub(crate) fn is_closed(&self, group: TaskGroup) -> bool {
@@ -129,7 +139,15 @@ impl Executor {
         let reactor = Reactor::new(options.uses_main_thread, now_ns);
         let groups = &mut self.task_groups.created_groups;
         groups.push(CreatedGroup { owner: self.current_incarnation, options, is_closed: false, reactor, state });
-        TaskGroup(TaskGroup::CREATED_BIT | (groups.len() as u32 - 1))
+        let group = TaskGroup(TaskGroup::CREATED_BIT | (groups.len() as u32 - 1));
+        let (only_io_groups, owner) = (&mut self.task_groups.only_io_groups, self.current_incarnation.index());
+        match options.has_io.then(|| only_io_groups.remove(&owner)).flatten() {
+            Some(None) => _ = only_io_groups.insert(owner, Some(group)),
+            // Its signal listeners no longer need its own driver.
+            Some(Some(first_group)) => self.wake_reactor_waiters(first_group),
+            None => {}
+        }
+        group
     }
 
     pub(crate) fn close_group(&mut self, group: TaskGroup) {

@@ -29,7 +29,7 @@ pub(crate) use incarnation::{Incarnation, IncarnationId};
 pub(crate) use scheduler::{Interruption, POLL_BUDGET, StartedPoll};
 pub use table::{Affinity, BoxedFuture};
 pub(crate) use timer::TimerState;
-pub(crate) use waiters::WaiterList;
+pub(crate) use waiters::{WaiterList, WakerKey};
 pub(crate) use waits::TaskWaits;
 
 use crate::hooks::Hooks;
@@ -87,7 +87,7 @@ pub(crate) struct Executor {
     pub(crate) livelock_poll_limit: u64,
     pub(crate) budget: u32,
     /// Set during `with_replaceable_waker`.
-    pub(crate) is_waker_replaceable: bool,
+    pub(crate) waker_key: WakerKey,
     /// The created group whose socket or listener is being polled.
     reactor_group: Option<TaskGroup>,
     /// Set by a trigger, so that its fault starts before the next poll.
@@ -130,7 +130,7 @@ impl Executor {
             instant_poll_count: 0,
             livelock_poll_limit: 1_000_000,
             budget: POLL_BUDGET,
-            is_waker_replaceable: false,
+            waker_key: WakerKey::PERMANENT,
             reactor_group: None,
             panicked_task: None,
             is_interrupted: false,

@@ -4,15 +4,29 @@ use super::Executor;
 use super::waker::OwnedWaker;
 use relaysim_model::TaskId;
 use relaysim_prefetch::prefetch_lines;
+use std::num::NonZeroU32;
 use std::task::Waker;
 
 /// Waiters do not deregister, so a list of this length is woken once per instant to discard those that are gone.
 const PURGE_LENGTH: usize = 32;
 
+/// Identifies the value whose `poll_*` method has registered a waker. The clones of a socket have one list, but a key each.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct WakerKey(NonZeroU32);
+
+impl WakerKey {
+    /// That of a waker which no other replaces.
+    pub(crate) const PERMANENT: Self = Self(NonZeroU32::MAX);
+
+    #[inline]
+    pub(crate) fn from_address(address: usize) -> Self {
+        NonZeroU32::new(address as u32).map_or(Self::PERMANENT, Self)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct WaiterList {
-    /// The task, and the value of `OwnedWaker::is_replaceable` for it.
-    first_task: Option<(TaskId, bool)>,
+    first_task: Option<(TaskId, WakerKey)>,
     overflow: Option<Box<Overflow>>,
 }
 
@@ -27,14 +41,16 @@ struct Overflow {
 impl WaiterList {
     #[inline]
     pub(crate) fn register(&mut self, executor: &mut Executor, waker: &Waker) {
-        let is_replaceable = executor.is_waker_replaceable;
-        if is_replaceable {
-            self.first_task.take_if(|(_, is_replaceable)| *is_replaceable);
+        let key = executor.waker_key;
+        if key != WakerKey::PERMANENT {
+            self.first_task.take_if(|(_, first_key)| *first_key == key);
             self.overflow.iter_mut().for_each(|overflow| overflow.remove_replaced_waker(executor, waker));
         }
         match (executor.get_waker_task(waker), self.first_task) {
-            (Some(task), None) => self.first_task = Some((task, is_replaceable)),
-            (Some(task), Some((first_task, _))) if task == first_task => self.first_task = Some((task, false)),
+            (Some(task), None) => self.first_task = Some((task, key)),
+            (Some(task), Some((first_task, _))) if task == first_task => {
+                self.first_task = Some((task, WakerKey::PERMANENT))
+            }
             _ => self.register_overflow(executor, waker),
         }
     }
@@ -61,7 +77,7 @@ impl WaiterList {
             return;
         };
         let is_duplicate = |registered: &OwnedWaker| {
-            registered.inner.will_wake(waker) && (!registered.is_replaceable || executor.is_waker_replaceable)
+            registered.inner.will_wake(waker) && [WakerKey::PERMANENT, executor.waker_key].contains(&registered.key)
         };
         if is_duplicate(first_waker) || overflow.wakers.iter().any(is_duplicate) {
             return;
@@ -94,7 +110,8 @@ impl WaiterList {
 impl Overflow {
     #[inline(never)]
     fn remove_replaced_waker(&mut self, executor: &mut Executor, replacement: &Waker) {
-        let is_replaced = |waker: &mut OwnedWaker| waker.is_replaceable && !waker.inner.will_wake(replacement);
+        let key = executor.waker_key;
+        let is_replaced = |waker: &mut OwnedWaker| waker.key == key && !waker.inner.will_wake(replacement);
         self.wakers.extract_if(.., is_replaced).for_each(|waker| executor.defer_drop(waker));
         if let Some(waker) = self.first_waker.take_if(is_replaced) {
             executor.defer_drop(waker);

@@ -1,7 +1,7 @@
 //! Wakes of the executor's own wakers, and deferred calls of foreign ones.
 
 use super::incarnation::IncarnationId;
-use super::{Executor, TaskGroup};
+use super::{Executor, TaskGroup, WakerKey};
 use relaysim_model::TaskId;
 use std::task::Waker;
 
@@ -12,8 +12,8 @@ pub(crate) struct OwnedWaker {
     pub(super) owner: IncarnationId,
     /// The task that passed the waker.
     pub(super) task: TaskId,
-    /// The next such waker replaces it in a `WaiterList`.
-    pub(super) is_replaceable: bool,
+    /// The next waker with this key replaces it in a `WaiterList`.
+    pub(super) key: WakerKey,
     /// The created group to whose socket or listener the waker was passed.
     pub(super) reactor_group: Option<TaskGroup>,
 }
@@ -37,7 +37,7 @@ impl Executor {
             inner: waker.clone(),
             owner: self.get_current_owner(),
             task: self.current_task.unwrap_or(TaskId(0)),
-            is_replaceable: self.is_waker_replaceable,
+            key: self.waker_key,
             reactor_group: self.reactor_group,
         }
     }

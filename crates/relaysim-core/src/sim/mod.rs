@@ -208,7 +208,12 @@ impl Sim {
         let main = Rc::new(main);
         self.add_host(name, move || {
             let main = main.clone();
-            async move { call_outside_runtime(|| main()) }
+            async move {
+                with_world(|world| {
+                    world.executor.task_groups.disable_default_group(world.executor.get_current_incarnation())
+                });
+                call_outside_runtime(|| main())
+            }
         });
     }
 

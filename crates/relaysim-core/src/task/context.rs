@@ -86,12 +86,18 @@ pub struct Driver {
     driving: Driving,
     /// `None` is the worker thread that the executor has selected.
     thread: Option<ThreadSlot>,
+    /// The thread of a driver outside `block_on`, which only the executor can select for a task.
+    pinned_thread: Option<ThreadSlot>,
 }
 
 impl Driver {
     /// Creates a driver that polls on any worker thread.
     pub fn from_group(group: TaskGroup) -> Self {
-        Self { driving: Driving { group: Selection::Some(group), ..Driving::default() }, thread: None }
+        Self {
+            driving: Driving { group: Selection::Some(group), ..Driving::default() },
+            thread: None,
+            pinned_thread: None,
+        }
     }
 
     /// Calls `poll` with a driver for the caller's thread and group. It is valid until that thread ends.
@@ -102,29 +108,35 @@ impl Driver {
     ) -> Poll<T> {
         let (driving, group, thread) = with_world(|world| {
             let TaskContext { group, driving, .. } = *world.executor.blocking.get_task_context();
-            let thread = matches!(driving.id, Some(DriverId::BlockOn(_))).then(|| world.executor.statics.get_thread());
             let id = driving.id.or(world.executor.current_task.map(DriverId::Task));
-            (Driving { id, is_exclusive, ..driving }, group, thread)
+            (Driving { id, is_exclusive, ..driving }, group, world.executor.statics.get_thread())
         });
+        let is_in_block_on = matches!(driving.id, Some(DriverId::BlockOn(_)));
+        let (thread, pinned_thread) = if is_in_block_on { (Some(thread), None) } else { (None, Some(thread)) };
         std::task::ready!(poll_driver_unblocked(driving.id, context));
-        let driver = Self { driving: Driving { group, is_panicking: std::thread::panicking(), ..driving }, thread };
+        let driver = Self {
+            driving: Driving { group, is_panicking: std::thread::panicking(), ..driving },
+            thread,
+            pinned_thread,
+        };
         with_context_field(|context| &mut context.driving, driving, || poll(driver, context))
     }
 
     /// Makes the executor select the caller's thread for the driver's tasks, unless they select it themselves.
     pub fn pin_thread(self) -> Option<ThreadPin> {
-        self.thread.is_none().then(ThreadPin::new)
+        self.pinned_thread.map(|_| ThreadPin::new())
     }
 
-    /// Whether a suspended poll occupies the driver.
-    pub fn is_blocked(self) -> bool {
-        is_driver_blocked(self.driving.id)
+    /// Whether the current task cannot run on the driver's thread now.
+    pub fn is_thread_unavailable(self) -> bool {
+        let is_other_thread = |thread| with_world(|world| world.executor.statics.get_thread()) != thread;
+        is_driver_blocked(self.driving.id) || self.pinned_thread.is_some_and(is_other_thread)
     }
 
     /// Whether a task needs another driver, because a suspended poll occupies this one or its `block_on` has returned.
     pub fn is_replaceable(self) -> bool {
         self.driving.id.is_some_and(|id| with_world(|world| world.executor.blocking.drivers.has_finished(id)))
-            || !self.driving.is_exclusive && self.is_blocked()
+            || !self.driving.is_exclusive && is_driver_blocked(self.driving.id)
     }
 
     /// Calls `poll` through [`Self::call_function`], or waits while a suspended poll occupies the driver or the

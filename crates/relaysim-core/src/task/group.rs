@@ -118,6 +118,11 @@ impl TaskGroup {
         scopeguard::guard(counts.map(|count| -count), add_counts)
     }
 
+    /// Whether the process has never had another group with I/O.
+    pub fn is_only_io_group(self) -> bool {
+        with_world(|world| world.executor.task_groups.is_only_io_group(self))
+    }
+
     /// Whether [`Self::close`] has been called.
     pub fn is_closed(self) -> bool {
         with_world(|world| world.executor.task_groups.is_closed(self))

@@ -34,6 +34,7 @@ pub(crate) use thread::call_outlined;
 pub use thread_limit::spawn_local;
 pub use unwinding::has_fatal_panic;
 
+use crate::executor::WakerKey;
 use crate::world::{try_with_world, with_world};
 use relaysim_model::TaskId;
 use std::task::{Context, Poll};
@@ -65,11 +66,11 @@ pub fn with_unconstrained_budget<T>(operation: impl FnOnce() -> T) -> T {
     operation()
 }
 
-/// Calls `poll` of a socket. As with tokio's `poll_*` methods, its waker replaces that of the previous such call.
+/// Calls `poll` of `socket`. As with tokio's `poll_*` methods, its waker replaces that of the previous such call.
 #[inline]
-pub fn with_replaceable_waker<T>(poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
-    with_world(|world| world.executor.is_waker_replaceable = true);
-    let _guard = scopeguard::guard((), |()| with_world(|world| world.executor.is_waker_replaceable = false));
+pub fn with_replaceable_waker<S, T>(socket: &S, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
+    with_world(|world| world.executor.waker_key = WakerKey::from_address(std::ptr::from_ref(socket).addr()));
+    let _guard = scopeguard::guard((), |()| with_world(|world| world.executor.waker_key = WakerKey::PERMANENT));
     poll()
 }
 

@@ -94,6 +94,15 @@ impl TaskSet {
         self.drivers.borrow_mut()[index] = driver;
     }
 
+    /// Returns whether another executor is going to poll the set.
+    fn wake_foreign_executor(&self) -> bool {
+        if let Some(waker) = self.foreign_waker.take() {
+            self.has_blocked_member.set(true);
+            waker.wake();
+        }
+        self.has_blocked_member.get()
+    }
+
     fn wake_deferred_members(&self) {
         self.deferred_wakers.take().into_iter().for_each(Waker::wake);
     }
@@ -165,7 +174,9 @@ impl<S: Scheduler> DriverGuard<S> {
     ) -> Poll<T> {
         Driver::poll_as_driver(is_exclusive, cx, |driver, cx| {
             let tasks = self.scheduler.get_tasks();
-            if let Some(index) = self.index.filter(|_| tasks.has_blocked_member.take()) {
+            if tasks.has_blocked_member.take()
+                && let Some(index) = self.index
+            {
                 yield_as_driver(|driver| tasks.replace_driver(index, driver));
             }
             let task_waker = get_current_id().and_then(find_running_waker);
@@ -211,13 +222,11 @@ impl<S: Scheduler> Entry<S> {
     fn poll_on_driver(&self, cx: &mut Context<'_>, poll: impl FnOnce(&mut Context<'_>) -> Poll<()>) -> Poll<()> {
         let tasks = self.scheduler.get_tasks();
         match tasks.find_driver() {
-            Some(driver) => {
-                if let Some(waker) = driver.is_blocked().then(|| tasks.foreign_waker.take()).flatten() {
-                    tasks.has_blocked_member.set(true);
-                    waker.wake();
-                }
-                driver.poll_task(cx, poll)
+            Some(driver) if driver.is_thread_unavailable() && tasks.wake_foreign_executor() => {
+                tasks.deferred_wakers.borrow_mut().push(cx.waker().clone());
+                Poll::Pending
             }
+            Some(driver) => driver.poll_task(cx, poll),
             None if tasks.is_closed() && tasks.drivers.borrow().is_empty() => poll(cx),
             None => {
                 tasks.deferred_wakers.borrow_mut().push(cx.waker().clone());

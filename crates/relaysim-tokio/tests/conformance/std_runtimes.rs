@@ -121,7 +121,7 @@ test_main_in_shadow_build! {
         runtime.block_on(set);
     }
 
-    fn foreign_executor_inside_block_on_drives_a_local_set() {
+    fn foreign_executor_drives_a_local_set_on_its_own_thread() {
         struct ThreadWaker(thread::Thread);
         #[rustfmt::skip]
         impl std::task::Wake for ThreadWaker { fn wake(self: Arc<Self>) { self.0.unpark() } }
@@ -136,6 +136,8 @@ test_main_in_shadow_build! {
             }
             assert_eq!(THREAD_VALUE.take(), 7);
         };
+        run_set();
+        thread::spawn(run_set).join().unwrap();
         tokio::runtime::Runtime::new().unwrap().block_on(async { (run_set(), tokio::task::block_in_place(run_set)) });
         create_current_thread_runtime!().block_on(async {
             let task = tokio::spawn(async {});

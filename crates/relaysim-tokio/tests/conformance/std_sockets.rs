@@ -137,6 +137,33 @@ test_main_in_shadow_build! {
         });
     }
 
+    fn each_clone_of_a_socket_keeps_its_own_waker() {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+            socket.set_nonblocking(true).unwrap();
+            let readers = [(); 3].map(|()| {
+                let clone = tokio::net::UdpSocket::from_std(socket.try_clone().unwrap()).unwrap();
+                std::future::poll_fn(move |context| clone.poll_peek_sender(context))
+            });
+            let readers = tokio::task::JoinSet::from_iter(readers);
+            tokio::time::sleep(DELAY).await;
+            socket.send_to(b"x", socket.local_addr().unwrap()).unwrap();
+            assert!(readers.join_all().await.iter().all(Result::is_ok));
+        });
+    }
+
+    fn any_runtime_delivers_the_signals_of_all() {
+        use tokio::signal::unix::{SignalKind, signal};
+        let create_runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let idle_runtime = create_runtime();
+        let mut listener = idle_runtime.block_on(async { signal(SignalKind::user_defined2()) }).unwrap();
+        let reader = thread::spawn(move || tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(listener.recv()));
+        thread::sleep(DELAY);
+        // SAFETY: the call takes no pointer.
+        assert_eq!(unsafe { libc::raise(libc::SIGUSR2) }, 0);
+        create_runtime().block_on(async { tokio::task::spawn_blocking(|| reader.join().unwrap()).await }).unwrap();
+    }
+
     fn blocked_driver_wakes_no_reader() {
         struct ChannelWaker(std::sync::mpsc::Sender<()>);
         #[rustfmt::skip]

@@ -38,7 +38,7 @@ impl TcpListener {
 
     /// The polling form of [`Self::accept`].
     pub fn poll_accept(&self, cx: &mut Context<'_>) -> Poll<io::Result<(TcpStream, SocketAddr)>> {
-        self.poll_connection(cx, |socket, cx| with_replaceable_waker(|| socket.poll_accept(cx)))
+        self.poll_connection(cx, |socket, cx| with_replaceable_waker(socket, || socket.poll_accept(cx)))
     }
 
     fn poll_connection(

@@ -158,7 +158,7 @@ impl UdpSocket {
     /// The polling form of [`Self::readable`].
     #[inline]
     pub fn poll_recv_ready(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.socket.poll_input(cx, |socket, cx| with_replaceable_waker(|| socket.poll_readable(cx)).map(Ok))
+        self.socket.poll_input(cx, |socket, cx| with_replaceable_waker(socket, || socket.poll_readable(cx)).map(Ok))
     }
 
     /// Waits until a send would not block.

@@ -45,10 +45,11 @@ fn handler_waits_until_the_only_thread_unblocks_its_signal(sim: &mut Sim) {
 }
 
 #[relaysim::test]
-fn listener_needs_a_driver_of_its_runtime(sim: &mut Sim) {
+fn listener_needs_a_driven_runtime_with_io(sim: &mut Sim) {
     add_awaited_server(sim, || {
         use tokio::signal::unix::{SignalKind, signal};
-        let [idle_runtime, runtime] = [(); 2].map(|()| tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap());
+        let idle_runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
         let mut listener = idle_runtime.block_on(async { signal(SignalKind::hangup()) }).unwrap();
         runtime.block_on(async { tokio::time::timeout(2 * SECOND, listener.recv()).await }).unwrap_err();
         idle_runtime.block_on(listener.recv());
