@@ -151,6 +151,10 @@ call_patroni() {
     curl --silent --max-time 5 "${@:3}" "http://$(format_address "$1" $PATRONI_OFFSET)/$2"
 }
 
+call_local_patroni() {
+    curl --silent --max-time 5 "${@:2}" "http://$(format_bind_address $PATRONI_OFFSET)/$1"
+}
+
 # Prints the seconds since the boot, which no step of the system time changes.
 get_uptime() {
     local seconds
@@ -329,7 +333,8 @@ find_last_record() {
 # pg_basebackup writes backup_label first and pg_control last.
 is_database_missing() {
     local paths
-    paths=$(find "$directory/postgresql" -maxdepth 3 -path "$database_directory/*" -printf '/%P/\n') || return
+    [[ ! -e $database_directory/global/pg_control ]] || return
+    paths=$(find -L "$directory/postgresql" -maxdepth 3 -path "$database_directory/*" -printf '/%P/\n') || return
     [[ $paths != */global/pg_control/* && ($paths != */base/* || $paths == */backup_label/*) ]]
 }
 
@@ -434,8 +439,7 @@ get_stalled_position() {
         pg_isready --quiet --host "${hosts[leader_index]}" --port $((ports[leader_index] + POSTGRESQL_OFFSET)) &&
         call_patroni "$leader_index" patroni |
         jq --exit-status --arg name "$name" 'all(.replication[]?; .application_name != $name)' >/dev/null &&
-        curl --silent --max-time 5 "http://$(format_bind_address $PATRONI_OFFSET)/patroni" |
-        jq --exit-status .xlog.replayed_location
+        call_local_patroni patroni | jq --exit-status .xlog.replayed_location
 }
 
 # Handles the states that Patroni, with process ID $1, does not leave by itself.
@@ -458,7 +462,9 @@ monitor_patroni() {
         else
             stall_count=0 last_position=$position
         fi
-        ! is_member_electable "$index" || [[ $leader == "$name" ]] || rm --recursive --force "$database_directory.old"
+        if [[ -e $database_directory.old ]] && call_local_patroni 'replica?lag=1MB' --fail >/dev/null; then
+            rm --recursive --force "$database_directory.old"
+        fi
     done
     kill "$1"
 }

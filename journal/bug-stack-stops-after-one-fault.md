@@ -15,3 +15,6 @@ Found by an independent test of the stack. The failed write was known, but not t
 A second `run` after SIGKILL of the script ran beside the first one's processes. They now stop with the script, and hold a lock until then.
 
 **Cost:** each member keeps up to 2 GB of log at all times. A killed Patroni now takes its PostgreSQL with it, which paused verdicts for 15 s on the primary.
+
+The first test for an interrupted copy used `find` without `-L`. It would have deleted an intact database behind a symlink, which a
+review of the change found. `backups_of_one_stopped_member_at_a_time_can_be_restored` now has such links.

@@ -220,7 +220,14 @@ fn backups_of_one_stopped_member_at_a_time_can_be_restored() {
             stack.wait_until_redundant();
         }
         stack.kill_members(&MEMBER_INDEXES);
-        MEMBER_INDEXES.into_iter().for_each(|index| stack.start_from_snapshot(index));
+        for index in MEMBER_INDEXES {
+            // A database behind a symlink must not count as missing.
+            let (link, target) =
+                (stack.get_snapshot_directory(index).join("postgresql"), farm.get_path(&format!("volume-{index}")));
+            fs::rename(&link, &target).unwrap();
+            std::os::unix::fs::symlink(target, link).unwrap();
+            stack.start_from_snapshot(index);
+        }
         campaign_id
     });
 }
