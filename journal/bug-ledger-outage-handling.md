@@ -19,3 +19,9 @@ own write needs no new page, and only failed exchanges were remembered. Now any 
 Other errors do not count, so that a bad request cannot take a coordinator out of a load balancer.
 
 **Test:** `health_check_fails_after_a_submission_that_finds_the_disk_full`.
+
+## Not fixed: PgBouncer's defaults
+
+sqlx 0.9 always sends `extra_float_digits` through its `Any` driver, and has no URL parameter to omit it. A driver of our own cannot be
+registered, because the fields of `AnyDriver` are private. A patched copy of sqlx works, but an installed CLI would not get the patch.
+`coordinator_starts_with_the_default_settings_of_pgbouncer` is an expected failure.

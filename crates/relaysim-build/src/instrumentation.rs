@@ -13,6 +13,7 @@ const EDGE_FLAGS: [&str; 4] = [
     "-Cllvm-args=-sanitizer-coverage-trace-pc-guard",
 ];
 /// Without link-time optimization each guard is a call. This skips those calls in a run without automatic triggers.
+/// With link-time optimization it crashes LLVM.
 const GATE_FLAG: &str = "-Cllvm-args=-sanitizer-coverage-gated-trace-callbacks";
 /// The parser of raw profiles reads only uncompressed names.
 const COVERAGE_FLAGS: [&str; 2] = ["-Cinstrument-coverage", "-Cllvm-args=-enable-name-compression=false"];
@@ -20,12 +21,32 @@ const COVERAGE_FLAGS: [&str; 2] = ["-Cinstrument-coverage", "-Cllvm-args=-enable
 /// Returns the environment variables that make the wrapper instrument `user_packages`.
 pub(crate) fn list_wrapper_variables(
     optimization: Optimization,
+    uses_lto: bool,
     measures_coverage: bool,
     user_packages: &BTreeSet<&str>,
 ) -> [(&'static str, String); 2] {
     let mut flags = EDGE_FLAGS.to_vec();
-    flags.extend((optimization == Optimization::Quick).then_some(GATE_FLAG));
+    flags.extend((optimization == Optimization::Quick && !uses_lto).then_some(GATE_FLAG));
     flags.extend(COVERAGE_FLAGS.iter().filter(|_| measures_coverage));
     let package_names = Vec::from_iter(user_packages.iter().copied());
     [("RELAYSIM_USER_PACKAGES", package_names.join(" ")), ("RELAYSIM_INSTRUMENTATION_FLAGS", flags.join(" "))]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::profile::{add_profile, uses_lto};
+
+    #[test]
+    fn quick_build_has_the_gate_only_without_lto() {
+        for (setting, expects_gate) in
+            [("", true), ("lto = 'off'", true), ("lto = 'fat'", false), ("lto = true", false)]
+        {
+            let (mut manifest, overrides) = (toml::Table::new(), setting.parse().unwrap());
+            add_profile(&mut manifest, &overrides, Optimization::Quick, &BTreeSet::new(), &[]);
+            let variables =
+                list_wrapper_variables(Optimization::Quick, uses_lto(&manifest, &overrides), false, &BTreeSet::new());
+            assert_eq!(variables.iter().any(|(_, flags)| flags.contains(GATE_FLAG)), expects_gate, "{setting}");
+        }
+    }
 }

@@ -50,6 +50,12 @@ pub(crate) fn aborts_on_panic(manifest: &Table, overrides: [&Table; 2]) -> bool 
     strategy.is_some_and(|strategy| strategy.as_str() == Some("abort"))
 }
 
+/// Returns whether the profile that [`add_profile`] has completed optimizes across crates.
+pub(crate) fn uses_lto(manifest: &Table, overrides: &Table) -> bool {
+    let value = overrides.get("lto").unwrap_or(&manifest["profile"][PROFILE_NAME]["lto"]);
+    value.as_bool().unwrap_or(!matches!(value.as_str(), Some("false" | "off" | "no" | "n")))
+}
+
 /// Adds `[profile.relaysim]` to the root manifest. Values that the user has set there or in `overrides` take precedence.
 pub(crate) fn add_profile(
     manifest: &mut Table,

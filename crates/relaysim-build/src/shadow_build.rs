@@ -89,12 +89,14 @@ impl<'a> ShadowBuild<'a> {
         let logging_packages = profile::list_logging_packages(&patched_graph);
         let overrides = read_profile_overrides(options, profile::PROFILE_NAME)?;
         let release_overrides = read_profile_overrides(options, "release")?;
+        let mut uses_lto = false;
         mirror.edit_manifest(workspace_root, |manifest| {
             self.cargo.toolchain.rustflags.extend(
                 profile::aborts_on_panic(manifest, [&overrides, &release_overrides])
                     .then(|| "--cfg=relaysim_panic_abort".into()),
             );
             profile::add_profile(manifest, &overrides, optimization, &user_packages, &logging_packages);
+            uses_lto = profile::uses_lto(manifest, &overrides);
         })?;
         let is_dynamic = requires_dynamic_linking(&packages, &targets)?;
         let linking_flag = if is_dynamic { rustflags::DYNAMIC_LINKING_FLAG } else { rustflags::STATIC_LINKING_FLAG };
@@ -107,7 +109,7 @@ impl<'a> ShadowBuild<'a> {
             sysroot::prepare_rustflags(&original_graph, &self.cargo.toolchain, &self.facade_directory.join("sysroot"))?;
         self.cargo.toolchain.rustflags.extend(sysroot_flags);
         let variables =
-            instrumentation::list_wrapper_variables(optimization, options.measures_coverage, &user_packages);
+            instrumentation::list_wrapper_variables(optimization, uses_lto, options.measures_coverage, &user_packages);
         self.cargo.toolchain.wrapper_variables.extend(variables);
 
         programs.retain(|program| targets.iter().any(|target| program.is_listed_by(&target.package)));
