@@ -219,3 +219,33 @@ fn ingress_queue_takes_the_packets_of_a_tick_in_order_of_time() {
     assert_passes_on_default_link(|sim| set_up_interleaved_senders(sim, Duration::from_micros(10)));
     assert_passes_on_default_link(|sim| set_up_interleaved_senders(sim, ms(1)));
 }
+
+#[test]
+fn stream_is_intact_after_faults_split_its_aggregates() {
+    let data: Rc<[u8]> = (0..100_000_u32).flat_map(u32::to_le_bytes).collect();
+    for seed in 0..std::env::var("SEED_COUNT").map_or(100, |count| count.parse().unwrap()) {
+        let summary = run_seed(seed, |sim| {
+            use FaultType::{Bandwidth, ClockDrift, Hold, Suspend};
+            sim.set_link("*", "*", create_link());
+            if seed % 2 == 1 {
+                // The server's aggregates then consist of shorter segments than those that a queue makes of them.
+                sim.set_link_one_way("client", "server", create_link().mtu(1000));
+            }
+            sim.add_host("server", run_echo_server);
+            sim.generate_faults(
+                FaultProfile::new("*").window(ms(0)..=secs(1)).only([Bandwidth, ClockDrift, Hold, Suspend]),
+            );
+            let data = data.clone();
+            sim.add_client("client", async move {
+                let (mut reader, mut writer) = TcpStream::connect("server:7000").await?.into_split();
+                let mut echo = vec![0; data.len()];
+                for _ in 0..10 {
+                    tokio::try_join!(writer.write_all(&data), reader.read_exact(&mut echo))?;
+                    assert!(echo == *data, "the echo differs");
+                }
+                OK
+            });
+        });
+        assert_eq!(summary.result, RunResult::Passed, "seed {seed}");
+    }
+}
