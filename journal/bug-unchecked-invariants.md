@@ -17,7 +17,12 @@ Wrong guesses and rejected options:
 - Keeping a returned client's values for the whole run would show a lock holder that no longer exists. Checking before its
   exit would show a state in the middle of an instant.
 
+The first fix broke replay, which an independent test of it found: 8 of 200 deadlocks were a `MISMATCH`. Idle checks ran only
+while a fault was pending, and a check could replace a profile's pending fault, which the saved schedule then lacked. With a
+periodic invariant, a deadlock is now reported only after the profiles' windows, which both inputs share. Skipping idle checks
+while no event is pending would also replay, but would miss a stall again.
+
 **Cost.** A periodic invariant now runs once per interval in idle time too. `with_host` on a client that has returned still
 gives initial values, as documented for every host without a process.
 
-**Tests.** `invariants.rs` in relaysim-core's `simulation` tests, one per row.
+**Tests.** `invariants.rs` in relaysim-core's `simulation` tests, one per row, and one for the replay.

@@ -3,6 +3,7 @@
 use super::context::FaultContext;
 use super::injector::FaultInjector;
 use super::profile::FaultProfile;
+use crate::duration::to_nanoseconds;
 use relaysim_model::{FaultSchedule, ScheduledFault, Trigger, TriggerEvent};
 use std::panic::Location;
 use std::time::Duration;
@@ -48,6 +49,8 @@ impl FaultDeclarations {
         }
         let plans =
             self.draw_fault_plans(&topology, timeout).map_err(|(location, message)| (Some(location), message))?;
+        let window_end = self.profiles.iter().map(|(_, profile)| *profile.get_window(timeout).end()).max();
+        injector.window_end_tick = context.timeline.clock.round_up_to_tick(window_end.map_or(0, to_nanoseconds));
         self.install_expectations(injector, context, timeout, replacement_schedule.as_ref());
         let (schedule, plans) = match replacement_schedule {
             Some(schedule) => (schedule, Vec::new()),

@@ -5,10 +5,8 @@ use super::context::FaultContext;
 use super::declarations::FaultDeclarations;
 use super::injector::FaultInjector;
 use super::trigger::TriggerAction;
-use humantime::format_duration;
-use relaysim_model::{Expectations, FaultSchedule, ScheduledFault, Trigger};
-use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use relaysim_model::{Expectations, FaultSchedule, ScheduledFault, Trigger, TriggerEvent};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const NO_FAULT_MESSAGE: &str =
@@ -52,43 +50,49 @@ impl FaultDeclarations {
         expectations
             .extend(expects_fault.then(|| Expectation { has_fired: None, message: NO_FAULT_MESSAGE.to_owned() }));
 
-        let mut triggers = Vec::new();
+        // Every verdict lists the expectations, so the lowest occurrence that one line selects represents the others.
+        let (mut triggers, mut line_selections) = (Vec::<(_, Trigger, _)>::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
         for (location, start_time, trigger) in self.list_triggers(timeout) {
-            let message = describe_missing_event(start_time, &trigger);
-            triggers.push((start_time, trigger, format!("{}:{}: {message}", location.file(), location.line())));
+            let selections =
+                line_selections.entry((location.file(), location.line(), trigger.event.clone())).or_default();
+            let index =
+                *selections.entry((trigger.host.clone(), start_time, trigger.deadline)).or_insert(triggers.len());
+            match triggers.get_mut(index) {
+                Some((_, first, _)) => first.occurrence = first.occurrence.min(trigger.occurrence),
+                None => {
+                    let name = match selections.len() {
+                        1 => "the trigger".to_owned(),
+                        number => format!("trigger {number} of this line"),
+                    };
+                    let message = describe_missing_event(&trigger.event, &name);
+                    triggers.push((start_time, trigger, format!("{}:{}: {message}", location.file(), location.line())));
+                }
+            }
         }
         for (index, fault) in schedule.iter().flat_map(|schedule| &schedule.faults).enumerate() {
-            let Some(trigger) = fault.trigger.clone() else { continue };
-            let message = FaultSchedule::format_rejection(index, &describe_missing_event(fault.at, &trigger));
-            triggers.push((fault.at, trigger, message));
+            if let Some(trigger) = &fault.trigger {
+                let message =
+                    FaultSchedule::format_rejection(index, &describe_missing_event(&trigger.event, "the trigger"));
+                triggers.push((fault.at, trigger.clone(), message));
+            }
         }
-        // Every verdict lists the expectations, so the highest occurrence of an event represents the lower ones.
-        triggers.sort_by_key(|(_, trigger, _)| Reverse(trigger.occurrence));
-        let mut selections = BTreeSet::new();
-        for (start_time, trigger, message) in &triggers {
-            if !exempt_events.contains(&trigger.event)
-                && selections.insert((&trigger.event, &trigger.host, start_time, trigger.deadline))
-                // The installation of the schedule rejects an invalid trigger.
-                && context.get_topology().resolve_trigger(trigger).is_ok()
-            {
+        for (start_time, trigger, message) in triggers {
+            // The installation of the schedule rejects an invalid trigger.
+            if !exempt_events.contains(&trigger.event) && context.get_topology().resolve_trigger(&trigger).is_ok() {
                 let action = TriggerAction::MeetExpectation(injector.expectations.len());
-                injector.add_trigger(context, *start_time, trigger, action);
-                injector.expectations.push(Expectation { has_fired: Some(false), message: message.clone() });
+                injector.add_trigger(context, start_time, &trigger, action);
+                injector.expectations.push(Expectation { has_fired: Some(false), message });
             }
         }
     }
 }
 
-fn describe_missing_event(start_time: Duration, Trigger { event, host, occurrence, deadline, .. }: &Trigger) -> String {
-    let parts = [
-        (*occurrence > 1).then(|| format!("occurrence {occurrence} of ")),
-        Some(format!("the {event}")),
-        host.as_ref().map(|host| format!(" on {host}")),
-        (!start_time.is_zero()).then(|| format!(" from {}", format_duration(start_time))),
-        deadline.map(|deadline| format!(" until {}", format_duration(deadline))),
-    ];
-    let event = String::from_iter(parts.into_iter().flatten());
-    format!("no seed had {event}; correct the trigger, or call Sim::allow_unmatched_trigger if the event is rare")
+/// The message identifies an expectation across seeds, so it omits the values, which a test can draw from its seed.
+fn describe_missing_event(event: &TriggerEvent, trigger_name: &str) -> String {
+    format!(
+        "no seed had the {event} as {trigger_name} selects it by host, occurrence and time; \
+         correct the trigger, or call Sim::allow_unmatched_trigger if the event is rare"
+    )
 }
 
 impl super::FaultInjector {

@@ -37,6 +37,8 @@ pub(crate) struct FaultInjector {
     pub(super) generator: Generator,
     /// The tick of the generator's next fault.
     pub(super) generator_tick: Option<u64>,
+    /// The end of the last window of the test's profiles. A saved schedule does not change it.
+    pub(crate) window_end_tick: u64,
     /// `None` in a run without automatic triggers.
     pub(super) edge_counter: Option<EdgeCounter>,
     pub(super) triggers: TriggerTable<TriggerAction>,

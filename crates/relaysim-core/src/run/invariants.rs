@@ -29,10 +29,23 @@ pub(super) fn check_instant(timeout_tick: u64) {
 fn is_last_instant(world: &mut World, timeout_tick: u64) -> bool {
     world.hosts.running_client_count == 0
         || world.timeline.clock.get_current_tick() == timeout_tick
-        || !world.has_pending_event() && {
-            let (injector, mut context) = world.borrow_injector();
-            injector.plan_next_fault_tick(&mut context).is_none()
-        }
+        || is_deadlocked(world, timeout_tick)
+}
+
+/// Whether nothing is pending that could wake a task.
+///
+/// A periodic check can replace a profile's pending fault by a triggered one, and the saved schedule then lacks the former.
+/// So that such a run lasts equally long with either input, it continues for as long as a profile could have one.
+#[inline]
+pub(super) fn is_deadlocked(world: &mut World, timeout_tick: u64) -> bool {
+    if world.has_pending_event()
+        || get_next_check_tick(world) != u64::MAX
+            && world.timeline.clock.get_current_tick() < world.faults.window_end_tick.min(timeout_tick)
+    {
+        return false;
+    }
+    let (injector, mut context) = world.borrow_injector();
+    injector.plan_next_fault_tick(&mut context).is_none()
 }
 
 /// Returns the tick at which the next periodic invariant is due, or `u64::MAX`.

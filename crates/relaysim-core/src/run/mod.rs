@@ -99,7 +99,7 @@ fn run_event_loop(timeout: Duration, timeout_tick: u64) -> RunResult {
                 Some(summary.result.clone())
             } else if world.hosts.running_client_count == 0 {
                 Some(RunResult::Passed)
-            } else if !world.has_pending_event() && fault_tick.is_none() {
+            } else if invariants::is_deadlocked(world, timeout_tick) {
                 Some(describe_stall(world, FailureKind::Deadlock, "every task waits and no event is pending").into())
             } else if world.timeline.clock.get_current_tick() == world.stop_tick {
                 if world.start_pending_branch(timeout_tick) {

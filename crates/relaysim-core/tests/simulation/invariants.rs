@@ -225,3 +225,23 @@ fn stop_before_a_branch_adds_no_check() {
     };
     assert_eq!(get_hash(Some(relaysim_model::Branch { time_ns: 50_000_000, seed: 1 })), get_hash(None));
 }
+
+#[test]
+fn deadlock_with_a_periodic_invariant_has_the_hash_of_its_saved_schedule() {
+    let run_schedule = |seed, schedule| {
+        relaysim_core::run(relaysim_core::RunOptions { seed, schedule, ..Default::default() }, |sim| {
+            sim.add_client("client", pending::<io::Result<()>>());
+            sim.add_periodic_invariant("marker", ms(100), || {
+                reach_marker("checked");
+                OK
+            });
+            let profile = relaysim_core::FaultProfile::new("*").window(ms(0)..=ms(5000)).burst_count(1..=1);
+            sim.generate_faults(profile.trigger(Trigger::marker("checked").occurrence(3)));
+        })
+    };
+    for seed in 0..200 {
+        let original = run_schedule(seed, None);
+        assert_eq!(get_failure(&original).kind, FailureKind::Deadlock);
+        assert_eq!(run_schedule(seed, Some(original.schedule)).trace_hash, original.trace_hash, "seed {seed}");
+    }
+}

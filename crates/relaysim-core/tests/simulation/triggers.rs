@@ -138,15 +138,22 @@ fn each_trigger_expects_its_own_host_occurrence_and_window() {
         summary.expectations.list_unmet()
     };
     let step = || Trigger::marker("step");
-    for (trigger, expected_message) in [
-        (step().host("slow").occurrence(4), None),
-        (step().host("client"), Some("no seed had the marker \"step\" on client;")),
-        (step().host("slow").occurrence(5), Some("no seed had occurrence 5 of the marker \"step\" on slow;")),
-        (Trigger { deadline: Some(ms(5)), ..step() }, Some("no seed had the marker \"step\" until 5ms;")),
+    for (trigger, expected_count) in [
+        (step().host("slow").occurrence(4), 0),
+        (step().host("client"), 1),
+        (step().host("slow").occurrence(5), 1),
+        (Trigger { deadline: Some(ms(5)), ..step() }, 1),
     ] {
-        let unmet = list_unmet(&|sim| sim.schedule_fault_after(trigger.clone(), ms(0), Fault::isolate("fast", ms(1))));
-        assert_eq!(unmet.len(), usize::from(expected_message.is_some()), "{unmet:?}");
-        assert!(expected_message.is_none_or(|message| unmet[0].contains(message)), "{unmet:?}");
+        let unmet = list_unmet(&|sim| {
+            for trigger in [step().host("fast"), trigger.clone()] {
+                sim.schedule_fault_after(trigger, ms(0), Fault::isolate("fast", ms(1)));
+            }
+        });
+        assert_eq!(unmet.len(), expected_count, "{unmet:?}");
+        assert!(
+            unmet.iter().all(|message| message.contains("no seed had the marker \"step\" as trigger 2 of this line")),
+            "{unmet:?}"
+        );
     }
     for (window, expected_count) in [(ms(11)..=ms(19), 1), (ms(11)..=ms(21), 0)] {
         let unmet = list_unmet(&|sim| {
@@ -155,4 +162,15 @@ fn each_trigger_expects_its_own_host_occurrence_and_window() {
         });
         assert_eq!(unmet.len(), expected_count, "{unmet:?}");
     }
+}
+
+#[test]
+fn trigger_that_varies_by_seed_is_one_expectation() {
+    let [mut expectations, other] = [("slow", 9), ("fast", 1)].map(|(host, occurrence)| {
+        let trigger = Trigger::marker("step").host(host).occurrence(occurrence);
+        run_hosts(|sim| sim.schedule_fault_after(trigger, ms(0), Fault::isolate("fast", ms(1)))).expectations
+    });
+    assert_eq!(expectations.list_unmet().len(), 2);
+    expectations.add_run(&other);
+    assert_eq!(expectations.list_unmet(), [""; 0]);
 }
