@@ -4,6 +4,7 @@
 
 mod crypto;
 mod programs;
+mod source_edits;
 
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
@@ -29,7 +30,7 @@ fn report_configuration() -> io::Result<ExitCode> {
 }
 
 fn wrap_rustc(mut arguments: Vec<OsString>) -> io::Result<ExitCode> {
-    patch_libc(&mut arguments)?;
+    source_edits::edit_crate(&mut arguments)?;
     omit_shared_library(&mut arguments)?;
     let has_argument = |expected: &str| arguments.iter().any(|argument| argument == expected);
     let is_probe = env::var_os("RELAYSIM_PROBE").is_some();
@@ -62,27 +63,6 @@ fn wrap_rustc(mut arguments: Vec<OsString>) -> io::Result<ExitCode> {
         programs::link_programs(&arguments, &mut command)?;
     }
     crypto::compile_crate(&arguments).unwrap_or_else(|| Err(command.exec()))
-}
-
-/// If `arguments` compile the `libc` crate for a simulation, replaces its root by a copy with the sysroot's suffix.
-fn patch_libc(arguments: &mut [OsString]) -> io::Result<()> {
-    let is_libc = env::var_os("CARGO_PKG_NAME").is_some_and(|name| name == "libc");
-    let suffix_path = find_joined_value(arguments, "--sysroot=").map(|path| Path::new(path).join("libc_suffix.rs"));
-    let paths = suffix_path.filter(|path| is_libc && path.exists()).zip(find_output_path(arguments));
-    let root = arguments.iter_mut().find(|argument| Path::new(argument).ends_with("lib.rs"));
-    let Some(((suffix_path, directory), root)) = paths.zip(root) else { return Ok(()) };
-    let source = fs::read_to_string(&root)? + &fs::read_to_string(suffix_path)?;
-    let original_root = fs::canonicalize(std::mem::replace(root, directory.join("lib.rs").into()))?;
-    fs::remove_dir_all(&directory).or_else(|error| if directory.exists() { Err(error) } else { Ok(()) })?;
-    fs::create_dir(&directory)?;
-    fs::write(&root, source)?;
-    // Cargo would rebuild a crate whose source is newer than the start of its compilation.
-    fs::File::open(&root)?.set_modified(std::time::UNIX_EPOCH)?;
-    for entry in fs::read_dir(original_root.with_file_name(""))?.flatten().filter(|entry| entry.path() != original_root)
-    {
-        std::os::unix::fs::symlink(entry.path(), directory.join(entry.file_name()))?;
-    }
-    Ok(())
 }
 
 /// Replaces the `cdylib` of a simulation's crate by an empty file. No test uses it, and the facades are not relocatable.

@@ -1,5 +1,6 @@
 //! Builds of packages that need a shared library.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -19,6 +20,12 @@ pub(crate) fn archive_libraries(executable: &Path) -> io::Result<PathBuf> {
     Ok(path)
 }
 
+/// Returns the instructions that the guard traps in each library of `executable`. Those of the loader stay denied.
+pub(crate) fn list_library_sites(executable: &Path) -> io::Result<BTreeMap<String, Vec<u32>>> {
+    let libraries = read_dependencies(executable)?.into_iter().filter(|(name, _)| name != LOADER_NAME);
+    libraries.map(|(name, contents)| Ok((name, crate::instruction_sites::find_library_sites(&contents)?))).collect()
+}
+
 fn read_dependencies(executable: &Path) -> io::Result<Vec<SharedLibrary>> {
     let output = Command::new("ldd").arg(executable).env_remove("LD_PRELOAD").output()?;
     if !output.status.success() {
@@ -32,7 +39,7 @@ fn read_dependencies(executable: &Path) -> io::Result<Vec<SharedLibrary>> {
         .map(|entry| entry.split_once(" => ").unwrap_or((LOADER_NAME, entry)))
         .map(|(name, path)| match name == LOADER_NAME || name.contains('/') {
             true => Ok((LOADER_NAME.to_owned(), crate::fixed_loader::fix_addresses(fs::read(path)?)?)),
-            false => Ok((name.to_owned(), crate::instruction_sites::trap_random_reads(fs::read(path)?)?)),
+            false => Ok((name.to_owned(), fs::read(path)?)),
         })
         .collect()
 }

@@ -1,8 +1,10 @@
 //! Finds the x86-64 instructions whose results depend on the machine, and stores their addresses for the guard.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io;
 use std::path::Path;
+use std::sync::LazyLock;
 
 use gimli::{BaseAddresses, CieOrFde, EhFrame, UnwindSection};
 use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic};
@@ -48,30 +50,37 @@ fn write_table(path: &Path) -> io::Result<()> {
     crate::filesystem::patch_executable(path, offset, &table)
 }
 
-/// Replaces each `rdrand`, `rdseed` and `rdpid` in a shared `library` with a `ud1` of equal operands, for the guard.
+/// Returns the sorted offsets of the trapped instructions of a shared `library`.
 ///
 /// The library may be stripped, so its unwind table lists the functions.
-pub(crate) fn trap_random_reads(library: Vec<u8>) -> io::Result<Vec<u8>> {
-    const UD1_OPCODE: u8 = 0xb9;
-    let (file, mut output) = (object::File::parse(&*library).map_err(io::Error::other)?, library.clone());
+pub(crate) fn find_library_sites(library: &[u8]) -> io::Result<Vec<u32>> {
+    let (file, mut sites) = (object::File::parse(library).map_err(io::Error::other)?, BTreeSet::new());
     let (Some(code), Some(frames), Architecture::X86_64) =
         (file.section_by_name(".text"), file.section_by_name(".eh_frame"), file.architecture())
     else {
-        return Ok(output);
+        return Ok(Vec::new());
     };
     let bases = BaseAddresses::default().set_eh_frame(frames.address());
     let frames = EhFrame::new(frames.data().map_err(io::Error::other)?, gimli::LittleEndian);
-    let (mut entries, (code_offset, _)) = (frames.entries(&bases), code.file_range().unwrap_or_default());
+    let mut entries = frames.entries(&bases);
     while let Some(entry) = entries.next().map_err(io::Error::other)? {
         let CieOrFde::Fde(function) = entry else { continue };
         let function = function.parse(EhFrame::cie_from_offset).map_err(io::Error::other)?;
-        decode_function(&code, function.initial_address(), function.len(), |instruction| {
-            if matches!(instruction.mnemonic(), Mnemonic::Rdrand | Mnemonic::Rdseed | Mnemonic::Rdpid) {
-                output[(code_offset + instruction.next_ip() - code.address()) as usize - 2] = UD1_OPCODE;
-            }
-        });
+        if !function.is_signal_trampoline() {
+            decode_function(&code, function.initial_address(), function.len(), |instruction| {
+                if is_trapped(instruction) {
+                    sites.insert(instruction.ip32());
+                }
+            });
+        }
     }
-    Ok(output)
+    Ok(sites.into_iter().collect())
+}
+
+fn is_trapped(instruction: &Instruction) -> bool {
+    static IS_TRAPPED: LazyLock<Vec<bool>> =
+        LazyLock::new(|| Mnemonic::values().map(|mnemonic| TRAPPED_MNEMONICS.contains(&mnemonic)).collect());
+    IS_TRAPPED[instruction.mnemonic() as usize]
 }
 
 fn decode_function(section: &object::Section<'_, '_>, address: u64, size: u64, mut visit: impl FnMut(&Instruction)) {
@@ -85,15 +94,17 @@ fn decode_function(section: &object::Section<'_, '_>, address: u64, size: u64, m
     }
 }
 
-/// The cold part of a function that a profile-guided build has split has a symbol without a type.
+/// Assembly can export a function without a type, and the cold part of one that a profile has split has none either.
 fn is_function(symbol: &object::Symbol<'_, '_>) -> bool {
-    symbol.kind() == SymbolKind::Text || symbol.name().is_ok_and(|name| name.ends_with(".cold"))
+    symbol.kind() == SymbolKind::Text
+        || symbol.kind() == SymbolKind::Unknown && symbol.is_global()
+        || symbol.name().is_ok_and(|name| name.ends_with(".cold"))
 }
 
-/// Decodes each function from its symbol to its end or the next symbol.
+/// Decodes from each function's symbol to its end or the next symbol. A label in assembly can precede a table of
+/// constants, so it is decoded only if other code continues at it or branches to it.
 fn find_sites(executable: &object::File<'_>) -> Vec<u32> {
-    let mut is_trapped = vec![false; Mnemonic::values().len()];
-    TRAPPED_MNEMONICS.iter().for_each(|&mnemonic| is_trapped[mnemonic as usize] = true);
+    use Mnemonic::{Hlt, Int3, Jmp, Nop, Ret, Ud2};
     let mut sites = Vec::new();
     for section in executable.sections().filter(|section| section.kind() == SectionKind::Text) {
         let symbols = executable.symbols().filter(|symbol| symbol.section_index() == Some(section.index()));
@@ -101,16 +112,30 @@ fn find_sites(executable: &object::File<'_>) -> Vec<u32> {
         symbols.sort_by_cached_key(|symbol| (symbol.address(), !is_function(symbol)));
         symbols.dedup_by_key(|symbol| symbol.address());
         let ends = symbols.iter().skip(1).map(ObjectSymbol::address).chain([section.address() + section.size()]);
-        for (symbol, end) in symbols.iter().zip(ends) {
-            if !is_function(symbol) || symbol.name() == Ok(SIGNAL_RETURN_SYMBOL) {
-                continue;
-            }
+        // Both hold the address and the size of ranges that have not been decoded.
+        let (mut code_ranges, mut labels) = (Vec::new(), BTreeMap::new());
+        for (symbol, end) in symbols.iter().zip(ends).filter(|(symbol, _)| symbol.name() != Ok(SIGNAL_RETURN_SYMBOL)) {
             let size = (end - symbol.address()).min(if symbol.size() == 0 { u64::MAX } else { symbol.size() });
-            decode_function(&section, symbol.address(), size, |instruction| {
-                if is_trapped[instruction.mnemonic() as usize] {
+            if is_function(symbol) {
+                code_ranges.push((symbol.address(), size));
+            } else if symbol.kind() == SymbolKind::Unknown {
+                labels.insert(symbol.address(), size);
+            }
+        }
+        while let Some((address, size)) = code_ranges.pop() {
+            let (mut can_continue, mut end) = (true, address);
+            decode_function(&section, address, size, |instruction| {
+                if is_trapped(instruction) {
                     sites.push(instruction.ip32());
+                } else if let target @ 1.. = instruction.near_branch_target() {
+                    code_ranges.extend(labels.remove_entry(&target));
                 }
+                if instruction.mnemonic() != Nop {
+                    can_continue = !matches!(instruction.mnemonic(), Hlt | Int3 | Jmp | Ret | Ud2);
+                }
+                end = instruction.next_ip();
             });
+            code_ranges.extend(can_continue.then(|| labels.remove_entry(&end)).flatten());
         }
     }
     sites.sort_unstable();

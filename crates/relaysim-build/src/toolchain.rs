@@ -36,6 +36,7 @@ impl Toolchain {
         write_if_changed(&directory.join("build.rs"), include_str!("../probe/main.rs"))?;
         write_if_changed(&directory.join("crypto.rs"), include_str!("../probe/crypto.rs"))?;
         write_if_changed(&directory.join("programs.rs"), include_str!("../probe/programs.rs"))?;
+        write_if_changed(&directory.join("source_edits.rs"), include_str!("../probe/source_edits.rs"))?;
         // A git source in the configuration's `[patch]` is fetched unless it is locked.
         write_if_changed(&directory.join(LOCK_FILE), &read_or_empty(&workspace_root.join(LOCK_FILE))?)?;
         let create_command = |output_name: &str, target: Option<&str>| {

@@ -57,3 +57,8 @@ pub fn seed_thread(seed: u64) {
     black_box(std::hash::RandomState::new());
     IS_SEEDING.store(false, Relaxed);
 }
+
+/// Returns a value that changes whenever the test's process draws entropy.
+pub fn get_stream_positions() -> [u64; 2] {
+    [PROCESS_STREAM.load(Relaxed), fastrand::get_seed()]
+}

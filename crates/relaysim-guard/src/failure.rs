@@ -42,7 +42,7 @@ pub fn with_trapping_layer<T>(layer: &'static str, handle_trap: impl FnOnce() ->
 pub(crate) fn stop_run() {
     state::set_running(false);
     heaps::select_heap(HeapKind::Side);
-    heaps::limit_side_heap_growth(usize::MAX);
+    heaps::release_side_heap_reserve();
 }
 
 /// Ends the run with the failure that `describe` creates on the side heap.

@@ -39,7 +39,7 @@ mod traps;
 
 pub use entropy::select_side_stream;
 pub use failure::capture_backtrace;
-pub use isolation::{ProcessIsolation, describe_foreign_reference};
+pub use isolation::{ProcessIsolation, add_library_statics, describe_foreign_reference};
 pub use memory::heaps::{enter_print_scope, exit_print_scope, restart_side_heap, with_side_heap};
 pub use memory::prefetching::{
     count_moved_entries, find_first_pointer, find_working_sets, get_heap_range, logs_blocks, prefetch_objects,

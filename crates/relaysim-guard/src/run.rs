@@ -1,13 +1,14 @@
 //! Arms the guard and starts the run's thread.
 
-use crate::failure::stop_run;
+use crate::failure::{fail_run, stop_run};
 use crate::memory::heaps::{self, HeapKind};
 use crate::memory::{side_stack, stack};
 use crate::options::GuardOptions;
-use crate::sys::kernel;
 use crate::sys::stdio::abandon_attempt;
+use crate::sys::{entry_point, kernel};
 use crate::traps::{layers, signals, watchdog};
 use crate::{entropy, isolation, state};
+use relaysim_format::{Failure, FailureKind};
 use std::io::{self, Write};
 
 /// Runs `body` under the guard, on a thread with a fixed stack, and exits with code 0 if it returns.
@@ -19,12 +20,16 @@ pub fn enter(options: GuardOptions, body: impl FnOnce() + Send) -> ! {
         panic!("the guard requires a build with `--cfg relaysim`");
     }
     let options = state::store_options(options);
+    if std::env::var("GLIBC_TUNABLES").is_ok_and(|tunables| tunables.contains("glibc.rtld.")) {
+        abandon_attempt("fix the addresses of thread-locals", &io::Error::other("GLIBC_TUNABLES sets glibc.rtld"));
+    }
     #[cfg(relaysim)]
     crate::symbols::initialize_runtime();
     side_stack::map_side_stack().unwrap_or_else(|error| abandon_attempt("map the side stack", &error));
     replace_environment(&options.environment);
     heaps::set_memory_limit(options.memory_limit_bytes as usize);
 
+    let constructors = entry_point::list_constructors();
     signals::block_watchdog_signal();
     stack::run_on_fixed_stack(move || {
         heaps::with_side_heap(|| arm_traps(options));
@@ -34,8 +39,13 @@ pub fn enter(options: GuardOptions, body: impl FnOnce() + Send) -> ! {
         heaps::select_heap(HeapKind::Run);
         entropy::seed_process(options.seed);
         state::set_running(true);
-        crate::sys::entry_point::run_constructors();
-        isolation::finish_constructors();
+        if entry_point::has_earlier_constructor() {
+            fail_run(|| {
+                Failure::new(FailureKind::Unsupported, "a function in .preinit_array ran before the guard")
+                    .with_help("move it to .init_array, or exclude it with cfg(not(relaysim))")
+            });
+        }
+        isolation::run_first_constructors(&constructors);
         body();
         finish_run();
         kernel::exit(0)
@@ -46,7 +56,9 @@ fn arm_traps(options: &GuardOptions) {
     signals::install_handlers().unwrap_or_else(|error| abandon_attempt("install signal handlers", &error));
     watchdog::start_timer(options.hang_cpu_timeout);
     #[cfg(target_arch = "x86_64")]
-    crate::traps::instructions::arm_traps().unwrap_or_else(|error| abandon_attempt("modify its code", &error));
+    crate::traps::instructions::arm_traps(options.static_table)
+        .and_then(|()| crate::traps::resolvers::repeat_resolvers(options.static_table))
+        .unwrap_or_else(|error| abandon_attempt("modify its code", &error));
     layers::enable_layers();
 }
 

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 static OPTIONS: OnceLock<GuardOptions> = OnceLock::new();
 static IS_RUNNING: SignalFlag = SignalFlag::new();
+pub static HAS_READ_PROCESS_ID: SignalFlag = SignalFlag::new();
 static PROGRESS_COUNT: AtomicU64 = AtomicU64::new(0);
 
 /// # Panics

@@ -3,6 +3,7 @@
 //! The section holds a [`StaticTable`] as JSON, followed by zero bytes.
 
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 /// The writable variables of an executable, apart from those of the simulator and the C runtime.
@@ -18,6 +19,10 @@ pub struct StaticTable {
     pub thread_locals: Vec<StaticSymbol>,
     /// The addresses of the constructors that are written in Rust, in the order of their execution.
     pub rust_constructors: Vec<usize>,
+    /// The variables in which `__builtin_cpu_init` keeps the features of the CPU.
+    pub cpu_model_ranges: Vec<Range<usize>>,
+    /// By the file name of a shared library, the sorted offsets of its instructions whose results depend on the machine.
+    pub library_sites: BTreeMap<String, Vec<u32>>,
 }
 
 /// A writable static or thread-local variable. The optimizer can split a variable into several symbols of one name.
@@ -44,7 +49,7 @@ pub enum StaticClass {
     Dependency,
     /// Of a dependency that links a C library. Isolated, unless the set-up function modifies it.
     CWrapper,
-    /// Isolated, unless the set-up function modifies any variable of this class.
+    /// Isolated. It needs a declaration if a host modifies it, and the set-up function any variable of this class.
     C,
     /// Isolated, whatever the test declares or modifies.
     Isolated,

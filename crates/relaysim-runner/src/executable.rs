@@ -398,6 +398,8 @@ impl Executable {
         // A wrapper needs its own variables, such as PATH. The harness clears whatever reaches the run.
         if has_wrapper {
             remove_secret_variables(&mut command);
+            // glibc reads this before the harness starts, and it can change the size of thread-local storage.
+            command.env_remove("GLIBC_TUNABLES");
         } else {
             command.env_clear();
         }

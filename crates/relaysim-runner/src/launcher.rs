@@ -15,6 +15,8 @@ pub(crate) struct Launcher {
     /// The build's architecture, if this machine cannot execute it directly.
     pub foreign_architecture: Option<&'static str>,
     library_directory: Option<ProgramDirectory>,
+    /// The objects whose own search paths would precede that directory, separated by colons. The executable's name is empty.
+    object_paths: OsString,
 }
 
 impl Launcher {
@@ -33,20 +35,22 @@ impl Launcher {
 
         let libraries = read_libraries(&mut file)?;
         if libraries.is_empty() {
-            return Ok(Self { foreign_architecture, library_directory: None });
+            return Ok(Self { foreign_architecture, ..Self::default() });
         }
         let mut directory = ProgramDirectory::new("relaysim-libraries-")?;
+        let mut object_paths = OsString::new();
         for (name, contents) in libraries {
-            directory.add_file(name, contents.as_slice())?;
+            object_paths.push(":");
+            object_paths.push(directory.add_file(name, contents.as_slice())?);
         }
-        Ok(Self { foreign_architecture, library_directory: Some(directory) })
+        Ok(Self { foreign_architecture, library_directory: Some(directory), object_paths })
     }
 
     /// Returns the words that precede the path of a dynamically linked build.
     pub(crate) fn list_loader_words(&self) -> Vec<OsString> {
         let Some(directory) = self.library_directory.as_ref().map(ProgramDirectory::path) else { return Vec::new() };
-        // The empty name selects the executable, whose search path would precede `--library-path`.
-        let options = ["--inhibit-cache", "--inhibit-rpath", "", "--library-path"].map(OsString::from);
+        let options =
+            ["--inhibit-cache".into(), "--inhibit-rpath".into(), self.object_paths.clone(), "--library-path".into()];
         [directory.join(LOADER_NAME).into()].into_iter().chain(options).chain([directory.into()]).collect()
     }
 }

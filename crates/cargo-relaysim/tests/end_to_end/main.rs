@@ -16,6 +16,7 @@ mod hosts;
 mod init;
 mod interface;
 mod manual;
+mod native_code;
 mod pgo;
 mod processes;
 mod programs;

@@ -41,6 +41,7 @@ const FIXED_CLASSES: &[(&str, StaticClass)] = &[
     ("chrono::*", Isolated),
     ("crossbeam_channel::*", Isolated),
     ("crossbeam_epoch::default::HANDLE", Isolated),
+    ("fastrand::RNG", Isolated),
     ("futures_executor::*", Isolated),
     ("futures_util::*", Isolated),
     ("parking_lot_core::*", Isolated),

@@ -9,7 +9,7 @@ use std::fs;
 use std::io;
 use std::path::Path;
 
-use object::{Object, ObjectSection, ObjectSymbol, SectionKind, SymbolKind};
+use object::{Object, ObjectSection, ObjectSymbol, RelocationFlags, RelocationTarget, SectionKind, SymbolKind};
 use relaysim_format::{StaticClass, StaticSymbol, StaticTable};
 
 use crate::BuildError;
@@ -48,7 +48,11 @@ pub(crate) fn prepare_rustflags(build_directory: &Path, target_triple: &str) -> 
 /// Writes the table into the executable at `path`, unless it is already there.
 pub(crate) fn write_static_table(path: &Path, roles: &CrateRoles) -> io::Result<()> {
     let bytes = fs::read(path)?;
-    let table = read_table(&object::File::parse(&*bytes).map_err(io::Error::other)?, roles)?;
+    let file = object::File::parse(&*bytes).map_err(io::Error::other)?;
+    let mut table = read_table(&file, roles)?;
+    if file.section_by_name(".interp").is_some() {
+        table.library_sites = crate::dynamic_linking::list_library_sites(path)?;
+    }
     write_section(path, &bytes, SECTION_NAME, serde_json::to_vec(&table)?)
 }
 
@@ -57,9 +61,11 @@ fn read_table(file: &object::File<'_>, roles: &CrateRoles) -> io::Result<StaticT
     let page_size = paged_sections.iter().map(|section| section.align() as usize).min();
     let page_size =
         page_size.ok_or_else(|| io::Error::other("the linker ignored the linker script; use lld or bfd"))?;
-    let paged_ranges = Vec::from_iter(
-        paged_sections.iter().map(|section| section.address() as usize..(section.address() + section.size()) as usize),
-    );
+    // lld appends the targets of copy relocations to a section, all on one page.
+    let paged_ranges = Vec::from_iter(paged_sections.iter().map(|section| {
+        section.address() as usize..(section.address() + section.size()) as usize / page_size * page_size
+    }));
+    let library_addresses = list_library_variables(file).unwrap_or_default();
 
     let variables = Vec::from_iter(
         (file.symbols())
@@ -81,14 +87,42 @@ fn read_table(file: &object::File<'_>, roles: &CrateRoles) -> io::Result<StaticT
         if symbol.kind() == SymbolKind::Tls {
             let address = address.wrapping_sub(anchor_address as usize);
             thread_locals.extend(rust_name.is_some().then_some(StaticSymbol { name, address, size, class }));
-        } else if class != StaticClass::C || paged_ranges.iter().any(|range| range.contains(&address)) {
+        } else if class != StaticClass::C
+            || library_addresses.contains(&address)
+            || paged_ranges.iter().any(|range| range.contains(&address))
+        {
             statics.push(StaticSymbol { name, address, size, class });
         }
     }
     // Of two names for one address, that with a more specific class stays.
     statics.sort_by_key(|symbol| (symbol.address, symbol.class == StaticClass::C));
     statics.dedup_by_key(|symbol| symbol.address);
-    Ok(StaticTable { page_size, paged_ranges, statics, thread_locals, rust_constructors: list_rust_constructors(file) })
+    let cpu_models =
+        variables.iter().filter(|(_, symbol)| matches!(symbol.name(), Ok("__cpu_model" | "__cpu_features2")));
+    let cpu_model_ranges =
+        cpu_models.map(|(_, symbol)| symbol.address() as usize..(symbol.address() + symbol.size()) as usize).collect();
+    Ok(StaticTable {
+        page_size,
+        paged_ranges,
+        statics,
+        thread_locals,
+        rust_constructors: list_rust_constructors(file),
+        cpu_model_ranges,
+        library_sites: Default::default(),
+    })
+}
+
+/// Returns the addresses of the variables that copy relocations move into the executable, except those of the C runtime.
+fn list_library_variables(file: &object::File<'_>) -> Option<Vec<usize>> {
+    let object::File::Elf64(file) = file else { return None };
+    let versions = file.elf_section_table().versions(file.endian(), file.data()).ok()??;
+    let copies = file.dynamic_relocations()?.filter(|(_, relocation)| {
+        let RelocationTarget::Symbol(index) = relocation.target() else { return false };
+        let version = versions.version(versions.version_index(file.endian(), index).into());
+        relocation.flags() == RelocationFlags::Elf { r_type: object::elf::R_X86_64_COPY }
+            && !matches!(version, Ok(Some(version)) if version.name().starts_with(b"GLIBC"))
+    });
+    Some(copies.map(|(address, _)| address as usize).collect())
 }
 
 fn is_writable(file: &object::File<'_>, symbol: &object::Symbol<'_, '_>) -> bool {

@@ -3,7 +3,9 @@
 //! Invariant: every accessible page of an isolated static holds the value of the current process. An access to any
 //! other page faults, and the handler loads that value.
 
+mod constructors;
 mod foreign_reference;
+mod libraries;
 mod page;
 mod pager;
 mod reset;
@@ -12,12 +14,14 @@ mod thread_exit;
 mod threads;
 mod use_guard;
 
+pub(crate) use constructors::run_first_constructors;
 pub use foreign_reference::describe_foreign_reference;
+pub use libraries::add_library_statics;
 
 use crate::failure::fail_run;
 use crate::memory::heaps::with_side_heap;
-use crate::sys::entry_point::{Constructor, call_constructor};
 use crate::{entropy, state};
+use constructors::Constructors;
 use page::{PageState, Restriction};
 use pager::{Pager, Violation};
 use relaysim_format::{Failure, Isolation, ProcessSlot, Sharing, StaticClass, StaticSymbol, StaticTable, ThreadSlot};
@@ -32,7 +36,7 @@ struct State {
     process_threads: Vec<Vec<ThreadSlot>>,
     free_processes: Vec<ProcessSlot>,
     has_process_ended: bool,
-    repeats_constructors: bool,
+    constructors: Constructors,
     seeded_statics: Vec<&'static StaticSymbol>,
     seeded_thread_locals: Vec<&'static StaticSymbol>,
 }
@@ -70,17 +74,13 @@ pub(crate) fn start_isolation(table: &'static StaticTable) {
         process_threads: vec![Vec::new()],
         free_processes: Vec::new(),
         has_process_ended: false,
-        repeats_constructors: false,
+        constructors: Constructors::default(),
         seeded_statics: list_seeded(&table.statics),
         seeded_thread_locals: list_seeded(&table.thread_locals),
         pager: Pager::new(table),
     };
     // SAFETY: one thread executes, and it holds no reference to the state.
     unsafe { STATE = Some(state) };
-}
-
-pub(crate) fn finish_constructors() {
-    with_side_heap(|| with_state(State::finish_constructors));
 }
 
 /// Returns whether the segmentation fault at `address` was the use of an isolated static, which can now be repeated.
@@ -136,11 +136,7 @@ impl Isolation for ProcessIsolation {
     }
 
     fn run_constructors(&self) {
-        let table = with_state(|state| state.repeats_constructors.then_some(state.table)).flatten();
-        for &address in table.iter().flat_map(|table| &table.rust_constructors) {
-            // SAFETY: the build read the address from `.init_array`, and the current process has not run it.
-            unsafe { call_constructor(std::mem::transmute::<usize, Constructor>(address)) };
-        }
+        constructors::repeat_constructors();
     }
 
     fn reset_static(&self, path: &str) {

@@ -27,6 +27,7 @@ pub(super) enum PageState {
 pub(super) enum Restriction {
     None,
     Modification,
+    ModificationByHost,
     UseByHost,
     /// Applies once a host has modified the page.
     UseByInvariant,

@@ -196,6 +196,9 @@ impl Pager {
         page.is_modified_by_host |= self.current != ProcessSlot::TEST;
         match page.restriction {
             Restriction::Modification => self.record_violation(index, Restriction::Modification),
+            Restriction::ModificationByHost if page.is_modified_by_host => {
+                self.record_violation(index, Restriction::ModificationByHost)
+            }
             Restriction::UseByInvariantOrClient => self.use_guard.record_client_use(index, self.current, true),
             _ => {}
         }

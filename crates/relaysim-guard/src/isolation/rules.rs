@@ -3,7 +3,6 @@
 use super::State;
 use super::page::{Page, PageState, Restriction};
 use super::pager::Violation;
-use crate::memory::address_space::RUN_HEAP;
 use relaysim_format::{Failure, FailureKind, ProcessSlot, Sharing, StaticClass, StaticSymbol};
 use std::collections::BTreeSet;
 
@@ -39,12 +38,12 @@ const UNGUARDED_PREFIXES: [&str; 26] = [
 
 enum Treatment {
     Share,
-    Inherit,
+    Inherit(Restriction),
     Isolate(Restriction),
 }
 
 /// Bytes without a symbol are an anonymous part of some variable.
-fn get_class(page: &Page) -> StaticClass {
+pub(super) fn get_class(page: &Page) -> StaticClass {
     page.symbols.first().map_or(StaticClass::Isolated, |symbol| symbol.class)
 }
 
@@ -63,26 +62,6 @@ pub(super) fn list_words(bytes: &[u8]) -> impl Iterator<Item = usize> {
 }
 
 impl State {
-    /// Makes the values that the constructors have left the initial ones, unless they own memory.
-    ///
-    /// If those of Rust do, each process runs the Rust constructors again. If those of C do, C's variables are shared.
-    pub(super) fn finish_constructors(&mut self) {
-        let is_modified = |page: &&mut Page| page.has_unsaved_change(ProcessSlot::TEST);
-        let pages = self.pager.pages.iter_mut().filter(is_modified);
-        let (c_pages, rust_pages): (Vec<_>, Vec<_>) = pages
-            .filter(|page| !matches!(get_class(page), StaticClass::Shared | StaticClass::Inherited))
-            .partition(|page| get_class(page) == StaticClass::C);
-        let owns_memory = |page: &&mut Page| list_words(page.read_memory()).any(|word| RUN_HEAP.contains(&word));
-        if !c_pages.iter().any(owns_memory) {
-            c_pages.into_iter().for_each(Page::adopt_initial_value);
-        }
-        let rust_pages = Vec::from_iter(rust_pages.into_iter().filter(|page| get_class(page).is_declarable()));
-        self.repeats_constructors = rust_pages.iter().any(owns_memory);
-        for page in rust_pages {
-            if self.repeats_constructors { _ = page.save_copy(ProcessSlot::TEST) } else { page.adopt_initial_value() }
-        }
-    }
-
     pub(super) fn apply_declarations(
         &mut self,
         find_declaration: &mut dyn FnMut(&str) -> Option<Sharing>,
@@ -92,7 +71,7 @@ impl State {
         modified_symbols.extend(self.table.thread_locals.iter().filter(|symbol| self.threads.is_modified(symbol)));
         let modified_names = BTreeSet::from_iter(modified_symbols.iter().map(|symbol| &symbol.name));
         // Objects that the set-up function got from a C library point to its statics, and may be passed to hosts.
-        let is_c_shared = modified_symbols.iter().any(|symbol| symbol.class == StaticClass::C);
+        let is_c_inherited = modified_symbols.iter().any(|symbol| symbol.class == StaticClass::C);
         let mut ambiguous_symbols = Vec::new();
 
         let mut decide_treatment = |symbol: &'static StaticSymbol, can_fault: bool, is_static: bool| {
@@ -102,8 +81,8 @@ impl State {
                 (_, Some(Sharing::Shared)) | (StaticClass::Shared, _) => Treatment::Share,
                 (_, Some(Sharing::Isolated)) if is_guarded => Treatment::Isolate(Restriction::UseByInvariant),
                 (_, Some(Sharing::Isolated)) => Treatment::Isolate(Restriction::None),
-                (StaticClass::Inherited, _) => Treatment::Inherit,
-                (StaticClass::C, _) if is_c_shared => Treatment::Share,
+                (StaticClass::Inherited, _) => Treatment::Inherit(Restriction::None),
+                (StaticClass::C, _) if is_c_inherited => Treatment::Inherit(Restriction::ModificationByHost),
                 (StaticClass::CWrapper, _) if is_modified && is_static => Treatment::Share,
                 (StaticClass::Dependency, _) if is_modified && can_fault => Treatment::Isolate(Restriction::UseByHost),
                 (StaticClass::Test | StaticClass::Workspace | StaticClass::Dependency, _) if is_modified => {
@@ -117,6 +96,7 @@ impl State {
             }
         };
 
+        let mut needs_c_constructors = false;
         for index in 0..self.pager.pages.len() {
             let Page { symbols, is_protectable, .. } = self.pager.pages[index];
             // The variables of a C file can be on one page. It is shared if any of them is.
@@ -126,11 +106,13 @@ impl State {
                     self.pager.open_page(index);
                     self.pager.close_page(index, PageState::Shared);
                 }
-                Some(Treatment::Inherit) => {
+                Some(Treatment::Inherit(restriction)) => {
                     self.pager.open_page(index);
                     self.pager.pages[index].adopt_initial_value();
+                    self.pager.pages[index].restriction = restriction;
                 }
                 Some(Treatment::Isolate(restriction)) => {
+                    needs_c_constructors |= self.constructors.c_page_indices.binary_search(&index).is_ok();
                     if restriction == Restriction::UseByHost {
                         self.pager.open_page(index);
                         self.pager.close_page(index, PageState::Closed);
@@ -140,10 +122,13 @@ impl State {
                 None => {}
             }
         }
+        if !needs_c_constructors {
+            self.constructors.skip_c_constructors();
+        }
         for symbol in &self.table.thread_locals {
             match decide_treatment(symbol, false, false) {
                 Treatment::Share => self.threads.shared_symbols.push(symbol),
-                Treatment::Inherit => self.threads.adopt_initial_value(symbol),
+                Treatment::Inherit(_) => self.threads.adopt_initial_value(symbol),
                 Treatment::Isolate(Restriction::Modification) => self.threads.constant_symbols.push(symbol),
                 Treatment::Isolate(Restriction::UseByInvariant) => self.threads.guarded_symbols.push(symbol),
                 Treatment::Isolate(_) => {}
@@ -189,6 +174,11 @@ impl State {
                     "read a host's copy inside relaysim::with_host, \
                      or call sim.share_statics({name:?}) for a constant or the test's own state"
                 ),
+            ),
+            Restriction::ModificationByHost => (
+                format!("a host modified {name} after the set-up function had modified variables of C"),
+                "call C libraries only inside hosts, or call sim.share_statics(\"c::*\") to give all hosts one copy of \
+                 those variables, or sim.isolate_statics(\"c::*\") if no host gets a C object from the set-up function".into(),
             ),
             Restriction::UseByInvariantOrClient => (
                 format!("a client read its own copy of {name}, which only other processes have modified"),

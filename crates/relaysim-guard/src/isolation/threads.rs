@@ -4,7 +4,8 @@
 
 use crate::memory::address_space::STACK;
 use crate::memory::heaps::with_side_heap;
-use crate::sys::kernel::__getauxval;
+use crate::sys::float_mode::FloatMode;
+use crate::sys::kernel::{__getauxval, call_kernel};
 use relaysim_format::{ProcessSlot, StaticSymbol, ThreadSlot};
 use std::alloc::{Layout, alloc};
 use std::arch::asm;
@@ -12,6 +13,14 @@ use std::cell::Cell;
 use std::hint::black_box;
 
 const WORD_SIZE: usize = size_of::<usize>();
+/// The offset of the thread ID in glibc's `struct pthread`. It identifies the owner of a recursive mutex.
+const THREAD_ID_OFFSET: usize = if cfg!(target_arch = "x86_64") { 0x2d0 } else { 0xd0 };
+/// Above every real thread ID.
+const FIRST_THREAD_ID: u32 = 1 << 22;
+/// The offset from the thread pointer of the address of the DTV, through which a shared library finds its thread-locals.
+const DTV_POINTER_OFFSET: usize = if cfg!(target_arch = "x86_64") { WORD_SIZE } else { 0 };
+/// Entry -1 of the DTV holds the number of entries after entry 0.
+const DTV_ENTRY_SIZE: usize = 2 * WORD_SIZE;
 
 thread_local! {
     /// The build finds this variable by name, and gives the address of each thread-local relative to it.
@@ -27,6 +36,7 @@ unsafe extern "C" {
 struct Thread {
     block_address: usize,
     process: ProcessSlot,
+    float_mode: FloatMode,
 }
 
 /// Its vectors and blocks are on the run heap, because code under test sees the address of a thread-local.
@@ -48,7 +58,10 @@ pub(super) struct Threads {
     free_slots: Vec<ThreadSlot>,
     anchor_offset: usize,
     alignment: usize,
-    /// The real thread's block before any code under test ran.
+    real_block_address: usize,
+    thread_id_offset: usize,
+    next_thread_id: u32,
+    /// The real thread's block before any code under test ran, followed by its DTV.
     template: Vec<u8>,
     /// The offsets of the words in `template` that point into the block.
     pointer_offsets: Vec<usize>,
@@ -78,11 +91,20 @@ impl Threads {
         };
         // glibc places the block at the end of the thread's stack, with less than `alignment` of padding.
         let block = control_block.min(STACK.end - size - alignment) / alignment * alignment..STACK.end;
-        // SAFETY: the range is part of the mapped stack.
-        let template = unsafe { std::slice::from_raw_parts(block.start as *const u8, block.len()) }.to_vec();
+        let dtv_pointer_address = read_thread_pointer() + DTV_POINTER_OFFSET;
+        // SAFETY: the block is part of the mapped stack, and glibc has allocated the DTV with that number of entries.
+        let mut template = unsafe {
+            let thread_id = ((control_block + THREAD_ID_OFFSET) as *const u32).read() as usize;
+            assert_eq!(call_kernel(libc::SYS_gettid, []).ok(), Some(thread_id), "glibc's struct pthread has changed");
+            let dtv = (dtv_pointer_address as *const *const u8).read().sub(DTV_ENTRY_SIZE);
+            let dtv = std::slice::from_raw_parts(dtv, (dtv.cast::<usize>().read() + 2) * DTV_ENTRY_SIZE);
+            [std::slice::from_raw_parts(block.start as *const u8, block.len()), dtv].concat()
+        };
+        template[dtv_pointer_address - block.start..][..WORD_SIZE]
+            .copy_from_slice(&(block.end + DTV_ENTRY_SIZE).to_ne_bytes());
         let words = template.as_chunks().0.iter().map(|&bytes| usize::from_ne_bytes(bytes));
         // One comparison, because a training run would count a second one, and some words depend on the machine.
-        let is_in_block = |word: usize| word.wrapping_sub(block.start) < block.len();
+        let is_in_block = |word: usize| word.wrapping_sub(block.start) < template.len();
         let pointers = words.zip((0..).step_by(WORD_SIZE)).filter(|&(word, _)| is_in_block(word));
         Self {
             threads: Vec::new(),
@@ -96,6 +118,9 @@ impl Threads {
             free_slots: Vec::new(),
             anchor_offset: ANCHOR.with(|anchor| black_box(anchor).as_ptr().addr()) - block.start,
             alignment,
+            real_block_address: block.start,
+            thread_id_offset: control_block + THREAD_ID_OFFSET - block.start,
+            next_thread_id: FIRST_THREAD_ID,
             pointer_offsets: pointers.map(|(_, offset)| offset).collect(),
             template,
         }
@@ -103,7 +128,11 @@ impl Threads {
 
     #[inline]
     fn get_thread(&self, thread: ThreadSlot) -> Thread {
-        let real_thread = || Thread { block_address: STACK.end - self.template.len(), process: ProcessSlot::TEST };
+        let real_thread = || Thread {
+            block_address: self.real_block_address,
+            process: ProcessSlot::TEST,
+            float_mode: FloatMode::DEFAULT,
+        };
         self.threads.get(thread.0 as usize).copied().unwrap_or_else(real_thread)
     }
 
@@ -191,14 +220,17 @@ impl Threads {
         if self.threads.is_empty() {
             self.threads.push(self.get_thread(ThreadSlot::TEST));
         }
+        let is_inherited = self.get_thread(self.current).process == process;
+        let float_mode = if is_inherited { FloatMode::get_current() } else { FloatMode::DEFAULT };
         let slot = self.free_slots.pop().unwrap_or_else(|| {
             let layout = Layout::from_size_align(self.template.len(), self.alignment).expect("glibc's layout is valid");
             // SAFETY: the size is not zero. The guard's allocator never returns null.
-            self.threads.push(Thread { block_address: unsafe { alloc(layout) }.expose_provenance(), process });
+            let block_address = unsafe { alloc(layout) }.expose_provenance();
+            self.threads.push(Thread { block_address, process, float_mode });
             ThreadSlot(self.threads.len() as u32 - 1)
         });
-        self.threads[slot.0 as usize].process = process;
         let block_address = self.get_thread(slot).block_address;
+        self.threads[slot.0 as usize] = Thread { block_address, process, float_mode };
         let distance = block_address.wrapping_sub(self.get_thread(ThreadSlot::TEST).block_address);
         // SAFETY: the block is unused, and has the size and alignment of the template's.
         unsafe {
@@ -206,7 +238,9 @@ impl Threads {
             for pointer in self.pointer_offsets.iter().map(|offset| (block_address + offset) as *mut usize) {
                 *pointer = (*pointer).wrapping_add(distance);
             }
+            ((block_address + self.thread_id_offset) as *mut u32).write(self.next_thread_id);
         }
+        self.next_thread_id += 1;
         slot
     }
 
@@ -230,8 +264,15 @@ impl Threads {
     /// Returns the process of `incoming`.
     #[inline]
     pub fn switch_thread(&mut self, incoming: ThreadSlot) -> ProcessSlot {
+        let outgoing_mode = FloatMode::get_current();
+        if let Some(outgoing) = self.threads.get_mut(self.current.0 as usize) {
+            outgoing.float_mode = outgoing_mode;
+        }
         self.current = incoming;
-        let Thread { block_address, process } = self.get_thread(incoming);
+        let Thread { block_address, process, float_mode } = self.get_thread(incoming);
+        if float_mode != outgoing_mode {
+            float_mode.make_current();
+        }
         let pointer = block_address + self.pointer_offset;
         // SAFETY: the block is a relocated copy of a valid one, and stays allocated. `Isolation` states the callers' rule.
         unsafe {

@@ -10,8 +10,11 @@ use crate::sys::signal_flag::clobber_memory;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicPtr, AtomicUsize};
 
+/// The rest of the side heap is reserved for the report of a failure.
+const SIDE_HEAP_END: usize = SIDE_HEAP.end - (64 << 20);
+
 static mut RUN: Heap = Heap::new(RUN_HEAP);
-static mut SIDE: Heap = Heap::new(SIDE_HEAP);
+static mut SIDE: Heap = Heap::new(SIDE_HEAP.start..SIDE_HEAP_END);
 static SELECTED_HEAP: AtomicPtr<Heap> = AtomicPtr::new(&raw mut SIDE);
 static MEMORY_LIMIT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 /// The end of the side heap's mapped range when the current print scope started, or 0 outside one.
@@ -101,11 +104,16 @@ pub fn is_memory_counted() -> bool {
     get_selected_heap() == HeapKind::Run || PRINT_START_ADDRESS.load(Relaxed) != 0
 }
 
+/// Lets the side heap grow into the part that is reserved for the end of the run.
+pub fn release_side_heap_reserve() {
+    borrow_side_heap(|heap| heap.set_end_address(SIDE_HEAP.end));
+}
+
 /// Lets the side heap grow by `growth_bytes`, and returns the end of its mapped range.
-pub fn limit_side_heap_growth(growth_bytes: usize) -> usize {
+fn limit_side_heap_growth(growth_bytes: usize) -> usize {
     borrow_side_heap(|heap| {
         let mapped_end = heap.get_mapped_range().end;
-        heap.set_end_address(mapped_end.saturating_add(growth_bytes).min(SIDE_HEAP.end));
+        heap.set_end_address(mapped_end.saturating_add(growth_bytes).min(SIDE_HEAP_END));
         mapped_end
     })
 }

@@ -78,6 +78,13 @@ impl MappingTable {
         self.counted_pages.set_membership(range, false);
     }
 
+    /// Whether the `size` bytes at `start` are in one mapping.
+    pub fn contains_range(&self, start: usize, size: usize) -> bool {
+        let mapping = self.mappings.range(..=start).next_back();
+        mapping
+            .is_some_and(|(_, mapping)| start.saturating_add(size) <= mapping.range.end.next_multiple_of(MAX_PAGE_SIZE))
+    }
+
     /// Unmaps the stack that ends with `frames`, except for them: a list of the test can link to a pinned value there.
     ///
     /// # Safety

@@ -4,7 +4,8 @@ use crate::failure::fail_run;
 use crate::memory::address_space::RUN_HEAP;
 use crate::memory::heap::Heap;
 use crate::memory::heaps::{
-    borrow_run_heap, find_block_heap, get_memory_limit, is_run_heap, locate_selected_heap, set_run_heap_capacity,
+    borrow_run_heap, find_block_heap, get_memory_limit, is_memory_counted, is_run_heap, locate_selected_heap,
+    set_run_heap_capacity,
 };
 use crate::memory::live_bytes;
 use crate::state;
@@ -21,6 +22,16 @@ pub fn fail_allocation(size: usize) -> ! {
         let message = format!("an allocation of {size} bytes exceeded the memory limit of {limit_mib} MiB");
         Failure::new(FailureKind::MemoryLimit, message)
             .with_help("look for a queue or map that grows without bound, or raise the memory limit")
+    })
+}
+
+fn fail_side_allocation(size: usize) -> ! {
+    if is_memory_counted() {
+        fail_allocation(size);
+    }
+    fail_run(|| {
+        let message = "the copies of statics, the hosts' files and the simulator's other state exceeded about 3 GiB";
+        Failure::new(FailureKind::Unsupported, message).with_help("move large statics to the heap, or add fewer hosts")
     })
 }
 
@@ -50,7 +61,7 @@ unsafe fn retry_allocation(
     // SAFETY: the reference ends before the heap is borrowed again.
     let try_allocate = || unsafe { (*heap).with_growth(allocate) }.map(NonNull::as_ptr);
     if !is_run_heap(heap) {
-        return try_allocate().unwrap_or_else(|| fail_allocation(layout.size()));
+        return try_allocate().unwrap_or_else(|| fail_side_allocation(layout.size()));
     }
     if !live_bytes::is_counting() {
         if let Some(block) = try_allocate() {

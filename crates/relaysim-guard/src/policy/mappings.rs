@@ -60,7 +60,11 @@ pub unsafe fn change_mapping(number: c_long, arguments: [usize; 4]) -> CallResul
         return Ok(0);
     }
     // SAFETY: the caller guarantees the arguments.
-    unsafe { call_kernel(number, arguments) }.map_err(|error| error.raw_os_error().unwrap_or(libc::EINVAL))?;
+    unsafe { call_kernel(number, arguments) }.map_err(|error| match error.raw_os_error() {
+        // Outside a mapping, this error means that the pages do not exist.
+        Some(libc::ENOMEM) if lock_mapping_table().contains_range(start, size) => abandon_attempt("map memory", &error),
+        code => code.unwrap_or(libc::EINVAL),
+    })?;
     if number == libc::SYS_munmap {
         edit_mapping_table(|table| table.release_range(start..start + size.next_multiple_of(CHARGE_ALIGNMENT)));
     } else if number == libc::SYS_mprotect && !is_file && MAPPINGS.contains(&start) {

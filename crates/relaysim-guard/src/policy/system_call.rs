@@ -93,7 +93,7 @@ unsafe fn serve_call(number: c_long, arguments: [usize; 4]) -> CallResult {
     }
 }
 
-/// Handles a system call instruction that seccomp trapped, such as one in a shared library or in generated code.
+/// Handles a system call instruction that seccomp trapped, such as one in the loader or in generated code.
 ///
 /// Without seccomp, as under an emulator, the instruction reaches the kernel. So a run may continue only if the
 /// kernel's result is as reproducible as the emulated one.

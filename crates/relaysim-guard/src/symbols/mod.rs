@@ -11,6 +11,7 @@ mod emulated;
 mod environment;
 mod files;
 mod interfaces;
+mod loaded_objects;
 mod malloc;
 mod math;
 mod threads;

@@ -1,5 +1,6 @@
-//! Takes over a test executable before its other constructors and libtest's `main`.
+//! Takes over a test executable before every constructor, those of its libraries included, and libtest's `main`.
 
+use super::loaded_objects::{get_objects, list_library_constructors, read_objects};
 use std::ffi::{CStr, CString, OsString, c_char, c_int};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::OnceLock;
@@ -8,6 +9,8 @@ use std::sync::OnceLock;
 pub type Constructor = unsafe extern "C" fn(c_int, *const *const c_char, *const *const c_char);
 
 unsafe extern "C" {
+    static __preinit_array_start: Constructor;
+    static __preinit_array_end: Constructor;
     static __init_array_start: Constructor;
     static __init_array_end: Constructor;
     static mut program_invocation_name: *const c_char;
@@ -25,12 +28,16 @@ extern "C" fn ignore_arguments(_: c_int, _: *const *const c_char, _: *const *con
 #[cfg_attr(relaysim, used, unsafe(link_section = ".init_array.00098"))]
 static ENTRY_BEFORE_STD: Constructor = ignore_arguments;
 
-/// The address of the `.init_array` entry that called the entry point.
+/// Follows that constructor.
+#[cfg_attr(relaysim, used, unsafe(link_section = ".init_array.00100"))]
+static ENTRY_AFTER_STD: Constructor = ignore_arguments;
+
+/// The address of the `.preinit_array` entry that called the entry point.
 static OWN_ENTRY_ADDRESS: OnceLock<usize> = OnceLock::new();
 
 /// Registers a `fn(argument: &str) -> !` that replaces `main` if the first argument starts with `--relaysim-`.
 ///
-/// The other constructors of the executable are code under test, so [`enter`](crate::enter) runs them.
+/// Constructors other than those of the C runtime are code under test, so [`enter`](crate::enter) runs them.
 #[macro_export]
 macro_rules! register_entry_point {
     ($entry_point:path) => {
@@ -40,12 +47,11 @@ macro_rules! register_entry_point {
                 arguments: *const *const ::core::ffi::c_char,
                 _environment: *const *const ::core::ffi::c_char,
             ) {
-                // SAFETY: glibc supplies the arguments, and `ENTRY` is this constructor's `.init_array` entry.
+                // SAFETY: glibc supplies the arguments, and `ENTRY` is this constructor's `.preinit_array` entry.
                 unsafe { $crate::dispatch_entry_point(&raw const ENTRY, argument_count, arguments, $entry_point) }
             }
-            // Priority 100 precedes every constructor that is not part of a language runtime.
             #[used]
-            #[unsafe(link_section = ".init_array.00100")]
+            #[unsafe(link_section = ".preinit_array")]
             static ENTRY: $crate::Constructor = run_constructor;
         };
     };
@@ -54,7 +60,7 @@ macro_rules! register_entry_point {
 /// Calls `entry_point` if the first argument selects it.
 ///
 /// # Safety
-/// `own_entry` must be the running `.init_array` entry, and the arguments must be those that glibc passed to it.
+/// `own_entry` must be the running `.preinit_array` entry, and the arguments must be those that glibc passed to it.
 pub unsafe fn dispatch_entry_point(
     own_entry: *const Constructor,
     argument_count: c_int,
@@ -70,6 +76,10 @@ pub unsafe fn dispatch_entry_point(
         return;
     }
     OWN_ENTRY_ADDRESS.get_or_init(|| own_entry.addr());
+    for constructor in list_library_constructors(&read_objects(), true) {
+        // SAFETY: the loader has not called it yet. The environment follows the arguments.
+        unsafe { constructor(argument_count, arguments, arguments.add(argument_count as usize + 1)) };
+    }
     #[cfg(relaysim)]
     {
         // The executable's path and the address of the real stack must not reach the code under test.
@@ -96,24 +106,31 @@ pub fn set_command_line(arguments: &[OsString], environment: &[(OsString, OsStri
 /// # Safety
 /// `arguments` must hold `argument_count` C strings and a null pointer for as long as the process lives.
 unsafe fn store_arguments(argument_count: c_int, arguments: *const *const c_char) {
-    let addresses = std::hint::black_box(&raw const ENTRY_BEFORE_STD).addr()..*OWN_ENTRY_ADDRESS.wait();
-    for address in addresses.step_by(size_of::<Constructor>()) {
-        // SAFETY: the address is inside `.init_array`, and std's constructor only stores its arguments.
-        unsafe {
-            (&raw const __init_array_start).with_addr(address).read_volatile()(argument_count, arguments, environ)
-        }
+    for constructor in list_entries(&raw const ENTRY_BEFORE_STD, &raw const ENTRY_AFTER_STD) {
+        // SAFETY: std's constructor only stores its arguments.
+        unsafe { constructor(argument_count, arguments, environ) }
     }
 }
 
-/// Runs the constructors that follow the entry point's.
-pub(crate) fn run_constructors() {
-    let Some(&own_address) = OWN_ENTRY_ADDRESS.get() else { return };
-    let mut entry = (&raw const __init_array_start).with_addr(own_address).wrapping_add(1);
-    while entry < &raw const __init_array_end {
-        // SAFETY: `entry` is inside `.init_array`. glibc never calls it, because the entry point does not return.
-        unsafe { call_constructor(entry.read_volatile()) };
-        entry = entry.wrapping_add(1);
-    }
+/// Lists a part of `.preinit_array` or `.init_array`.
+fn list_entries(start: *const Constructor, end: *const Constructor) -> impl Iterator<Item = Constructor> {
+    let addresses = std::hint::black_box(start.addr()..end.addr()).step_by(size_of::<Constructor>());
+    // SAFETY: the callers pass addresses in one array.
+    addresses.map(|address| unsafe { (address as *const Constructor).read_volatile() })
+}
+
+/// Whether a function in `.preinit_array` has run before the entry point.
+pub(crate) fn has_earlier_constructor() -> bool {
+    OWN_ENTRY_ADDRESS.get().is_some_and(|&address| address != (&raw const __preinit_array_start).addr())
+}
+
+/// Lists the constructors that are code under test. glibc never calls them, because the entry point does not return.
+pub(crate) fn list_constructors() -> Vec<Constructor> {
+    let Some(&own_address) = OWN_ENTRY_ADDRESS.get() else { return Vec::new() };
+    list_entries((own_address as *const Constructor).wrapping_add(1), &raw const __preinit_array_end)
+        .chain(list_library_constructors(get_objects(), false))
+        .chain(list_entries(&raw const __init_array_start, &raw const __init_array_end))
+        .collect()
 }
 
 /// # Safety

@@ -5,7 +5,9 @@ pub mod code;
 #[cfg(target_arch = "x86_64")]
 pub mod decoder;
 pub mod entry_point;
+pub mod float_mode;
 pub mod kernel;
+pub mod loaded_objects;
 pub mod panic_state;
 mod patched_static;
 pub mod registers;

@@ -10,10 +10,12 @@ use crate::policy::system_call::emulate_system_call;
 use crate::sys::code::edit_code;
 use crate::sys::decoder::{Decoder, Operand};
 use crate::sys::kernel::get_allowed_address;
+use crate::sys::loaded_objects::get_objects;
 use crate::sys::registers;
 use libc::{REG_EFL, REG_RAX, REG_RBX, REG_RCX, REG_RDX, REG_RIP, mcontext_t};
+use relaysim_format::StaticTable;
 use std::io;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::OnceLock;
 
 /// `push es`, which 64-bit mode lacks.
 const INVALID_OPCODE: u8 = 0x06;
@@ -24,36 +26,41 @@ const MAX_SITE_COUNT: usize = 16 << 10;
 // Sorted addresses, followed by zeros.
 crate::declare_patched_static!(RELAYSIM_SITES: [u32; MAX_SITE_COUNT], ".relaysim_sites");
 
-/// The original first byte of each site.
-static FIRST_BYTES: [AtomicU8; MAX_SITE_COUNT] = [const { AtomicU8::new(0) }; _];
-
-fn get_sites() -> &'static [u32] {
-    &RELAYSIM_SITES[..RELAYSIM_SITES.partition_point(|&address| address != 0)]
-}
+/// The address and the original first byte of each site of the executable and its libraries, sorted.
+static SITES: OnceLock<Vec<(usize, u8)>> = OnceLock::new();
 
 /// No other thread may execute a listed instruction afterwards, and the signal handlers must be installed.
-pub fn arm_traps() -> io::Result<()> {
-    let sites = get_sites();
-    let (Some(&first), Some(&last)) = (sites.first(), sites.last()) else { return Ok(()) };
-    // SAFETY: the code is writable. Each site starts an instruction that `emulate_instruction` handles.
-    edit_code(first as usize..last as usize + 1, || unsafe {
-        for (address, first_byte) in sites.iter().map(|&address| address as usize).zip(&FIRST_BYTES) {
-            if address + SYSCALL_LENGTH != get_allowed_address() {
-                first_byte.store((address as *const u8).read_volatile(), Relaxed);
-                (address as *mut u8).write_volatile(INVALID_OPCODE);
-            }
-        }
-    })
+pub fn arm_traps(table: Option<&StaticTable>) -> io::Result<()> {
+    let executable_sites = (0, &RELAYSIM_SITES[..RELAYSIM_SITES.partition_point(|&address| address != 0)]);
+    let library_sites = get_objects().iter().filter_map(|object| {
+        Some((object.base_address, table?.library_sites.get(object.name.to_str().ok()?)?.as_slice()))
+    });
+    let object_sites = Vec::from_iter(library_sites.chain([executable_sites]).map(|(base_address, offsets)| {
+        let addresses = offsets.iter().map(|&offset| base_address + offset as usize);
+        Vec::from_iter(addresses.filter(|address| address + SYSCALL_LENGTH != get_allowed_address()))
+    }));
+    // SAFETY: each site is readable code.
+    let read_site = |&address: &usize| (address, unsafe { (address as *const u8).read_volatile() });
+    let mut sites = Vec::from_iter(object_sites.iter().flatten().map(read_site));
+    sites.sort();
+    SITES.get_or_init(|| sites);
+    for addresses in object_sites.iter().filter(|addresses| !addresses.is_empty()) {
+        // SAFETY: the code is writable. Each site starts an instruction that `emulate_instruction` handles.
+        edit_code(addresses[0]..addresses[addresses.len() - 1] + 1, || unsafe {
+            addresses.iter().for_each(|&address| (address as *mut u8).write_volatile(INVALID_OPCODE));
+        })?;
+    }
+    Ok(())
 }
 
 /// Executes the instruction that raised `SIGILL`. Returns false if the run's processor lacks it too.
 pub fn emulate_instruction(registers: &mut mcontext_t) -> bool {
     let address = registers.gregs[REG_RIP as usize] as usize;
-    let Ok(index) = get_sites().binary_search_by_key(&address, |&site| site as usize) else {
-        return emulate_library_random_read(Decoder::new(registers, None))
-            || super::missing_extensions::emulate_instruction(Decoder::new(registers, None));
+    let sites = SITES.get().map_or(&[][..], Vec::as_slice);
+    let Ok(index) = sites.binary_search_by_key(&address, |site| site.0) else {
+        return super::missing_extensions::emulate_instruction(Decoder::new(registers, None));
     };
-    let mut decoder = Decoder::new(registers, Some(FIRST_BYTES[index].load(Relaxed)));
+    let mut decoder = Decoder::new(registers, Some(sites[index].1));
     if decoder.opcode == X87_OPCODE {
         Escape::InexactInstruction.report("a transcendental x87 instruction");
     }
@@ -82,20 +89,6 @@ pub fn emulate_instruction(registers: &mut mcontext_t) -> bool {
     }
     decoder.finish_instruction();
     true
-}
-
-/// Executes a `ud1` with which the build has replaced `rdrand`, `rdseed` or `rdpid` in a shared library.
-fn emulate_library_random_read(mut decoder: Decoder<'_>) -> bool {
-    /// A register operand, and 6 or 7 in the middle field.
-    const MIN_MODRM: u8 = 0xf0;
-    let is_replacement = decoder.opcode == 0x0f && decoder.read_byte() == 0xb9 && decoder.read_byte() >= MIN_MODRM;
-    if is_replacement {
-        let mut decoder = Decoder::new(decoder.registers, None);
-        decoder.read_byte();
-        emulate_random_read(&mut decoder);
-        decoder.finish_instruction();
-    }
-    is_replacement
 }
 
 /// Executes `rdrand` or `rdseed` from seeded entropy, or `rdpid` as processor 0. They have one opcode.

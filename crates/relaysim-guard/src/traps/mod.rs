@@ -10,6 +10,8 @@ mod missing_extensions;
 #[cfg(target_arch = "x86_64")]
 mod reciprocals;
 #[cfg(target_arch = "x86_64")]
+pub mod resolvers;
+#[cfg(target_arch = "x86_64")]
 mod sha_emulation;
 pub mod signals;
 pub mod watchdog;

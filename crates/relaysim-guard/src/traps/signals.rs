@@ -67,18 +67,6 @@ fn install_handler(signal: c_int) -> io::Result<()> {
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
-/// The constructors of shared libraries precede the entry point, and can execute a replaced `rdrand`.
-#[cfg(all(relaysim, not(target_feature = "crt-static")))]
-#[used]
-#[unsafe(link_section = ".preinit_array")]
-static EARLY_HANDLER_INSTALLER: extern "C" fn() = {
-    extern "C" fn install_early_handler() {
-        // `install_handlers` repeats the call, and reports its error.
-        let _ = install_handler(SIGILL);
-    }
-    install_early_handler
-};
-
 /// Calls [`handle_signal`] with an aligned stack, which qemu-user 7.2 does not provide on x86-64.
 #[unsafe(naked)]
 unsafe extern "C" fn enter_handler() {

@@ -1,0 +1,241 @@
+//! C++ code, assembly, constructors and the state of the processor, which behave alike in static and dynamic builds.
+
+mod scenario;
+
+use relaysim::Sim;
+use scenario::{DELAY, add_client, add_hosts, add_servers};
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::ffi::{CStr, c_int, c_void};
+use std::hash::BuildHasher;
+use std::hint::black_box;
+use std::rc::Rc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+/// The result of `cpuid` in a run.
+const CPU_SIGNATURE: u32 = 6 << 8;
+
+#[link(name = "codec")]
+#[link(name = "stdc++")]
+unsafe extern "C" {
+    safe static frame_size: std::sync::atomic::AtomicU32;
+    safe fn add_session() -> u32;
+    safe fn get_cpu_signature() -> u32;
+    safe fn get_instance_id() -> u64;
+    safe fn increment_thread_count() -> u32;
+    safe fn read_process_id_directly() -> u32;
+    safe fn sort_large_array();
+    safe fn compute_complex_exponential(value: f64) -> f64;
+    safe fn uses_variant_for_real_cpu() -> bool;
+}
+
+static EARLY_CPU_SIGNATURE: AtomicU64 = AtomicU64::new(0);
+static INSTANCE_ID: AtomicU64 = AtomicU64::new(0);
+
+#[used]
+#[unsafe(link_section = ".init_array.00001")]
+static CONSTRUCTOR: extern "C" fn() = {
+    extern "C" fn initialize_statics() {
+        EARLY_CPU_SIGNATURE.store(std::arch::x86_64::__cpuid(1).eax.into(), Relaxed);
+        INSTANCE_ID.store(fastrand::u64(..), Relaxed);
+    }
+    initialize_statics
+};
+
+fn declare_statics(sim: &mut Sim) -> &mut Sim {
+    sim.isolate_statics("sim::*");
+    sim
+}
+
+fn add_check(sim: &mut Sim, check: impl FnOnce() + 'static) {
+    add_client(declare_statics(sim), "checker", async { check() });
+}
+
+fn assert_distinct_values(sim: &mut Sim, get_value: fn() -> u64) {
+    let values = Rc::new(RefCell::new(BTreeSet::new()));
+    add_hosts(declare_statics(sim), move |_| std::future::ready(assert!(values.borrow_mut().insert(get_value()))));
+}
+
+/// Adds the bytes of `list_values` to the trace hash.
+fn send_values(sim: &mut Sim, list_values: fn() -> Vec<u64>) {
+    add_client(declare_statics(sim), "sender", async move {
+        let socket = tokio::net::UdpSocket::bind("127.0.0.1:7000").await.unwrap();
+        let payload = Vec::from_iter(list_values().into_iter().flat_map(u64::to_le_bytes));
+        socket.send_to(&payload, "127.0.0.1:7000").await.unwrap();
+    });
+}
+
+#[relaysim::test]
+fn library_statics_are_isolated(sim: &mut Sim) {
+    add_servers(declare_statics(sim), |number| assert_eq!((add_session(), frame_size.load(Relaxed)), (number, 960)));
+}
+
+#[relaysim::test]
+fn host_modifies_library_after_set_up(sim: &mut Sim) {
+    add_session();
+    add_hosts(declare_statics(sim), |_| async { _ = add_session() });
+}
+
+#[relaysim::test]
+fn library_statics_can_be_shared(sim: &mut Sim) {
+    sim.share_statics("c::*");
+    add_session();
+    add_check(sim, || assert_eq!(add_session(), 2));
+}
+
+#[relaysim::test]
+fn library_thread_locals_are_isolated(sim: &mut Sim) {
+    add_hosts(declare_statics(sim), |_| async {
+        assert_eq!([increment_thread_count(), spawn_blocking(|| increment_thread_count()).await.unwrap()], [1, 1]);
+    });
+}
+
+#[relaysim::test]
+fn library_constructor_is_guarded(sim: &mut Sim) {
+    add_check(sim, || assert_eq!(get_cpu_signature(), CPU_SIGNATURE));
+}
+
+#[relaysim::test]
+fn early_constructor_is_guarded(sim: &mut Sim) {
+    add_check(sim, || assert_eq!(EARLY_CPU_SIGNATURE.load(Relaxed), u64::from(CPU_SIGNATURE)));
+}
+
+#[relaysim::test]
+fn resolver_is_guarded(sim: &mut Sim) {
+    add_check(sim, || assert!(!uses_variant_for_real_cpu()));
+}
+
+#[relaysim::test]
+fn library_constructor_draws_in_each_process(sim: &mut Sim) {
+    assert_distinct_values(sim, || get_instance_id());
+}
+
+#[relaysim::test]
+fn rust_constructor_draws_in_each_process(sim: &mut Sim) {
+    assert_distinct_values(sim, || INSTANCE_ID.load(Relaxed));
+}
+
+#[relaysim::test]
+fn fastrand_1_differs_between_processes(sim: &mut Sim) {
+    sim.virtualize_std();
+    assert_distinct_values(sim, || fastrand_1::u64(..));
+}
+
+#[relaysim::test]
+fn system_calls_of_libraries_are_served(sim: &mut Sim) {
+    add_check(sim, || {
+        assert_eq!(read_process_id_directly(), std::process::id());
+        sort_large_array();
+    });
+}
+
+#[relaysim::test]
+fn hashers_are_sent(sim: &mut Sim) {
+    send_values(sim, || {
+        vec![hashbrown::DefaultHashBuilder::default().hash_one(1), ahash::RandomState::new().hash_one(1)]
+    });
+}
+
+#[relaysim::test]
+fn complex_exponentials_are_sent(sim: &mut Sim) {
+    send_values(sim, || {
+        (1..8000).map(|index| compute_complex_exponential(f64::from(index) / 99.0).to_bits()).collect()
+    });
+}
+
+#[relaysim::test]
+fn loaded_objects_are_sent(sim: &mut Sim) {
+    unsafe extern "C" fn add_object(object: *mut libc::dl_phdr_info, _: usize, values: *mut c_void) -> c_int {
+        let (object, values) = unsafe { (&*object, &mut *values.cast::<Vec<u64>>()) };
+        values.extend([object.dlpi_addr, object.dlpi_adds]);
+        values.extend(unsafe { CStr::from_ptr(object.dlpi_name) }.to_bytes().iter().map(|&byte| u64::from(byte)));
+        0
+    }
+    send_values(sim, || {
+        let mut values = Vec::new();
+        unsafe { libc::dl_iterate_phdr(Some(add_object), (&raw mut values).cast()) };
+        values
+    });
+}
+
+std::arch::global_asm!(
+    ".pushsection .text.read_signature, \"ax\"",
+    ".globl read_signature_without_type, read_signature_after_label, read_table",
+    "read_signature_without_type: push rbx; mov eax, 1; cpuid; pop rbx; ret",
+    ".type read_signature_after_label, @function",
+    "read_signature_after_label: push rbx; jmp jump_target",
+    "table_in_code: .byte 0x0f, 0xa2, 0x0f, 0xa2",
+    "jump_target: mov eax, 1",
+    "next_instruction: cpuid; pop rbx; ret",
+    "read_table: mov eax, [rip + table_in_code]; ret",
+    ".popsection",
+);
+
+#[relaysim::test]
+fn assembly_is_guarded_and_keeps_its_tables(sim: &mut Sim) {
+    unsafe extern "C" {
+        safe fn read_signature_without_type() -> u32;
+        safe fn read_signature_after_label() -> u32;
+        safe fn read_table() -> u32;
+    }
+    add_check(sim, || {
+        assert_eq!([read_signature_without_type(), read_signature_after_label()], [CPU_SIGNATURE; 2]);
+        assert_eq!(read_table(), 0xa20f_a20f);
+    });
+}
+
+#[relaysim::test]
+fn generated_code_is_guarded(sim: &mut Sim) {
+    // push rbx; mov eax, 1; cpuid; pop rbx; ret
+    const CODE: [u8; 10] = [0x53, 0xb8, 1, 0, 0, 0, 0x0f, 0xa2, 0x5b, 0xc3];
+    add_check(sim, || unsafe {
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
+        let code = libc::mmap(std::ptr::null_mut(), 4096, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0);
+        code.cast::<[u8; 10]>().write(CODE);
+        assert_eq!(libc::mprotect(code, 4096, libc::PROT_READ | libc::PROT_EXEC), 0);
+        assert_eq!(std::mem::transmute::<_, extern "C" fn() -> u32>(code)(), CPU_SIGNATURE);
+    });
+}
+
+#[relaysim::test]
+fn recursive_mutex_excludes_another_thread(sim: &mut Sim) {
+    static mut MUTEX: libc::pthread_mutex_t = libc::PTHREAD_RECURSIVE_MUTEX_INITIALIZER_NP;
+    let try_lock = || unsafe { libc::pthread_mutex_trylock(&raw mut MUTEX) };
+    add_client(declare_statics(sim), "client", async move {
+        assert_eq!([try_lock(), try_lock(), spawn_blocking(try_lock).await.unwrap()], [0, 0, libc::EBUSY]);
+    });
+}
+
+#[relaysim::test]
+fn floating_point_mode_belongs_to_a_thread(sim: &mut Sim) {
+    const FLUSH_TO_ZERO_MODE: u32 = 0x9fc0;
+    add_hosts(declare_statics(sim), |name| async move {
+        if name == "stable" {
+            unsafe { std::arch::asm!("ldmxcsr [{}]", in(reg) &FLUSH_TO_ZERO_MODE) };
+        }
+        sleep(DELAY / 2).await;
+        assert_eq!((black_box(f64::MIN_POSITIVE) / black_box(2.0)).to_bits() == 0, name == "stable");
+    });
+}
+
+#[relaysim::test]
+fn stacks_are_mapped(sim: &mut Sim) {
+    for index in 0..200 {
+        sim.add_process(format!("relay-{index}"), || Ok::<(), ()>(std::thread::park()));
+    }
+    add_client(declare_statics(sim), "client", async { sleep(DELAY).await });
+}
+
+#[relaysim::test]
+fn large_static_is_copied(sim: &mut Sim) {
+    static mut TABLE: [u8; 8 << 20] = [0; _];
+    for index in 1..=sim.get_parameter("host_count").unwrap_or(1_u32) {
+        sim.add_host(format!("relay-{index}"), move || {
+            (0..2048).for_each(|page| unsafe { (&raw mut TABLE[page << 12]).cast::<u32>().write_unaligned(index) });
+            std::future::pending::<Result<(), ()>>()
+        });
+    }
+    add_client(declare_statics(sim), "client", async { sleep(DELAY).await });
+}

@@ -1,0 +1,80 @@
+//! Compiles a dependency of a simulation from a copy in which one file is edited.
+
+use std::ffi::OsString;
+use std::path::Path;
+use std::{env, fs, io};
+
+use crate::{find_joined_value, find_output_path};
+
+/// A stand-in for the address `%`, which differs between the kinds of build.
+const CONSTANT: &str = "{ let _ = %; 0x9e37_79b9_7f4a_7c15 }";
+/// The package, the file, the patterns, and their replacement, in which `%` is the pattern.
+const SEED_EDITS: [(&str, &str, &[&str], &str); 3] = [
+    (
+        "ahash",
+        "random_state.rs",
+        &["&PI as *const _ as usize", "&PI_U64X4 as *const _ as usize", "self as *const _ as usize"],
+        CONSTANT,
+    ),
+    // Version 1 has no other source of entropy than the clock and the thread ID, which are equal on all hosts.
+    (
+        "fastrand",
+        "lib.rs",
+        &["Instant::now().hash("],
+        "std::hash::BuildHasher::build_hasher(&std::collections::hash_map::RandomState::new()).finish().hash(",
+    ),
+    (
+        "foldhash",
+        "seed.rs",
+        &[
+            "core::ptr::addr_of!(per_hasher_seed) as u64",
+            "stack_ptr as usize as u64",
+            "func_ptr as usize as u64",
+            "static_ptr as usize as u64",
+            "box_ptr as usize as u64",
+        ],
+        CONSTANT,
+    ),
+];
+
+/// Appends the sysroot's suffix to the `libc` crate, and makes the seeds of generators depend only on that of the run.
+pub fn edit_crate(arguments: &mut [OsString]) -> io::Result<()> {
+    let package = env::var("CARGO_PKG_NAME").unwrap_or_default();
+    let suffix_path = find_joined_value(arguments, "--sysroot=").map(|path| Path::new(path).join("libc_suffix.rs"));
+    // Only a simulation has that sysroot.
+    let Some(suffix_path) = suffix_path.filter(|path| path.exists()) else { return Ok(()) };
+    if package == "libc" {
+        let suffix = fs::read_to_string(suffix_path)?;
+        return edit_file(arguments, "lib.rs", |source| source + &suffix);
+    }
+    let Some((_, file_name, patterns, replacement)) = SEED_EDITS.iter().find(|edit| edit.0 == package) else {
+        return Ok(());
+    };
+    edit_file(arguments, file_name, |source| {
+        patterns.iter().fold(source, |source, pattern| source.replace(pattern, &replacement.replace('%', pattern)))
+    })
+}
+
+/// Replaces the crate's root in `arguments` by that of a copy, if `edit` changes the file `file_name` beside that root.
+fn edit_file(arguments: &mut [OsString], file_name: &str, edit: impl FnOnce(String) -> String) -> io::Result<()> {
+    let directory = find_output_path(arguments);
+    let root = arguments.iter_mut().find(|argument| Path::new(argument).ends_with("lib.rs"));
+    let Some((directory, root)) = directory.zip(root) else { return Ok(()) };
+    let original_path = fs::canonicalize(&root)?.with_file_name(file_name);
+    let original_source = if original_path.exists() { fs::read_to_string(&original_path)? } else { return Ok(()) };
+    let source = edit(original_source.clone());
+    if source == original_source {
+        return Ok(());
+    }
+    *root = directory.join("lib.rs").into();
+    fs::remove_dir_all(&directory).or_else(|error| if directory.exists() { Err(error) } else { Ok(()) })?;
+    fs::create_dir(&directory)?;
+    fs::write(directory.join(file_name), source)?;
+    // Cargo would rebuild a crate whose source is newer than the start of its compilation.
+    fs::File::open(directory.join(file_name))?.set_modified(std::time::UNIX_EPOCH)?;
+    for entry in fs::read_dir(original_path.with_file_name(""))?.flatten().filter(|entry| entry.path() != original_path)
+    {
+        std::os::unix::fs::symlink(entry.path(), directory.join(entry.file_name()))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,88 @@
+//! What the constructors leave is the initial value of each process, unless that process must run them again.
+
+use super::page::Page;
+use super::rules::{get_class, list_words};
+use super::{State, with_state};
+use crate::memory::address_space::RUN_HEAP;
+use crate::memory::heaps::with_side_heap;
+use crate::sys::entry_point::{Constructor, call_constructor};
+use crate::{entropy, state};
+use relaysim_format::{ProcessSlot, StaticClass};
+use std::hash::{DefaultHasher, Hasher};
+
+#[derive(Default)]
+pub(super) struct Constructors {
+    /// Those that each process runs, each with whether it is written in Rust.
+    repeated: Vec<(Constructor, bool)>,
+    /// The pages that the repeated constructors of C initialize.
+    pub c_page_indices: Vec<usize>,
+    /// The hash of C's variables after the latest constructor.
+    c_hash: Option<u64>,
+}
+
+impl Constructors {
+    pub fn skip_c_constructors(&mut self) {
+        self.repeated.retain(|&(_, is_rust)| is_rust);
+    }
+}
+
+/// Runs `constructors` in the test's process.
+pub(crate) fn run_first_constructors(constructors: &[Constructor]) {
+    let stream_positions = entropy::get_stream_positions();
+    for &constructor in constructors {
+        // SAFETY: no process has run it.
+        unsafe { call_constructor(constructor) };
+        with_side_heap(|| with_state(|state| state.record_constructor(constructor)));
+    }
+    let depends_on_process = entropy::get_stream_positions() != stream_positions || state::HAS_READ_PROCESS_ID.get();
+    with_side_heap(|| with_state(|state| state.finish_constructors(depends_on_process)));
+}
+
+/// Runs the constructors whose results a new process cannot copy.
+pub(super) fn repeat_constructors() {
+    for (constructor, _) in
+        (0..).map_while(|index| with_state(|state| state.constructors.repeated.get(index).copied())?)
+    {
+        // SAFETY: the current process has not run it.
+        unsafe { call_constructor(constructor) };
+    }
+}
+
+impl State {
+    /// A constructor of C that has modified no isolated variable belongs to a library that all processes share.
+    fn record_constructor(&mut self, constructor: Constructor) {
+        if self.table.rust_constructors.contains(&(constructor as usize)) {
+            return self.constructors.repeated.push((constructor, true));
+        }
+        let mut hasher = None;
+        for page in self.pager.list_used_pages().filter(|page| get_class(page) == StaticClass::C) {
+            hasher.get_or_insert_with(DefaultHasher::new).write(page.read_memory());
+        }
+        let hash = hasher.map(|hasher| hasher.finish());
+        if std::mem::replace(&mut self.constructors.c_hash, hash) != hash {
+            self.constructors.repeated.push((constructor, false));
+        }
+    }
+
+    /// The constructors of a language are repeated if the result `depends_on_process`, or owns memory.
+    fn finish_constructors(&mut self, depends_on_process: bool) {
+        let owns_memory = |page: &Page| list_words(page.read_memory()).any(|word| RUN_HEAP.contains(&word));
+        for is_rust in [false, true] {
+            let pages = Vec::from_iter(self.pager.pages.iter_mut().enumerate().filter(|(_, page)| {
+                let class = get_class(page);
+                page.has_unsaved_change(ProcessSlot::TEST)
+                    && class.is_declarable()
+                    && (class != StaticClass::C) == is_rust
+            }));
+            if pages.iter().any(|(_, page)| depends_on_process || owns_memory(page)) {
+                for (index, page) in pages {
+                    page.save_copy(ProcessSlot::TEST);
+                    self.constructors.c_page_indices.extend((!is_rust).then_some(index));
+                }
+            } else {
+                pages.into_iter().for_each(|(_, page)| page.adopt_initial_value());
+                self.constructors.repeated.retain(|constructor| constructor.1 != is_rust);
+            }
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Selects the variants of indirect functions again, because the loader has selected them for the real CPU.
+
+use crate::memory::address_space::READ_WRITE;
+use crate::sys::kernel::call_kernel;
+use crate::sys::loaded_objects::{LoadedObject, get_objects};
+use relaysim_format::StaticTable;
+use std::io;
+
+const PAGE_SIZE: usize = 4096;
+const R_X86_64_IRELATIVE: usize = 37;
+
+/// An offset, a type and symbol, and an addend.
+type Relocation = [usize; 3];
+
+/// Repeats the resolvers of the executable and of a shared libm. `cpuid` must be trapped.
+pub fn repeat_resolvers(table: Option<&StaticTable>) -> io::Result<()> {
+    for range in table.iter().flat_map(|table| &table.cpu_model_ranges) {
+        // SAFETY: the range is a variable that `__builtin_cpu_init` fills if it is zero.
+        unsafe { (range.start as *mut u8).write_bytes(0, range.len()) };
+    }
+    #[cfg(not(target_feature = "crt-static"))]
+    disable_fused_multiply_add()?;
+    for object in get_objects().iter().filter(|object| ["", "libm"].contains(&object.get_stem())) {
+        for &[offset, _, addend] in list_relocations(object).filter(|relocation| relocation[1] == R_X86_64_IRELATIVE) {
+            // SAFETY: the addend is a resolver, whose result belongs at the offset.
+            unsafe {
+                let resolve: extern "C" fn() -> usize = std::mem::transmute(object.base_address + addend);
+                write_protected_value((object.base_address + offset) as *mut usize, resolve())?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Writes to data that the loader may have made read-only after relocation.
+unsafe fn write_protected_value<T: PartialEq>(pointer: *mut T, value: T) -> io::Result<()> {
+    // SAFETY: the caller guarantees that `pointer` is in a data segment.
+    unsafe {
+        if pointer.read() != value {
+            call_kernel(libc::SYS_mprotect, [pointer.addr() / PAGE_SIZE * PAGE_SIZE, PAGE_SIZE, READ_WRITE as usize])?;
+            pointer.write(value);
+        }
+    }
+    Ok(())
+}
+
+#[cfg(target_feature = "crt-static")]
+fn list_relocations(_executable: &LoadedObject) -> impl Iterator<Item = &Relocation> {
+    unsafe extern "C" {
+        static __rela_iplt_start: [Relocation; 0];
+        static __rela_iplt_end: [Relocation; 0];
+    }
+    let addresses = std::hint::black_box((&raw const __rela_iplt_start).addr()..(&raw const __rela_iplt_end).addr());
+    // SAFETY: the linker defines the two symbols as the bounds of the table.
+    addresses.step_by(size_of::<Relocation>()).map(|address| unsafe { &*(address as *const Relocation) })
+}
+
+#[cfg(not(target_feature = "crt-static"))]
+fn list_relocations(object: &LoadedObject) -> impl Iterator<Item = &Relocation> {
+    /// `DT_RELA` with `DT_RELASZ`, and `DT_JMPREL` with `DT_PLTRELSZ`.
+    const TABLE_TAGS: [[usize; 2]; 2] = [[7, 8], [23, 2]];
+    // SAFETY: both tables consist of relocations.
+    TABLE_TAGS.into_iter().flat_map(|tags| unsafe { object.get_table(tags) })
+}
+
+/// The guard's math functions cannot replace calls inside a shared libm, whose variants with FMA round differently.
+#[cfg(not(target_feature = "crt-static"))]
+fn disable_fused_multiply_add() -> io::Result<()> {
+    /// For FMA and FMA4, the index of the leaf in `<sys/platform/x86.h>`, and the bit of ECX.
+    const FEATURES: [(u32, u32); 2] = [(0, 12), (2, 16)];
+    /// Returns the four registers that `cpuid` reported, and then the bits of them that glibc uses.
+    type GetLeaf = extern "C" fn(u32) -> *mut [[u32; 4]; 2];
+    // SAFETY: since version 2.33, glibc defines the symbol with this signature.
+    unsafe {
+        let symbol = libc::dlsym(libc::RTLD_DEFAULT, c"__x86_get_cpuid_feature_leaf".as_ptr());
+        let Some(get_leaf) = std::mem::transmute::<*mut libc::c_void, Option<GetLeaf>>(symbol) else { return Ok(()) };
+        FEATURES.into_iter().try_for_each(|(leaf_index, bit)| {
+            let active_bits = &raw mut (*get_leaf(leaf_index))[1][2];
+            write_protected_value(active_bits, *active_bits & !(1 << bit))
+        })
+    }
+}
