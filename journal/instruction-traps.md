@@ -43,6 +43,8 @@ collects the tests, so the harness knows the seed and the declared inputs first,
 
 ## Shared libraries
 
+This was later replaced by a table per library: see [that bug](bug-unguarded-native-code.md).
+
 A build archives its libraries, so it can edit the copies. `rdrand`, `rdseed` and `rdpid` become `ud1`, which differs in one
 byte and keeps the operand, so the guard needs no table. Stripped libraries have no symbols, and a linear sweep could corrupt
 OpenSSL's tables in `.text`, so the unwind table lists the functions. `cpuid` stays, because the loader's `IFUNC` resolvers

@@ -54,6 +54,8 @@ At full length, `relay-chain` cost 2.9 to 4.0% and `quic` (`run_length=10`) -0.1
 
 ## C libraries and constructors
 
+C variables are no longer shared without a declaration: see [that bug](bug-shared-c-statics.md).
+
 C's variables use the same mechanism, so they cost the same per variable; `quic-relay` had 270 variables with aws-lc's. Two hosts get separate
 in-memory SQLite databases. Two exceptions were needed:
 

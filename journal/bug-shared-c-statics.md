@@ -1,0 +1,32 @@
+# Hosts shared C statics without notice
+
+Found by the independent tests of the guard and of dynamic builds. The set-up function's case and that of shared libraries were in the manual.
+
+| Symptom | Cause |
+| --- | --- |
+| A session counter in C survived a restart, so a test for reused IDs passed | A constructor of any library had stored a heap pointer, which was taken for a change by the set-up function |
+| Two hosts shared a counter after the set-up function had called an unrelated library | One modified variable made all of them shared |
+| Two hosts shared a counter in a shared library. Its exported variable was 0 on the second host | Its segments were not paged, but a copy relocation had moved that variable to the executable's |
+| A constructor's random ID was equal in all processes | Constructors were repeated only if they had allocated |
+
+## Fix
+
+Each process repeats the constructors of C, like those of Rust, if they leave heap memory, draw entropy or read the process ID.
+Only those that changed an isolated variable are repeated, which leaves out libstdc++ and aws-lc, whose variables are shared.
+
+After the set-up function has modified a C variable, hosts inherit the values, so its objects stay valid. A host's modification is then
+`shared_static`. Sharing only the modified library was rejected: the executable does not tell which archive a variable is from, and that
+library's counters would still be shared silently.
+
+The writable segment of each shared library outside the C runtime is paged as one variable.
+
+A first version crashed in every dynamic build. lld appends the targets of copy relocations after the aligned end of the paged
+section, which shifted the page indices of the libraries. Those few variables are now exchanged one by one.
+
+## Cost
+
+A test whose set-up function and hosts both modify C statics needs `share_statics("c::*")`. Repeated constructors add to each start of a process.
+
+## Tests
+
+The scenarios `library_statics_*`, `host_modifies_library_after_set_up` and `*_draws_in_each_process` in `end_to_end/native_code.rs`.

@@ -1,0 +1,37 @@
+# Native code that the guard did not see
+
+Found by the independent tests of the guard and of dynamic builds. The gaps in shared libraries were already in the manual.
+
+| Symptom | Cause |
+| --- | --- |
+| A shared library's constructor, or one with a priority below 100, sent the real time, and the seed passed | The entry point was a constructor of priority 100 |
+| `target_clones` and libm's `cexp` gave another hash on another CPU | The loader runs IFUNC resolvers before any trap exists |
+| In a shared library, `cpuid` saw the real CPU, and under qemu-user `syscall` reached the kernel. Natively, `qsort`, `gmtime_r` and OpenSSL were escapes | Only `rdrand` was trapped there, and seccomp can only deny |
+| `rdrand` in assembly drew real entropy | Decoding stopped at the next label, and skipped symbols without a type |
+| Replay loaded the machine's copy of a library | Another library's `DT_RPATH` precedes `--library-path` |
+
+## Fix
+
+- The entry point is in `.preinit_array`, which precedes the constructors of libraries too. It calls those of the C runtime itself, and
+  all others under the guard, in the order of `DT_NEEDED`. A function that precedes it in that array is `unsupported`.
+- The build lists the trapped instructions of each library, and the guard arms them as it does the executable's. The archived copies
+  are no longer edited. Editing them cannot work for `cpuid`, which resolvers execute before a handler exists.
+- Once `cpuid` is trapped, the guard clears libgcc's `__cpu_model` and glibc's FMA bits, and repeats the resolvers of the executable and of libm.
+- A global symbol without a type is a function. A label is decoded if decoded code continues at it or branches to it. Decoding every
+  label was rejected: a trap inside a table of constants would corrupt the table.
+- The runner inhibits the search path of every archived library.
+
+## What remains
+
+- The resolvers of other shared libraries. Each has a private `__cpu_model` without a symbol, and other objects bind its exported functions.
+- `cpuid` and `rdrand` in generated code. A search for their bytes was rejected without being built: `cpuid` has two bytes, so it would
+  match in most large code, and a page that is both writable and executable has no moment at which to search.
+
+## Cost
+
+A dynamic build arms the system calls of libc.so in each run, which copies those pages. That time was not measured.
+A library whose constructor reads the real clock or a file now ends the run, as it does when it is linked statically.
+
+## Tests
+
+`end_to_end/native_code.rs` links one C++ library both ways, and compares the hashes with those on an emulated CPU.
