@@ -33,6 +33,10 @@ Instead, the regular check runs once, with the modified thread-locals of one thr
 turns. An invariant that does not use them notices nothing. If it modifies one, or fails with them twice and passes without them
 in between, the run is `shared_static`. Only the final check is repeated for all threads.
 
+The first version copied pointers unchanged. An independent test showed that an invariant which overwrote an element of its own
+thread-local `Vec` then changed the host's. Each word that can be a pointer now gets an offset that leads to unmapped memory, and the
+fault is reported as `shared_static`. An integer that is mistaken for one is seen only by a wrong invariant.
+
 ## What remains
 
 - A client's read of a `LazyLock` initializes its copy. That looks like any client's use of a lazy constant, such as a regex.
@@ -48,4 +52,4 @@ hot static of a dependency. That time was not measured.
 
 ## Tests
 
-`sources/statics/checks.rs` has nine wrong checks, all of which passed before, and correct ones that must still pass.
+`sources/statics/checks.rs` has ten wrong checks, all of which passed before, and correct ones that must still pass.

@@ -19,6 +19,9 @@ use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+/// The guard resumes an access after `SIGSEGV`, so valgrind must keep every register and the instruction pointer current.
+const VALGRIND_OPTIONS: &str =
+    "--px-default=allregs-at-mem-access --px-file-backed=allregs-at-mem-access --vex-guest-chase=no";
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// A command that wraps a run's process, such as `qemu-x86_64 -cpu Nehalem`. It is split into words as by a shell.
@@ -400,6 +403,8 @@ impl Executable {
             remove_secret_variables(&mut command);
             // glibc reads this before the harness starts, and it can change the size of thread-local storage.
             command.env_remove("GLIBC_TUNABLES");
+            let user_options = std::env::var("VALGRIND_OPTS").unwrap_or_default();
+            command.env("VALGRIND_OPTS", format!("{VALGRIND_OPTIONS} {user_options}"));
         } else {
             command.env_clear();
         }

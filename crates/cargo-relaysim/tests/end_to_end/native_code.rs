@@ -89,6 +89,16 @@ fn hashes_are_equal_on_another_cpu() {
 }
 
 #[test]
+#[ignore = "needs valgrind"]
+fn hash_is_equal_under_valgrind() {
+    const TEST: &str = "library_statics_are_isolated";
+    let [expected, actual] = ["--runner=env", "--runner=valgrind -q --tool=none"].map(|runner| {
+        list_verdicts(&STATIC_PROJECT, &[TEST, runner, "--hang-timeout=10m"])[TEST]["trace_hash"].clone()
+    });
+    assert_eq!(actual, expected);
+}
+
+#[test]
 fn refused_stack_gives_no_verdict() {
     let output = run_campaign(&STATIC_PROJECT, &["stacks_are_mapped", "--runner=prlimit --data=1000000000"]);
     output.assert_exit_code(4).assert_contains("cannot map memory");

@@ -1,6 +1,7 @@
 //! Each incarnation has its own statics, and each simulated thread its own thread-locals, in every kind of build.
 
 use std::collections::BTreeSet;
+use std::sync::LazyLock;
 
 use crate::fixture::{CommandOutput, Project, run_command};
 
@@ -42,6 +43,7 @@ const EXPECTED_FAILURES: &[(&str, &str, &str)] = &[
     ("checks::invariant_reads_a_thread_local", "shared_static", "statics::REQUEST_COUNT"),
     ("checks::last_check_reads_a_thread_local", "shared_static", "statics::REQUEST_COUNT"),
     ("checks::invariant_modifies_a_thread_local", "shared_static", "own copy of statics::REQUEST_COUNT"),
+    ("checks::invariant_overwrites_a_thread_local_buffer", "shared_static", "own copy of statics::BUFFER"),
     ("checks::invariant_reads_after_with_host", "shared_static", "own copy of statics::NEXT_ID"),
     ("checks::invariant_fails_once", "invariant", "history: once"),
     ("checks::filter_reads_a_static", "shared_static", "own copy of statics::NEXT_ID"),
@@ -98,13 +100,29 @@ fn check_verdicts(output: CommandOutput) -> BTreeSet<String> {
         .collect()
 }
 
+fn run_quick_dynamic_build(arguments: &[&str]) -> CommandOutput {
+    static PROJECT: LazyLock<Project> = LazyLock::new(|| {
+        let project = Project::new("statics").separate_target_directory();
+        write_sources(&project);
+        project.append_to_file("Cargo.toml", "[package.metadata.relaysim]\ndynamic-linking = true\n");
+        project.append_to_file(".cargo/config.toml", "strip = true\n");
+        project
+    });
+    run_command(PROJECT.create_relaysim_command(&CAMPAIGN_ARGUMENTS).args(arguments).env("RUSTFLAGS", "-Cdebuginfo=0"))
+}
+
 #[test]
 fn quick_dynamic_build_without_debug_information() {
-    let project = Project::new("statics").separate_target_directory();
-    write_sources(&project);
-    project.append_to_file("Cargo.toml", "[package.metadata.relaysim]\ndynamic-linking = true\n");
-    project.append_to_file(".cargo/config.toml", "strip = true\n");
-    check_verdicts(run_command(project.create_relaysim_command(&CAMPAIGN_ARGUMENTS).env("RUSTFLAGS", "-Cdebuginfo=0")));
+    check_verdicts(run_quick_dynamic_build(&[]));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG wrong-copy-of-static:")]
+fn client_that_reads_a_lazy_static_of_the_hosts_is_named() {
+    let verdicts =
+        run_quick_dynamic_build(&["client_reads_a_lazy_static", "--output-directory=../lazy"]).parse_verdicts();
+    assert!(verdicts[0]["status"] != "passed", "KNOWN BUG wrong-copy-of-static: the client read its own copy");
+    assert_eq!(verdicts[0]["kind"], "shared_static");
 }
 
 #[test]

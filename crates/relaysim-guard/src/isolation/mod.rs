@@ -85,7 +85,14 @@ pub(crate) fn start_isolation(table: &'static StaticTable) {
 
 /// Returns whether the segmentation fault at `address` was the use of an isolated static, which can now be repeated.
 pub(crate) fn handle_fault(address: usize) -> bool {
-    with_state(|state| state.pager.handle_fault(address)) == Some(true)
+    let handle_fault = |state: &mut State| {
+        let is_handled = state.pager.handle_fault(address);
+        if !is_handled && let Some(symbol) = state.threads.find_followed_variable(address) {
+            state.pager.violation = Some(Violation { restriction: Restriction::UseByInvariant, symbol });
+        }
+        is_handled
+    };
+    with_state(handle_fault) == Some(true)
 }
 
 /// Returns a key for the futex at `address`. It differs between the copies of a static, which have one address.

@@ -2,7 +2,8 @@
 //!
 //! Each has its own copy of the real thread's storage and control block, which the thread pointer register selects.
 
-use crate::memory::address_space::STACK;
+use super::rules::list_words;
+use crate::memory::address_space::{MAPPINGS, STACK};
 use crate::memory::heaps::with_side_heap;
 use crate::sys::float_mode::FloatMode;
 use crate::sys::kernel::{__getauxval, call_kernel};
@@ -13,6 +14,8 @@ use std::cell::Cell;
 use std::hint::black_box;
 
 const WORD_SIZE: usize = size_of::<usize>();
+/// Added to each pointer in a substituted value, so that following it faults instead of reaching a host's memory.
+const POISON_OFFSET: usize = 1 << 46;
 /// The offset of the thread ID in glibc's `struct pthread`. It identifies the owner of a recursive mutex.
 const THREAD_ID_OFFSET: usize = if cfg!(target_arch = "x86_64") { 0x2d0 } else { 0xd0 };
 /// Above every real thread ID.
@@ -167,16 +170,29 @@ impl Threads {
             let symbol = self.guarded_symbols[index];
             if *self.read_thread_variable(thread, symbol) != self.template[self.locate_variable(symbol)] {
                 with_side_heap(|| {
-                    let values = [self.current, thread].map(|thread| self.read_thread_variable(thread, symbol).into());
-                    self.substitutions.push((symbol, values));
+                    let [own_value, mut host_value]: [Box<[u8]>; 2] =
+                        [self.current, thread].map(|thread| self.read_thread_variable(thread, symbol).into());
+                    for bytes in host_value.as_chunks_mut().0 {
+                        let word = usize::from_ne_bytes(*bytes);
+                        if (STACK.start..MAPPINGS.end).contains(&word) {
+                            *bytes = (word + POISON_OFFSET).to_ne_bytes();
+                        }
+                    }
+                    // SAFETY: the variable is inside the block. The run ends if the duplicate is modified or followed.
+                    unsafe { self.get_address(self.current, symbol).copy_from(host_value.as_ptr(), symbol.size) };
+                    self.substitutions.push((symbol, [own_value, host_value]));
                 });
-                // SAFETY: the variable is inside both blocks. The run ends if the duplicate is modified.
-                unsafe {
-                    self.get_address(thread, symbol).copy_to(self.get_address(self.current, symbol), symbol.size)
-                };
             }
         }
         Some(self.substitutions.first()?.0)
+    }
+
+    /// Returns the substituted variable whose pointer has caused a fault at `address`.
+    pub fn find_followed_variable(&self, address: usize) -> Option<&'static StaticSymbol> {
+        // The allocator can fault first in its table of owners, which has a sixteenth of the heap's size.
+        let substitutions = self.substitutions.iter().filter(|_| address >= POISON_OFFSET / 16);
+        let words = substitutions.flat_map(|(symbol, [_, value])| list_words(value).map(|word| (*symbol, word)));
+        Some(words.min_by_key(|(_, word)| word.abs_diff(address))?.0)
     }
 
     /// Reverts [`Self::substitute_variables`]. Returns a variable that has been modified since.

@@ -2,7 +2,7 @@
 
 use crate::scenario::{DELAY, add_client, add_hosts, add_servers};
 use relaysim::{FilterAction, Sim, with_host};
-use statics::{NEXT_ID, REQUEST_COUNT, SESSIONS, handle_request};
+use statics::{BUFFER, NEXT_ID, REQUEST_COUNT, SESSIONS, handle_request};
 use std::hint::black_box;
 use std::sync::atomic::Ordering::Relaxed;
 use tokio::time::sleep;
@@ -42,6 +42,12 @@ fn last_check_reads_a_thread_local(sim: &mut Sim) {
 fn invariant_modifies_a_thread_local(sim: &mut Sim) {
     add_servers(sim, handle_request);
     add_limit(sim, || REQUEST_COUNT.replace(0).min(1));
+}
+
+#[relaysim::test]
+fn invariant_overwrites_a_thread_local_buffer(sim: &mut Sim) {
+    add_hosts(sim, |_| async { BUFFER.set(vec![1]) });
+    add_limit(sim, || (BUFFER.with_borrow_mut(|buffer| buffer.fill(2)), 0).1);
 }
 
 #[relaysim::test]
