@@ -12,10 +12,6 @@ pub(crate) const REJECTION_SEED_COUNT: u64 = 10;
 const MIN_TIMED_OUT_SEED_COUNT: i64 = 10;
 const BUCKETS_PER_DOUBLING: f64 = 16.0;
 
-pub(crate) fn compute_hang_timeout(lease: &Lease) -> Duration {
-    verdict_policy::compute_hang_timeout(lease.hang_timeout, lease.provisional_outcome.is_some())
-}
-
 /// Returns the run timeout of `lease`, whose submission currently has `default_run_timeout`.
 pub(crate) fn compute_run_timeout(lease: &Lease, default_run_timeout: Duration) -> Duration {
     let earlier = lease.provisional_outcome.as_ref().map(|earlier| &earlier.outcome);
@@ -64,7 +60,7 @@ mod tests {
         let mut lease = Lease { hang_timeout: Duration::from_mins(5), ..Lease::default() };
         assert_eq!(compute_run_timeout(&lease, Duration::from_mins(10)), Duration::from_mins(10));
         lease.provisional_outcome = Some(hang);
-        assert_eq!(compute_hang_timeout(&lease), Duration::from_mins(30));
+        assert_eq!(verdict_policy::compute_hang_timeout(lease.hang_timeout, true), Duration::from_mins(30));
         assert_eq!(compute_run_timeout(&lease, Duration::from_mins(10)), Duration::from_mins(70));
         lease.run_timeout = Some(Duration::from_secs(1));
         assert_eq!(compute_run_timeout(&lease, Duration::from_mins(10)), Duration::from_secs(1));

@@ -68,7 +68,7 @@ pub struct Lease {
 pub struct ProvisionalOutcome {
     /// Its result.
     pub outcome: Outcome,
-    /// Its bundle, which cannot be regenerated if the other execution differs.
+    /// Its bundle, which cannot be regenerated if the other execution differs. Empty if an audit has none.
     pub bundle_key: String,
     /// The wall time of the provisional executions that this one replaced.
     #[serde(default)]

@@ -16,6 +16,8 @@ pub struct Observation {
     pub on_event: Option<EventHook>,
     /// Receives the hash after every 128 events. It must not call this crate.
     pub on_checkpoint: Option<fn(Checkpoint)>,
+    /// The summary gets the hash of this many events.
+    pub checkpoint_event_count: Option<u64>,
     /// [`Hooks::on_pause`] is called at the end of the first instant with this many events in all.
     pub pause_event_count: Option<u64>,
     /// Postpones that pause until this virtual time.

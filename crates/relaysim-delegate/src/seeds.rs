@@ -1,23 +1,26 @@
 //! Runs the seeds of one test, and saves the first failure.
 
 use std::env::{self, VarError};
+use std::fmt::Display;
 use std::fs::File;
 use std::num::NonZeroU64;
 use std::path::Path;
 use std::time::Duration;
 
 use relaysim_format::{
-    BuildDescription, BuildId, Bundle, Expectations, Failure, FailureCause, RunRequest, RunSpec, SeedRange,
+    BuildDescription, BuildId, Bundle, Expectations, Failure, FailureCause, Outcome, RunRequest, RunSpec, SeedRange,
 };
-use relaysim_runner::verdict_policy::{compute_default_run_timeout, compute_hang_timeout, extend_run_timeout};
+use relaysim_runner::verdict_policy::{compute_default_run_timeout, extend_run_timeout};
 use relaysim_runner::{
     Cancellation, EarlierExecution, Executable, Resolution, RunTimeout, SeedExecution, VerificationRate, archive_build,
-    capture_bundle_divergence, format_failure_key, merge_mismatch, render_failure, render_log_line, resolve_seed,
+    capture_bundle_divergence, create_seed_request, format_failure_key, merge_mismatch, render_failure,
+    render_log_line, replay_failure, resolve_seed,
 };
 
 use crate::Result;
 
 const SEED_COUNT_VARIABLE: &str = "RELAYSIM_SEED_COUNT";
+const WORKER_NAME: &str = "cargo-test";
 const DEFAULT_SEED_COUNT: u64 = 16;
 
 pub(crate) fn read_seed_count() -> Result<u64> {
@@ -42,23 +45,15 @@ pub(crate) fn run_seeds(
         // A range may be too short for the sample, so its first seed always runs twice.
         let is_sampled = seed == seeds.first() || VerificationRate::DEFAULT.includes_seed(seed);
         let run_timeout = compute_default_run_timeout(pass_durations.get(pass_durations.len() / 2).copied());
-        let mut earlier: Option<EarlierExecution> = None;
-        let SeedExecution { outcome, bundle } = loop {
-            let hang_timeout = compute_hang_timeout(RunRequest::DEFAULT_HANG_TIMEOUT, earlier.is_some());
-            let request = RunRequest { hang_timeout, ..RunRequest::new(RunSpec { seed, ..spec.clone() }) };
-            let earlier_outcome = earlier.as_ref().map(|earlier| &earlier.outcome);
-            let run_timeout = extend_run_timeout(run_timeout, RunRequest::DEFAULT_HANG_TIMEOUT, earlier_outcome);
-            let execution = (executable.clone().with_run_timeout(RunTimeout::new(run_timeout)))
-                .execute_seed(&request, &Cancellation::new())
-                .map_err(|error| format!("seed {seed} did not run: {error}"))?;
-            let current =
-                SeedExecution::new(build_id, Some(description.clone()), request.spec, execution, "cargo-test")?;
-            match resolve_seed(earlier, current, is_sampled)? {
-                Resolution::Rerun(execution) => earlier = Some(execution.into()),
-                Resolution::Mismatch(executions) => break merge_mismatch(*executions),
-                Resolution::Verdict { execution, .. } => break execution,
+        let (spec, mut earlier) = (RunSpec { seed, ..spec.clone() }, None);
+        let result = decide_seed(executable, (build_id, description), &spec, is_sampled, run_timeout, &mut earlier);
+        let SeedExecution { outcome, bundle } = result.map_err(|error| match earlier {
+            Some(SeedExecution { outcome: Outcome { failure: Some(cause), .. }, bundle }) => {
+                let report = report_failure(executable, bundle, cause, output_directory);
+                format!("{report}\n  note: the failure is unconfirmed: {error}").into()
             }
-        };
+            _ => error,
+        })?;
         if let Some(cause) = outcome.failure {
             return Err(report_failure(executable, bundle, cause, output_directory).into());
         }
@@ -72,6 +67,41 @@ pub(crate) fn run_seeds(
     expectations.list_unmet().iter().for_each(|message| println!("warning: {message}"));
     println!("seeds {seeds} passed");
     Ok(())
+}
+
+/// Returns the execution that is the verdict of `spec`. After an error, `provisional` has the one that awaited it.
+fn decide_seed(
+    executable: &Executable,
+    (build_id, description): (BuildId, &BuildDescription),
+    spec: &RunSpec,
+    is_sampled: bool,
+    run_timeout: Duration,
+    provisional: &mut Option<SeedExecution>,
+) -> Result<SeedExecution> {
+    let (hang_timeout, cancellation) = (RunRequest::DEFAULT_HANG_TIMEOUT, &Cancellation::new());
+    let describe_error = |error: &dyn Display| format!("seed {} did not run: {error}", spec.seed);
+    loop {
+        let earlier = provisional.clone().map(EarlierExecution::from);
+        let request = create_seed_request(spec.clone(), hang_timeout, earlier.as_ref());
+        let run_timeout =
+            extend_run_timeout(run_timeout, hang_timeout, earlier.as_ref().map(|earlier| &earlier.outcome));
+        let executable = executable.clone().with_run_timeout(RunTimeout::new(run_timeout));
+        let execution = executable.execute_seed(&request, cancellation).map_err(|error| describe_error(&error))?;
+        let current = SeedExecution::new(build_id, Some(description.clone()), request.spec, execution, WORKER_NAME)?;
+        match resolve_seed(earlier, current, is_sampled).map_err(|error| describe_error(&error))? {
+            Resolution::Rerun(execution) => *provisional = Some(execution),
+            Resolution::Mismatch(executions) => return Ok(merge_mismatch(*executions)),
+            Resolution::Verdict { execution, needs_replay: false, .. } => return Ok(execution),
+            Resolution::Verdict { execution, .. } => {
+                return Ok(
+                    match replay_failure(&executable, &execution.bundle, hang_timeout, WORKER_NAME, cancellation)? {
+                        Some(replay) => merge_mismatch([execution, replay]),
+                        None => execution,
+                    },
+                );
+            }
+        }
+    }
 }
 
 /// Prints the log of `bundle`, saves it, and returns the report of its failure.

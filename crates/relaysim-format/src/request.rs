@@ -63,6 +63,9 @@ pub struct Capture {
     pub tls_secrets: bool,
     /// Whether to stream the hash after every 128 events.
     pub checkpoints: bool,
+    /// The summary gets the hash of this many events as its `requested_checkpoint`. Older builds ignore it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checkpoint_event_count: Option<u64>,
     /// Lists the tasks that are alive after this virtual time, or at an earlier end of the run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub task_list_time_ns: Option<u64>,

@@ -129,6 +129,9 @@ pub struct Checkpoint {
 pub struct TraceExcerpt {
     /// Evenly spaced hashes over the whole run.
     pub checkpoints: Vec<Checkpoint>,
+    /// The hash at the event count that the request named, for an exact comparison with a hang.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub requested_checkpoint: Option<Checkpoint>,
     /// The last fault and process lifecycle events, each with its event index.
     pub lifecycle_records: Vec<(u64, TraceRecord)>,
     /// The `FaultStart` events before those: all that had not ended by then, and at least one of each fault.

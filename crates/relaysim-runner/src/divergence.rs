@@ -38,6 +38,16 @@ pub(crate) fn is_truncation(prefix: &RunSummary, whole: &RunSummary) -> bool {
         && prefix.counters.event_count <= whole.counters.event_count
         && compare_checkpoints(prefix, whole).all(|(_, is_equal)| is_equal)
         && prefix_records.iter().zip(whole_records).all(|(left, right)| left == right)
+        && (whole.trace.requested_checkpoint).is_none_or(|checkpoint| {
+            checkpoint.event_count != prefix.counters.event_count || checkpoint.hash == prefix.trace_hash
+        })
+}
+
+/// Returns whether [`is_truncation`] holds, and has compared every event of `prefix` or a hash that covers it.
+pub(crate) fn is_proven_truncation(prefix: &RunSummary, whole: &RunSummary) -> bool {
+    let start_index = find_divergent_range(prefix, whole).0.start;
+    let has_records = [prefix, whole].iter().all(|summary| summary.trace.final_start_index <= start_index);
+    is_truncation(prefix, whole) && (has_records || prefix.trace_hash == whole.trace_hash)
 }
 
 /// Lists the checkpoints of `expected` at which `actual` has one too, each with whether the hashes are equal.

@@ -1,6 +1,6 @@
 //! Repeats a nondeterministic run until two executions show both sides of the first differing event.
 
-use crate::divergence::{compare_final_records, find_divergent_range};
+use crate::divergence::{compare_final_records, find_divergent_range, is_hang};
 use crate::{Cancellation, Executable};
 use relaysim_format::protocol::Frame;
 use relaysim_format::{Bundle, DivergentEvent, EventWindow, RunRequest, RunSpec, RunSummary, TraceRecord};
@@ -15,16 +15,19 @@ const MAX_RECORD_COUNT: u64 = 4 << 20;
 
 /// Applies [`capture_divergence`] to the two executions of `bundle`, if it has two.
 pub fn capture_bundle_divergence(executable: &Executable, bundle: &mut Bundle, cancellation: &Cancellation) {
-    let spec = bundle.create_replay_spec();
+    // The two inputs can be what differs. But the schedule of a hang lacks the later faults.
+    let replay_spec = bundle.create_replay_spec();
+    let specs = [&bundle.spec, if is_hang(&bundle.summary) { &bundle.spec } else { &replay_spec }];
     if let Some(divergent_summary) = &mut bundle.divergent_summary {
-        capture_divergence(executable, &spec, [&mut bundle.summary, divergent_summary], cancellation);
+        capture_divergence(executable, &specs, [&mut bundle.summary, divergent_summary], cancellation);
     }
 }
 
 /// Sets `divergent_event` in both summaries, unless their final records show the difference or it does not recur.
+/// The executions alternate between `specs`.
 pub fn capture_divergence(
     executable: &Executable,
-    spec: &RunSpec,
+    specs: &[&RunSpec],
     [first, second]: [&mut RunSummary; 2],
     cancellation: &Cancellation,
 ) {
@@ -33,7 +36,7 @@ pub fn capture_divergence(
         return;
     }
     let indices = range.start..range.end.min(range.start.saturating_add(MAX_RECORD_COUNT));
-    let mut request = RunRequest::new(spec.clone());
+    let mut request = RunRequest::new(RunSpec::default());
     request.hang_timeout = RunRequest::SINGLE_ATTEMPT_HANG_TIMEOUT;
     request.capture.events = Some(EventWindow { indices: indices.clone(), ..EventWindow::default() });
 
@@ -43,6 +46,7 @@ pub fn capture_divergence(
         if execution_index >= 2 && start_time.elapsed() > MAX_WALL_TIME {
             return;
         }
+        request.spec.clone_from(specs[execution_index as usize % specs.len()]);
         let mut records = Vec::new();
         let result = executable.execute_streaming(&request, cancellation, |frame| match frame {
             Frame::Event(event) if indices.contains(&event.index) => records.push(event.record),

@@ -4,6 +4,7 @@
 mod backtrace;
 mod bundle_key;
 mod child;
+mod confirmation;
 mod divergence;
 mod divergence_capture;
 mod durable_file;
@@ -29,6 +30,7 @@ mod verification;
 pub use backtrace::{LocationCache, SourceFrame, resolve_backtrace};
 pub use bundle_key::{format_digest_suffix, format_failure_key};
 pub use child::Cancellation;
+pub use confirmation::{ReplayError, create_seed_request, replay_failure};
 pub use divergence::{describe_divergence, has_divergent_hang};
 pub use divergence_capture::{capture_bundle_divergence, capture_divergence};
 pub use durable_file::{create_ignored_directory, write_durably};
@@ -46,7 +48,8 @@ pub use render::{
 };
 pub use run_timeout::RunTimeout;
 pub use seed_resolution::{
-    EarlierExecution, MissingBundleError, Resolution, SeedExecution, merge_mismatch, needs_earlier_bundle, resolve_seed,
+    EarlierExecution, IncompleteRerunError, Resolution, SeedExecution, merge_mismatch, needs_earlier_bundle,
+    resolve_seed,
 };
 pub use snapshot::{DEFAULT_SNAPSHOT_MEMORY_BYTES, ResumedRun, SnapshotClient, SnapshotServer, SnapshotSet};
 pub use storage::{

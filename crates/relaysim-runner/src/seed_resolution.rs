@@ -1,6 +1,7 @@
 //! Takes a seed from its executions to the outcome and bundle of its verdict, for campaigns and plain `cargo test` alike.
 
 use crate::Execution;
+use crate::divergence::is_proven_truncation;
 use crate::verdict_policy::{Decision, decide_seed, describe_nondeterminism, is_hang};
 use relaysim_format::{
     BuildDescription, BuildId, Bundle, Failure, FailureCause, Outcome, RunResult, RunSpec, RunSummary, TraceExcerpt,
@@ -68,13 +69,15 @@ pub enum Resolution {
         execution: SeedExecution,
         /// The worker of the execution that confirmed it.
         compared_worker: Option<String>,
+        /// Whether it is a failure that is final only after [`crate::replay_failure`].
+        needs_replay: bool,
     },
 }
 
-/// The earlier execution is the verdict, but its bundle is lost.
+/// A hang follows a completed execution. It neither replays a failure, nor is it proven to be a prefix of a pass.
 #[derive(Debug, thiserror::Error)]
-#[error("this execution hung, and the store lacks the bundle of the earlier execution that completed")]
-pub struct MissingBundleError;
+#[error("this execution exceeded the hang timeout, although an earlier one completed")]
+pub struct IncompleteRerunError;
 
 /// Returns whether [`resolve_seed`] reads the bundle of the execution with the outcome `earlier`.
 pub fn needs_earlier_bundle(earlier: &Outcome, current: &Outcome) -> bool {
@@ -86,26 +89,46 @@ pub fn resolve_seed(
     earlier: Option<EarlierExecution>,
     current: SeedExecution,
     is_sampled: bool,
-) -> Result<Resolution, MissingBundleError> {
+) -> Result<Resolution, IncompleteRerunError> {
+    // The hash and the event count of a hang suffice for the comparison with a requested checkpoint.
+    let earlier: Option<EarlierExecution> =
+        earlier.map(
+            |earlier| if is_hang(&earlier.outcome) { earlier.into_execution(&current.bundle).into() } else { earlier },
+        );
     let earlier_bundle = earlier.as_ref().and_then(|earlier| earlier.bundle.as_ref());
     let summaries = earlier_bundle.map(|earlier_bundle| [&earlier_bundle.summary, &current.bundle.summary]);
     let earlier_outcome = earlier.as_ref().map(|earlier| &earlier.outcome);
-    let (execution, compared_worker) =
+    let current_spec = current.bundle.spec.clone();
+    let (mut execution, compared_worker) =
         match (decide_seed(earlier_outcome, &current.outcome, summaries, is_sampled), earlier) {
+            (Decision::AcceptCurrent, Some(EarlierExecution { outcome, bundle: Some(bundle) }))
+                if bundle.spec != current.bundle.spec =>
+            {
+                // `current` is a replay. The verdict keeps the original input, and the statistics of its generated faults.
+                let Outcome { worker, wall_seconds, missing_guard_layers, .. } = current.outcome;
+                let compared_worker = Some(outcome.worker.clone());
+                let outcome = Outcome { worker, wall_seconds, missing_guard_layers, ..outcome };
+                (SeedExecution { outcome, bundle }, compared_worker)
+            }
             (Decision::AcceptCurrent, earlier) => {
                 // A hang has verified only the start of a completed execution.
                 let earlier = earlier.filter(|earlier| is_hang(&earlier.outcome) == is_hang(&current.outcome));
                 (current, earlier.map(|earlier| earlier.outcome.worker))
             }
-            (Decision::AcceptEarlier, Some(EarlierExecution { outcome, bundle })) => {
-                (SeedExecution { outcome, bundle: bundle.ok_or(MissingBundleError)? }, None)
+            (Decision::AcceptEarlier, Some(EarlierExecution { outcome, bundle: Some(bundle) }))
+                if outcome.failure.is_none() && is_proven_truncation(&current.bundle.summary, &bundle.summary) =>
+            {
+                (SeedExecution { outcome, bundle }, None)
             }
+            (Decision::AcceptEarlier, _) => return Err(IncompleteRerunError),
             (Decision::ReportNondeterminism, Some(earlier)) => {
                 return Ok(Resolution::Mismatch(Box::new([earlier.into_execution(&current.bundle), current])));
             }
             (Decision::Rerun, _) | (_, None) => return Ok(Resolution::Rerun(current)),
         };
-    Ok(Resolution::Verdict { execution, compared_worker })
+    execution.bundle.summary.trace.requested_checkpoint = None;
+    let needs_replay = execution.outcome.failure.is_some() && execution.bundle.create_replay_spec() != current_spec;
+    Ok(Resolution::Verdict { execution, compared_worker, needs_replay })
 }
 
 /// Returns the `nondeterminism` verdict of two executions. Call [`crate::capture_bundle_divergence`] on its bundle.

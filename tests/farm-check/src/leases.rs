@@ -42,6 +42,11 @@ impl Report<'_> {
         self.result.get("verdict").or(self.result.get("provisional")).map(|result| &result["outcome"])
     }
 
+    /// Like [`Self::get_outcome`], but also for an attempt that failed after its execution.
+    pub fn get_execution(&self) -> Option<&Value> {
+        self.get_outcome().or_else(|| self.result.pointer("/unsaved/outcome"))
+    }
+
     /// Returns whether the result ends the seed without a verdict.
     pub fn abandons_seed(&self) -> bool {
         ["run_timeout", "usage_error"].iter().any(|name| self.result.get(name).is_some())

@@ -128,8 +128,8 @@ impl WriteTransaction {
     }
 }
 
-/// Returns a saved hang that can have diverged from the completed execution of `verdict`.
+/// Returns a hang that can have diverged from the completed execution of `verdict`.
 fn find_uncompared_hang(verdict: &Verdict, executions: &[ReportedExecution]) -> Option<ProvisionalOutcome> {
     let mut hangs = executions.iter().filter(|execution| is_hang(&execution.outcome) && !is_hang(&verdict.outcome));
-    hangs.find_map(|hang| Some(ProvisionalOutcome::new(hang.outcome.clone(), hang.bundle_key.clone()?)))
+    hangs.next().map(|hang| ProvisionalOutcome::new(hang.outcome.clone(), hang.bundle_key.clone().unwrap_or_default()))
 }

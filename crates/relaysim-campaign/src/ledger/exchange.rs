@@ -245,13 +245,16 @@ impl WriteTransaction {
         successor: &Outcome,
         changes: &mut Changes<'_>,
     ) -> Result<(), CampaignError> {
-        for ProvisionalOutcome { outcome, bundle_key, .. } in outcomes {
-            if is_hang(&outcome) && outcome.counters.event_count <= successor.counters.event_count {
-                self.mark_hang_truncated(id, &bundle_key).await?;
-            }
-            // An audit can have the bundle of a late verdict, which equal verdicts share.
-            changes.obsolete_bundle_keys.extend(Some(bundle_key).filter(|key| !key.starts_with("failures/")));
+        // Only the provisional outcome has determined the checkpoint of the execution.
+        if let Some(ProvisionalOutcome { outcome, .. }) = outcomes.first()
+            && is_hang(outcome)
+            && outcome.counters.event_count <= successor.counters.event_count
+        {
+            self.mark_hang_truncated(id, outcome).await?;
         }
+        // An audit can have no bundle, or that of a late verdict, which equal verdicts share.
+        let keys = outcomes.into_iter().map(|outcome| outcome.bundle_key);
+        changes.obsolete_bundle_keys.extend(keys.filter(|key| !key.is_empty() && !key.starts_with("failures/")));
         Ok(())
     }
 

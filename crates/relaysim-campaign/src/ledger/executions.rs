@@ -156,10 +156,14 @@ impl WriteTransaction {
         decode_rows(query.fetch_all(&mut *self.connection).await?)
     }
 
-    /// Records that a worker has compared the trace of the hang under `bundle_key` with a longer one.
-    pub(super) async fn mark_hang_truncated(&mut self, id: &LeaseId, bundle_key: &str) -> Result<(), CampaignError> {
+    /// Records that a worker has compared the trace of `hang` with a longer one.
+    pub(super) async fn mark_hang_truncated(&mut self, id: &LeaseId, hang: &Outcome) -> Result<(), CampaignError> {
+        let campaign_id = self.find_campaign_id(id.submission_id).await?;
         for row in self.load_executions(id.submission_id, &[id.seed]).await? {
-            if row.execution.bundle_key.as_deref() == Some(bundle_key) {
+            if is_hang(&row.execution.outcome)
+                && row.execution.outcome.trace_hash == hang.trace_hash
+                && row.campaign_id == campaign_id
+            {
                 self.execute_for_row("UPDATE executions SET state = 'truncated'", &row).await?;
             }
         }

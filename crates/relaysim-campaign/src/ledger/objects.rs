@@ -108,7 +108,7 @@ impl Ledger {
         );
         let keys = parse_bundle_keys(query.fetch_all(&self.pool).await?.iter())?;
         let query = sqlx::query_scalar("SELECT bundle_key FROM verdict_conflicts WHERE bundle_key IS NOT NULL");
-        Ok(keys.into_iter().chain(query.fetch_all(&self.pool).await?).unique().collect())
+        Ok(keys.into_iter().filter(|key| !key.is_empty()).chain(query.fetch_all(&self.pool).await?).unique().collect())
     }
 
     /// Returns the bundles of a page of the verdicts after `position`, and the position of the page's last verdict.

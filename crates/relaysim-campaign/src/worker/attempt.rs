@@ -2,16 +2,15 @@
 
 use super::WorkerOptions;
 use crate::error::format_error;
-use crate::limits::compute_hang_timeout;
 use crate::protocol::{AttemptResult, Coordinator, Lease, ProvisionalOutcome};
 use crate::store::{format_pass_key, format_provisional_key};
 use crate::{CampaignError, CampaignSpec, VerifiedBuild};
 use relaysim_format::{BuildId, Bundle, BundleError, Outcome, RunRequest, Verdict};
 use relaysim_runner::verdict_policy::{Comparison, compare_outcomes, is_hang};
 use relaysim_runner::{
-    AttemptError, Cancellation, EarlierExecution, Executable, Execution, LocationCache, MissingBundleError, Resolution,
-    RunTimeout, SeedExecution, capture_bundle_divergence, format_failure_key, merge_mismatch, needs_earlier_bundle,
-    resolve_seed,
+    AttemptError, Cancellation, EarlierExecution, Executable, Execution, IncompleteRerunError, LocationCache,
+    ReplayError, Resolution, RunTimeout, SeedExecution, capture_bundle_divergence, create_seed_request,
+    format_failure_key, merge_mismatch, needs_earlier_bundle, replay_failure, resolve_seed,
 };
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
@@ -74,9 +73,20 @@ enum InfrastructureError {
     #[error(transparent)]
     Bundle(#[from] BundleError),
     #[error(transparent)]
-    MissingBundle(#[from] MissingBundleError),
+    IncompleteRerun(#[from] IncompleteRerunError),
+    #[error(transparent)]
+    Replay(ReplayError),
     #[error("the worker stopped before the store had saved the bundle")]
     Shutdown,
+}
+
+impl From<ReplayError> for InfrastructureError {
+    fn from(error: ReplayError) -> Self {
+        match error {
+            ReplayError::Attempt(error) => Self::Execution(error),
+            error => Self::Replay(error),
+        }
+    }
 }
 
 /// Kills an execution when the future that waits for it is dropped.
@@ -101,7 +111,7 @@ impl<C: Coordinator> Attempt<C> {
         };
         let result = tokio::select! {
             biased;
-            result = self.try_compute_result(position) => result,
+            result = Box::pin(self.try_compute_result(position)) => result,
             () = wait_for_timeout => Err(InfrastructureError::Shutdown),
         };
         result.unwrap_or_else(|error| match (error, self.replace_last_outcome(None)) {
@@ -116,11 +126,13 @@ impl<C: Coordinator> Attempt<C> {
         std::mem::replace(&mut self.last_outcome.lock().expect("no holder of the lock panics"), outcome)
     }
 
-    async fn run_until_cancelled<T>(
+    fn run_until_cancelled<T>(
         &self,
         operation: impl Future<Output = Result<T, InfrastructureError>>,
-    ) -> Result<T, InfrastructureError> {
-        self.cancellation.run_until_cancelled(operation).await.ok_or(AttemptError::Cancelled)?
+    ) -> impl Future<Output = Result<T, InfrastructureError>> {
+        // Each level of nesting would otherwise multiply the size of the future, and overflow a debug build's stack.
+        let operation = Box::pin(operation);
+        async { self.cancellation.run_until_cancelled(operation).await.ok_or(AttemptError::Cancelled)? }
     }
 
     async fn try_compute_result(&self, position: QueuePosition) -> Result<AttemptResult, InfrastructureError> {
@@ -131,7 +143,8 @@ impl<C: Coordinator> Attempt<C> {
                 return Ok(result);
             }
         }
-        let current = match self.execute_lease(position).await? {
+        let earlier = self.run_until_cancelled(self.load_earlier_execution(&mut position)).await?;
+        let current = match self.execute_lease(position, earlier.as_ref()).await? {
             Ok(execution) => execution,
             Err(message) => return Ok(AttemptResult::UsageError(message)),
         };
@@ -144,7 +157,7 @@ impl<C: Coordinator> Attempt<C> {
             return self.report_mismatch(earlier, second).await;
         }
         let wall_seconds = current.outcome.wall_seconds;
-        let resolution = self.resolve_execution(current).await?;
+        let resolution = self.resolve_execution(earlier, current).await?;
         self.report_resolution(resolution, wall_seconds).await
     }
 
@@ -152,6 +165,7 @@ impl<C: Coordinator> Attempt<C> {
     async fn execute_lease(
         &self,
         position: Option<QueuePosition>,
+        earlier: Option<&EarlierExecution>,
     ) -> Result<Result<SeedExecution, String>, InfrastructureError> {
         let preparation = async {
             let spec = self.campaign.spec.get_or_try_init(|| self.fetch_spec()).await?;
@@ -161,7 +175,8 @@ impl<C: Coordinator> Attempt<C> {
         };
         let (spec, build, _permit) = self.run_until_cancelled(preparation).await?;
         let run_spec = spec.to_run_spec(self.lease.id.seed);
-        let request = RunRequest { hang_timeout: compute_hang_timeout(&self.lease), ..RunRequest::new(run_spec) };
+        let request = create_seed_request(run_spec.clone(), self.lease.hang_timeout, earlier);
+        let is_replay = request.spec != run_spec;
         let execution = match self.execute_seed(request.clone(), &build).await {
             // The build was damaged after the fetch. Failing all attempts that hold it would quarantine the worker.
             Err(InfrastructureError::Campaign(_)) => {
@@ -169,7 +184,10 @@ impl<C: Coordinator> Attempt<C> {
             }
             result => result?,
         };
-        Ok(SeedExecution::new(spec.build_id, spec.description.clone(), request.spec, execution, &self.worker_name))
+        match SeedExecution::new(spec.build_id, spec.description.clone(), request.spec, execution, &self.worker_name) {
+            Err(message) if is_replay => Err(ReplayError::Rejected(message).into()),
+            result => Ok(result),
+        }
     }
 
     async fn acquire_permit(&self, mut position: Option<QueuePosition>) -> SemaphorePermit<'_> {
@@ -206,21 +224,39 @@ impl<C: Coordinator> Attempt<C> {
         if is_known_mismatch(earlier, concurrent) {
             return self.report_mismatch(earlier, second).await.map(Some);
         }
-        match self.resolve_execution(second.clone()).await {
+        match self.resolve_execution(self.load_earlier_execution(&mut None).await?, second.clone()).await {
             Ok(Resolution::Mismatch(_)) => self.report_mismatch(earlier, second).await.map(Some),
             // It had the short hang timeout, so it does not replace the second execution.
-            Ok(_) | Err(InfrastructureError::MissingBundle(_)) if is_hang(&concurrent.outcome) => Ok(None),
+            Ok(_) | Err(InfrastructureError::IncompleteRerun(_)) if is_hang(&concurrent.outcome) => Ok(None),
             resolution => self.report_resolution(resolution?, concurrent.outcome.wall_seconds).await.map(Some),
         }
     }
 
-    /// Compares `current` with the lease's provisional outcome.
-    async fn resolve_execution(&self, current: SeedExecution) -> Result<Resolution, InfrastructureError> {
-        let mut earlier = None;
-        if let Some(provisional @ ProvisionalOutcome { outcome, .. }) = &self.lease.provisional_outcome {
-            let needs_bundle = needs_earlier_bundle(outcome, &current.outcome);
-            let bundle = if needs_bundle { self.load_bundle(provisional).await? } else { None };
-            earlier = Some(EarlierExecution { outcome: outcome.clone(), bundle });
+    /// Returns the lease's provisional outcome, with its bundle if it is a failure.
+    async fn load_earlier_execution(
+        &self,
+        position: &mut Option<QueuePosition>,
+    ) -> Result<Option<EarlierExecution>, InfrastructureError> {
+        let Some(provisional) = &self.lease.provisional_outcome else { return Ok(None) };
+        let mut earlier = EarlierExecution { outcome: provisional.outcome.clone(), bundle: None };
+        if earlier.outcome.failure.is_some() {
+            // Later attempts must not wait for the store.
+            *position = None;
+            earlier.bundle = self.load_bundle(provisional).await?;
+        }
+        Ok(Some(earlier))
+    }
+
+    async fn resolve_execution(
+        &self,
+        mut earlier: Option<EarlierExecution>,
+        current: SeedExecution,
+    ) -> Result<Resolution, InfrastructureError> {
+        if let Some((earlier, provisional)) = earlier.as_mut().zip(self.lease.provisional_outcome.as_ref())
+            && earlier.outcome.failure.is_none()
+            && needs_earlier_bundle(&earlier.outcome, &current.outcome)
+        {
+            earlier.bundle = self.load_bundle(provisional).await?;
         }
         Ok(resolve_seed(earlier, current, self.lease.is_sampled)?)
     }
@@ -238,7 +274,11 @@ impl<C: Coordinator> Attempt<C> {
                 let [earlier, current] = *executions;
                 self.request_rerun(current, Some(earlier.outcome.worker)).await
             }
-            Resolution::Verdict { execution, compared_worker } => {
+            Resolution::Verdict { execution, compared_worker, needs_replay } => {
+                if needs_replay && let Some(replay) = self.replay_failure(execution.bundle.clone()).await? {
+                    self.replace_last_outcome(Some(replay.outcome.clone()));
+                    return self.request_rerun(replay, compared_worker).await;
+                }
                 self.finalize_verdict(execution, compared_worker, wall_seconds).await
             }
         }
@@ -294,6 +334,17 @@ impl<C: Coordinator> Attempt<C> {
         Ok(self.with_executable(build, execute).await??)
     }
 
+    /// Returns the replay of `bundle` if that differs from it.
+    async fn replay_failure(&self, bundle: Bundle) -> Result<Option<SeedExecution>, InfrastructureError> {
+        let preparation = async { Ok((self.fetch_build(bundle.build_id).await?, self.acquire_permit(None).await)) };
+        let (build, _permit) = self.run_until_cancelled(preparation).await?;
+        let (hang_timeout, worker_name) = (self.lease.hang_timeout, self.worker_name.clone());
+        let replay = self.with_executable(&build, move |executable, cancellation| {
+            replay_failure(executable, &bundle, hang_timeout, &worker_name, cancellation)
+        });
+        Ok(replay.await??)
+    }
+
     /// Tries to find the first differing event of the two executions in `bundle`.
     async fn capture_divergence(&self, mut bundle: Bundle) -> Result<Bundle, InfrastructureError> {
         let build = self.fetch_build(bundle.build_id).await?;
@@ -307,6 +358,9 @@ impl<C: Coordinator> Attempt<C> {
 
     /// Returns `None` if the bundle is missing or corrupt.
     async fn load_bundle(&self, provisional: &ProvisionalOutcome) -> Result<Option<Bundle>, CampaignError> {
+        if provisional.bundle_key.is_empty() {
+            return Ok(None);
+        }
         let bytes = self.context.coordinator.load_bundle(&provisional.bundle_key).await?;
         Ok(bytes.and_then(|bytes| Bundle::decode(&bytes).ok()))
     }

@@ -49,6 +49,7 @@ pub(crate) struct Trace {
     block_start_hashes: [TraceHash; RING_BLOCK_COUNT],
     checkpoints: Vec<Checkpoint>,
     checkpoint_interval: u64,
+    requested_checkpoint: Option<Checkpoint>,
     lifecycle_records: VecDeque<(u64, TraceRecord)>,
     /// By the index of the fault.
     earlier_fault_starts: BTreeMap<u32, Vec<(u64, TraceEvent)>>,
@@ -69,6 +70,7 @@ impl Trace {
             block_start_hashes: Default::default(),
             checkpoints: Vec::new(),
             checkpoint_interval: BLOCK_LENGTH,
+            requested_checkpoint: None,
             lifecycle_records: VecDeque::new(),
             earlier_fault_starts: BTreeMap::new(),
             step_start: 0,
@@ -151,6 +153,16 @@ impl Trace {
         if self.event_count.is_multiple_of(BLOCK_LENGTH) {
             self.finish_block(record.0[0]);
         }
+        match self.observation.checkpoint_event_count {
+            Some(event_count) if event_count == self.event_count => {
+                let hash = self.hash_prefix(event_count);
+                self.requested_checkpoint = Some(Checkpoint { event_count, time_ns: record.0[0], hash });
+            }
+            Some(event_count) if event_count > self.event_count => {
+                self.publish_count = self.publish_count.min(event_count)
+            }
+            _ => {}
+        }
     }
 
     fn finish_block(&mut self, time_ns: u64) {
@@ -190,12 +202,16 @@ impl Trace {
         TraceHash(xxh3_128(bytemuck::bytes_of(&[previous_hash.0, first_hash, second_hash, last_hash, length.into()])))
     }
 
+    fn hash_prefix(&self, event_count: u64) -> TraceHash {
+        let partial_length = event_count % BLOCK_LENGTH;
+        self.hash_block(event_count - partial_length, partial_length)
+    }
+
     fn get_prefix(&self, event_count: u64) -> TracePrefix {
         let first_index = if self.event_count <= BUFFER_LENGTH as u64 { 0 } else { self.event_count - RING_LENGTH };
-        let partial_length = event_count % BLOCK_LENGTH;
         TracePrefix {
             event_count,
-            hash: self.hash_block(event_count - partial_length, partial_length),
+            hash: self.hash_prefix(event_count),
             final_records: (first_index..event_count)
                 .map(|index| TraceRecord(self.buffer[get_position(index)]))
                 .collect(),
@@ -225,6 +241,7 @@ impl Trace {
             final_start_index: end - prefix.final_records.len() as u64,
             final_records: prefix.final_records,
             divergent_event: None,
+            requested_checkpoint: self.requested_checkpoint.filter(|checkpoint| checkpoint.event_count <= end),
         }
     }
 }

@@ -30,7 +30,7 @@ pub(super) fn check_mismatches(
         if let Some(conflict) = campaign.list_conflicts().find(|conflict| conflict["seed"] == seed) {
             let campaigns = evidence.campaigns.iter().filter(|other| other.spec == campaign.spec);
             let reports = campaigns.filter_map(|other| histories.get(&(other.id, seed))).flat_map(|seed| &seed.reports);
-            let has_cause = reports.filter_map(get_execution).any(|other| is_different(outcome, other));
+            let has_cause = reports.filter_map(Report::get_execution).any(|other| is_different(outcome, other));
             let has_bundle = conflict["bundle_key"]
                 .as_str()
                 .is_none_or(|key| evidence.bundle_digests.get(key).is_some_and(Result::is_ok) || campaign.is_removed);
@@ -40,17 +40,13 @@ pub(super) fn check_mismatches(
         } else if outcome["failure"]["kind"] != "nondeterminism" {
             let histories = list_shared_histories(histories, &evidence.campaigns, campaign, seed);
             for report in histories.iter().flat_map(|history| &history.reports).filter(is_counted) {
-                let is_consistent = get_execution(report).is_none_or(|other| !is_different(outcome, other));
+                let is_consistent = report.get_execution().is_none_or(|other| !is_different(outcome, other));
                 violations.check_promise(Promise::Mismatch, is_consistent, || {
                     format!("campaign {id} seed {seed}: request {} contradicts the verdict", report.request_index)
                 });
             }
         }
     }
-}
-
-fn get_execution<'a>(report: &'a Report) -> Option<&'a Value> {
-    report.get_outcome().or_else(|| report.result.pointer("/unsaved/outcome"))
 }
 
 /// The history has no traces, so a hang that is no longer than the other execution counts as its prefix.

@@ -125,3 +125,65 @@ fn campaign_waits_for_a_straggler_whose_failure_the_store_delays() {
     farm.run_relaysim(&["farm", "list"]).assert_contains("mismatch");
     farm.run_relaysim(&["replay", parse_mismatch_bundle(&output.stderr)]).assert_contains("this execution is unlucky");
 }
+
+#[test]
+fn hang_is_compared_exactly_with_a_trace_that_is_longer_than_its_excerpt() {
+    // The later executions end the search for the first differing event.
+    for (plan, expected_code) in [
+        ("0) mode=both ;; 5) mode=leak", 3),
+        ("1) mode=both ;; 5) mode=leak", 3),
+        ("0) mode=hang", 0),
+        ("1) mode=hang", 0),
+    ] {
+        let farm = Farm::new(0);
+        let options = ["--seeds=1", "--verify=all", "--jobs=1", "--hang-timeout=300ms"];
+        farm.start_local_campaign(plan, [&LONG_OPTIONS, &options]).wait_for_exit().assert_exit_code(expected_code);
+    }
+}
+
+#[test]
+fn failure_is_confirmed_only_by_a_replay_of_its_recorded_schedule() {
+    let farm = Farm::new(0);
+    let run_campaign = |[original_statement, replay_statement]: [&str; 2], options: &[&str]| {
+        let statement = format!(
+            r#"if grep -q '"schedule":null' request-$$; then {original_statement}; else {replay_statement}; fi"#
+        );
+        let mut command =
+            farm.create_command(&["run", "--message-format=json", &farm.create_runner("local", &statement)]);
+        command.args(["--fresh", "--hang-timeout=200ms", "--parameter=has_faults=true"]).args(OPTIONS).args(options);
+        Process::spawn(command.arg("--executable").arg(&farm.executable_path)).wait_for_exit()
+    };
+    // Only some seeds have automatic triggers, and therefore a second input.
+    let verdicts = run_campaign(["mode=fail", ":"], &["--seeds=0..20"]).assert_exit_code(3).parse_verdicts();
+    let verdict = verdicts.iter().find(|verdict| verdict["kind"] == "nondeterminism").unwrap();
+    let seed_option = &*format!("--seeds={}", verdict["seed"]);
+
+    let concurrent_statement = "mode=fail; mkdir first || mkdir second; until [ -e second ]; do sleep 0.05; done";
+    run_campaign([concurrent_statement, ":"], &[seed_option, "--verify=all", "--jobs=2"]).assert_exit_code(3);
+    for (statements, expected_code, expected_text) in [
+        (["mode=fail", "mode=fail"], 1, "error[panic]"),
+        (["mode=hang", "mode=hang"], 1, "error[hang]"),
+        (["mode=hang", "mode=both"], 3, "error[nondeterminism]"),
+        (["mode=fail", "mode=hang"], 4, "unconfirmed_failure"),
+    ] {
+        run_campaign(statements, &[seed_option, "--jobs=1"])
+            .assert_exit_code(expected_code)
+            .assert_contains(expected_text);
+    }
+}
+
+#[test]
+fn replay_uses_the_original_input_if_the_recorded_schedule_gives_another_trace() {
+    let farm = Farm::new(0);
+    let options = ["--seeds=0..20", "--parameter=has_faults=true", "--parameter=failure_period=1"];
+    let output = farm.start_local_campaign("*) :", [&OPTIONS, &options]).wait_for_exit();
+    let verdicts = output.assert_exit_code(1).parse_verdicts();
+    let mut paths = verdicts.iter().map(|verdict| verdict["bundle"].as_str().unwrap());
+    let has_second_input = |path: &&str| {
+        let bundle = relaysim_runner::read_bundle(path.as_ref()).unwrap();
+        bundle.spec.schedule.is_none() && bundle.create_replay_spec().schedule.is_some()
+    };
+    let runner_option = farm.create_runner("replay", r#"grep -q '"schedule":null' request-$$ || mode=leak"#);
+    let output = farm.run_relaysim(&["replay", paths.find(has_second_input).unwrap(), &runner_option]);
+    output.assert_exit_code(0).assert_contains("is from the original input");
+}

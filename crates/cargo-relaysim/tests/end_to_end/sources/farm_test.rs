@@ -11,6 +11,11 @@ fn periodic(sim: &mut relaysim::Sim) {
     if sim.get_parameter("invalid_seed") == Some(seed) {
         return;
     }
+    if sim.get_parameter("has_faults") == Some(true) {
+        sim.add_host("server", std::future::pending::<std::io::Result<()>>);
+        let profile = relaysim::FaultProfile::new("server").only([relaysim::FaultType::Restart]);
+        sim.generate_faults(profile.window(Duration::from_secs(1)..=Duration::from_secs(50)));
+    }
     sim.add_client("client", async move {
         while std::hint::black_box(is_endless) {
             (0..100_000).for_each(|index: u64| _ = std::hint::black_box([index; 128]));

@@ -1,0 +1,31 @@
+# A campaign confirmed failures with another input than their replay
+
+Independent tests of replay found three faults that broke replay in plain use: a panic at event 2^20, the scan of dead processes'
+memory, and a trigger that started no fault. Campaigns reported all of those failures as verified.
+
+## Cause
+
+A run with automatic triggers is replayed with its recorded schedule, because logging changes the edge counts that the triggers read.
+Both executions of a campaign used the generator instead. Only convention kept the two inputs equivalent, and nothing checked it.
+
+## Fix
+
+The second execution of a completed failure has the replay's input, which costs no further run. The verdict keeps the first
+execution's bundle, so it has the original input and the generator's statistics.
+
+That does not work in two cases, which replay afterwards. The schedule of a hang lacks the later faults, so an execution that
+completed the poll would be a run that the seed never has. And concurrent executions start before any schedule exists.
+
+A replay that differs is `nondeterminism`. One that hangs used to leave the first failure as the verdict. It is now a failed attempt, and
+after five the failure is reported as unconfirmed. `cargo test` shares the code. For bundles that are already stored, `replay` falls
+back to the original input.
+
+## Cost
+
+One download of the first bundle for each failure. With automatic triggers, one more execution for a hang, and for a failure whose two executions were
+concurrent.
+
+## Tests
+
+`failure_is_confirmed_only_by_a_replay_of_its_recorded_schedule` and
+`replay_uses_the_original_input_if_the_recorded_schedule_gives_another_trace`, in `end_to_end/farm/mismatches.rs`.
