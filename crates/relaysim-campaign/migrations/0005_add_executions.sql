@@ -48,3 +48,6 @@ ALTER TABLE submissions ADD COLUMN resumed_count BIGINT NOT NULL DEFAULT 0;
 CREATE TABLE pruned_passes (submission_id BIGINT PRIMARY KEY, summary TEXT NOT NULL);
 -- The progress of computing `record`, as JSON.
 ALTER TABLE history ADD COLUMN partial_record TEXT;
+
+-- A JSON array of the expired leases that count against the seed. Its times are relative to `changed_at_ms`.
+ALTER TABLE jobs ADD COLUMN expired_leases TEXT NOT NULL DEFAULT '[]';

@@ -38,6 +38,7 @@ pub struct FarmClient {
     token: Token,
     restricts_token: bool,
     retry_timeout: Duration,
+    max_retry_delay: Duration,
 }
 
 impl FarmClient {
@@ -47,7 +48,14 @@ impl FarmClient {
         assert!(!urls.is_empty(), "a client needs at least one URL");
         urls.iter().try_for_each(Self::validate_url)?;
         let transports = urls.into_iter().map(|url| Transport::new(url, ca_certificates)).collect::<Result<_, _>>()?;
-        Ok(Self { transports, url_index: Arc::default(), token, restricts_token: false, retry_timeout: Duration::MAX })
+        Ok(Self {
+            transports,
+            url_index: Arc::default(),
+            token,
+            restricts_token: false,
+            retry_timeout: Duration::MAX,
+            max_retry_delay: MAX_RETRY_DELAY,
+        })
     }
 
     /// For downloads from a server that need not be the token's farm: each request authorizes only its own path.
@@ -66,6 +74,11 @@ impl FarmClient {
 
     /// The retry timeout for an object that the ledger names. A coordinator cannot tell whether a missing one will return.
     pub const OBJECT_RETRY_TIMEOUT: Duration = Duration::from_mins(10);
+
+    /// Shortens the delay between retries to at most `delay`.
+    pub(crate) fn with_max_retry_delay(self, delay: Duration) -> Self {
+        Self { max_retry_delay: delay.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY), ..self }
+    }
 
     /// Makes a request fail once every coordinator was tried and `retry_timeout` has passed.
     pub fn with_retry_timeout(self, retry_timeout: Duration) -> Self {
@@ -240,7 +253,7 @@ impl FarmClient {
                 next_warning_time = Instant::now() + WARNING_INTERVAL;
             }
             tokio::time::sleep(retry_delay.mul_f64(0.5 + fastrand::f64() / 2.0)).await;
-            retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
+            retry_delay = self.max_retry_delay.min(retry_delay * 2);
         }
     }
 }

@@ -7,24 +7,32 @@ use relaysim_campaign::{CampaignError, CampaignId, CampaignSpec, VerifiedBuild};
 use relaysim_format::BuildId;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 /// The [`Coordinator`] of a farm's worker.
 pub struct RemoteCoordinator {
     client: FarmClient,
     build_cache: BuildCache,
+    /// That of the last response.
+    lease_duration_ms: AtomicU64,
 }
 
 impl RemoteCoordinator {
     /// Keeps the most recently used builds in a new directory in `temporary_directory`.
     pub fn new(client: FarmClient, temporary_directory: &Path) -> std::io::Result<Self> {
         client.select_random_coordinator();
-        Ok(Self { client, build_cache: BuildCache::new(temporary_directory)? })
+        Ok(Self { client, build_cache: BuildCache::new(temporary_directory)?, lease_duration_ms: u64::MAX.into() })
     }
 }
 
 impl Coordinator for RemoteCoordinator {
     async fn exchange_leases(&self, request: ExchangeRequest) -> Result<ExchangeResponse, CampaignError> {
-        self.client.exchange_leases(&request).await
+        // After an outage a lease can have as little as a sixth of its duration left.
+        let max_retry_delay = Duration::from_millis(self.lease_duration_ms.load(Ordering::Relaxed) / 15);
+        let response = self.client.clone().with_max_retry_delay(max_retry_delay).exchange_leases(&request).await?;
+        self.lease_duration_ms.store(response.lease_duration.as_millis() as u64, Ordering::Relaxed);
+        Ok(response)
     }
 
     async fn fetch_spec(&self, campaign_id: CampaignId) -> Result<CampaignSpec, CampaignError> {
@@ -48,5 +56,34 @@ impl Coordinator for RemoteCoordinator {
             Err(error) if error.is_not_found() => Ok(None),
             result => result.map(Some),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use axum::http::StatusCode;
+    use axum::routing::{get, post};
+
+    /// With the delays for the default lease duration, 40 retries take at least 50 s.
+    #[tokio::test]
+    async fn retry_delay_follows_a_short_lease_duration() {
+        static REQUEST_COUNT: AtomicU64 = AtomicU64::new(0);
+        let exchange_leases = async || match REQUEST_COUNT.fetch_add(1, Ordering::Relaxed) {
+            1..=40 => Err(StatusCode::SERVICE_UNAVAILABLE),
+            _ => Ok(axum::Json(ExchangeResponse { lease_duration: Duration::from_secs(1), ..Default::default() })),
+        };
+        let router = axum::Router::new().route("/health", get("ok\n")).route("/api/exchange", post(exchange_leases));
+        let add_header = async |response: axum::response::Response| ([(crate::api::COORDINATOR_HEADER, "1")], response);
+        let router = router.layer(axum::middleware::map_response(add_header));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let directory = tempfile::tempdir().unwrap();
+        let client = FarmClient::new(vec![url.parse().unwrap()], crate::Token::generate_random(), None).unwrap();
+        let coordinator = RemoteCoordinator::new(client, directory.path()).unwrap();
+        coordinator.exchange_leases(ExchangeRequest::default()).await.unwrap();
+        let exchange = coordinator.exchange_leases(ExchangeRequest::default());
+        tokio::time::timeout(Duration::from_secs(50), exchange).await.unwrap().unwrap();
     }
 }

@@ -107,6 +107,7 @@ impl Demand<'_> {
             fencing_token,
             nonce,
             worker: request.worker.clone(),
+            instance_id: request.instance_id,
             granted_at_ms: self.now_ms,
             expires_at_ms: self.now_ms + self.policy.get_lease_ms(),
             is_rerun: job.provisional_outcome.is_some(),

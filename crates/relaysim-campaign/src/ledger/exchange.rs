@@ -89,7 +89,7 @@ impl Ledger {
         if is_farm {
             transaction.record_health_events(health_events).await?;
         }
-        transaction.grant_leases(requests, &failing_job_flags, responses, scope).await?;
+        transaction.grant_leases(requests, &workers, &failing_job_flags, responses, scope).await?;
         if is_farm {
             let deferred_names = self.lock_heartbeats().take_deferred_names();
             transaction.save_heartbeats(workers, requests, responses, deferred_names).await?;
@@ -204,7 +204,7 @@ impl WriteTransaction {
             AttemptResult::Failed(error) | AttemptResult::Unsaved { error, .. } => {
                 changes.other_results.push(report);
                 let is_first_failure = job.count_failed_attempts(worker) == 0;
-                if is_first_failure {
+                if is_first_failure && !(job.has_failed_elsewhere(worker) && workers.has_completed_execution(worker)) {
                     health_events.push((worker.clone(), HealthEvent::FailedAttempt(error.clone())));
                 }
                 if is_first_failure && is_unhealthy && self.has_other_healthy_worker(job, worker).await? {

@@ -2,6 +2,7 @@
 //! are still idle then get work that shortens a submission's tail.
 
 use super::demand::{Candidate, Demand, RERUN_WAIT_MARGIN_MS};
+use super::heartbeat::WorkerRecords;
 use super::job::Job;
 use super::sharing::ActiveSubmission;
 use super::sql::{decode_seed, encode_seed};
@@ -12,12 +13,15 @@ use itertools::{Itertools, izip};
 
 const PAGE_ROW_COUNT: usize = 512;
 const MAX_LEASES_PER_JOB: i64 = 3;
+/// After this many attempts that did not count, a seed waits for a worker whose last attempt completed.
+const MAX_UNPROVEN_WORKER_COUNT: usize = 5;
 
 impl WriteTransaction {
     /// Adds leases to `responses`. `failing_job_flags` has [`Candidate::holds_failing_job`] for each request.
     pub(super) async fn grant_leases(
         &mut self,
         requests: &[ExchangeRequest],
+        workers: &WorkerRecords,
         failing_job_flags: &[bool],
         responses: &mut [ExchangeResponse],
         scope: Option<SubmissionId>,
@@ -43,7 +47,7 @@ impl WriteTransaction {
             // Prefetching keeps every core occupied, which would starve an earlier submission that needs an idle one.
             allows_prefetch &= submission.mean_wall_us.is_some_and(|mean| mean <= PREFETCH_DURATION.as_micros() as i64);
             submission.allows_prefetch = allows_prefetch;
-            has_waiting_seed |= self.grant_existing_jobs(&submission, requests, &mut demand).await?;
+            has_waiting_seed |= self.grant_existing_jobs(&submission, requests, workers, &mut demand).await?;
             self.grant_new_seeds(&mut submission, &mut demand).await?;
             has_waiting_seed |= submission.next_seed.is_some();
             if submission.next_seed.is_some() || self.has_pending_work(&submission).await? {
@@ -105,6 +109,7 @@ impl WriteTransaction {
         &mut self,
         submission: &ActiveSubmission,
         requests: &[ExchangeRequest],
+        workers: &WorkerRecords,
         demand: &mut Demand<'_>,
     ) -> Result<bool, CampaignError> {
         let mut has_next_page = submission.available_at_ms.is_some_and(|time_ms| time_ms <= self.now_ms);
@@ -116,16 +121,19 @@ impl WriteTransaction {
             has_next_page = jobs.len() == PAGE_ROW_COUNT;
             offset += PAGE_ROW_COUNT as i64;
             for mut job in jobs {
-                let expired_leases = job.end_leases(self.now_ms, |lease| lease.expires_at_ms <= self.now_ms);
-                for lease in &expired_leases {
-                    // The lease duration has passed, so the retry needs no further delay.
-                    let error = format!("the lease of worker {} expired", lease.worker);
-                    job.record_failed_attempt(&lease.worker, &error, 0, &self.policy);
-                }
+                let has_expired_lease = self.end_expired_leases(&mut job, requests).await?;
                 let is_available = job.leases.is_empty() && job.abandonment_reason.is_none();
-                let is_assigned = is_available && demand.assign_job(&mut job, submission, &live_workers);
+                // A worker in a restart loop has a new name, and thus no penalty, each time.
+                let needs_proven_worker = job.unhealthy_workers.len() >= MAX_UNPROVEN_WORKER_COUNT
+                    && self.has_untried_proven_worker(&job).await?;
+                let is_proven = |job: &Job, worker: &str| !workers.is_unhealthy(worker) && job.is_untried_by(worker);
+                let is_assigned = match (is_available, needs_proven_worker) {
+                    (false, _) => false,
+                    (true, false) => demand.assign_job(&mut job, submission, &live_workers),
+                    (true, true) => demand.assign_job_if(&mut job, submission, is_proven),
+                };
                 has_waiting_job |= is_available && !is_assigned;
-                if is_assigned || !expired_leases.is_empty() {
+                if is_assigned || has_expired_lease {
                     changed_jobs.push(job);
                 }
             }

@@ -72,6 +72,10 @@ impl WorkerRecord {
     }
 }
 
+fn list_names(requests: &[ExchangeRequest]) -> Vec<&String> {
+    requests.iter().map(|request| &request.worker).collect()
+}
+
 fn is_idle(request: &ExchangeRequest) -> bool {
     request.results.is_empty() && request.held_leases.is_empty() && !request.is_exiting
 }
@@ -81,15 +85,27 @@ fn is_idle(request: &ExchangeRequest) -> bool {
 pub(super) struct WorkerRecords(HashMap<String, WorkerRecord>);
 
 impl WorkerRecords {
-    async fn load_rows(
+    pub async fn load_rows(
         connection: &mut AnyConnection,
         dialect: &Dialect,
-        requests: &[ExchangeRequest],
+        names: Vec<&String>,
     ) -> Result<Self, CampaignError> {
         let sql = format!("SELECT {COLUMNS} FROM workers WHERE name {}", dialect.json_membership_test);
-        let names = serde_json::to_string(&Vec::from_iter(requests.iter().map(|request| &request.worker)))?;
+        let names = serde_json::to_string(&names)?;
         let records: Vec<WorkerRecord> = sqlx::query_as(AssertSqlSafe(sql)).bind(names).fetch_all(connection).await?;
         Ok(Self(records.into_iter().map(|record| (record.name.clone(), record)).collect()))
+    }
+
+    /// Returns `None` unless the process `instance_id` has the name `worker`.
+    pub fn get_last_seen_ms(&self, worker: &str, instance_id: u32) -> Option<i64> {
+        self.0
+            .get(worker)
+            .filter(|record| record.instance_id == i64::from(instance_id))
+            .map(|record| record.last_seen_at_ms)
+    }
+
+    pub fn has_completed_execution(&self, worker: &str) -> bool {
+        self.0.get(worker).is_some_and(|record| record.execution_count > 0)
     }
 
     /// Returns whether `worker` has completed no execution since its last failed attempt, or none at all.
@@ -131,7 +147,8 @@ impl Ledger {
         let Some(now_ms) = sqlx::query_scalar(AssertSqlSafe(sql)).fetch_optional(&mut *connection).await? else {
             return Ok(false);
         };
-        let WorkerRecords(records) = WorkerRecords::load_rows(&mut connection, self.dialect, requests).await?;
+        let WorkerRecords(records) =
+            WorkerRecords::load_rows(&mut connection, self.dialect, list_names(requests)).await?;
         let is_current = |request: &ExchangeRequest, max_age_ms| {
             records.get(&request.worker).is_some_and(|record| record.is_current(request, now_ms, max_age_ms))
         };
@@ -155,7 +172,7 @@ impl WriteTransaction {
         requests: &[ExchangeRequest],
         responses: &mut [ExchangeResponse],
     ) -> Result<WorkerRecords, CampaignError> {
-        let mut records = WorkerRecords::load_rows(&mut self.connection, self.dialect, requests).await?;
+        let mut records = WorkerRecords::load_rows(&mut self.connection, self.dialect, list_names(requests)).await?;
         let lease_ms = self.policy.get_lease_ms();
         for (request, response) in requests.iter().zip(responses) {
             let create_record = |name: &String| WorkerRecord { name: name.clone(), ..WorkerRecord::default() };

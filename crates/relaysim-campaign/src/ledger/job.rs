@@ -16,6 +16,8 @@ pub(super) struct JobLease {
     pub fencing_token: i64,
     pub nonce: u32,
     pub worker: String,
+    #[serde(default)]
+    pub instance_id: u32,
     pub granted_at_ms: i64,
     pub expires_at_ms: i64,
     /// Whether it was granted with the job's provisional outcome.
@@ -32,6 +34,7 @@ pub(super) struct Job {
     pub leases: Vec<JobLease>,
     /// The leases that were revoked since the job was loaded. Saving it adds them to `revoked_leases`.
     pub revoked_leases: Vec<JobLease>,
+    pub expired_leases: Vec<JobLease>,
     pub changed_at_ms: i64,
     /// The end of the retry delay, or of the wait for an overlapping submission.
     pub retry_at_ms: i64,
@@ -101,6 +104,16 @@ impl Job {
     /// Returns the worker of each failed attempt, whether or not that counts against the seed.
     pub fn list_failed_attempts(&self) -> impl Iterator<Item = &String> {
         self.failed_workers.iter().chain(&self.unhealthy_workers)
+    }
+
+    /// Returns whether a worker other than `worker` has had a failed attempt, so that the cause can be the seed.
+    pub fn has_failed_elsewhere(&self, worker: &str) -> bool {
+        self.list_failed_attempts().any(|name| name != worker)
+    }
+
+    /// Returns whether `worker` has neither failed on the seed, nor would verify its own outcome.
+    pub fn is_untried_by(&self, worker: &str) -> bool {
+        self.compute_penalty(worker) == 0
     }
 
     pub fn count_failed_attempts(&self, worker: &str) -> usize {

@@ -11,7 +11,7 @@ use sqlx::{AnyConnection, AssertSqlSafe, Row};
 
 const COLUMNS: &str = "submission_id, seed, is_sampled, leases, lease_count, changed_at_ms, available_at_ms, \
                        failed_workers, unhealthy_workers, last_error, has_usage_error, timed_out_run, \
-                       provisional_outcome, concurrent_outcome, is_audit";
+                       provisional_outcome, concurrent_outcome, is_audit, expired_leases";
 
 fn shift_leases(leases: Vec<JobLease>, shift_ms: i64) -> Vec<JobLease> {
     let shift_lease = |lease: JobLease| JobLease {
@@ -37,6 +37,7 @@ fn decode_job(row: &AnyRow) -> Result<Job, CampaignError> {
         is_audit: row.try_get::<i64, _>("is_audit")? == 1,
         revoked_leases: Vec::new(),
         leases: shift_leases(get_json(row, "leases")?, changed_at_ms),
+        expired_leases: shift_leases(get_json(row, "expired_leases")?, changed_at_ms),
         changed_at_ms,
         retry_at_ms: available_at_ms.unwrap_or(0),
         failed_workers: get_json(row, "failed_workers")?,
@@ -113,7 +114,8 @@ impl WriteTransaction {
                 .bind(encode_json(&timed_out_run)?)
                 .bind(encode_json(&job.provisional_outcome)?)
                 .bind(encode_json(&job.concurrent_outcome)?)
-                .bind(i64::from(job.is_audit)))
+                .bind(i64::from(job.is_audit))
+                .bind(encode_json(&shift_leases(job.expired_leases.clone(), -job.changed_at_ms))?))
         })
         .await
     }

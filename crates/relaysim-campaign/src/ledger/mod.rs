@@ -14,6 +14,7 @@ mod conflict;
 mod demand;
 mod exchange;
 mod executions;
+mod expiry;
 mod grant;
 mod heartbeat;
 mod high_water_mark;

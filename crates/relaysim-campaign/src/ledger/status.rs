@@ -5,7 +5,7 @@ use super::job_table::query_jobs;
 use super::sql::get_json;
 use super::{Ledger, QuarantinedWorker, VerdictConflict};
 use crate::{CampaignError, CampaignId, Submission, SubmissionId};
-use relaysim_format::{AbandonedSeed, Expectations};
+use relaysim_format::{AbandonedSeed, AbandonmentReason, Expectations};
 use serde::{Deserialize, Serialize};
 use sqlx::any::AnyRow;
 use sqlx::{AssertSqlSafe, Row};
@@ -237,7 +237,10 @@ impl Ledger {
             OR NOT EXISTS (SELECT 1 FROM verdicts WHERE campaign_id = $2 AND verdicts.seed = jobs.seed)) ORDER BY seed";
         let jobs = query_jobs(&mut *self.pool.acquire().await?, id, condition, &[campaign_id.0]).await?;
         let describe_job = |job: Job| {
-            let attempt_count = job.list_failed_attempts().count() as u64;
+            let attempt_count = match job.abandonment_reason {
+                Some(AbandonmentReason::FailedAttempts) => job.failed_workers.len(),
+                _ => job.list_failed_attempts().count(),
+            } as u64;
             let unconfirmed_failure = failures.remove(&job.seed);
             let is_abandoned = match progress.state {
                 _ if job.abandonment_reason.is_some() => true,

@@ -158,7 +158,8 @@ impl WriteTransaction {
              AND campaign_id = (SELECT campaign_id FROM submissions WHERE id = $1))
              AND lease_count = 0 AND provisional_outcome IS NULL AND is_audit = 0",
             "UPDATE jobs SET failed_workers = '[]', unhealthy_workers = '[]', last_error = NULL, has_usage_error = 0,
-             timed_out_run = NULL, available_at_ms = COALESCE(available_at_ms, 0) WHERE submission_id = $1",
+             timed_out_run = NULL, expired_leases = '[]',
+             available_at_ms = COALESCE(available_at_ms, 0) WHERE submission_id = $1",
             "DELETE FROM worker_failures WHERE submission_id = $1",
             "DELETE FROM mismatches WHERE submission_id = $1",
         ] {

@@ -124,6 +124,13 @@ impl WriteTransaction {
         Ok(names.iter().any(|name| name != worker && job.count_failed_attempts(name) == 0))
     }
 
+    /// Returns whether a live worker whose last attempt completed an execution has yet to try `job`.
+    pub(super) async fn has_untried_proven_worker(&mut self, job: &Job) -> Result<bool, CampaignError> {
+        let (condition, limit) =
+            ("has_exited = 0 AND is_failing = 0 AND execution_count > 0", job.list_failed_attempts().count() + 2);
+        Ok(self.find_workers(job.submission_id, condition, 1, limit).await?.iter().any(|name| job.is_untried_by(name)))
+    }
+
     /// Returns up to `limit` workers that satisfy the SQL `condition`, that submission `id` has not quarantined, and
     /// whose last heartbeat is less than `lease_duration_count` lease durations old.
     async fn find_workers(

@@ -108,8 +108,9 @@ async fn clock_step_neither_expires_a_lease_nor_extends_it() {
 async fn seed_that_kills_workers_does_not_exhaust_the_seeds_leased_with_it() {
     let fixture = Fixture::new(LeasePolicy { max_attempt_count: 5, ..EXPIRED_LEASES }).await;
     let submission = fixture.submit_seeds("0..10").await;
+    let mut instance_ids = 1..;
     while fixture.read_status(&submission).await.progress.is_active() {
-        let leases = fixture.acquire_leases("a", 10).await;
+        let leases = fixture.acquire_instance_leases("a", instance_ids.next().unwrap(), 10).await;
         if leases.iter().all(|lease| lease.id.seed != 3) {
             for lease in leases {
                 fixture.send_result("a", lease.id, create_pass(lease.id.seed, "a")).await;

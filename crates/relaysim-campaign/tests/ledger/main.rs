@@ -4,6 +4,7 @@ mod abandonment;
 mod compatibility;
 mod consistency;
 mod executions;
+mod expiry;
 mod farm;
 mod postgresql;
 mod quarantine;
@@ -92,6 +93,18 @@ impl Fixture {
         self.send_request(ExchangeRequest { worker: worker.into(), requested_lease_count, ..Default::default() })
             .await
             .leases
+    }
+
+    /// Like [`Self::acquire_leases`], for the process `instance_id`.
+    async fn acquire_instance_leases(
+        &self,
+        worker: &str,
+        instance_id: u32,
+        requested_lease_count: usize,
+    ) -> Vec<Lease> {
+        let request =
+            ExchangeRequest { worker: worker.into(), instance_id, requested_lease_count, ..Default::default() };
+        self.send_request(request).await.leases
     }
 
     /// Returns whether the ledger accepted `result`.
@@ -296,8 +309,8 @@ async fn rerun_goes_to_another_worker_where_there_is_one() {
 async fn seed_is_abandoned_after_failed_attempts_and_runs_on_resubmission() {
     let fixture = Fixture::new(EXPIRED_LEASES).await;
     let submission = fixture.submit_seeds("7").await;
-    // The three attempts: an expired lease, a verdict for the wrong seed, and a reported failure.
-    fixture.acquire_leases("a", 1).await;
+    // The three attempts: a dead process, a verdict for the wrong seed, and a reported failure.
+    fixture.acquire_instance_leases("a", 1, 1).await;
     for result in [create_pass(8, "a"), AttemptResult::Failed("killed\0".into())] {
         let lease_id = fixture.acquire_leases("a", 1).await[0].id;
         fixture.send_result("a", lease_id, result).await;

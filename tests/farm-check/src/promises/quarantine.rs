@@ -55,7 +55,16 @@ fn find_quarantine_index(evidence: &Evidence, histories: &[&SeedHistory], worker
     let failures = histories.iter().filter_map(|history| {
         // A seed counts once, and a lease that expired is already its failed attempt.
         let first_token = history.grants.iter().find(|grant| grant.worker == worker)?.token;
-        history.reports.iter().find(|report| report.token == first_token && is_failed_attempt(report))
+        let report = history.reports.iter().find(|report| report.token == first_token && is_failed_attempt(report))?;
+        // It does not count after a failed attempt or an expired lease of another worker.
+        let has_completed = |token| {
+            let mut reports = history.reports.iter().filter(|other| other.token == token);
+            reports.any(|other| other.acceptance_index.is_some() && !is_failed_attempt(other))
+        };
+        let mut other_grants = history.grants.iter().filter(|grant| grant.worker != worker);
+        other_grants
+            .all(|grant| report.is_accepted_before(grant.request_index) || has_completed(grant.token))
+            .then_some(report)
     });
     let failure_index = find_streak_end(failures.collect(), &verdicts, |_| true);
 

@@ -115,8 +115,6 @@ pub struct Farm {
     pub executable_path: PathBuf,
     pub scheme: &'static str,
     pub variables: Vec<(&'static str, String)>,
-    /// The `--jobs` of [`Self::start_worker`].
-    pub job_count: usize,
 }
 
 impl Farm {
@@ -124,14 +122,7 @@ impl Farm {
         let executable_path = REFERENCE.0.clone();
         let addresses = (0..coordinator_count).map(|_| format!("127.0.0.1:{}", find_free_port())).collect();
         let variables = vec![("RELAYSIM_TOKEN", TOKEN.to_owned())];
-        Self {
-            directory: create_temporary_directory(),
-            addresses,
-            executable_path,
-            scheme: "http",
-            variables,
-            job_count: 1,
-        }
+        Self { directory: create_temporary_directory(), addresses, executable_path, scheme: "http", variables }
     }
 
     pub fn get_path(&self, relative_path: &str) -> PathBuf {
@@ -181,10 +172,9 @@ impl Farm {
 
     /// Starts a worker with [`Self::create_runner`].
     pub fn start_worker(&self, name: &str, statement: &str) -> Process {
-        let jobs_option = format!("--jobs={}", self.job_count);
         let runner_option = self.create_runner(name, statement);
         let process =
-            Process::spawn(&mut self.create_command(&["farm", "worker", &jobs_option, "--name", name, &runner_option]));
+            Process::spawn(&mut self.create_command(&["farm", "worker", "--jobs=1", "--name", name, &runner_option]));
         wait_until(|| self.send_request(TOKEN, "GET /api/workers", &[]).1.contains(&format!("{name:?}")));
         process
     }

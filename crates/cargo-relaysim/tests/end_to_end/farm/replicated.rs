@@ -115,8 +115,6 @@ fn campaign_survives_the_loss_of_coordinators_and_outages_of_ledger_and_store() 
     let coordinators = [0, 1, 2].map(|index| farm.start_server(index, &["coordinator", "--lease-duration=10s"]));
     wait_until(|| farm.send_request(TOKEN, "GET /health", &[]).0 == 200);
     let statement = "while [ -e barrier-$seed ]; do touch reached-$seed; sleep 0.1; done";
-    // Two barriers can block two jobs of a worker. Without a third, a rerun that it has prefetched would never start.
-    farm.job_count = 3;
     let _workers = ["a", "b", "c", "d"].map(|name| farm.start_worker(name, statement));
     for seed in [50, 100, 150] {
         fs::write(farm.get_path(&format!("barrier-{seed}")), "").unwrap();

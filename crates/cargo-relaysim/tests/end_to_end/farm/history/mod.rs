@@ -79,11 +79,15 @@ impl<'a> RecordedFarm<'a> {
     }
 
     fn start_client(&mut self, options: &[&str], seed_count: usize, exit_code: i32) {
+        self.spawn_client(options, seed_count, exit_code).wait_for_text("\"verdict\"");
+    }
+
+    fn spawn_client(&mut self, options: &[&str], seed_count: usize, exit_code: i32) -> &Process {
         let mut command = self.farm.create_command(&["run", "--message-format=json", &self.farm_option]);
         let client = Process::spawn(command.args(options).arg("--executable").arg(&REFERENCE.0));
-        client.wait_for_text("\"verdict\"");
         self.clients.push((client, exit_code));
         self.seed_count += seed_count;
+        &self.clients.last().unwrap().0
     }
 
     fn inject_process_faults(&mut self) {
@@ -206,8 +210,17 @@ fn farm_on_postgresql_and_s3_passes_the_check() {
     let mut farm = Farm::new(2);
     let (postgresql, s3_server) = (start_postgresql(&mut farm), S3Server::new(&mut farm));
     let s3_process = s3_server.start_process();
-    let recorded_farm = inject_ledger_faults(&farm, &postgresql);
+    let mut recorded_farm = inject_ledger_faults(&farm, &postgresql);
+    // The paused workers cannot save the failures of this campaign before the outage.
+    recorded_farm.workers.iter().for_each(|worker| worker.send_signal(Signal::STOP));
+    recorded_farm
+        .spawn_client(&[&["--fresh"], &REFERENCE_OPTIONS[..]].concat(), REFERENCE.1.len(), 1)
+        .wait_for_text("Running");
     drop(s3_process);
+    recorded_farm.workers.iter().for_each(|worker| worker.send_signal(Signal::CONT));
+    wait_until(|| {
+        recorded_farm.workers.iter().any(|worker| worker.read_output()[1].contains("store operation failed"))
+    });
     std::thread::sleep(FAULT_DURATION);
     let _s3_process = s3_server.start_process();
     recorded_farm.assert_promises();
