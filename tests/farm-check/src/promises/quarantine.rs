@@ -20,7 +20,13 @@ pub(super) fn check_quarantines(
     for worker in campaign.list_quarantined_workers() {
         let is_failure = |report: &Report| report.worker == worker && is_failed_attempt(report);
         let seed_count = histories.iter().filter(|history| history.reports.iter().any(is_failure)).count();
-        let has_cause = evidence.is_faulty(worker) || seed_count >= QUARANTINE_SEED_COUNT;
+        // A nondeterministic test makes healthy workers contradict each other.
+        let is_mismatch = |report: &Report| {
+            report.result["verdict"]["outcome"]["failure"]["kind"] == "nondeterminism"
+                && list_workers(report).contains(&worker)
+        };
+        let mismatch_count = histories.iter().filter(|history| history.reports.iter().any(is_mismatch)).count();
+        let has_cause = evidence.is_faulty(worker) || seed_count.max(mismatch_count) >= QUARANTINE_SEED_COUNT;
         violations.check_promise(Promise::Quarantine, has_cause, || {
             format!("campaign {id} quarantined {worker}, which is not faulty and failed on {seed_count} seeds")
         });
