@@ -22,4 +22,5 @@ and keep the inexact comparison.
 
 ## Test
 
-`hang_is_compared_exactly_with_a_trace_that_is_longer_than_its_excerpt`.
+`hang_is_compared_exactly_with_a_trace_that_is_longer_than_its_excerpt`. The older
+`hangs_do_not_overrule_a_completed_execution_whose_bundle_is_lost` used the hang of another seed, which is now rightly a mismatch. It uses a true prefix instead.

@@ -20,6 +20,17 @@ A replay that differs is `nondeterminism`. One that hangs used to leave the firs
 after five the failure is reported as unconfirmed. `cargo test` shares the code. For bundles that are already stored, `replay` falls
 back to the original input.
 
+## Check against builds that still have the faults
+
+The previous release's library and the same build, with either CLI:
+
+| Fault | Before | After |
+| --- | --- | --- |
+| A trigger that starts no fault, 200 seeds | 200 `error` | 195 `error`, 5 `nondeterminism` |
+| The panic at event 2^20, 200 seeds | 14 `panic` | 14 `nondeterminism` |
+
+For three of those seeds in each row, the older bundle replayed with its original input.
+
 ## Cost
 
 One download of the first bundle for each failure. With automatic triggers, one more execution for a hang, and for a failure whose two executions were

@@ -78,10 +78,3 @@ fn a_mismatch_keeps_both_outcomes_if_the_first_bundle_is_lost() {
     }
     assert!(relaysim_runner::read_bundle(path.as_ref()).unwrap().summary.trace.final_records.is_empty());
 }
-
-#[test]
-fn hangs_do_not_overrule_a_completed_execution_whose_bundle_is_lost() {
-    let (directory, verdict) = run_substituted_seed(15, "case $index in 1|2) seed=20; esac; rm -f provisional/*/*", 1);
-    assert_eq!(verdict["kind"], "panic");
-    run_command(&directory, &["replay", verdict["bundle"].as_str().unwrap()], 0);
-}

@@ -187,3 +187,13 @@ fn replay_uses_the_original_input_if_the_recorded_schedule_gives_another_trace()
     let output = farm.run_relaysim(&["replay", paths.find(has_second_input).unwrap(), &runner_option]);
     output.assert_exit_code(0).assert_contains("is from the original input");
 }
+
+#[test]
+fn hangs_do_not_overrule_a_completed_execution_whose_bundle_is_lost() {
+    let farm = Farm::new(0);
+    let options = ["--seeds=1", "--verify=0%", "--hang-timeout=200ms", "--parameter=failure_period=1"];
+    let client = farm.start_local_campaign("1|2) mode=hang; rm -f .relaysim/provisional/*/*", [&OPTIONS, &options]);
+    let verdicts = client.wait_for_exit().assert_exit_code(1).parse_verdicts();
+    assert_eq!(verdicts[0]["kind"], "panic");
+    farm.assert_failures_replay(&verdicts);
+}
