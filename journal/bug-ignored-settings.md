@@ -12,7 +12,8 @@
 | `raise` | signal-hook's `emulate_default_handler` was a `crash` | It calls the handler, or takes the default action of a signal that a fault has sent |
 
 A [fatal](bug-swallowed-panic.md) panic still unwinds under `panic = "abort"`. An abort would let `restart_on_exit` cover the panic of a task,
-which fails the run today. Clients unwind too, because they are the test's code.
+which fails the run today. Clients unwind too, because they are the test's code. The first version took a client inside
+`with_host` for that host, so its failed assertion only restarted the host; an independent test found that.
 
 **Cost.** Tests that relied on a setting being ignored can fail. `panic = "abort"` adds a rustflag, so such a project is rebuilt once.
 

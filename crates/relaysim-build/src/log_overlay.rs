@@ -101,7 +101,10 @@ pub(crate) const TRACING_EDITS: &[Edit] = &[
     ),
     Edit::Replace("span.rs", &[("fn do_enter(&self) {", "% self.printed.enter_span();")]),
     Edit::Replace("span.rs", &[("fn do_exit(&self) {", "% self.printed.exit_span();")]),
-    Edit::Replace("span.rs", &[("let record = Record::new(values);", "% self.printed.record_values(values);")]),
+    Edit::Replace(
+        "span.rs",
+        &[("let record = Record::new(values);", "% let _printed = self.printed.record_on_drop(values);")],
+    ),
     Edit::Append(
         "span.rs",
         "use crate::__relaysim::PrintedSpan;

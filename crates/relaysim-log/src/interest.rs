@@ -20,6 +20,10 @@ impl InterestCache {
 
     /// Replaces `callsite.interest()`.
     pub fn get_interest(&self, callsite: &'static DefaultCallsite) -> Interest {
+        // The caller is in an argument that is evaluated only to be printed, so the host must not see it.
+        if crate::is_in_print_scope() {
+            return Interest::never();
+        }
         let create_copy = || &*Box::leak(Box::new(DefaultCallsite::new(callsite.metadata())));
         let address = std::ptr::from_ref(callsite).addr();
         let copy = *self.0.lock().unwrap_or_else(PoisonError::into_inner).entry(address).or_insert_with(create_copy);

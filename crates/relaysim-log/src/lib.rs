@@ -21,7 +21,9 @@ mod statement;
 pub use event::{describe_site, wrap_message};
 pub use interest::InterestCache;
 pub use message::{CachedValue, Message};
-pub use observer::{Observer, PrintScope, Site, install_observer, is_observed, is_printed, start_watching};
+pub use observer::{
+    Observer, PrintScope, Site, install_observer, is_in_print_scope, is_observed, is_printed, start_watching,
+};
 pub use span::{PrintedSpan, hide_existing_spans};
 pub use statement::Statement;
 

@@ -96,6 +96,7 @@ macro_rules! observe_record {
     ) => {
         match (::core::convert::identity::<&str>($target), $level <= $log::max_level(), $level as u8) {
             (target, is_enabled, verbosity) => {
+                let is_enabled = is_enabled && !$crate::is_in_print_scope();
                 let statement = if $crate::is_observed(verbosity) {
                     let site = $crate::Site { verbosity, target, file: ::core::file!(), line: ::core::line!(), is_span: false };
                     $crate::Statement::new(site, &|| is_enabled)

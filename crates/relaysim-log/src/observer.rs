@@ -88,7 +88,9 @@ pub(crate) fn get_observer() -> &'static dyn Observer {
     *OBSERVER.get().expect("statements are observed only after install_observer")
 }
 
-pub(crate) fn is_in_print_scope() -> bool {
+/// Returns whether the caller runs only to be printed.
+#[inline]
+pub fn is_in_print_scope() -> bool {
     IS_IN_PRINT_SCOPE.load(Relaxed)
 }
 

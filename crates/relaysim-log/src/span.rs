@@ -89,9 +89,22 @@ impl PrintedSpan {
         self.get_text().map(|text| text.metadata)
     }
 
-    /// Appends `values` to the span's fields.
+    /// Appends `values` to the span's fields when the result is dropped, so that the host formats them first.
     #[inline]
-    pub fn record_values(&self, values: &ValueSet<'_>) {
+    pub fn record_on_drop<'a>(&'a self, values: &'a ValueSet<'a>) -> impl Drop + 'a {
+        struct Recorder<'a>(&'a PrintedSpan, &'a ValueSet<'a>);
+        impl Drop for Recorder<'_> {
+            fn drop(&mut self) {
+                if !std::thread::panicking() {
+                    self.0.record_values(self.1);
+                }
+            }
+        }
+        Recorder(self, values)
+    }
+
+    #[inline]
+    fn record_values(&self, values: &ValueSet<'_>) {
         if let Some(text) = self.get_text() {
             call_for_printing(|| {
                 let mut fields = String::new();

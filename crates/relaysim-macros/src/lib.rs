@@ -41,7 +41,7 @@ pub fn describe_compilation(_: proc_macro::TokenStream) -> proc_macro::TokenStre
 pub fn list_programs(_: proc_macro::TokenStream) -> proc_macro::TokenStream {
     let names = std::env::var("RELAYSIM_PROGRAM_NAMES").unwrap_or_default();
     let (names, crates) = (names.lines(), (0_u32..).map(|index| format_ident!("relaysim_program_{index}")));
-    quote! { &[#((#names, ::#crates::__relaysim_program::run_main)),*] }.into()
+    quote! { &[#((#names, ::#crates::__relaysim_program::RUN_MAIN)),*] }.into()
 }
 
 fn expand_test(arguments: TokenStream, item: TokenStream) -> syn::Result<TokenStream> {

@@ -3,6 +3,7 @@
 mod campaign;
 mod cargo_equivalence;
 mod causes;
+mod coverage;
 mod debugging;
 mod delegation;
 mod diagnosis;

@@ -163,3 +163,25 @@ fn an_event_does_not_continue_an_unterminated_line() {
     let execution = execute_with_logs("random_arguments", "info");
     assert_eq!(list_lines(&execution, "first").iter().filter(|line| line.starts_with(" INFO")).count(), 4);
 }
+
+#[test]
+fn a_recorded_field_is_printed_after_its_host_has_formatted_it() {
+    let execution = execute_with_logs("single_use_span_field", "info");
+    assert!(execution.log_tail.iter().any(|line| line.text == " INFO span{list=1, 2}: peers: recorded"));
+}
+
+#[test]
+fn a_statement_in_a_printed_argument_does_not_reach_the_host() {
+    assert!(execute_with_logs("statement_in_an_argument", "debug").summary.get_failure().is_none());
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG single-use-arguments:")]
+fn printing_does_not_format_the_arguments_of_a_field_a_second_time() {
+    let mut request = create_request("scenarios::logging::single_use_arguments");
+    assert!(execute_request(&request).summary.get_failure().is_none());
+    request.capture.log_filter = "info".parse().unwrap();
+    let message = execute_request(&request).summary.get_failure().map(|failure| failure.message.clone());
+    assert!(message.as_deref() != Some("the list is formatted once"), "KNOWN BUG single-use-arguments: {message:?}");
+    assert_eq!(message, None);
+}

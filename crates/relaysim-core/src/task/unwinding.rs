@@ -69,9 +69,12 @@ pub fn call_panic_hook(hook: &dyn Fn(&PanicHookInfo<'_>), info: &PanicHookInfo<'
     });
 }
 
-/// A client is a part of the test, whose panics always unwind.
+/// A client is a part of the test, whose panics always unwind, also inside `with_host`.
 fn is_host_panicking() -> bool {
-    std::thread::panicking() && with_world(|world| !world.hosts.get_host(world.executor.get_current_host()).is_client)
+    std::thread::panicking()
+        && with_world(|world| {
+            world.hosts.inspected_host.is_none() && !world.hosts.get_host(world.executor.get_current_host()).is_client
+        })
 }
 
 pub(crate) fn is_in_panic_hook() -> bool {

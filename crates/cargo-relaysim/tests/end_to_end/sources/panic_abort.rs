@@ -22,7 +22,11 @@ fn allowed_panic(sim: &mut Sim) {
 
 #[relaysim::test]
 fn caught_panic_of_a_client(sim: &mut Sim) {
-    sim.add_client("client", async { Ok::<_, ()>(drop(catch_unwind(|| panic!("invalid packet")))) });
+    sim.add_host("server", std::future::pending::<Result<(), ()>>);
+    sim.add_client("client", async {
+        catch_unwind(|| relaysim::with_host("server", || panic!("wrong count"))).unwrap_err();
+        Ok::<_, ()>(drop(catch_unwind(|| panic!("invalid packet"))))
+    });
 }
 
 #[relaysim::test]
