@@ -11,6 +11,8 @@
 **Fix.** `Target::transfer_parts` replaces both loops. It waits once per system call, and stops before a pending error if a part has
 been transferred. `recvmmsg` stops likewise. `sendmmsg` loses such an error on Linux too.
 
+**Wrong guess.** One timeout per call is right for TCP. For a Unix stream Linux restarts it with each buffer, as an independent test showed.
+
 **Cost.** One readiness check per further message of `recvmmsg`.
 
 **Tests.** `conformance/std_sockets.rs`, which also runs on Linux.

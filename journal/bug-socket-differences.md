@@ -15,4 +15,6 @@
 
 **Cost.** A program that passes a blocking socket to `from_std` now fails, as its debug build does. One more table lookup per call on a descriptor.
 
+**Still open.** After tokio's `from_std`, `as_raw_fd` of a clone returns the original's number. Both numbers stay valid.
+
 **Tests.** `conformance/std_sockets.rs`, which also runs on Linux.

@@ -145,9 +145,13 @@ pub fn expect_condition_wait() {
     with_idle_world(|world| world.executor.blocking.thread.expects_condition_wait = true);
 }
 
-/// Returns the number of tasks and threads of the current process.
+/// Returns the number of tasks, threads and multi-thread runtimes of the current process.
 pub fn count_tasks() -> usize {
-    with_idle_world(|world| world.executor.list_tasks(world.executor.get_current_incarnation()).len()).unwrap_or(0)
+    let count_tasks = |World { executor, .. }: &mut World| {
+        let owner = executor.get_current_incarnation();
+        executor.list_tasks(owner).len() + executor.task_groups.count_groups_with_workers(owner)
+    };
+    with_idle_world(count_tasks).unwrap_or(0)
 }
 
 /// Limits the descriptors of the current process, until it ends.

@@ -47,6 +47,13 @@ impl SignalListener {
     }
 }
 
+/// Whether the current process has ever had a listener for `signal_number`.
+pub fn has_listened_for(signal_number: i32) -> bool {
+    with_world(|world| {
+        world.hosts.get_host(world.executor.get_current_host()).process.signal_handlers.contains_key(&signal_number)
+    })
+}
+
 /// Passes a signal that the current process has raised to its listeners. Returns false if it never had one.
 pub fn notify_listeners(signal_number: i32) -> bool {
     with_world(|World { executor, hosts, .. }| {
@@ -60,7 +67,7 @@ pub fn notify_listeners(signal_number: i32) -> bool {
 pub fn terminate_process(signal_number: i32) {
     let find_host = |World { executor, hosts, .. }: &mut World| {
         let owner = executor.get_incarnation(executor.get_current_incarnation());
-        let has_received_signal = hosts.get_signal_handler(owner, signal_number)?.delivery_count > 0;
+        let has_received_signal = hosts.get_signal_handler(owner, signal_number)?.has_fault;
         (has_received_signal && !hosts.get_host(owner.host).is_client).then_some(owner.host)
     };
     if let Some(host) = with_world(find_host).filter(|_| can_wait()) {

@@ -67,8 +67,7 @@ fn flush_interrupted_output() {
     // `flush` panics if the failure interrupted a write. A panic during another panic can abort, which also reports the
     // pending failure.
     if !std::thread::panicking() {
-        std::mem::forget(std::panic::take_hook());
-        std::panic::set_hook(Box::new(|_| {}));
+        crate::sys::panic_state::remove_panic_hook();
     }
     let _ = std::panic::catch_unwind(|| io::stdout().flush());
 }

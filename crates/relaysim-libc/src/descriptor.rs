@@ -7,6 +7,7 @@ use relaysim_core::net::{DescriptorSettings, Socket};
 use relaysim_core::process::block_thread;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind::WouldBlock};
+use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
@@ -166,17 +167,26 @@ impl Target {
             Err(error) if error.kind() == WouldBlock && self.may_wait(flags) => 0,
             result => return result,
         };
-        let transfer_remainder = || {
+        // Linux restarts the timeout for each buffer of a write to a Unix stream.
+        let restarts_timeout = matches!((self, direction), (Self::Local(_), Direction::Write));
+        let mut transfer_remainder = || {
             while length == 0 || length < total_length && self.get_events() & EPOLLERR == 0 {
                 match transfer(length)? {
                     0 => break,
                     part_length => length += part_length,
                 }
+                if restarts_timeout {
+                    return Ok(ControlFlow::Continue(()));
+                }
             }
-            Ok(())
+            Ok(ControlFlow::Break(()))
         };
-        let result = self.call_blocking(direction, flags, transfer_remainder);
-        if length == 0 { result.map(|()| 0) } else { Ok(length) }
+        loop {
+            match self.call_blocking(direction, flags, &mut transfer_remainder) {
+                Ok(ControlFlow::Continue(())) => {}
+                result => return if length == 0 { result.map(|_| 0) } else { Ok(length) },
+            }
+        }
     }
 
     /// Blocks the thread until `operation` would not block. Returns `None` after `timeout`.

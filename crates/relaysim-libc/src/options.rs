@@ -217,7 +217,8 @@ fn get_option(target: &Target, key: OptionKey) -> io::Result<Option<Vec<u8>>> {
     };
     let stored_value = target.with_settings(|settings| settings.options.get(&key).cloned());
     let integers = match key {
-        (SOL_SOCKET, SO_ERROR | SO_PROTOCOL) => vec![0],
+        (SOL_SOCKET, SO_ERROR) if let Target::Local(local) = target => vec![local.file.take_error()],
+        (SOL_SOCKET, SO_PROTOCOL) => vec![0],
         (SOL_SOCKET, SO_DOMAIN) => vec![domain],
         (SOL_SOCKET, SO_TYPE) => vec![socket_type],
         (SOL_SOCKET, SO_RCVBUF | SO_SNDBUF) if stored_value.is_none() => vec![crate::local::BUFFER_SIZE as c_int],

@@ -106,3 +106,15 @@ fn fast_mac_equals_that_of_another_implementation() {
 fn sync_of_another_directory_fails_by_seed() {
     check_known_bug("unrelated-directory-sync", "sync_of_another_directory_fails_by_seed", "passed");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN BUG descriptor-of-a-clone:")]
+fn clone_keeps_its_descriptor_in_tokio() {
+    check_known_bug("descriptor-of-a-clone", "clone_keeps_its_descriptor_in_tokio", "the descriptor has changed");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG wakes-that-tokio-omits:")]
+fn stream_wakes_only_its_latest_poller() {
+    check_known_bug("wakes-that-tokio-omits", "stream_wakes_only_its_latest_poller", "both readers were woken");
+}

@@ -72,8 +72,13 @@ fn unstable_api_runs() {
     project.append_to_file("Cargo.toml", "[profile.release]\npanic = \"abort\"\n");
     assert_conformance_tests_pass(&project, &["overlay"], include_str!("sources/tokio_unstable.rs"));
 
-    project.write_file("tests/sim/extra.rs", include_str!("sources/panic_abort.rs"));
-    for test in ["extra::caught_panic", "extra::allowed_panic"] {
+    let program = r#"#[tokio::main]
+        async fn main() { _ = tokio::spawn(async { std::panic::catch_unwind(|| panic!("invalid packet")) }).await }"#;
+    project.append_to_file("Cargo.toml", "[package.metadata.relaysim]\nprograms = ['server']\n");
+    project
+        .write_file("src/bin/server.rs", program)
+        .write_file("tests/sim/extra.rs", include_str!("sources/panic_abort.rs"));
+    for test in ["extra::caught_panic", "extra::allowed_panic", "extra::caught_panic_of_a_task_with_restarts"] {
         let verdict = &project.run_campaign(&[test, "--seeds=0"]).assert_exit_code(1).parse_verdicts()[0];
         assert_eq!([&verdict["kind"], &verdict["message"]], ["panic", "invalid packet"]);
     }

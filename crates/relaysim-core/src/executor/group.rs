@@ -73,6 +73,11 @@ impl TaskGroupTable {
         self.only_io_groups.get(&self.get_owner(group).index()) == Some(&Some(group))
     }
 
+    pub(crate) fn count_groups_with_workers(&self, owner: IncarnationId) -> usize {
+        let open_groups = self.created_groups.iter().filter(|group| group.owner == owner && !group.is_closed);
+        open_groups.filter(|group| !group.options.uses_main_thread).count()
+    }
+
     pub(crate) fn is_closed(&self, group: TaskGroup) -> bool {
         self.get_created_group(group).is_some_and(|group| group.is_closed)
     }

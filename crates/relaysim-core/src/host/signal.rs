@@ -13,6 +13,8 @@ pub(crate) type SignalHandlers = BTreeMap<i32, SignalHandler>;
 #[derive(Default)]
 pub(crate) struct SignalHandler {
     pub(crate) delivery_count: u64,
+    /// One of the signals came from a fault, and not from `raise`.
+    pub(crate) has_fault: bool,
     waiters: WaiterList,
 }
 
@@ -54,6 +56,9 @@ impl Hosts {
         signal: Signal,
     ) -> bool {
         executor.record_lifecycle_event(timeline, host, EventKind::Signal { signal_number: signal as u16 }, &[]);
+        if let Some(handler) = self.get_host_mut(host).process.signal_handlers.get_mut(&(signal as i32)) {
+            handler.has_fault = true;
+        }
         self.wake_signal_listeners(executor, host, signal as i32)
     }
 

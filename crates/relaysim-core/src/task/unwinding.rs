@@ -54,27 +54,36 @@ pub fn call_panic_hook(hook: &dyn Fn(&PanicHookInfo<'_>), info: &PanicHookInfo<'
         return hook(info);
     }
     RECORDER.get().inspect(|recorder| (recorder.record_panic)(info));
+    let aborts =
+        RECORDER.get().is_some_and(|recorder| recorder.aborts_on_panic) && with_idle_world(is_in_host) == Some(true);
+    if aborts {
+        with_world(|world| world.executor.blocking.thread.catch_depth = 0);
+    }
     let is_fatal = has_fatal_panic();
     with_idle_world(|World { executor, .. }| {
         let entry = executor.current_task.filter(|_| is_fatal).map(|task| (executor.get_current_incarnation(), task));
         executor.blocking.fatal_panic_hooks.extend(entry);
     });
     hook(info);
-    if !is_fatal && RECORDER.get().is_some_and(|recorder| recorder.aborts_on_panic) && is_host_panicking() {
-        std::process::abort();
-    }
     with_idle_world(|World { executor, .. }| {
-        executor.blocking.thread.is_in_panic_hook = false;
         executor.blocking.fatal_panic_hooks.retain(|&(_, task)| Some(task) != executor.current_task);
     });
+    if aborts {
+        match describe_unfinished_panic("the release profile has `panic = \"abort\"`").filter(|_| is_fatal) {
+            Some(failure) => end_run(failure.into()),
+            None => std::process::abort(),
+        }
+    }
+    with_idle_world(|world| world.executor.blocking.thread.is_in_panic_hook = false);
 }
 
 /// A client is a part of the test, whose panics always unwind, also inside `with_host`.
-fn is_host_panicking() -> bool {
-    std::thread::panicking()
-        && with_world(|world| {
-            world.hosts.inspected_host.is_none() && !world.hosts.get_host(world.executor.get_current_host()).is_client
-        })
+fn is_in_host(World { executor, hosts, .. }: &mut World) -> bool {
+    let host = executor.get_current_host();
+    host != HostId::NONE
+        && executor.is_current_alive()
+        && hosts.inspected_host.is_none()
+        && !hosts.get_host(host).is_client
 }
 
 pub(crate) fn is_in_panic_hook() -> bool {

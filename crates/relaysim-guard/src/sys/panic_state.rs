@@ -28,3 +28,11 @@ pub fn with_hidden_panics(body: &mut dyn FnMut()) {
     __untracked::set_hook(outer_hook);
     PANIC_COUNT.store(outer_count, Relaxed);
 }
+
+/// Keeps later panics from the code under test and from the simulator, without dropping the current hook.
+pub(crate) fn remove_panic_hook() {
+    #[allow(unused_imports)]
+    use std::panic::*;
+    std::mem::forget(__untracked::take_hook());
+    __untracked::set_hook(Box::new(|_| {}));
+}

@@ -85,6 +85,11 @@ pub(crate) trait LocalFile: Any {
         create_error(EINVAL)
     }
 
+    /// Returns and clears `SO_ERROR`.
+    fn take_error(&self) -> c_int {
+        0
+    }
+
     /// Returns the domain and the type of a socket.
     fn get_kind(&self) -> Result<(c_int, c_int)> {
         create_error(ENOTSOCK)

@@ -207,6 +207,10 @@ impl LocalFile for UnixSocket {
         Ok(Message { payload, source })
     }
 
+    fn take_error(&self) -> c_int {
+        if self.is_reset.take() { ECONNRESET } else { 0 }
+    }
+
     fn get_kind(&self) -> Result<(c_int, c_int)> {
         Ok((AF_UNIX, self.socket_type))
     }

@@ -46,6 +46,25 @@ test_main_in_shadow_build! {
         assert!(stream.write(&vec![0; 2 * LARGE_LENGTH]).unwrap() < 2 * LARGE_LENGTH);
     }
 
+    fn write_timeout_of_a_unix_stream_limits_each_wait() {
+        let (mut stream, peer) = UnixStream::pair().unwrap();
+        thread::spawn(move || {
+            while std::io::copy(&mut (&peer).take(1 << 20), &mut std::io::sink()).unwrap() > 0 {
+                thread::sleep(10 * DELAY);
+            }
+        });
+        stream.set_write_timeout(Some(400 * DELAY)).unwrap();
+        assert_eq!(stream.write(&vec![0; LARGE_LENGTH]).unwrap(), LARGE_LENGTH);
+    }
+
+    fn reset_of_a_unix_stream_is_its_pending_error() {
+        let (mut stream, peer) = UnixStream::pair().unwrap();
+        stream.write_all(b"request").unwrap();
+        drop(peer);
+        assert_eq!(stream.take_error().unwrap().unwrap().kind(), ErrorKind::ConnectionReset);
+        assert_eq!(stream.read(&mut [0]).unwrap(), 0);
+    }
+
     fn empty_read_keeps_a_datagram() {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.send_to(b"x", socket.local_addr().unwrap()).and(socket.peek(&mut [0])).unwrap();

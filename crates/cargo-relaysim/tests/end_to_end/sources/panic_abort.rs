@@ -21,6 +21,12 @@ fn allowed_panic(sim: &mut Sim) {
 }
 
 #[relaysim::test]
+fn caught_panic_of_a_task_with_restarts(sim: &mut Sim) {
+    sim.add_program("server", relaysim::Program::new("server").restart_on_exit(std::time::Duration::from_secs(9)));
+    add_waiting_client(sim);
+}
+
+#[relaysim::test]
 fn caught_panic_of_a_client(sim: &mut Sim) {
     sim.add_host("server", std::future::pending::<Result<(), ()>>);
     sim.add_client("client", async {
