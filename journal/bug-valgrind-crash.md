@@ -8,4 +8,4 @@ call and its target as one block, and had not updated the pointer. When the guar
 
 `--vex-guest-chase=no` prevents that. The runner puts all three options into `VALGRIND_OPTS`, which slows only valgrind.
 
-The test is `hash_is_equal_under_valgrind`.
+The test is `hash_is_equal_under_valgrind`. Its first scenario passed without the fix, so it now has such a call in assembly.

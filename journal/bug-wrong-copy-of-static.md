@@ -30,12 +30,23 @@ to a client, or after each `with_host` of a loop over 200 hosts, would multiply 
 **Thread-locals** cannot be protected one by one. A prototype repeated every check whose number is a power of two inside each host.
 That fails a correct invariant with state, such as "a counter has grown since the last check", and gives it the host's clock and files.
 Instead, the regular check runs once, with the modified thread-locals of one thread copied into the test's, and the threads take
-turns. An invariant that does not use them notices nothing. If it modifies one, or fails with them twice and passes without them
-in between, the run is `shared_static`. Only the final check is repeated for all threads.
+turns. An invariant that does not use them notices nothing. If it modifies one, or fails only with them, the run is `shared_static`. Only the final check is repeated for all threads.
 
 The first version copied pointers unchanged. An independent test showed that an invariant which overwrote an element of its own
 thread-local `Vec` then changed the host's. Each word that can be a pointer now gets an offset that leads to unmapped memory, and the
 fault is reported as `shared_static`. An integer that is mistaken for one is seen only by a wrong invariant.
+
+The same test found further faults of the first version:
+
+| Fault | Fix |
+| --- | --- |
+| An invariant that resets its count of stalls gave `Err`, `Ok`, `Err` by its state alone, and was `shared_static` | The result must follow the thread-locals over 16 repetitions in an irregular order, and the final ones follow all real checks |
+| A client had modified one page of an array and read another | Its uses are compared by variable |
+| An empty invariant made a run with `metrics` and `scc` 12 times slower | The budget covers all statics of dependencies. The run now takes 0.9 s with or without it |
+| Those two crates needed `share_statics` | They are exempt, and `isolate_statics` exempts any other dependency |
+| A log argument opened the page in a replay, and so hid the read after it | The end of the log statement closes it |
+
+A client that changes a static and restores it within one poll is still named. Locking a `Mutex` to read it looks the same, and is the usual mistake.
 
 ## What remains
 
@@ -47,8 +58,7 @@ fault is reported as `shared_static`. An integer that is mistaken for one is see
 ## Cost
 
 A client that rightly reads a flag which only servers set needs `isolate_statics`. An invariant that uses a lazy constant of a
-dependency outside the list needs `share_statics`. Each check, and each batch of filtered packets, makes two `mprotect` calls per
-hot static of a dependency. That time was not measured.
+dependency outside the list needs it too.
 
 ## Tests
 

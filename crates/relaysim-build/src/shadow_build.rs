@@ -116,6 +116,9 @@ impl<'a> ShadowBuild<'a> {
         let artifacts =
             compile::compile_tests(&self.cargo, &manifest_path, self.patch_config, self.facade_directory, &programs)?;
         tree.verify_features(&artifacts, [&original_graph, &patched_graph], &patches)?;
+        if !programs.is_empty() {
+            crate::programs::duplicate_symbols::reject_duplicate_symbols(&artifacts, &patched_graph)?;
+        }
 
         let common_description = BuildDescription {
             target: TestTarget::default(),

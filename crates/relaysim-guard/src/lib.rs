@@ -39,8 +39,8 @@ mod traps;
 
 pub use entropy::select_side_stream;
 pub use failure::capture_backtrace;
-pub use isolation::{ProcessIsolation, add_library_statics, describe_foreign_reference};
-pub use memory::heaps::{enter_print_scope, exit_print_scope, restart_side_heap, with_side_heap};
+pub use isolation::{ProcessIsolation, add_library_statics, describe_foreign_reference, exit_print_scope};
+pub use memory::heaps::{enter_print_scope, restart_side_heap, with_side_heap};
 pub use memory::prefetching::{
     count_moved_entries, find_first_pointer, find_working_sets, get_heap_range, logs_blocks, prefetch_objects,
     refresh_table_entries,

@@ -41,6 +41,8 @@ pub trait Isolation: Sync {
     fn create_process(&self, seed: u64) -> ProcessSlot;
     /// Runs the constructors that a new process needs. They are code under test.
     fn run_constructors(&self);
+    /// Runs the constructors of the binary whose entry point is at `entry_address`. They are code under test.
+    fn run_program_constructors(&self, entry_address: usize);
     /// Gives the static at `path` its initial value in the current process, which must be dead.
     fn reset_static(&self, path: &str);
     /// Ends the run if `address`, which is leaving its process, is inside an isolated static.

@@ -19,6 +19,8 @@ pub struct StaticTable {
     pub thread_locals: Vec<StaticSymbol>,
     /// The addresses of the constructors that are written in Rust, in the order of their execution.
     pub rust_constructors: Vec<usize>,
+    /// The address of each of those that a binary defines, after that of its entry point.
+    pub program_constructors: Vec<(usize, usize)>,
     /// The variables in which `__builtin_cpu_init` keeps the features of the CPU.
     pub cpu_model_ranges: Vec<Range<usize>>,
     /// By the file name of a shared library, the sorted offsets of its instructions whose results depend on the machine.

@@ -71,8 +71,12 @@ fn check_verdicts(project: &Project, arguments: &[&str], known_bugs: &[&str]) ->
 
 fn check_both_builds(arguments: &[&str]) -> [BTreeMap<String, Value>; 2] {
     [
-        check_verdicts(&STATIC_PROJECT, arguments, &["generated_code_is_guarded"]),
-        check_verdicts(&DYNAMIC_PROJECT, arguments, &["generated_code_is_guarded", "resolver_is_guarded"]),
+        check_verdicts(&STATIC_PROJECT, arguments, &["generated_code_is_guarded", "sum_of_nans_is_sent"]),
+        check_verdicts(
+            &DYNAMIC_PROJECT,
+            arguments,
+            &["generated_code_is_guarded", "sum_of_nans_is_sent", "resolver_is_guarded"],
+        ),
     ]
 }
 
@@ -91,11 +95,24 @@ fn hashes_are_equal_on_another_cpu() {
 #[test]
 #[ignore = "needs valgrind"]
 fn hash_is_equal_under_valgrind() {
-    const TEST: &str = "library_statics_are_isolated";
+    const TEST: &str = "first_instruction_of_a_function_uses_a_static";
     let [expected, actual] = ["--runner=env", "--runner=valgrind -q --tool=none"].map(|runner| {
         list_verdicts(&STATIC_PROJECT, &[TEST, runner, "--hang-timeout=10m"])[TEST]["trace_hash"].clone()
     });
     assert_eq!(actual, expected);
+}
+
+#[test]
+#[ignore = "needs qemu-user"]
+#[should_panic(expected = "KNOWN BUG emulated-nan:")]
+fn sum_of_nans_is_equal_under_an_emulator() {
+    const TEST: &str = "sum_of_nans_is_sent";
+    let [expected, actual] = ["--runner=env", "--runner=qemu-x86_64"].map(|runner| {
+        let verdict = &list_verdicts(&STATIC_PROJECT, &[TEST, runner])[TEST];
+        assert_eq!(verdict["status"], "passed");
+        verdict["trace_hash"].clone()
+    });
+    assert_eq!(actual, expected, "KNOWN BUG emulated-nan: QEMU selected the other operand");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::fixture::{CommandOutput, Project, format_manifest, format_package, run_command};
+use crate::fixture::{CommandOutput, Project, format_client_test, format_manifest, format_package, run_command};
 
 const WORKSPACE_TABLE: &str = "[workspace]\nmembers = [\"agent\", \"wire\"]\n";
 
@@ -84,4 +84,54 @@ fn binaries_run_as_hosts() {
 
     fs::rename(project.root.join("src/bin/tool.rs"), project.root.join("src/bin/other.rs")).unwrap();
     run_upgrade("release=root").assert_exit_code(2).assert_contains("lists `tool`").assert_contains("programs/other");
+}
+
+/// Creates the members `relay` and `control`, each with a library and a program. The only test runs `control`.
+fn create_two_programs(name: &str, format_sources: fn(&str) -> [String; 2]) -> Project {
+    let project = Project::new(name);
+    let inventory = "inventory = '0.3'\n";
+    let registry = "pub struct Route; inventory::collect!(Route);";
+    project.write_package("routes", format!("{}[dependencies]\n{inventory}", format_package("routes")), registry);
+    for member in ["relay", "control"] {
+        let [library, program] = format_sources(member);
+        let manifest = format!("{}[dependencies]\n{inventory}routes.path = '../routes'", format_package(member));
+        project.write_package(member, manifest, &library).write_file(&format!("{member}/src/main.rs"), program);
+    }
+    let tables =
+        "[package.metadata.relaysim]\nprograms = ['relay', 'control']\n[workspace]\nmembers = ['relay', 'control']";
+    let test = format_client_test("control", "tokio::time::sleep(std::time::Duration::from_secs(1)).await");
+    let statement = "sim.add_program(\"control\", relaysim::Program::new(\"control\")); sim.add_client";
+    project.append_to_file("Cargo.toml", tables).write_file("tests/sim.rs", test.replace("sim.add_client", statement));
+    project
+}
+
+const SUBMISSION: &str = "inventory::submit!(routes::Route);";
+
+fn format_route_check(member: &str) -> String {
+    format!("use {member} as _; fn main() {{ assert_eq!(inventory::iter::<routes::Route>().count(), 1, {member:?}) }}")
+}
+
+#[test]
+fn program_lacks_the_constructors_of_another_binary() {
+    let project =
+        create_two_programs("binary-constructors", |member| [String::new(), format_route_check(member) + SUBMISSION]);
+    project.run_campaign(&["--seeds=0"]).assert_passed(1);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG constructors-of-other-programs:")]
+fn program_lacks_the_constructors_of_a_library_that_it_does_not_link() {
+    let project = create_two_programs("library-constructors", |member| [SUBMISSION.into(), format_route_check(member)]);
+    let verdicts = project.run_campaign(&["--seeds=0"]).parse_verdicts();
+    assert!(verdicts[0]["kind"] != "panic", "KNOWN BUG constructors-of-other-programs: it has both routes");
+    assert_eq!(verdicts[0]["status"], "passed");
+}
+
+#[test]
+fn programs_that_define_one_symbol_differently_fail_the_build() {
+    let project = create_two_programs("duplicate-symbols", |member| {
+        let library = format!("#[unsafe(no_mangle)] pub extern \"C\" fn get_version() -> usize {{ {} }}", member.len());
+        [library, format!("fn main() {{ std::hint::black_box({member}::get_version()); }}")]
+    });
+    project.run_campaign(&["--seeds=0"]).assert_exit_code(2).assert_contains("both define the symbol `get_version`");
 }

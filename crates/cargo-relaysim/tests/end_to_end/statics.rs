@@ -91,6 +91,13 @@ fn check_verdicts(output: CommandOutput) -> BTreeSet<String> {
     let notes = &bundle.summary.get_failure().unwrap().notes;
     assert!(notes.concat().contains("its own copy of statics::NEXT_ID"), "{notes:?}");
 
+    // The argument of a log statement reads the static first.
+    let verdict = verdicts.iter().find(|verdict| verdict["test"] == "checks::client_reads_a_static").unwrap();
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_relaysim"));
+    let replay =
+        run_command(command.args(["replay", verdict["bundle"].as_str().unwrap(), "--log=debug"])).assert_exit_code(0);
+    assert!(!(replay.stdout + &replay.stderr).contains("side effect"), "{}", replay.stderr);
+
     let draws = verdicts.iter().filter(|verdict| verdict["test"] == GENERATOR_TEST);
     let values = Vec::from_iter(draws.flat_map(|verdict| verdict["message"].as_str().unwrap().split(',')));
     assert_eq!(BTreeSet::from_iter(&values).len(), values.len(), "a generator ignores the seed: {values:?}");
@@ -123,6 +130,19 @@ fn client_that_reads_a_lazy_static_of_the_hosts_is_named() {
         run_quick_dynamic_build(&["client_reads_a_lazy_static", "--output-directory=../lazy"]).parse_verdicts();
     assert!(verdicts[0]["status"] != "passed", "KNOWN BUG wrong-copy-of-static: the client read its own copy");
     assert_eq!(verdicts[0]["kind"], "shared_static");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG destructors-after-kill:")]
+fn killed_process_runs_no_destructor() {
+    let arguments = [
+        "destructor_of_a_killed_process_releases_a_lease",
+        "--parameter=checks_count=true",
+        "--output-directory=../lease",
+    ];
+    let verdicts = run_quick_dynamic_build(&arguments).parse_verdicts();
+    assert!(verdicts[0]["kind"] != "panic", "KNOWN BUG destructors-after-kill: a destructor changed the test's state");
+    assert_eq!(verdicts[0]["status"], "passed");
 }
 
 #[test]

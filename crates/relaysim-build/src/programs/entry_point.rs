@@ -33,6 +33,8 @@ pub mod __relaysim_program {
 
     #[automatically_derived]
     impl Entry for () {
+        // Its symbol identifies the constructors of this crate.
+        #[inline(never)]
         fn run_main() -> (ExitCode, Option<String>) {
             let main: fn() -> _ = super::main;
             main.call_main()

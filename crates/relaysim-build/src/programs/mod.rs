@@ -5,6 +5,7 @@
 //! environment. A package without a library gets an empty one. `probe/programs.rs` is the wrapper's part.
 
 mod binary_dependency;
+pub(crate) mod duplicate_symbols;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};

@@ -107,6 +107,7 @@ fn read_table(file: &object::File<'_>, roles: &CrateRoles) -> io::Result<StaticT
         statics,
         thread_locals,
         rust_constructors: list_rust_constructors(file),
+        program_constructors: list_program_constructors(file),
         cpu_model_ranges,
         library_sites: Default::default(),
     })
@@ -143,4 +144,26 @@ fn list_rust_constructors(file: &object::File<'_>) -> Vec<usize> {
     };
     let addresses = entries.as_chunks().0.iter().copied().map(u64::from_le_bytes);
     addresses.filter(is_code_under_test).map(|address| address as usize).collect()
+}
+
+fn list_program_constructors(file: &object::File<'_>) -> Vec<(usize, usize)> {
+    let entry_points = Vec::from_iter(file.symbols().filter_map(|symbol| {
+        let name = RustName::parse(
+            symbol
+                .name()
+                .ok()
+                .filter(|name| name.contains("5Entry8run_main") && name.contains("__relaysim_program"))?,
+        )?;
+        Some((name.crate_hash, symbol.address() as usize))
+    }));
+    if entry_points.is_empty() {
+        return Vec::new();
+    }
+    let symbols = file.symbol_map();
+    let list_pairs = |address: usize| {
+        let crate_hash =
+            symbols.before(address as u64).and_then(|symbol| Some(RustName::parse(symbol.name())?.crate_hash));
+        entry_points.iter().filter(move |entry| Some(entry.0) == crate_hash).map(move |entry| (entry.1, address))
+    };
+    list_rust_constructors(file).into_iter().flat_map(list_pairs).collect()
 }

@@ -1,7 +1,7 @@
 //! When the invariants are checked.
 
 use super::run_until_idle;
-use crate::sim::check_invariants;
+use crate::sim::{check_invariants, repeat_final_checks};
 use crate::world::{World, with_world};
 
 /// Limits the checks of one instant, because an invariant may wake a task in each of them.
@@ -19,10 +19,13 @@ pub(super) fn check_instant(timeout_tick: u64) {
         run_until_idle();
         if get_progress() == progress {
             if get_poll_count() == poll_count {
-                return;
+                break;
             }
             check_count += 1;
         }
+    }
+    if with_world(|world| world.hosts.running_client_count == 0) {
+        repeat_final_checks();
     }
 }
 

@@ -88,11 +88,13 @@ fn check_if_due(invariant: &mut Invariant, is_final: bool) -> bool {
     }
     invariant.next_check_ns = with_world(|world| world.timeline.clock.now_ns()) + invariant.interval_ns;
     with_world(|world| world.executor.enter_code_under_test(&mut world.timeline, IncarnationId::NONE));
-    let result = match with_world(|world| world.hooks.isolation) {
-        Some(isolation) => check_with_thread_locals(invariant, isolation, is_final),
-        None => call_check(invariant),
-    };
-    if let Err(failure) = result {
+    // A read of a thread-local cannot be trapped, so each check gets the values of another thread of the hosts. Only a
+    // wrong invariant notices that.
+    let result = with_world(|world| world.hooks.isolation).and_then(|isolation| {
+        invariant.thread_index = (invariant.thread_index + 1) % isolation.count_thread_slots();
+        check_with_thread_locals(invariant, isolation, ThreadSlot(invariant.thread_index))
+    });
+    if let Err(failure) = result.unwrap_or_else(|| call_check(invariant)) {
         fail_run(failure.with_location(invariant.location));
     }
     true
@@ -109,36 +111,49 @@ fn call_check(invariant: &mut Invariant) -> CheckResult {
     result.map_err(|cause| Failure::new(FailureKind::Invariant, format!("{}: {cause}", invariant.name)).into())
 }
 
-/// A read of a thread-local cannot be trapped, so each check gets the values of another thread of the hosts, which only a
-/// wrong invariant notices. An invariant can have state, so only the final check is repeated for all threads.
-fn check_with_thread_locals(invariant: &mut Invariant, isolation: &dyn Isolation, is_final: bool) -> CheckResult {
-    let check_thread = |invariant: &mut Invariant, thread_index| {
+/// Checks `invariant` with the thread-locals of `thread`, unless that has modified none.
+fn check_with_thread_locals(
+    invariant: &mut Invariant,
+    isolation: &dyn Isolation,
+    thread: ThreadSlot,
+) -> Option<CheckResult> {
+    /// Each bit selects the thread-locals of one repetition. The order is irregular, so an invariant's state cannot imitate it.
+    const REPETITION_PATTERN: u16 = 0b0100_1111_0001_0110;
+    let check_thread = |invariant: &mut Invariant| {
         let mut result = Ok(());
-        let name = isolation.substitute_thread_locals(ThreadSlot(thread_index), &mut || result = call_check(invariant));
+        let name = isolation.substitute_thread_locals(thread, &mut || result = call_check(invariant));
         Some((name?, result))
     };
-    let compare_results = |invariant: &mut Invariant, thread_index| {
-        let (name, mut result) = check_thread(invariant, thread_index)?;
-        if let Err(failure) = &mut result
-            && call_check(invariant).is_ok()
-            && let Some((_, Err(_))) = check_thread(invariant, thread_index)
-        {
-            let message = format!(
-                "an invariant passes with the test's own thread-locals, but not with a host's, such as {name}: {}",
-                failure.message
-            );
-            **failure = Failure::new(FailureKind::SharedStatic, message)
-                .with_help("read a host's copy inside relaysim::with_host, or call sim.share_statics");
-        }
-        Some(result)
-    };
-    invariant.thread_index = (invariant.thread_index + 1) % isolation.count_thread_slots();
-    compare_results(invariant, invariant.thread_index).unwrap_or_else(|| call_check(invariant))?;
-    for thread_index in (0..isolation.count_thread_slots()).take_while(|_| is_final) {
-        match compare_results(invariant, thread_index) {
-            Some(Err(failure)) if failure.kind == FailureKind::SharedStatic => return Err(failure),
-            _ => {}
+    let (name, result) = check_thread(invariant)?;
+    let Err(failure) = result else { return Some(Ok(())) };
+    let depends_on_thread = (0..u16::BITS).all(|bit| match REPETITION_PATTERN >> bit & 1 {
+        0 => call_check(invariant).is_ok(),
+        _ => matches!(check_thread(invariant), Some((_, Err(_)))),
+    });
+    if !depends_on_thread {
+        return Some(Err(failure));
+    }
+    let message = format!(
+        "an invariant passes with the test's own thread-locals, but not with a host's, such as {name}: {}",
+        failure.message
+    );
+    let help = "read a host's copy inside relaysim::with_host, or call sim.share_statics";
+    Some(Err(Failure::new(FailureKind::SharedStatic, message).with_help(help).into()))
+}
+
+/// Repeats each invariant with the thread-locals of every thread. That can change its state, so no check may follow.
+pub(crate) fn repeat_final_checks() {
+    let Some(isolation) = with_world(|world| world.hooks.isolation.filter(|_| world.summary.is_none())) else { return };
+    with_world(|world| world.executor.enter_code_under_test(&mut world.timeline, IncarnationId::NONE));
+    let mut invariants = with_world(|world| std::mem::take(&mut world.invariants));
+    for invariant in &mut invariants {
+        for thread in (0..isolation.count_thread_slots()).map(ThreadSlot) {
+            if let Some(Err(failure)) = check_with_thread_locals(invariant, isolation, thread)
+                && failure.kind == FailureKind::SharedStatic
+            {
+                fail_run(failure.with_location(invariant.location));
+            }
         }
     }
-    Ok(())
+    with_world(|world| world.invariants = invariants);
 }

@@ -147,6 +147,7 @@ fn run_program(program: &Program, (name, main): ProgramEntry) -> Result<(), Box<
         hooks.set_command_line
     });
     set_command_line.inspect(|set_command_line| set_command_line(&program.arguments, &program.environment));
+    with_world(|world| world.hooks.isolation).inspect(|isolation| isolation.run_program_constructors(main as usize));
     let result = catch_unwind(main);
     let restarts = program.restart_delay.is_some() && !with_world(|world| world.timeline.has_ended);
     match result {

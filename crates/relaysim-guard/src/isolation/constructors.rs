@@ -29,7 +29,8 @@ impl Constructors {
 /// Runs `constructors` in the test's process.
 pub(crate) fn run_first_constructors(constructors: &[Constructor]) {
     let stream_positions = entropy::get_stream_positions();
-    for &constructor in constructors {
+    let is_in_program = |address| get_program_constructors().iter().any(|&(_, constructor)| constructor == address);
+    for &constructor in constructors.iter().filter(|&&constructor| !is_in_program(constructor as usize)) {
         // SAFETY: no process has run it.
         unsafe { call_constructor(constructor) };
         with_side_heap(|| with_state(|state| state.record_constructor(constructor)));
@@ -45,6 +46,17 @@ pub(super) fn repeat_constructors() {
     {
         // SAFETY: the current process has not run it.
         unsafe { call_constructor(constructor) };
+    }
+}
+
+fn get_program_constructors() -> &'static [(usize, usize)] {
+    with_state(|state| &state.table.program_constructors[..]).unwrap_or_default()
+}
+
+pub(super) fn run_program_constructors(entry_address: usize) {
+    for &(_, address) in get_program_constructors().iter().filter(|constructor| constructor.0 == entry_address) {
+        // SAFETY: the build read the address from `.init_array`, and the current process has not run it.
+        unsafe { call_constructor(std::mem::transmute::<usize, Constructor>(address)) };
     }
 }
 

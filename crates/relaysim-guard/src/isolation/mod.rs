@@ -95,6 +95,12 @@ pub(crate) fn handle_fault(address: usize) -> bool {
     with_state(handle_fault) == Some(true)
 }
 
+/// Reverts a call of [`enter_print_scope`](crate::enter_print_scope) that returned true.
+pub fn exit_print_scope() {
+    with_side_heap(|| with_state(|state| state.pager.close_printed_pages()));
+    crate::memory::heaps::exit_print_scope();
+}
+
 /// Returns a key for the futex at `address`. It differs between the copies of a static, which have one address.
 pub(crate) fn get_futex_key(address: usize) -> usize {
     const ADDRESS_BIT_COUNT: u32 = 40;
@@ -144,6 +150,10 @@ impl Isolation for ProcessIsolation {
 
     fn run_constructors(&self) {
         constructors::repeat_constructors();
+    }
+
+    fn run_program_constructors(&self, entry_address: usize) {
+        constructors::run_program_constructors(entry_address);
     }
 
     fn reset_static(&self, path: &str) {

@@ -53,8 +53,8 @@ pub(super) struct Page {
     /// The process that last got a copy of its own.
     latest_writer: ProcessSlot,
     pub is_modified_by_host: bool,
-    /// An invariant or a filter has used a host's copy through `with_host`.
-    pub is_inspected: bool,
+    /// It belongs to a dependency, or a check has read it through `with_host`. Not every check closes such a page.
+    pub is_sampled: bool,
     /// The variables that overlap `range`.
     pub symbols: &'static [StaticSymbol],
 }
@@ -78,7 +78,7 @@ impl Page {
             initial: Rc::default(),
             latest_writer: ProcessSlot::TEST,
             is_modified_by_host: false,
-            is_inspected: false,
+            is_sampled: false,
             symbols,
         }
     }

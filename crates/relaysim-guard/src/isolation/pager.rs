@@ -4,7 +4,7 @@
 
 use super::page::{Page, PageState, Restriction, protect_range};
 use super::use_guard::UseGuard;
-use crate::memory::heaps::with_side_heap;
+use crate::memory::heaps::{HeapKind, get_selected_heap, with_side_heap};
 use relaysim_format::{ProcessSlot, StaticSymbol, StaticTable};
 use std::ops::Range;
 
@@ -37,6 +37,8 @@ pub(super) struct Pager {
     open_indices: Vec<usize>,
     /// The pages that were open when the running invariant started.
     hidden_indices: Vec<usize>,
+    /// The guarded pages that a log statement's arguments have opened. Only a replay evaluates those.
+    printed_indices: Vec<usize>,
     pub use_guard: UseGuard,
     switch_count: u64,
     /// The switch count and page index of the latest use of a closed page.
@@ -66,6 +68,7 @@ impl Pager {
             used_indices: Vec::new(),
             open_indices: Vec::new(),
             hidden_indices: Vec::new(),
+            printed_indices: Vec::new(),
             use_guard: UseGuard::default(),
             switch_count: 0,
             latest_load: None,
@@ -133,7 +136,9 @@ impl Pager {
 
     fn check_use(&mut self, index: usize) {
         let page = &mut self.pages[index];
-        if self.use_guard.record_use(page, index, self.current) {
+        if get_selected_heap() == HeapKind::Side && page.is_guarded() {
+            self.printed_indices.push(index);
+        } else if self.use_guard.record_use(page, index, self.current) {
             self.record_violation(index, Restriction::UseByInvariant);
         } else if self.current != ProcessSlot::TEST && page.restriction == Restriction::UseByHost {
             self.record_violation(index, Restriction::UseByHost);
@@ -245,7 +250,7 @@ impl Pager {
     /// Saves the pages of the current process, and checks the uses of a client.
     pub fn end_process(&mut self) {
         self.save_open_pages();
-        if let Some(index) = self.use_guard.end_process(self.current) {
+        if let Some(index) = self.use_guard.end_process(self.current, &self.pages) {
             self.record_violation(index, Restriction::UseByInvariantOrClient);
         }
     }
@@ -259,6 +264,12 @@ impl Pager {
                 self.close_page(index, PageState::Closed);
                 with_side_heap(|| self.hidden_indices.push(index));
             }
+        }
+    }
+
+    pub fn close_printed_pages(&mut self) {
+        while let Some(index) = self.printed_indices.pop() {
+            self.close_page(index, PageState::Closed);
         }
     }
 

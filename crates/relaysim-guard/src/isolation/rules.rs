@@ -7,7 +7,7 @@ use relaysim_format::{Failure, FailureKind, ProcessSlot, Sharing, StaticClass, S
 use std::collections::BTreeSet;
 
 /// The prefixes of the variables of logging and of caches, whose copy of the test an invariant may use.
-const UNGUARDED_PREFIXES: [&str; 26] = [
+const UNGUARDED_PREFIXES: [&str; 30] = [
     "anstream::",
     "anyhow::",
     "aws_lc_rs::",
@@ -21,6 +21,7 @@ const UNGUARDED_PREFIXES: [&str; 26] = [
     "lazy_regex::",
     "log4rs::",
     "log::",
+    "metrics::",
     "num_cpus::",
     "openssl::",
     "openssl_sys::",
@@ -30,6 +31,9 @@ const UNGUARDED_PREFIXES: [&str; 26] = [
     "regex",
     "ring::",
     "rustix::",
+    "scc::",
+    "sdd::",
+    "seize::",
     "sharded_slab::",
     "slog",
     "thread_local::",
@@ -79,7 +83,12 @@ impl State {
             let is_guarded = (can_fault || !is_static) && is_guarded(symbol);
             match (symbol.class, find_declaration(&symbol.name).filter(|_| symbol.class.is_declarable())) {
                 (_, Some(Sharing::Shared)) | (StaticClass::Shared, _) => Treatment::Share,
-                (_, Some(Sharing::Isolated)) if is_guarded => Treatment::Isolate(Restriction::UseByInvariant),
+                // The declaration exempts a dependency's variable, unless the set-up function has made it necessary.
+                (class, Some(Sharing::Isolated))
+                    if is_guarded && (is_modified || matches!(class, StaticClass::Test | StaticClass::Workspace)) =>
+                {
+                    Treatment::Isolate(Restriction::UseByInvariant)
+                }
                 (_, Some(Sharing::Isolated)) => Treatment::Isolate(Restriction::None),
                 (StaticClass::Inherited, _) => Treatment::Inherit(Restriction::None),
                 (StaticClass::C, _) if is_c_inherited => Treatment::Inherit(Restriction::ModificationByHost),
@@ -99,6 +108,8 @@ impl State {
         let mut needs_c_constructors = false;
         for index in 0..self.pager.pages.len() {
             let Page { symbols, is_protectable, .. } = self.pager.pages[index];
+            self.pager.pages[index].is_sampled =
+                !matches!(get_class(&self.pager.pages[index]), StaticClass::Test | StaticClass::Workspace);
             // The variables of a C file can be on one page. It is shared if any of them is.
             let treatments = symbols.iter().map(|symbol| decide_treatment(symbol, is_protectable, true));
             match treatments.max_by_key(|treatment| matches!(treatment, Treatment::Share)) {

@@ -1,10 +1,10 @@
 //! Detects that an invariant, a packet filter or a client uses its own copy of a static that a host has modified.
 //!
 //! Only a closed page shows a use. Closing one that hosts use all the time takes microseconds, so a long run does that
-//! at only some of the switches to a client and the returns from `with_host`. That depends on counts, never on time.
+//! at only some of the switches to a client, and in only some checks for a sampled page. That never depends on time.
 
 use super::page::{Page, Restriction};
-use crate::memory::heaps::{HeapKind, get_selected_heap, with_side_heap};
+use crate::memory::heaps::with_side_heap;
 use relaysim_format::ProcessSlot;
 use std::collections::BTreeMap;
 
@@ -25,8 +25,8 @@ struct Client {
 pub(super) struct UseGuard {
     /// By process.
     clients: Vec<Option<Client>>,
-    /// During an invariant, whether inspected pages are closed for it too.
-    closes_inspected_pages: Option<bool>,
+    /// During an invariant, whether sampled pages are closed for it too.
+    closes_sampled_pages: Option<bool>,
     invariant_closing_count: u64,
     client_closing_count: u64,
     /// The current process was selected by `with_host`.
@@ -39,11 +39,11 @@ fn get_max_closing_count(switch_count: u64) -> u64 {
 
 impl UseGuard {
     pub fn start_invariant(&mut self, switch_count: u64) {
-        self.closes_inspected_pages = Some(self.invariant_closing_count < get_max_closing_count(switch_count));
+        self.closes_sampled_pages = Some(self.invariant_closing_count < get_max_closing_count(switch_count));
     }
 
     pub fn finish_invariant(&mut self) {
-        self.closes_inspected_pages = None;
+        self.closes_sampled_pages = None;
     }
 
     pub fn add_client(&mut self, process: ProcessSlot) {
@@ -52,17 +52,22 @@ impl UseGuard {
         self.clients[index] = Some(Client::default());
     }
 
-    /// If `process` is a client, returns the index of a guarded page that it has used and never modified.
-    pub fn end_process(&mut self, process: ProcessSlot) -> Option<usize> {
-        let client = self.clients.get_mut(process.0 as usize)?.take()?;
-        client.used_pages.into_iter().find_map(|(index, is_modified)| (!is_modified).then_some(index))
+    /// If `process` is a client, returns the index of a guarded page whose variable it has used and never modified.
+    pub fn end_process(&mut self, process: ProcessSlot, pages: &[Page]) -> Option<usize> {
+        let Client { used_pages, .. } = self.clients.get_mut(process.0 as usize)?.take()?;
+        let get_name = |index: usize| &pages[index].symbols[0].name;
+        used_pages.keys().copied().find(|&index| {
+            !used_pages
+                .iter()
+                .any(|(&other_index, &is_modified)| is_modified && get_name(other_index) == get_name(index))
+        })
     }
 
     /// Returns whether the open and guarded `page` at `index` must be closed before `process` runs.
     pub fn request_closing(&mut self, page: &Page, index: usize, process: ProcessSlot, switch_count: u64) -> bool {
-        if let Some(closes_inspected_pages) = self.closes_inspected_pages {
-            let is_closed = process == ProcessSlot::TEST && (closes_inspected_pages || !page.is_inspected);
-            self.invariant_closing_count += u64::from(is_closed && page.is_inspected);
+        if let Some(closes_sampled_pages) = self.closes_sampled_pages {
+            let is_closed = process == ProcessSlot::TEST && (closes_sampled_pages || !page.is_sampled);
+            self.invariant_closing_count += u64::from(is_closed && page.is_sampled);
             return is_closed;
         }
         if page.restriction == Restriction::UseByInvariantOrClient
@@ -80,12 +85,11 @@ impl UseGuard {
 
     /// Records that `process` uses `page`, which is at `index`. Returns whether that is an invariant's use of the wrong copy.
     pub fn record_use(&mut self, page: &mut Page, index: usize, process: ProcessSlot) -> bool {
-        // A log statement's argument is evaluated on the side heap, and only in a replay.
-        if !page.is_guarded() || get_selected_heap() == HeapKind::Side {
+        if !page.is_guarded() {
             return false;
         }
-        if self.closes_inspected_pages.is_some() {
-            page.is_inspected = true;
+        if self.closes_sampled_pages.is_some() {
+            page.is_sampled = true;
             return process == ProcessSlot::TEST;
         }
         if page.restriction == Restriction::UseByInvariantOrClient && !self.is_inspecting {

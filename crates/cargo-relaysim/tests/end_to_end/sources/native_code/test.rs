@@ -59,7 +59,7 @@ fn assert_distinct_values(sim: &mut Sim, get_value: fn() -> u64) {
 }
 
 /// Adds the bytes of `list_values` to the trace hash.
-fn send_values(sim: &mut Sim, list_values: fn() -> Vec<u64>) {
+fn send_values(sim: &mut Sim, list_values: impl FnOnce() -> Vec<u64> + 'static) {
     add_client(declare_statics(sim), "sender", async move {
         let socket = tokio::net::UdpSocket::bind("127.0.0.1:7000").await.unwrap();
         let payload = Vec::from_iter(list_values().into_iter().flat_map(u64::to_le_bytes));
@@ -238,4 +238,29 @@ fn large_static_is_copied(sim: &mut Sim) {
         });
     }
     add_client(declare_statics(sim), "client", async { sleep(DELAY).await });
+}
+
+#[relaysim::test]
+fn first_instruction_of_a_function_uses_a_static(sim: &mut Sim) {
+    static COUNT: AtomicU64 = AtomicU64::new(0);
+    add_check(sim, || unsafe {
+        let stack_growth: usize;
+        std::arch::asm!(
+            // The indirect jump makes valgrind start a new block.
+            "lea {0}, [rip + 3f]; jmp {0}",
+            "3: mov {0}, rsp; mov {1}, rsp; call 2f; ud2",
+            "2: inc qword ptr [rip + {2}]",
+            "sub {0}, rsp; mov rsp, {1}",
+            out(reg) stack_growth,
+            out(reg) _,
+            sym COUNT,
+        );
+        assert_eq!(stack_growth, 8);
+    });
+}
+
+#[relaysim::test]
+fn sum_of_nans_is_sent(sim: &mut Sim) {
+    let add_values = |(left, right): (f64, f64)| (black_box(left) + black_box(right)).to_bits();
+    send_values(sim, move || [(f64::NAN, -f64::NAN), (-f64::NAN, f64::NAN)].map(add_values).into());
 }

@@ -2,8 +2,10 @@
 
 use crate::scenario::{DELAY, add_client, add_hosts, add_servers};
 use relaysim::{FilterAction, Sim, with_host};
-use statics::{BUFFER, NEXT_ID, REQUEST_COUNT, SESSIONS, handle_request};
+use statics::{BUFFER, HISTOGRAM, NEXT_ID, REQUEST_COUNT, SESSIONS, handle_request};
+use std::cell::Cell;
 use std::hint::black_box;
+use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 use tokio::time::sleep;
 
@@ -95,7 +97,10 @@ fn filter_reads_a_static(sim: &mut Sim) {
 #[relaysim::test]
 fn client_reads_a_static(sim: &mut Sim) {
     add_servers(sim, handle_request);
-    add_checker(sim, || assert_eq!(NEXT_ID.load(Relaxed), 1));
+    add_checker(sim, || {
+        log::debug!("{}", NEXT_ID.load(Relaxed));
+        assert_eq!(NEXT_ID.load(Relaxed), 1);
+    });
 }
 
 #[relaysim::test]
@@ -134,4 +139,49 @@ fn client_reads_a_reference_from_a_channel(sim: &mut Sim) {
 fn client_reads_a_lazy_static(sim: &mut Sim) {
     add_servers(sim, handle_request);
     add_checker(sim, || assert!(SESSIONS.lock().unwrap().is_empty()));
+}
+
+#[relaysim::test]
+fn invariant_resets_its_count_of_stalls(sim: &mut Sim) {
+    add_servers(sim, handle_request);
+    let (mut previous_count, mut stall_count) = (0, 0);
+    sim.add_periodic_invariant("progress", DELAY * 3 / 2, move || {
+        let count = with_host("stable", || NEXT_ID.load(Relaxed));
+        let has_progress = std::mem::replace(&mut previous_count, count) < count;
+        stall_count = if has_progress { 0 } else { stall_count % 2 + 1 };
+        if stall_count < 2 { Ok(()) } else { Err("no progress") }
+    });
+}
+
+#[relaysim::test]
+fn client_modifies_another_page_of_a_static(sim: &mut Sim) {
+    add_servers(sim, |_| _ = HISTOGRAM[black_box(8000)].fetch_add(1, Relaxed));
+    add_checker(sim, || {
+        HISTOGRAM[black_box(0)].fetch_add(1, Relaxed);
+        assert_eq!(HISTOGRAM.iter().map(|count| count.load(Relaxed)).sum::<u64>(), 1);
+    });
+}
+
+#[relaysim::test]
+fn invariant_reads_an_isolated_registry(sim: &mut Sim) {
+    sim.isolate_statics("prometheus::*");
+    add_hosts(sim, |_| async { prometheus::register_int_counter!("errors", "Error count").unwrap().inc() });
+    add_limit(sim, || 10 * prometheus::gather().len() as u32);
+}
+
+#[relaysim::test]
+fn destructor_of_a_killed_process_releases_a_lease(sim: &mut Sim) {
+    struct Lease(Rc<Cell<u32>>);
+    impl Drop for Lease {
+        fn drop(&mut self) {
+            self.0.update(|release_count| release_count + 1);
+        }
+    }
+    let [release_count, host_release_count] = std::array::repeat(Rc::new(Cell::new(0)));
+    add_hosts(sim, move |_| {
+        let lease = Lease(host_release_count.clone());
+        async { drop((lease, std::future::pending::<()>().await)) }
+    });
+    let checks_count = sim.get_parameter("checks_count").unwrap_or(false);
+    add_checker(sim, move || assert!(!checks_count || release_count.get() == 0));
 }
