@@ -3,7 +3,8 @@
 #
 # Invariants:
 # - Any disk may be an old copy. A member that starts is therefore elected only after it has caught up with a primary, or
-#   if it has the latest log of all members that are not declared lost.
+#   if it has the latest log of all members that are not declared lost. Two members have each confirmed commit, so one may
+#   be missing if all others have run since they last caught up.
 # - Patroni and etcd are killed after PROBE_TIMEOUT_SECONDS without a quorum, and an etcd that has lost its state waits
 #   longer than that before it starts a new cluster. No process carries the state of one cluster into the next.
 set -euo pipefail
@@ -54,6 +55,8 @@ readonly MIN_FREE_MIB=32
 # After a partition, an earlier version can overwrite the new primary's leader key, which discards confirmed commits.
 readonly MIN_PATRONI_VERSION='patroni 3.0.3'
 readonly PROBE_TIMEOUT_SECONDS=20 COLD_START_DELAY_SECONDS=23
+# Tells the next run_patroni that the member has run since it last caught up. A file could be an old copy.
+readonly CURRENT_DISK_STATUS=75
 readonly LEADER_KEY=/service/relaysim/leader SYNC_KEY=/service/relaysim/sync SETTINGS_KEY=/service/relaysim/config
 readonly POSITION_PREFIX=/relaysim/commit-lsn UPGRADE_PREFIX=/relaysim/upgraded NO_MEMBER=none
 # In strict synchronous mode a commit waits for two standbys, or for one if only one streams. No other is promoted.
@@ -221,7 +224,7 @@ probe_quorum_and_disk() {
 # The disk may be an old copy that has forgotten its votes, so etcd always starts empty. It joins the other members' quorum
 # under a new ID. If they have none for COLD_START_DELAY_SECONDS, it starts a new cluster.
 run_etcd() {
-    local peer_url cluster_state=existing initial_cluster member_id deadline prefix tls_options=()
+    local peer_url cluster_state=existing initial_cluster member_id deadline prefix tls_options=() process_id
     deadline=$(($(get_uptime) + COLD_START_DELAY_SECONDS))
     log_message "etcd starts a new cluster unless it finds a quorum within $COLD_START_DELAY_SECONDS s"
     until find_quorum; do
@@ -250,9 +253,12 @@ run_etcd() {
         --advertise-client-urls "$etcd_scheme://$(format_address "$index" $ETCD_CLIENT_OFFSET)" \
         --listen-peer-urls "$etcd_scheme://$(format_bind_address $ETCD_PEER_OFFSET)" --initial-advertise-peer-urls "$peer_url" \
         --initial-cluster "$initial_cluster" --initial-cluster-state "$cluster_state" &
+    process_id=$!
+    # A shutdown transfers etcd's leadership, but does not end while a connection of a dead peer is open.
+    trap 'kill $process_id; sleep 2; ! is_process_running $process_id || kill -KILL $process_id; exit 0' TERM INT
     # A new cluster has no state that could become stale before its first quorum.
-    while [[ $cluster_state == new ]] && is_process_running $! && ! probe_quorum; do sleep 0.1; done
-    watch_process $! probe_local_etcd
+    while [[ $cluster_state == new ]] && is_process_running $process_id && ! (find_quorum); do sleep 0.1; done
+    watch_process $process_id probe_local_etcd
 }
 
 # Prints the versions that the etcd at URL $1 reports. On the peer port, HTTP/2 selects gRPC.
@@ -333,9 +339,9 @@ find_last_record() {
 # pg_basebackup writes backup_label first and pg_control last.
 is_database_missing() {
     local paths
-    [[ ! -e $database_directory/global/pg_control ]] || return
-    paths=$(find -L "$directory/postgresql" -maxdepth 3 -path "$database_directory/*" -printf '/%P/\n') || return
-    [[ $paths != */global/pg_control/* && ($paths != */base/* || $paths == */backup_label/*) ]]
+    [[ ! -s $database_directory/global/pg_control ]] || return
+    paths=$(cd "$directory/postgresql" && find -L . -mindepth 1 -maxdepth 2 ! -path './data*' -prune -o -printf '/%P/\n') || return
+    [[ $paths != */data/base/* || $paths == */data/backup_label/* ]]
 }
 
 # Prints TIMELINE:LSN of this disk's last record, in fixed width, or 0 without a database. Fails if that is unknown.
@@ -361,15 +367,18 @@ read_log_position() {
     position=$(find_last_record "$checkpoint_timeline" "$start_lsn") && [[ -n $position ]] && echo "$position"
 }
 
-# Succeeds if every member has published a position, and none is later than $1.
+# Succeeds if no position is later than $1, and either all are known or all but one end in +, which marks a current disk.
 has_latest_log() {
-    local member_index position blocking_members=''
+    local member_index position blocking_members='' current_count=0
     for member_index in "${!hosts[@]}"; do
         position=${log_positions[member_index]}
-        [[ $position =~ ^(0|[0-9A-F]{8}:[0-9A-F]{16})$ && ! $position > $1 ]] ||
+        if [[ ! $position =~ ^(0|[0-9A-F]{8}:[0-9A-F]{16})\+?$ || ${position%+} > $1 ]]; then
             blocking_members+=", member-$member_index: $position"
+        elif [[ $position == *:*+ ]]; then
+            current_count=$((current_count + 1))
+        fi
     done
-    [[ -n $blocking_members ]] || return 0
+    [[ -z $blocking_members || $blocking_members == *unknown && $current_count -eq $((${#hosts[@]} - 1)) ]] && return
     log_message "PostgreSQL waits for a primary, or for every member's log position; $name: $1$blocking_members"
     return 1
 }
@@ -381,6 +390,7 @@ can_follow_primary() {
 
 # Returns once PostgreSQL can start although its disk may be old: either it cannot be elected before it has caught up with
 # a primary, or it has the latest log of all members. A position stays published only while its PostgreSQL is stopped.
+# $1 is the position's suffix.
 wait_for_role() {
     local position=''
     while true; do
@@ -397,8 +407,8 @@ wait_for_role() {
             log_message "PostgreSQL waits until $leader is the primary, and $name cannot be elected"
         elif [[ -z $position ]] && ! position=$(read_log_position); then
             log_message "cannot read the log position of $database_directory; PostgreSQL waits for a primary"
-        elif [[ ${log_positions[index]} != "$position" ]]; then
-            call_etcd put "$POSITION_PREFIX/$name" "$position" >/dev/null && continue
+        elif [[ ${log_positions[index]} != "$position$1" ]]; then
+            call_etcd put "$POSITION_PREFIX/$name" "$position$1" >/dev/null && continue
         elif has_latest_log "$position" && check_free_space && settle_etcd_version; then
             update_etcd $SYNC_KEY "$sync_revision" "put $SYNC_KEY {\"leader\":\"$name\"}" "del $LEADER_KEY" \
                 "del $POSITION_PREFIX/$name" && return
@@ -444,9 +454,18 @@ get_stalled_position() {
 
 # Handles the states that Patroni, with process ID $1, does not leave by itself.
 monitor_patroni() {
-    local stale_names_count=0 stall_count=0 position last_position=''
+    local stale_names_count=0 stall_count=0 position last_position='' has_caught_up=false
     while sleep 2 && check_free_space; do
         read_cluster_state || continue
+        if is_member_electable "$index"; then
+            $has_caught_up || log_message "$name has caught up, and can be elected"
+            has_caught_up=true
+        elif [[ -z $leader && $electable_members != *,* ]]; then
+            # The primary was lost while it had no synchronous standby.
+            $has_caught_up || break
+            kill "$1"
+            return $CURRENT_DISK_STATUS
+        fi
         ! is_log_comparison_pending || break
         # A member that was declared lost while it was cut off must not count as lost in a later comparison.
         [[ ${log_positions[index]} == unknown ]] || break
@@ -473,7 +492,8 @@ monitor_patroni() {
 prepare_database_directory() {
     if is_database_missing; then
         rm --recursive --force "$database_directory"
-    elif [[ -e $directory/needs-copy && $leader == member-* ]]; then
+    elif [[ $leader == member-* && (-e $directory/needs-copy || -e $database_directory/backup_label) ]]; then
+        # PostgreSQL renames backup_label at its first start. Before that, a power loss can truncate any file.
         log_message "$database_directory cannot catch up, so the primary's database is copied"
         rm --recursive --force "$database_directory.old"
         mv "$database_directory" "$database_directory.old"
@@ -506,6 +526,7 @@ kill_postgresql() {
     done < <(grep --no-messages --files-with-matches --line-regexp 'postgres\|pg_basebackup\|pg_rewind' /proc/[0-9]*/comm)
 }
 
+# $1 is the exit status of the previous call.
 run_patroni() {
     local user_command=() process_id monitor_id exit_status=0
     kill_postgresql
@@ -514,7 +535,7 @@ run_patroni() {
         chown "$user" "$directory/postgresql" "$tls_directory"{,/*.pem}
         user_command=(setpriv --reuid "$user" --regid "$(id --group "$user")" --init-groups)
     fi
-    wait_for_role
+    if (($1 == CURRENT_DISK_STATUS)); then wait_for_role +; else wait_for_role ''; fi
     prepare_database_directory
     publish_settings
     PATRONI_CONFIGURATION="
@@ -552,8 +573,9 @@ postgresql:
     monitor_id=$!
     watch_process $process_id probe_quorum_and_disk || exit_status=$?
     ! is_process_running $monitor_id || kill $monitor_id
+    wait $monitor_id || (($? != CURRENT_DISK_STATUS)) || exit_status=$CURRENT_DISK_STATUS
     kill_postgresql
-    delete_own_leader_key
+    ((exit_status == CURRENT_DISK_STATUS)) || delete_own_leader_key
     return $exit_status
 }
 
@@ -566,13 +588,15 @@ stop_jobs() {
 }
 
 supervise_program() {
+    local exit_status=0
     trap stop_jobs TERM INT
     while true; do
         (
             trap stop_jobs TERM INT
-            "run_$1"
+            "run_$1" $exit_status
         ) &
-        wait $! || log_message "$1 exited with status $?; restarting it"
+        wait $! && exit_status=0 || exit_status=$?
+        log_message "$1 exited with status $exit_status; restarting it"
         sleep 2
     done
 }

@@ -14,7 +14,22 @@ Found by an independent test of the stack. The failed write was known, but not t
 
 A second `run` after SIGKILL of the script ran beside the first one's processes. They now stop with the script, and hold a lock until then.
 
-**Cost:** each member keeps up to 2 GB of log at all times. A killed Patroni now takes its PostgreSQL with it, which paused verdicts for 15 s on the primary.
+**Cost:** each member keeps up to 2 GB of log at all times. A killed Patroni now takes its PostgreSQL with it, which is a failover on the primary.
 
 The first test for an interrupted copy used `find` without `-L`. It would have deleted an intact database behind a symlink, which a
-review of the change found. `backups_of_one_stopped_member_at_a_time_can_be_restored` now has such links.
+review and an independent test of the change both found. `backups_of_one_stopped_member_at_a_time_can_be_restored` now has such links.
+
+## Found by an independent test of these fixes
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| No failover if the primary was lost just after it had dropped both standbys | Only the primary was electable, and the comparison waited for it | Strict mode puts each confirmed commit on two members. If all others have run since they last caught up, they compare their logs without it (`running_standbys_replace_a_primary_that_had_excluded_them`). This assumes that no replication client other than a member is connected, because `*` matches any |
+| `run` did not exit after SIGTERM once a peer had lost power | With TLS, etcd's shutdown waits for that peer's connection | SIGKILL after 2 s (the same test) |
+| A power loss during the copy's sync left an empty `pg_control` | Its existence counted as a complete copy | A directory with `backup_label` has never been started, and is copied again (`rejoining.rs`) |
+| A member that was cut off during an upgrade never rejoined etcd | Its new cluster looked only for a quorum with TLS | It looks for both. Checked once with a partition of 60 s |
+| No stack formed in a working directory that the account could not enter | `find` failed to return to it | It runs in the member's directory. Checked once |
+
+The loss of the primary paused verdicts for 30 s, even if its successor was ready within a second. Each coordinator in turn spent its 15 s
+timeout on the dead server. While an operation is pending, a coordinator now probes the primary once a second, with one more connection
+(`dead_primary_is_noticed_before_the_operation_timeout`). Four losses of its machine then paused verdicts for 21.6 to 27.0 s, and a
+killed Patroni for 1.4 s, at load 100 on 32 cores.

@@ -83,3 +83,23 @@ fn primary_recovers_from_a_failed_write_and_is_replaced_after_a_hung_one() {
         campaign_id
     });
 }
+
+#[test]
+#[ignore = "needs the replicated stack"]
+fn running_standbys_replace_a_primary_that_had_excluded_them() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
+        let campaign_id = run_reference_campaign(farm);
+        stack.processes.values().for_each(|process| process.wait_for_text("has caught up"));
+        let indexes @ [primary_index, standby_indexes @ ..] = stack.find_members();
+        super::old_disks::exclude_standbys(stack, indexes);
+        // The script must exit although its etcd does not.
+        let script =
+            format!("kill -STOP $(grep -l 'member-{primary_index}/etc[d]' /proc/[0-9]*/cmdline | cut -d/ -f3)");
+        run_command(Command::new("sh").args(["-c", &script])).assert_exit_code(0);
+        stack.stop_member(primary_index);
+        standby_indexes.into_iter().for_each(|index| _ = stack.signal_member(index, Signal::CONT));
+        execute_sql(stack.find_members()[0], &["CREATE TABLE after_failover ()"]);
+        stack.start_member(primary_index);
+        campaign_id
+    });
+}

@@ -54,7 +54,7 @@ impl Drop for StackPermit {
 
 /// Restarts the current test in new namespaces, and calls `run_test` there. When it ends, the kernel kills every process
 /// of its PID namespace.
-fn run_in_namespaces(run_test: impl FnOnce(Farm)) {
+pub(super) fn run_in_namespaces(run_test: impl FnOnce(Farm)) {
     if std::env::var_os(REFERENCE_PATH_VARIABLE).is_some() {
         return run_test(Farm::new(1));
     }

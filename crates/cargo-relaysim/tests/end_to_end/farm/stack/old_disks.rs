@@ -152,7 +152,7 @@ fn later_log_is_elected_although_only_the_old_disk_was_electable() {
     });
 }
 
-fn exclude_standbys(stack: &Stack, [primary_index, standby_indexes @ ..]: [u16; 3]) {
+pub(super) fn exclude_standbys(stack: &Stack, [primary_index, standby_indexes @ ..]: [u16; 3]) {
     standby_indexes.into_iter().for_each(|index| stack.pause_postgresql(index));
     wait_until(|| stack.read_patroni_key(primary_index, "sync").matches("member-").count() == 1);
 }

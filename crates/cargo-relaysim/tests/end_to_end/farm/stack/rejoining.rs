@@ -20,6 +20,9 @@ fn standby_rejoins_after_an_interrupted_copy_and_after_its_log_was_removed() {
         let copy = Process::spawn(command.args(["--dbname", &format_database_url(primary_index)]));
         wait_until(|| directory.join("backup_label").exists());
         drop(copy);
+        // A power loss can leave this file empty.
+        fs::create_dir_all(directory.join("global")).unwrap();
+        fs::write(directory.join("global/pg_control"), "").unwrap();
         stack.start_member(standby_index);
         stack.wait_until_redundant();
 
