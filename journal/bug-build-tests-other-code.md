@@ -28,3 +28,9 @@ These were rejected by reasoning, not tried:
 | Hard links | An editor that saves by renaming during a build leaves the old contents in the mirror, and cargo records the output as newer than the edit. That is a false pass in plain use |
 | Copies | A script that generates sources in its package would write to the copy, and would not run again in the next mirror |
 | Bind mounts over the manifests | They need a user namespace, which containers usually refuse |
+
+## Not fixed: the directory is part of the build ID
+
+A checkout in another directory starts a new campaign (`checkouts_in_two_directories_have_one_build_id`, an expected failure). No fix was
+tried. Absolute paths are in the debug information, in the description's source roots, in `CARGO_MANIFEST_DIR` and in the hashes that
+cargo gives to path dependencies.

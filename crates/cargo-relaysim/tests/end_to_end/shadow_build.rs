@@ -126,3 +126,14 @@ fn executables_without_simulation_tests_are_not_started() {
     project.run_campaign(ONE_SEED).assert_exit_code(2).assert_contains("no #[relaysim::test] function");
     assert!(!marker.exists());
 }
+
+#[test]
+#[should_panic(expected = "KNOWN BUG directory-in-build-id:")]
+fn checkouts_in_two_directories_have_one_build_id() {
+    let [first_id, second_id] = [(); 2].map(|()| {
+        let project = Project::new("moved-checkout");
+        project.write_file("tests/sim.rs", format_client_test("passes", "()"));
+        project.run_campaign(ONE_SEED).assert_passed(1).parse_verdicts()[0]["build_id"].clone()
+    });
+    assert_eq!(first_id, second_id, "KNOWN BUG directory-in-build-id: the build contains absolute paths");
+}

@@ -112,12 +112,14 @@ impl Ledger {
     }
 
     /// Returns the bundles of a page of the verdicts after `position`, and the position of the page's last verdict.
+    /// It omits a campaign that a prune has unlinked, whose bundles may be deleted already.
     pub async fn list_verdict_bundle_keys(
         &self,
         position: VerdictPosition,
     ) -> Result<Option<(Vec<String>, VerdictPosition)>, CampaignError> {
         let query = sqlx::query_as::<_, (i64, String, String)>(
             "SELECT campaign_id, seed, verdict FROM verdicts WHERE (campaign_id, seed) > ($1, $2)
+             AND campaign_id NOT IN (SELECT id FROM campaigns WHERE spec_digest = '')
              ORDER BY campaign_id, seed LIMIT 4096",
         );
         let mut rows = query.bind(position.0).bind(position.1).fetch_all(&self.pool).await?;

@@ -132,11 +132,17 @@ pub(super) async fn cancel_submission(state: State, Path(id): Path<SubmissionId>
 }
 
 pub(super) async fn prune_campaigns(state: State, Json(policy): Json<RetentionPolicy>) -> JsonResult<Removal> {
+    state.ledger.release_reserve().await;
     let step = state.ledger.run_operation(|ledger| async move {
         Ok((ledger.prune_campaigns(policy).await?, ledger.find_obsolete_prefix().await?))
     });
     let (removal, prefix) = step.await?;
-    let Some(prefix) = prefix else { return Ok(Json(removal)) };
+    let Some(prefix) = prefix else {
+        if removal.is_complete {
+            state.ledger.fill_reserve().await;
+        }
+        return Ok(Json(removal));
+    };
     // An error of the store must not discard the counts of a committed step.
     let has_counts = removal != Removal { is_complete: removal.is_complete, ..Removal::default() };
     if !has_counts && state.store.delete_page(&prefix).await? {

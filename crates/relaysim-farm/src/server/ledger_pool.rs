@@ -6,7 +6,8 @@ use futures_util::stream::FuturesUnordered;
 use relaysim_campaign::HighWaterMark;
 use relaysim_campaign::format_error;
 use relaysim_campaign::{CampaignError, LeasePolicy, Ledger};
-use std::path::PathBuf;
+use sqlx::{AnyConnection, Connection};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -17,6 +18,10 @@ const OPERATION_TIMEOUT: Duration = Duration::from_secs(15);
 const STORAGE_ERROR_LIFETIME: Duration = Duration::from_secs(10);
 /// PostgreSQL's `disk_full` and `io_error`.
 const STORAGE_ERROR_CODES: [&str; 2] = ["53100", "58030"];
+/// How often the primary is probed while an operation is pending.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Enough for SQLite's write-ahead log and a checkpoint. A prune must commit before it can delete an object.
+const RESERVE_BYTES: usize = 16 << 20;
 
 /// Where a farm's ledger is.
 #[derive(Clone)]
@@ -40,11 +45,14 @@ impl LedgerLocation {
 }
 
 pub(super) enum LedgerPool {
-    Sqlite(Ledger),
-    /// The cache has at most one entry, and makes concurrent requests share a connection attempt.
+    Sqlite {
+        ledger: Ledger,
+        reserve_path: PathBuf,
+    },
+    /// The cache has at most one entry, with the host's index, and makes concurrent requests share a connection attempt.
     Postgresql {
-        cluster: Cluster,
-        primary: moka::future::Cache<(), Ledger>,
+        cluster: Box<Cluster>,
+        primary: moka::future::Cache<(), (usize, Ledger)>,
     },
 }
 
@@ -54,18 +62,24 @@ pub(super) struct Cluster {
     policy: LeasePolicy,
     high_water_mark: HighWaterMark,
     last_storage_error: moka::future::Cache<(), String>,
+    /// Whether the host with each index is reachable. Concurrent operations share a probe.
+    probes: moka::future::Cache<usize, bool>,
 }
 
 impl LedgerPool {
     /// Connects to the ledger and migrates its schema.
     pub async fn connect(location: LedgerLocation, policy: LeasePolicy) -> Result<Self, CampaignError> {
         match location {
-            // SQLite treats a truncated file as a new database.
-            LedgerLocation::Sqlite(path) if path.metadata().is_ok_and(|metadata| metadata.len() == 0) => {
+            LedgerLocation::Sqlite(path) if is_truncated(&path) => {
                 let message = format!("{} is empty; restore it, or delete it to start a new farm", path.display());
                 Err(CampaignError::InconsistentLedger(message))
             }
-            LedgerLocation::Sqlite(path) => Ok(Self::Sqlite(Ledger::open_sqlite(&path).await?.with_policy(policy))),
+            LedgerLocation::Sqlite(path) => {
+                let ledger = Ledger::open_sqlite(&path).await?.with_policy(policy);
+                let pool = Self::Sqlite { ledger, reserve_path: path.with_extension("reserve") };
+                pool.fill_reserve().await;
+                Ok(pool)
+            }
             LedgerLocation::Postgresql { urls, max_connection_count } => {
                 let cluster = Cluster {
                     urls,
@@ -73,16 +87,34 @@ impl LedgerPool {
                     policy,
                     high_water_mark: HighWaterMark::default(),
                     last_storage_error: moka::future::Cache::builder().time_to_live(STORAGE_ERROR_LIFETIME).build(),
+                    probes: moka::future::Cache::builder().time_to_live(PROBE_INTERVAL).build(),
                 };
-                connect_primary(&cluster).await?.migrate_schema().await?.close().await;
-                Ok(Self::Postgresql { cluster, primary: moka::future::Cache::builder().build() })
+                let (_, ledger) = connect_primary(&cluster).await?;
+                ledger.migrate_schema().await?.close().await;
+                Ok(Self::Postgresql { cluster: cluster.into(), primary: moka::future::Cache::builder().build() })
             }
+        }
+    }
+
+    /// Reserves space for the next prune of a SQLite ledger, if the disk has it.
+    pub async fn fill_reserve(&self) {
+        if let Self::Sqlite { reserve_path, .. } = self
+            && tokio::fs::write(reserve_path, vec![0; RESERVE_BYTES]).await.is_err()
+        {
+            self.release_reserve().await;
+        }
+    }
+
+    pub async fn release_reserve(&self) {
+        if let Self::Sqlite { reserve_path, .. } = self {
+            // An earlier step of the prune may have removed it.
+            let _ = tokio::fs::remove_file(reserve_path).await;
         }
     }
 
     pub fn get_max_connection_count(&self) -> u32 {
         match self {
-            Self::Sqlite(_) => Ledger::DEFAULT_CONNECTION_COUNT,
+            Self::Sqlite { .. } => Ledger::DEFAULT_CONNECTION_COUNT,
             Self::Postgresql { cluster, .. } => cluster.max_connection_count,
         }
     }
@@ -107,7 +139,7 @@ impl LedgerPool {
             // A replaced primary lacks newer rows, and a client does not retry after `NotFound`.
             if let Ok(_) | Err(CampaignError::NotFound(_)) = &result {
                 match self {
-                    Self::Sqlite(_) => ledger.check_revision().await?,
+                    Self::Sqlite { .. } => ledger.check_revision().await?,
                     Self::Postgresql { .. } => ledger.wait_for_replication().await?,
                 }
             }
@@ -132,15 +164,21 @@ impl LedgerPool {
         operation: impl FnOnce(Ledger) -> F,
     ) -> Result<T, CampaignError> {
         let (cluster, primary) = match self {
-            Self::Sqlite(ledger) => return operation(ledger.clone()).await,
+            Self::Sqlite { ledger, .. } => return operation(ledger.clone()).await,
             Self::Postgresql { cluster, primary } => (cluster, primary),
         };
         let ledger = primary.try_get_with((), Box::pin(connect_primary(cluster))).await;
-        let ledger = ledger.map_err(|error| CampaignError::Unavailable(error.to_string()))?;
+        let (host_index, ledger) = ledger.map_err(|error| CampaignError::Unavailable(error.to_string()))?;
         let duration = OPERATION_TIMEOUT + transfer_time;
-        let result = timeout(duration, operation(ledger)).await.unwrap_or_else(|_| {
-            Err(CampaignError::Unavailable(format!("the ledger did not respond within {duration:?}")))
-        });
+        let result = tokio::select! {
+            result = timeout(duration, operation(ledger)) => result.unwrap_or_else(|_| {
+                Err(CampaignError::Unavailable(format!("the ledger did not respond within {duration:?}")))
+            }),
+            // A large transfer can delay the probe on a slow link.
+            () = Box::pin(wait_until_unreachable(cluster, host_index)), if transfer_time.is_zero() => {
+                Err(CampaignError::Unavailable("the ledger's primary accepts no connection".into()))
+            }
+        };
         if let Err(CampaignError::Database(error)) = &result
             && let Some(code) = error.as_database_error().and_then(|error| error.code())
             && STORAGE_ERROR_CODES.contains(&&*code)
@@ -154,7 +192,29 @@ impl LedgerPool {
     }
 }
 
-async fn connect_primary(cluster: &Cluster) -> Result<Ledger, CampaignError> {
+/// SQLite treats a truncated file as a new database. That is right only if the first start ended before it wrote a page.
+fn is_truncated(path: &Path) -> bool {
+    let get_sibling = |suffix: &str| PathBuf::from([path.as_os_str(), suffix.as_ref()].join("".as_ref()));
+    let has_no_commit =
+        std::fs::read_to_string(get_sibling("-revision")).is_ok_and(|text| text.trim().parse() == Ok(0));
+    path.metadata().is_ok_and(|metadata| metadata.len() == 0) && (!has_no_commit || get_sibling("-wal").exists())
+}
+
+/// Without this, each coordinator in turn would spend [`OPERATION_TIMEOUT`] on a dead primary.
+async fn wait_until_unreachable(cluster: &Cluster, host_index: usize) {
+    let probe_host = || async {
+        let attempt = async { AnyConnection::connect(&cluster.urls[host_index]).await?.close().await };
+        !matches!(timeout(CONNECT_TIMEOUT, attempt).await, Err(_) | Ok(Err(sqlx::Error::Io(_))))
+    };
+    loop {
+        tokio::time::sleep(PROBE_INTERVAL).await;
+        if !cluster.probes.get_with(host_index, probe_host()).await {
+            return;
+        }
+    }
+}
+
+async fn connect_primary(cluster: &Cluster) -> Result<(usize, Ledger), CampaignError> {
     let mut attempts = FuturesUnordered::new();
     for (url, host_number) in cluster.urls.iter().zip(1..) {
         let attempt = Ledger::connect_primary(url, cluster.max_connection_count, cluster.high_water_mark.clone());
@@ -164,7 +224,7 @@ async fn connect_primary(cluster: &Cluster) -> Result<Ledger, CampaignError> {
     // A URL can contain a password, so messages identify a host by its position.
     while let Some((host_number, result)) = attempts.next().await {
         match result {
-            Ok(Ok(ledger)) => return Ok(ledger.with_policy(cluster.policy)),
+            Ok(Ok(ledger)) => return Ok((host_number - 1, ledger.with_policy(cluster.policy))),
             Ok(Err(error)) => errors.push(format!("host {host_number}: {}", format_error(&error))),
             Err(_) => errors.push(format!("host {host_number}: no response within {CONNECT_TIMEOUT:?}")),
         }

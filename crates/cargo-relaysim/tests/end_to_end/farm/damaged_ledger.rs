@@ -168,3 +168,31 @@ fn health_check_fails_while_exchanges_do() {
     execute_sql("SELECT pg_reload_conf()");
     wait_for_health("read-only");
 }
+
+#[test]
+fn coordinator_starts_after_a_first_start_that_could_not_write() {
+    let farm = Farm::new(1);
+    let journal_path = farm.get_path(".relaysim-farm/farm.sqlite-journal");
+    std::fs::create_dir_all(&journal_path).unwrap();
+    farm.run_relaysim(&["farm", "coordinator", "--listen=127.0.0.1:0"]).assert_exit_code(4);
+    std::fs::remove_dir(journal_path).unwrap();
+    assert_eq!(farm.get_path(".relaysim-farm/farm.sqlite").metadata().unwrap().len(), 0);
+    farm.start_server(0, &["coordinator"]);
+}
+
+#[test]
+#[ignore = "needs namespaces"]
+fn prune_frees_the_full_disk_of_an_embedded_farm() {
+    super::stack::run_in_namespaces(|farm| {
+        let directory = farm.get_path(".relaysim-farm");
+        let arguments = ["--mkdir", "--types=tmpfs", "--options=size=100m", "disk"];
+        run_command(Command::new("mount").args(arguments).arg(&directory)).assert_exit_code(0);
+        let _coordinator = farm.start_server(0, &["coordinator"]);
+        let worker = farm.start_worker("a", "");
+        farm.run_campaign(&["--seeds=1"]).assert_passed(1);
+        drop(worker);
+        std::fs::write(directory.join("other-data"), vec![0; 100 << 20]).unwrap_err();
+        farm.run_relaysim(&["farm", "prune", "--older-than=0s"]).assert_exit_code(0);
+        assert!(farm.list_campaigns().is_empty());
+    });
+}

@@ -122,3 +122,15 @@ fn outage_of_the_synchronous_standbys_leaks_no_connection() {
     execute_sql(&postgresql, "SELECT pg_reload_conf()");
     wait_until(|| send_request().0 == 200);
 }
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn dead_primary_is_noticed_before_the_operation_timeout() {
+    let (farm, postgresql) = (Farm::new(1), PostgresqlServer::new());
+    let _coordinator = farm.start_server(0, &["coordinator", "--ledger-url", &postgresql.format_url()]);
+    farm.list_campaigns();
+    postgresql.abort_server();
+    let (_, body) = farm.send_request(TOKEN, "GET /api/campaigns", &[]);
+    postgresql.start_server();
+    assert!(body.contains("accepts no connection"), "{body}");
+}

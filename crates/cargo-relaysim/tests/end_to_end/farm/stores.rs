@@ -131,3 +131,24 @@ fn role_credentials_come_only_from_a_configured_service() {
         .assert_exit_code(2)
         .assert_contains("an S3 store needs");
 }
+
+#[test]
+#[ignore = "needs PostgreSQL, SeaweedFS"]
+fn store_at_an_http_endpoint_is_copied_after_an_interrupted_prune() {
+    let mut farm = Farm::new(1);
+    let (_postgresql, s3_server) = (start_postgresql(&mut farm), S3Server::new(&mut farm));
+    let _s3_process = s3_server.start_process();
+    let endpoint = s3_server.bucket_url.strip_suffix("/bucket").unwrap();
+    farm.variables.extend([("RELAYSIM_STORE_URL", "s3://bucket".into()), ("AWS_ENDPOINT_URL", endpoint.into())]);
+    let _processes = (farm.start_server(0, &["coordinator"]), farm.start_worker("a", ""));
+    let (_, body) = farm.send_request(TOKEN, "GET /health", &[]);
+    assert!(!body.contains("builder error"), "{body}");
+    let verdicts = assert_reference_verdicts(farm.run_campaign(&REFERENCE_OPTIONS));
+    let policy = serde_json::to_string(&relaysim_campaign::RetentionPolicy::default()).unwrap();
+    super::fixture::wait_until(|| {
+        farm.send_request(TOKEN, "POST /api/prune", &["--json", &policy]);
+        farm.list_campaigns().is_empty()
+    });
+    s3_server.send_request("DELETE", &format!("/{}", get_bundle_key(&verdicts[0])), "").assert_exit_code(0);
+    farm.run_relaysim(&["farm", "copy-store"]).assert_exit_code(0);
+}

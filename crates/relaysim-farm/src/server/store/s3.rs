@@ -33,7 +33,15 @@ fn open_endpoint(url: &Url) -> Result<Arc<dyn ObjectStore>, CampaignError> {
     }
     let path = url.path().trim_matches('/');
     let (builder, prefix) = match (url.scheme(), url.host_str(), path.split_once('/').unwrap_or((path, ""))) {
-        ("s3", Some(bucket), _) => (builder.with_bucket_name(bucket), path),
+        ("s3", Some(bucket), _) => {
+            let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint]
+                .iter()
+                .find_map(|key| builder.get_config_value(key));
+            if endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")) {
+                builder = builder.with_allow_http(true);
+            }
+            (builder.with_bucket_name(bucket), path)
+        }
         ("http" | "https", _, (bucket, prefix)) if !bucket.is_empty() && !url.authority().contains('@') => {
             // This key has precedence over every other endpoint in the environment.
             let builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, url.origin().ascii_serialization());
