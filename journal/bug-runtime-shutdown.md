@@ -16,4 +16,6 @@ Its test hung on real tokio, whose blocking pool starts no thread by then, so th
 
 **Cost.** One poll event per task of a dropped multi-thread runtime.
 
+With these fixes, 1,517 of [tokio's own tests](tokio-runtimes.md) passed; the run before them had 1,516.
+
 **Tests.** The first four of `conformance/std_runtimes.rs`.

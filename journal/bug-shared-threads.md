@@ -36,6 +36,8 @@ a member does not wake the set.
 member now wakes the waker of the set, as in tokio, and the set's next poll becomes a nested driver for its members alone. That also gives them
 the thread of such an executor outside `block_on`.
 
-**Cost.** Each poll of a task of a current-thread `main` now switches the thread pointer three times.
+**Cost.** Each poll of a task of a current-thread `main` now switches the thread pointer three times. With 100 tasks that only sleep, a
+poll took 275 to 288 ns instead of 125 to 211 ns; in a multi-thread runtime, 134 to 194 ns instead of 102 to 147 ns. Those are three alternating
+runs of quick builds on a loaded machine, and include the other fixes since the previous release.
 
 **Tests.** `conformance/std_runtimes.rs`, which also runs on real tokio, and `end_to_end/sources/processes/threads.rs`.

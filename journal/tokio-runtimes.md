@@ -53,3 +53,6 @@ The timers and sockets of a current-thread runtime worked while nothing was in i
 
 A socket of a runtime whose only driver is blocked inside a poll still becomes ready. Stalling it would need a readiness check in each
 read of every current-thread runtime.
+
+Later changes are in [bug-shared-threads.md](bug-shared-threads.md), [bug-runtime-shutdown.md](bug-runtime-shutdown.md) and
+[bug-wakes-that-tokio-omits.md](bug-wakes-that-tokio-omits.md).
