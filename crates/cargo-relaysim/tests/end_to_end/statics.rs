@@ -146,6 +146,16 @@ fn killed_process_runs_no_destructor() {
 }
 
 #[test]
+#[should_panic(expected = "KNOWN BUG restored-static:")]
+fn client_that_restores_a_static_needs_no_declaration() {
+    let arguments =
+        ["client_restores_a_static_within_one_poll", "--parameter=is_declared=false", "--output-directory=../gauge"];
+    let verdicts = run_quick_dynamic_build(&arguments).parse_verdicts();
+    assert!(verdicts[0]["kind"] != "shared_static", "KNOWN BUG restored-static: the changes count as a read");
+    assert_eq!(verdicts[0]["status"], "passed");
+}
+
+#[test]
 #[ignore = "needs qemu-user"]
 fn build_with_link_time_optimization() {
     let project = Project::new_optimized("statics");

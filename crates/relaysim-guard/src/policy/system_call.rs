@@ -72,6 +72,8 @@ unsafe fn serve_call(number: c_long, arguments: [usize; 4]) -> CallResult {
             SYS_munmap | SYS_mprotect | SYS_msync => mappings::change_mapping(number, arguments),
             SYS_madvise if third as c_int == MADV_DONTNEED => mappings::change_mapping(number, arguments),
             SYS_madvise | SYS_mlock | SYS_munlock | SYS_sched_yield => Ok(0),
+            // As on a kernel that was built without it.
+            SYS_membarrier => Err(ENOSYS),
 
             // No signal is ever delivered to the code under test, and it must not displace the guard's handlers.
             SYS_rt_sigaction => write_result(third, [0u8; KERNEL_SIGACTION_SIZE]),

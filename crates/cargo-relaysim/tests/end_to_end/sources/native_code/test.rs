@@ -128,6 +128,7 @@ fn system_calls_of_libraries_are_served(sim: &mut Sim) {
     add_check(sim, || {
         assert_eq!(read_process_id_directly(), std::process::id());
         sort_large_array();
+        assert_eq!(unsafe { libc::syscall(libc::SYS_membarrier, 0, 0, 0) }, -1);
     });
 }
 

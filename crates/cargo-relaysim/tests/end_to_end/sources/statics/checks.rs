@@ -185,3 +185,12 @@ fn destructor_of_a_killed_process_releases_a_lease(sim: &mut Sim) {
     let checks_count = sim.get_parameter("checks_count").unwrap_or(false);
     add_checker(sim, move || assert!(!checks_count || release_count.get() == 0));
 }
+
+#[relaysim::test]
+fn client_restores_a_static_within_one_poll(sim: &mut Sim) {
+    if sim.get_parameter("is_declared").unwrap_or(true) {
+        sim.isolate_statics("statics::NEXT_ID");
+    }
+    add_servers(sim, handle_request);
+    add_checker(sim, || _ = [black_box(&NEXT_ID).fetch_add(1, Relaxed), black_box(&NEXT_ID).fetch_sub(1, Relaxed)]);
+}
