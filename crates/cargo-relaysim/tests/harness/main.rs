@@ -12,3 +12,4 @@ mod panics;
 mod promises;
 mod protocol;
 mod replay;
+mod replay_gate;
