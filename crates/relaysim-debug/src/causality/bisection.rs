@@ -80,6 +80,16 @@ mod tests {
         assert_eq!(search_curve(1000..=1000, count_failures).0, Some([100, 105]));
     }
 
+    /// Five failed lookups end a session, and the fifth makes the failure certain.
+    #[test]
+    #[should_panic(expected = "KNOWN BUG window-without-cause:")]
+    fn window_contains_the_last_of_several_necessary_events() {
+        let steps = [(101, 100), (301, 150), (501, 400), (701, 200), (901, 150)];
+        let count_failures = |time_ns, _| steps.iter().filter(|step| step.0 < time_ns).map(|step| step.1).sum();
+        let [start_ns, end_ns] = search_curve(1000..=1000, count_failures).0.unwrap();
+        assert!((start_ns..end_ns).contains(&901), "KNOWN BUG window-without-cause: {start_ns}..{end_ns}");
+    }
+
     #[test]
     fn gradual_rise_needs_few_points_and_constant_curve_has_no_window() {
         let (window, branch_count) = search_curve(1000..=1000, |time_ns, _| time_ns as u32);
