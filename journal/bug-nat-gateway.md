@@ -11,5 +11,7 @@ Test: `nat::closed_connections_do_not_evict_an_idle_one`.
 
 **In simultaneous hole punching, the first datagram was dropped although its mapping existed on arrival.** The mapping was
 needed at the send, to choose the link. Without one, the link is now that of the gateway's only host or, with `preserve_ports`,
-of the host that has the port bound. The mapping on arrival decides the receiver. Choosing any host of a larger gateway was
+of the host that has the port bound. The mapping on arrival decides the receiver. If that is another host, the packet waits for the rest of
+that host's latency; an independent test of the first version got it after 11 ms on a link of 200 ms. Its loss and queue remain
+those of the first link. Choosing any host of a larger gateway was
 rejected: a stream to a dead port would fill an unrelated host's link. Test: `nat::mapping_admits_a_datagram_that_was_already_in_flight`.

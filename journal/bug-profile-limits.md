@@ -11,7 +11,8 @@ peers with equal links. The drawn reordering, duplication or burst loss could al
 way. A link per direction would be exact, but changes the schedule's format and a public enum. The cost is that the better
 direction is degraded more than was drawn.
 
-**A host named `!a` or `" d"` panicked a profile**, which lists hosts in patterns. That is now a usage error.
+**A host named `!a` or `" d"` panicked a profile**, which lists hosts in patterns. Such a character is now listed as `?`, and only an
+ambiguous name is a usage error. The first fix refused them all, which broke a working test with a comma in a name.
 
 Tests: `profile_limits.rs` in relaysim-tokio's `deployments` tests.
 

@@ -17,7 +17,9 @@ Found by the independent test of the network, each in 20 of 20 seeds.
 act when a packet leaves the preceding queue. A fault's start or end recomputes the departures, and a send buffer is released by
 them. A packet keeps its exact time between ticks, so rounding does not accumulate over the three queues. That deleted the rules
 for overtaking, the second list of departure times in the send buffer, and the guess of later queues' ECN state. Arrivals are
-sorted before an ingress queue, and an aggregate is split there, so a sender now handles a partly acknowledged one.
+sorted before an ingress queue, and an aggregate that exceeds it is dropped. The first version split it instead. An independent
+test showed that the trace then listed each part as the whole, both delivered and dropped, because all had one send event. It also
+found that an `isolate` with `only` missed the ingress backlog, and that an outdated event postponed a deadlock; both are fixed.
 
 Routing later had a trap: a packet for a service or a gateway would have been addressed to the incarnation at its departure,
 and so have crossed a restart. Each host now records when its incarnations changed.

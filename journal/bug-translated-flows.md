@@ -11,7 +11,8 @@ Found by the independent test of the network. Only the last needs a fault.
 Rejected:
 
 - Never sharing an ephemeral port between such destinations misses bound ports and clients behind a gateway.
-- Another port for UDP too. A protocol that identifies peers by their source would then see one peer twice, against the
+- Another port for a direct UDP flow too, as two services with a common member get since an independent test of this fix found
+  their replies mixed. A protocol that identifies peers by their source would then see one peer twice, against the
   documented "each sees the client's address". Only one socket can have both flows, so its latest datagram decides.
 - Ending TCP entries with the process. The kernel still sends its data and FIN, which must be translated.
 

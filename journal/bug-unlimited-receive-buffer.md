@@ -12,7 +12,8 @@ rest is dropped. So the limit is never exceeded, and the trace has no delivery f
 waiters would have cost every poll, and would not have covered a reader that stops.
 
 Over loopback, Linux delivers inside the system call, so what one poll sends cannot be read in between on that thread. Such
-datagrams are now counted against the buffer when they are sent.
+datagrams are now counted against the buffer when they are sent. The first version lost 891 of 1,000 although the poll read after
+each send, as an independent test showed, so an attempt to read now resets the count.
 
 **What remains.** A reader that keeps reading never overflows from another host's burst, because reading takes no time unless
 the test sets a packet cost. Any default speed would fail correct programs whose arrivals only rounding made simultaneous.

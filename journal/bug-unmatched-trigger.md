@@ -6,7 +6,7 @@ code 0, because the restart's trigger named the wrong host. A wrong occurrence, 
 **Cause.** The expectation was keyed by the marker or text, and met before the host, occurrence and times were tested.
 
 **Fix.** Each expectation is now a trigger of its own, in the same table, so it is met under exactly the trigger's conditions.
-Of the triggers of one line that differ only in the occurrence, the lowest represents all, because every verdict lists the expectations.
+Of the triggers of one line that differ only in the occurrence, the highest represents all, because every verdict lists the expectations.
 The first version put the host and occurrence in the message, which is the key. An independent test showed that a trigger drawn
 from the seed then became hundreds of expectations, some never met. The key is now the line, the event and a number.
 An empty log text, whose saved schedule could not be parsed, is now a usage error.

@@ -50,7 +50,7 @@ impl FaultDeclarations {
         expectations
             .extend(expects_fault.then(|| Expectation { has_fired: None, message: NO_FAULT_MESSAGE.to_owned() }));
 
-        // Every verdict lists the expectations, so the lowest occurrence that one line selects represents the others.
+        // Every verdict lists the expectations, so the highest occurrence that one line selects represents the others.
         let (mut triggers, mut line_selections) = (Vec::<(_, Trigger, _)>::new(), BTreeMap::<_, BTreeMap<_, _>>::new());
         for (location, start_time, trigger) in self.list_triggers(timeout) {
             let selections =
@@ -58,7 +58,7 @@ impl FaultDeclarations {
             let index =
                 *selections.entry((trigger.host.clone(), start_time, trigger.deadline)).or_insert(triggers.len());
             match triggers.get_mut(index) {
-                Some((_, first, _)) => first.occurrence = first.occurrence.min(trigger.occurrence),
+                Some((_, first, _)) => first.occurrence = first.occurrence.max(trigger.occurrence),
                 None => {
                     let name = match selections.len() {
                         1 => "the trigger".to_owned(),

@@ -116,15 +116,26 @@ impl Topology<'_> {
     /// Returns the group of `hosts`, which are ascending. It keeps `pattern` if that matches no other host.
     pub(super) fn create_host_group(&self, pattern: &str, hosts: Vec<HostId>) -> HostGroup {
         let is_exact = self.network.match_hosts(pattern).is_ok_and(|matches| matches == hosts);
-        let names = Vec::from_iter(hosts.iter().map(|&host| self.hosts.get_host(host).name.as_str()));
+        let names = Vec::from_iter(hosts.iter().map(|&host| self.create_host_term(host)));
         HostGroup { pattern: if is_exact { pattern.to_owned() } else { names.join(",") }, hosts }
+    }
+
+    /// Returns the name of `host`, with `?` for each character that a list of names would misread.
+    pub(super) fn create_host_term(&self, host: HostId) -> String {
+        let name = &self.hosts.get_host(host).name;
+        let characters = name.char_indices().map(|(index, character)| {
+            let is_outer = index == 0 || index + character.len_utf8() == name.len();
+            let is_syntax = character == ',' || character == '!' && index == 0 || character.is_whitespace() && is_outer;
+            if is_syntax { '?' } else { character }
+        });
+        characters.collect()
     }
 
     /// Returns a pattern for the hosts that match `pattern` and are not in `group`, or `None` if there is none.
     pub(super) fn exclude_host_group(&self, pattern: &str, group: &HostGroup) -> Option<String> {
         let terms = match group.pattern.contains('!') {
-            true => Vec::from_iter(group.hosts.iter().map(|&host| self.hosts.get_host(host).name.as_str())),
-            false => Vec::from_iter(group.pattern.split(',').map(str::trim)),
+            true => Vec::from_iter(group.hosts.iter().map(|&host| self.create_host_term(host))),
+            false => Vec::from_iter(group.pattern.split(',').map(|term| term.trim().to_owned())),
         };
         Some(format!("{pattern},!{}", terms.join(",!"))).filter(|pattern| self.network.match_hosts(pattern).is_ok())
     }

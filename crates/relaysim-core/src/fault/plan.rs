@@ -301,11 +301,13 @@ impl FaultProfile {
         {
             return Err(format!("the profile's burst_count {range:?} is empty or exceeds {MAX_BURST_COUNT}"));
         }
-        let is_unlistable = |name: &&String| name.starts_with('!') || name.contains(',') || name.trim() != *name;
-        if let Some(name) = topology.hosts.iter().map(|host| &host.name).find(is_unlistable) {
-            return Err(format!(
-                "a profile cannot name the host {name:?} in a pattern; remove its comma, leading ! or outer spaces"
-            ));
+        for host in topology.hosts.list_ids() {
+            let (name, term) = (&topology.hosts.get_host(host).name, topology.create_host_term(host));
+            if term != *name && topology.network.match_hosts(&term)? != [host] {
+                return Err(format!(
+                    "a profile lists the host {name:?} as {term:?}, which matches others too; rename it"
+                ));
+            }
         }
         if self.max_unavailable == Some(0) {
             return Err("the profile's max_unavailable is 0, so it could draw no fault".to_owned());

@@ -11,7 +11,7 @@ const BYTE_DURATION_NS: u64 = 8_000_000_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Bandwidth {
     bits_per_second: NonZeroU64,
-    queue_size: u32,
+    pub(super) queue_size: u32,
 }
 
 impl Bandwidth {

@@ -350,6 +350,24 @@ impl Network {
         links.max().map_or_else(|| self.get_configured_link(source, destination).bandwidth, |(_, bandwidth)| bandwidth)
     }
 
+    /// Whether a packet was sent before an active `bandwidth` fault of its destination started.
+    pub(super) fn precedes_bandwidth_fault(&self, header: &PacketHeader) -> bool {
+        let mut faults = self.get_extensions(header.destination_host).faults.iter();
+        faults.any(|fault| matches!(fault.effect, Effect::Bandwidth(_)) && header.send_index < fault.start_index)
+    }
+
+    /// Applies the destination's `isolate` faults to a packet that leaves its ingress queue.
+    pub(super) fn check_isolation(&self, header: &PacketHeader) -> Result<(), DropReason> {
+        // A gateway has already translated the flow, so its hash would select other flows than on the link.
+        let is_comparable = |traffic: &Traffic| {
+            !(matches!(traffic, Traffic::FlowFraction(_)) && self.is_behind_nat(header.destination_host))
+        };
+        self.list_packet_faults(header.destination_host, header).try_for_each(|fault| match fault.effect {
+            Effect::Drop(reason) if fault.paths.is_none() && fault.traffic.iter().all(is_comparable) => Err(reason),
+            _ => Ok(()),
+        })
+    }
+
     pub(super) fn has_fault(&self, host: HostId, index: u32) -> bool {
         self.get_extensions(host).faults.iter().any(|fault| fault.index == index)
     }

@@ -59,7 +59,7 @@ pub use udp::{Datagram, MulticastInterface, ReceiveMode, SendOptions, SocketOpti
 pub(crate) use udp::{MAX_IPV4_PAYLOAD_LENGTH, SocketId};
 
 use crate::executor::Executor;
-use crate::timeline::{Event, Timeline};
+use crate::timeline::{EntryHandle, Event, Timeline};
 use relaysim_model::HostId;
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -154,9 +154,15 @@ impl Network {
         streams.chain([&mut self.packet_streams.packet_rng]).for_each(|rng| rng.apply_branch_key(branch_key));
     }
 
-    fn schedule_network_event(&mut self, timeline: &mut Timeline, time_ns: u64, event: NetworkEvent) {
-        let index = self.pending_events.insert(event) as u32;
-        timeline.events.schedule(timeline.clock.round_up_to_tick(time_ns), Event::Network(index));
+    /// Returns the index in `pending_events`, and the entry in the event queue.
+    fn schedule_network_event(
+        &mut self,
+        timeline: &mut Timeline,
+        time_ns: u64,
+        event: NetworkEvent,
+    ) -> (usize, EntryHandle) {
+        let index = self.pending_events.insert(event);
+        (index, timeline.events.schedule(timeline.clock.round_up_to_tick(time_ns), Event::Network(index as u32)))
     }
 
     #[inline(never)]

@@ -9,7 +9,7 @@ use super::transit::record_drop;
 use super::udp::SocketId;
 use super::{Network, NetworkEvent};
 use crate::executor::Executor;
-use crate::timeline::Timeline;
+use crate::timeline::{EntryHandle, Timeline};
 use relaysim_model::{DropReason, HostId};
 use rustc_hash::FxHashMap;
 
@@ -41,6 +41,7 @@ struct Queue {
     packets: BandwidthQueue<QueuedPacket>,
     /// The tick of the latest `NetworkEvent::Departure` that was scheduled.
     event_tick: u64,
+    event: (usize, EntryHandle),
     /// The `send_index` of the latest broadcast or multicast datagram, and whether it was accepted.
     latest_group_send: Option<(u64, bool)>,
 }
@@ -61,7 +62,12 @@ impl QueueTable {
             self.queues.retain(|_, queue| !queue.packets.is_idle(previous_tick_ns));
             self.queues.reserve(self.queues.len().max(MIN_SPARE_CAPACITY));
         }
-        let create_queue = || Queue { packets: BandwidthQueue::new(limit), event_tick: 0, latest_group_send: None };
+        let create_queue = || Queue {
+            packets: BandwidthQueue::new(limit),
+            event_tick: 0,
+            event: Default::default(),
+            latest_group_send: None,
+        };
         self.queues.entry(key).or_insert_with(create_queue)
     }
 }
@@ -122,7 +128,8 @@ impl Network {
         let early_ticks = timeline.clock.get_current_tick() + 1..=tick;
         if !early_ticks.is_empty() && !early_ticks.contains(&queue.event_tick) {
             queue.event_tick = tick;
-            self.schedule_network_event(timeline, departure_ns, NetworkEvent::Departure(key));
+            let event = self.schedule_network_event(timeline, departure_ns, NetworkEvent::Departure(key));
+            self.queues.queues.get_mut(&key).expect("the queue exists").event = event;
         }
     }
 
@@ -186,9 +193,14 @@ impl Network {
         }
     }
 
-    fn set_queue_limit(&mut self, timeline: &Timeline, key: QueueKey, limit: Option<Bandwidth>) {
+    fn set_queue_limit(&mut self, timeline: &mut Timeline, key: QueueKey, limit: Option<Bandwidth>) {
         if let Some(queue) = self.queues.queues.get_mut(&key) {
             queue.packets.set_limit(limit, timeline.clock.now_ns());
+            // An outdated event would postpone the detection of a deadlock.
+            if std::mem::take(&mut queue.event_tick) > timeline.clock.get_current_tick() {
+                self.pending_events.remove(queue.event.0);
+                timeline.events.cancel(queue.event.1);
+            }
         }
     }
 
@@ -201,5 +213,35 @@ impl Network {
                 record_drop(timeline, &packet, DropReason::HostDown);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn removing_idle_queues_changes_no_departure() {
+        let (mut table, mut rng) = (QueueTable::default(), crate::Rng::from_name(0, "packets"));
+        let (mut timeline, limit, mut time_ns) =
+            (Timeline::new(Default::default()), Bandwidth::new(7_999_999, 3000), 0);
+        let mut model = Vec::from_iter(std::iter::repeat_with(|| BandwidthQueue::new(limit)).take(1024));
+        for _ in 0..100_000 {
+            time_ns += rng.draw_below(3) * 100_000;
+            if timeline.clock.now_ns() < time_ns {
+                timeline.clock.advance_to_tick(timeline.clock.round_up_to_tick(time_ns));
+            }
+            let index = rng.draw_below(1024) >> rng.draw_below(10);
+            let queue = table.get_or_insert_queue(&timeline, QueueKey::Ingress(HostId(index as u32)), limit);
+            let [actual, expected] = [&mut queue.packets, &mut model[index as usize]].map(|queue| {
+                let is_congested = queue.is_congested(time_ns);
+                if queue.has_capacity(1000, time_ns) {
+                    queue.push_packet(Packet::create_datagram(&[]).0.into(), 1000, time_ns);
+                }
+                (queue.pop_packet(u64::MAX).map(|(departure_ns, _)| departure_ns), is_congested)
+            });
+            assert_eq!(actual, expected);
+        }
+        assert!(table.queues.capacity() < 256);
     }
 }

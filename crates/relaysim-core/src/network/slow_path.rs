@@ -159,6 +159,13 @@ impl Network {
         self.links.get_model(link_index)
     }
 
+    fn get_latency_ns(&mut self, header: &PacketHeader) -> u64 {
+        let pair_rng = self
+            .links
+            .create_pair_rng(self.get_interface(header.source_host), self.get_interface(header.destination_host));
+        self.find_packet_link(header).0.draw_latency_ns(pair_rng)
+    }
+
     /// Continues with a packet that reaches its link at its `scheduled_ns`.
     pub(super) fn transmit_over_link(&mut self, timeline: &mut Timeline, packet: Packet, added_delay_ns: u64) {
         let (link, fault_index) = self.find_packet_link(&packet);
@@ -249,8 +256,15 @@ impl Network {
             .nat
             .find_gateway(header.destination_address)
             .and_then(|gateway| gateway.find_mapped_host(&header, arrival_ns))
+            && host != header.destination_host
         {
+            let elapsed_ns = self.get_latency_ns(&header);
             self.redirect_packet(&mut header, host);
+            if let remaining_ns @ 1.. =
+                (arrival_ns + self.get_latency_ns(&header)).saturating_sub(timeline.clock.now_ns() + elapsed_ns)
+            {
+                return self.schedule_arrival(timeline, packet.with_header(header), remaining_ns);
+            }
         }
         if let Err(reason) = self.admit_inbound(timeline, executor, arrival_ns, packet.with_header(header)) {
             record_drop(timeline, &header, reason);
@@ -265,8 +279,10 @@ impl Network {
         packet: Packet,
     ) {
         let header = *packet;
-        if let Err(reason) =
-            self.check_destination(&header, false).and_then(|()| self.deliver_packet(timeline, executor, packet))
+        if let Err(reason) = self
+            .check_destination(&header, false)
+            .and_then(|()| self.check_isolation(&header))
+            .and_then(|()| self.deliver_packet(timeline, executor, packet))
         {
             record_drop(timeline, &header, reason);
         }
@@ -302,14 +318,17 @@ impl Network {
         {
             self.nat.get_gateway_mut(gateway).translate_destination(&mut header, packet.get_tcp_flags(), now_ns)?;
         }
-        if is_loopback || self.find_host_bandwidth(host).is_none() {
+        let Some(limit) = self.find_host_bandwidth(host).filter(|_| !is_loopback) else {
             return self.deliver_packet(timeline, executor, packet.with_header(header));
+        };
+        // An idle queue accepts one packet of any size, but a segment that precedes the fault can be an aggregate of many.
+        if header.protocol == Protocol::Tcp
+            && header.get_wire_size(&self.addresses) > limit.queue_size
+            && self.precedes_bandwidth_fault(&header)
+        {
+            return Err(DropReason::HostQueueFull);
         }
-        let packet = packet.with_header(PacketHeader { scheduled_ns: arrival_ns, ..header });
-        match self.split_aggregate(&packet) {
-            Some(segments) => self.queues.ingress_packets.extend(segments),
-            None => self.queues.ingress_packets.push(packet),
-        }
+        self.queues.ingress_packets.push(packet.with_header(PacketHeader { scheduled_ns: arrival_ns, ..header }));
         Ok(())
     }
 

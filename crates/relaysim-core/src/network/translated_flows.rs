@@ -15,9 +15,20 @@ const UDP_TIMEOUT_NS: u64 = 120_000_000_000;
 type EndpointPair = (Endpoint, Endpoint);
 
 struct UdpFlow {
-    service_address: AddressId,
+    outer: EndpointPair,
     incarnation: IncarnationId,
     expiry_ns: u64,
+}
+
+impl UdpFlow {
+    fn is_live(&self, incarnation: IncarnationId, now_ns: u64) -> bool {
+        self.incarnation == incarnation && self.expiry_ns > now_ns
+    }
+}
+
+/// Lists the candidates for the inner port of a peer whose own is `port`.
+fn list_peer_ports(port: u16) -> impl Iterator<Item = u16> {
+    (port..=u16::MAX).chain((1..port).rev())
 }
 
 #[derive(Default)]
@@ -45,10 +56,10 @@ impl Network {
         let (incarnation, flows) = (self.get_live_incarnation(header.source_host), &mut self.translated_flows);
         if header.protocol != Protocol::Tcp {
             if let Some(flow) = flows.udp_flows.get_mut(&inner)
-                && flow.incarnation == incarnation
-                && flow.expiry_ns > now_ns
+                && flow.is_live(incarnation, now_ns)
             {
-                (header.source_address, flow.expiry_ns) = (flow.service_address, now_ns + UDP_TIMEOUT_NS);
+                (header.source_address, header.destination_port) = (flow.outer.0.address, flow.outer.1.port);
+                flow.expiry_ns = now_ns + UDP_TIMEOUT_NS;
             }
         } else if tcp_flags == SegmentHeader::SYN {
             flows.set_tcp_flow(inner, (header.source(), header.destination()));
@@ -71,14 +82,7 @@ impl Network {
         match header.protocol {
             Protocol::Tcp => header.source_port = self.assign_peer_port(header, outer),
             Protocol::Udp if is_translated => {
-                if let Some(previous) = flows.udp_inner_pairs.insert(outer, inner).filter(|&previous| previous != inner)
-                    && flows.udp_flows.get(&previous).is_some_and(|flow| flow.service_address == service_address)
-                {
-                    flows.udp_flows.remove(&previous);
-                }
-                flows
-                    .udp_flows
-                    .insert(inner, UdpFlow { service_address, incarnation, expiry_ns: now_ns + UDP_TIMEOUT_NS });
+                header.source_port = flows.record_datagram(outer, inner.0, incarnation, now_ns)
             }
             Protocol::Udp => _ = flows.udp_flows.remove(&inner),
             Protocol::Icmp => {}
@@ -98,8 +102,7 @@ impl Network {
         if let Some(port) = latest_port.into_iter().chain([header.source_port]).find(|&port| is_same_flow(port)) {
             return port;
         }
-        let mut ports = (header.source_port..=u16::MAX).chain((1..header.source_port).rev());
-        let port = ports.find(|&port| !is_in_use(port)).unwrap_or(header.source_port);
+        let port = list_peer_ports(header.source_port).find(|&port| !is_in_use(port)).unwrap_or(header.source_port);
         self.translated_flows.set_tcp_flow(get_inner(port), outer);
         if port != header.source_port {
             self.translated_flows.tcp_peer_ports.insert(port_key, port);
@@ -109,6 +112,34 @@ impl Network {
 }
 
 impl TranslatedFlows {
+    /// Records a datagram of the flow `outer` at the endpoint `member`. Returns the peer's inner port, which is another one
+    /// if its own belongs to a flow through another service.
+    fn record_datagram(
+        &mut self,
+        outer: EndpointPair,
+        member: Endpoint,
+        incarnation: IncarnationId,
+        now_ns: u64,
+    ) -> u16 {
+        let flow = UdpFlow { outer, incarnation, expiry_ns: now_ns + UDP_TIMEOUT_NS };
+        if let Some(&inner) = self.udp_inner_pairs.get(&outer)
+            && let Some(previous) = self.udp_flows.get_mut(&inner).filter(|previous| previous.outer == outer)
+        {
+            if inner.0 == member && previous.is_live(incarnation, now_ns) {
+                *previous = flow;
+                return inner.1.port;
+            }
+            self.udp_flows.remove(&inner);
+        }
+        let is_free =
+            |inner: &EndpointPair| !self.udp_flows.get(inner).is_some_and(|other| other.is_live(incarnation, now_ns));
+        let mut candidates = list_peer_ports(outer.1.port).map(|port| (member, Endpoint { port, ..outer.1 }));
+        let inner = candidates.find(is_free).unwrap_or((member, outer.1));
+        self.udp_inner_pairs.insert(outer, inner);
+        self.udp_flows.insert(inner, flow);
+        inner.1.port
+    }
+
     fn set_tcp_flow(&mut self, inner: EndpointPair, outer: EndpointPair) {
         if inner == outer {
             self.tcp_outer_pairs.remove(&inner);

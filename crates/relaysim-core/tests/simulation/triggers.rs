@@ -141,6 +141,7 @@ fn each_trigger_expects_its_own_host_occurrence_and_window() {
     for (trigger, expected_count) in [
         (step().host("slow").occurrence(4), 0),
         (step().host("client"), 1),
+        (step().host("fast").occurrence(1000), 1),
         (step().host("slow").occurrence(5), 1),
         (Trigger { deadline: Some(ms(5)), ..step() }, 1),
     ] {
@@ -150,10 +151,7 @@ fn each_trigger_expects_its_own_host_occurrence_and_window() {
             }
         });
         assert_eq!(unmet.len(), expected_count, "{unmet:?}");
-        assert!(
-            unmet.iter().all(|message| message.contains("no seed had the marker \"step\" as trigger 2 of this line")),
-            "{unmet:?}"
-        );
+        assert!(unmet.iter().all(|message| message.contains("no seed had the marker \"step\"")), "{unmet:?}");
     }
     for (window, expected_count) in [(ms(11)..=ms(19), 1), (ms(11)..=ms(21), 0)] {
         let unmet = list_unmet(&|sim| {

@@ -120,3 +120,19 @@ fn loopback_burst_of_one_poll_overflows_a_waiting_reader() {
         });
     }
 }
+
+#[test]
+fn loopback_loses_nothing_if_the_sending_poll_also_reads() {
+    assert_seeds_pass(|sim| {
+        sim.add_client("client", async {
+            let (receiver, sender) = (UdpSocket::bind("127.0.0.1:7000").await?, connect_udp("127.0.0.1:7000").await?);
+            let mut received_count = 0;
+            for index in 0..1000 {
+                send_burst(&sender, index..index + 1);
+                received_count += usize::from(receiver.try_recv(&mut [0]).is_ok());
+            }
+            assert_eq!(received_count + receive_indices(&receiver).await.len(), 1000);
+            OK
+        });
+    });
+}

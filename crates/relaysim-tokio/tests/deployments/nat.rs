@@ -111,3 +111,41 @@ fn mapping_admits_a_datagram_that_was_already_in_flight() {
     assert_passes_on_default_link(|sim| set_up_hole_punch(sim, true));
     assert_passes_on_default_link(|sim| set_up_hole_punch(sim, false));
 }
+
+/// Two hosts of one gateway bind one port, and the second gets the mapping while a datagram is in flight to it over `link`.
+/// Returns the time that the datagram took.
+fn measure_transit_to_second_host(link: Link) -> Option<Duration> {
+    let transit_time = Rc::new(std::cell::Cell::new(None));
+    let summary = run_seed(0, |sim| {
+        sim.set_link("*", "*", create_link());
+        sim.set_link("peer", "viewer-1", link);
+        add_reflector(sim, "viewer-0");
+        let public_ip = sim.add_nat("viewer-*", Nat::new(NatType::PortRestricted).preserve_ports(true));
+        sim.add_client("peer", async move {
+            sleep(ms(97)).await;
+            UdpSocket::bind("0.0.0.0:7000").await?.send_to(&[0], (public_ip, 7000)).await.map(drop)
+        });
+        let transit_time = transit_time.clone();
+        sim.add_client("viewer-1", async move {
+            let (send_time, socket) = (Instant::now() + ms(98), UdpSocket::bind("0.0.0.0:7000").await?);
+            sleep(ms(99)).await;
+            socket.send_to(&[0], "peer:7000").await?;
+            transit_time.set(timeout(secs(1), socket.recv(&mut [0])).await.is_ok().then(|| send_time.elapsed()));
+            OK
+        });
+    });
+    assert_eq!(summary.result, RunResult::Passed);
+    transit_time.get()
+}
+
+#[test]
+fn datagram_in_flight_takes_the_latency_of_the_host_that_gets_its_mapping() {
+    assert_eq!(measure_transit_to_second_host(Link::new().latency(ms(200)..=ms(200))), Some(ms(200)));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG link-of-sibling-host:")]
+fn datagram_in_flight_has_the_loss_of_the_host_that_gets_its_mapping() {
+    let transit_time = measure_transit_to_second_host(create_link().loss(1.0));
+    assert!(transit_time.is_none(), "KNOWN BUG link-of-sibling-host: it arrived after {transit_time:?}");
+}

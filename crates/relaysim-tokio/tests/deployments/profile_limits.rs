@@ -91,12 +91,19 @@ fn link_fault_improves_neither_direction() {
 }
 
 #[test]
-fn host_name_that_no_pattern_can_list_is_a_usage_error() {
-    for name in ["!edge", " edge", "edge,origin"] {
-        let summary = run_seed(0, |sim| {
-            sim.add_client(name, async { OK });
-            sim.generate_faults(FaultProfile::new("*"));
-        });
-        assert!(matches!(&summary.result, RunResult::UsageError(message) if message.contains(name)), "{name}");
+fn host_name_with_pattern_syntax_is_refused_only_if_it_is_ambiguous() {
+    let set_up = |sim: &mut Sim, other_name| {
+        for name in ["!edge", " relay ", "viewer (eu, 4g)", other_name] {
+            sim.add_client(name, async {
+                sleep(secs(10)).await;
+                OK
+            });
+        }
+        sim.generate_faults(FaultProfile::new("*").window(ms(0)..=secs(10)));
+    };
+    for seed in 0..100 {
+        assert_eq!(run_seed(seed, |sim| set_up(sim, "origin")).result, RunResult::Passed, "seed {seed}");
     }
+    let result = run_seed(0, |sim| set_up(sim, "wedge")).result;
+    assert!(matches!(&result, RunResult::UsageError(message) if message.contains("!edge")), "{result:?}");
 }

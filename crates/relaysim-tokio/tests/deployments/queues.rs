@@ -221,14 +221,13 @@ fn ingress_queue_takes_the_packets_of_a_tick_in_order_of_time() {
 }
 
 #[test]
-fn stream_is_intact_after_faults_split_its_aggregates() {
+fn stream_is_intact_after_faults_meet_its_aggregates() {
     let data: Rc<[u8]> = (0..100_000_u32).flat_map(u32::to_le_bytes).collect();
     for seed in 0..std::env::var("SEED_COUNT").map_or(100, |count| count.parse().unwrap()) {
         let summary = run_seed(seed, |sim| {
             use FaultType::{Bandwidth, ClockDrift, Hold, Suspend};
             sim.set_link("*", "*", create_link());
             if seed % 2 == 1 {
-                // The server's aggregates then consist of shorter segments than those that a queue makes of them.
                 sim.set_link_one_way("client", "server", create_link().mtu(1000));
             }
             sim.add_host("server", run_echo_server);
@@ -248,4 +247,38 @@ fn stream_is_intact_after_faults_split_its_aggregates() {
         });
         assert_eq!(summary.result, RunResult::Passed, "seed {seed}");
     }
+}
+
+#[test]
+fn restricted_isolation_applies_to_the_ingress_backlog() {
+    for (traffic, expected_count) in [(Traffic::Udp, 2), (Traffic::Tcp, 10)] {
+        assert_seeds_pass(|sim| {
+            sim.set_host_bandwidth("receiver", 80_000, 1 << 20);
+            sim.schedule_fault(ms(250), Fault::isolate("receiver", secs(5)).only(traffic));
+            sim.add_client("sender", async {
+                let socket = connect_udp("receiver:7000").await?;
+                (0..10).try_for_each(|_| socket.try_send(&[0; 972]).map(drop))
+            });
+            sim.add_client("receiver", async move {
+                let (socket, mut received_count) = (UdpSocket::bind("0.0.0.0:7000").await?, 0);
+                while timeout(secs(10), socket.recv(&mut [0])).await.is_ok() {
+                    received_count += 1;
+                }
+                assert_eq!(received_count, expected_count);
+                OK
+            });
+        });
+    }
+}
+
+#[test]
+fn emptied_queue_does_not_delay_a_deadlock() {
+    let summary = run_seed(0, |sim| {
+        sim.schedule_fault(ms(0), Fault::bandwidth("client", 1, 3000, secs(1)));
+        sim.add_client("client", async {
+            connect_udp(SERVICE).await?.send(&[0; 1000]).await?;
+            pending::<io::Result<()>>().await
+        });
+    });
+    assert_eq!(Duration::from_nanos(summary.end_time_ns), secs(1));
 }

@@ -262,3 +262,24 @@ fn translated_udp_flow_ends_with_its_incarnation() {
         sim.schedule_fault(secs(3), Fault::restart("edge-0", ms(1)));
     });
 }
+
+#[test]
+fn replies_of_two_services_to_one_socket_keep_their_addresses() {
+    assert_seeds_pass(|sim| {
+        let services = [SERVICE, ([192, 0, 2, 2], 7000).into()];
+        ["edge-0", "edge-1"].into_iter().for_each(|name| add_reflector(sim, name));
+        services.iter().for_each(|service| sim.add_service_address(service.ip(), "edge-*", Routing::Translated));
+        sim.add_client("client", async move {
+            let (socket, mut buffer, mut replies) = (UdpSocket::bind("0.0.0.0:0").await?, [0; 100], BTreeSet::new());
+            for service in services.repeat(3) {
+                socket.send_to(&[0], service).await?;
+            }
+            for _ in 0..6 {
+                let (length, source) = socket.recv_from(&mut buffer).await?;
+                replies.insert((source, buffer[..length].to_vec()));
+            }
+            assert_eq!(Vec::from_iter(replies.into_iter().map(|(source, _)| source)), services);
+            OK
+        });
+    });
+}

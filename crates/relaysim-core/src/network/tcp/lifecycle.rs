@@ -6,7 +6,6 @@ use crate::executor::{Executor, IncarnationId};
 use crate::network::Network;
 use crate::network::address::is_group_address;
 use crate::network::errno::Errno;
-use crate::network::packet::{Packet, PacketHeader};
 use crate::network::route::Route;
 use crate::rng::Rng;
 use crate::timeline::Timeline;
@@ -97,25 +96,6 @@ impl Network {
             let segment_size = self.subtract_headers(mtu, route);
             self.tcp.socket_mut(id).connection.reduce_segment_size(segment_size);
         }
-    }
-
-    /// Returns the segments that `packet` represents, if it is an aggregate. Only a link without an MTU carries those.
-    pub(in crate::network) fn split_aggregate(&mut self, packet: &Packet) -> Option<Vec<Packet>> {
-        if packet.protocol != Protocol::Tcp
-            || packet.get_wire_size(&self.addresses) <= ETHERNET_MTU.into()
-            || self.get_configured_link(packet.source_host, packet.destination_host).mtu.is_some()
-        {
-            return None;
-        }
-        let (mut segment_header, segment_size) =
-            (packet.decode_segment_header(), self.subtract_headers(ETHERNET_MTU, packet.get_route()));
-        let segments = packet.get_data().chunks(segment_size as usize).map(|data| {
-            let segment = Packet::create_segment(&segment_header, [data, &[]]).packet;
-            segment_header.sequence += data.len() as u64;
-            let header = PacketHeader { length: segment.length, ..**packet };
-            segment.with_header(header)
-        });
-        Some(segments.collect())
     }
 
     /// Whether the source host of `route` has a connection with its four-tuple.

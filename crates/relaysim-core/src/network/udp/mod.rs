@@ -29,6 +29,7 @@ use relaysim_model::{DropReason, HostId};
 use relaysim_prefetch::{PREDICTION_BATCH_LENGTH, prefetch_lines};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fmt::Debug;
 use std::num::NonZeroU16;
@@ -113,7 +114,7 @@ pub(super) struct UdpTable {
     pub(super) sending_socket: Option<SocketId>,
     offload_policy: offload::OffloadPolicy,
     /// The number of the latest poll that sent over loopback, and the charged size that it has sent to each socket.
-    loopback_burst: (u64, FxHashMap<SocketId, u32>),
+    loopback_burst: (u64, FxHashMap<SocketId, Cell<u32>>),
 }
 
 impl UdpTable {
@@ -130,7 +131,14 @@ impl UdpTable {
         self.socket(id).queued_size >= self.socket(id).receive_buffer_size
     }
 
+    /// On Linux, a read would find what the current poll has sent over loopback, although here that is still in flight.
+    #[inline(always)]
+    fn record_read_attempt(&self, id: SocketId) {
+        self.loopback_burst.1.get(&id).map(Cell::take);
+    }
+
     pub(super) fn get_readiness(&self, id: SocketId) -> super::TcpReadiness {
+        self.record_read_attempt(id);
         let socket = self.socket(id);
         super::TcpReadiness {
             is_readable: !socket.queue.is_empty(),
@@ -322,7 +330,7 @@ impl Network {
         if std::mem::replace(poll_count, timeline.counters.poll_count) != timeline.counters.poll_count {
             sizes.clear();
         }
-        let size = sizes.entry(socket).or_default();
+        let size = sizes.entry(socket).or_default().get_mut();
         std::mem::replace(size, size.saturating_add(get_charged_size(header.length))) >= capacity
     }
 

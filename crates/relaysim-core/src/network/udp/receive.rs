@@ -102,6 +102,7 @@ impl Network {
         mode: ReceiveMode,
         copy: impl FnOnce(&[u8], SocketAddr) -> T,
     ) -> io::Result<T> {
+        self.udp.record_read_attempt(socket);
         let (output, flow) = self.udp.socket_mut(socket).read_packet(mode, |packet, is_ipv6| {
             copy(packet.payload(), self.addresses.to_socket_address(packet.source(), is_ipv6))
         })?;
@@ -116,6 +117,7 @@ impl Network {
         mode: ReceiveMode,
         copy: impl FnOnce(Datagram<'_>) -> T,
     ) -> io::Result<T> {
+        self.udp.record_read_attempt(socket);
         let state = self.udp.socket_mut(socket);
         let count = if state.has_receive_offload { count_coalesced_datagrams(&state.queue) } else { 1 };
         let combined_payload =
@@ -146,6 +148,7 @@ impl Network {
         mode: ReceiveMode,
         copy: impl FnOnce(&[u8], SocketAddr) -> T,
     ) -> Poll<io::Result<T>> {
+        self.udp.record_read_attempt(socket);
         let socket_count = self.udp.sockets.len();
         let state = self.udp.socket_mut(socket);
         if state.poll_condition(executor, waker, SocketState::has_datagram_or_error).is_pending() {
@@ -165,11 +168,13 @@ impl Network {
 
     #[inline]
     pub(crate) fn is_udp_readable(&mut self, socket: SocketId) -> bool {
+        self.udp.record_read_attempt(socket);
         self.udp.socket_mut(socket).is_readable()
     }
 
     #[inline]
     pub(crate) fn poll_udp_readable(&mut self, executor: &mut Executor, socket: SocketId, waker: &Waker) -> Poll<()> {
+        self.udp.record_read_attempt(socket);
         self.udp.socket_mut(socket).poll_condition(executor, waker, SocketState::is_readable)
     }
 

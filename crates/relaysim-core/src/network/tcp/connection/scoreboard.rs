@@ -70,12 +70,6 @@ impl SentSegment {
         self.end - self.get_data().len().max(1) as u64
     }
 
-    /// An ingress queue splits an aggregate. `acknowledgment` must be below `end`.
-    #[inline(always)]
-    pub(super) fn is_partly_acknowledged_aggregate(&self, acknowledgment: u64) -> bool {
-        self.segment_count > 1 && self.data.get_block().is_none() && self.get_start() < acknowledgment
-    }
-
     /// Removes the segments of a burst that `acknowledgment`, which is below `end`, covers. Returns their number.
     #[inline(always)]
     pub(super) fn remove_acknowledged_segments(&mut self, acknowledgment: u64, segment_size: u32) -> u32 {

@@ -215,17 +215,9 @@ impl Sender {
         } else if header.acknowledgment > self.unacknowledged {
             self.unacknowledged = header.acknowledgment;
             let mut delivered_count = 0;
-            loop {
-                while let Some(segment) = self.sent.pop_front_if(|segment| segment.end <= header.acknowledgment) {
-                    delivered_count += u32::from(segment.segment_count);
-                    effects.block_pool.retain_if_last(segment.data.get_block());
-                }
-                if !self.sent.front().is_some_and(|first| first.is_partly_acknowledged_aggregate(header.acknowledgment))
-                {
-                    break;
-                }
-                std::hint::cold_path();
-                self.split_aggregates();
+            while let Some(segment) = self.sent.pop_front_if(|segment| segment.end <= header.acknowledgment) {
+                delivered_count += u32::from(segment.segment_count);
+                effects.block_pool.retain_if_last(segment.data.get_block());
             }
             if let Some(first) = self.sent.front_mut() {
                 delivered_count += first.remove_acknowledged_segments(header.acknowledgment, self.segment_size);
