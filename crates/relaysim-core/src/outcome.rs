@@ -1,10 +1,8 @@
 //! Ending a run.
 
 use crate::run_local::run_local;
-use crate::task::release_std_locks;
-use crate::task::unwinding::find_waiting_hook;
 use crate::world::{is_run_active, summarize_run, with_world};
-use relaysim_model::{Failure, FailureKind, RunResult};
+use relaysim_model::{Failure, FailureKind, Isolation, RunResult};
 use std::any::Any;
 use std::cell::Cell;
 use std::fmt::Display;
@@ -15,6 +13,18 @@ use std::sync::Once;
 run_local! {
     /// The location of this thread's latest panic, as `file:line`.
     static PANIC_LOCATION: Cell<Option<String>> = Cell::new(None);
+    static END_CALLBACKS: Cell<Option<EndCallbacks>> = Cell::new(None);
+}
+
+/// What the end of a run needs from its suspended threads, which belong to a higher layer.
+#[derive(Clone, Copy)]
+pub(crate) struct EndCallbacks {
+    pub(crate) find_unfinished_panic: fn() -> Option<Failure>,
+    pub(crate) release_std_locks: fn(&dyn Isolation),
+}
+
+pub(crate) fn set_end_callbacks(callbacks: EndCallbacks) {
+    END_CALLBACKS.set(Some(callbacks));
 }
 
 /// Ends the run with `failure`, which `catch_unwind` cannot prevent. The location defaults to the caller's.
@@ -35,8 +45,10 @@ pub(crate) fn end_run(result: RunResult) -> ! {
 
 /// Records `result`, unless the run already has one.
 pub(crate) fn record_result(result: RunResult) {
+    let EndCallbacks { find_unfinished_panic, release_std_locks } =
+        with_world(|_| END_CALLBACKS.get().expect("each run sets the callbacks"));
     let is_usage_error = matches!(result, RunResult::UsageError(_));
-    let result = find_waiting_hook(None).filter(|_| !is_usage_error).map_or(result, RunResult::from);
+    let result = find_unfinished_panic().filter(|_| !is_usage_error).map_or(result, RunResult::from);
     let summary = with_world(|world| world.summary.is_none().then(|| summarize_run(world, result)));
     let Some(summary) = summary else { return };
     if let Some(on_finish) = with_world(|world| world.hooks.on_finish) {

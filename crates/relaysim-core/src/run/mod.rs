@@ -8,8 +8,10 @@ mod processes;
 
 use crate::duration::to_nanoseconds;
 use crate::hooks::Hooks;
-use crate::outcome::{describe_panic, install_panic_hook, record_result};
+use crate::outcome::{EndCallbacks, describe_panic, install_panic_hook, record_result, set_end_callbacks};
 use crate::sim::{ProgramEntry, Sim};
+use crate::task::release_std_locks;
+use crate::task::unwinding::find_waiting_hook;
 use crate::task::{poll_runnable_tasks, run_workers};
 use crate::world::{World, apply_deferred_updates, describe_stall, enter_world, with_world};
 use faults::{apply_due_faults, apply_triggered_faults};
@@ -41,6 +43,7 @@ pub struct RunOptions {
 pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
     let RunOptions { seed, parameters, schedule, branch, programs, hooks } = options;
     install_panic_hook();
+    set_end_callbacks(EndCallbacks { find_unfinished_panic: || find_waiting_hook(None), release_std_locks });
     enter_world(World::new(seed, hooks), || {
         let result = catch_unwind(AssertUnwindSafe(|| {
             let mut sim = Sim::new(parameters, programs);
