@@ -60,11 +60,6 @@ pub enum BuildError {
          RUSTFLAGS or .cargo/config.toml, or name a CPU, such as `target-cpu=x86-64-v3`"
     )]
     NativeTargetCpu,
-    #[error(
-        "the packages {packages} both define the symbol `{symbol}`, and all programs would use one of the two; \
-         rename it in one package"
-    )]
-    DuplicateSymbol { symbol: String, packages: String },
     #[error("target `{triple}` is not supported; pass a Linux glibc target, such as --target x86_64-unknown-linux-gnu")]
     UnsupportedTarget { triple: String },
     #[error("the dependency graph has no `{name}` package; use the same version of relaysim and cargo-relaysim")]

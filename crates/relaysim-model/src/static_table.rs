@@ -21,6 +21,8 @@ pub struct StaticTable {
     pub rust_constructors: Vec<usize>,
     /// The address of each of those that a binary defines, after that of its entry point.
     pub program_constructors: Vec<(usize, usize)>,
+    /// The address and the name of each function that the packages of two programs define differently.
+    pub ambiguous_functions: Vec<(usize, String)>,
     /// The variables in which `__builtin_cpu_init` keeps the features of the CPU.
     pub cpu_model_ranges: Vec<Range<usize>>,
     /// By the file name of a shared library, the sorted offsets of its instructions whose results depend on the machine.

@@ -128,10 +128,13 @@ fn program_lacks_the_constructors_of_a_library_that_it_does_not_link() {
 }
 
 #[test]
-fn programs_that_define_one_symbol_differently_fail_the_build() {
+fn call_of_a_function_that_two_programs_define_differently_is_unsupported() {
     let project = create_two_programs("duplicate-symbols", |member| {
         let library = format!("#[unsafe(no_mangle)] pub extern \"C\" fn get_version() -> usize {{ {} }}", member.len());
         [library, format!("fn main() {{ std::hint::black_box({member}::get_version()); }}")]
     });
-    project.run_campaign(&["--seeds=0"]).assert_exit_code(2).assert_contains("both define the symbol `get_version`");
+    project
+        .run_campaign(&["--seeds=0"])
+        .assert_exit_code(1)
+        .assert_contains("two packages define the symbol `get_version`");
 }

@@ -1,17 +1,17 @@
 //! All programs are linked into one executable, in which an unmangled symbol has one definition.
 
-use std::collections::BTreeMap;
-use std::fs;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{fs, io};
 
 use cargo_metadata::{Artifact, Metadata};
 use object::read::archive::ArchiveFile;
-use object::{Object, ObjectSection, ObjectSymbol, SectionKind};
+use object::{Architecture, Object, ObjectSection, ObjectSymbol, SectionKind, SymbolKind};
 
 use crate::error::{BuildError, IoContext};
 
-/// Fails if two packages of `graph` from a path or git define one symbol in object files with different contents.
-pub(crate) fn reject_duplicate_symbols(artifacts: &[Artifact], graph: &Metadata) -> Result<(), BuildError> {
-    let mut definitions = BTreeMap::new();
+/// Lists the symbols that two packages of `graph` from a path or git define in object files with different contents.
+pub(crate) fn list_duplicate_symbols(artifacts: &[Artifact], graph: &Metadata) -> Result<BTreeSet<String>, BuildError> {
+    let (mut definitions, mut duplicate_symbols) = (BTreeMap::new(), BTreeSet::new());
     for artifact in artifacts {
         let package = &graph[&artifact.package_id];
         // The guard replaces functions on purpose.
@@ -23,13 +23,29 @@ pub(crate) fn reject_duplicate_symbols(artifacts: &[Artifact], graph: &Metadata)
             for (symbol, hash) in list_definitions(&archive) {
                 let (first_package, first_hash) = *definitions.entry(symbol.clone()).or_insert((package, hash));
                 if first_package.id != package.id && first_hash != hash {
-                    let packages = format!("{} and {}", first_package.name, package.name);
-                    return Err(BuildError::DuplicateSymbol { symbol, packages });
+                    duplicate_symbols.insert(symbol);
                 }
             }
         }
     }
-    Ok(())
+    Ok(duplicate_symbols)
+}
+
+/// Returns those of `symbols` that `executable` contains, with their addresses. Fails if the guard cannot trap the use of one.
+pub(crate) fn locate_functions(
+    executable: &object::File<'_>,
+    symbols: &BTreeSet<String>,
+) -> io::Result<Vec<(usize, String)>> {
+    let linked_symbols = executable.symbols().take_while(|_| !symbols.is_empty());
+    let matches = linked_symbols.filter_map(|symbol| Some((symbols.get(symbol.name().ok()?)?, symbol)));
+    let locate_function =
+        |(name, symbol): (&String, object::Symbol<'_, '_>)| match (symbol.kind(), executable.architecture()) {
+            (SymbolKind::Text, Architecture::X86_64) => Ok((symbol.address() as usize, name.clone())),
+            _ => {
+                Err(io::Error::other(format!("two packages define the symbol `{name}` differently; rename it in one")))
+            }
+        };
+    matches.map(locate_function).collect()
 }
 
 /// Lists each strong, unmangled symbol of `archive`, with the hash of the code and data of its object file.

@@ -5,6 +5,7 @@ mod names;
 
 pub(crate) use classes::CrateRoles;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io;
 use std::path::Path;
@@ -46,10 +47,15 @@ pub(crate) fn prepare_rustflags(build_directory: &Path, target_triple: &str) -> 
 }
 
 /// Writes the table into the executable at `path`, unless it is already there.
-pub(crate) fn write_static_table(path: &Path, roles: &CrateRoles) -> io::Result<()> {
+pub(crate) fn write_static_table(
+    path: &Path,
+    roles: &CrateRoles,
+    duplicate_symbols: &BTreeSet<String>,
+) -> io::Result<()> {
     let bytes = fs::read(path)?;
     let file = object::File::parse(&*bytes).map_err(io::Error::other)?;
     let mut table = read_table(&file, roles)?;
+    table.ambiguous_functions = crate::programs::duplicate_symbols::locate_functions(&file, duplicate_symbols)?;
     if file.section_by_name(".interp").is_some() {
         table.library_sites = crate::dynamic_linking::list_library_sites(path)?;
     }
@@ -108,6 +114,7 @@ fn read_table(file: &object::File<'_>, roles: &CrateRoles) -> io::Result<StaticT
         thread_locals,
         rust_constructors: list_rust_constructors(file),
         program_constructors: list_program_constructors(file),
+        ambiguous_functions: Default::default(),
         cpu_model_ranges,
         library_sites: Default::default(),
     })

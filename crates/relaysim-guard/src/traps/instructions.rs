@@ -5,6 +5,7 @@
 
 use super::reciprocals::{RCP_OPCODE, RSQRT_OPCODE, emulate_reciprocal};
 use crate::entropy::fill_entropy;
+use crate::failure::fail_run;
 use crate::policy::escape::Escape;
 use crate::policy::system_call::emulate_system_call;
 use crate::sys::code::edit_code;
@@ -13,7 +14,7 @@ use crate::sys::kernel::get_allowed_address;
 use crate::sys::loaded_objects::get_objects;
 use crate::sys::registers;
 use libc::{REG_EFL, REG_RAX, REG_RBX, REG_RCX, REG_RDX, REG_RIP, mcontext_t};
-use relaysim_format::StaticTable;
+use relaysim_format::{Failure, FailureKind, StaticTable};
 use std::io;
 use std::sync::OnceLock;
 
@@ -50,12 +51,30 @@ pub fn arm_traps(table: Option<&StaticTable>) -> io::Result<()> {
             addresses.iter().for_each(|&address| (address as *mut u8).write_volatile(INVALID_OPCODE));
         })?;
     }
+    for &(address, _) in table.iter().flat_map(|table| &table.ambiguous_functions) {
+        // SAFETY: the code is writable, and a call of the function ends the run.
+        edit_code(address..address + 1, || unsafe { (address as *mut u8).write_volatile(INVALID_OPCODE) })?;
+    }
     Ok(())
+}
+
+fn reject_ambiguous_function(address: usize) {
+    let table = crate::state::get_options().and_then(|options| options.static_table);
+    if let Some((_, name)) = table.iter().flat_map(|table| &table.ambiguous_functions).find(|entry| entry.0 == address)
+    {
+        fail_run(|| {
+            let message = format!(
+                "two packages define the symbol `{name}` differently, and all programs would call one of the two"
+            );
+            Failure::new(FailureKind::Unsupported, message).with_help("rename it in one package")
+        });
+    }
 }
 
 /// Executes the instruction that raised `SIGILL`. Returns false if the run's processor lacks it too.
 pub fn emulate_instruction(registers: &mut mcontext_t) -> bool {
     let address = registers.gregs[REG_RIP as usize] as usize;
+    reject_ambiguous_function(address);
     let sites = SITES.get().map_or(&[][..], Vec::as_slice);
     let Ok(index) = sites.binary_search_by_key(&address, |site| site.0) else {
         return super::missing_extensions::emulate_instruction(Decoder::new(registers, None));
