@@ -39,6 +39,16 @@ Outcomes belonged to an attempt, a lease, a job or a submission, and vanished wi
 - **Comparing across `--fresh`.** After a faulty machine, no command could ever clear the mismatch.
 - **Checkpoints in the ledger**, to compare hangs there. They are too far apart to be exact, and would enlarge every verdict.
 
+## What a second independent test found
+
+- The first version never cancelled an upload, so one worker that could not upload kept a green campaign active forever. It now has 30 s.
+- An audit of a finished submission never ran. It now makes the submission active again.
+- A failure in another campaign was compared only with later passes, and `--fresh` for one seed ended the comparison for all.
+- `prune` deleted a bundle that another campaign's `MISMATCH` named. A cancelled campaign did not name two differing passes.
+- A repetition kept the job of a decided seed, whose hang then recurred with a shorter timeout and gave exit code 4.
+- Still open: a pass that arrives after a `hang` verdict is compared only by its event count. It has no bundle, and no later execution can recover
+  its trace. The seed fails either way. `pass_after_a_hang_verdict_is_compared_with_it` is marked as expected to fail.
+
 ## Cost
 
 Ledger version 5, and new fields in the exchange. A mismatch takes one more lease. A campaign whose last seeds had duplicates ends up to a third of a

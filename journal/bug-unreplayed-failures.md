@@ -28,6 +28,7 @@ The previous release's library and the same build, with either CLI:
 | --- | --- | --- |
 | A trigger that starts no fault, 200 seeds | 200 `error` | 195 `error`, 5 `nondeterminism` |
 | The panic at event 2^20, 200 seeds | 14 `panic` | 14 `nondeterminism` |
+| The scan of dead memory, 80 seeds | 80 `error` | 69 `error`, 11 `nondeterminism` |
 
 For three of those seeds in each row, the older bundle replayed with its original input.
 

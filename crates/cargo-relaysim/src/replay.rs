@@ -6,7 +6,7 @@ use crate::exit::{CommandError, CommandResult, ExitStatus};
 use crate::recorded_run::BundleArguments;
 use crate::trace_selection::SelectionArguments;
 use relaysim_format::protocol::Frame;
-use relaysim_format::{Bundle, EventWindow, LogFilter, RunRequest, RunResult, RunSummary};
+use relaysim_format::{Bundle, EventWindow, FailureKind, LogFilter, RunRequest, RunResult, RunSummary};
 use relaysim_runner::{Cancellation, Executable, Execution};
 use std::io::{self, Write};
 
@@ -82,6 +82,8 @@ impl OutputSelection {
     fn create_request(&self, bundle: &Bundle) -> RunRequest {
         let mut request = RunRequest::new(bundle.create_replay_spec());
         request.capture.log_filter = self.log_filter.clone();
+        let is_hang = bundle.summary.get_failure().is_some_and(|failure| failure.kind == FailureKind::Hang);
+        request.capture.checkpoint_event_count = is_hang.then_some(bundle.summary.counters.event_count);
         request
     }
 }
@@ -205,6 +207,13 @@ fn compare_with_record(bundle: &Bundle, summary: &RunSummary) -> (ExitStatus, St
         mismatches.push(format!("MISMATCH the bundle records two executions that differ\n{divergence}"));
     }
     if let Some(divergence) = relaysim_runner::describe_divergence(&bundle.summary, summary) {
+        let hash = bundle.summary.trace_hash;
+        if mismatches.is_empty() && summary.trace.requested_checkpoint.is_some_and(|checkpoint| checkpoint.hash == hash)
+        {
+            let note =
+                "note: the recorded hang is a finite poll, which this machine completes too quickly to interrupt";
+            return (ExitStatus::Success, format!("replay matched the record: trace hash {hash}\n  {note}"));
+        }
         mismatches.push(format!("MISMATCH the replay differs from the record\n{divergence}"));
     }
     if mismatches.is_empty() {

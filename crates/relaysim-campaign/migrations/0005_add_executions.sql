@@ -21,15 +21,14 @@ FROM (
     UNION ALL SELECT submission_id, seed, 'concurrent', concurrent_outcome FROM jobs
 ) AS outcomes JOIN submissions ON id = submission_id WHERE execution IS NOT NULL AND id > 0;
 
--- Its verdicts are compared with the executions of its spec's campaigns from this ID on. `--fresh` makes it its own ID.
-ALTER TABLE campaigns ADD COLUMN first_compared_id BIGINT NOT NULL DEFAULT 0;
-UPDATE campaigns SET first_compared_id = id;
+-- 1 if the seeds of its first submission start anew: no comparison of those spans its creation.
+ALTER TABLE campaigns ADD COLUMN is_fresh BIGINT NOT NULL DEFAULT 1;
 
 -- The bundle of the contradicting execution, or else that of the verdict.
 ALTER TABLE verdict_conflicts ADD COLUMN bundle_key TEXT;
 CREATE INDEX verdict_conflicts_by_bundle ON verdict_conflicts (bundle_key);
 
--- 1 if the seed has a verdict, and runs again only for the comparison with `provisional_outcome`.
+-- 1 if the seed has a verdict, and runs again only for a comparison.
 ALTER TABLE jobs ADD COLUMN is_audit BIGINT NOT NULL DEFAULT 0;
 
 -- Leases that the ledger ended, and whose holders have not answered. Each can still report an execution.
@@ -51,3 +50,18 @@ ALTER TABLE history ADD COLUMN partial_record TEXT;
 
 -- A JSON array of the expired leases that count against the seed. Its times are relative to `changed_at_ms`.
 ALTER TABLE jobs ADD COLUMN expired_leases TEXT NOT NULL DEFAULT '[]';
+
+-- The hash of `verdict`. NULL in older rows.
+ALTER TABLE verdicts ADD COLUMN checksum BIGINT;
+
+-- The verification rate of its verdicts, if it had all of them when the rate of its campaign was lowered.
+ALTER TABLE submissions ADD COLUMN completed_ppm BIGINT;
+
+-- Version 4 gave each older submission empty `expectations` and its own command.
+ALTER TABLE submissions ADD COLUMN has_expectations BIGINT NOT NULL DEFAULT 1;
+UPDATE submissions SET has_expectations = 0 WHERE command_id = id;
+UPDATE submissions SET command_id = (
+    SELECT MIN(other.id) FROM submissions AS other JOIN campaigns ON campaigns.id = other.campaign_id
+    WHERE other.has_expectations = 0 AND other.first_seed = submissions.first_seed AND other.last_seed = submissions.last_seed
+    AND build_id = (SELECT build_id FROM campaigns WHERE id = submissions.campaign_id)
+) WHERE has_expectations = 0 AND state = 'active';

@@ -38,6 +38,11 @@ impl OutputDirectory {
         &self.path
     }
 
+    /// While the result is held, this process has no lock on the ledger that can block another.
+    pub async fn pause_writes(&self) -> impl Drop + use<> {
+        self.ledger.pause_writes().await
+    }
+
     /// Closes the ledger.
     pub async fn close(self) {
         self.ledger.close().await;

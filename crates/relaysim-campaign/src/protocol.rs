@@ -110,6 +110,17 @@ pub enum AttemptResult {
     Released,
 }
 
+impl AttemptResult {
+    pub(crate) fn get_outcome(&self) -> Option<&Outcome> {
+        match self {
+            Self::Verdict(Verdict { outcome, .. })
+            | Self::Provisional(ProvisionalOutcome { outcome, .. })
+            | Self::Unsaved { outcome, .. } => Some(outcome),
+            _ => None,
+        }
+    }
+}
+
 /// A worker's results, heartbeat and demand for work. Sending it twice never records a result twice.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ExchangeRequest {

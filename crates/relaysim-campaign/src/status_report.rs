@@ -15,6 +15,15 @@ pub struct CampaignFiles {
     pub schedule: Option<PathBuf>,
 }
 
+impl VerdictConflict {
+    /// Returns its text in a report. `locate_bundle` maps a bundle's key to its path or URL.
+    pub fn format_message(&self, locate_bundle: impl Fn(&str) -> String) -> String {
+        let command = self.bundle_key.as_ref().map(|key| relaysim_runner::format_replay_command(&locate_bundle(key)));
+        let replay_line = command.map(|command| format!("\n  replay: {command}")).unwrap_or_default();
+        format!("seed {}: {}{replay_line}", self.seed, self.message)
+    }
+}
+
 impl SubmissionStatus {
     /// Adds this status to the `report` of its verdicts. `locate_bundle` maps a bundle's key to its path or URL.
     pub fn complete_report(
@@ -33,11 +42,8 @@ impl SubmissionStatus {
         // Some formats show only the start of the list.
         report.not_run_seeds.sort_by_key(|seed| seed.abandoned.unconfirmed_failure.is_none());
         (report.state, report.stop_reason) = (Some(self.progress.format_state()), self.progress.stop_reason.clone());
-        for VerdictConflict { seed, message, bundle_key } in &self.verdict_conflicts {
-            let command = bundle_key.as_ref().map(|key| relaysim_runner::format_replay_command(&locate_bundle(key)));
-            let replay_line = command.map(|command| format!("\n  replay: {command}")).unwrap_or_default();
-            report.verdict_conflicts.push(format!("seed {seed}: {message}{replay_line}"));
-        }
+        report.verdict_conflicts =
+            self.verdict_conflicts.iter().map(|conflict| conflict.format_message(&locate_bundle)).collect();
         if self.progress.has_pruned_passes {
             (report.passed_count, report.not_run_count) =
                 (self.progress.passed_count, self.progress.count_remaining_seeds());

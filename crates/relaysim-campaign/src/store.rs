@@ -55,10 +55,17 @@ impl Store {
     /// Returns after `bytes` is durable under `key`.
     pub async fn save_object(&self, key: &str, bytes: impl Into<Bytes>) -> Result<(), CampaignError> {
         let bytes = &bytes.into();
-        self.run_operation(
-            |Endpoint(objects)| async move { objects.put(&key.into(), bytes.clone().into()).await.map(drop) },
-        )
-        .await
+        self.run_operation(|Endpoint(objects)| async move {
+            objects.put(&key.into(), bytes.clone().into()).await.map(drop)
+        })
+        .await?;
+        // `put` syncs a directory's entry only if it created the directory. An earlier call can have failed to.
+        let ancestors = Path::new(key).ancestors().skip(2);
+        for path in ancestors.filter_map(|ancestor| Some(self.directory.as_ref()?.join(ancestor))).collect::<Vec<_>>() {
+            let sync = async { tokio::fs::File::open(&path).await?.sync_all().await };
+            sync.await.map_err(|source| CampaignError::File { path: path.clone(), source })?;
+        }
+        Ok(())
     }
 
     /// Returns the object under `key`, or `None` if every endpoint answers that it does not exist. One server of a
@@ -231,6 +238,25 @@ mod tests {
             ["token", "ledger.sqlite", "failures/../token", "provisional/1/..", "builds/1/a", "failures/1/a/b.bundle"]
         {
             assert_eq!(parse_bundle_key(key), None, "{key}");
+        }
+    }
+
+    #[tokio::test]
+    #[ignore = "needs strace"]
+    async fn save_syncs_the_entries_of_directories_that_already_exist() {
+        const PATH_VARIABLE: &str = "RELAYSIM_TEST_STORE_PATH";
+        if let Some(path) = std::env::var_os(PATH_VARIABLE) {
+            return Store::open_directory(path.as_ref()).unwrap().save_object("a/b/key", "contents").await.unwrap();
+        }
+        let directory = tempfile::tempdir().unwrap();
+        let root = directory.path().canonicalize().unwrap();
+        std::fs::create_dir_all(root.join("a/b")).unwrap();
+        let mut command = std::process::Command::new("strace");
+        command.args(["-fy", "--trace=fsync"]).arg(std::env::current_exe().unwrap()).env(PATH_VARIABLE, &root);
+        command.args(["--ignored", "--exact", std::thread::current().name().unwrap()]);
+        let trace = String::from_utf8(command.output().unwrap().stderr).unwrap();
+        for suffix in ["/a/b/key", "/a/b>", "/a>", ">"] {
+            assert!(trace.contains(&format!("{}{suffix}", root.display())), "{suffix} is missing from {trace}");
         }
     }
 }

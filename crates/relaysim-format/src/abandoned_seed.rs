@@ -29,6 +29,8 @@ pub enum AbandonmentReason {
     FailedAttempts,
     /// The test, a parameter or the schedule is invalid for this seed.
     UsageError,
+    /// `--max-failures` stopped its campaign before a second execution confirmed its failure.
+    FailureLimit,
     /// An execution exceeded the run timeout.
     RunTimeout(TimedOutRun),
 }

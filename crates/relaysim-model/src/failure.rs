@@ -138,6 +138,15 @@ pub struct Failure {
 }
 
 impl Failure {
+    /// Limits the message to 16 KiB and a marker. A second call changes nothing.
+    pub fn truncate_message(&mut self) {
+        const MAX_BYTE_COUNT: usize = 16 * 1024;
+        const MARKER: &str = " [truncated]";
+        if self.message.strip_suffix(MARKER).unwrap_or(&self.message).len() > MAX_BYTE_COUNT {
+            self.message = self.message[..self.message.floor_char_boundary(MAX_BYTE_COUNT)].to_owned() + MARKER;
+        }
+    }
+
     /// Creates a failure without a location or task.
     pub fn new(kind: FailureKind, message: impl Into<String>) -> Self {
         let message = message.into();

@@ -1,7 +1,7 @@
 //! A child process whose three pipes one thread serves.
 
 use crate::RunTimeout;
-use crate::process_tree::{find_stopped_descendant, sum_cpu_time};
+use crate::process_tree::{find_stopped_descendant, is_tree_sleeping, sum_cpu_time};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process_group, waitid};
 use std::io::{self, Read, Write};
@@ -17,6 +17,8 @@ const MAX_STOPPED_POLL_COUNT: u32 = 200;
 const CPU_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// The CPU time after the first interruption at which a run is killed, because it does not handle the signal.
 const INTERRUPTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// A wrapper that mostly sleeps for this many checks, which is 10 s, has started the run outside its process tree.
+const MAX_SLEEPING_CHECK_COUNT: u32 = 200;
 const STDERR_TAIL_BYTES: usize = 4096;
 const SPAWN_RETRY_COUNT: u32 = 500;
 const SPAWN_RETRY_INTERVAL: Duration = Duration::from_millis(10);
@@ -60,6 +62,7 @@ pub(crate) struct SupervisedChild<'a> {
     next_cpu_check_time: Instant,
     /// The CPU time at which the run was first interrupted.
     interruption_cpu_time: Option<Duration>,
+    sleeping_check_count: u32,
     is_reaped: bool,
 }
 
@@ -85,6 +88,7 @@ impl<'a> SupervisedChild<'a> {
             start_time,
             next_cpu_check_time: start_time,
             interruption_cpu_time: None,
+            sleeping_check_count: 0,
             is_reaped: false,
         };
         rustix::io::ioctl_fionbio(supervised.child.stdin.as_ref().expect("stdin is piped"), true)?;
@@ -125,6 +129,12 @@ impl<'a> SupervisedChild<'a> {
                 return Err(io::ErrorKind::TimedOut.into());
             }
             let _ = kill_process_group(child, Signal::URG);
+        }
+        self.sleeping_check_count =
+            self.sleeping_check_count.saturating_add_signed(if is_tree_sleeping(child) { 1 } else { -1 });
+        if self.sleeping_check_count > MAX_SLEEPING_CHECK_COUNT {
+            self.interruption_cpu_time = Some(cpu_time);
+            return Err(io::ErrorKind::TimedOut.into());
         }
         Ok(())
     }

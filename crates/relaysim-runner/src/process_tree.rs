@@ -16,12 +16,17 @@ fn list_children(parent: Pid) -> Vec<Pid> {
 /// Returns a descendant of `ancestor` that a signal has stopped. A debugger's stop does not count.
 pub(crate) fn find_stopped_descendant(ancestor: Pid) -> Option<Pid> {
     let mut children = list_children(ancestor).into_iter();
-    children.find_map(|child| if is_stopped(child) { Some(child) } else { find_stopped_descendant(child) })
+    children.find_map(|child| if has_state(child, 'T') { Some(child) } else { find_stopped_descendant(child) })
 }
 
-fn is_stopped(process: Pid) -> bool {
+/// Returns whether `root` and all its descendants wait for an event. A run does so only for its output to be read.
+pub(crate) fn is_tree_sleeping(root: Pid) -> bool {
+    has_state(root, 'S') && list_children(root).into_iter().all(is_tree_sleeping)
+}
+
+fn has_state(process: Pid, state: char) -> bool {
     fs::read(format!("/proc/{process}/status"))
-        .is_ok_and(|status| String::from_utf8_lossy(&status).contains("\nState:\tT"))
+        .is_ok_and(|status| String::from_utf8_lossy(&status).contains(&format!("\nState:\t{state}")))
 }
 
 /// Returns the user and system time of `root` and its live descendants.

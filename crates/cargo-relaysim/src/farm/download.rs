@@ -15,6 +15,8 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(3);
 struct RemoteBundle {
     coordinator_url: Url,
     key: String,
+    /// The coordinators that the command has named.
+    other_urls: Vec<Url>,
 }
 
 impl RemoteBundle {
@@ -33,13 +35,14 @@ impl RemoteBundle {
         coordinator_url.set_path(base_path);
         coordinator_url.set_query(None);
         coordinator_url.set_fragment(None);
-        Ok(Some(Self { coordinator_url, key: key.to_owned() }))
+        Ok(Some(Self { coordinator_url, key: key.to_owned(), other_urls: Vec::new() }))
     }
 
     /// The coordinator in a saved URL can be gone, and every other one has the same bundles.
     fn list_coordinator_urls(&self) -> Vec<Url> {
         let variable = std::env::var("RELAYSIM_FARM").unwrap_or_default();
         let mut urls = Vec::from_iter(variable.split(',').filter_map(|text| text.parse::<Url>().ok()));
+        urls.extend_from_slice(&self.other_urls);
         let has_tls = |url: &Url| url.scheme() == "https";
         let requires_tls = !urls.is_empty() && urls.iter().all(has_tls);
         if has_tls(&self.coordinator_url) || !requires_tls {
@@ -75,8 +78,13 @@ impl RemoteBundle {
 
 /// Reads the bundle at a path or URL.
 pub fn load_bundle(location: &str) -> CommandResult<Bundle> {
+    load_bundle_from_farm(location, &[])
+}
+
+/// Like [`load_bundle`], and also tries the coordinators at `urls`.
+pub fn load_bundle_from_farm(location: &str, urls: &[Url]) -> CommandResult<Bundle> {
     match RemoteBundle::from_location(location.as_ref())? {
-        Some(remote) => Ok(remote.download_bundle()?.0),
+        Some(remote) => Ok(RemoteBundle { other_urls: urls.to_vec(), ..remote }.download_bundle()?.0),
         None => relaysim_runner::read_bundle(location.as_ref()).map_err(CommandError::from_usage),
     }
 }

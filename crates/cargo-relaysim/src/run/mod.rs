@@ -18,7 +18,7 @@ pub use remote::{AttachArguments, attach_campaign};
 use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult};
 use crate::farm::connection::create_client;
-use crate::shutdown::listen_for_shutdown;
+use crate::shutdown::{defer_suspension, listen_for_shutdown};
 use anyhow::anyhow;
 use coverage::CoverageFile;
 use full_trace::{TraceRetention, save_full_traces};
@@ -145,6 +145,7 @@ async fn run_campaigns(
     mut results: CampaignResults,
 ) -> CommandResult {
     let shutdown = listen_for_shutdown().map_err(CommandError::from_infrastructure)?;
+    defer_suspension(directory.clone()).map_err(CommandError::from_infrastructure)?;
     let mut bundle_paths = Vec::new();
     for request in requests {
         let store = BundleStore::Directory(directory.path());

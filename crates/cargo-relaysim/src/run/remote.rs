@@ -13,7 +13,8 @@ use relaysim_campaign::{
     VerdictCursor,
 };
 use relaysim_farm::FarmClient;
-use relaysim_format::{BuildId, Bundle};
+use relaysim_farm::api::format_bundle_path;
+use relaysim_format::{BuildId, Bundle, FailureKind};
 use std::path::Path;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -47,8 +48,10 @@ pub async fn attach_campaign(arguments: AttachArguments) -> CommandResult {
     let shutdown = crate::shutdown::listen_for_shutdown().map_err(CommandError::from_infrastructure)?;
     let store = BundleStore::Farm(&client);
     let mut reporter = Reporter::new(&spec, progress.submission.seeds, store, &arguments.output);
-    let result = follow_campaign(&client, receipt, &spec, &mut reporter, &shutdown).await;
+    let result =
+        follow_campaign(&client, receipt, &spec, &mut reporter, &mut VerdictCursor::default(), &shutdown).await;
     let mut results = CampaignResults::default();
+    results.farm_urls.clone_from(&arguments.connection.urls);
     results.add_campaign(reporter, result)?;
     results.write_reports(&arguments.output)
 }
@@ -65,16 +68,23 @@ pub async fn run_campaigns(
     if !workers.iter().any(|worker| worker.is_live) {
         print_diagnostic!("The farm has no live worker; seeds will run when one connects");
     }
+    results.farm_urls.clone_from(&arguments.farm_urls);
     let mut submissions = Vec::new();
     for request in requests {
         submissions.push((submit_campaign(client, output_directory, &request).await?, request));
     }
     let shutdown = crate::shutdown::listen_for_shutdown().map_err(CommandError::from_infrastructure)?;
-    for (receipt, SubmissionRequest { spec, seeds, max_failure_count, known_failures, .. }) in submissions {
+    let mut ended_campaigns = Vec::new();
+    let campaign_count = submissions.len();
+    for (index, (receipt, request)) in submissions.into_iter().enumerate() {
+        let SubmissionRequest {
+            spec, seeds, max_failure_count, known_failures, verification_rate, hang_timeout, ..
+        } = request;
+        let mut cursor = VerdictCursor::default();
         let mut reporter = Reporter::new(&spec, seeds, BundleStore::Farm(client), &arguments.output);
         reporter.files = arguments.locate_files(output_directory, &spec);
         reporter.known_failures = Some(known_failures);
-        let mut result = follow_campaign(client, receipt, &spec, &mut reporter, &shutdown).await;
+        let mut result = follow_campaign(client, receipt, &spec, &mut reporter, &mut cursor, &shutdown).await;
         if let Ok(Some(SubmissionStatus { progress, .. })) = &mut result
             && progress.state == SubmissionState::Stopped
             && max_failure_count.is_none_or(|count| {
@@ -84,9 +94,57 @@ pub async fn run_campaigns(
             // Another command resumed the campaign after its end, with a lower limit.
             progress.state = SubmissionState::Cancelled;
         }
+        if let Ok(Some(SubmissionStatus { progress, .. })) = &mut result {
+            let has_hang = || {
+                reporter.create_report(None).failure_groups.iter().any(|group| group.cause.kind == FailureKind::Hang)
+            };
+            if progress.verification_ppm < verification_rate.parts_per_million.into()
+                || (u128::from(progress.hang_timeout_ms) < hang_timeout.as_millis() && has_hang())
+            {
+                let reason = "another command resumed the campaign with a lower --verify or --hang-timeout";
+                (progress.state, progress.stop_reason) = (SubmissionState::Cancelled, Some(reason.into()));
+            }
+        }
+        if let Ok(Some(status)) = &result
+            && index + 1 < campaign_count
+        {
+            ended_campaigns.push((index, status.clone(), cursor));
+        }
         results.add_campaign(reporter, result)?;
     }
+    for (index, status, cursor) in ended_campaigns {
+        if let Some(conflicts) = shutdown.run_until_cancelled(list_late_conflicts(client, &status, cursor)).await {
+            results.add_late_conflicts(index, conflicts);
+        }
+    }
     results.write_reports(&arguments.output)
+}
+
+/// Returns the conflicts that a campaign got after `status`. Fails if the ledger has lost the verdicts up to `cursor`.
+async fn list_late_conflicts(
+    client: &FarmClient,
+    status: &SubmissionStatus,
+    cursor: VerdictCursor,
+) -> anyhow::Result<Vec<String>> {
+    let progress = &status.progress;
+    let id = progress.submission.id;
+    let read_status = async {
+        let current = client.read_status(id).await?;
+        if !current.progress.has_pruned_passes {
+            client.read_verdicts(id, cursor).await?;
+        }
+        Ok::<_, relaysim_campaign::CampaignError>(current)
+    };
+    let current = match read_status.await {
+        // `farm prune` deletes such a campaign, and nothing that the command printed refers to it.
+        Err(error) if error.is_not_found() && progress.failed_count + progress.conflict_count == 0 => {
+            return Ok(Vec::new());
+        }
+        result => result?,
+    };
+    ensure!(current.progress.spec_digest == progress.spec_digest, "the ID {} now belongs to another campaign", id.0);
+    let conflicts = current.verdict_conflicts.iter().filter(|conflict| !status.verdict_conflicts.contains(conflict));
+    Ok(conflicts.map(|conflict| conflict.format_message(|key| client.format_url(&format_bundle_path(key)))).collect())
 }
 
 async fn submit_campaign(
@@ -113,21 +171,21 @@ async fn follow_campaign(
     receipt: SubmissionResponse,
     spec: &CampaignSpec,
     reporter: &mut Reporter<'_>,
+    cursor: &mut VerdictCursor,
     shutdown: &CancellationToken,
 ) -> anyhow::Result<Option<SubmissionStatus>> {
     let id = receipt.submission.id;
     reporter.report_start(&client.format_url(&format!("/campaigns/{}", id.0)), Some(receipt.resumed_count));
     let receive_verdicts = async {
         reporter.set_history(client.read_history(id).await?);
-        let mut cursor = VerdictCursor::default();
         let mut stopped_status = None;
         let (mut audit, mut notice_timer) = (VerdictAudit::new(spec, receipt.submission.seeds), NoticeTimer::new());
         loop {
-            let page = client.read_verdicts(id, cursor).await?;
+            let page = client.read_verdicts(id, *cursor).await?;
             audit.check_identity(&page.progress)?;
             audit.add_verdicts(&page.verdicts)?;
             reporter.report_verdicts(&page.verdicts)?;
-            cursor = page.cursor;
+            *cursor = page.cursor;
             if !page.verdicts.is_empty() {
                 notice_timer.record_verdict();
             } else if !page.is_last && Instant::now() >= notice_timer.get_deadline() {
@@ -145,7 +203,7 @@ async fn follow_campaign(
                     if let Some(key) = &status.progress.canary_bundle_key {
                         verify_canary_bundle(client, key, spec.build_id)
                             .await
-                            .context("the canary's bundle is unusable; --fresh runs it again")?;
+                            .context("the canary's bundle is unusable; repeating `run` runs it again")?;
                     }
                     // Earlier campaigns can have ended meanwhile.
                     reporter.set_history(client.read_history(id).await?);

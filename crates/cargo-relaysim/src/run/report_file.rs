@@ -1,6 +1,6 @@
 //! The files of `--report`.
 
-use crate::farm::download::load_bundle;
+use crate::farm::download::load_bundle_from_farm;
 use anyhow::{Context, bail};
 use relaysim_report::{
     Baseline, BaselineCampaign, CampaignReport, SkippedItems, render_junit_report, render_report_page,
@@ -62,6 +62,7 @@ impl ReportFile {
         campaigns: &[CampaignReport],
         skipped: &SkippedItems,
         baseline: Option<&Baseline>,
+        farm_urls: &[relaysim_farm::Url],
     ) -> anyhow::Result<()> {
         let contents = match self.format {
             ReportFormat::Json => {
@@ -70,7 +71,9 @@ impl ReportFile {
                 serde_json::to_string_pretty(&JsonDocument { campaigns, skipped, retained_campaigns })? + "\n"
             }
             ReportFormat::Junit => render_junit_report(campaigns, skipped),
-            ReportFormat::Html => render_report_page(campaigns, skipped, |seed| load_bundle(&seed.bundle).ok()),
+            ReportFormat::Html => {
+                render_report_page(campaigns, skipped, |seed| load_bundle_from_farm(&seed.bundle, farm_urls).ok())
+            }
         };
         Ok(write_durably(&self.path, contents.as_bytes())?)
     }

@@ -6,7 +6,7 @@ use super::reporter::Reporter;
 use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult, ExitStatus};
 use relaysim_campaign::{SubmissionProgress, SubmissionState, SubmissionStatus};
-use relaysim_format::{FailureKind, FaultSchedule};
+use relaysim_format::{AbandonmentReason, FailureKind, FaultSchedule};
 use relaysim_report::CampaignReport;
 use relaysim_runner::escape_control_characters;
 
@@ -16,6 +16,7 @@ pub struct CampaignResults {
     pub skipped: relaysim_report::SkippedItems,
     pub coverage_file: Option<CoverageFile>,
     pub cause_check: Option<crate::recheck::CauseCheck>,
+    pub farm_urls: Vec<relaysim_farm::Url>,
     exit_statuses: Vec<ExitStatus>,
     /// The `path:line` of each fault of `--schedule`.
     fault_locations: Vec<String>,
@@ -60,7 +61,10 @@ impl CampaignResults {
             // Standard output failed, so the reporter's totals lack committed verdicts.
             return result.map(drop).map_err(CommandError::from_infrastructure);
         }
-        let state = progress.map(|progress| progress.state);
+        // An interruption can leave an audit, although every seed has a verdict.
+        let state = progress
+            .filter(|progress| !progress.is_active() || progress.audit_count == 0)
+            .map(|progress| progress.state);
         let coverage_counts = std::mem::take(&mut reporter.coverage_counts);
         let mut report = reporter.report_summary(status).map_err(CommandError::from_infrastructure)?;
         // The missing status makes the command incomplete. Its other campaigns and its reports are still needed.
@@ -80,11 +84,28 @@ impl CampaignResults {
         Ok(())
     }
 
+    /// Adds what the campaign with `index` has got since its summary.
+    pub fn add_late_conflicts(&mut self, index: usize, conflicts: anyhow::Result<Vec<String>>) {
+        match conflicts {
+            Ok(messages) => {
+                for message in messages {
+                    self.print_message("MISMATCH", &self.reports[index].test, &message);
+                    self.reports[index].verdict_conflicts.push(message);
+                    self.exit_statuses.push(ExitStatus::HashMismatch);
+                }
+            }
+            Err(error) => {
+                self.print_message("error", &self.reports[index].test, &format!("{error:#}"));
+                self.exit_statuses.push(ExitStatus::Incomplete);
+            }
+        }
+    }
+
     /// Writes the files of `--report` and `--coverage`, and returns the highest exit code.
     pub fn write_reports(self, output: &OutputArguments) -> CommandResult {
         self.skipped.list_items().iter().for_each(|item| print_diagnostic!("Skipped {item}"));
         for file in &output.report_files {
-            file.write_reports(&self.reports, &self.skipped, output.baseline.as_ref())
+            file.write_reports(&self.reports, &self.skipped, output.baseline.as_ref(), &self.farm_urls)
                 .map_err(CommandError::from_infrastructure)?;
         }
         self.coverage_file.map(CoverageFile::write_lcov).transpose()?;
@@ -98,7 +119,7 @@ fn get_exit_status(report: &CampaignReport, state: Option<SubmissionState>) -> E
     let is_incomplete = match state {
         None | Some(SubmissionState::Aborted | SubmissionState::Cancelled) => true,
         Some(SubmissionState::Stopped) if report.failed_count > report.tolerated_count => {
-            !report.not_run_seeds.is_empty()
+            report.not_run_seeds.iter().any(|seed| seed.abandoned.reason != AbandonmentReason::FailureLimit)
         }
         _ => report.not_run_count > 0 || !report.not_run_seeds.is_empty(),
     };

@@ -95,6 +95,31 @@ fn a_hang_in_a_finite_poll_is_reproduced() {
     run_command(&directory, &["shrink", BUNDLE_PATH, "--output=small.toml"], 0);
 }
 
+fn record_hang_in_short_poll() -> tempfile::TempDir {
+    let mut request = create_action_request("long_poll");
+    request.hang_timeout = std::time::Duration::from_millis(50);
+    let (directory, mut bundle) = record_bundle(request);
+    // Emulates a much faster machine.
+    bundle.spec = create_action_request("none").spec;
+    save_bundle(&directory, &bundle);
+    directory
+}
+
+#[test]
+fn a_hang_in_a_poll_that_is_too_short_to_interrupt_is_no_mismatch() {
+    assert_replay(&record_hang_in_short_poll(), &[], 0, &["replay matched the record", "is a finite poll"]);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG finite-hang-trace:")]
+fn trace_shows_a_hang_in_a_poll_that_is_too_short_to_interrupt() {
+    let directory = record_hang_in_short_poll();
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_relaysim"));
+    let exit_code = command.args(["trace", BUNDLE_PATH]).current_dir(&directory).output().unwrap().status.code();
+    assert!(exit_code != Some(3), "KNOWN BUG finite-hang-trace: trace reports a mismatch");
+    assert_eq!(exit_code, Some(0));
+}
+
 #[test]
 fn a_recorded_poll_that_exceeds_the_default_hang_timeout_is_no_mismatch() {
     let mut request = create_action_request("long_poll");

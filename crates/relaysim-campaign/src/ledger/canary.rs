@@ -1,10 +1,23 @@
 //! The seed that must fail. It is a hidden submission of a test that every build contains, so it takes the same path
 //! as any failure: lease, execution, rerun, bundle and verdict. Its submission cannot finish before it.
 
-use super::{SubmissionState, WriteTransaction};
+use super::{Ledger, SubmissionState, WriteTransaction};
 use crate::{CampaignError, CampaignId, CampaignSpec, SubmissionId, SubmissionRequest};
 use relaysim_format::protocol::CANARY_TEST_NAME;
 use relaysim_format::{FailureKind, Verdict};
+
+impl Ledger {
+    /// Runs the canary of submission `id` again, because its bundle is lost or damaged.
+    pub async fn restart_canary(&self, id: SubmissionId, request: &SubmissionRequest) -> Result<(), CampaignError> {
+        let mut transaction = self.begin_write().await?;
+        let query = sqlx::query(
+            "UPDATE submissions SET canary_bundle_key = NULL, state = REPLACE(state, 'finished', 'active') WHERE id = $1",
+        );
+        query.bind(id.0).execute(&mut *transaction.connection).await?;
+        transaction.start_canary(id, request).await?;
+        transaction.commit().await
+    }
+}
 
 impl WriteTransaction {
     /// Starts or resumes the canary of `id` if that is active and unconfirmed. Returns whether it did.

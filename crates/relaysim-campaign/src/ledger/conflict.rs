@@ -2,7 +2,7 @@
 
 use super::executions::ReportedExecution;
 use super::job::Job;
-use super::sql::{decode_seed, encode_seed, encode_text};
+use super::sql::{decode_seed, encode_seed, encode_text, format_seed_list};
 use super::{Ledger, WriteTransaction};
 use crate::protocol::ProvisionalOutcome;
 use crate::{CampaignError, Submission, SubmissionId};
@@ -94,6 +94,27 @@ impl WriteTransaction {
         Ok(records.into_values().flatten().filter_map(|execution| execution.bundle_key).collect())
     }
 
+    /// Like [`Self::compare_verdicts`], for the other campaigns of the spec that have passed one of `failed_seeds`.
+    pub(super) async fn compare_other_campaigns(
+        &mut self,
+        id: SubmissionId,
+        failed_seeds: &[u64],
+    ) -> Result<(), CampaignError> {
+        let sql = format!(
+            "SELECT DISTINCT other.id FROM submissions JOIN campaigns AS own ON own.id = submissions.campaign_id
+             JOIN campaigns AS other ON other.spec_digest = own.spec_digest AND other.id <> own.id
+             JOIN verdicts ON verdicts.campaign_id = other.id AND seed IN ({}) AND failure_kind IS NULL
+             WHERE submissions.id = $1",
+            format_seed_list(failed_seeds)
+        );
+        let query = sqlx::query_scalar(AssertSqlSafe(sql)).persistent(false).bind(id.0);
+        for campaign_id in query.fetch_all(&mut *self.connection).await? {
+            // A campaign has the ID of its first submission.
+            self.compare_verdicts(SubmissionId(campaign_id), failed_seeds).await?;
+        }
+        Ok(())
+    }
+
     /// Runs the decided `seed` again, so that a worker compares its trace with that of `hang`.
     async fn schedule_audit(
         &mut self,
@@ -109,10 +130,11 @@ impl WriteTransaction {
         let query = query.bind(campaign_id).bind(encode_seed(seed)).bind(id.0);
         let submission_id = SubmissionId(query.fetch_one(&mut *self.connection).await?);
         // The result of an existing job leads here again.
-        if self.load_jobs(vec![(submission_id, seed)]).await?.is_empty() {
-            let job = Job { submission_id, seed, is_audit: true, provisional_outcome: Some(hang), ..Job::default() };
-            self.save_jobs(&[job]).await?;
-        }
+        let job = self.load_jobs(vec![(submission_id, seed)]).await?.pop();
+        let job = job.unwrap_or_else(|| Job { submission_id, seed, provisional_outcome: Some(hang), ..Job::default() });
+        self.save_jobs(&[Job { is_audit: true, ..job }]).await?;
+        let query = sqlx::query("UPDATE submissions SET state = 'active' WHERE id = $1 AND state = 'finished'");
+        query.bind(submission_id.0).execute(&mut *self.connection).await?;
         Ok(())
     }
 

@@ -146,7 +146,18 @@ impl WriteTransaction {
             // A concurrent lease has not seen the provisional outcome, so its pass would discard a saved failure.
             let needs_comparison = matches!(result, AttemptResult::Verdict(_))
                 && changes.jobs.get(&get_job_key(id)).is_some_and(|job| job.provisional_outcome.is_some());
-            match changes.end_lease(id, self.now_ms).filter(|lease| lease.is_rerun || !needs_comparison) {
+            let mut lease = changes.end_lease(id, self.now_ms).filter(|lease| lease.is_rerun || !needs_comparison);
+            if let (Some(_), AttemptResult::Verdict(verdict), Some(job)) =
+                (&lease, result, changes.jobs.get_mut(&get_job_key(id)))
+                && is_hang(&verdict.outcome)
+                && self.has_completed_execution(job).await?
+            {
+                let error =
+                    format!("the seed hung on worker {}, although another execution completed it", request.worker);
+                job.record_failed_attempt(&request.worker, &error, self.now_ms, &self.policy);
+                lease = None;
+            }
+            match lease {
                 Some(lease) => self.apply_result(lease, report, workers, changes).await?,
                 None => {
                     response.stale_leases.push(*id);
@@ -180,12 +191,6 @@ impl WriteTransaction {
         match result {
             AttemptResult::Verdict(verdict) if verdict.seed != seed => {
                 let error = format!("worker {worker} sent the verdict of seed {}", verdict.seed);
-                job.record_failed_attempt(worker, &error, self.now_ms, &self.policy);
-            }
-            AttemptResult::Verdict(verdict)
-                if is_hang(&verdict.outcome) && self.has_completed_execution(job).await? =>
-            {
-                let error = format!("the seed hung on worker {worker}, although another execution completed it");
                 job.record_failed_attempt(worker, &error, self.now_ms, &self.policy);
             }
             AttemptResult::Verdict(verdict) => {
@@ -297,6 +302,11 @@ impl WriteTransaction {
         for (id, is_held) in changes.stale_leases {
             self.update_revoked_lease(&id, is_held).await?;
         }
+        let reports = changes.verdicts.iter().map(|(report, _)| report).chain(&changes.other_results);
+        let failed_keys = (reports.filter(|(id, _)| !id.submission_id.is_canary()))
+            .filter(|(_, result)| result.get_outcome().is_some_and(|outcome| outcome.failure.is_some()))
+            .map(|(id, _)| get_job_key(id))
+            .into_group_map();
         let mut compared_keys = Vec::from_iter(changes.decided_jobs.iter().map(|job| (job.submission_id, job.seed)));
         self.delete_jobs(compared_keys.clone()).await?;
         for (submission_id, reports) in changes.verdicts.into_iter().into_group_map_by(|((id, _), _)| id.submission_id)
@@ -318,6 +328,9 @@ impl WriteTransaction {
         let mut named_keys = HashSet::new();
         for (submission_id, seeds) in compared_keys.into_iter().into_group_map() {
             named_keys.extend(self.compare_verdicts(submission_id, &seeds).await?);
+        }
+        for (submission_id, seeds) in failed_keys {
+            self.compare_other_campaigns(submission_id, &seeds).await?;
         }
         named_keys.extend(self.find_conflict_bundles(&changes.obsolete_bundle_keys).await?);
         changes.obsolete_bundle_keys.retain(|key| !named_keys.contains(key));

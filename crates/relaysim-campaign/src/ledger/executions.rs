@@ -5,7 +5,7 @@ use super::sql::{decode_seed, encode_seed, format_seed_list, get_json};
 use super::{Ledger, WriteTransaction};
 use crate::protocol::{AttemptResult, LeaseId, compute_spec_checksum};
 use crate::{CampaignError, Submission, SubmissionId};
-use relaysim_format::{Outcome, UnconfirmedFailure};
+use relaysim_format::{Failure, FailureCause, FailureKind, Outcome, UnconfirmedFailure};
 use relaysim_runner::verdict_policy::is_hang;
 use serde::{Deserialize, Serialize};
 use sqlx::any::AnyRow;
@@ -79,7 +79,12 @@ impl Ledger {
         rows.sort_by_key(|row| is_hang(&row.execution.outcome));
         let describe_row = |ExecutionRow { seed, execution, .. }| {
             let Outcome { failure, trace_hash, worker, .. } = execution.outcome;
-            Some((seed, UnconfirmedFailure { cause: failure?, trace_hash, worker, bundle: execution.bundle_key? }))
+            let describe_mismatch = |other_worker| {
+                let message = format!("this execution passed, but differs from that on worker {other_worker}");
+                FailureCause::from(&Failure::new(FailureKind::Nondeterminism, message))
+            };
+            let cause = failure.or(execution.compared_worker.map(describe_mismatch))?;
+            Some((seed, UnconfirmedFailure { cause, trace_hash, worker, bundle: execution.bundle_key? }))
         };
         Ok(rows.into_iter().rev().filter_map(describe_row).collect())
     }
@@ -133,7 +138,7 @@ impl WriteTransaction {
     }
 
     /// Returns what the verdicts of `seeds` in submission `id` must agree with: the counted executions of its campaign,
-    /// and the executions and failed verdicts of the other campaigns of its spec since the last `--fresh`.
+    /// and the executions and failed verdicts of the other campaigns of its spec that no `--fresh` separates from it.
     pub(super) async fn load_executions(
         &mut self,
         id: SubmissionId,
@@ -141,15 +146,21 @@ impl WriteTransaction {
     ) -> Result<Vec<ExecutionRow>, CampaignError> {
         let sql = format!(
             "WITH compared AS (
-                 SELECT other.id, own.id AS own_id FROM submissions JOIN campaigns AS own ON own.id = campaign_id
-                 JOIN campaigns AS other ON other.spec_digest = own.spec_digest AND other.id >= own.first_compared_id
-                 WHERE submissions.id = $1
+                 SELECT other.id, other.is_fresh, own.id AS own_id
+                 FROM submissions JOIN campaigns AS own ON own.id = campaign_id
+                 JOIN campaigns AS other ON other.spec_digest = own.spec_digest WHERE submissions.id = $1
              )
-             SELECT campaign_id, seed, submission_id, lease_key, execution FROM executions
-             WHERE campaign_id IN (SELECT id FROM compared) AND seed IN ({0}) AND state = 'counted'
-             UNION ALL SELECT campaign_id, seed, 0, '', verdict FROM verdicts
-             WHERE campaign_id IN (SELECT id FROM compared WHERE id <> own_id) AND seed IN ({0})
-             AND failure_kind IS NOT NULL",
+             SELECT * FROM (
+                 SELECT campaign_id, seed, submission_id, lease_key, execution FROM executions
+                 WHERE campaign_id IN (SELECT id FROM compared) AND seed IN ({0}) AND state = 'counted'
+                 UNION ALL SELECT campaign_id, seed, 0, '', verdict FROM verdicts
+                 WHERE campaign_id IN (SELECT id FROM compared WHERE id <> own_id) AND seed IN ({0})
+                 AND failure_kind IS NOT NULL
+             ) AS reported WHERE NOT EXISTS (
+                 SELECT 1 FROM compared JOIN submissions ON submissions.id = compared.id
+                 WHERE is_fresh = 1 AND reported.seed BETWEEN first_seed AND last_seed
+                 AND (compared.id > reported.campaign_id) <> (compared.id > own_id)
+             )",
             format_seed_list(seeds)
         );
         let query = sqlx::query(AssertSqlSafe(sql)).persistent(false).bind(id.0);

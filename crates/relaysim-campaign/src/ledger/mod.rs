@@ -246,8 +246,13 @@ impl Ledger {
         self.pool.close().await;
     }
 
+    /// Waits for this process's write transaction, and starts no other while the result is held.
+    pub(crate) async fn pause_writes(&self) -> OwnedMutexGuard<()> {
+        self.write_lock.clone().lock_owned().await
+    }
+
     async fn begin_write(&self) -> Result<WriteTransaction, CampaignError> {
-        let _write_guard = self.write_lock.clone().lock_owned().await;
+        let _write_guard = self.pause_writes().await;
         let mut connection = self.pool.begin().await?;
         let sql = format!(
             "UPDATE ledger SET revision = revision + 1 RETURNING revision, {}",

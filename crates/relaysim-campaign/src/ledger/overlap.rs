@@ -38,7 +38,7 @@ impl WriteTransaction {
     pub(super) async fn delete_waiting_jobs(&mut self, campaign_id: i64, seeds: &[u64]) -> Result<(), CampaignError> {
         let sql = format!(
             "DELETE FROM jobs WHERE submission_id IN (SELECT id FROM submissions WHERE campaign_id = $1)
-             AND seed IN ({}) AND lease_count = 0 AND provisional_outcome IS NULL",
+             AND seed IN ({}) AND lease_count = 0 AND provisional_outcome IS NULL AND is_audit = 0",
             format_seed_list(seeds)
         );
         sqlx::query(AssertSqlSafe(sql)).persistent(false).bind(campaign_id).execute(&mut *self.connection).await?;

@@ -4,12 +4,16 @@
 //! submission therefore gets a campaign that is not shared, and that only an equal request resumes.
 
 use super::WriteTransaction;
-use super::sql::{encode_seed, implement_from_row};
+use super::sql::{decode_seed, encode_seed, implement_from_row};
 use crate::{CampaignError, CampaignId, SubmissionRequest};
 
 struct ExistingSubmission {
     campaign_id: i64,
     is_shared: i64,
+    /// 1 if a later shared campaign has replaced its own.
+    is_superseded: i64,
+    /// That of its campaign, which can be lower than its own.
+    verification_ppm: i64,
     first_seed: String,
     last_seed: String,
     hang_timeout_ms: i64,
@@ -24,6 +28,8 @@ implement_from_row!(ExistingSubmission {
     columns: [
         campaign_id,
         is_shared,
+        is_superseded,
+        verification_ppm,
         first_seed,
         last_seed,
         hang_timeout_ms,
@@ -54,15 +60,21 @@ impl WriteTransaction {
         request: &SubmissionRequest,
     ) -> Result<CampaignId, CampaignError> {
         let submissions = if request.is_fresh { Vec::new() } else { self.load_resumable_submissions(request).await? };
+        let verification_ppm = i64::from(request.verification_rate.parts_per_million);
+        let accepts_other_seeds = |submission: &&ExistingSubmission| {
+            submission.is_shared == 1
+                && submission.is_superseded == 0
+                && submission.verification_ppm >= verification_ppm
+        };
         let equal_submission = submissions.iter().find(|submission| {
-            (submission.is_shared == 0 || submission.active_request_count > 0)
+            (!accepts_other_seeds(submission) || submission.active_request_count > 0)
                 && submission.has_seeds(request)
                 && submission.is_compatible(request)
         });
         if let Some(submission) = equal_submission {
             return Ok(CampaignId(submission.campaign_id));
         }
-        let shared_submissions = || submissions.iter().filter(|submission| submission.is_shared == 1);
+        let shared_submissions = || submissions.iter().filter(accepts_other_seeds);
         let active_submissions = || shared_submissions().filter(|submission| submission.active_request_count > 0);
         let is_compatible = active_submissions().all(|submission| submission.is_compatible(request));
         let shared_id = shared_submissions().next().map(|submission| CampaignId(submission.campaign_id));
@@ -71,9 +83,7 @@ impl WriteTransaction {
             && !self.has_hang_with_shorter_timeout(id, request).await?
         {
             if active_submissions().next().is_none() {
-                let query = sqlx::query("UPDATE campaigns SET verification_ppm = $1 WHERE id = $2");
-                let query = query.bind(i64::from(request.verification_rate.parts_per_million)).bind(id.0);
-                query.execute(&mut *self.connection).await?;
+                self.lower_verification_rate(id, verification_ppm).await?;
             }
             return Ok(id);
         }
@@ -81,19 +91,43 @@ impl WriteTransaction {
         Ok(CampaignId(self.revision))
     }
 
-    /// Returns the submissions of the spec's latest shared campaign and of later ones. Verdicts that were verified at a
-    /// lower rate do not answer `request`.
+    async fn lower_verification_rate(&mut self, id: CampaignId, verification_ppm: i64) -> Result<(), CampaignError> {
+        let query = sqlx::query_as::<_, (i64, String, String, i64, i64)>(
+            "SELECT submissions.id, first_seed, last_seed, passed_count + failed_count, verification_ppm
+             FROM submissions JOIN campaigns ON campaigns.id = campaign_id
+             WHERE campaign_id = $1 AND verification_ppm > $2 AND completed_ppm IS NULL",
+        );
+        let rows = query.bind(id.0).bind(verification_ppm).fetch_all(&mut *self.connection).await?;
+        for (submission_id, first_seed, last_seed, verdict_count, completed_ppm) in rows {
+            if verdict_count as u64 > decode_seed(&last_seed)? - decode_seed(&first_seed)? {
+                let query = sqlx::query("UPDATE submissions SET completed_ppm = $1 WHERE id = $2");
+                query.bind(completed_ppm).bind(submission_id).execute(&mut *self.connection).await?;
+            }
+        }
+        let query = sqlx::query("UPDATE campaigns SET verification_ppm = $1 WHERE id = $2");
+        query.bind(verification_ppm).bind(id.0).execute(&mut *self.connection).await?;
+        Ok(())
+    }
+
+    /// Returns the spec's submissions that are active, or whose seeds no later shared campaign has requested. Verdicts
+    /// that were verified at a lower rate do not answer `request`.
     async fn load_resumable_submissions(
         &mut self,
         request: &SubmissionRequest,
     ) -> Result<Vec<ExistingSubmission>, CampaignError> {
         let query = sqlx::query_as(
             "SELECT campaign_id, is_shared, first_seed, last_seed, hang_timeout_ms, run_timeout_ms,
-                 max_failure_count, known_failures,
+                 max_failure_count, known_failures, verification_ppm,
+                 (SELECT COALESCE(MAX(is_shared), 0) FROM campaigns AS later WHERE spec_digest = $1 AND later.id > campaign_id)
+                     AS is_superseded,
                  (SELECT COUNT(*) FROM receipts WHERE state = 'active' AND submission_id = submissions.id) AS active_request_count
              FROM submissions JOIN campaigns ON campaigns.id = campaign_id
-             WHERE spec_digest = $1 AND verification_ppm >= $2 AND has_pruned_passes = 0
-             AND campaign_id >= (SELECT COALESCE(MAX(id), 0) FROM campaigns WHERE spec_digest = $1 AND is_shared = 1)
+             WHERE spec_digest = $1 AND COALESCE(completed_ppm, verification_ppm) >= $2 AND has_pruned_passes = 0
+             AND (EXISTS (SELECT 1 FROM receipts WHERE state = 'active' AND submission_id = submissions.id) OR NOT EXISTS (
+                 SELECT 1 FROM campaigns AS later JOIN submissions AS other ON other.campaign_id = later.id
+                 WHERE later.spec_digest = $1 AND later.is_shared = 1 AND later.id > submissions.campaign_id
+                 AND other.first_seed <= submissions.first_seed AND other.last_seed >= submissions.last_seed
+             ))
              ORDER BY state = 'active' DESC, campaign_id DESC",
         );
         let query =
@@ -122,10 +156,8 @@ impl WriteTransaction {
         is_shared: bool,
     ) -> Result<(), CampaignError> {
         sqlx::query(
-            "INSERT INTO campaigns (id, spec_digest, spec, verification_ppm, created_at_ms, build_id, is_shared,
-                                    first_compared_id)
-             VALUES ($1, $2, $3, $4, $5, $6, $7,
-                     (SELECT COALESCE(MAX(first_compared_id), $1) FROM campaigns WHERE spec_digest = $2 AND $8 = 0))
+            "INSERT INTO campaigns (id, spec_digest, spec, verification_ppm, created_at_ms, build_id, is_shared, is_fresh)
+             VALUES ($1, $2, $3, $4, $5, $6, $7, $8)
              ON CONFLICT (id) DO NOTHING",
         )
         .bind(id.0)

@@ -146,7 +146,11 @@ impl WriteTransaction {
              ({OLD_CAMPAIGNS_QUERY} AND ($2 = 0 OR MAX(failed_count) = 0 AND campaign_id NOT IN (
                  SELECT campaign_id FROM verdict_conflicts
                  UNION SELECT campaign_id FROM executions WHERE is_failure = 1 AND state <> 'truncated'
-             )) ORDER BY campaign_id LIMIT 1)",
+             )) AND campaign_id NOT IN (
+                 SELECT submissions.campaign_id FROM submissions JOIN verdict_conflicts AS kept
+                 ON bundle_key LIKE 'failures/' || submissions.campaign_id || '/%' OR bundle_key LIKE 'provisional/' || id || '/%'
+                 WHERE $2 = 1 OR kept.campaign_id NOT IN ({OLD_CAMPAIGNS_QUERY})
+             ) ORDER BY campaign_id LIMIT 1)",
         )));
         let rows = query.bind(cutoff_ms).bind(i64::from(keeps_failures)).fetch_all(&mut *self.connection).await?;
         for &(id, campaign_id) in &rows {

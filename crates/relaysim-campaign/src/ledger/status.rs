@@ -49,6 +49,10 @@ pub struct SubmissionProgress {
     pub state: SubmissionState,
     /// The cause of a state other than active and finished.
     pub stop_reason: Option<String>,
+    /// The lowest verification rate of its verdicts, in parts per million.
+    pub verification_ppm: u64,
+    /// That of its last request.
+    pub hang_timeout_ms: u64,
     /// The number of seeds that passed.
     pub passed_count: u64,
     /// The number of seeds that failed.
@@ -162,6 +166,8 @@ impl SubmissionProgress {
             test: get_text("test")?,
             state: get_text("state")?.parse().map_err(|error| sqlx::Error::Decode(Box::new(error)))?,
             stop_reason: row.try_get("stop_reason")?,
+            verification_ppm: get_count("verification_ppm")?,
+            hang_timeout_ms: get_count("hang_timeout_ms")?,
             passed_count: get_count("passed_count")?,
             failed_count: get_count("failed_count")?,
             conflict_count: get_count("conflict_count")?,
@@ -209,6 +215,7 @@ impl Ledger {
             "SELECT submissions.*, spec_digest, has_pruned_passes, {elapsed_ms} AS elapsed_ms,
                  (SELECT COUNT(*) FROM verdict_conflicts
                   WHERE campaign_id = campaigns.id AND seed BETWEEN first_seed AND last_seed) AS conflict_count,
+                 COALESCE(completed_ppm, verification_ppm) AS verification_ppm,
                  (SELECT COUNT(*) FROM jobs WHERE submission_id = submissions.id AND is_audit = 1) AS audit_count
              FROM submissions JOIN campaigns ON campaigns.id = campaign_id WHERE submissions.id > 0 {clause}"
         );
@@ -228,8 +235,8 @@ impl Ledger {
         })
     }
 
-    /// An aborted submission also abandons the seeds with a failed attempt. It and a cancelled one abandon those with an
-    /// unconfirmed failure.
+    /// An aborted submission also abandons the seeds with a failed attempt. Any that ends early abandons those
+    /// with an unconfirmed failure.
     async fn read_abandoned_seeds(&self, progress: &SubmissionProgress) -> Result<Vec<AbandonedSeed>, CampaignError> {
         let Submission { id, campaign_id, .. } = progress.submission;
         let mut failures = self.read_unconfirmed_failures(&progress.submission, "counted").await?;
@@ -245,11 +252,12 @@ impl Ledger {
             let is_abandoned = match progress.state {
                 _ if job.abandonment_reason.is_some() => true,
                 SubmissionState::Aborted => job.last_error.is_some() || unconfirmed_failure.is_some(),
-                SubmissionState::Cancelled => unconfirmed_failure.is_some(),
+                SubmissionState::Cancelled | SubmissionState::Stopped => unconfirmed_failure.is_some(),
                 _ => false,
             };
             let last_error = job.last_error.or_else(|| progress.stop_reason.clone()).unwrap_or_default();
-            let reason = job.abandonment_reason.unwrap_or_default();
+            let limit_reason = (progress.state == SubmissionState::Stopped).then_some(AbandonmentReason::FailureLimit);
+            let reason = job.abandonment_reason.or(limit_reason).unwrap_or_default();
             is_abandoned.then_some(AbandonedSeed {
                 seed: job.seed,
                 attempt_count,

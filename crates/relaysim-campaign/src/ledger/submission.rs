@@ -124,6 +124,13 @@ impl WriteTransaction {
         let (verdict_count, failed_count): (i64, i64) =
             query.bind(campaign_id.0).bind(&first_seed).bind(&last_seed).fetch_one(&mut *self.connection).await?;
         let expectations = self.merge_expectations(campaign_id, request.seeds, verdict_count).await?;
+        // A command that attaches to an active submission takes over the others of that one's command.
+        let query = sqlx::query(
+            "UPDATE submissions SET command_id = $4 WHERE state = 'active' AND command_id =
+             (SELECT command_id FROM submissions WHERE campaign_id = $1 AND first_seed = $2 AND last_seed = $3 AND state = 'active')",
+        );
+        let query = query.bind(campaign_id.0).bind(&first_seed).bind(&last_seed);
+        query.bind(i64::from(request.get_command_id())).execute(&mut *self.connection).await?;
         let id: i64 = sqlx::query_scalar(
             "INSERT INTO submissions (id, campaign_id, first_seed, last_seed, next_seed, state, test, submitted_at_ms,
                                       hang_timeout_ms, max_failure_count, passed_count, failed_count, run_timeout_ms,
@@ -131,7 +138,7 @@ impl WriteTransaction {
              VALUES ($1, $2, $3, $4, $3, 'active', $5, $6, $7, $8, $9, $10, $11, $12, $14)
              ON CONFLICT (campaign_id, first_seed, last_seed) DO UPDATE SET state = 'active', stop_reason = NULL,
                  hang_timeout_ms = $7, max_failure_count = $8, passed_count = $9, failed_count = $10, run_timeout_ms = $11,
-                 command_id = CASE WHEN submissions.state = 'active' THEN submissions.command_id ELSE $12 END,
+                 command_id = $12, expectations = $14, has_expectations = 1,
                  stopped_at_ms = CASE WHEN $13 = 1 THEN submissions.stopped_at_ms END
              RETURNING id",
         )
@@ -156,7 +163,7 @@ impl WriteTransaction {
             // A submission with an overlapping range can have decided some of the seeds.
             "DELETE FROM jobs WHERE submission_id = $1 AND EXISTS (SELECT 1 FROM verdicts WHERE verdicts.seed = jobs.seed
              AND campaign_id = (SELECT campaign_id FROM submissions WHERE id = $1))
-             AND lease_count = 0 AND provisional_outcome IS NULL AND is_audit = 0",
+             AND lease_count = 0 AND is_audit = 0",
             "UPDATE jobs SET failed_workers = '[]', unhealthy_workers = '[]', last_error = NULL, has_usage_error = 0,
              timed_out_run = NULL, expired_leases = '[]',
              available_at_ms = COALESCE(available_at_ms, 0) WHERE submission_id = $1",

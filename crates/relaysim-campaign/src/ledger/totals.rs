@@ -63,7 +63,8 @@ impl WriteTransaction {
         // A repeated or widened range has the same verdicts as an earlier submission, so they need not be decoded.
         let query = create_query(
             "SELECT expectations FROM submissions
-             WHERE campaign_id = $1 AND first_seed >= $2 AND last_seed <= $3 AND passed_count + failed_count = $4",
+             WHERE campaign_id = $1 AND first_seed >= $2 AND last_seed <= $3 AND passed_count + failed_count = $4
+             AND has_expectations = 1",
         );
         if let Some(row) = query.bind(verdict_count).fetch_optional(&mut *self.connection).await? {
             return get_json(&row, "expectations");

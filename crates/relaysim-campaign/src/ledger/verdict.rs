@@ -24,21 +24,29 @@ struct VerdictRow {
     seed: String,
     failure_kind: Option<String>,
     verdict: String,
+    checksum: Option<i64>,
 }
 
-implement_from_row!(VerdictRow { columns: [revision, seed, failure_kind, verdict] });
+implement_from_row!(VerdictRow { columns: [revision, seed, failure_kind, verdict, checksum] });
+
+fn compute_checksum(verdict: &str) -> u32 {
+    xxhash_rust::xxh3::xxh3_64(verdict.as_bytes()) as u32
+}
 
 impl VerdictRow {
     fn to_cursor(&self) -> Result<VerdictCursor, CampaignError> {
-        let checksum = Some(xxhash_rust::xxh3::xxh3_64(self.verdict.as_bytes()) as u32);
+        let checksum = Some(compute_checksum(&self.verdict));
         Ok(VerdictCursor { revision: self.revision, seed: decode_seed(&self.seed)?, checksum })
     }
 
     fn decode_verdict(&self) -> Result<Verdict, CampaignError> {
         let (verdict, seed): (Verdict, _) = (serde_json::from_str(&self.verdict)?, decode_seed(&self.seed)?);
-        if verdict.seed != seed || verdict.outcome.get_failure_kind().map(|kind| kind.to_string()) != self.failure_kind
+        if self.checksum.is_some_and(|checksum| checksum != i64::from(compute_checksum(&self.verdict)))
+            || verdict.seed != seed
+            || verdict.outcome.get_failure_kind().map(|kind| kind.to_string()) != self.failure_kind
         {
-            let message = format!("the verdict of seed {seed} contradicts its columns `seed` or `failure_kind`");
+            let message =
+                format!("the verdict of seed {seed} contradicts its columns `seed`, `failure_kind` or `checksum`");
             return Err(CampaignError::InconsistentLedger(message));
         }
         Ok(verdict)
@@ -108,15 +116,18 @@ impl WriteTransaction {
     ) -> Result<BTreeSet<u64>, CampaignError> {
         let campaign_id = self.find_campaign_id(submission_id).await?;
         let revision = self.revision;
-        let columns = "campaign_id, seed, revision, failure_kind, verdict";
+        let columns = "campaign_id, seed, revision, failure_kind, verdict, checksum";
         let conflict_clause = "(campaign_id, seed) DO NOTHING RETURNING seed";
         let insertion = self.insert_rows("verdicts", columns, conflict_clause, verdicts, |query, verdict| {
+            let text = serde_json::to_string(verdict)?;
+            let checksum = i64::from(compute_checksum(&text));
             Ok(query
                 .bind(campaign_id)
                 .bind(encode_seed(verdict.seed))
                 .bind(revision)
                 .bind(verdict.outcome.get_failure_kind().map(|kind| kind.to_string()))
-                .bind(serde_json::to_string(verdict)?))
+                .bind(text)
+                .bind(checksum))
         });
         let mut inserted_seeds = BTreeSet::new();
         for row in insertion.await? {

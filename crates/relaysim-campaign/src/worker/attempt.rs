@@ -22,6 +22,8 @@ use tokio_util::sync::CancellationToken;
 const PERMIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// An attempt that waits longer than this for its build leaves its core to other submissions.
 const MAX_BUILD_WAIT: Duration = Duration::from_secs(5);
+/// The time that an attempt has to save its bundle after its lease has ended. Its submission waits for it.
+const STALE_SAVE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time that a stopping worker has to save the bundles of ended executions.
 const SHUTDOWN_SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -76,8 +78,8 @@ enum InfrastructureError {
     IncompleteRerun(#[from] IncompleteRerunError),
     #[error(transparent)]
     Replay(ReplayError),
-    #[error("the worker stopped before the store had saved the bundle")]
-    Shutdown,
+    #[error("the attempt was cancelled before the store had saved the bundle")]
+    SaveTimeout,
 }
 
 impl From<ReplayError> for InfrastructureError {
@@ -106,13 +108,14 @@ impl<C: Coordinator> Attempt<C> {
 
     pub async fn compute_result(&self, position: QueuePosition) -> AttemptResult {
         let wait_for_timeout = async {
-            self.context.shutdown.cancelled().await;
+            self.cancellation.cancelled().await;
+            let _ = tokio::time::timeout(STALE_SAVE_TIMEOUT, self.context.shutdown.cancelled()).await;
             tokio::time::sleep(SHUTDOWN_SAVE_TIMEOUT).await;
         };
         let result = tokio::select! {
             biased;
             result = Box::pin(self.try_compute_result(position)) => result,
-            () = wait_for_timeout => Err(InfrastructureError::Shutdown),
+            () = wait_for_timeout => Err(InfrastructureError::SaveTimeout),
         };
         result.unwrap_or_else(|error| match (error, self.replace_last_outcome(None)) {
             (InfrastructureError::Execution(AttemptError::RunTimeout(run)), _) => AttemptResult::RunTimeout(run),

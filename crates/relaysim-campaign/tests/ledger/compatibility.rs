@@ -85,3 +85,29 @@ async fn assert_sample_resumes(sample: &[u8]) {
     assert_eq!(failed.compared_worker.as_deref(), Some("local"));
     assert_eq!(failed.bundle_key.as_deref(), Some("failures/echo_replies-18446744073709551615-902c5a721ee2.bundle"));
 }
+
+#[tokio::test]
+async fn upgraded_campaigns_of_one_command_share_its_id_and_recover_their_expectations() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("ledger.sqlite");
+    std::fs::write(&path, zstd::decode_all(&include_bytes!("samples/version-3-farm.sqlite.zst")[..]).unwrap()).unwrap();
+    let pool = sqlx::SqlitePool::connect(path.to_str().unwrap()).await.unwrap();
+    let sql = r#"INSERT INTO campaigns SELECT 1, 'other', spec, verification_ppm, 0, build_id FROM campaigns WHERE id = 4;
+        INSERT INTO submissions (id, campaign_id, first_seed, last_seed, state)
+        SELECT 1, 1, first_seed, last_seed, state FROM submissions WHERE id = 4;
+        UPDATE verdicts SET verdict = json_set(json_remove(verdict, '$.outcome.unconfirmed_triggers'), '$.outcome.expectations', json('{"unmet":false}'))"#;
+    sqlx::raw_sql(sql).execute(&pool).await.unwrap();
+    let ledger = Ledger::open_sqlite(&path).await.unwrap();
+    let [progress, other] = ledger.list_submissions(9).await.unwrap().try_into().unwrap();
+    assert_eq!(progress.command_id, other.command_id);
+
+    let spec = ledger.read_spec(progress.submission.campaign_id).await.unwrap();
+    let request = SubmissionRequest {
+        spec,
+        verification_rate: "0%".parse().unwrap(),
+        ..crate::create_request(&progress.submission.seeds.to_string())
+    };
+    ledger.submit_campaign(&request).await.unwrap();
+    let query = sqlx::query_scalar::<_, String>("SELECT expectations FROM submissions WHERE id = 4");
+    assert!(query.fetch_one(&pool).await.unwrap().contains("unmet"));
+}

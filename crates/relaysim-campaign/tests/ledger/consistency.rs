@@ -52,6 +52,7 @@ async fn reader_detects_a_rollback_and_damaged_columns() {
             "UPDATE verdicts SET verdict = REPLACE(verdict, 'failure', 'gailure') WHERE failure_kind = 'panic'",
             "seed 1 contradicts",
         ),
+        ("UPDATE verdicts SET verdict = REPLACE(verdict, 'planned', 'planted')", "seed 1 contradicts"),
         ("UPDATE verdicts SET revision = 1 WHERE failure_kind = 'panic'", "but its totals are 1 and 1"),
         ("UPDATE campaigns SET spec = REPLACE(spec, 'echo', 'ecio')", "does not have its digest"),
         ("UPDATE campaigns SET spec_digest = 'other'", "belongs to another campaign"),
@@ -93,4 +94,43 @@ async fn differing_verdict_of_an_overlapping_submission_is_a_conflict() {
         }
         fixture.prune_campaigns(RetentionPolicy::default()).await;
     }
+}
+
+#[tokio::test]
+async fn command_resumes_after_one_of_its_seeds_ran_with_other_options() {
+    let verify_all = |seeds| SubmissionRequest { verification_rate: "all".parse().unwrap(), ..create_request(seeds) };
+    let create_fresh_request = |seeds| SubmissionRequest { is_fresh: true, ..create_request(seeds) };
+    for (request, other_request, is_complete, expected) in [
+        (create_request("0..20"), create_fresh_request("7"), false, true),
+        (create_request("0..20"), verify_all("7"), true, true),
+        (verify_all("0..20"), create_request("7"), true, true),
+        (verify_all("0..20"), create_request("7"), false, false),
+        (create_request("0..20"), create_fresh_request("0..30"), true, false),
+    ] {
+        let fixture = Fixture::new(LONG_LEASES).await;
+        let submission = fixture.ledger.submit_campaign(&request).await.unwrap();
+        if is_complete {
+            fixture.pass_available_seeds("a").await;
+        }
+        fixture.ledger.submit_campaign(&other_request).await.unwrap();
+        assert_eq!(
+            fixture.ledger.submit_campaign(&request).await.unwrap() == submission,
+            expected,
+            "{other_request:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn repeated_command_gives_its_stopped_and_active_tests_one_id() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    for (command_id, seeds) in [(1, "0"), (1, "1"), (2, "0"), (2, "1")] {
+        let request = SubmissionRequest { command_id: Some(command_id), ..create_request(seeds) };
+        let submission = fixture.ledger.submit_campaign(&request).await.unwrap();
+        if (command_id, seeds) == (1, "0") {
+            fixture.ledger.cancel_submission(submission.id).await.unwrap();
+        }
+    }
+    let [first, second] = fixture.ledger.list_submissions(9).await.unwrap().try_into().unwrap();
+    assert_eq!(first.command_id, second.command_id);
 }

@@ -99,7 +99,7 @@ async fn late_hang_is_compared_with_a_further_execution() {
         fixture.send_result("slow", id, hang.clone()).await;
         let lease = fixture.acquire_leases("slow", 1).await.remove(0);
         assert_eq!(lease.provisional_outcome.unwrap().bundle_key, "slow");
-        assert!(fixture.send_result("slow", lease.id, result).await);
+        assert_eq!(fixture.send_result("slow", lease.id, result).await, expected_abandoned_count == 0);
         // A repeated request starts no second comparison.
         fixture.send_result("slow", id, hang).await;
         assert_eq!(fixture.read_state(&submission).await, expected_state);
@@ -146,4 +146,93 @@ async fn failure_of_a_quarantined_worker_is_kept_but_not_counted() {
     assert_eq!(fixture.read_state(&submission).await, "finished");
     assert_eq!(fixture.read_status(&submission).await.quarantined_workers[0].unconfirmed_failures[0].0, 0);
     assert!(fixture.survives_pruning().await);
+}
+
+#[tokio::test]
+async fn hang_after_the_end_of_a_submission_is_audited() {
+    let fixture = Fixture::new(EXPIRED_LEASES).await;
+    let submission = fixture.submit_seeds("7").await;
+    let id = fixture.acquire_leases("slow", 1).await[0].id;
+    fixture.pass_available_seeds("b").await;
+    fixture.send_result("slow", id, create_saved_failure("slow", FailureKind::Hang)).await;
+    assert_eq!(fixture.pass_available_seeds("b").await, [7]);
+    assert_eq!(fixture.read_state(&submission).await, "finished");
+}
+
+#[tokio::test]
+async fn later_failure_of_another_campaign_is_a_mismatch_unless_its_seed_was_fresh() {
+    for (fresh_seeds, expected) in [("7", "finished"), ("8", "mismatch")] {
+        let fixture = Fixture::new(LONG_LEASES).await;
+        let submission = fixture.submit_seeds("7").await;
+        fixture
+            .ledger
+            .submit_campaign(&SubmissionRequest { is_fresh: true, ..create_request(fresh_seeds) })
+            .await
+            .unwrap();
+        fixture.pass_available_seeds("a").await;
+        let request = SubmissionRequest { verification_rate: "all".parse().unwrap(), ..create_request("7") };
+        fixture.ledger.submit_campaign(&request).await.unwrap();
+        fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, create_panic(7)).await;
+        assert_eq!(fixture.read_state(&submission).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn campaign_is_kept_while_the_mismatch_of_another_names_its_bundle() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let bundle_key = Some(format!("failures/{}/a.bundle", fixture.submit_seeds("7").await.campaign_id.0));
+    let result = AttemptResult::Verdict(Verdict { bundle_key, ..create_failure(7, "a", FailureKind::Panic) });
+    fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, result).await;
+    let request = SubmissionRequest { verification_rate: "all".parse().unwrap(), ..create_request("7..9") };
+    fixture.ledger.submit_campaign(&request).await.unwrap();
+    for (seed, expected_count) in [(7, 2), (8, 0)] {
+        fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, create_pass(seed, "a")).await;
+        fixture.prune_campaigns(RetentionPolicy::default()).await;
+        assert_eq!(fixture.ledger.list_submissions(9).await.unwrap().len(), expected_count);
+    }
+}
+
+#[tokio::test]
+async fn cancelled_submission_names_two_passes_that_differ() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let submission = fixture.submit_seeds("7").await;
+    for (worker, contradicted_worker) in [("a", None), ("b", Some("a".to_owned()))] {
+        let outcome = ProvisionalOutcome {
+            contradicted_worker,
+            ..ProvisionalOutcome::new(create_outcome(worker), worker.into())
+        };
+        fixture
+            .send_result(worker, fixture.acquire_leases(worker, 1).await[0].id, AttemptResult::Provisional(outcome))
+            .await;
+    }
+    fixture.ledger.cancel_submission(submission.id).await.unwrap();
+    let failure = fixture.read_status(&submission).await.abandoned_seeds.remove(0).unconfirmed_failure.unwrap();
+    assert_eq!(failure.cause.kind, FailureKind::Nondeterminism);
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG pass-after-hang-verdict:")]
+async fn pass_after_a_hang_verdict_is_compared_with_it() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let (submission, id) = fixture.create_straggler().await;
+    let hang = AttemptResult::Verdict(create_failure(0, "b", FailureKind::Hang));
+    fixture.send_result("b", fixture.acquire_leases("b", 1).await[0].id, hang).await;
+    let counters = RunCounters { event_count: 9, ..Default::default() };
+    let outcome = Outcome { trace_hash: TraceHash(1), counters, ..create_outcome("slow") };
+    fixture.send_result("slow", id, create_verdict(0, outcome)).await;
+    assert_ne!(fixture.read_state(&submission).await, "finished", "KNOWN BUG pass-after-hang-verdict: it is ignored");
+}
+
+#[tokio::test]
+async fn repetition_does_not_run_a_hang_again_that_another_submission_has_audited() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let submission = fixture.submit_seeds("7").await;
+    fixture
+        .send_result("a", fixture.acquire_leases("a", 1).await[0].id, create_saved_failure("a", FailureKind::Hang))
+        .await;
+    fixture.ledger.cancel_submission(submission.id).await.unwrap();
+    fixture.submit_seeds("7..9").await;
+    assert_eq!(fixture.pass_available_seeds("a").await, [7, 8, 7]);
+    fixture.submit_seeds("7").await;
+    assert_eq!(fixture.acquire_leases("a", 1).await, []);
 }

@@ -391,3 +391,17 @@ async fn error_for_a_corrupt_ledger_names_the_cause() {
     let message = Ledger::open_sqlite(file.path()).await.unwrap_err().to_string();
     assert!(message.contains("not a database"), "{message}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG stopped-writer:")]
+async fn stopped_writer_does_not_block_another() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("ledger.sqlite");
+    let ledger = Ledger::open_sqlite(&path).await.unwrap();
+    let pool = sqlx::SqlitePool::connect(path.to_str().unwrap()).await.unwrap();
+    // This is the state of a process that SIGSTOP has reached during a write.
+    let transaction = pool.begin_with("BEGIN IMMEDIATE").await.unwrap();
+    let result = tokio::time::timeout(Duration::from_secs(2), ledger.submit_campaign(&create_request("7"))).await;
+    transaction.rollback().await.unwrap();
+    result.expect("KNOWN BUG stopped-writer: the submission waits for the lock").unwrap();
+}

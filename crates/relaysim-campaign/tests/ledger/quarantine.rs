@@ -168,3 +168,40 @@ async fn submission_and_canary_wait_for_a_lost_worker_before_they_abort() {
         assert_eq!(fixture.read_status(&submission).await.progress.state, expected);
     }
 }
+
+#[tokio::test]
+async fn unverified_passes_of_a_contradicted_worker_run_again() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let submission = fixture.submit_seeds("0..13").await;
+    for (Lease { id, .. }, hash) in fixture.acquire_leases(FAULTY.0, 3).await.into_iter().zip([9, 1, 9]) {
+        let outcome = Outcome { trace_hash: TraceHash(hash), ..create_outcome(FAULTY.0) };
+        fixture.send_result(FAULTY.0, id, create_verdict(id.seed, outcome)).await;
+    }
+    fixture.execute_seeds(FAULTY, 10).await;
+    for worker in HEALTHY {
+        fixture.execute_seeds(worker, 5).await;
+    }
+    assert_eq!(fixture.finish_submission(&submission, &HEALTHY).await, (3, 10));
+    let conflicts = fixture.read_status(&submission).await.verdict_conflicts;
+    assert_eq!(Vec::from_iter(conflicts.iter().map(|conflict| conflict.seed)), [0, 2]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG restarted-faulty-worker:")]
+async fn worker_that_caused_a_quarantine_does_not_verify_itself() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let submission = fixture.submit_seeds("0..11").await;
+    fixture.execute_seeds(HEALTHY[0], 10).await;
+    let restarted_worker = ("restarted", FAULTY.1);
+    for worker in [FAULTY, restarted_worker] {
+        fixture.execute_seeds(worker, 5).await;
+    }
+    assert_eq!(fixture.list_quarantined_workers(&submission).await, [HEALTHY[0].0]);
+    fixture.advance_time(2, restarted_worker.0).await;
+    assert_eq!(fixture.execute_seeds(restarted_worker, 1).await, 1);
+    assert_eq!(
+        fixture.execute_seeds(restarted_worker, 1).await,
+        0,
+        "KNOWN BUG restarted-faulty-worker: it verified itself"
+    );
+}

@@ -7,7 +7,6 @@ use relaysim_model::{Failure, FailureKind, RunCounters, RunResult, RunSummary, T
 use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_WAITING_TASK_COUNT: usize = 32;
-const MAX_MESSAGE_LENGTH: usize = 16 * 1024;
 
 /// Creates a failure that lists waiting tasks: one per host and spawn location, those of clients first.
 pub(crate) fn describe_stall(world: &World, kind: FailureKind, reason: &str) -> Failure {
@@ -47,10 +46,7 @@ pub(crate) fn summarize_run(world: &World, mut result: RunResult) -> RunSummary 
         }
         world.executor.annotate_teardown_failure(failure);
         world.executor.annotate_lock_wait(failure, |task| world.hosts.describe_task(&world.executor, task));
-        if failure.message.len() > MAX_MESSAGE_LENGTH {
-            failure.message.truncate(failure.message.floor_char_boundary(MAX_MESSAGE_LENGTH));
-            failure.message.push_str(" [truncated]");
-        }
+        failure.truncate_message();
     }
     let prefix = if is_hang {
         world.timeline.trace.get_prefix_before_step()

@@ -10,6 +10,7 @@ use relaysim_campaign::{
     CampaignId, CampaignSpec, Removal, RetentionPolicy, SubmissionId, SubmissionProgress, SubmissionRequest,
     SubmissionResponse, SubmissionStatus, VerdictCursor, WorkerStatus,
 };
+use relaysim_runner::format_digest_suffix;
 use std::time::{Duration, Instant};
 
 const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -44,12 +45,21 @@ pub(super) async fn submit_campaign(
         request.run_timeout.is_none_or(|timeout| SubmissionRequest::RUN_TIMEOUT_RANGE.contains(&timeout)),
         || format!("run_timeout must be in {:?}", SubmissionRequest::RUN_TIMEOUT_RANGE),
     )?;
-    state
-        .ledger
-        .run_operation(|ledger| async move { ledger.submit_farm_campaign(&request, key).await })
-        .await
-        .map(Json)
-        .map_err(HttpError::from)
+    let request = &request;
+    let submission = state.ledger.run_operation(|ledger| async move {
+        let receipt = ledger.submit_farm_campaign(request, key).await?;
+        Ok((receipt, ledger.read_progress(receipt.submission.id).await?.canary_bundle_key))
+    });
+    let (receipt, canary_key) = submission.await?;
+    if let Some(key) = canary_key
+        && state.store.load_object(&key).await?.is_none_or(|bytes| !key.ends_with(&format_digest_suffix(&bytes)))
+    {
+        state
+            .ledger
+            .run_operation(|ledger| async move { ledger.restart_canary(receipt.submission.id, request).await })
+            .await?;
+    }
+    Ok(Json(receipt))
 }
 
 pub(super) async fn list_submissions(state: State, query: Query<ListQuery>) -> JsonResult<Vec<SubmissionProgress>> {

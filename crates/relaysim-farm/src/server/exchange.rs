@@ -57,9 +57,10 @@ impl ExchangeQueue {
 
 pub(super) async fn exchange_leases(
     state: State,
-    Json(request): Json<ExchangeRequest>,
+    Json(mut request): Json<ExchangeRequest>,
 ) -> Result<Json<ExchangeResponse>, HttpError> {
     validate_request(&request)?;
+    state.store.check_separate_bundles(&mut request).await;
     let (sender, receiver) = oneshot::channel();
     let create_error = || CampaignError::Unavailable("the coordinator's exchange queue is full or closed".into());
     state.exchange_queue.sender.try_send((request, sender)).map_err(|_| create_error())?;

@@ -50,7 +50,8 @@ pub(super) fn share_current_hook() {
 
 fn record_panic(info: &PanicHookInfo<'_>) {
     with_side_heap(|| {
-        let failure = Failure { backtrace: capture_backtrace(), ..process::record_panic(info) };
+        let mut failure = Failure { backtrace: capture_backtrace(), ..process::record_panic(info) };
+        failure.truncate_message();
         let Ok(mut panics) = PANICS.try_lock() else { return };
         if panics.len() == MAX_PANIC_COUNT {
             // The panics that a poisoned lock causes must not displace the one that poisoned it.

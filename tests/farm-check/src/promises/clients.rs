@@ -8,6 +8,12 @@ use serde_json::Value;
 
 pub(super) fn check_clients(evidence: &Evidence, violations: &mut Violations) {
     let commands = list_commands(evidence);
+    let count_unaware_clients = |campaign: &Campaign| {
+        let commands = commands.iter().filter(|campaigns| campaigns.iter().any(|other| other.id == campaign.id));
+        let outputs =
+            evidence.exit_codes.iter().filter(|(_, code)| **code < 3).map(|(path, _)| &evidence.client_outputs[path]);
+        outputs.filter(|lines| commands.clone().any(|campaigns| is_output_of_campaigns(lines, campaigns))).count()
+    };
     for (path, lines) in &evidence.client_outputs {
         // A line does not name its campaign, so every command whose campaigns have these lines is a candidate.
         let candidates = commands.iter().filter(|campaigns| is_output_of_campaigns(lines, campaigns));
@@ -16,7 +22,8 @@ pub(super) fn check_clients(evidence: &Evidence, violations: &mut Violations) {
             [false, true].map(|is_final| {
                 let has_conflict = |campaign: &Campaign| {
                     campaign.list_conflicts().next().is_some()
-                        && (is_final || !has_read_without_conflict(evidence, campaign))
+                        && (is_final
+                            || count_reads_without_conflict(evidence, campaign) < count_unaware_clients(campaign))
                 };
                 campaigns.iter().map(|campaign| compute_exit_code(campaign, has_conflict(campaign))).max()
             })
@@ -67,10 +74,10 @@ fn is_line_of_verdict(line: &Value, verdict: &Value) -> bool {
         && bundle_key == verdict["bundle_key"].as_str()
 }
 
-fn has_read_without_conflict(evidence: &Evidence, campaign: &Campaign) -> bool {
+fn count_reads_without_conflict(evidence: &Evidence, campaign: &Campaign) -> usize {
     let path = format!("/api/campaigns/{}", campaign.id);
-    let mut statuses = evidence.calls.iter().filter_map(|call| Some(&call.match_success("GET", &path)?.1.body));
-    statuses.any(|status| status["state"] != "active" && status["verdict_conflicts"][0].is_null())
+    let statuses = evidence.calls.iter().filter_map(|call| Some(&call.match_success("GET", &path)?.1.body));
+    statuses.filter(|status| status["state"] != "active" && status["verdict_conflicts"][0].is_null()).count()
 }
 
 fn compute_exit_code(campaign: &Campaign, has_conflict: bool) -> i32 {
@@ -78,7 +85,11 @@ fn compute_exit_code(campaign: &Campaign, has_conflict: bool) -> i32 {
     let state = campaign.status["state"].as_str().unwrap_or_default();
     match state {
         "rejected" => 2,
-        _ if !["finished", "stopped"].contains(&state) || campaign.list_abandoned_seeds().next().is_some() => 4,
+        _ if !["finished", "stopped"].contains(&state)
+            || campaign.list_abandoned_seeds().any(|entry| entry["reason"] != "failure_limit") =>
+        {
+            4
+        }
         _ if kinds.clone().contains(&"nondeterminism") || has_conflict => 3,
         _ if kinds.next().is_some() => 1,
         _ if is_vacuous(campaign) => 2,

@@ -20,6 +20,7 @@ pub(crate) struct Choice {
 }
 
 pub(super) fn check_choices(evidence: &Evidence, histories: &SeedHistories, violations: &mut Violations) {
+    check_overlap_waits(evidence, histories, violations);
     for choice in list_choices(evidence, histories) {
         let Choice { response_index, chosen_id, other_id, min_chosen_count, max_other_count } = choice;
         violations.check_promise(Promise::Fairness, min_chosen_count <= max_other_count, || {
@@ -28,6 +29,52 @@ pub(super) fn check_choices(evidence: &Evidence, histories: &SeedHistories, viol
                  leases, to campaign {other_id}, whose share has at most {max_other_count}"
             )
         });
+    }
+}
+
+/// Checks that new seeds overtake one that waits for an overlapping campaign only until that wait has ended.
+fn check_overlap_waits(evidence: &Evidence, histories: &SeedHistories, violations: &mut Violations) {
+    let timeline = Timeline::new(evidence);
+    let responses = evidence.calls.iter().filter_map(|call| Some(call.match_success("POST", "/api/exchange")?.1));
+    let lease_duration = responses.filter_map(|response| parse_duration(&response.body["lease_duration"])).max();
+    let lease_ms = lease_duration.unwrap_or_default().as_millis() as u64;
+    let verdicts = evidence.campaigns.iter().flat_map(|campaign| &campaign.verdicts);
+    let max_wall_seconds =
+        verdicts.filter_map(|verdict| verdict["outcome"]["wall_seconds"].as_f64()).fold(0.0, f64::max);
+    let max_wait_ms = lease_ms.max((max_wall_seconds * 1500.0) as u64 + 2000);
+    for Campaign { id, shared_id, .. } in
+        evidence.campaigns.iter().filter(|campaign| !evidence.is_resubmitted(campaign.id))
+    {
+        let grants =
+            list_seed_histories(histories, *id).filter_map(|(seed, history)| Some((seed, history.grants.first()?)));
+        let grants = grants.sorted_by_key(|(_, grant)| grant.token).collect_vec();
+        let mut max_seed = 0;
+        for (index, &(seed, grant)) in grants.iter().enumerate() {
+            max_seed = max_seed.max(seed);
+            // An unanswered exchange can have leased the seed.
+            if seed == max_seed || timeline.has_unanswered_exchange(0, timeline.get_time_ms(grant.response_index)) {
+                continue;
+            }
+            // The ledger counts at most half a lease duration between two exchanges.
+            let compute_gap_ms = |(first, second): (&Grant, &Grant)| {
+                let [start_ms, end_ms] =
+                    [first.response_index, second.request_index].map(|index| timeline.get_time_ms(index));
+                end_ms.saturating_sub(start_ms).min(lease_ms / 2)
+            };
+            // A seed that no overlapping campaign has leased cannot have waited too.
+            let is_new = |seed| {
+                evidence
+                    .campaigns
+                    .iter()
+                    .filter(|other| other.id != *id && other.shared_id == *shared_id)
+                    .all(|other| !histories.contains_key(&(other.id, seed)))
+            };
+            let overtaking = grants[..index].iter().filter(|(other_seed, _)| *other_seed > seed && is_new(*other_seed));
+            let wait_ms: u64 = overtaking.map(|(_, grant)| *grant).tuple_windows().map(compute_gap_ms).sum();
+            violations.check_promise(Promise::Fairness, wait_ms <= max_wait_ms, || {
+                format!("campaign {id} seed {seed} waited for at least {wait_ms} ms, expected at most {max_wait_ms} ms")
+            });
+        }
     }
 }
 

@@ -49,10 +49,12 @@ pub(super) fn check_mismatches(
     }
 }
 
-/// The history has no traces, so a hang that is no longer than the other execution counts as its prefix.
+/// The history has no traces, so a hang that is shorter than the other execution counts as its prefix.
 fn is_different(first: &Value, second: &Value) -> bool {
     let count_events = |outcome: &Value| outcome["counters"]["event_count"].as_u64();
-    let can_be_prefix = |prefix, whole| is_hang(prefix) && count_events(prefix) <= count_events(whole);
+    let can_be_prefix = |prefix: &Value, whole: &Value| {
+        is_hang(prefix) && (count_events(prefix) < count_events(whole) || prefix["trace_hash"] == whole["trace_hash"])
+    };
     summarize_outcome(first) != summarize_outcome(second)
         && !can_be_prefix(first, second)
         && !can_be_prefix(second, first)

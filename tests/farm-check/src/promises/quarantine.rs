@@ -26,7 +26,11 @@ pub(super) fn check_quarantines(
                 && list_workers(report).contains(&worker)
         };
         let mismatch_count = histories.iter().filter(|history| history.reports.iter().any(is_mismatch)).count();
-        let has_cause = evidence.is_faulty(worker) || seed_count.max(mismatch_count) >= QUARANTINE_SEED_COUNT;
+        let mismatches = histories.iter().flat_map(|history| &history.reports).filter(|report| is_mismatch(report));
+        let is_contradicted = campaign.spec["test"].as_str() == evidence.nondeterministic_test.as_deref()
+            && mismatch_count >= QUARANTINE_SEED_COUNT
+            && mismatches.flat_map(list_workers).unique().count() > 2;
+        let has_cause = evidence.is_faulty(worker) || seed_count >= QUARANTINE_SEED_COUNT || is_contradicted;
         violations.check_promise(Promise::Quarantine, has_cause, || {
             format!("campaign {id} quarantined {worker}, which is not faulty and failed on {seed_count} seeds")
         });

@@ -30,7 +30,8 @@ pub(super) fn check_objects(evidence: &Evidence, histories: &SeedHistories, viol
         let canary = canary.filter(|(key, _)| is_decided || key.is_string() || campaign.status["state"] == "finished");
         let verdicts = campaign.verdicts.iter().map(|verdict| (&verdict["bundle_key"], &verdict["outcome"]));
         for (key, outcome) in verdicts.filter(|(_, outcome)| !outcome["failure"].is_null()).chain(canary) {
-            let is_deterministic = campaign.spec["test"].as_str() != evidence.nondeterministic_test.as_deref();
+            let is_deterministic = *key == campaign.status["canary_bundle_key"]
+                || campaign.spec["test"].as_str() != evidence.nondeterministic_test.as_deref();
             let expected = list_expected_replay_texts(outcome, is_deterministic);
             check_replay(evidence, &uploads, key.as_str().unwrap_or_default(), &expected, violations);
         }

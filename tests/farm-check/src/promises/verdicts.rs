@@ -37,20 +37,23 @@ pub(super) fn check_campaign(
 fn check_seed(subject: &str, verdicts: &[&Value], histories: &[&SeedHistory], violations: &mut Violations) {
     let reports =
         histories.iter().flat_map(|history| list_verdict_reports(history).map(move |report| (*history, report)));
-    let is_accepted = |report: &&Report| report.acceptance_index.is_some() && !is_overruled_hang(histories, report);
+    let is_accepted = |report: &&Report| report.acceptance_index.is_some();
     let count_accepted = |history| list_verdict_reports(history).filter(is_accepted).count();
     let accepted_count = histories.iter().copied().map(count_accepted).max().unwrap_or(0);
     violations.check_promise(Promise::Uniqueness, verdicts.len() <= 1 && accepted_count <= 1, || {
         format!("{subject} has {} listed and {accepted_count} acknowledged verdicts", verdicts.len())
     });
+    for grant in histories.iter().flat_map(|history| &history.grants).filter(|grant| grant.lease["is_audit"] == true) {
+        let is_decided = reports.clone().any(|(_, report)| report.request_index < grant.response_index);
+        violations
+            .check_promise(Promise::Uniqueness, is_decided, || format!("{subject} has an audit before its verdict"));
+    }
     let is_final = |report: &Report| verdicts.contains(&&report.result["verdict"]);
     for (history, report) in reports.clone().filter(|(_, report)| report.acceptance_index.is_some()) {
         let mut competitors = reports.clone().filter(|(other_history, _)| !std::ptr::eq(*other_history, history));
         let is_preceded =
             competitors.any(|(_, other)| is_final(other) && !report.is_accepted_before(other.request_index));
-        // A hang yields to a completed execution.
-        let is_overruled = is_overruled_hang(histories, report);
-        violations.check_promise(Promise::Durability, is_final(report) || is_preceded || is_overruled, || {
+        violations.check_promise(Promise::Durability, is_final(report) || is_preceded, || {
             format!("{subject}: the acknowledged verdict of request {} is lost or changed", report.request_index)
         });
     }
@@ -71,13 +74,6 @@ fn list_verdict_reports<'a>(history: &'a SeedHistory<'a>) -> impl Iterator<Item 
     let is_audit = |token| history.grants.iter().any(|grant| grant.token == token && grant.lease["is_audit"] == true);
     let reports = history.reports.iter().filter(|report| !report.is_rejected && report.result["verdict"].is_object());
     reports.filter(move |report| !is_audit(report.token))
-}
-
-fn is_overruled_hang(histories: &[&SeedHistory], report: &Report) -> bool {
-    let reports = histories.iter().flat_map(|history| &history.reports);
-    let mut earlier_reports = reports.filter(|other| !report.is_accepted_before(other.request_index));
-    is_hang(&report.result["verdict"]["outcome"])
-        && earlier_reports.any(|other| other.get_outcome().is_some_and(|outcome| !is_hang(outcome)))
 }
 
 fn has_required_rerun(history: &SeedHistory, report: &Report) -> bool {

@@ -66,3 +66,19 @@ fn failure_without_a_second_execution_is_reported_as_unconfirmed() {
         assert!(text.contains("is unlucky") && text.contains("/bundles/provisional/"), "{text}");
     }
 }
+
+#[test]
+fn run_outside_the_process_tree_of_its_runner_is_limited_by_wall_time() {
+    let farm = Farm::new(1);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    // Like the client of a daemon, this waits without using CPU time.
+    let _worker = farm.start_worker("a", "[ $seed != 7 ] || exec sleep 400");
+    farm.run_campaign(&["--seeds=7", "--run-timeout=1s"]).assert_exit_code(4).assert_contains("exceeded --run-timeout");
+}
+
+#[test]
+fn failure_is_saved_if_a_panic_with_a_huge_message_poisons_a_lock() {
+    let farm = Farm::new(1);
+    let _supervisor = farm.start_server(0, &["up", "--workers=1"]);
+    farm.run_campaign(&["--seeds=7", "--parameter=mode=lock"]).assert_exit_code(1).assert_contains(",,,,");
+}

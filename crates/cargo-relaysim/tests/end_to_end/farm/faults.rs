@@ -2,6 +2,7 @@
 
 use super::fixture::{Farm, REFERENCE_OPTIONS, TOKEN, assert_reference_verdicts, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
 use std::fs;
 
 #[test]
@@ -149,4 +150,30 @@ fn saved_objects_that_the_store_lacks_are_unavailable_instead_of_unknown() {
     ] {
         assert_eq!(farm.send_request(TOKEN, &format!("GET {path}"), &[]).0, expected_status, "{path}");
     }
+}
+
+#[test]
+fn verdict_whose_bundle_the_store_has_lost_is_a_failed_attempt() {
+    let farm = Farm::new(1);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let worker = farm.start_worker("a", "");
+    let options = ["--seeds=50", "--fresh", REFERENCE_OPTIONS[1]];
+    farm.run_campaign(&options).assert_exit_code(1);
+    drop(worker);
+    let send_json = |request_line: &str, options: &[&str]| -> Value {
+        serde_json::from_str(&farm.send_request(TOKEN, request_line, options).1).unwrap()
+    };
+    let page = send_json(&format!("GET /api/campaigns/{}/verdicts", farm.list_campaigns()[0]["id"]), &[]);
+    fs::remove_dir_all(farm.get_path(".relaysim-farm/store/failures")).unwrap();
+
+    farm.start_campaign(&options).wait_for_text("Running");
+    let exchange_leases = |results: Value| {
+        let request = json!({ "worker": "b", "results": results, "held_leases": [], "requested_lease_count": 2, "prefetch_count": 0 });
+        send_json("POST /api/exchange", &["--header", "Content-Type: application/json", "--data", &request.to_string()])
+    };
+    // The first lease is that of the canary.
+    let response =
+        exchange_leases(json!([[exchange_leases(json!([]))["leases"][1]["id"], { "verdict": page["verdicts"][0] }]]));
+    assert_eq!(response["stale_leases"], json!([]));
+    assert_eq!(farm.list_campaigns()[0]["failed_count"], 0);
 }

@@ -83,6 +83,10 @@ impl Process {
         field.unwrap().trim().parse::<u64>().unwrap() << 10
     }
 
+    pub fn is_stopped(&self) -> bool {
+        fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap().contains("State:\tT")
+    }
+
     pub fn send_signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
     }

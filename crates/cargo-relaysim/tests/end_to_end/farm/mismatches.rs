@@ -4,6 +4,7 @@ use super::fixture::{Farm, Process, TOKEN, wait_until};
 use rustix::process::Signal;
 use serde_json::Value;
 use std::fs;
+use std::path::PathBuf;
 
 const OPTIONS: [&str; 2] = ["--parameter=mode=pass", "--parameter=step_count=10"];
 /// The trace is too long for its excerpt to show the first difference.
@@ -30,6 +31,22 @@ impl Farm {
         let runner_option = self.create_runner("local", &format_plan(plan));
         let mut command = self.create_command(&["run", "--message-format=json", &runner_option]);
         Process::spawn(command.arg("--executable").arg(&self.executable_path).args(options.concat()))
+    }
+
+    /// Returns the workers, the client and the file that blocks the upload of a failure whose duplicate has passed.
+    fn start_straggler_with_blocked_upload(&self) -> ([Process; 2], Process, PathBuf) {
+        let statement = format_plan("0) wait_for outage; mode=fail ;; *) wait_for failed");
+        let workers = ["a", "b"].map(|name| self.start_worker(name, &statement));
+        let client = self.start_campaign(&[OPTIONS, ["--seeds=1..3", "--verify=0%"]].concat());
+        wait_until(|| self.read_progress()["canary_bundle_key"].is_string());
+        self.wait_for_execution(0);
+        let directory = self.get_path(&format!(".relaysim-farm/store/provisional/{}", self.read_progress()["id"]));
+        fs::write(&directory, "").unwrap();
+        fs::write(self.get_path("outage"), "").unwrap();
+        wait_until(|| workers.iter().any(|worker| worker.read_output()[1].contains("PUT /bundles/provisional")));
+        fs::write(self.get_path("failed"), "").unwrap();
+        wait_until(|| self.read_progress()["passed_count"] == 2);
+        (workers, client, directory)
     }
 
     fn read_progress(&self) -> Value {
@@ -105,17 +122,7 @@ fn pass_after_a_hang_is_not_verified() {
 fn campaign_waits_for_a_straggler_whose_failure_the_store_delays() {
     let farm = Farm::new(1);
     let _coordinator = farm.start_server(0, &["coordinator"]);
-    let statement = format_plan("0) wait_for outage; mode=fail ;; *) wait_for failed");
-    let workers = ["a", "b"].map(|name| farm.start_worker(name, &statement));
-    let client = farm.start_campaign(&[OPTIONS, ["--seeds=1..3", "--verify=0%"]].concat());
-    wait_until(|| farm.read_progress()["canary_bundle_key"].is_string());
-    farm.wait_for_execution(0);
-    let directory = farm.get_path(&format!(".relaysim-farm/store/provisional/{}", farm.read_progress()["id"]));
-    fs::write(&directory, "").unwrap();
-    fs::write(farm.get_path("outage"), "").unwrap();
-    wait_until(|| workers.iter().any(|worker| worker.read_output()[1].contains("PUT /bundles/provisional")));
-    fs::write(farm.get_path("failed"), "").unwrap();
-    wait_until(|| farm.read_progress()["passed_count"] == 2);
+    let (_workers, client, directory) = farm.start_straggler_with_blocked_upload();
     // The straggler's next heartbeat shows that its lease has ended.
     std::thread::sleep(std::time::Duration::from_secs(11));
     fs::remove_file(directory).unwrap();
@@ -196,4 +203,22 @@ fn hangs_do_not_overrule_a_completed_execution_whose_bundle_is_lost() {
     let verdicts = client.wait_for_exit().assert_exit_code(1).parse_verdicts();
     assert_eq!(verdicts[0]["kind"], "panic");
     farm.assert_failures_replay(&verdicts);
+}
+
+#[test]
+fn failure_limit_does_not_hide_an_unconfirmed_failure() {
+    let farm = Farm::new(0);
+    let statement = format_plan("1) wait_for never") + "\n[ \"$seed\" != 2 ] || wait_for started-1; mode=fail";
+    let mut command = farm.create_command(&["run", &farm.create_runner("local", &statement), OPTIONS[0]]);
+    command.args(["--seeds=1..3", "--verify=0%", "--jobs=2", "--max-failures=1", "--executable"]);
+    let output = Process::spawn(command.arg(&farm.executable_path)).wait_for_exit().assert_exit_code(1);
+    output.assert_contains("NOT RUN seed 1").assert_contains("unconfirmed failure");
+}
+
+#[test]
+fn worker_that_cannot_upload_does_not_keep_a_campaign_active() {
+    let farm = Farm::new(1);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let (_workers, client, _) = farm.start_straggler_with_blocked_upload();
+    client.wait_for_exit().assert_exit_code(3).assert_contains("this execution is unlucky");
 }

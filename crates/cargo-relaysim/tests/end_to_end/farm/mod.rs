@@ -18,6 +18,7 @@ mod replicated;
 mod resumption;
 mod retention;
 mod servers;
+mod several_tests;
 mod stack;
 mod stores;
 mod workers;

@@ -16,6 +16,9 @@ fn periodic(sim: &mut relaysim::Sim) {
         let profile = relaysim::FaultProfile::new("server").only([relaysim::FaultType::Restart]);
         sim.generate_faults(profile.window(Duration::from_secs(1)..=Duration::from_secs(50)));
     }
+    if mode == "lock" {
+        sim.allow_task_panics("client");
+    }
     sim.add_client("client", async move {
         while std::hint::black_box(is_endless) {
             (0..100_000).for_each(|index: u64| _ = std::hint::black_box([index; 128]));
@@ -26,6 +29,11 @@ fn periodic(sim: &mut relaysim::Sim) {
             let diverges = is_middle && matches!(&*mode, "leak" | "both");
             tokio::time::sleep(Duration::from_millis(1 + u64::from(diverges))).await;
             while std::hint::black_box(is_middle && matches!(&*mode, "hang" | "both")) {}
+        }
+        if mode == "lock" {
+            static BUFFER: std::sync::Mutex<Vec<u8>> = std::sync::Mutex::new(Vec::new());
+            let _ = tokio::spawn(async { let _buffer = BUFFER.lock(); panic!("{}", ",".repeat(5 << 20)); }).await;
+            BUFFER.lock().unwrap().clear();
         }
         assert!(mode != "fail", "this execution is unlucky");
         tokio::time::sleep(Duration::from_millis(seed % 10_000)).await;

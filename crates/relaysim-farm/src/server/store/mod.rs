@@ -15,6 +15,7 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 
 const MIN_WRITE_BYTES_PER_SECOND: u64 = 1 << 20;
+const BUNDLE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Has the operations and the durability of a [`Store`].
 #[derive(Clone)]
@@ -81,6 +82,14 @@ impl FarmStore {
         }
     }
 
+    /// Like [`Self::reject_verdicts_without_bundle`], for a separate store. An outage must not delay the renewal of
+    /// leases, so without a timely answer the acknowledgement of the upload stands.
+    pub async fn check_separate_bundles(&self, request: &mut ExchangeRequest) {
+        let Self::Separate(store) = self else { return };
+        let checks = request.results.iter_mut().map(|(_, result)| reject_if_missing(store, result));
+        let _ = tokio::time::timeout(BUNDLE_CHECK_TIMEOUT, futures_util::future::join_all(checks)).await;
+    }
+
     /// Turns each verdict whose bundle `ledger` lacks into a failed attempt. A restore, or a failover without synchronous
     /// replication, can discard a bundle and keep the lease under which it was saved.
     pub async fn reject_verdicts_without_bundle(
@@ -106,5 +115,15 @@ impl FarmStore {
             *result = AttemptResult::Failed(format!("the ledger has lost the saved bundle {key}"));
         }
         Ok(())
+    }
+}
+
+async fn reject_if_missing(store: &Store, result: &mut AttemptResult) {
+    if let AttemptResult::Verdict(verdict) = result
+        && let Some(key) = &verdict.bundle_key
+        && let Ok(None) = store.load_object(key).await
+    {
+        let error = format!("the store has lost the saved bundle {key}");
+        *result = AttemptResult::Unsaved { outcome: verdict.outcome.clone(), error };
     }
 }

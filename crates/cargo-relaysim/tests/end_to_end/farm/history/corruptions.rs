@@ -157,6 +157,18 @@ const CORRUPTIONS: &[Corruption] = &[
             (status["state"], status["canary_bundle_key"]) = ("stopped".into(), Value::Null);
         }
     }),
+    (Fairness, |evidence| {
+        // Seed 999 waits for 100 s, while higher seeds run.
+        let id = evidence.campaigns[0].id;
+        for (index, seed) in (0..).zip((1000..1020).chain([999])) {
+            for leases in [json!([]), json!([{ "id": { "submission_id": id, "seed": seed, "fencing_token": index } }])]
+            {
+                append_exchange(evidence, json!([]), leases);
+                evidence.calls.last_mut().unwrap().response.as_mut().unwrap().time_ms = 10_000_000 + 5000 * index;
+            }
+        }
+        evidence.calls.retain(|call| call.response.as_ref().is_some_and(|response| response.status == 200));
+    }),
     (WorkerName, |evidence| {
         (0..3).for_each(|_| append_exchange(evidence, json!([]), json!([])));
         evidence.calls.last_mut().unwrap().request.body["instance_id"] = 1.into();
