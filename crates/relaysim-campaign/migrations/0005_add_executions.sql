@@ -65,3 +65,6 @@ UPDATE submissions SET command_id = (
     WHERE other.has_expectations = 0 AND other.first_seed = submissions.first_seed AND other.last_seed = submissions.last_seed
     AND build_id = (SELECT build_id FROM campaigns WHERE id = submissions.campaign_id)
 ) WHERE has_expectations = 0 AND state = 'active';
+
+-- Uploads of builds that are not yet registered. `prune` deletes those that never are.
+CREATE TABLE pending_uploads (prefix TEXT PRIMARY KEY, started_at_ms BIGINT NOT NULL);

@@ -53,7 +53,7 @@ impl Coordinator for RemoteCoordinator {
 
     async fn load_bundle(&self, key: &str) -> Result<Option<Vec<u8>>, CampaignError> {
         match self.client.load_bundle(key).await {
-            Err(error) if error.is_not_found() => Ok(None),
+            Err(error) if error.is_not_found() || matches!(error, CampaignError::DamagedObject(_)) => Ok(None),
             result => result.map(Some),
         }
     }

@@ -89,6 +89,15 @@ impl Ledger {
         Ok(rows.into_iter().rev().filter_map(describe_row).collect())
     }
 
+    /// Returns whether a recorded failure names the bundle `key`, and no lease does. Its holder continues without it.
+    pub async fn has_unconfirmed_bundle(&self, key: &str) -> Result<bool, CampaignError> {
+        let query = sqlx::query(
+            "SELECT 1 FROM executions WHERE is_failure = 1 AND state <> 'truncated' AND execution LIKE $1 AND NOT EXISTS
+             (SELECT 1 FROM jobs WHERE lease_count > 0 AND (provisional_outcome LIKE $1 OR concurrent_outcome LIKE $1))",
+        );
+        Ok(query.bind(format!("%\"{key}\"%")).fetch_optional(&self.pool).await?.is_some())
+    }
+
     /// Returns whether a recorded execution or a conflict needs a provisional bundle of submission `id`.
     pub async fn needs_provisional_bundles(&self, id: SubmissionId) -> Result<bool, CampaignError> {
         let query = sqlx::query(

@@ -17,6 +17,8 @@ use std::time::Duration;
 const MAX_DELETED_VERDICT_COUNT: i64 = 20_000;
 /// The same for passing verdicts, which are decoded.
 const MAX_SUMMARIZED_VERDICT_COUNT: i64 = 500;
+/// The age at which a pending upload can no longer be in progress.
+const MAX_UPLOAD_DURATION_MS: i64 = 24 * 3_600_000;
 /// Selects the campaigns whose submissions all stopped, and were last requested, by `$1`. It ends in its `HAVING` clause.
 const OLD_CAMPAIGNS_QUERY: &str = "SELECT campaign_id FROM submissions WHERE id > 0 GROUP BY campaign_id
     HAVING COUNT(NULLIF(state, 'active')) = COUNT(*) AND MAX(stopped_at_ms) <= $1 AND MAX(requested_at_ms) <= $1";
@@ -68,9 +70,19 @@ impl Ledger {
         query_pruned_passes(&mut *self.pool.acquire().await?, id.0).await
     }
 
+    /// Records that a build is about to be saved under `prefix`.
+    pub async fn start_upload(&self, prefix: &str) -> Result<(), CampaignError> {
+        let mut transaction = self.begin_write().await?;
+        let query = sqlx::query("INSERT INTO pending_uploads VALUES ($1, $2)").bind(prefix).bind(transaction.now_ms);
+        query.execute(&mut *transaction.connection).await?;
+        transaction.commit().await
+    }
+
     /// Records that the build is durable under `prefix`, which replaces any earlier upload.
     pub async fn register_build(&self, id: BuildId, prefix: &str) -> Result<(), CampaignError> {
         let mut transaction = self.begin_write().await?;
+        let query = sqlx::query("DELETE FROM pending_uploads WHERE prefix = $1").bind(prefix);
+        query.execute(&mut *transaction.connection).await?;
         let query = sqlx::query_scalar("DELETE FROM builds WHERE id = $1 RETURNING prefix").bind(id.to_string());
         let mut replaced_prefixes: Vec<String> = query.fetch_all(&mut *transaction.connection).await?;
         replaced_prefixes.retain(|replaced_prefix| replaced_prefix != prefix);
@@ -233,6 +245,10 @@ impl WriteTransaction {
         );
         let prefixes: Vec<String> = query.bind(cutoff_ms).fetch_all(&mut *self.connection).await?;
         self.insert_obsolete_prefixes(&prefixes).await?;
+        let query = sqlx::query_scalar("DELETE FROM pending_uploads WHERE started_at_ms <= $1 RETURNING prefix");
+        let abandoned_prefixes =
+            query.bind(self.now_ms - MAX_UPLOAD_DURATION_MS).fetch_all(&mut *self.connection).await?;
+        self.insert_obsolete_prefixes(&abandoned_prefixes).await?;
         Ok(prefixes.len())
     }
 

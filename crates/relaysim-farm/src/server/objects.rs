@@ -61,33 +61,41 @@ pub(super) async fn read_build_status(state: State, Path(id): Path<BuildId>) -> 
 }
 
 pub(super) async fn download_build(state: State, Path(id): Path<BuildId>) -> Result<Bytes, Response> {
-    state
-        .build_cache
-        .try_get_with(id, load_build(&state, id))
-        .await
-        .map_err(|error| HttpError::from(error).into_response())
+    // The load continues after the client's timeout, so that a retry finds its result.
+    let load = tokio::spawn(async move { state.build_cache.try_get_with(id, load_build(&state, id)).await });
+    load.await.expect("loading a build does not panic").map_err(|error| HttpError::from(error).into_response())
 }
 
 pub(super) async fn upload_build(state: State, Path(id): Path<BuildId>, body: Bytes) -> Result<(), HttpError> {
     verify_build(id, body.clone()).await?;
-    let prefix = format!("builds/{id}-{}", uuid::Uuid::new_v4().simple());
-    state.store.save_object(&format_build_key(&prefix), body).await?;
-    Ok(state.ledger.run_operation(|ledger| async move { ledger.register_build(id, &prefix).await }).await?)
+    let prefix = &format!("builds/{id}-{}", uuid::Uuid::new_v4().simple());
+    state.ledger.run_operation(|ledger| async move { ledger.start_upload(prefix).await }).await?;
+    state.store.save_object(&format_build_key(prefix), body).await?;
+    Ok(state.ledger.run_operation(|ledger| async move { ledger.register_build(id, prefix).await }).await?)
 }
 
 pub(super) async fn download_bundle(state: State, Path(key): Path<String>) -> Result<Vec<u8>, HttpError> {
     let (key, name) = (&key, format!("bundle {key:?}"));
     let Some((kind, id)) = parse_bundle_key(key) else { return Err(CampaignError::NotFound(name).into()) };
     if let Some(bytes) = state.store.load_object(key).await? {
-        if kind == BundleKind::Failure && !key.ends_with(&format_digest_suffix(&bytes)) {
+        let is_intact = match kind {
+            BundleKind::Failure => key.ends_with(&format_digest_suffix(&bytes)),
+            BundleKind::Provisional => verify_bundle(key, bytes.clone().into()).await.is_ok(),
+        };
+        if !is_intact {
             return Err(
                 CampaignError::DamagedObject(format!("the stored {name} is damaged: its digest has changed")).into()
             );
         }
         return Ok(bytes);
     }
-    let is_reported = kind == BundleKind::Failure
-        && state.ledger.run_operation(|ledger| async move { ledger.has_bundle(CampaignId(id), key).await }).await?;
+    let lookup = state.ledger.run_operation(|ledger| async move {
+        match kind {
+            BundleKind::Failure => ledger.has_bundle(CampaignId(id), key).await,
+            BundleKind::Provisional => ledger.has_unconfirmed_bundle(key).await,
+        }
+    });
+    let is_reported = lookup.await?;
     Err(if is_reported { CampaignError::MissingObject(name).into() } else { CampaignError::NotFound(name).into() })
 }
 

@@ -161,7 +161,8 @@ fn verdict_whose_bundle_the_store_has_lost_is_a_failed_attempt() {
     farm.run_campaign(&options).assert_exit_code(1);
     drop(worker);
     let send_json = |request_line: &str, options: &[&str]| -> Value {
-        serde_json::from_str(&farm.send_request(TOKEN, request_line, options).1).unwrap()
+        let (_, body) = farm.send_request(TOKEN, request_line, options);
+        serde_json::from_str(&body).expect(&body)
     };
     let page = send_json(&format!("GET /api/campaigns/{}/verdicts", farm.list_campaigns()[0]["id"]), &[]);
     fs::remove_dir_all(farm.get_path(".relaysim-farm/store/failures")).unwrap();

@@ -222,3 +222,18 @@ fn worker_that_cannot_upload_does_not_keep_a_campaign_active() {
     let (_workers, client, _) = farm.start_straggler_with_blocked_upload();
     client.wait_for_exit().assert_exit_code(3).assert_contains("this execution is unlucky");
 }
+
+#[test]
+fn damaged_or_lost_bundle_of_an_unconfirmed_failure_has_its_own_status() {
+    let farm = Farm::new(1);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let _worker = farm.start_worker("a", &format_plan("0) ;; *) exit 1"));
+    let output = farm.run_campaign(&["--seeds=1", "--verify=0%", "--parameter=mode=fail"]).assert_exit_code(4);
+    let line: Value = serde_json::from_str(&output.stdout).unwrap();
+    let (_, key) = line["unconfirmed_failure"]["bundle"].as_str().unwrap().split_once("/bundles/").unwrap();
+    let (path, request_line) = (farm.get_path(".relaysim-farm/store").join(key), format!("GET /bundles/{key}"));
+    fs::write(&path, "damaged").unwrap();
+    assert_eq!(farm.send_request(TOKEN, &request_line, &[]).0, 410);
+    fs::remove_file(path).unwrap();
+    assert_eq!(farm.send_request(TOKEN, &request_line, &[]).0, 503);
+}

@@ -152,3 +152,26 @@ fn store_at_an_http_endpoint_is_copied_after_an_interrupted_prune() {
     s3_server.send_request("DELETE", &format!("/{}", get_bundle_key(&verdicts[0])), "").assert_exit_code(0);
     farm.run_relaysim(&["farm", "copy-store"]).assert_exit_code(0);
 }
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn build_that_takes_longer_to_read_than_a_request_waits_reaches_the_worker() {
+    let mut farm = Farm::new(1);
+    let postgresql = start_postgresql(&mut farm);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let client = farm.start_campaign(&["--seeds=7"]);
+    client.wait_for_text("Running");
+    // The build gets at least seven chunks, and reading each takes 5 s.
+    execute_sql(
+        &postgresql,
+        "INSERT INTO object_chunks SELECT prefix, name, generate_series(chunk_count, chunk_count + 5), chunk_count, ''
+             FROM object_chunks WHERE prefix LIKE 'builds/%' AND chunk_index = 0;
+         UPDATE object_chunks SET chunk_count = chunk_count + 6 WHERE prefix LIKE 'builds/%';
+         ALTER TABLE object_chunks RENAME TO stored_chunks;
+         CREATE FUNCTION delay_read(prefix TEXT) RETURNS BOOLEAN LANGUAGE plpgsql COST 10000
+             AS 'BEGIN PERFORM pg_sleep(5) WHERE prefix LIKE ''builds/%''; RETURN TRUE; END';
+         CREATE VIEW object_chunks AS SELECT * FROM stored_chunks WHERE delay_read(prefix)",
+    );
+    let _worker = farm.start_worker("a", "");
+    client.wait_for_exit().assert_passed(1);
+}
