@@ -15,6 +15,8 @@ excerpt cannot decide, the hang is recorded as a failed attempt, and an audit co
 
 Streaming the events before the hang was rejected: it needs the bundle, and still leaves a gap before the hang's retained records.
 
+The search for the first differing event now has the hang timeout of a second execution. With a fixed 60 s, each such seed took minutes.
+
 ## Cost
 
 One comparison for each 128 events. Two more executions if a long pass is followed by a hang. Archived builds of older releases ignore the request,

@@ -43,7 +43,13 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     if bundle.divergent_summary.is_none() {
         let spec = bundle.create_replay_spec();
         let summaries = [&mut bundle.summary, &mut summary];
-        relaysim_runner::capture_divergence(&executable, &[&spec], summaries, &Cancellation::new());
+        relaysim_runner::capture_divergence(
+            &executable,
+            &[&spec],
+            summaries,
+            RunRequest::SINGLE_ATTEMPT_HANG_TIMEOUT,
+            &Cancellation::new(),
+        );
     }
 
     let (status, mut comparison) = compare_with_record(&bundle, &summary);

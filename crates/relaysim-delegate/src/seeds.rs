@@ -106,7 +106,7 @@ fn decide_seed(
 
 /// Prints the log of `bundle`, saves it, and returns the report of its failure.
 fn report_failure(executable: &Executable, mut bundle: Bundle, cause: FailureCause, output_directory: &Path) -> String {
-    capture_bundle_divergence(executable, &mut bundle, &Cancellation::new());
+    capture_bundle_divergence(executable, &mut bundle, RunRequest::DEFAULT_HANG_TIMEOUT, &Cancellation::new());
     bundle.log_tail.iter().for_each(|line| println!("{}", render_log_line(line)));
     let bundle_path = save_failure(executable, &bundle, output_directory);
     if bundle.divergent_summary.is_some() {

@@ -1,6 +1,7 @@
 //! Repeats a nondeterministic run until two executions show both sides of the first differing event.
 
 use crate::divergence::{compare_final_records, find_divergent_range, is_hang};
+use crate::verdict_policy::compute_hang_timeout;
 use crate::{Cancellation, Executable};
 use relaysim_format::protocol::Frame;
 use relaysim_format::{Bundle, DivergentEvent, EventWindow, RunRequest, RunSpec, RunSummary, TraceRecord};
@@ -13,13 +14,19 @@ const MAX_WALL_TIME: Duration = Duration::from_secs(30);
 /// 128 MiB for each side.
 const MAX_RECORD_COUNT: u64 = 4 << 20;
 
-/// Applies [`capture_divergence`] to the two executions of `bundle`, if it has two.
-pub fn capture_bundle_divergence(executable: &Executable, bundle: &mut Bundle, cancellation: &Cancellation) {
+/// Applies [`capture_divergence`] to the two executions of `bundle`, if it has two. `first_hang_timeout` is that of its campaign.
+pub fn capture_bundle_divergence(
+    executable: &Executable,
+    bundle: &mut Bundle,
+    first_hang_timeout: Duration,
+    cancellation: &Cancellation,
+) {
     // The two inputs can be what differs. But the schedule of a hang lacks the later faults.
     let replay_spec = bundle.create_replay_spec();
     let specs = [&bundle.spec, if is_hang(&bundle.summary) { &bundle.spec } else { &replay_spec }];
     if let Some(divergent_summary) = &mut bundle.divergent_summary {
-        capture_divergence(executable, &specs, [&mut bundle.summary, divergent_summary], cancellation);
+        let hang_timeout = compute_hang_timeout(first_hang_timeout, true);
+        capture_divergence(executable, &specs, [&mut bundle.summary, divergent_summary], hang_timeout, cancellation);
     }
 }
 
@@ -29,6 +36,7 @@ pub fn capture_divergence(
     executable: &Executable,
     specs: &[&RunSpec],
     [first, second]: [&mut RunSummary; 2],
+    hang_timeout: Duration,
     cancellation: &Cancellation,
 ) {
     let (range, _) = find_divergent_range(first, second);
@@ -37,7 +45,7 @@ pub fn capture_divergence(
     }
     let indices = range.start..range.end.min(range.start.saturating_add(MAX_RECORD_COUNT));
     let mut request = RunRequest::new(RunSpec::default());
-    request.hang_timeout = RunRequest::SINGLE_ATTEMPT_HANG_TIMEOUT;
+    request.hang_timeout = hang_timeout;
     request.capture.events = Some(EventWindow { indices: indices.clone(), ..EventWindow::default() });
 
     let start_time = Instant::now();

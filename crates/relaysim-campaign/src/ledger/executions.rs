@@ -173,7 +173,12 @@ impl WriteTransaction {
             format_seed_list(seeds)
         );
         let query = sqlx::query(AssertSqlSafe(sql)).persistent(false).bind(id.0);
-        decode_rows(query.fetch_all(&mut *self.connection).await?)
+        let mut rows = query.fetch_all(&mut *self.connection).await?;
+        // Its own clients report the damaged verdict of another campaign.
+        rows.retain(|row| {
+            row.get::<i64, _>("submission_id") != 0 || get_json::<ReportedExecution>(row, "execution").is_ok()
+        });
+        decode_rows(rows)
     }
 
     /// Records that a worker has compared the trace of `hang` with a longer one.

@@ -136,7 +136,11 @@ impl Ledger {
             "SELECT COUNT(*) FROM history WHERE revision > $1 AND test = (SELECT test FROM history WHERE revision = $1)",
         );
         let later_count = query.bind(revision).fetch_one(&self.pool).await?;
-        self.load_record(&entry, later_count <= TestHistory::MAX_VALUE_SET_COUNT as i64).await.map(drop)
+        // A damaged verdict must not keep its campaign, and all later ones, from being pruned.
+        match self.save_record(&entry, later_count <= TestHistory::MAX_VALUE_SET_COUNT as i64, true).await {
+            Err(CampaignError::NotFound(_)) => Ok(()),
+            result => result,
+        }
     }
 
     /// Returns `None` for a submission without a verdict. Saves a record that it had to compute.
@@ -144,7 +148,7 @@ impl Ledger {
         if entry.is_stale == 0 {
             return Ok(entry.record.as_deref().map(serde_json::from_str).transpose()?);
         }
-        match self.save_record(entry, includes_values).await {
+        match self.save_record(entry, includes_values, false).await {
             // A prune has saved the record, and then deleted the submission.
             Ok(()) | Err(CampaignError::NotFound(_)) => {}
             Err(error) => return Err(error),
@@ -159,6 +163,7 @@ impl Ledger {
         entry: &Entry,
         progress: &SubmissionProgress,
         includes_values: bool,
+        skips_damaged_verdicts: bool,
     ) -> Result<CampaignSummary, CampaignError> {
         let (seeds, verdict_count) = (progress.submission.seeds, progress.passed_count + progress.failed_count);
         let value_end_seed = if includes_values { seeds.first().saturating_add(MAX_VALUE_SEED_COUNT) } else { 0 };
@@ -180,7 +185,10 @@ impl Ledger {
                 return Ok(summary);
             }
             for (seed, verdict) in rows {
-                summary.add_verdict(&serde_json::from_str(&verdict)?);
+                match serde_json::from_str(&verdict) {
+                    Err(_) if skips_damaged_verdicts => {}
+                    result => _ = summary.add_verdict(&result?),
+                }
                 (last_seed, unsaved_bytes) = (seed, unsaved_bytes + verdict.len());
             }
             if unsaved_bytes >= SAVE_INTERVAL_BYTES {
@@ -194,10 +202,15 @@ impl Ledger {
         }
     }
 
-    async fn save_record(&self, entry: &Entry, includes_values: bool) -> Result<(), CampaignError> {
+    async fn save_record(
+        &self,
+        entry: &Entry,
+        includes_values: bool,
+        skips_damaged_verdicts: bool,
+    ) -> Result<(), CampaignError> {
         let progress = self.read_progress(SubmissionId(entry.submission_id)).await?;
         let (campaign_id, seeds) = (progress.submission.campaign_id, progress.submission.seeds);
-        let summary = self.summarize_verdicts(entry, &progress, includes_values).await?;
+        let summary = self.summarize_verdicts(entry, &progress, includes_values, skips_damaged_verdicts).await?;
         let spec = self.read_spec(campaign_id).await?;
         let mut report = summary.create_report(&spec.test, spec.build_id, seeds.count_seeds(), str::to_owned);
         (report.context, report.passed_count) = (entry.create_context(&progress, &spec), progress.passed_count);

@@ -154,7 +154,7 @@ impl WriteTransaction {
         let pattern = format!("%\"worker\":{}%", serde_json::to_string(worker)?.replace('!', "!!"));
         let (mut rows, mut jobs) = (query.bind(id.0).bind(pattern).fetch(&mut *self.connection), Vec::new());
         while let Some(text) = rows.try_next().await? {
-            let Verdict { seed, outcome, compared_worker, .. } = serde_json::from_str(&text)?;
+            let Ok(Verdict { seed, outcome, compared_worker, .. }) = serde_json::from_str(&text) else { continue };
             if outcome.worker == worker && compared_worker.is_none_or(|name| name == worker) {
                 jobs.push(Job { submission_id: id, seed, is_audit: true, ..Job::default() });
             }

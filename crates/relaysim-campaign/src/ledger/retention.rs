@@ -215,9 +215,9 @@ impl WriteTransaction {
         let sql = format_verdict_deletion("failure_kind IS NULL", MAX_SUMMARIZED_VERDICT_COUNT) + " RETURNING verdict";
         let query = sqlx::query_scalar::<_, String>(AssertSqlSafe(sql)).bind(campaign_id);
         let texts = query.fetch_all(&mut *self.connection).await?;
-        let verdicts: Vec<Verdict> = texts.iter().map(|text| serde_json::from_str(text)).collect::<Result<_, _>>()?;
+        let verdicts: Vec<Verdict> = texts.iter().filter_map(|text| serde_json::from_str(text).ok()).collect();
         self.add_pruned_passes(campaign_id, &verdicts).await?;
-        Ok(verdicts.len() as u64)
+        Ok(texts.len() as u64)
     }
 
     /// Adds `verdicts` to the totals of every submission of the campaign whose range contains their seeds.

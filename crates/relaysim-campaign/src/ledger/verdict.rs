@@ -155,7 +155,8 @@ impl WriteTransaction {
     ) -> Result<Vec<Verdict>, CampaignError> {
         let sql = format!("SELECT * FROM verdicts WHERE campaign_id = $1 AND seed IN ({})", format_seed_list(seeds));
         let query = sqlx::query_as::<_, VerdictRow>(AssertSqlSafe(sql)).persistent(false).bind(campaign_id);
-        query.fetch_all(&mut *self.connection).await?.iter().map(VerdictRow::decode_verdict).collect()
+        // Clients report a damaged verdict. An error here would fail the exchanges of every campaign.
+        Ok(query.fetch_all(&mut *self.connection).await?.iter().filter_map(|row| row.decode_verdict().ok()).collect())
     }
 
     pub(super) async fn find_decided_seeds(

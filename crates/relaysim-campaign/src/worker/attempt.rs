@@ -352,8 +352,9 @@ impl<C: Coordinator> Attempt<C> {
     async fn capture_divergence(&self, mut bundle: Bundle) -> Result<Bundle, InfrastructureError> {
         let build = self.fetch_build(bundle.build_id).await?;
         let _permit = self.acquire_permit(None).await;
+        let hang_timeout = self.lease.hang_timeout;
         let capture = self.with_executable(&build, move |executable, cancellation| {
-            capture_bundle_divergence(executable, &mut bundle, cancellation);
+            capture_bundle_divergence(executable, &mut bundle, hang_timeout, cancellation);
             bundle
         });
         Ok(capture.await?)

@@ -69,3 +69,18 @@ async fn record_of_a_large_campaign_continues_after_an_interruption() {
     fixture.execute_sql("UPDATE verdicts SET verdict = '!' || verdict WHERE verdict LIKE '%<0>%'").await;
     assert_eq!(fixture.read_earlier_campaigns(submission).await["values"][0][1]["value"]["count"], 400);
 }
+
+#[tokio::test]
+async fn damaged_verdict_blocks_neither_an_exchange_nor_a_prune() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    fixture.submit_seeds("0..2").await;
+    let leases = fixture.acquire_leases("a", 2).await;
+    fixture.send_result("a", leases[0].id, create_pass(0, "a")).await;
+    fixture.execute_sql("UPDATE verdicts SET verdict = '!' || verdict").await;
+    fixture.send_result("a", leases[0].id, create_pass(0, "a")).await;
+    fixture.send_result("a", leases[1].id, super::farm::create_panic(1)).await;
+    for keeps_failures in [true, false] {
+        fixture.prune_campaigns(RetentionPolicy { keeps_failures, drops_passes: true, ..Default::default() }).await;
+    }
+    assert_eq!(fixture.ledger.list_submissions(1).await.unwrap(), []);
+}

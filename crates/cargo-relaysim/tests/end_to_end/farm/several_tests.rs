@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 static BUILD_PATH: LazyLock<PathBuf> = LazyLock::new(|| {
     let project = Project::new("farm_several_tests");
     let source = include_str!("../sources/farm_test.rs");
-    project.write_file("tests/sim.rs", &format!("mod first {{ {source} }} mod second {{ {source} }}"));
+    project.write_file("tests/sim.rs", format!("mod first {{ {source} }} mod second {{ {source} }}"));
     let verdicts = project.run_campaign(&["--seeds=1"]).assert_exit_code(0).parse_verdicts();
     let path = project.root.join(".relaysim/builds").join(verdicts[0]["build_id"].as_str().unwrap());
     let directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("several-tests");
