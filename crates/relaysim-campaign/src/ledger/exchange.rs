@@ -250,12 +250,13 @@ impl WriteTransaction {
         successor: &Outcome,
         changes: &mut Changes<'_>,
     ) -> Result<(), CampaignError> {
-        // Only the provisional outcome has determined the checkpoint of the execution.
-        if let Some(ProvisionalOutcome { outcome, .. }) = outcomes.first()
-            && is_hang(outcome)
-            && outcome.counters.event_count <= successor.counters.event_count
-        {
-            self.mark_hang_truncated(id, outcome).await?;
+        // Only the provisional outcome has determined the checkpoint of a new execution. If it is itself the verdict, its
+        // saved trace was compared with the concurrent one.
+        let is_saved = outcomes.first().is_some_and(|first| first.outcome == *successor);
+        for ProvisionalOutcome { outcome, .. } in outcomes.iter().take(1 + usize::from(is_saved)) {
+            if is_hang(outcome) && outcome.counters.event_count <= successor.counters.event_count {
+                self.mark_hang_truncated(id, outcome).await?;
+            }
         }
         // An audit can have no bundle, or that of a late verdict, which equal verdicts share.
         let keys = outcomes.into_iter().map(|outcome| outcome.bundle_key);
@@ -270,15 +271,16 @@ impl WriteTransaction {
         lease: &JobLease,
         provisional: ProvisionalOutcome,
     ) -> Vec<ProvisionalOutcome> {
-        // Concurrent executions all have the short hang timeout, so none of them can be the second after a hang.
-        let is_hang = is_hang(&provisional.outcome);
         let mut obsolete_outcomes = Vec::new();
         match &job.provisional_outcome {
-            None if !is_hang => {
+            None => {
                 job.provisional_outcome = Some(provisional);
                 return obsolete_outcomes;
             }
-            None => job.provisional_outcome = Some(provisional),
+            // A completed execution takes precedence over a concurrent hang, whichever ended first.
+            Some(earlier) if !lease.is_rerun && is_hang(&earlier.outcome) && !is_hang(&provisional.outcome) => {
+                job.concurrent_outcome = job.provisional_outcome.replace(provisional);
+            }
             Some(_) if !lease.is_rerun || provisional.contradicted_worker.is_some() => {
                 job.concurrent_outcome = Some(provisional)
             }

@@ -237,3 +237,15 @@ fn damaged_or_lost_bundle_of_an_unconfirmed_failure_has_its_own_status() {
     fs::remove_file(path).unwrap();
     assert_eq!(farm.send_request(TOKEN, &request_line, &[]).0, 503);
 }
+
+#[test]
+fn concurrent_pass_wins_if_every_other_execution_is_a_prefix_that_hangs() {
+    for plan in [
+        "0) wait_for started-1 ;; *) wait_for .relaysim/provisional; mode=hang",
+        "0) wait_for .relaysim/provisional; sleep 1 ;; *) mode=hang",
+    ] {
+        let farm = Farm::new(0);
+        let options = ["--seeds=1", "--verify=all", "--jobs=2", "--hang-timeout=200ms"];
+        farm.start_local_campaign(plan, [&OPTIONS, &options]).wait_for_exit().assert_passed(1);
+    }
+}
