@@ -15,10 +15,10 @@ fn client_does_not_report_another_campaign_with_its_id() {
         .map(|(index, name)| farm.start_server(index, &["coordinator", "--data-directory", name]));
     let mut coordinators = Vec::from_iter(coordinators);
     let client = farm.start_campaign(&REFERENCE_OPTIONS);
-    client.wait_for_text("/campaigns/2");
+    client.wait_for_text("/campaigns/3");
     farm.addresses.remove(0);
     let other_client = farm.start_campaign(&REFERENCE_OPTIONS[..1]);
-    other_client.wait_for_text("/campaigns/2");
+    other_client.wait_for_text("/campaigns/3");
     let _worker = farm.start_worker("a", "");
     other_client.wait_for_exit().assert_passed(200);
 
