@@ -656,18 +656,20 @@ declare_member_lost() {
     call_etcd put "$POSITION_PREFIX/member-$index" 0
 }
 
-# Prints the number of members whose Patroni answers the health check $1 with success.
-count_patroni_members() {
-    local member_index count=0
-    for member_index in "${!hosts[@]}"; do
-        call_patroni "$member_index" "$1" --fail >/dev/null && count=$((count + 1))
-    done
-    echo "$count"
-}
-
+# During its promotion a member passes the checks of both roles, so each member counts only once.
 is_ledger_redundant() {
-    find_quorum && call_etcd endpoint health &>/dev/null && (($(count_patroni_members primary) == 1)) &&
-        (($(count_patroni_members synchronous) == 2 && $(count_patroni_members replica) == ${#hosts[@]} - 1))
+    local member_index primary_count=0 synchronous_count=0
+    find_quorum && call_etcd endpoint health &>/dev/null || return
+    for member_index in "${!hosts[@]}"; do
+        if call_patroni "$member_index" primary --fail >/dev/null; then
+            primary_count=$((primary_count + 1))
+        elif call_patroni "$member_index" synchronous --fail >/dev/null; then
+            synchronous_count=$((synchronous_count + 1))
+        else
+            call_patroni "$member_index" replica --fail >/dev/null || return
+        fi
+    done
+    ((primary_count == 1 && synchronous_count == 2))
 }
 
 wait_until_ready() {

@@ -49,5 +49,5 @@ have answered, and Patroni then uses an API that no longer exists. The winner no
 above. They now assert the wait, declare the member lost, and assert the same winner and verdicts. The variants with and
 without the last generation became one.
 
-The tests assumed that no unplanned failover occurs, while their etcd synced to the disk of every concurrent build. Their
-disks are now in memory, and at most one stack runs per four cores.
+The tests assume that no unplanned failover occurs, so at most one stack now runs per four cores. Disks in memory were tried too,
+and reverted, because they ease the tests' timing.

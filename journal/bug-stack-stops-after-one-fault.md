@@ -33,3 +33,6 @@ The loss of the primary paused verdicts for 30 s, even if its successor was read
 timeout on the dead server. While an operation is pending, a coordinator now probes the primary once a second, with one more connection
 (`dead_primary_is_noticed_before_the_operation_timeout`). Four losses of its machine then paused verdicts for 21.6 to 27.0 s, and a
 killed Patroni for 1.4 s, at load 100 on 32 cores.
+
+`wait` returned during a failover, which made the test of a hung disk fail once. A member that has the leader key but is not yet promoted
+counted as the primary and as a synchronous standby. Each member now counts once.

@@ -1,7 +1,6 @@
 //! Three members of `deploy/replicated-stack.sh`, whose disks are lost, full or rolled back.
 //!
 //! The members use fixed ports and leave their process group, so each test has its own network and PID namespaces.
-//! Their disks are in memory: the syncs of concurrent builds could stall etcd, and cause an unplanned failover.
 
 mod failover;
 mod old_disks;
@@ -67,17 +66,14 @@ pub(super) fn run_in_namespaces(run_test: impl FnOnce(Farm)) {
         command.args(["--map-current-user", "--keep-caps"]);
     }
     // The shell remains process 1, which must reap orphans.
-    let script = format!(
-        "ip link set lo up && ip address add {MEMBER_ADDRESS} dev lo && \
-         mount --mkdir --types=tmpfs disks \"$TMPDIR\" && \"$@\"; exit"
-    );
+    let script = format!("ip link set lo up && ip address add {MEMBER_ADDRESS} dev lo && \"$@\"; exit");
     command.args(["--net", "--pid", "--mount-proc", "--kill-child", "bash", "-c", &script, "bash"]);
     command.arg(std::env::current_exe().unwrap()).args([
         "--ignored",
         "--exact",
         std::thread::current().name().unwrap(),
     ]);
-    command.env(REFERENCE_PATH_VARIABLE, reference_path).env("TMPDIR", directory.path().join("tmp"));
+    command.env(REFERENCE_PATH_VARIABLE, reference_path).env("TMPDIR", directory.path());
     run_command(&mut command).assert_exit_code(0).assert_contains("1 passed");
 }
 

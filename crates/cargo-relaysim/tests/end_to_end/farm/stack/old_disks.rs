@@ -5,8 +5,10 @@ use super::{
     run_reference_campaign, write_unconfirmed_log,
 };
 use crate::farm::fixture::{Farm, wait_until};
+use crate::fixture::run_command;
 use rustix::process::Signal;
 use std::fs;
+use std::process::Command;
 
 #[test]
 #[ignore = "needs the replicated stack"]
@@ -159,6 +161,34 @@ pub(super) fn exclude_standbys(stack: &Stack, [primary_index, standby_indexes @ 
 
 #[test]
 #[ignore = "needs the replicated stack"]
+fn synchronous_standby_with_an_old_disk_waits_for_the_primary() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
+        let [primary_index, standby_index, other_standby_index] = stack.find_members();
+        stack.call_etcd(standby_index, &["put", "old-state", "present"]);
+        stack.save_snapshot(standby_index);
+        let campaign_id = run_reference_campaign(farm);
+        stack.kill_members(&[primary_index, standby_index]);
+        stack.start_from_snapshot(standby_index);
+        // The old disk's etcd does not vote, so the running standby gets no quorum.
+        wait_until(|| {
+            assert!(!stack.has_role(standby_index, "primary") && !stack.has_role(other_standby_index, "primary"));
+            stack.processes[&other_standby_index].read_output()[1].contains("probe_local_etcd has not succeeded")
+        });
+        let expected_message = format!("member-{primary_index}: unknown");
+        stack.assert_member_waits(other_standby_index, &expected_message);
+
+        stack.kill_members(&[other_standby_index]);
+        stack.start_member(other_standby_index);
+        stack.assert_member_waits(other_standby_index, &expected_message);
+        stack.assert_member_waits(standby_index, &expected_message);
+        assert_eq!(stack.call_etcd(standby_index, &["get", "old-state"]), "");
+        stack.start_member(primary_index);
+        campaign_id
+    });
+}
+
+#[test]
+#[ignore = "needs the replicated stack"]
 fn preallocated_or_unreadable_segment_does_not_elect_an_old_disk() {
     assert_scenario_loses_no_verdict(|farm, stack| {
         let [primary_index, restored_index, empty_index] = stack.find_members();
@@ -169,8 +199,13 @@ fn preallocated_or_unreadable_segment_does_not_elect_an_old_disk() {
             stack.get_database_directory(primary_index).join("pg_wal").join(execute_sql(primary_index, &[&statement]))
         });
         stack.kill_members(&MEMBER_INDEXES);
-        // Reading a directory fails. tmpfs lists the newest file first.
-        let saved_path = farm.get_path("segment");
+        // pg_waldump fails if the preallocated segment is listed first. tmpfs lists the newest file first.
+        let script =
+            "mv pg_wal saved && mount --mkdir --types=tmpfs log pg_wal && cp --archive saved/. pg_wal && rm -r saved";
+        run_command(Command::new("sh").args(["-c", script]).current_dir(stack.get_database_directory(primary_index)))
+            .assert_exit_code(0);
+        // Reading a directory fails.
+        let saved_path = last_path.with_file_name("saved-segment");
         fs::rename(&last_path, &saved_path).unwrap();
         fs::create_dir(&last_path).unwrap();
         fs::remove_dir_all(stack.get_member_directory(empty_index)).unwrap();
