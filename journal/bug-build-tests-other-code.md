@@ -9,8 +9,8 @@ ended with exit code 0.
 | A changed shared library was not tested | The finished build was reused while cargo's executable was unchanged | A dynamically linked build is finished again each time |
 | Without `Cargo.lock`, a git dependency stayed at its first commit | The private resolution was reused whenever the input was equal | It is reused only if the input locks each of its versions |
 | `--workspace` without a `[workspace]` table enabled a feature | The table that the mirror adds made a mirrored dependency a member | That table excludes them |
-| A path dependency behind `--features DEPENDENCY/FEATURE` had no overflow checks | `cargo metadata --all-features` covers only the members' features | It gets those features too |
-| A member that gets relaysim through a re-export was omitted | Only the dependency's package name was compared | The name in the manifest counts too. The attribute needs that name |
+| A path dependency behind `--features DEPENDENCY/FEATURE` had no overflow checks | `cargo metadata --all-features` covers only the members' features | It gets those features too if a package is missing. Always passing them failed when another member had another version of the dependency |
+| A member that gets relaysim through a re-export was omitted | Only the dependency's package name was compared | The name in the manifest or in `extern crate` counts too. The attribute needs that name |
 | Settings in `[profile.relaysim]` of `.cargo/config.toml` did not reach the members | The build's per-package defaults overrode them | The build reads cargo's configuration first, also for `panic` |
 
 **Cost:** a build without a complete lock file queries the registry each time, and a new release starts a new campaign. A

@@ -64,6 +64,8 @@ pub(crate) fn add_profile(
     user_packages: &BTreeSet<&str>,
     logging_packages: &[String],
 ) {
+    let inherited_packages =
+        manifest.get("profile").and_then(|profiles| profiles.get("release")?.get("package")).cloned();
     let profile = get_or_insert_table(manifest, &["profile", PROFILE_NAME]);
     let mut user_package_defaults = toml! {
         debug-assertions = true
@@ -81,10 +83,13 @@ pub(crate) fn add_profile(
     if let Some(value) = user_package_defaults.get("debug-assertions") {
         for specification in logging_packages {
             // Cargo refuses two overrides that match one package.
-            let name = specification
-                .split('@')
-                .next()
-                .filter(|name| get_or_insert_table(profile, &["package"]).contains_key(*name));
+            let name = specification.split('@').next().filter(|name| {
+                get_or_insert_table(profile, &["package"]).contains_key(*name)
+                    || inherited_packages
+                        .iter()
+                        .chain(overrides.get("package"))
+                        .any(|packages| packages.get(*name).is_some())
+            });
             get_or_insert_table(profile, &["package", name.unwrap_or(specification)])
                 .entry("debug-assertions")
                 .or_insert(value.clone());
@@ -119,6 +124,13 @@ pub(crate) fn add_profile(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn inherited_override_of_a_logging_package_keeps_its_key() {
+        let mut manifest = toml! { profile.release.package.log.opt-level = 1 };
+        add_profile(&mut manifest, &Table::new(), Optimization::Quick, &BTreeSet::new(), &["log@0.4.0".into()]);
+        assert_eq!(manifest["profile"]["relaysim"]["package"], toml! { log.debug-assertions = true }.into());
+    }
 
     #[test]
     fn user_settings_take_precedence() {

@@ -41,6 +41,11 @@ impl ReferenceTree {
         tree
     }
 
+    pub fn is_covered_by(&self, graph: &Metadata) -> bool {
+        let packages = BTreeSet::from_iter(graph.packages.iter().map(format_package));
+        self.feature_sets.keys().all(|package| packages.contains(package))
+    }
+
     pub fn is_selected(&self, package: &Package) -> bool {
         self.selected_packages.contains(&format_package(package))
     }

@@ -19,6 +19,8 @@ pub(crate) struct Resolver<'a> {
     pub workspace_root: &'a Path,
     /// The manifest at which the user's command starts.
     pub manifest_path: &'a Path,
+    /// Whether to pass each `DEPENDENCY/FEATURE`. Cargo applies it to unselected members too, which can fail.
+    pub passes_dependency_features: bool,
     pub state_directory: &'a Path,
 }
 
@@ -57,7 +59,11 @@ impl Resolver<'_> {
         command.args((options.all_features || !options.features.is_empty()).then_some("--all-features"));
         // That covers only the members' own features.
         let features = options.features.iter().flat_map(|list| list.split([',', ' ']));
-        command.args(features.filter(|name| name.contains('/')).map(|name| format!("--features={name}")));
+        command.args(
+            features
+                .filter(|name| self.passes_dependency_features && name.contains('/'))
+                .map(|name| format!("--features={name}")),
+        );
         command
     }
 

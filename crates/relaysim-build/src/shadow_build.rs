@@ -143,8 +143,18 @@ impl<'a> ShadowBuild<'a> {
 
     fn resolve_packages(&self, manifest_path: &Path) -> Result<Resolution<'a>, BuildError> {
         let workspace_root = self.workspace.workspace_root.as_std_path();
-        let resolver =
-            Resolver { cargo: &self.cargo, workspace_root, manifest_path, state_directory: self.state_directory };
+        let mut resolver = Resolver {
+            cargo: &self.cargo,
+            workspace_root,
+            manifest_path,
+            passes_dependency_features: false,
+            state_directory: self.state_directory,
+        };
+        if self.cargo.options.features.iter().any(|list| list.contains('/')) {
+            let graph = resolver.resolve_original()?;
+            resolver.passes_dependency_features =
+                !ReferenceTree::query_cargo(&self.cargo, manifest_path)?.is_covered_by(&graph);
+        }
         let (graph, directory) = (resolver.resolve_original()?, &self.state_directory.join("programs"));
         let programs = ProgramPlanner { mirror: self.cargo.mirror, graph: &graph, directory }.add_programs()?;
         let original_graph = if programs.is_empty() { graph } else { resolver.resolve_with_programs()? };

@@ -55,6 +55,8 @@ pub(crate) fn depends_on_relaysim(package: &Package) -> bool {
         .dependencies
         .iter()
         .any(|dependency| dependency.name == "relaysim" || dependency.rename.as_deref() == Some("relaysim"))
+        || list_source_files(package)
+            .any(|path| std::fs::read_to_string(path).is_ok_and(|text| text.contains(" as relaysim;")))
 }
 
 fn join_names(packages: &[&Package]) -> String {

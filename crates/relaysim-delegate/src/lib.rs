@@ -10,11 +10,9 @@ mod seeds;
 
 use std::collections::BTreeSet;
 
-use relaysim_build::{BuildOptions, Package, TestExecutable, build_tests, describe_target, read_workspace};
+use relaysim_build::{BuildOptions, Package, build_tests, describe_target, read_workspace};
 use relaysim_format::{RunSpec, TestTarget};
 use relaysim_runner::Executable;
-
-use crate::schedules::RegressionTest;
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
@@ -70,33 +68,12 @@ pub fn run_test(test: &DelegatedTest<'_>) -> Result<()> {
         if names.contains(&test.name) {
             println!("with the schedule {path}:");
             run_seeds(regression_test.create_spec(test.name)?, regression_test.seeds.unwrap_or(default_seeds))?;
-        } else if names.is_empty() && is_orphaned(&regression_test, &package, &options, &file)? {
-            return Err(format!("the first line of {path} selects no test of package `{}`", test.package_name).into());
+        } else if names.is_empty() {
+            (regression_test.check_selection(&options, package.manifest_path.as_ref()))
+                .map_err(|error| format!("the first line of {path} selects no test: {error}"))?;
         }
     }
     run_seeds(RunSpec { test: test.name.into(), ..RunSpec::default() }, default_seeds)
-}
-
-/// Returns whether no other target of `package` runs `regression_test`, which selects no test of `executable`.
-fn is_orphaned(
-    regression_test: &RegressionTest,
-    package: &Package,
-    options: &BuildOptions,
-    executable: &TestExecutable,
-) -> Result<bool> {
-    if regression_test.needs_other_build(options, executable) {
-        return Ok(false);
-    }
-    if regression_test.names_targets() {
-        // The tests of that target check the name.
-        let mut targets = package.targets.iter().map(|target| describe_target(package, target));
-        return Ok(
-            !targets.any(|target| target != executable.description.target && regression_test.selects_target(&target))
-        );
-    }
-    let build = build_tests(&BuildOptions { only_target: None, ..options.clone() })?;
-    let mut executables = build.executables.iter().filter(|other| other.description.target.package == *package.name);
-    Ok(executables.all(|other| regression_test.select_tests(other).is_empty()))
 }
 
 fn find_target(test: &DelegatedTest<'_>, options: &BuildOptions) -> Result<(TestTarget, Package)> {

@@ -6,8 +6,8 @@ use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use lexopt::{Arg, Parser, ValueExt};
-use relaysim_build::{BuildOptions, TestExecutable};
-use relaysim_format::{BuildDescription, RunSpec, SeedRange, TestTarget};
+use relaysim_build::{BuildOptions, TestExecutable, build_tests};
+use relaysim_format::{RunSpec, SeedRange, TestTarget};
 use relaysim_runner::{RunnerCommand, read_schedule};
 
 use crate::Result;
@@ -15,7 +15,7 @@ use crate::Result;
 const COMMAND_PREFIX: &str = "# cargo relaysim run ";
 
 /// The options of `cargo relaysim run` that take no value, and do not select tests.
-const FLAGS: [&str; 8] = ["fresh", "locked", "no-pgo", "offline", "pgo", "release", "save-bundles", "workspace"];
+const FLAGS: [&str; 7] = ["fresh", "locked", "no-pgo", "offline", "pgo", "release", "save-bundles"];
 
 #[derive(Default)]
 pub(crate) struct RegressionTest {
@@ -23,44 +23,49 @@ pub(crate) struct RegressionTest {
     pub parameters: BTreeMap<String, String>,
     pub seeds: Option<SeedRange>,
     test_filter: Option<String>,
+    skip_filters: Vec<String>,
     /// Each is a suffix of `/PACKAGE/KIND/NAME`, or `lib`.
     target_filters: Vec<String>,
     options: BuildOptions,
 }
 
 impl RegressionTest {
-    pub fn selects_target(&self, target: &TestTarget) -> bool {
+    fn selects_target(&self, target: &TestTarget) -> bool {
         let is_match =
             |filter: &String| *filter == target.kind || filter.contains('/') && format!("/{target}").ends_with(filter);
         self.target_filters.is_empty() || self.target_filters.iter().any(is_match)
     }
 
-    pub fn names_targets(&self) -> bool {
-        !self.target_filters.is_empty()
-    }
-
     /// As in the command, the filter can omit the module path unless a test of the target has that name.
     pub fn select_tests<'a>(&self, executable: &'a TestExecutable) -> Vec<&'a str> {
-        let is_match = |name: &&str| match &self.test_filter {
-            Some(filter) if executable.test_names.contains(filter) => name == filter,
-            Some(filter) => name.ends_with(&format!("::{filter}")),
-            None => true,
+        let matches_filter = |name: &str, filter: &String| match executable.test_names.contains(filter) {
+            true => name == filter,
+            false => name.ends_with(&format!("::{filter}")),
+        };
+        let is_match = |name: &str| {
+            self.test_filter.iter().all(|filter| matches_filter(name, filter))
+                && !self.skip_filters.iter().any(|filter| matches_filter(name, filter))
         };
         let is_target_selected = self.selects_target(&executable.description.target);
         executable.test_names.iter().map(String::as_str).filter(|name| is_target_selected && is_match(name)).collect()
     }
 
-    /// Returns whether the command's package or features can have tests that a build with `options` lacks.
-    pub fn needs_other_build(&self, options: &BuildOptions, executable: &TestExecutable) -> bool {
-        let BuildDescription { features, target, .. } = &executable.description;
-        let is_enabled = |name: &str| {
-            let (package, feature) = name.split_once('/').unwrap_or((&target.package, name));
-            name.is_empty() || features.get(package).is_some_and(|features| features.contains(feature))
+    /// Fails unless the command's own packages and features have a test that it selects.
+    pub fn check_selection(&self, current_options: &BuildOptions, manifest_path: &Path) -> Result<()> {
+        let BuildOptions { release, target, target_directory, config_overrides, offline, .. } = current_options.clone();
+        let manifest_path = Some(manifest_path.into());
+        let options = BuildOptions {
+            manifest_path,
+            release,
+            target,
+            target_directory,
+            config_overrides,
+            offline,
+            ..self.options.clone()
         };
-        !self.options.features.iter().flat_map(|list| list.split([',', ' '])).all(is_enabled)
-            || self.options.all_features && !options.all_features
-            || self.options.no_default_features != options.no_default_features
-            || !self.options.packages.is_empty() && !self.options.packages.contains(&target.package)
+        let has_test =
+            build_tests(&options)?.executables.iter().any(|executable| !self.select_tests(executable).is_empty());
+        if has_test { Ok(()) } else { Err("its test or target does not exist".into()) }
     }
 
     pub fn create_spec(&self, test_name: &str) -> Result<RunSpec> {
@@ -98,6 +103,7 @@ fn read_regression_test(path: &Path) -> Result<Option<RegressionTest>> {
     let RunnerCommand { program, arguments } = command.parse()?;
     let mut parser = Parser::from_args(std::iter::once(program).chain(arguments));
     let mut test = RegressionTest { path: path.into(), ..RegressionTest::default() };
+    let mut has_schedule = false;
     while let Some(argument) = parser.next()? {
         match argument {
             Arg::Long("seeds" | "seed") => test.seeds = Some(parser.value()?.parse()?),
@@ -112,6 +118,10 @@ fn read_regression_test(path: &Path) -> Result<Option<RegressionTest>> {
             Arg::Long("lib") => test.target_filters.push("lib".into()),
             Arg::Long("package") | Arg::Short('p') => test.options.packages.push(parser.value()?.string()?),
             Arg::Long("features") | Arg::Short('F') => test.options.features.push(parser.value()?.string()?),
+            Arg::Long("skip") => test.skip_filters.push(parser.value()?.string()?),
+            Arg::Long("schedule") => has_schedule = !parser.value()?.is_empty(),
+            Arg::Long("workspace") => test.options.workspace = true,
+            Arg::Long("exclude") => test.options.excluded_packages.push(parser.value()?.string()?),
             Arg::Long("all-features") => test.options.all_features = true,
             Arg::Long("no-default-features") => test.options.no_default_features = true,
             Arg::Long(name) if FLAGS.contains(&name) => {}
@@ -120,5 +130,5 @@ fn read_regression_test(path: &Path) -> Result<Option<RegressionTest>> {
             Arg::Value(filter) => test.test_filter = test.test_filter.or(Some(filter.string()?)),
         }
     }
-    Ok(Some(test))
+    Ok((has_schedule || test.test_filter.is_some()).then_some(test))
 }

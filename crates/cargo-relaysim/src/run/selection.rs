@@ -52,6 +52,8 @@ pub fn select_tests(executables: &mut Vec<Candidate<'_>>, arguments: &Arguments)
         let status = if arguments.recorded_schedule.is_some() { ExitStatus::Untestable } else { ExitStatus::Usage };
         return Err(CommandError { status, cause });
     }
+    let skip_matchers =
+        Vec::from_iter(arguments.skipped_tests.iter().map(|filter| create_matcher(executables, filter)));
     if let Some(filter) = &arguments.test {
         // A bundle has the full name of its test. Otherwise a test of one target must not hide those of another.
         let is_recorded_name = arguments.recorded_schedule.is_some() && all_names.contains(filter);
@@ -68,8 +70,6 @@ pub fn select_tests(executables: &mut Vec<Candidate<'_>>, arguments: &Arguments)
             });
         }
     }
-    let skip_matchers =
-        Vec::from_iter(arguments.skipped_tests.iter().map(|filter| create_matcher(executables, filter)));
     let mut skipped_names = Vec::new();
     executables.retain_mut(|Candidate { test_names, description, .. }| {
         let names = test_names.extract_if(.., |name| skip_matchers.iter().any(|is_skipped| is_skipped(name)));

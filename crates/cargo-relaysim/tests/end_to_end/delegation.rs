@@ -43,12 +43,21 @@ fn cargo_test_runs_seeds_in_the_simulation_build() {
     run_schedule(&format!("--release --jobs 1 {command}"), "client")
         .assert_exit_code(101)
         .assert_contains("planted error");
-    for orphaned_command in ["renamed", "renamed --test sim", "fails_on_seed_20 --test other"] {
+    for orphaned_command in
+        ["renamed", "renamed --lib", "fails_on_seed_20 -p old --only old/test/sim", "fails_on_seed_20 --test other"]
+    {
         run_schedule(orphaned_command, "client").assert_exit_code(101).assert_contains("selects no test");
     }
+    run_schedule("--known-failures a.toml", "absent-host").assert_exit_code(0);
+    project.append_to_file("Cargo.toml", "[features]\ndisabled = []");
+    project.append_to_file(
+        "tests/sim.rs",
+        &format!("#[cfg(feature = \"disabled\")] {}", format_client_test("gated", "()")),
+    );
     run_schedule("gated --features disabled", "client").assert_exit_code(0);
     let other_tests = ["fails_on_seed_20", "elsewhere"].map(|name| format_client_test(name, "()")).concat();
     project.write_file("tests/other.rs", format!("mod nested {{ {other_tests} }}"));
+    run_schedule("--schedule a.toml --skip fails_on_seed_20", "absent-host").assert_exit_code(0);
     run_schedule("elsewhere", "absent-host").assert_exit_code(0);
     project.run_cargo(&["test", "--test=other", "elsewhere"]).assert_exit_code(101).assert_contains("absent-host");
     run_schedule(&format!("{command} --test other"), "client").assert_exit_code(0);

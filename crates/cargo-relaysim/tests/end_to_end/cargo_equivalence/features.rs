@@ -207,10 +207,30 @@ fn no_test_is_omitted_because_of_a_reexport_or_an_equal_name() {
     let output = project.run_campaign(&["reconnect", "--seeds=0"]).assert_passed(2);
     output.assert_contains("nested::reconnect").assert_contains("does not select shadowed::reconnect");
 
+    project.run_campaign(&["shadowed::reconnect", "--skip=reconnect", "--seeds=0"]).assert_passed(1);
+    project.write_package(
+        "crates/aliased",
+        format_package("aliased") + "[dev-dependencies]\nsupport.path = '../support'",
+        "",
+    );
+    project.write_file("crates/aliased/tests/sim.rs", format!("extern crate support as relaysim; {test}"));
+    project.run_campaign(ONE_SEED).assert_passed(4);
+
     let failing_test = format_client_test("reconnect", "assert!(false)");
     project.write_file(
         "crates/reexported/tests/sim.rs",
         format!("const _: () = {{ {test} }}; const _: () = {{ {failing_test} }};"),
     );
     project.run_campaign(&["--seeds=0", "-p=reexported"]).assert_exit_code(2).assert_contains("2 tests named");
+}
+
+#[test]
+fn feature_of_a_dependency_does_not_reach_an_unselected_member() {
+    let project = Project::new("two-codecs");
+    project.append_to_file("Cargo.toml", "codec.path = '../codec'\n[workspace]\nmembers = ['legacy']");
+    project.write_package("../codec", format_package("codec") + "[features]\nfec = []", "");
+    project.write_package("../old-codec", format_package("codec").replace("0.1.0", "0.0.1"), "");
+    project.write_package("legacy", format_package("legacy") + "[dependencies]\ncodec.path = '../../old-codec'", "");
+    project.write_file("tests/sim.rs", format_client_test("passes", "()"));
+    project.run_campaign(&["--seeds=0", "--features=codec/fec"]).assert_passed(1);
 }
