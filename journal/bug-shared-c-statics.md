@@ -12,7 +12,6 @@ Found by the independent tests of the guard and of dynamic builds. The set-up fu
 ## Fix
 
 Each process repeats the constructors of C, like those of Rust, if they leave heap memory, draw entropy or read the process ID.
-Only those that changed an isolated variable are repeated, which leaves out libstdc++ and aws-lc, whose variables are shared.
 
 After the set-up function has modified a C variable, hosts inherit the values, so its objects stay valid. A host's modification is then
 `shared_static`. Sharing only the modified library was rejected: the executable does not tell which archive a variable is from, and that
@@ -22,6 +21,19 @@ The writable segment of each shared library outside the C runtime is paged as on
 
 A first version crashed in every dynamic build. lld appends the targets of copy relocations after the aligned end of the paged
 section, which shifted the page indices of the libraries. Those few variables are now exchanged one by one.
+
+An independent test of the first version found these regressions:
+
+| Fault | Fix |
+| --- | --- |
+| Hosts lost registrations that changed only the heap | Every constructor from the first that modifies a C variable is repeated |
+| Hosts lost a Rust constructor's call into C | The two languages are then repeated together |
+| A restart reset a variable of `share_statics` | Sharing a constructed variable stops the repetition, and hosts inherit the others |
+| Lazy binding counted as a modification, so zlib's `crc32` in the set-up function was `shared_static` | Undone: shared libraries are then shared as before, and invariants may use them |
+| A constructor's floating-point mode did not reach hosts | Each process starts with it |
+| Linking GLib or libsystemd failed every seed | A library's constructor first reads a clock of 0, and each process repeats it with its own. libcap's `prctl` gets an error |
+
+State that an inherited C variable points to is still shared without notice.
 
 ## Cost
 

@@ -7,7 +7,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 static OPTIONS: OnceLock<GuardOptions> = OnceLock::new();
 static IS_RUNNING: SignalFlag = SignalFlag::new();
-pub static HAS_READ_PROCESS_ID: SignalFlag = SignalFlag::new();
+/// Set by a read of the process ID, and by a library constructor's read of a clock.
+pub static HAS_READ_PROCESS_STATE: SignalFlag = SignalFlag::new();
+/// A constructor of a shared library is running before the set-up function.
+pub static IS_IN_LIBRARY_CONSTRUCTOR: SignalFlag = SignalFlag::new();
 static PROGRESS_COUNT: AtomicU64 = AtomicU64::new(0);
 
 /// # Panics

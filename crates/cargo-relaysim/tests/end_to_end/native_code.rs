@@ -60,6 +60,7 @@ fn check_verdicts(project: &Project, arguments: &[&str], known_bugs: &[&str]) ->
     verdicts.retain(|test, _| !known_bugs.contains(&test.as_str()));
     let unexpected_verdicts = verdicts.iter().filter(|(test, verdict)| match test.as_str() {
         "host_modifies_library_after_set_up" => verdict["kind"] != "shared_static",
+        "assertion_fails" => verdict["kind"] != "crash",
         _ => verdict["status"] != "passed",
     });
     let lines =
@@ -75,7 +76,12 @@ fn check_both_builds(arguments: &[&str]) -> [BTreeMap<String, Value>; 2] {
         check_verdicts(
             &DYNAMIC_PROJECT,
             arguments,
-            &["generated_code_is_guarded", "sum_of_nans_is_sent", "resolver_is_guarded"],
+            &[
+                "generated_code_is_guarded",
+                "sum_of_nans_is_sent",
+                "resolver_is_guarded",
+                "host_modifies_library_after_set_up",
+            ],
         ),
     ]
 }
@@ -113,6 +119,15 @@ fn sum_of_nans_is_equal_under_an_emulator() {
         verdict["trace_hash"].clone()
     });
     assert_eq!(actual, expected, "KNOWN BUG emulated-nan: QEMU selected the other operand");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG shared-c-statics:")]
+fn shared_library_that_the_set_up_function_has_called_needs_a_declaration() {
+    const TEST: &str = "host_modifies_library_after_set_up";
+    let verdict = &list_verdicts(&DYNAMIC_PROJECT, &[TEST])[TEST];
+    assert!(verdict["status"] != "passed", "KNOWN BUG shared-c-statics: hosts share the library");
+    assert_eq!(verdict["kind"], "shared_static");
 }
 
 #[test]

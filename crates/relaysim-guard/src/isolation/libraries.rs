@@ -18,3 +18,8 @@ pub fn add_library_statics(table: &mut StaticTable) {
     }
     table.statics.sort_by_key(|symbol| symbol.address);
 }
+
+/// A non-PIE executable lies below 4 GiB, and its libraries above.
+pub(super) fn is_in_library(address: usize) -> bool {
+    address > u32::MAX as usize
+}

@@ -61,6 +61,8 @@ pub(super) struct Threads {
     free_slots: Vec<ThreadSlot>,
     anchor_offset: usize,
     alignment: usize,
+    /// The mode that the constructors have left.
+    pub initial_float_mode: FloatMode,
     real_block_address: usize,
     thread_id_offset: usize,
     next_thread_id: u32,
@@ -121,6 +123,7 @@ impl Threads {
             free_slots: Vec::new(),
             anchor_offset: ANCHOR.with(|anchor| black_box(anchor).as_ptr().addr()) - block.start,
             alignment,
+            initial_float_mode: FloatMode::DEFAULT,
             real_block_address: block.start,
             thread_id_offset: control_block + THREAD_ID_OFFSET - block.start,
             next_thread_id: FIRST_THREAD_ID,
@@ -237,7 +240,7 @@ impl Threads {
             self.threads.push(self.get_thread(ThreadSlot::TEST));
         }
         let is_inherited = self.get_thread(self.current).process == process;
-        let float_mode = if is_inherited { FloatMode::get_current() } else { FloatMode::DEFAULT };
+        let float_mode = if is_inherited { FloatMode::get_current() } else { self.initial_float_mode };
         let slot = self.free_slots.pop().unwrap_or_else(|| {
             let layout = Layout::from_size_align(self.template.len(), self.alignment).expect("glibc's layout is valid");
             // SAFETY: the size is not zero. The guard's allocator never returns null.

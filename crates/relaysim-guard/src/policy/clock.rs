@@ -8,6 +8,11 @@ use std::time::Duration;
 
 /// Returns the virtual value of `clock`, or ends the run.
 pub fn read_clock(clock: libc::clockid_t) -> Duration {
+    // The clocks cannot be virtualized yet. Each process repeats the constructor, and that read is served or denied.
+    if state::IS_IN_LIBRARY_CONSTRUCTOR.get() {
+        state::HAS_READ_PROCESS_STATE.replace(true);
+        return Duration::ZERO;
+    }
     let Some(hooks) = state::get_active_hooks() else {
         // The hashers that `seed_process` initializes see a constant.
         return Duration::from_secs(1);

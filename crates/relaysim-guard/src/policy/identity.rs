@@ -21,7 +21,7 @@ pub fn describe_memory() -> libc::sysinfo {
 }
 
 pub fn get_process_id() -> usize {
-    state::HAS_READ_PROCESS_ID.replace(true);
+    state::HAS_READ_PROCESS_STATE.replace(true);
     let index = state::get_active_hooks().map_or(0, |hooks| (hooks.get_process_index)());
     FIRST_PROCESS_ID + index % (PROCESS_ID_LIMIT - FIRST_PROCESS_ID)
 }

@@ -65,6 +65,10 @@ unsafe fn serve_call(number: c_long, arguments: [usize; 4]) -> CallResult {
                 (second as *mut u8).copy_from(identity::AUXILIARY_VECTOR.as_ptr().cast(), size.min(third));
                 Ok(size)
             }
+            // libcap's constructor counts the capabilities with it.
+            SYS_prctl if first as c_int == PR_CAPBSET_READ => Err(EINVAL),
+            // A shared libc's own calls of `abort` bypass the guard's symbol.
+            SYS_tgkill if third as c_int == SIGABRT => super::exit::abort_process(),
             SYS_getcpu => write_result(first, 0u32).and(write_result(second, 0u32)),
             SYS_sched_getaffinity if second < size_of::<u64>() => Err(EINVAL),
             SYS_sched_getaffinity => write_result(third, 1u64).and(Ok(size_of::<u64>())),

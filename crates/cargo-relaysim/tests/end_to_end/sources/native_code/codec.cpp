@@ -1,7 +1,9 @@
 // A library that is linked statically or dynamically.
+#include <cassert>
 #include <complex>
 #include <cpuid.h>
 #include <cstdlib>
+#include <cstring>
 #include <iostream>
 #include <mutex>
 #include <sys/random.h>
@@ -22,6 +24,10 @@ static unsigned long draw_instance_id() {
 static std::vector<int> sessions{0};
 static unsigned cpu_signature = read_cpu_signature();
 static unsigned long instance_id = draw_instance_id();
+static unsigned *codec_count;
+__attribute__((constructor(200))) static void create_registry() { codec_count = new unsigned(); }
+__attribute__((constructor(201))) static void register_codec() { ++*codec_count; }
+static char *plugin_name;
 static __thread unsigned thread_count;
 
 extern "C" {
@@ -35,6 +41,9 @@ unsigned add_session() {
     return sessions.size() - 1;
 }
 
+void add_plugin() { if (!plugin_name) plugin_name = strdup("opus"); }
+unsigned count_codecs() { return *codec_count + (plugin_name != nullptr); }
+void fail_assertion() { assert(false); }
 unsigned get_cpu_signature() { return cpu_signature; }
 unsigned long get_instance_id() { return instance_id; }
 unsigned increment_thread_count() { return ++thread_count; }

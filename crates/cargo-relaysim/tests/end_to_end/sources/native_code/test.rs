@@ -21,6 +21,9 @@ const CPU_SIGNATURE: u32 = 6 << 8;
 #[link(name = "stdc++")]
 unsafe extern "C" {
     safe static frame_size: std::sync::atomic::AtomicU32;
+    safe fn add_plugin();
+    safe fn count_codecs() -> u32;
+    safe fn fail_assertion();
     safe fn add_session() -> u32;
     safe fn get_cpu_signature() -> u32;
     safe fn get_instance_id() -> u64;
@@ -39,6 +42,7 @@ static INSTANCE_ID: AtomicU64 = AtomicU64::new(0);
 static CONSTRUCTOR: extern "C" fn() = {
     extern "C" fn initialize_statics() {
         EARLY_CPU_SIGNATURE.store(std::arch::x86_64::__cpuid(1).eax.into(), Relaxed);
+        add_plugin();
         INSTANCE_ID.store(fastrand::u64(..), Relaxed);
     }
     initialize_statics
@@ -264,4 +268,14 @@ fn first_instruction_of_a_function_uses_a_static(sim: &mut Sim) {
 fn sum_of_nans_is_sent(sim: &mut Sim) {
     let add_values = |(left, right): (f64, f64)| (black_box(left) + black_box(right)).to_bits();
     send_values(sim, move || [(f64::NAN, -f64::NAN), (-f64::NAN, f64::NAN)].map(add_values).into());
+}
+
+#[relaysim::test]
+fn each_process_has_every_registration(sim: &mut Sim) {
+    add_check(sim, || assert_eq!(count_codecs(), 2));
+}
+
+#[relaysim::test]
+fn assertion_fails(sim: &mut Sim) {
+    add_check(sim, || fail_assertion());
 }
