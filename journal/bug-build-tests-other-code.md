@@ -11,7 +11,7 @@ ended with exit code 0.
 | `--workspace` without a `[workspace]` table enabled a feature | The table that the mirror adds made a mirrored dependency a member | That table excludes them |
 | A path dependency behind `--features DEPENDENCY/FEATURE` had no overflow checks | `cargo metadata --all-features` covers only the members' features | It gets those features too if a package is missing. Always passing them failed when another member had another version of the dependency |
 | A member that gets relaysim through a re-export was omitted | Only the dependency's package name was compared | The name in the manifest or in `extern crate` counts too. The attribute needs that name |
-| Settings in `[profile.relaysim]` of `.cargo/config.toml` did not reach the members | The build's per-package defaults overrode them | The build reads cargo's configuration first, also for `panic` |
+| Settings in `[profile.relaysim]` of `.cargo/config.toml` did not reach the members | The build's per-package defaults overrode them | The build reads cargo's configuration first, also for `panic`. Only a disabled check drops the default: without it, an inherited `[profile.release.package]` could turn an enabled one off |
 
 **Cost:** a build without a complete lock file queries the registry each time, and a new release starts a new campaign. A
 dynamically linked build repeats its steps after the link.

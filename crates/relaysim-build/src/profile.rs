@@ -79,7 +79,11 @@ pub(crate) fn add_profile(
             codegen-units = 256
         });
     }
-    user_package_defaults.retain(|key, _| !profile.contains_key(key) && !overrides.contains_key(key));
+    // A default that equals the user's setting stays, because it overrides an inherited `[profile.release.package]`.
+    user_package_defaults.retain(|key, default| {
+        let value = overrides.get(key).or(profile.get(key));
+        value.is_none_or(|value| value == default || value.as_str() == Some(&default.to_string()))
+    });
     if let Some(value) = user_package_defaults.get("debug-assertions") {
         for specification in logging_packages {
             // Cargo refuses two overrides that match one package.
@@ -124,6 +128,13 @@ pub(crate) fn add_profile(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn enabled_check_still_overrides_an_inherited_package_setting() {
+        let (mut manifest, overrides) = (Table::new(), toml! { overflow-checks = true });
+        add_profile(&mut manifest, &overrides, Optimization::Quick, &["relay"].into(), &[]);
+        assert_eq!(manifest["profile"]["relaysim"]["package"]["relay"].get("overflow-checks"), Some(&true.into()));
+    }
 
     #[test]
     fn inherited_override_of_a_logging_package_keeps_its_key() {

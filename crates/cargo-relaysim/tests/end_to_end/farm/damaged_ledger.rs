@@ -196,3 +196,23 @@ fn prune_frees_the_full_disk_of_an_embedded_farm() {
         assert!(farm.list_campaigns().is_empty());
     });
 }
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+#[should_panic(expected = "KNOWN BUG masked-restore:")]
+fn restore_stays_refused_after_another_coordinator_has_written() {
+    let mut farm = Farm::new(2);
+    let postgresql = start_postgresql(&mut farm);
+    let _coordinators = [0, 1].map(|index| farm.start_server(index, &["coordinator"]));
+    let body = serde_json::to_string(&ExchangeRequest { worker: "a".into(), ..Default::default() }).unwrap();
+    let mut exchange_at_next_coordinator = || {
+        farm.addresses.rotate_left(1);
+        farm.send_request(TOKEN, "POST /api/exchange", &["--json", &body]).0
+    };
+    assert_eq!(exchange_at_next_coordinator(), 200);
+    execute_sql(&postgresql, "UPDATE ledger SET revision = 0; DELETE FROM workers");
+    exchange_at_next_coordinator();
+    let status = exchange_at_next_coordinator();
+    assert_ne!(status, 200, "KNOWN BUG masked-restore: the first coordinator accepts a ledger without its commit");
+    assert_eq!(status, 503);
+}
