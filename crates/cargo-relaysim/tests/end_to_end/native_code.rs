@@ -131,6 +131,15 @@ fn shared_library_that_the_set_up_function_has_called_needs_a_declaration() {
 }
 
 #[test]
+#[should_panic(expected = "KNOWN BUG constructor-thread-local:")]
+fn thread_local_of_a_constructor_reaches_the_hosts() {
+    const TEST: &str = "constructor_sets_thread_local";
+    let verdict = &list_verdicts(&STATIC_PROJECT, &[TEST, "--parameter=checks_value=true"])[TEST];
+    assert!(verdict["kind"] != "panic", "KNOWN BUG constructor-thread-local: the host has the initial value");
+    assert_eq!(verdict["status"], "passed");
+}
+
+#[test]
 fn refused_stack_gives_no_verdict() {
     let output = run_campaign(&STATIC_PROJECT, &["stacks_are_mapped", "--runner=prlimit --data=1000000000"]);
     output.assert_exit_code(4).assert_contains("cannot map memory");

@@ -23,6 +23,7 @@ unsafe extern "C" {
     safe static frame_size: std::sync::atomic::AtomicU32;
     safe fn add_plugin();
     safe fn count_codecs() -> u32;
+    safe fn has_main_thread_mark() -> bool;
     safe fn fail_assertion();
     safe fn add_session() -> u32;
     safe fn get_cpu_signature() -> u32;
@@ -278,4 +279,12 @@ fn each_process_has_every_registration(sim: &mut Sim) {
 #[relaysim::test]
 fn assertion_fails(sim: &mut Sim) {
     add_check(sim, || fail_assertion());
+}
+
+#[relaysim::test]
+fn constructor_sets_thread_local(sim: &mut Sim) {
+    // The constructors are then not repeated.
+    sim.share_statics("c::*");
+    let checks_value = sim.get_parameter("checks_value").unwrap_or(false);
+    add_check(sim, move || assert!(!checks_value || has_main_thread_mark()));
 }
