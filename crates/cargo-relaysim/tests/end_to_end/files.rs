@@ -66,7 +66,7 @@ fn quick_dynamic_build() {
 #[cfg(target_arch = "x86_64")]
 #[ignore = "needs qemu"]
 fn optimized_build_has_equal_hashes_under_an_emulator() {
-    let project = Project::new_optimized("files");
+    let project = Project::new_for_lto("files");
     write_sources(&project);
     let emulated_arguments = ["--release", "--fresh", "--runner=qemu-x86_64 -cpu Nehalem"];
     assert_eq!(run_all_tests(&project, &["--release"], "fat"), run_all_tests(&project, &emulated_arguments, "fat"));

@@ -78,6 +78,13 @@ impl Project {
         Self::with_optimization_level(name, 3)
     }
 
+    /// For fat LTO, which occupies one core for minutes. In a shared target directory, such builds would run in sequence.
+    pub fn new_for_lto(name: &str) -> Self {
+        let mut project = Self::new_optimized(name);
+        project.target_directory.set_file_name(format!("fixture target lto {name}"));
+        project
+    }
+
     fn with_optimization_level(name: &str, level: u8) -> Self {
         let directory = create_temporary_directory();
         let root = directory.path().canonicalize().unwrap().join("with space").join(name);

@@ -158,7 +158,7 @@ fn client_that_restores_a_static_needs_no_declaration() {
 #[test]
 #[ignore = "needs qemu-user"]
 fn build_with_link_time_optimization() {
-    let project = Project::new_optimized("statics");
+    let project = Project::new_for_lto("statics");
     write_sources(&project);
     let run_campaign = |arguments: &[&str]| {
         let mut command = project.create_relaysim_command(&CAMPAIGN_ARGUMENTS);

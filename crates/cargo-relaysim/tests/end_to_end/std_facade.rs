@@ -143,7 +143,7 @@ fn quick_dynamic_build() {
 #[cfg(target_arch = "x86_64")]
 #[ignore = "needs qemu-user"]
 fn optimized_build_has_equal_hashes_under_an_emulator() {
-    let project = Project::new_optimized("std_facade");
+    let project = Project::new_for_lto("std_facade");
     write_sources(&project);
     let run_campaign = |arguments: &[&str]| {
         let mut command =
