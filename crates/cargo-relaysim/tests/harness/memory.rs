@@ -49,8 +49,8 @@ fn addresses_after_reclamation_are_equal_in_every_execution() {
 
 #[test]
 fn shared_values_of_dead_incarnations_stay_valid() {
-    for (size_kib, restart_count) in [("5", "220"), ("200", "220"), ("4000", "50")] {
-        let parameters = [("size_kib", size_kib), ("restart_count", restart_count)];
+    for size_kib in ["5", "200", "4000"] {
+        let parameters = [("size_kib", size_kib), ("restart_count", "220")];
         let summary = execute_request(&create_request_with("scenarios::memory::shared_values", &parameters)).summary;
         assert_eq!(summary.result, RunResult::Passed, "{size_kib}");
     }

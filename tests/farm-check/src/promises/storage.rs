@@ -70,7 +70,13 @@ fn check_save_order(evidence: &Evidence, histories: &SeedHistories, uploads: &Up
     }
 }
 
-fn check_replay(evidence: &Evidence, uploads: &Uploads, key: &str, expected: &[String], violations: &mut Violations) {
+fn check_replay(
+    evidence: &Evidence,
+    uploads: &Uploads,
+    key: &str,
+    expected: &[Vec<String>],
+    violations: &mut Violations,
+) {
     let download = evidence.bundle_digests.get(key);
     let uploads = uploads.get(&*format!("/bundles/{key}")).into_iter().flatten();
     let uploaded_digests = uploads.filter_map(|(_, digest)| digest.as_str()).dedup().collect_vec();
@@ -80,19 +86,23 @@ fn check_replay(evidence: &Evidence, uploads: &Uploads, key: &str, expected: &[S
     });
     if let Some(digest) = digest {
         let output = evidence.replay_outputs.get(digest);
-        let is_match = matches!(output, Some(Ok(text)) if expected.iter().all(|part| text.contains(part)));
+        let is_match = matches!(output, Some(Ok(text)) if expected.iter().any(|parts| parts.iter().all(|part| text.contains(part))));
         violations.check_promise(Promise::Replay, is_match, || {
-            format!("the replay of {key} gave {output:?}, expected {expected:?}")
+            format!("the replay of {key} gave {output:?}, expected one of {expected:?}")
         });
     }
 }
 
-fn list_expected_replay_texts(outcome: &Value, is_deterministic: bool) -> Vec<String> {
+/// Returns the parts of each acceptable output.
+fn list_expected_replay_texts(outcome: &Value, is_deterministic: bool) -> Vec<Vec<String>> {
     let hash = outcome["trace_hash"].as_str().unwrap_or("null");
+    let matching = vec!["exit status: 0".into(), format!("matched the record: trace hash {hash}")];
     match parse_divergent_hashes(outcome) {
-        Some((first, second)) => ["exit status: 3", "records two executions", first, second].map(String::from).into(),
+        Some((first, second)) => {
+            vec![["exit status: 3", "records two executions", first, second].map(String::from).into()]
+        }
         // Two executions can agree by chance, and the replay still differ.
-        None if !is_deterministic => vec![format!("hash {hash}")],
-        None => vec!["exit status: 0".into(), format!("matched the record: trace hash {hash}")],
+        None if !is_deterministic => vec![matching, vec!["exit status: 3".into(), format!("hash {hash}")]],
+        None => vec![matching],
     }
 }
