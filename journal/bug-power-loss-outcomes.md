@@ -17,9 +17,25 @@ A new private mapping also missed the stores of a shared one. It now stores them
 **Cost.** A repeated write to an unsynced block copies that block. The property test of `contents.rs` accepted the synced and the latest
 value of each byte; it now also accepts that before the latest write to its block.
 
-**Still open.** A sync of any directory that changed later syncs all earlier changes, as a commit of ext4's journal does, although POSIX
-does not promise it. Losing the changes of each directory independently was not built; see [file-system.md](file-system.md#power-loss).
-Older versions of a block, and versions between two truncations, never appear.
+## Directories, the size limit and earlier versions
 
-**Tests.** `end_to_end/sources/processes/files.rs` and `merged_changes_are_lost_together_until_their_directory_is_synced`.
-`sync_of_another_directory_fails_by_seed` is expected to fail.
+These three were recorded limits of the first fix.
+
+| Never lost | Cause | Fix |
+| --- | --- | --- |
+| A rename, after a sync of any directory that changed later | One ordered log per host | A graph of changes. Each depends on the previous one of its directories, and a sync stores only what its directory depends on |
+| Any change, with more than 256 MiB of files | All hosts were synced to free deleted files | Nothing is synced. Deleted files have their own limit, and a read of a restored one that was discarded is `unsupported` |
+| A version between two truncations, or an older one of a block | Only the latest was kept | Each file keeps one earlier version, a uniform sample by the run's seed |
+
+Independent entries had been rejected because they can duplicate a directory or make a cycle. A rename is one change, and depends
+on the links of its destination's ancestors. The latest surviving move of a cycle would thus have had that cycle when it was made.
+Old changes are merged only if every possible sync stores all or none of them.
+
+A sync of a new directory also stores its creation. POSIX does not promise that, but `create_dir_all` without a sync of the parent is
+in `examples/deployed-relay` too, and is safe on the journaling file systems. The creation is a change of its own, or such a sync would
+store the other entries of the parent.
+
+**Cost.** A program that syncs the wrong directory now fails. Files can take three times 256 MiB. The property test of `contents.rs`
+accepted the last two versions of a byte, and now accepts each one since the last sync.
+
+**Tests.** `end_to_end/sources/processes/files.rs`, and those of `filesystem/tree.rs` and `contents.rs`.

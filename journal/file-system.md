@@ -34,7 +34,7 @@ The data is on the side heap, and is not scanned for pointers. On the run's heap
 Appended data survives as a prefix, as with ext4's ordered mode, and overwritten blocks survive independently. "None" and
 "all" are each drawn in at least a third and a ninth of the cases: with a uniform draw, a long file would almost never be
 empty. There is no background write-back, because a program cannot rely on its timing. Only the synced and the latest
-version are kept, so a version in between never appears. No other model was built.
+version are kept, so a version in between never appears. [Both limits were later removed](bug-power-loss-outcomes.md).
 
 Destructors of a killed process run to free memory. Their file calls fail, or a `BufWriter` would flush after `SIGKILL`.
 

@@ -102,12 +102,6 @@ fn fast_mac_equals_that_of_another_implementation() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG unrelated-directory-sync:")]
-fn sync_of_another_directory_fails_by_seed() {
-    check_known_bug("unrelated-directory-sync", "sync_of_another_directory_fails_by_seed", "passed");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN BUG descriptor-of-a-clone:")]
 fn clone_keeps_its_descriptor_in_tokio() {
     check_known_bug("descriptor-of-a-clone", "clone_keeps_its_descriptor_in_tokio", "the descriptor has changed");

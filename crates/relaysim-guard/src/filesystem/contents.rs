@@ -61,6 +61,13 @@ impl Version {
     }
 }
 
+/// The unsynced changes of a file at an earlier time.
+struct Snapshot {
+    blocks: BTreeMap<usize, Rc<[u8; BLOCK_SIZE]>>,
+    min_length: usize,
+    length: usize,
+}
+
 #[derive(Default)]
 pub struct Contents {
     current: Version,
@@ -70,6 +77,10 @@ pub struct Contents {
     superseded_blocks: BTreeMap<usize, Rc<[u8; BLOCK_SIZE]>>,
     /// The shortest length since the last sync.
     min_length: usize,
+    /// A uniform sample of the unsynced versions that a truncation or a write has replaced, and their number.
+    snapshot: Option<Box<Snapshot>>,
+    replaced_count: usize,
+    pub(super) sampling_seed: u64,
 }
 
 impl Contents {
@@ -93,7 +104,37 @@ impl Contents {
         (offset >= self.current.discarded_length).then_some(length)
     }
 
+    fn has_unsynced_changes(&self) -> bool {
+        !self.unsynced_blocks.is_empty() || [self.min_length, self.current.length] != [self.synced.length; 2]
+    }
+
+    /// Precedes a change that replaces the current version, which the kernel may have written back.
+    fn sample_version(&mut self) {
+        let mut rng = fastrand::Rng::with_seed(self.sampling_seed);
+        self.replaced_count += 1;
+        if rng.usize(..self.replaced_count) == 0 {
+            let blocks =
+                self.unsynced_blocks.iter().map(|&index| (index, self.current.blocks[&index].clone())).collect();
+            self.snapshot =
+                Some(Box::new(Snapshot { blocks, min_length: self.min_length, length: self.current.length }));
+        }
+        self.sampling_seed = rng.get_seed();
+    }
+
+    fn restore_snapshot(&mut self, Snapshot { blocks, min_length, length }: Snapshot) {
+        self.current = self.synced.clone();
+        self.current.set_length(min_length);
+        (self.current.length, self.min_length) = (length, min_length);
+        self.unsynced_blocks = blocks.keys().copied().collect();
+        self.superseded_blocks.clear();
+        self.current.blocks.extend(blocks);
+    }
+
     pub fn write_at(&mut self, offset: usize, bytes: &[u8]) {
+        let end = self.current.length.min(offset + bytes.len());
+        if offset < end && self.unsynced_blocks.range(offset / BLOCK_SIZE..end.div_ceil(BLOCK_SIZE)).next().is_some() {
+            self.sample_version();
+        }
         for (index, block_range, range) in split_transfer(offset, bytes.len()).filter(|_| !bytes.is_empty()) {
             if !self.unsynced_blocks.insert(index) && offset + range.end <= self.min_length {
                 self.superseded_blocks.insert(index, self.current.blocks[&index].clone());
@@ -106,6 +147,9 @@ impl Contents {
     }
 
     pub fn set_length(&mut self, length: usize) {
+        if length < self.current.length && self.has_unsynced_changes() {
+            self.sample_version();
+        }
         self.current.set_length(length);
         self.unsynced_blocks.split_off(&length.div_ceil(BLOCK_SIZE));
         self.superseded_blocks.split_off(&(length / BLOCK_SIZE));
@@ -113,6 +157,7 @@ impl Contents {
     }
 
     pub fn sync_data(&mut self) {
+        self.discard_snapshot();
         self.write_back(self.current.length, || true);
     }
 
@@ -133,11 +178,14 @@ impl Contents {
 
     /// Keeps none, a part or all of the unsynced changes. Returns whether any was lost.
     pub fn lose_power(&mut self, rng: &mut fastrand::Rng) -> bool {
-        if self.unsynced_blocks.is_empty() && [self.min_length, self.current.length] == [self.synced.length; 2] {
+        let snapshot = self.snapshot.take().filter(|_| rng.usize(..3) == 0);
+        self.discard_snapshot();
+        let is_restored = snapshot.map(|snapshot| self.restore_snapshot(*snapshot)).is_some();
+        if !self.has_unsynced_changes() {
             return false;
         }
-        let mut has_loss = rng.usize(..3) == 0;
-        if !has_loss {
+        let mut has_loss = is_restored || rng.usize(..3) == 0;
+        if is_restored || !has_loss {
             let mut length = self.min_length + draw_surviving_count(rng, self.current.length - self.min_length);
             if length < self.current.length {
                 (length, has_loss) = ((length / SECTOR_SIZE * SECTOR_SIZE).max(self.min_length), true);
@@ -157,6 +205,7 @@ impl Contents {
         }
         (self.current, self.min_length) = (self.synced.clone(), self.synced.length);
         self.unsynced_blocks.clear();
+        self.superseded_blocks.clear();
         has_loss
     }
 
@@ -166,6 +215,16 @@ impl Contents {
             self.current.blocks.get(index).is_none_or(|current_block| !Rc::ptr_eq(block, current_block))
         };
         self.current.blocks.len() + self.superseded_blocks.len() + self.synced.blocks.iter().filter(is_replaced).count()
+    }
+
+    /// Returns the number of blocks that only an earlier unsynced version has.
+    pub fn count_snapshot_blocks(&self) -> usize {
+        let blocks = self.snapshot.iter().flat_map(|snapshot| snapshot.blocks.values());
+        blocks.filter(|block| Rc::strong_count(block) == 1).count()
+    }
+
+    pub fn discard_snapshot(&mut self) {
+        (self.snapshot, self.replaced_count) = (None, 0);
     }
 
     /// Frees all blocks. The file keeps its length, and what is appended later can be read.
@@ -192,8 +251,8 @@ mod tests {
     }
 
     fn list_outcomes(initial_bytes: &'static [u8], edit: impl Fn(&mut Contents)) -> BTreeSet<Vec<u8>> {
-        let run_seed = |seed| {
-            let mut contents = Contents::new(initial_bytes);
+        let run_seed = |seed: u64| {
+            let mut contents = Contents { sampling_seed: !seed, ..Contents::new(initial_bytes) };
             edit(&mut contents);
             let (latest_bytes, has_loss) =
                 (read_all(&contents), contents.lose_power(&mut fastrand::Rng::with_seed(seed)));
@@ -209,15 +268,15 @@ mod tests {
             ..Default::default()
         })]
         #[test]
-        fn each_byte_after_a_power_loss_is_synced_or_one_of_its_last_two_versions(
+        fn each_byte_after_a_power_loss_is_from_a_version_since_the_last_sync(
             steps in prop::collection::vec((0..6, 0..3 * BLOCK_SIZE, 1..2 * BLOCK_SIZE, any::<u8>()), 0..24),
         ) {
             const INITIAL_BYTES: &[u8] = &[7; 5000];
             let (mut contents, mut latest, mut synced) =
                 (Contents::new(INITIAL_BYTES), INITIAL_BYTES.to_vec(), INITIAL_BYTES.to_vec());
-            // The file before the latest write to each block, since the last sync.
-            let mut previous_versions = BTreeMap::<usize, Vec<u8>>::new();
+            let mut previous_versions = Vec::<Vec<u8>>::new();
             for (operation, offset, length, byte) in steps {
+                previous_versions.push(latest.clone());
                 match operation {
                     0 => {
                         contents.set_length(offset);
@@ -232,8 +291,7 @@ mod tests {
                         contents.lose_power(&mut fastrand::Rng::with_seed(offset as u64));
                         let actual = read_all(&contents);
                         let is_known = |(index, byte): (usize, _)| {
-                            let previous = previous_versions.get(&(index / BLOCK_SIZE)).and_then(|bytes| bytes.get(index));
-                            [synced.get(index), previous, latest.get(index)].contains(&Some(byte))
+                            previous_versions.iter().any(|bytes| bytes.get(index) == Some(byte))
                         };
                         assert!(actual.iter().enumerate().all(is_known) && (synced != latest || actual == synced));
                         previous_versions.clear();
@@ -241,7 +299,6 @@ mod tests {
                     }
                     _ => {
                         contents.write_at(offset, &vec![byte; length]);
-                        previous_versions.extend(split_transfer(offset, length).map(|(index, ..)| (index, latest.clone())));
                         latest.resize(latest.len().max(offset + length), 0);
                         latest[offset..][..length].fill(byte);
                     }
@@ -258,6 +315,20 @@ mod tests {
             contents.write_at(0, b"new");
         });
         assert_eq!(outcomes, ["", "new", "old"].map(Vec::from).into());
+    }
+
+    #[test]
+    fn any_version_between_two_truncations_or_writes_can_survive() {
+        let list_versions = |truncates: bool| {
+            list_outcomes(b"old", |contents| {
+                for text in ["one", "two", "six", "ten"] {
+                    truncates.then(|| contents.set_length(0));
+                    contents.write_at(0, text.as_bytes());
+                }
+            })
+        };
+        assert_eq!(list_versions(true), ["", "old", "one", "two", "six", "ten"].map(Vec::from).into());
+        assert_eq!(list_versions(false), ["old", "one", "two", "six", "ten"].map(Vec::from).into());
     }
 
     #[test]

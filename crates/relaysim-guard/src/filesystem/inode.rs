@@ -25,8 +25,6 @@ pub struct Inode {
     pub permissions: Cell<u32>,
     pub link_count: Cell<u32>,
     pub modification_ns: Cell<i64>,
-    /// The number of the host's changes, up to the latest one in this directory.
-    pub(super) change_count: Cell<usize>,
     /// The test has declared or written the file.
     pub is_input: Cell<bool>,
     pub has_reader: Cell<bool>,
@@ -37,18 +35,8 @@ pub struct Inode {
 impl Inode {
     pub(super) fn new(kind: InodeKind, number: u64) -> Rc<Self> {
         let permissions = Cell::new(if matches!(kind, InodeKind::Directory(_)) { 0o755 } else { 0o600 });
-        let (link_count, modification_ns, change_count, is_input, has_reader, link) = Default::default();
-        Rc::new(Self {
-            kind,
-            number,
-            permissions,
-            link_count,
-            modification_ns,
-            change_count,
-            is_input,
-            has_reader,
-            link,
-        })
+        let (link_count, modification_ns, is_input, has_reader, link) = Default::default();
+        Rc::new(Self { kind, number, permissions, link_count, modification_ns, is_input, has_reader, link })
     }
 
     /// Returns the `S_IFMT` bits.

@@ -1,6 +1,7 @@
 //! The in-memory file system of one host, and what a power loss leaves of it (journal/file-system.md).
 #![forbid(unsafe_code)]
 
+mod change_log;
 mod contents;
 mod inode;
 mod system_files;

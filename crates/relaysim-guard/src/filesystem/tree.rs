@@ -1,23 +1,20 @@
 //! Path resolution, and changes of directories.
-//!
-//! As in a journaling file system, each change is atomic, and the changes reach the disk in their order.
 
-use super::{Contents, Errno, Inode, InodeKind, draw_surviving_count};
+use super::change_log::ChangeLog;
+use super::{Contents, Errno, Inode, InodeKind};
 use libc::{EBUSY, EEXIST, EINVAL, EISDIR, ELOOP, ENAMETOOLONG, ENOENT, ENOTDIR, ENOTEMPTY, W_OK, X_OK};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
 
 pub(super) const DEFAULT_UMASK: u32 = 0o022;
 const MAX_NAME_LENGTH: usize = 255;
 const MAX_SYMLINK_COUNT: u32 = 40;
-/// Older unsynced changes are merged into one.
-const MAX_SEPARATE_CHANGE_COUNT: usize = 4096;
 
 /// A name in a directory, and its inode if it has one.
 #[derive(Clone)]
 pub struct Entry {
-    directory: Rc<Inode>,
-    name: Vec<u8>,
+    pub(super) directory: Rc<Inode>,
+    pub(super) name: Vec<u8>,
     pub inode: Option<Rc<Inode>>,
 }
 
@@ -60,47 +57,34 @@ impl Entry {
     }
 }
 
-/// The unsynced change of one entry.
-struct Update {
-    /// Has the inode from before the change.
-    previous_entry: Entry,
-    inode_number: Option<u64>,
-}
-
 pub struct Tree {
     root: Rc<Inode>,
     pub working_directory: Rc<Inode>,
     /// That of the host's process.
     pub umask: u32,
-    /// The net effect of the changes before `unsynced_changes`, by the number of the directory and the name.
-    merged_change: BTreeMap<(u64, Vec<u8>), Update>,
-    /// Oldest first.
-    unsynced_changes: VecDeque<Vec<Update>>,
-    /// The number of all changes so far, and of the synced ones.
-    change_count: usize,
-    synced_count: usize,
+    pub change_log: ChangeLog,
     inodes: Vec<Weak<Inode>>,
     last_inode_number: u64,
     /// The host's wall clock.
     pub now_ns: i64,
+    /// Seeds the [`Contents`] of each new file.
+    pub rng: fastrand::Rng,
 }
 
 impl Tree {
     pub(super) fn new() -> Self {
         let root = Inode::new(InodeKind::Directory(Default::default()), 1);
         root.link_count.set(1);
-        let (working_directory, unsynced_changes) = (root.clone(), VecDeque::new());
+        let working_directory = root.clone();
         Self {
             root,
             working_directory,
             umask: DEFAULT_UMASK,
-            merged_change: BTreeMap::new(),
-            unsynced_changes,
-            change_count: 0,
-            synced_count: 0,
+            change_log: ChangeLog::default(),
             inodes: Vec::new(),
             last_inode_number: 1,
             now_ns: 0,
+            rng: fastrand::Rng::with_seed(0),
         }
     }
 
@@ -146,38 +130,14 @@ impl Tree {
         self.last_inode_number += 1;
         let inode = Inode::new(kind, self.last_inode_number);
         inode.modification_ns.set(self.now_ns);
+        _ = inode.borrow_contents().map(|mut contents| contents.sampling_seed = self.rng.u64(..));
         self.inodes.push(Rc::downgrade(&inode));
         inode
     }
 
     fn apply_change<const COUNT: usize>(&mut self, entries: [Entry; COUNT]) {
-        let updates = entries.map(|Entry { directory, name, inode }| {
-            directory.modification_ns.set(self.now_ns);
-            directory.change_count.set(self.change_count + 1);
-            let inode_number = inode.as_ref().map(|inode| inode.number);
-            Update {
-                previous_entry: Entry { inode: directory.replace_entry(&name, inode), directory, name },
-                inode_number,
-            }
-        });
-        self.change_count += 1;
-        self.unsynced_changes.push_back(updates.into());
-        self.merge_old_changes(MAX_SEPARATE_CHANGE_COUNT);
-    }
-
-    /// Merges all but the latest `separate_count` changes, which frees the files that they created and removed.
-    pub fn merge_old_changes(&mut self, separate_count: usize) {
-        for mut update in
-            self.unsynced_changes.drain(..self.unsynced_changes.len().saturating_sub(separate_count)).flatten()
-        {
-            let key = (update.previous_entry.directory.number, update.previous_entry.name.clone());
-            if let Some(earlier_update) = self.merged_change.remove(&key) {
-                update.previous_entry = earlier_update.previous_entry;
-            }
-            if update.previous_entry.inode.as_ref().map(|inode| inode.number) != update.inode_number {
-                self.merged_change.insert(key, update);
-            }
-        }
+        entries.iter().for_each(|entry| entry.directory.modification_ns.set(self.now_ns));
+        self.change_log.apply_change(&entries);
     }
 
     pub fn add_link(&mut self, entry: Entry, inode: Rc<Inode>) -> Result<(), Errno> {
@@ -238,46 +198,28 @@ impl Tree {
         self.inodes.iter().filter_map(Weak::upgrade).collect()
     }
 
-    /// Syncs the data of a file, or the entries of a directory with all changes before them.
+    /// Syncs the data of a file, or the entries of a directory.
     pub fn sync_inode(&mut self, inode: &Rc<Inode>) {
         if let Ok(mut contents) = inode.borrow_contents() {
             return contents.sync_data();
         }
-        self.sync_changes(inode.change_count.get());
-    }
-
-    /// Syncs the first `count` changes, and those that are merged with one of them.
-    fn sync_changes(&mut self, count: usize) {
-        if count > self.synced_count {
-            self.merged_change.clear();
-            self.unsynced_changes.drain(..self.unsynced_changes.len().saturating_sub(self.change_count - count));
-            self.synced_count = self.change_count - self.unsynced_changes.len();
-        }
-    }
-
-    pub fn sync_directories(&mut self) {
-        self.sync_changes(self.change_count);
+        self.change_log.sync_directory(inode);
     }
 
     pub fn sync_all(&mut self) {
-        self.sync_directories();
+        self.change_log = ChangeLog::default();
         self.list_inodes().iter().for_each(|inode| self.sync_inode(inode));
     }
 
     /// Drops a part of what is not synced, and returns the affected paths.
     pub fn lose_power(&mut self, rng: &mut fastrand::Rng) -> BTreeSet<Vec<u8>> {
-        let (mut paths, mut changes) = (BTreeSet::new(), std::mem::take(&mut self.unsynced_changes));
-        if !self.merged_change.is_empty() {
-            changes.push_front(std::mem::take(&mut self.merged_change).into_values().collect());
-        }
-        self.synced_count = self.change_count;
-        let surviving_count = draw_surviving_count(rng, changes.len());
-        for updates in changes.into_iter().skip(surviving_count).rev() {
-            // The parents of directories can form a cycle until a merged change has been undone completely.
-            let entries = Vec::from_iter(updates.into_iter().rev().map(|update| update.previous_entry));
-            paths.extend(entries.iter().map(|entry| entry.directory.get_child_path(&entry.name)));
-            for Entry { directory, name, inode } in entries {
-                directory.replace_entry(&name, inode);
+        let mut inodes = self.list_inodes();
+        let mut paths = std::mem::take(&mut self.change_log).lose_power(rng);
+        // The entries of a lost directory do not count as links.
+        while let Some(inode) = inodes.pop() {
+            if let (0, Ok(mut entries)) = (inode.link_count.get(), inode.borrow_entries()) {
+                let children = std::mem::take(&mut *entries).into_values();
+                inodes.extend(children.inspect(|child| child.link_count.update(|count| count - 1)));
             }
         }
         for inode in self.list_inodes().iter().filter(|inode| inode.link_count.get() > 0) {
@@ -290,6 +232,7 @@ impl Tree {
 
 #[cfg(test)]
 mod tests {
+    use super::super::change_log::MAX_SEPARATE_CHANGE_COUNT;
     use super::*;
 
     fn find_entry(tree: &Tree, path: &str) -> Entry {
@@ -334,6 +277,71 @@ mod tests {
         let list_outcomes = |directory| BTreeSet::from_iter((0..12).map(|seed| run_seed(seed, directory)));
         assert_eq!(list_outcomes("unchanged"), [[false, true], [true, false]].into());
         assert_eq!(list_outcomes("/"), [[false, true]].into());
+    }
+
+    /// Returns the inodes below `directory`, once for each link.
+    fn list_descendants(directory: &Rc<Inode>) -> Vec<Rc<Inode>> {
+        let children = directory.borrow_entries().map_or(Vec::new(), |entries| entries.values().cloned().collect());
+        children.iter().flat_map(list_descendants).chain([directory.clone()]).collect()
+    }
+
+    #[test]
+    fn synced_inodes_stay_reachable_once_after_random_changes() {
+        for seed in 0..2000 {
+            let (mut tree, mut rng) = (Tree::new(), fastrand::Rng::with_seed(seed));
+            let mut synced_numbers = BTreeSet::new();
+            for _ in 0..80 {
+                let inodes = list_descendants(&tree.root);
+                let directories = Vec::from_iter(inodes.iter().filter(|inode| inode.is_directory()));
+                let [first, second] = [(); 2].map(|()| {
+                    tree.resolve_path(rng.choice(&directories).unwrap(), &[rng.u8(b'a'..=b'c')], false).unwrap()
+                });
+                match rng.u8(..16) {
+                    operation @ 0..6 => {
+                        let kind = match operation {
+                            0..4 => InodeKind::Directory(Default::default()),
+                            _ => InodeKind::File(Default::default()),
+                        };
+                        let inode = tree.create_inode(kind);
+                        _ = tree.add_link(first, inode);
+                    }
+                    6..12 => _ = tree.rename_link(first, second),
+                    12..14 => _ = tree.remove_link(first, rng.bool()),
+                    14 => tree.change_log.merge_old_changes(rng.usize(..4)),
+                    _ => {
+                        tree.sync_inode(&first.directory);
+                        synced_numbers
+                            .extend(first.directory.borrow_entries().unwrap().values().map(|inode| inode.number));
+                    }
+                }
+                synced_numbers =
+                    &synced_numbers & &list_descendants(&tree.root).iter().map(|inode| inode.number).collect();
+            }
+            tree.lose_power(&mut rng);
+            let inodes = list_descendants(&tree.root);
+            for inode in &inodes {
+                let entry = tree.resolve_path(&tree.root, &inode.get_path(), false).unwrap();
+                assert!(inode.link_count.get() == 1 && Rc::ptr_eq(inode, &entry.inode.unwrap()), "seed {seed}");
+            }
+            assert!(synced_numbers.is_subset(&inodes.iter().map(|inode| inode.number).collect()), "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn files_that_pass_through_unsynced_directories_are_freed() {
+        let mut tree = Tree::new();
+        let paths = Vec::from_iter((0..9).map(|index| format!("{index}/job")));
+        paths.iter().for_each(|path| _ = tree.install_file(format!("{path}.lock").as_bytes(), b"").unwrap());
+        for index in 0..3 * MAX_SEPARATE_CHANGE_COUNT {
+            let file = tree.create_inode(InodeKind::File(Default::default()));
+            let route = [0, 1 + index % 7, 8].map(|index| &paths[index]);
+            tree.add_link(find_entry(&tree, route[0]), file).unwrap();
+            route
+                .windows(2)
+                .for_each(|pair| tree.rename_link(find_entry(&tree, pair[0]), find_entry(&tree, pair[1])).unwrap());
+            tree.remove_link(find_entry(&tree, route[2]), false).unwrap();
+        }
+        assert!(tree.list_inodes().len() < MAX_SEPARATE_CHANGE_COUNT);
     }
 
     #[test]

@@ -101,6 +101,10 @@ impl FileMapping {
 pub(super) struct FileMappings(BTreeMap<usize, FileMapping>);
 
 impl FileMappings {
+    pub(super) fn iterate_inodes(&self) -> impl Iterator<Item = &Rc<Inode>> {
+        self.0.values().map(|mapping| &mapping.inode)
+    }
+
     fn iterate_shared_mappings(&self, inode: &Inode) -> impl Iterator<Item = &FileMapping> + Clone {
         self.0.values().filter(|mapping| mapping.is_shared && std::ptr::eq(&*mapping.inode, inode))
     }

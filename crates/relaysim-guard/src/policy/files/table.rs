@@ -3,14 +3,14 @@
 use super::file_mappings::FileMappings;
 use super::missing_paths::list_missing_paths;
 use super::open_file::OpenFile;
-use crate::filesystem::{BLOCK_SIZE, Errno, Inode, Tree, create_system_tree};
+use crate::filesystem::{BLOCK_SIZE, Contents, Errno, Inode, Tree, create_system_tree};
 use crate::memory::heaps::with_side_heap;
 use crate::policy::CallResult;
 use crate::policy::escape::Escape;
 use crate::state;
 use relaysim_format::{FileContext, FileSystems, HostId};
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::cell::RefMut;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::c_int;
 use std::io;
 use std::ops::Range;
@@ -23,7 +23,7 @@ pub(super) const DESCRIPTORS: Range<c_int> = 1 << 28..1 << 29;
 const LOCAL_NAMES: &str = "127.0.0.1 localhost\n::1 localhost\n";
 const MAX_DESCRIPTOR_COUNT: usize = 1 << 20;
 const MAX_INODE_COUNT: usize = 2_000_000;
-/// Beyond this, contents are discarded.
+/// Beyond this, contents are discarded. Files, deleted files and earlier versions each have this limit.
 const MAX_BLOCK_COUNT: usize = (256 << 20) / BLOCK_SIZE;
 /// The usage is measured after this many blocks have been written or files created.
 const MEASUREMENT_INTERVAL: usize = MAX_BLOCK_COUNT / 4;
@@ -159,6 +159,7 @@ impl FileTable {
             let host_name = self.host_names.get(host.0 as usize).map_or("relaysim", String::as_str);
             let tree = create_system_tree(host_name, self.hosts_file.unwrap_or(LOCAL_NAMES));
             let mut tree = tree.expect("the system files do not conflict");
+            tree.rng.seed(state::get_options().map_or(0, |options| options.seed) ^ u64::from(host.0).reverse_bits());
             for (path, bytes) in state::get_options().into_iter().flat_map(|options| &options.files) {
                 // The package's absolute path can be below a system file. The relative path then still works.
                 let _ = install_input(&mut tree, path.as_bytes(), bytes);
@@ -171,45 +172,48 @@ impl FileTable {
         self.descriptors.values().filter(|(owner, _)| *owner == host).count() as u32
     }
 
-    /// Discards the largest files that `is_candidate` accepts, and those that a process has opened for reading last.
-    /// Returns whether that was enough.
-    fn discard_files(&mut self, is_candidate: fn(&Inode) -> bool) -> bool {
-        let count_blocks = |inode: &Rc<Inode>| inode.borrow_contents().map_or(0, |contents| contents.count_blocks());
+    /// Returns the files that a process can reach, and those that only a power loss can restore.
+    fn partition_inodes(&mut self) -> (Vec<Rc<Inode>>, Vec<Rc<Inode>>) {
+        let open_inodes = self.descriptors.values().map(|(_, file)| &file.inode).chain(self.mappings.iterate_inodes());
+        let open_inodes = BTreeSet::from_iter(open_inodes.map(Rc::as_ptr));
         let inodes = self.trees.values_mut().flat_map(Tree::list_inodes);
-        let mut inodes = Vec::from_iter(inodes.map(|inode| (count_blocks(&inode), inode)));
-        let mut total_count: usize = inodes.iter().map(|(count, _)| count).sum();
-        inodes.retain(|(count, inode)| *count > 0 && is_candidate(inode));
-        inodes.sort_by_key(|(count, inode)| (inode.has_reader.get(), Reverse(*count)));
-        for (count, inode) in &inodes {
-            if total_count > MAX_BLOCK_COUNT
-                && let Ok(mut contents) = inode.borrow_contents()
-            {
-                contents.discard_blocks();
-                total_count -= count;
-            }
-        }
-        total_count <= MAX_BLOCK_COUNT
+        inodes.partition(|inode| inode.link_count.get() > 0 || open_inodes.contains(&Rc::as_ptr(inode)))
     }
 
     /// Returns the inode count.
     fn discard_excess_blocks(&mut self) -> usize {
-        let is_large_log = |inode: &Inode| {
-            let is_large =
-                inode.borrow_contents().is_ok_and(|contents| contents.count_blocks() >= MEASUREMENT_INTERVAL);
-            is_large && !inode.has_reader.get()
-        };
-        // This frees the files that were created and deleted without a sync.
-        if !self.discard_files(|_| false) {
-            self.trees.values_mut().for_each(|tree| tree.merge_old_changes(0));
+        let has_excess = !select_excess_files(&self.partition_inodes().1, Contents::count_blocks).is_empty();
+        if has_excess {
+            // This frees the files that were created and deleted without a sync.
+            self.trees.values_mut().for_each(|tree| tree.change_log.merge_old_changes(0));
         }
-        if !self.discard_files(is_large_log) {
-            // A power loss can then no longer restore a deleted file.
-            self.trees.values_mut().for_each(Tree::sync_directories);
-            self.discard_files(|_| true);
+        let (reachable_inodes, deleted_inodes) = self.partition_inodes();
+        for inodes in [&reachable_inodes, &deleted_inodes] {
+            select_excess_files(inodes, Contents::count_blocks).iter_mut().for_each(|file| file.discard_blocks());
         }
+        let inodes = [reachable_inodes, deleted_inodes].concat();
+        select_excess_files(&inodes, Contents::count_snapshot_blocks)
+            .iter_mut()
+            .for_each(|file| file.discard_snapshot());
         self.unmeasured_count = 0;
-        self.trees.values_mut().map(|tree| tree.list_inodes().len()).sum()
+        inodes.len()
     }
+}
+
+/// Returns the files without which `inodes` fit the limit: the largest first, but those that have had a reader last.
+fn select_excess_files(inodes: &[Rc<Inode>], count_blocks: fn(&Contents) -> usize) -> Vec<RefMut<'_, Contents>> {
+    let files = inodes.iter().filter_map(|inode| Some((inode.has_reader.get(), inode.borrow_contents().ok()?)));
+    let mut files =
+        Vec::from_iter(files.map(|(has_reader, contents)| (!has_reader, count_blocks(&contents), contents)));
+    // Among equal files, the oldest is discarded first.
+    files.reverse();
+    files.sort_by_key(|&(is_unread, count, _)| (is_unread, count));
+    let mut total_count = 0;
+    files.retain(|&(_, count, _)| {
+        total_count += count;
+        count > 0 && total_count > MAX_BLOCK_COUNT
+    });
+    files.into_iter().map(|(.., contents)| contents).collect()
 }
 
 fn install_input(tree: &mut Tree, path: &[u8], bytes: &'static [u8]) -> Result<(), Errno> {

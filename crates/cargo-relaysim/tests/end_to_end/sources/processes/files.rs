@@ -78,7 +78,7 @@ fn map_state(flags: i32) -> &'static mut u8 {
 }
 
 /// Calls `modify` while `state` has 6000 synced zeros, and passes that file to `is_valid` after a power loss.
-pub fn lose_power_after(sim: &mut Sim, modify: fn(), is_valid: fn(&[u8]) -> bool) {
+fn lose_power_after(sim: &mut Sim, modify: fn(), is_valid: fn(&[u8]) -> bool) {
     sim.write_file("server", "state", [0; 6000]);
     add_server(sim, move || (modify(), std::thread::sleep(2 * SECOND)).1);
     sim.schedule_fault(SECOND, Fault::power_loss("server", SECOND));
@@ -89,7 +89,7 @@ fn set_bytes(offsets: [u64; 2]) {
     offsets.into_iter().for_each(|offset| open_state().write_all_at(&[1], offset).unwrap());
 }
 
-pub fn rename_without_sync() {
+fn rename_without_sync() {
     fs::write("new", [1]).and(fs::File::open("new").unwrap().sync_all()).and(fs::rename("new", "state")).unwrap();
 }
 
@@ -120,6 +120,48 @@ fn unsynced_rename_before_many_changes_fails_by_seed(sim: &mut Sim) {
         (0..2100).try_for_each(|_| fs::create_dir("/tmp/job").and(fs::remove_dir("/tmp/job"))).unwrap();
     };
     lose_power_after(sim, modify, |bytes| bytes[0] == 1);
+}
+
+fn sync_path(path: &str) {
+    fs::File::open(path).unwrap().sync_all().unwrap();
+}
+
+#[relaysim::test]
+fn sync_of_another_directory_fails_by_seed(sim: &mut Sim) {
+    let modify = || {
+        rename_without_sync();
+        for directory in ["/tmp", "logs"] {
+            fs::create_dir_all(directory).and(fs::write(format!("{directory}/other"), "")).unwrap();
+            sync_path(directory);
+        }
+    };
+    lose_power_after(sim, modify, |bytes| bytes[0] == 1);
+}
+
+#[relaysim::test]
+fn sync_of_a_new_directory_keeps_a_file_that_was_moved_there(sim: &mut Sim) {
+    let modify = || {
+        fs::create_dir_all("spool/new").and(fs::write("/tmp/message", [1])).unwrap();
+        sync_path("/tmp/message");
+        fs::rename("/tmp/message", "spool/new/message").unwrap();
+        sync_path("spool/new");
+    };
+    lose_power_after(sim, modify, |_| with_host("server", || fs::read("spool/new/message")).unwrap() == [1]);
+}
+
+#[relaysim::test]
+fn unsynced_rename_before_a_large_write_fails_by_seed(sim: &mut Sim) {
+    let modify = || {
+        rename_without_sync();
+        let bytes = vec![0; 1 << 20];
+        (0..330).try_for_each(|index| fs::write(format!("/tmp/{index}"), &bytes)).unwrap();
+    };
+    lose_power_after(sim, modify, |bytes| bytes[0] == 1);
+}
+
+#[relaysim::test]
+fn version_between_two_truncations_fails_by_seed(sim: &mut Sim) {
+    lose_power_after(sim, || fs::write("state", [1]).and(fs::write("state", [2])).unwrap(), |bytes| bytes != [1]);
 }
 
 #[relaysim::test]

@@ -60,15 +60,6 @@ fn fast_mac_equals_that_of_another_implementation(sim: &mut Sim) {
 }
 
 #[relaysim::test]
-fn sync_of_another_directory_fails_by_seed(sim: &mut Sim) {
-    let modify = || {
-        crate::files::rename_without_sync();
-        std::fs::write("/tmp/other", "").and(std::fs::File::open("/tmp").unwrap().sync_all()).unwrap();
-    };
-    crate::files::lose_power_after(sim, modify, |bytes| bytes[0] == 1);
-}
-
-#[relaysim::test]
 fn clone_keeps_its_descriptor_in_tokio(sim: &mut Sim) {
     use std::os::fd::AsRawFd;
     add_checking_client(sim, || {

@@ -1,0 +1,204 @@
+//! The unsynced changes of a host's directories.
+//!
+//! Each change is atomic, and reaches the disk only after its dependencies. Those are the earlier changes of the same
+//! directories, and what keeps a moved file reachable. Other directories are independent.
+
+use super::{Entry, Inode, draw_surviving_count};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+/// Older changes can be merged.
+pub(super) const MAX_SEPARATE_CHANGE_COUNT: usize = 4096;
+/// Bounds the cost of merging with many directories.
+const MAX_ROOT_COUNT: usize = 512;
+
+/// Increases with time. An ID that the log lacks imposes no order.
+type ChangeId = usize;
+/// The inode number of a directory, and a name in it.
+type EntryKey = (u64, Vec<u8>);
+
+fn get_key(entry: &Entry) -> EntryKey {
+    (entry.directory.number, entry.name.clone())
+}
+
+/// The change of one entry.
+struct Update {
+    /// Has the inode from before the change.
+    previous_entry: Entry,
+    inode_number: Option<u64>,
+}
+
+#[derive(Default)]
+struct Change {
+    /// Latest first.
+    updates: Vec<Update>,
+    dependencies: Vec<ChangeId>,
+}
+
+impl Change {
+    /// Keeps only the net effect on each entry, which frees the files that were created and removed.
+    fn combine_updates(&mut self) {
+        let mut updates = BTreeMap::<_, Update>::new();
+        for mut update in self.updates.drain(..) {
+            let key = get_key(&update.previous_entry);
+            update.inode_number = updates.get(&key).unwrap_or(&update).inode_number;
+            updates.insert(key, update);
+        }
+        let has_effect =
+            |update: &Update| update.previous_entry.inode.as_ref().map(|inode| inode.number) != update.inode_number;
+        self.updates = updates.into_values().filter(has_effect).collect();
+    }
+}
+
+#[derive(Default)]
+pub struct ChangeLog {
+    changes: BTreeMap<ChangeId, Change>,
+    next_id: ChangeId,
+    next_merge_id: ChangeId,
+    /// By the number of a linked directory: the latest change of its entries, its creation, and its latest rename.
+    latest_changes: BTreeMap<u64, ChangeId>,
+    creations: BTreeMap<u64, ChangeId>,
+    renames: BTreeMap<u64, ChangeId>,
+    /// The latest removal of each entry.
+    removals: BTreeMap<EntryKey, ChangeId>,
+}
+
+impl ChangeLog {
+    /// Sets each of `entries`, which are one entry, or the source and the destination of a rename.
+    pub(super) fn apply_change(&mut self, entries: &[Entry]) {
+        let (mut change, mut directories) = (Change::default(), BTreeSet::new());
+        let mut removed_directory = None;
+        for entry in entries {
+            let inode = entry.directory.replace_entry(&entry.name, entry.inode.clone());
+            let is_source = entries.len() == 2 && entry.inode.is_none();
+            removed_directory =
+                inode.as_ref().filter(|inode| inode.is_directory() && !is_source).map(|inode| inode.number);
+            directories.extend(removed_directory.into_iter().chain([entry.directory.number]));
+            let inode_number = entry.inode.as_ref().map(|inode| inode.number);
+            change.updates.insert(0, Update { previous_entry: Entry { inode, ..entry.clone() }, inode_number });
+        }
+        // Otherwise a file could survive only in a lost directory, or a directory could become its own ancestor.
+        if let [source, destination] = entries
+            && !Rc::ptr_eq(&source.directory, &destination.directory)
+        {
+            for ancestor in destination.directory.iterate_ancestors() {
+                change.dependencies.extend(self.renames.get(&ancestor.number).or(self.creations.get(&ancestor.number)));
+            }
+        }
+        match entries {
+            // A separate change, so that a sync of the new directory does not sync the other entries of its parent.
+            [entry @ Entry { inode: Some(inode), .. }] if inode.is_directory() => {
+                let dependencies = [self.removals.get(&get_key(entry)), self.creations.get(&entry.directory.number)];
+                let dependencies = dependencies.into_iter().flatten().copied().collect();
+                let updates = std::mem::take(&mut change.updates);
+                let id = self.insert_change(Change { updates, dependencies });
+                self.creations.insert(inode.number, id);
+                change.dependencies.push(id);
+            }
+            [_, Entry { inode: Some(inode), .. }] if inode.is_directory() => {
+                self.renames.insert(inode.number, self.next_id);
+            }
+            _ => {}
+        }
+        change
+            .dependencies
+            .extend(directories.iter().filter_map(|&number| self.latest_changes.insert(number, self.next_id)));
+        self.insert_change(change);
+        if let Some(number) = removed_directory {
+            _ = self.get_directory_indexes().map(|index| index.remove(&number));
+        }
+        if self.next_id >= self.next_merge_id {
+            self.merge_old_changes(MAX_SEPARATE_CHANGE_COUNT);
+        }
+    }
+
+    fn get_directory_indexes(&mut self) -> [&mut BTreeMap<u64, ChangeId>; 3] {
+        [&mut self.latest_changes, &mut self.creations, &mut self.renames]
+    }
+
+    fn insert_change(&mut self, change: Change) -> ChangeId {
+        self.store_change(self.next_id, change);
+        self.next_id += 1;
+        self.next_id - 1
+    }
+
+    fn store_change(&mut self, id: ChangeId, change: Change) {
+        let removals = change.updates.iter().filter(|update| update.inode_number.is_none());
+        self.removals.extend(removals.map(|update| (get_key(&update.previous_entry), id)));
+        self.changes.insert(id, change);
+    }
+
+    /// Merges changes that no sync can separate, apart from the latest `separate_count`.
+    pub fn merge_old_changes(&mut self, separate_count: usize) {
+        let end_id = self.next_id.saturating_sub(separate_count);
+        let indexes = self.get_directory_indexes();
+        let indexed_ids = BTreeSet::from_iter(indexes.iter().flat_map(|index| index.values().copied()));
+        let mut dependents = BTreeMap::<ChangeId, BTreeSet<ChangeId>>::new();
+        // Each change has the nearest indexed changes that depend on it. A sync starts at one of those.
+        let mut merged_changes = BTreeMap::<ChangeId, (Change, BTreeSet<ChangeId>)>::new();
+        let mut target_ids = BTreeMap::new();
+        for (id, change) in std::mem::take(&mut self.changes).into_iter().rev() {
+            let dependent_ids = dependents.remove(&id).unwrap_or_default();
+            let roots = dependent_ids.iter().flat_map(|id| &merged_changes[id].1);
+            let target_id = dependent_ids.first().copied().filter(|first_id| {
+                let has_equal_roots = || roots.clone().all(|root| merged_changes[first_id].1.contains(root));
+                *first_id < end_id && !indexed_ids.contains(&id) && (dependent_ids.len() == 1 || has_equal_roots())
+            });
+            if target_id.is_none() {
+                let roots = BTreeSet::from_iter(roots.copied());
+                let is_root = indexed_ids.contains(&id) || roots.len() > MAX_ROOT_COUNT;
+                merged_changes.insert(id, (Change::default(), if is_root { [id].into() } else { roots }));
+            }
+            let target_id = *target_ids.entry(id).or_insert(target_id.unwrap_or(id));
+            change.dependencies.iter().for_each(|&id| _ = dependents.entry(id).or_default().insert(target_id));
+            let (target, _) = merged_changes.entry(target_id).or_default();
+            target.updates.extend(change.updates);
+            target.dependencies.extend(change.dependencies);
+        }
+        let mut update_count = 0;
+        self.removals.clear();
+        for (id, (mut change, _)) in merged_changes {
+            change.combine_updates();
+            let dependencies = change.dependencies.iter().filter_map(|id| target_ids.get(id).copied());
+            change.dependencies = BTreeSet::from_iter(dependencies).range(..id).copied().collect();
+            update_count += change.updates.len();
+            self.store_change(id, change);
+        }
+        for index in [&mut self.latest_changes, &mut self.creations, &mut self.renames] {
+            index.retain(|_, id| self.changes.contains_key(id));
+        }
+        self.next_merge_id = self.next_id + update_count.max(MAX_SEPARATE_CHANGE_COUNT) / 2;
+    }
+
+    /// Syncs the entries of `directory` and, as ext4, XFS and Btrfs do, the creation of it and of its ancestors.
+    pub(super) fn sync_directory(&mut self, directory: &Rc<Inode>) {
+        let creations = directory.iterate_ancestors().filter_map(|ancestor| self.creations.get(&ancestor.number));
+        let mut ids = Vec::from_iter(creations.chain(self.latest_changes.get(&directory.number)).copied());
+        while let Some(id) = ids.pop() {
+            ids.extend(self.changes.remove(&id).into_iter().flat_map(|change| change.dependencies));
+        }
+    }
+
+    /// Undoes the latest changes of each directory and their dependents. Returns the affected paths.
+    pub(super) fn lose_power(self, rng: &mut fastrand::Rng) -> BTreeSet<Vec<u8>> {
+        let mut ids_by_directory = BTreeMap::<_, Vec<_>>::new();
+        for (&id, change) in &self.changes {
+            if let Some(update) = change.updates.first() {
+                ids_by_directory.entry(update.previous_entry.directory.number).or_default().push(id);
+            }
+        }
+        let mut lost_ids = BTreeSet::<ChangeId>::new();
+        ids_by_directory.values().for_each(|ids| lost_ids.extend(&ids[draw_surviving_count(rng, ids.len())..]));
+        for (&id, change) in &self.changes {
+            if change.dependencies.iter().any(|id| lost_ids.contains(id)) {
+                lost_ids.insert(id);
+            }
+        }
+        let entries =
+            lost_ids.iter().rev().flat_map(|id| &self.changes[id].updates).map(|update| &update.previous_entry);
+        // The parents of directories can form a cycle until all entries have been restored.
+        let paths = entries.clone().map(|entry| entry.directory.get_child_path(&entry.name)).collect();
+        entries.for_each(|entry| _ = entry.directory.replace_entry(&entry.name, entry.inode.clone()));
+        paths
+    }
+}
