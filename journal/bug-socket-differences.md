@@ -15,6 +15,7 @@
 
 **Cost.** A program that passes a blocking socket to `from_std` now fails, as its debug build does. One more table lookup per call on a descriptor.
 
-**Still open.** After tokio's `from_std`, `as_raw_fd` of a clone returns the original's number. Both numbers stay valid.
+The separate numbers caused a regression: after tokio's `from_std`, `as_raw_fd` of a clone returned the original's. The facade now keeps the
+number that it took over (`clone_keeps_its_descriptor_in_tokio`).
 
 **Tests.** `conformance/std_sockets.rs`, which also runs on Linux.

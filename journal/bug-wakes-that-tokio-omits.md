@@ -18,7 +18,9 @@ other runtime with I/O. The test of that wrong rule had run only in the simulato
 
 **Cost.** A few stores per poll of a socket in a runtime that the program has built.
 
-**Still open.** The `poll_*` methods of streams and of UDP sends wake every caller: a TCP wait for readiness joins the readers and the writers,
-so one direction would evict the other. `ready`, and a UDP send into a full buffer, need no driver.
+**Streams** still woke every caller, and so did UDP sends, Unix sockets and `AsyncFd`. A key is now a descriptor and a direction, so it
+survives a move or a split of the socket, and a keyed wait joins only the list of its direction. The overlay has one waker slot per direction.
+`ready` and UDP sends now wait for a driver like the other calls. `async_io` spun as a `livelock` if its closure peeked and returned `WouldBlock`;
+it now waits for the socket's next event. That costs two stores per read or write of a stream.
 
-**Tests.** The last five of `conformance/std_sockets.rs`, and `listener_needs_a_driven_runtime_with_io`.
+**Tests.** `conformance/std_wakes.rs`, the last five of `conformance/std_sockets.rs`, and `listener_needs_a_driven_runtime_with_io`.

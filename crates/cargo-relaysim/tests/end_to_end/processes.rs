@@ -100,15 +100,3 @@ fn signal_interrupts_a_blocking_call() {
 fn fast_mac_equals_that_of_another_implementation() {
     check_known_bug("mixed-cryptography", "fast_mac_equals_that_of_another_implementation", "the tags differ");
 }
-
-#[test]
-#[should_panic(expected = "KNOWN BUG descriptor-of-a-clone:")]
-fn clone_keeps_its_descriptor_in_tokio() {
-    check_known_bug("descriptor-of-a-clone", "clone_keeps_its_descriptor_in_tokio", "the descriptor has changed");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN BUG wakes-that-tokio-omits:")]
-fn stream_wakes_only_its_latest_poller() {
-    check_known_bug("wakes-that-tokio-omits", "stream_wakes_only_its_latest_poller", "both readers were woken");
-}

@@ -10,7 +10,7 @@ use std::task::Waker;
 /// Waiters do not deregister, so a list of this length is woken once per instant to discard those that are gone.
 const PURGE_LENGTH: usize = 32;
 
-/// Identifies the value whose `poll_*` method has registered a waker. The clones of a socket have one list, but a key each.
+/// The descriptor and direction whose `poll_*` method has registered a waker. The clones of a socket share its lists.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct WakerKey(NonZeroU32);
 
@@ -19,8 +19,13 @@ impl WakerKey {
     pub(crate) const PERMANENT: Self = Self(NonZeroU32::MAX);
 
     #[inline]
-    pub(crate) fn from_address(address: usize) -> Self {
-        NonZeroU32::new(address as u32).map_or(Self::PERMANENT, Self)
+    pub(crate) fn new(descriptor: u32, is_writer: bool) -> Self {
+        Self(NonZeroU32::MIN.saturating_add(descriptor << 1 | u32::from(is_writer)))
+    }
+
+    /// Whether the waker can belong to the writers of a socket, or else to its readers.
+    pub(crate) fn has_direction(self, is_writer: bool) -> bool {
+        self == Self::PERMANENT || self.0.get().is_multiple_of(2) == is_writer
     }
 }
 
@@ -48,9 +53,7 @@ impl WaiterList {
         }
         match (executor.get_waker_task(waker), self.first_task) {
             (Some(task), None) => self.first_task = Some((task, key)),
-            (Some(task), Some((first_task, _))) if task == first_task => {
-                self.first_task = Some((task, WakerKey::PERMANENT))
-            }
+            (Some(task), Some(first)) if first == (task, WakerKey::PERMANENT) => {}
             _ => self.register_overflow(executor, waker),
         }
     }

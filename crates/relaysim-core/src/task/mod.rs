@@ -66,10 +66,11 @@ pub fn with_unconstrained_budget<T>(operation: impl FnOnce() -> T) -> T {
     operation()
 }
 
-/// Calls `poll` of `socket`. As with tokio's `poll_*` methods, its waker replaces that of the previous such call.
-#[inline]
-pub fn with_replaceable_waker<S, T>(socket: &S, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
-    with_world(|world| world.executor.waker_key = WakerKey::from_address(std::ptr::from_ref(socket).addr()));
+/// Calls `poll` of a socket. As with tokio's `poll_*` methods, its waker replaces that of the socket's previous call with
+/// the same `descriptor` and direction.
+#[inline(always)]
+pub fn with_replaceable_waker<T>(descriptor: u32, is_writer: bool, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
+    with_world(|world| world.executor.waker_key = WakerKey::new(descriptor, is_writer));
     let _guard = scopeguard::guard((), |()| with_world(|world| world.executor.waker_key = WakerKey::PERMANENT));
     poll()
 }

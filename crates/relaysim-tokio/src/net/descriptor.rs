@@ -1,9 +1,14 @@
 //! Conversions between simulated sockets, their descriptors and the `std::net` types that carry a descriptor.
 #![allow(unsafe_code)]
 
+use real::io::Interest;
 use relaysim_core::net::Socket;
 use relaysim_model::{Failure, FailureKind};
+use std::future::poll_fn;
+use std::mem::ManuallyDrop;
+use std::num::NonZeroI32;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, RawFd};
+use std::task::Poll;
 use std::{io, net};
 
 use super::registration::Registered;
@@ -21,10 +26,10 @@ macro_rules! take_socket {
 }
 
 macro_rules! define_descriptor_access {
-    ($($name:ident),*) => {$(
+    ($($name:ident: $($field:ident).+),*) => {$(
         impl AsRawFd for $name {
             fn as_raw_fd(&self) -> RawFd {
-                self.socket.get_descriptor()
+                self.$($field).+.map_or_else(|| self.socket.get_descriptor(), NonZeroI32::get)
             }
         }
 
@@ -37,7 +42,9 @@ macro_rules! define_descriptor_access {
     )*};
 }
 
-define_descriptor_access!(UdpSocket, TcpListener, TcpStream, TcpSocket);
+define_descriptor_access!(
+    UdpSocket: socket.descriptor, TcpListener: socket.descriptor, TcpStream: socket.descriptor, TcpSocket: descriptor
+);
 
 macro_rules! define_std_conversions {
     ($($name:ident: $protocol:ident),*) => {$(
@@ -45,7 +52,9 @@ macro_rules! define_std_conversions {
             /// Takes over a socket that `socket2` or [`Self::into_std`] created.
             #[track_caller]
             pub fn from_std(socket: net::$name) -> io::Result<Self> {
-                let socket = Self { socket: Registered::new(take_socket!(socket.into_raw_fd(), $protocol, $name))? };
+                let descriptor = socket.into_raw_fd();
+                let socket = take_socket!(descriptor, $protocol, $name);
+                let socket = Self { socket: Registered::with_descriptor(socket, NonZeroI32::new(descriptor))? };
                 reject_blocking_socket(&socket);
                 Ok(socket)
             }
@@ -53,7 +62,7 @@ macro_rules! define_std_conversions {
             /// Converts to a value that can be configured, cloned and converted back. I/O on it ends the run.
             pub fn into_std(self) -> io::Result<net::$name> {
                 // SAFETY: the descriptor owns its reference to the socket.
-                Ok(unsafe { net::$name::from_raw_fd(Socket::$protocol(self.socket.into_inner()).into_descriptor()) })
+                Ok(unsafe { net::$name::from_raw_fd(ManuallyDrop::new(self).as_raw_fd()) })
             }
         }
 
@@ -102,24 +111,41 @@ fn get_socket(socket: &impl AsRawFd) -> Socket {
     Socket::find(socket.as_raw_fd()).expect("a socket's descriptor is valid as long as the socket")
 }
 
+/// Waits for the next event of `socket` for `interest`, or for another wake of the task.
+pub(super) async fn wait_for_event(socket: &impl AsRawFd, interest: Interest) {
+    let mut is_watching = false;
+    poll_fn(|cx| {
+        if std::mem::replace(&mut is_watching, true) {
+            return Poll::Ready(());
+        }
+        // An error or a close wakes both directions.
+        for is_writer in [interest.is_writable(), interest.is_writable() && !interest.is_readable()] {
+            get_socket(socket).watch_readiness(is_writer, cx.waker());
+        }
+        Poll::Pending
+    })
+    .await;
+}
+
 impl TcpSocket {
     /// Takes over an unconnected socket that `socket2` created.
     #[track_caller]
     pub fn from_std_stream(socket: net::TcpStream) -> Self {
-        Self { socket: take_socket!(socket.into_raw_fd(), Tcp, TcpSocket) }
+        // SAFETY: `socket` gives up the descriptor.
+        unsafe { Self::from_raw_fd(socket.into_raw_fd()) }
     }
 }
 
 impl FromRawFd for TcpSocket {
     #[track_caller]
     unsafe fn from_raw_fd(descriptor: RawFd) -> Self {
-        Self { socket: take_socket!(descriptor, Tcp, TcpSocket) }
+        Self { socket: take_socket!(descriptor, Tcp, TcpSocket), descriptor: NonZeroI32::new(descriptor) }
     }
 }
 
 impl IntoRawFd for TcpSocket {
     fn into_raw_fd(self) -> RawFd {
-        Socket::Tcp(self.socket).into_descriptor()
+        ManuallyDrop::new(self).as_raw_fd()
     }
 }
 

@@ -20,10 +20,14 @@ macro_rules! define_async_io {
             mut operation: impl FnMut() -> io::Result<R>,
         ) -> io::Result<R> {
             loop {
-                self.ready(interest).await?;
+                let readiness = self.ready(interest).await?;
                 match self.run_io(interest, &mut operation) {
                     Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                     result => return result,
+                }
+                // The socket can still be ready, as after a peek. tokio clears every readiness but that of a close.
+                if !readiness.is_read_closed() && !readiness.is_write_closed() {
+                    crate::net::descriptor::wait_for_event(self, interest).await;
                 }
             }
         }

@@ -1,6 +1,7 @@
 //! The tie between a socket and the runtime in which it was created.
 
-use relaysim_core::task::TaskGroup;
+use relaysim_core::task::{TaskGroup, with_replaceable_waker};
+use std::num::NonZeroI32;
 use std::ops::Deref;
 use std::task::{Context, Poll};
 use std::{fmt, io};
@@ -9,13 +10,37 @@ use std::{fmt, io};
 pub(crate) struct Registered<S> {
     socket: S,
     group: TaskGroup,
+    /// The number that `from_std` has taken over, which may be that of a duplicate.
+    pub(super) descriptor: Option<NonZeroI32>,
 }
 
 impl<S> Registered<S> {
     /// Panics unless the caller is in a runtime with I/O.
     #[track_caller]
     pub(super) fn new(socket: S) -> io::Result<Self> {
-        Ok(Self { socket, group: TaskGroup::require_io()? })
+        Self::with_descriptor(socket, None)
+    }
+
+    #[track_caller]
+    pub(super) fn with_descriptor(socket: S, descriptor: Option<NonZeroI32>) -> io::Result<Self> {
+        Ok(Self { socket, group: TaskGroup::require_io()?, descriptor })
+    }
+
+    /// Calls `poll` as a `poll_*` method that reads. Only the latest such caller is woken.
+    #[inline(always)]
+    pub(super) fn replace_reader<T>(&self, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
+        with_replaceable_waker(self.get_waker_descriptor(), false, poll)
+    }
+
+    /// As [`Self::replace_reader`], for a method that writes.
+    #[inline(always)]
+    pub(super) fn replace_writer<T>(&self, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
+        with_replaceable_waker(self.get_waker_descriptor(), true, poll)
+    }
+
+    #[inline(always)]
+    fn get_waker_descriptor(&self) -> u32 {
+        self.descriptor.map_or(0, |descriptor| descriptor.get().cast_unsigned())
     }
 
     /// Borrows the socket for a transfer or a wait.
@@ -50,13 +75,19 @@ impl<S> Registered<S> {
         self.group.poll_with_driver(std::ptr::from_ref(self).addr() + 1, cx, |cx| poll(&self.socket, cx))
     }
 
-    /// Ties `socket` to the runtime of `self`.
-    pub(super) fn with_socket(&self, socket: S) -> Self {
-        Self { socket, group: self.group }
+    /// As [`Self::poll_input`] or [`Self::poll_output`], depending on `interest`.
+    pub(super) fn poll_interest<T>(
+        &self,
+        cx: &mut Context<'_>,
+        interest: real::io::Interest,
+        poll: impl FnOnce(&S, &mut Context<'_>) -> Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
+        if interest.is_writable() { self.poll_output(cx, poll) } else { self.poll_input(cx, poll) }
     }
 
-    pub(super) fn into_inner(self) -> S {
-        self.socket
+    /// Ties `socket` to the runtime of `self`.
+    pub(super) fn with_socket(&self, socket: S) -> Self {
+        Self { socket, group: self.group, descriptor: self.descriptor }
     }
 }
 

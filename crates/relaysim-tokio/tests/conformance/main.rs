@@ -99,6 +99,7 @@ mod std_polling;
 mod std_runtimes;
 mod std_sockets;
 mod std_threads;
+mod std_wakes;
 mod system;
 mod task;
 mod tcp;

@@ -162,10 +162,12 @@ impl Network {
             return executor.poll_budget(waker).map(|()| Ok(readiness));
         }
         // Every end of a handshake wakes the writers.
-        if !socket.connection.is_connecting() {
+        if !socket.connection.is_connecting() && executor.waker_key.has_direction(false) {
             socket.readers.register(executor, waker);
         }
-        socket.writers.register(executor, waker);
+        if socket.connection.is_connecting() || executor.waker_key.has_direction(true) {
+            socket.writers.register(executor, waker);
+        }
         Poll::Pending
     }
 

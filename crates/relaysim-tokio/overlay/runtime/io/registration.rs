@@ -8,8 +8,8 @@ use relaysim_core::task::{poll_budget, TaskGroup};
 use std::future::poll_fn;
 use std::io::{self, ErrorKind::WouldBlock};
 use std::os::fd::AsRawFd;
-use std::sync::{Mutex, MutexGuard};
-use std::task::{Context, Poll};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 /// The build makes the callers of [`Registration`] use this type as `scheduler::Handle`.
@@ -28,7 +28,28 @@ impl Handle {
 pub(crate) struct Registration {
     group: TaskGroup,
     state: Mutex<State>,
+    reader: Arc<LatestWaker>,
+    writer: Arc<LatestWaker>,
 }
+
+/// Wakes the latest caller of the `poll_*` methods of one direction.
+#[derive(Debug, Default)]
+struct LatestWaker(Mutex<Option<Waker>>);
+
+impl LatestWaker {
+    fn replace_waker(&self, waker: Option<Waker>) -> Option<Waker> {
+        std::mem::replace(&mut self.0.lock().expect("no holder of the lock panics"), waker)
+    }
+}
+
+impl Wake for LatestWaker {
+    fn wake(self: Arc<Self>) {
+        self.replace_waker(None).into_iter().for_each(Waker::wake);
+    }
+}
+
+/// `None` for the asynchronous methods, all of whose callers are woken.
+type WakerSlot<'a> = Option<&'a Arc<LatestWaker>>;
 
 #[derive(Debug)]
 struct State {
@@ -53,7 +74,7 @@ impl Registration {
         let (group, poll) = (handle.0?, mio::Poll::new()?);
         poll.registry().register(source, mio::Token(0), interest.to_mio())?;
         let state = State { poll, events: mio::Events::with_capacity(1), ready: Ready::EMPTY, event_count: 0 };
-        Ok(Self { group, state: state.into() })
+        Ok(Self { group, state: state.into(), reader: Arc::default(), writer: Arc::default() })
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -86,40 +107,45 @@ impl Registration {
     /// The first poll already finds the actual readiness.
     pub(crate) fn assume_ready(&self, _: Ready) {}
 
-    fn poll_ready(&self, cx: &mut Context<'_>, interest: Interest) -> Poll<io::Result<ReadyEvent>> {
+    fn poll_ready(&self, cx: &mut Context<'_>, interest: Interest, slot: WakerSlot<'_>) -> Poll<io::Result<ReadyEvent>> {
         let address = self as *const Self as usize + usize::from(interest.is_writable());
-        self.group.poll_with_driver(address, cx, |cx| self.poll_event(cx, interest))
+        self.group.poll_with_driver(address, cx, |cx| self.poll_event(cx, interest, slot))
     }
 
-    fn poll_event(&self, cx: &mut Context<'_>, interest: Interest) -> Poll<io::Result<ReadyEvent>> {
+    fn poll_event(&self, cx: &mut Context<'_>, interest: Interest, slot: WakerSlot<'_>) -> Poll<io::Result<ReadyEvent>> {
         let event = self.update_readiness(interest)?;
         if event.ready.is_empty() {
-            relaysim_libc::watch_descriptor(self.lock_state().poll.as_raw_fd(), cx.waker());
+            let mut waker = cx.waker().clone();
+            if let Some(slot) = slot {
+                slot.replace_waker(Some(std::mem::replace(&mut waker, slot.clone().into())));
+            }
+            relaysim_libc::watch_descriptor(self.lock_state().poll.as_raw_fd(), &waker);
             return Poll::Pending;
         }
         poll_budget(cx).map(|()| Ok(event))
     }
 
     pub(crate) fn poll_read_ready(&self, cx: &mut Context<'_>) -> Poll<io::Result<ReadyEvent>> {
-        self.poll_ready(cx, Interest::READABLE)
+        self.poll_ready(cx, Interest::READABLE, Some(&self.reader))
     }
 
     pub(crate) fn poll_write_ready(&self, cx: &mut Context<'_>) -> Poll<io::Result<ReadyEvent>> {
-        self.poll_ready(cx, Interest::WRITABLE)
+        self.poll_ready(cx, Interest::WRITABLE, Some(&self.writer))
     }
 
     pub(crate) async fn readiness(&self, interest: Interest) -> io::Result<ReadyEvent> {
-        poll_fn(|cx| self.poll_ready(cx, interest)).await
+        poll_fn(|cx| self.poll_ready(cx, interest, None)).await
     }
 
     fn poll_io<R>(
         &self,
         cx: &mut Context<'_>,
         interest: Interest,
+        slot: WakerSlot<'_>,
         mut operation: impl FnMut() -> io::Result<R>,
     ) -> Poll<io::Result<R>> {
         loop {
-            let event = std::task::ready!(self.poll_ready(cx, interest))?;
+            let event = std::task::ready!(self.poll_ready(cx, interest, slot))?;
             match operation() {
                 Err(error) if error.kind() == WouldBlock => self.clear_readiness(event),
                 result => return Poll::Ready(result),
@@ -132,7 +158,7 @@ impl Registration {
         cx: &mut Context<'_>,
         operation: impl FnMut() -> io::Result<R>,
     ) -> Poll<io::Result<R>> {
-        self.poll_io(cx, Interest::READABLE, operation)
+        self.poll_io(cx, Interest::READABLE, Some(&self.reader), operation)
     }
 
     pub(crate) fn poll_write_io<R>(
@@ -140,7 +166,7 @@ impl Registration {
         cx: &mut Context<'_>,
         operation: impl FnMut() -> io::Result<R>,
     ) -> Poll<io::Result<R>> {
-        self.poll_io(cx, Interest::WRITABLE, operation)
+        self.poll_io(cx, Interest::WRITABLE, Some(&self.writer), operation)
     }
 
     pub(crate) async fn async_io<R>(
@@ -148,7 +174,7 @@ impl Registration {
         interest: Interest,
         mut operation: impl FnMut() -> io::Result<R>,
     ) -> io::Result<R> {
-        poll_fn(|cx| self.poll_io(cx, interest, &mut operation)).await
+        poll_fn(|cx| self.poll_io(cx, interest, None, &mut operation)).await
     }
 
     pub(crate) fn try_io<R>(&self, interest: Interest, operation: impl FnOnce() -> io::Result<R>) -> io::Result<R> {

@@ -4,7 +4,6 @@ use super::{TcpSocket, TcpStream};
 use crate::net::address::{ToSocketAddrs, try_each_address};
 use crate::net::registration::Registered;
 use relaysim_core::net::TcpSocket as CoreSocket;
-use relaysim_core::task::with_replaceable_waker;
 use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
@@ -33,21 +32,17 @@ impl TcpListener {
 
     /// Waits for a connection, and returns it with the address of its peer.
     pub fn accept(&self) -> impl Future<Output = io::Result<(TcpStream, SocketAddr)>> {
-        poll_fn(|cx| self.poll_connection(cx, CoreSocket::poll_accept))
+        poll_fn(|cx| self.poll_connection(cx))
     }
 
     /// The polling form of [`Self::accept`].
     pub fn poll_accept(&self, cx: &mut Context<'_>) -> Poll<io::Result<(TcpStream, SocketAddr)>> {
-        self.poll_connection(cx, |socket, cx| with_replaceable_waker(socket, || socket.poll_accept(cx)))
+        self.socket.replace_reader(|| self.poll_connection(cx))
     }
 
-    fn poll_connection(
-        &self,
-        cx: &mut Context<'_>,
-        poll_accept: impl FnOnce(&CoreSocket, &mut Context<'_>) -> Poll<io::Result<(CoreSocket, SocketAddr)>>,
-    ) -> Poll<io::Result<(TcpStream, SocketAddr)>> {
+    fn poll_connection(&self, cx: &mut Context<'_>) -> Poll<io::Result<(TcpStream, SocketAddr)>> {
         self.socket
-            .poll_input(cx, poll_accept)?
+            .poll_input(cx, CoreSocket::poll_accept)?
             .map(|(socket, peer)| Ok((TcpStream { socket: Registered::new(socket)? }, peer)))
     }
 

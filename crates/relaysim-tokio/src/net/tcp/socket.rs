@@ -10,11 +10,13 @@ use std::net::SocketAddr;
 #[derive(Debug)]
 pub struct TcpSocket {
     pub(crate) socket: relaysim_core::net::TcpSocket,
+    /// As [`Registered::descriptor`].
+    pub(crate) descriptor: Option<std::num::NonZeroI32>,
 }
 
 impl TcpSocket {
     pub(super) fn new(is_ipv6: bool) -> io::Result<Self> {
-        Ok(Self { socket: relaysim_core::net::TcpSocket::new(is_ipv6)? })
+        Ok(Self { socket: relaysim_core::net::TcpSocket::new(is_ipv6)?, descriptor: None })
     }
 
     /// Creates an IPv4 socket.
@@ -35,7 +37,7 @@ impl TcpSocket {
     /// Opens a connection to `peer`.
     pub async fn connect(self, peer: SocketAddr) -> io::Result<TcpStream> {
         self.socket.start_connect(peer)?;
-        let socket = Registered::new(self.socket)?;
+        let socket = Registered::with_descriptor(self.socket, self.descriptor)?;
         poll_fn(|cx| socket.poll_output(cx, relaysim_core::net::TcpSocket::poll_connect)).await?;
         Ok(TcpStream { socket })
     }
@@ -44,7 +46,7 @@ impl TcpSocket {
     #[track_caller]
     pub fn listen(self, backlog: u32) -> io::Result<TcpListener> {
         self.socket.listen(backlog)?;
-        Ok(TcpListener { socket: Registered::new(self.socket)? })
+        Ok(TcpListener { socket: Registered::with_descriptor(self.socket, self.descriptor)? })
     }
 
     define_connection_options!();

@@ -45,16 +45,22 @@ impl TcpStream {
     /// Waits until the stream is ready for a part of `interest`.
     pub async fn ready(&self, interest: Interest) -> io::Result<Ready> {
         let is_expected = |readiness| !convert_readiness(readiness, interest).is_empty();
-        Ok(convert_readiness(poll_fn(|cx| self.socket.get_for_io()?.poll_readiness(cx, is_expected)).await?, interest))
+        let readiness =
+            poll_fn(|cx| self.socket.poll_interest(cx, interest, |socket, cx| socket.poll_readiness(cx, is_expected)));
+        Ok(convert_readiness(readiness.await?, interest))
     }
 
     /// Waits until a read would not block.
     pub fn readable(&self) -> impl Future<Output = io::Result<()>> {
-        poll_fn(|cx| self.poll_read_ready(cx))
+        poll_fn(|cx| self.poll_readable(cx))
     }
 
     /// The polling form of [`Self::readable`].
     pub fn poll_read_ready(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.socket.replace_reader(|| self.poll_readable(cx))
+    }
+
+    fn poll_readable(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.socket
             .poll_input(cx, |socket, cx| socket.poll_readiness(cx, |readiness| readiness.is_readable))
             .map_ok(drop)
@@ -62,11 +68,15 @@ impl TcpStream {
 
     /// Waits until a write would not block.
     pub fn writable(&self) -> impl Future<Output = io::Result<()>> {
-        poll_fn(|cx| self.poll_write_ready(cx))
+        poll_fn(|cx| self.poll_writable(cx))
     }
 
     /// The polling form of [`Self::writable`].
     pub fn poll_write_ready(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.socket.replace_writer(|| self.poll_writable(cx))
+    }
+
+    fn poll_writable(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.socket
             .poll_output(cx, |socket, cx| socket.poll_readiness(cx, |readiness| readiness.is_writable))
             .map_ok(drop)
@@ -74,12 +84,12 @@ impl TcpStream {
 
     /// Copies received data to `buffer` without consuming it.
     pub fn peek(&self, buffer: &mut [u8]) -> impl Future<Output = io::Result<usize>> {
-        poll_fn(|cx| self.poll_peek(cx, &mut ReadBuf::new(buffer)))
+        poll_fn(|cx| self.poll_receive(cx, ReceiveMode::Peek, &mut ReadBuf::new(buffer)))
     }
 
     /// The polling form of [`Self::peek`].
     pub fn poll_peek(&self, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<usize>> {
-        self.poll_receive(cx, ReceiveMode::Peek, buffer)
+        self.socket.replace_reader(|| self.poll_receive(cx, ReceiveMode::Peek, buffer))
     }
 
     #[inline(always)]
@@ -182,7 +192,8 @@ macro_rules! implement_io {
         $(impl AsyncRead for $reader {
             #[inline]
             fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-                Self::as_ref(&self).poll_receive(cx, ReceiveMode::Consume, buffer).map_ok(drop)
+                let stream = Self::as_ref(&self);
+                stream.socket.replace_reader(|| stream.poll_receive(cx, ReceiveMode::Consume, buffer)).map_ok(drop)
             }
         })*
 
@@ -198,7 +209,8 @@ macro_rules! implement_io {
                 cx: &mut Context<'_>,
                 buffers: &[IoSlice<'_>],
             ) -> Poll<io::Result<usize>> {
-                Self::as_ref(&self).socket.poll_output(cx, |socket, cx| socket.poll_write(cx, buffers))
+                let socket = &Self::as_ref(&self).socket;
+                socket.replace_writer(|| socket.poll_output(cx, |socket, cx| socket.poll_write(cx, buffers)))
             }
 
             fn is_write_vectored(&self) -> bool {

@@ -10,7 +10,7 @@ use super::address::{ToSocketAddrs, create_input_error, resolve_target, try_each
 use crate::net::registration::Registered;
 use crate::unsupported::fail_unsupported;
 use real::io::{Interest, Ready};
-use relaysim_core::task::{poll_budget, with_replaceable_waker};
+use relaysim_core::task::poll_budget;
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::pin::Pin;
@@ -52,14 +52,13 @@ impl UdpSocket {
     /// Sends `payload` to the connected peer.
     #[inline]
     pub fn send(&self, payload: &[u8]) -> impl Future<Output = io::Result<usize>> {
-        poll_fn(move |cx| self.poll_send(cx, payload))
+        poll_fn(move |cx| self.poll_datagram(cx, payload, None))
     }
 
     /// The polling form of [`Self::send`].
     #[inline]
     pub fn poll_send(&self, cx: &mut Context<'_>, payload: &[u8]) -> Poll<io::Result<usize>> {
-        ready!(poll_budget(cx));
-        self.finish_send(cx, self.try_send(payload))
+        self.socket.replace_writer(|| self.poll_datagram(cx, payload, None))
     }
 
     /// The non-blocking form of [`Self::send`].
@@ -76,7 +75,6 @@ impl UdpSocket {
         poll_inline(
             #[inline(always)]
             move |cx| {
-                ready!(poll_budget(cx));
                 let address = match destination.to_target()? {
                     Target::Address(address) => address,
                     Target::List(addresses) => get_first_address(addresses)?,
@@ -86,7 +84,7 @@ impl UdpSocket {
                         ready!(future.as_mut().poll(cx)).inspect(|_| lookup = None)?
                     }
                 };
-                self.finish_send(cx, self.try_send_to(payload, address))
+                self.poll_datagram(cx, payload, Some(address))
             },
         )
     }
@@ -99,17 +97,28 @@ impl UdpSocket {
         payload: &[u8],
         destination: SocketAddr,
     ) -> Poll<io::Result<usize>> {
-        ready!(poll_budget(cx));
-        self.finish_send(cx, self.try_send_to(payload, destination))
+        self.socket.replace_writer(|| self.poll_datagram(cx, payload, Some(destination)))
     }
 
-    /// Waits for room in the send buffer if `result` is `WouldBlock`.
+    /// Sends `payload`, or waits for room in the send buffer.
     #[inline(always)]
-    fn finish_send(&self, cx: &mut Context<'_>, result: io::Result<usize>) -> Poll<io::Result<usize>> {
-        match result {
-            Ok(length) => Poll::Ready(Ok(length)),
-            Err(error) => self.poll_send_error(cx, error).map(Err),
-        }
+    fn poll_datagram(
+        &self,
+        cx: &mut Context<'_>,
+        payload: &[u8],
+        destination: Option<SocketAddr>,
+    ) -> Poll<io::Result<usize>> {
+        self.socket.poll_output(
+            cx,
+            #[inline(always)]
+            |socket, cx| {
+                ready!(poll_budget(cx));
+                match socket.try_send(payload, destination) {
+                    Ok(length) => Poll::Ready(Ok(length)),
+                    Err(error) => self.poll_send_error(cx, error).map(Err),
+                }
+            },
+        )
     }
 
     #[cold]
@@ -132,8 +141,7 @@ impl UdpSocket {
         if !interest.is_readable() && !interest.is_writable() && !interest.is_error() {
             fail_unsupported(&format!("net::UdpSocket::ready({interest:?})"));
         }
-        poll_fn(|cx| {
-            self.socket.get_for_io()?;
+        let poll_readiness = |cx: &mut Context<'_>| {
             let mut readiness = Ready::EMPTY;
             if interest.is_readable() && self.socket.poll_readable(cx).is_ready() {
                 readiness |= Ready::READABLE;
@@ -145,8 +153,8 @@ impl UdpSocket {
                 readiness |= Ready::ERROR;
             }
             if readiness.is_empty() { Poll::Pending } else { Poll::Ready(Ok(readiness)) }
-        })
-        .await
+        };
+        poll_fn(|cx| self.socket.poll_interest(cx, interest, |_, cx| poll_readiness(cx))).await
     }
 
     /// Waits until a datagram is queued. An ICMP error does not end the wait.
@@ -158,19 +166,19 @@ impl UdpSocket {
     /// The polling form of [`Self::readable`].
     #[inline]
     pub fn poll_recv_ready(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.socket.poll_input(cx, |socket, cx| with_replaceable_waker(socket, || socket.poll_readable(cx)).map(Ok))
+        self.socket.replace_reader(|| self.socket.poll_input(cx, |socket, cx| socket.poll_readable(cx).map(Ok)))
     }
 
     /// Waits until a send would not block.
     #[inline]
     pub fn writable(&self) -> impl Future<Output = io::Result<()>> {
-        poll_fn(move |cx| self.poll_send_ready(cx))
+        poll_fn(move |cx| self.socket.poll_output(cx, |socket, cx| socket.poll_writable(cx).map(Ok)))
     }
 
     /// The polling form of [`Self::writable`].
     #[inline]
     pub fn poll_send_ready(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.socket.poll_output(cx, |socket, cx| socket.poll_writable(cx).map(Ok))
+        self.socket.replace_writer(|| self.socket.poll_output(cx, |socket, cx| socket.poll_writable(cx).map(Ok)))
     }
 
     /// Calls `operation`. Readiness may be spurious in tokio too, so `operation` must handle an empty queue.

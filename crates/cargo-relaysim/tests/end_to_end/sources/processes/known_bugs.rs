@@ -58,25 +58,3 @@ fn fast_mac_equals_that_of_another_implementation(sim: &mut Sim) {
         assert!(mac.verify_slice(&expected_tag).is_ok(), "the tags differ");
     });
 }
-
-#[relaysim::test]
-fn clone_keeps_its_descriptor_in_tokio(sim: &mut Sim) {
-    use std::os::fd::AsRawFd;
-    add_checking_client(sim, || {
-        let clone = std::net::UdpSocket::bind("127.0.0.1:0").unwrap().try_clone().unwrap();
-        let descriptor = clone.set_nonblocking(true).map(|()| clone.as_raw_fd()).unwrap();
-        assert!(tokio::net::UdpSocket::from_std(clone).unwrap().as_raw_fd() == descriptor, "the descriptor has changed");
-    });
-}
-
-#[relaysim::test]
-fn stream_wakes_only_its_latest_poller(sim: &mut Sim) {
-    sim.add_client("client", async {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
-        let stream = std::sync::Arc::new(tokio::net::TcpStream::connect(listener.local_addr()?).await?);
-        let readers = [stream.clone(), stream].map(|stream| tokio::spawn(std::future::poll_fn(move |cx| stream.poll_read_ready(cx))));
-        drop((listener.accept().await?, tokio::time::sleep(SECOND).await));
-        tokio::time::sleep(SECOND).await;
-        std::io::Result::Ok(assert!(!readers.iter().all(|reader| reader.is_finished()), "both readers were woken"))
-    });
-}

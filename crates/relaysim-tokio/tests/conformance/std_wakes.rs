@@ -1,0 +1,110 @@
+//! Which callers a socket wakes, after `Sim::virtualize_std`.
+
+use std::future::poll_fn;
+use std::io::{ErrorKind, Write};
+use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::os::fd::AsRawFd;
+use std::os::unix::net::UnixStream;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::task::{Context, Wake, Waker};
+use std::time::Duration;
+
+const DELAY: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+struct FlagWaker(AtomicBool);
+
+#[rustfmt::skip]
+impl Wake for FlagWaker { fn wake(self: Arc<Self>) { self.0.store(true, SeqCst) } }
+
+fn create_tcp_pair() -> (TcpStream, TcpStream) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    (TcpStream::connect(listener.local_addr().unwrap()).unwrap(), listener.accept().unwrap().0)
+}
+
+/// Leaves a waker in each direction of a stream, and then waits for both in a task.
+macro_rules! assert_wakers_are_replaced {
+    ($stream_type:ty, $pair:expr, $tokio:ident) => {{
+        use $tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+        let ((stream, mut peer), flag) = ($pair, Arc::<FlagWaker>::default());
+        let mut stream = stream.set_nonblocking(true).and_then(|()| <$stream_type>::from_std(stream)).unwrap();
+        let waker = Waker::from(flag.clone());
+        let context = &mut Context::from_waker(&waker);
+        stream.writable().await.unwrap();
+        while stream.try_write(&[0; 1 << 16]).is_ok() {}
+        assert!(Pin::new(&mut stream).poll_write(context, b"x").is_pending());
+        assert!(Pin::new(&mut stream).poll_read(context, &mut ReadBuf::new(&mut [0])).is_pending());
+        assert!(stream.poll_read_ready(context).is_pending() && stream.poll_write_ready(context).is_pending());
+        let stream = Arc::new(stream);
+        let [reader, writer, first_waiter, second_waiter] = [(); 4].map(|()| stream.clone());
+        let tasks = [
+            $tokio::spawn(poll_fn(move |context| reader.poll_read_ready(context))),
+            $tokio::spawn(poll_fn(move |context| writer.poll_write_ready(context))),
+            $tokio::spawn(async move { first_waiter.readable().await }),
+            $tokio::spawn(async move { second_waiter.writable().await }),
+        ];
+        $tokio::time::sleep(DELAY).await;
+        std::thread::spawn(move || (peer.write_all(b"x"), std::io::copy(&mut peer, &mut std::io::sink())));
+        for task in tasks {
+            task.await.unwrap().unwrap();
+        }
+        assert!(!flag.0.load(SeqCst), "a replaced waker was woken");
+    }};
+}
+
+test_in_shadow_build! {
+    async fn tcp_stream_wakes_only_the_latest_poller_of_each_direction() {
+        assert_wakers_are_replaced!(tokio::net::TcpStream, create_tcp_pair(), tokio);
+    }
+
+    async fn unix_stream_wakes_only_the_latest_poller_of_each_direction() {
+        assert_wakers_are_replaced!(tokio::net::UnixStream, UnixStream::pair().unwrap(), tokio);
+    }
+
+    async fn async_io_that_peeks_waits_for_more_data() {
+        let (stream, mut peer) = create_tcp_pair();
+        let stream = stream.set_nonblocking(true).and_then(|()| tokio::net::TcpStream::from_std(stream)).unwrap();
+        std::thread::spawn(move || (0..3).for_each(|_| _ = (std::thread::sleep(DELAY), peer.write_all(b"x"))));
+        let peek_header = || match socket2::SockRef::from(&stream).peek(&mut [std::mem::MaybeUninit::uninit(); 3])? {
+            3 => Ok(()),
+            _ => Err(ErrorKind::WouldBlock.into()),
+        };
+        stream.async_io(tokio::io::Interest::READABLE, peek_header).await.unwrap();
+    }
+
+    async fn clone_keeps_its_descriptor_in_tokio() {
+        let original = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let clone = original.set_nonblocking(true).and_then(|()| original.try_clone()).unwrap();
+        let (descriptor, socket) = (clone.as_raw_fd(), tokio::net::UdpSocket::from_std(clone).unwrap());
+        assert_eq!([socket.as_raw_fd(), socket.into_std().unwrap().as_raw_fd()], [descriptor; 2]);
+
+        let clone = socket2::SockRef::from(&tokio::net::TcpSocket::new_v4().unwrap()).try_clone().unwrap();
+        let (descriptor, socket) = (clone.as_raw_fd(), tokio::net::TcpSocket::from_std_stream(clone.into()));
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        assert_eq!([socket.as_raw_fd(), socket.listen(1).unwrap().as_raw_fd()], [descriptor; 2]);
+    }
+}
+
+test_main_in_shadow_build! {
+    fn ready_needs_a_driver() {
+        use tokio::io::Interest;
+        let [idle_runtime, runtime] = [(); 2].map(|()| tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap());
+        let (stream, mut peer) = create_tcp_pair();
+        stream.set_nonblocking(true).unwrap();
+        let stream = idle_runtime.block_on(async { tokio::net::TcpStream::from_std(stream) }).unwrap();
+        let socket = idle_runtime.block_on(tokio::net::UdpSocket::bind("127.0.0.1:0")).unwrap();
+        let (mut tcp_wait, mut udp_wait) = (pin!(stream.ready(Interest::READABLE)), pin!(socket.ready(Interest::READABLE)));
+        let send_data = async {
+            peer.write_all(b"x").and(UdpSocket::bind("127.0.0.1:0").unwrap().send_to(b"x", socket.local_addr().unwrap())).unwrap();
+            for _ in 0..3 {
+                tokio::time::sleep(DELAY).await;
+            }
+        };
+        runtime.block_on(async {
+            tokio::select! { biased; _ = &mut tcp_wait => panic!("TCP is ready"), _ = &mut udp_wait => panic!("UDP is ready"), () = send_data => {} }
+        });
+        idle_runtime.block_on(async { tokio::try_join!(tcp_wait, udp_wait) }).unwrap();
+    }
+}
