@@ -200,12 +200,13 @@ wait_for_recovery() {
 }
 
 run_client() {
-    local index=0 exit_code
+    local index=0 exit_code name
     while [[ ! -e stop ]]; do
         index=$((index + 1)) exit_code=0
-        relaysim "${run_arguments[@]}" --fresh --farm "$RELAYSIM_FARM" >"client-$1-$index.jsonl" 2>>"client-$1.log" ||
-            exit_code=$?
-        echo "$exit_code" >"client-$1-$index.jsonl.exit-code"
+        name=client-$1-$index.jsonl
+        relaysim "${run_arguments[@]}" --fresh --farm "${RELAYSIM_FARM//,//clients/$name,}/clients/$name" \
+            >"$name" 2>>"client-$1.log" || exit_code=$?
+        echo "$exit_code" >"$name.exit-code"
     done
 }
 

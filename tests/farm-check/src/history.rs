@@ -15,6 +15,8 @@ pub struct Request {
     pub method: String,
     /// The path and the query.
     pub target: String,
+    /// The `NAME` of the prefix `/clients/NAME`, which `target` omits. The proxy's own duplicates have none.
+    pub client: Option<String>,
     /// The `Idempotency-Key` header.
     pub idempotency_key: Option<String>,
     /// A JSON body, or the BLAKE3 digest of any other.

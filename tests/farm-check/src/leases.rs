@@ -32,6 +32,8 @@ pub(crate) struct Report<'a> {
     pub request_index: usize,
     /// The index of the response that acknowledged it as current.
     pub acceptance_index: Option<usize>,
+    /// The index of the successful response, whether or not its lease was current.
+    pub response_index: Option<usize>,
     /// Whether the response named its lease as stale.
     pub is_rejected: bool,
 }
@@ -128,6 +130,7 @@ fn index_exchange<'a>(call: &'a Call, histories: &mut SeedHistories<'a>) -> Resu
             result: &pair[1],
             request_index,
             acceptance_index,
+            response_index: response.map(|response| response.index),
             is_rejected,
         };
         histories.entry((submission_id, seed)).or_default().reports.push(report);

@@ -65,24 +65,35 @@ impl Proxy {
             let (proxy, url, parts, body) = (self.clone(), url.clone(), parts.clone(), body.clone());
             tokio::spawn(async move {
                 tokio::time::sleep(Duration::from_millis(1 << fastrand::u32(..=MAX_DELAY_EXPONENT))).await;
-                proxy.forward_request(&url, parts, body).await
+                proxy.forward_request(&url, parts, body, true).await
             });
         }
-        let reply = self.forward_request(&url, parts, body).await;
+        let reply = self.forward_request(&url, parts, body, false).await;
         if fastrand::f64() < self.fault_probability {
             return Err((StatusCode::BAD_GATEWAY, "the proxy dropped the response".to_owned()));
         }
         reply.map_err(|error| (StatusCode::BAD_GATEWAY, error.to_string()))
     }
 
-    async fn forward_request(&self, url: &str, parts: Parts, body: Bytes) -> reqwest::Result<Reply> {
+    async fn forward_request(
+        &self,
+        url: &str,
+        parts: Parts,
+        body: Bytes,
+        is_duplicate: bool,
+    ) -> reqwest::Result<Reply> {
         // In HTTP/2, the URI includes the proxy's address.
-        let target = parts.uri.path_and_query().map_or("/".into(), ToString::to_string);
+        let target = parts.uri.path_and_query().map_or("/", |target| target.as_str());
+        let (client, target) = match target.strip_prefix("/clients/").and_then(|suffix| suffix.split_once('/')) {
+            Some((name, suffix)) => ((!is_duplicate).then(|| name.to_owned()), format!("/{suffix}")),
+            None => (None, target.to_owned()),
+        };
         let (method, url) = (parts.method.to_string(), format!("{url}{target}"));
         let idempotency_key = parts.headers.get("idempotency-key").and_then(|key| key.to_str().ok()).map(String::from);
         let summary = summarize_body(&parts.headers, &body);
-        let request_index = self
-            .append_entry(|index| Entry::Request(Request { index, method, target, idempotency_key, body: summary }));
+        let request_index = self.append_entry(|index| {
+            Entry::Request(Request { index, method, target, client, idempotency_key, body: summary })
+        });
 
         let request = self.http.request(parts.method, url).headers(parts.headers);
         let response = request.body(body).send().await?;

@@ -1,34 +1,23 @@
 //! What clients printed and their exit codes, compared with the final state of their campaigns.
 
 use super::executions::{summarize_line, summarize_outcome};
+use super::mismatches::list_contradictions;
 use super::{Promise, Violations};
+use crate::leases::SeedHistories;
 use crate::{Campaign, Evidence};
 use itertools::Itertools;
 use serde_json::Value;
 
-pub(super) fn check_clients(evidence: &Evidence, violations: &mut Violations) {
+pub(super) fn check_clients(evidence: &Evidence, histories: &SeedHistories, violations: &mut Violations) {
     let commands = list_commands(evidence);
-    let count_unaware_clients = |campaign: &Campaign| {
-        let commands = commands.iter().filter(|campaigns| campaigns.iter().any(|other| other.id == campaign.id));
-        let outputs =
-            evidence.exit_codes.iter().filter(|(_, code)| **code < 3).map(|(path, _)| &evidence.client_outputs[path]);
-        outputs.filter(|lines| commands.clone().any(|campaigns| is_output_of_campaigns(lines, campaigns))).count()
-    };
     for (path, lines) in &evidence.client_outputs {
         // A line does not name its campaign, so every command whose campaigns have these lines is a candidate.
         let candidates = commands.iter().filter(|campaigns| is_output_of_campaigns(lines, campaigns));
-        // The failure of an expired lease can arrive after a client's last read.
-        let list_codes = |campaigns: &Vec<&Campaign>| {
-            [false, true].map(|is_final| {
-                let has_conflict = |campaign: &Campaign| {
-                    campaign.list_conflicts().next().is_some()
-                        && (is_final
-                            || count_reads_without_conflict(evidence, campaign) < count_unaware_clients(campaign))
-                };
-                campaigns.iter().map(|campaign| compute_exit_code(campaign, has_conflict(campaign))).max()
-            })
+        let client = path.file_name().unwrap_or_default().to_string_lossy();
+        let compute_code = |campaign: &&Campaign| {
+            compute_exit_code(campaign, has_conflict_at_last_read(evidence, histories, campaign, &client))
         };
-        let expected_codes = candidates.flat_map(list_codes).unique().collect_vec();
+        let expected_codes = candidates.map(|campaigns| campaigns.iter().map(compute_code).max()).collect_vec();
         violations.check_promise(Promise::ClientOutput, !expected_codes.is_empty(), || {
             format!("no command has exactly the {} lines of {} as its final result", lines.len(), path.display())
         });
@@ -74,10 +63,26 @@ fn is_line_of_verdict(line: &Value, verdict: &Value) -> bool {
         && bundle_key == verdict["bundle_key"].as_str()
 }
 
-fn count_reads_without_conflict(evidence: &Evidence, campaign: &Campaign) -> usize {
+/// The final state decides, unless `client` last read the ended campaign before any contradiction was acknowledged.
+fn has_conflict_at_last_read(
+    evidence: &Evidence,
+    histories: &SeedHistories,
+    campaign: &Campaign,
+    client: &str,
+) -> bool {
     let path = format!("/api/campaigns/{}", campaign.id);
-    let statuses = evidence.calls.iter().filter_map(|call| Some(&call.match_success("GET", &path)?.1.body));
-    statuses.filter(|status| status["state"] != "active" && status["verdict_conflicts"][0].is_null()).count()
+    let mut reads = evidence.calls.iter().filter_map(|call| call.match_success("GET", &path));
+    let last_read = reads.rfind(|(request, _)| request.client.as_deref() == Some(client));
+    campaign.list_conflicts().next().is_some()
+        && last_read.is_none_or(|(request, response)| {
+            let mut contradictions = campaign
+                .verdicts
+                .iter()
+                .flat_map(|verdict| list_contradictions(evidence, campaign, histories, verdict));
+            response.body["state"] == "active"
+                || !response.body["verdict_conflicts"][0].is_null()
+                || contradictions.any(|report| report.response_index.is_some_and(|index| index < request.index))
+        })
 }
 
 fn compute_exit_code(campaign: &Campaign, has_conflict: bool) -> i32 {

@@ -3,7 +3,7 @@
 use super::executions::summarize_outcome;
 use super::hangs::is_hang;
 use super::{Promise, Violations};
-use crate::leases::{Report, SeedHistories, list_shared_histories};
+use crate::leases::{Report, SeedHistories};
 use crate::{Campaign, Evidence};
 use serde_json::Value;
 
@@ -13,40 +13,71 @@ pub(super) fn check_mismatches(
     histories: &SeedHistories,
     violations: &mut Violations,
 ) {
-    let quarantined_workers = Vec::from_iter(evidence.campaigns.iter().flat_map(Campaign::list_quarantined_workers));
-    let is_counted = |report: &&Report| {
-        let [verdict, provisional] = [&report.result["verdict"], &report.result["provisional"]];
-        let workers = [
-            report.worker,
-            &verdict["outcome"]["worker"],
-            &verdict["compared_worker"],
-            &provisional["contradicted_worker"],
-        ];
-        (report.is_rejected || report.acceptance_index.is_some())
-            && !workers.iter().any(|worker| quarantined_workers.contains(worker))
-    };
     for verdict in &campaign.verdicts {
         let (id, seed, outcome) = (campaign.id, verdict["seed"].as_u64().unwrap_or_default(), &verdict["outcome"]);
-        if let Some(conflict) = campaign.list_conflicts().find(|conflict| conflict["seed"] == seed) {
-            let campaigns = evidence.campaigns.iter().filter(|other| other.spec == campaign.spec);
-            let reports = campaigns.filter_map(|other| histories.get(&(other.id, seed))).flat_map(|seed| &seed.reports);
-            let has_cause = reports.filter_map(Report::get_execution).any(|other| is_different(outcome, other));
-            let has_bundle = conflict["bundle_key"]
-                .as_str()
-                .is_none_or(|key| evidence.bundle_digests.get(key).is_some_and(Result::is_ok) || campaign.is_removed);
-            violations.check_promise(Promise::Mismatch, has_cause && has_bundle, || {
-                format!("campaign {id} has {conflict}; has_cause is {has_cause}, has_bundle is {has_bundle}")
+        let contradictions = list_contradictions(evidence, campaign, histories, verdict);
+        let Some(conflict) = campaign.list_conflicts().find(|conflict| conflict["seed"] == seed) else {
+            violations.check_promise(Promise::Mismatch, contradictions.is_empty(), || {
+                format!(
+                    "campaign {id} seed {seed}: request {} contradicts the verdict",
+                    contradictions[0].request_index
+                )
             });
-        } else if outcome["failure"]["kind"] != "nondeterminism" {
-            let histories = list_shared_histories(histories, &evidence.campaigns, campaign, seed);
-            for report in histories.iter().flat_map(|history| &history.reports).filter(is_counted) {
-                let is_consistent = report.get_execution().is_none_or(|other| !is_different(outcome, other));
-                violations.check_promise(Promise::Mismatch, is_consistent, || {
-                    format!("campaign {id} seed {seed}: request {} contradicts the verdict", report.request_index)
-                });
-            }
-        }
+            continue;
+        };
+        let campaigns = evidence.campaigns.iter().filter(|other| other.spec == campaign.spec);
+        let reports = campaigns.filter_map(|other| histories.get(&(other.id, seed))).flat_map(|seed| &seed.reports);
+        let causes =
+            Vec::from_iter(reports.filter_map(Report::get_execution).filter(|other| is_different(outcome, other)));
+        let has_cause = !causes.is_empty();
+        // A failure without a bundle is named in preference to a pass with one.
+        let can_be_named = |report: &&&Report| {
+            report.get_execution().is_some_and(|other| !other["failure"].is_null())
+                || causes.iter().all(|other| other["failure"].is_null())
+        };
+        let results = contradictions.iter().filter(can_be_named).map(|report| report.result);
+        let mut sources = results.flat_map(|result| [&result["verdict"], &result["provisional"]]).chain([verdict]);
+        let has_bundle = match conflict["bundle_key"].as_str() {
+            Some(key) => evidence.bundle_digests.get(key).is_some_and(Result::is_ok) || campaign.is_removed,
+            None => sources.all(|source| source["bundle_key"].is_null()),
+        };
+        violations.check_promise(Promise::Mismatch, has_cause && has_bundle, || {
+            format!("campaign {id} has {conflict}; has_cause is {has_cause}, has_bundle is {has_bundle}")
+        });
     }
+}
+
+/// Returns the acknowledged reports for which `campaign` must show a mismatch with `verdict`.
+pub(super) fn list_contradictions<'a>(
+    evidence: &Evidence,
+    campaign: &Campaign,
+    histories: &'a SeedHistories<'a>,
+    verdict: &Value,
+) -> Vec<&'a Report<'a>> {
+    let (seed, outcome) = (verdict["seed"].as_u64().unwrap_or_default(), &verdict["outcome"]);
+    let mut contradictions = Vec::new();
+    for other in evidence.campaigns.iter().filter(|other| other.shared_id == campaign.shared_id) {
+        let reports = histories.get(&(other.id, seed)).into_iter().flat_map(|history| &history.reports);
+        contradictions.extend(reports.filter(|report| {
+            outcome["failure"]["kind"] != "nondeterminism"
+                && report.response_index.is_some()
+                && report.get_execution().is_some_and(|execution| is_different(outcome, execution))
+                && !is_discounted(other, report)
+        }));
+    }
+    contradictions
+}
+
+/// Returns whether `report` depends on a worker that its own `campaign` has quarantined.
+fn is_discounted(campaign: &Campaign, report: &Report) -> bool {
+    let [verdict, provisional] = [&report.result["verdict"], &report.result["provisional"]];
+    let workers = [
+        report.worker,
+        &verdict["outcome"]["worker"],
+        &verdict["compared_worker"],
+        &provisional["contradicted_worker"],
+    ];
+    campaign.list_quarantined_workers().any(|worker| workers.contains(&worker))
 }
 
 /// The history has no traces, so a hang that is shorter than the other execution counts as its prefix.

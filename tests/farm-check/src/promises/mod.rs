@@ -113,7 +113,7 @@ pub fn find_violations(evidence: &Evidence) -> anyhow::Result<Vec<Violation>> {
     }
     fairness::check_choices(evidence, &histories, &mut violations);
     isolation::check_worker_names(evidence, &timeline, &mut violations);
-    clients::check_clients(evidence, &mut violations);
+    clients::check_clients(evidence, &histories, &mut violations);
     storage::check_objects(evidence, &histories, &mut violations);
     storage::check_removals(evidence, &mut violations);
     Ok(violations.0)

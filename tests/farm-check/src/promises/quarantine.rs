@@ -15,21 +15,18 @@ pub(super) fn check_quarantines(
     violations: &mut Violations,
 ) {
     let id = campaign.id;
+    let farm_reports = histories.values().flat_map(|history| &history.reports);
+    let executions = farm_reports.filter(|report| !report.is_rejected && report.get_outcome().is_some());
+    let first_execution_indexes =
+        executions.map(|report| (report.worker, report.request_index)).into_grouping_map().min();
     let histories = list_seed_histories(histories, id).map(|(_, history)| history).collect_vec();
     let grants = histories.iter().flat_map(|history| &history.grants);
     for worker in campaign.list_quarantined_workers() {
         let is_failure = |report: &Report| report.worker == worker && is_failed_attempt(report);
         let seed_count = histories.iter().filter(|history| history.reports.iter().any(is_failure)).count();
         // A nondeterministic test makes healthy workers contradict each other.
-        let is_mismatch = |report: &Report| {
-            report.result["verdict"]["outcome"]["failure"]["kind"] == "nondeterminism"
-                && list_workers(report).contains(&worker)
-        };
-        let mismatch_count = histories.iter().filter(|history| history.reports.iter().any(is_mismatch)).count();
-        let mismatches = histories.iter().flat_map(|history| &history.reports).filter(|report| is_mismatch(report));
         let is_contradicted = campaign.spec["test"].as_str() == evidence.nondeterministic_test.as_deref()
-            && mismatch_count >= QUARANTINE_SEED_COUNT
-            && mismatches.flat_map(list_workers).unique().count() > 2;
+            && can_have_mismatch_streak(&histories, worker);
         let has_cause = evidence.is_faulty(worker) || seed_count >= QUARANTINE_SEED_COUNT || is_contradicted;
         violations.check_promise(Promise::Quarantine, has_cause, || {
             format!("campaign {id} quarantined {worker}, which is not faulty and failed on {seed_count} seeds")
@@ -37,7 +34,8 @@ pub(super) fn check_quarantines(
     }
     // Submitting a campaign again ends its quarantines.
     for worker in grants.clone().map(|grant| grant.worker).unique().filter(|_| !evidence.is_resubmitted(id)) {
-        let Some(index) = find_quarantine_index(evidence, &histories, worker) else { continue };
+        let first_execution_index = first_execution_indexes.get(worker).copied().unwrap_or(usize::MAX);
+        let Some(index) = find_quarantine_index(evidence, &histories, worker, first_execution_index) else { continue };
         let lease_count = grants.clone().filter(|grant| grant.worker == worker && grant.request_index > index).count();
         let is_late_outcome = |report: &&Report| {
             let is_accepted = report.acceptance_index.is_some() && report.get_outcome().is_some();
@@ -58,29 +56,61 @@ fn is_failed_attempt(report: &Report) -> bool {
     (report.result["failed"].is_string() || report.result["unsaved"].is_object()) && !report.is_rejected
 }
 
-/// Returns the index of the response after which `worker` must be quarantined, whatever became of unanswered requests.
-fn find_quarantine_index(evidence: &Evidence, histories: &[&SeedHistory], worker: &Value) -> Option<usize> {
+/// Returns the verdicts with an execution of `worker` that the ledger can have accepted.
+fn list_verdicts<'a>(histories: &[&'a SeedHistory], worker: &Value) -> Vec<&'a Report<'a>> {
     let reports = histories.iter().flat_map(|history| &history.reports);
-    let verdicts = reports.filter(|report| !report.is_rejected && list_workers(report).contains(&worker)).collect_vec();
+    reports.filter(|report| !report.is_rejected && list_workers(report).contains(&worker)).collect()
+}
+
+/// Returns the verdicts in which another worker contradicted `worker`, and those in which one confirmed it.
+fn partition_comparisons<'a>(
+    histories: &[&'a SeedHistory],
+    worker: &Value,
+) -> (Vec<&'a Report<'a>>, Vec<&'a Report<'a>>) {
+    let is_comparison = |report: &&Report| list_workers(report).iter().any(|name| name.is_string() && *name != worker);
+    let is_mismatch = |report: &&Report| report.result["verdict"]["outcome"]["failure"]["kind"] == "nondeterminism";
+    list_verdicts(histories, worker).into_iter().filter(is_comparison).partition(is_mismatch)
+}
+
+/// Returns whether two others can have contradicted `worker` on enough seeds, without a confirmation in between.
+fn can_have_mismatch_streak(histories: &[&SeedHistory], worker: &Value) -> bool {
+    let (mismatches, confirmations) = partition_comparisons(histories, worker);
+    let is_before = |earlier: &Report, later: &Report| earlier.is_accepted_before(later.request_index);
+    mismatches.iter().any(|first| {
+        let streak = mismatches.iter().filter(|report| {
+            !is_before(report, first)
+                && !confirmations.iter().any(|reset| is_before(first, reset) && is_before(reset, report))
+        });
+        streak.clone().map(|report| &report.lease_id["seed"]).unique().count() >= QUARANTINE_SEED_COUNT
+            && streak.flat_map(|report| list_workers(report)).unique().count() > 2
+    })
+}
+
+/// Returns the index of the response after which `worker` must be quarantined, whatever became of unanswered requests.
+/// `first_execution_index` is that of the first request in which it completed an execution of any campaign.
+fn find_quarantine_index(
+    evidence: &Evidence,
+    histories: &[&SeedHistory],
+    worker: &Value,
+    first_execution_index: usize,
+) -> Option<usize> {
     let failures = histories.iter().filter_map(|history| {
         // A seed counts once, and a lease that expired is already its failed attempt.
         let first_token = history.grants.iter().find(|grant| grant.worker == worker)?.token;
         let report = history.reports.iter().find(|report| report.token == first_token && is_failed_attempt(report))?;
-        // It does not count after a failed attempt or an expired lease of another worker.
+        // For a worker that has completed an execution, it does not count after another's failed or expired lease.
         let has_completed = |token| {
             let mut reports = history.reports.iter().filter(|other| other.token == token);
             reports.any(|other| other.acceptance_index.is_some() && !is_failed_attempt(other))
         };
         let mut other_grants = history.grants.iter().filter(|grant| grant.worker != worker);
-        other_grants
-            .all(|grant| report.is_accepted_before(grant.request_index) || has_completed(grant.token))
-            .then_some(report)
+        (report.is_accepted_before(first_execution_index)
+            || other_grants.all(|grant| report.is_accepted_before(grant.request_index) || has_completed(grant.token)))
+        .then_some(report)
     });
-    let failure_index = find_streak_end(failures.collect(), &verdicts, |_| true);
+    let failure_index = find_streak_end(failures.collect(), &list_verdicts(histories, worker), |_| true);
 
-    let is_comparison = |report: &&Report| list_workers(report).iter().any(|name| name.is_string() && *name != worker);
-    let is_mismatch = |report: &&Report| report.result["verdict"]["outcome"]["failure"]["kind"] == "nondeterminism";
-    let (mismatches, confirmations): (Vec<_>, _) = verdicts.into_iter().filter(is_comparison).partition(is_mismatch);
+    let (mismatches, confirmations) = partition_comparisons(histories, worker);
     let mismatch_index = find_streak_end(mismatches, &confirmations, |streak| {
         evidence.is_faulty(worker) && streak.iter().flat_map(|report| list_workers(report)).unique().count() > 2
     });

@@ -146,12 +146,36 @@ const CORRUPTIONS: &[Corruption] = &[
         append_leases(evidence, &[], &[1]);
     }),
     (Mismatch, |evidence| evidence.campaigns[0].status["verdict_conflicts"] = json!([{ "seed": FAILING_SEED }])),
+    (Mismatch, append_late_pass),
     (Mismatch, |evidence| {
-        let mut pair = get_sent_failure(evidence).clone();
-        pair[1]["verdict"]["outcome"]["failure"] = Value::Null;
-        append_exchange(evidence, json!([pair]), json!([]));
-        evidence.calls.last_mut().unwrap().response.as_mut().unwrap().body["stale_leases"] = json!([pair[0]]);
+        append_late_pass(evidence);
+        evidence.campaigns.last_mut().unwrap().status["quarantined_workers"] = create_quarantine("appended");
     }),
+    (Mismatch, |evidence| {
+        append_conflict(evidence);
+        evidence.campaigns[0].status["verdict_conflicts"][0]["bundle_key"] = Value::Null;
+    }),
+    (ExitCode, |evidence| {
+        append_conflict(evidence);
+        append_client_read(evidence, evidence.campaigns[0].status.clone());
+    }),
+    (ExitCode, |evidence| {
+        let stale_status = evidence.campaigns[0].status.clone();
+        append_conflict(evidence);
+        append_client_read(evidence, stale_status);
+    }),
+    (ExitCode, |evidence| {
+        append_conflict(evidence);
+        evidence.calls.iter_mut().for_each(|call| call.request.client = Some("other".into()));
+    }),
+    (Uniqueness, |evidence| {
+        let id = evidence.campaigns[0].id;
+        let responses = evidence.calls.iter_mut().filter_map(|call| call.response.as_mut());
+        let mut leases = responses.filter_map(|response| response.body.get_mut("leases")?.as_array_mut()).flatten();
+        leases.find(|lease| lease["id"]["submission_id"] == id).unwrap()["is_audit"] = true.into();
+    }),
+    (Quarantine, |evidence| append_retries(evidence, "new")),
+    (Quarantine, |evidence| append_contradicted_worker(evidence, 5)),
     (Replay, |evidence| {
         for Campaign { status, .. } in &mut evidence.campaigns {
             (status["state"], status["canary_bundle_key"]) = ("stopped".into(), Value::Null);
@@ -175,6 +199,23 @@ const CORRUPTIONS: &[Corruption] = &[
     }),
 ];
 
+/// The controls of some corruptions. Each must keep the promise beside it.
+const VALID_EDITS: &[Corruption] = &[
+    (Mismatch, append_conflict),
+    (ExitCode, append_conflict),
+    (Mismatch, |evidence| {
+        append_late_pass(evidence);
+        for campaign in &mut evidence.campaigns {
+            campaign.status["quarantined_workers"] = create_quarantine("appended");
+        }
+    }),
+    (Quarantine, |evidence| {
+        append_rerun(evidence, |_| {});
+        append_retries(evidence, "appended");
+    }),
+    (Quarantine, |evidence| append_contradicted_worker(evidence, 0)),
+];
+
 pub fn assert_corruptions_are_detected(original: &Evidence) {
     for (index, (expected, corrupt_evidence)) in CORRUPTIONS.iter().enumerate() {
         let mut evidence = original.clone();
@@ -188,6 +229,12 @@ pub fn assert_corruptions_are_detected(original: &Evidence) {
     append_leases(&mut evidence, &[1, 2], &[1]);
     append_attempts(&mut evidence, 9, json!({ "failed": "disk error" }));
     assert!(find_violations(&evidence).unwrap().is_empty());
+    for (index, (promise, edit_evidence)) in VALID_EDITS.iter().enumerate() {
+        let mut evidence = original.clone();
+        edit_evidence(&mut evidence);
+        let violations = find_violations(&evidence).unwrap();
+        assert!(violations.iter().all(|violation| violation.promise != *promise), "edit {index}: {violations:#?}");
+    }
     // A worker may send the outcome in its lease, unchanged or as the first execution of a mismatch.
     for edit_verdict in [|_| {}, |verdict| set_mismatch(verdict, "appended")] as [fn(&mut Value); 2] {
         let mut evidence = original.clone();
@@ -243,6 +290,64 @@ fn append_exchange(evidence: &mut Evidence, results: Value, leases: Value) {
     let request = json!({ "worker": "appended", "results": results, "requested_lease_count": 1, "prefetch_count": 0 });
     let response = json!({ "leases": leases, "stale_leases": [], "lease_duration": { "secs": 30, "nanos": 0 } });
     append_call(evidence, "POST /api/exchange", request, response);
+}
+
+/// Appends a pass of the failing seed, on a lease that has ended.
+fn append_late_pass(evidence: &mut Evidence) {
+    let mut pair = get_sent_failure(evidence).clone();
+    pair[1]["verdict"]["outcome"]["failure"] = Value::Null;
+    append_exchange(evidence, json!([pair]), json!([]));
+    evidence.calls.last_mut().unwrap().response.as_mut().unwrap().body["stale_leases"] = json!([pair[0]]);
+}
+
+/// Appends a late pass after all clients have exited, and shows its mismatch.
+fn append_conflict(evidence: &mut Evidence) {
+    append_late_pass(evidence);
+    let conflicts = json!([{ "seed": FAILING_SEED, "bundle_key": get_failure(evidence)["bundle_key"] }]);
+    let shared_id = evidence.campaigns[0].shared_id;
+    for campaign in evidence.campaigns.iter_mut().filter(|campaign| campaign.shared_id == shared_id) {
+        campaign.status["verdict_conflicts"] = conflicts.clone();
+    }
+}
+
+fn append_client_read(evidence: &mut Evidence, status: Value) {
+    append_call(evidence, &format!("GET /api/campaigns/{}", evidence.campaigns[0].id), Value::Null, status);
+    evidence.calls.last_mut().unwrap().request.client = Some("client-0".into());
+}
+
+fn create_quarantine(worker: &str) -> Value {
+    json!([{ "worker": worker, "last_error": "two executions of the seed differ: ..." }])
+}
+
+/// Leases `seed` of the first campaign to `worker`, and ends that lease with `result`.
+fn append_attempt(evidence: &mut Evidence, worker: &str, seed: u64, result: Value) {
+    let id = json!({ "submission_id": evidence.campaigns[0].id, "seed": seed, "fencing_token": evidence.calls.len() });
+    for (results, leases) in [(json!([]), json!([{ "id": id }])), (json!([[id, result]]), json!([]))] {
+        append_exchange(evidence, results, leases);
+        evidence.calls.last_mut().unwrap().request.body["worker"] = worker.into();
+    }
+}
+
+/// Lets `worker` fail on ten seeds, each of which has failed on another worker first.
+fn append_retries(evidence: &mut Evidence, worker: &str) {
+    for seed in 1000..1010 {
+        for worker in [&format!("first-{seed}"), worker] {
+            append_attempt(evidence, worker, seed, json!({ "failed": "disk error" }));
+        }
+    }
+}
+
+/// Quarantines a worker after eleven comparisons, of which only that with `confirmation_index` is no mismatch.
+fn append_contradicted_worker(evidence: &mut Evidence, confirmation_index: u64) {
+    for index in 0..11 {
+        let mut verdict = json!({ "outcome": { "worker": format!("other-{index}") }, "compared_worker": "appended" });
+        if index != confirmation_index {
+            set_mismatch(&mut verdict, "appended");
+        }
+        append_attempt(evidence, "appended", 1000 + index, json!({ "verdict": verdict }));
+    }
+    evidence.nondeterministic_test = evidence.campaigns[0].spec["test"].as_str().map(String::from);
+    evidence.campaigns[0].status["quarantined_workers"] = create_quarantine("appended");
 }
 
 fn accept_failure_twice(evidence: &mut Evidence) {

@@ -83,7 +83,9 @@ impl<'a> RecordedFarm<'a> {
     }
 
     fn spawn_client(&mut self, options: &[&str], seed_count: usize, exit_code: i32) -> &Process {
-        let mut command = self.farm.create_command(&["run", "--message-format=json", &self.farm_option]);
+        let prefix = format!("/clients/client-{}", self.clients.len());
+        let farm_option = self.farm_option.replace(',', &format!("{prefix},")) + &prefix;
+        let mut command = self.farm.create_command(&["run", "--message-format=json", &farm_option]);
         let client = Process::spawn(command.args(options).arg("--executable").arg(&REFERENCE.0));
         self.clients.push((client, exit_code));
         self.seed_count += seed_count;
