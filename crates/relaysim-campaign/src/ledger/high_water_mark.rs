@@ -1,18 +1,36 @@
 //! Detects a ledger that lost confirmed commits, and would therefore decide seeds and assign IDs a second time.
 
 use crate::CampaignError;
-use sqlx::AnyConnection;
+use sqlx::{AnyConnection, AssertSqlSafe};
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 
-/// The highest revision whose commit the database confirmed. Clones share it.
+/// Identifies a commit. After a restore, other commits get the same revisions, but in other epochs.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct CommitId {
+    pub revision: i64,
+    /// 0 if it is unknown.
+    pub epoch_id: i64,
+}
+
+impl CommitId {
+    /// Returns an SQL expression that is at least `self.revision` if the ledger contains this commit.
+    /// `revision_expression` gives the ledger's last committed revision.
+    pub fn format_revision_query(&self, revision_expression: &str) -> String {
+        match self.epoch_id {
+            0 => revision_expression.to_owned(),
+            id => format!("COALESCE((SELECT last_revision FROM epochs WHERE id = {id}), 0)"),
+        }
+    }
+}
+
+/// The last commit that the database confirmed. Clones share it.
 #[derive(Clone, Debug, Default)]
 pub struct HighWaterMark {
-    revision: Arc<AtomicI64>,
+    commit_id: Arc<Mutex<CommitId>>,
     file: Option<Arc<RevisionFile>>,
 }
 
@@ -46,13 +64,20 @@ impl HighWaterMark {
             // A damaged mark says nothing about the ledger.
             let revision = (String::from_utf8_lossy(&bytes).trim().parse())
                 .or_else(|_| file.file.set_len(0).and_then(|()| file.write_revision(0)).map(|()| 0))?;
-            Ok(Self { revision: Arc::new(AtomicI64::new(revision)), file: Some(Arc::new(file)) })
+            Ok(Self { commit_id: Arc::new(CommitId { revision, epoch_id: 0 }.into()), file: Some(Arc::new(file)) })
         };
         open_mark().map_err(|source| CampaignError::File { path: path.clone(), source })
     }
 
-    pub(super) async fn record_commit(&self, revision: i64) -> Result<(), CampaignError> {
-        let previous_revision = self.revision.fetch_max(revision, Ordering::Relaxed);
+    fn lock_commit_id(&self) -> MutexGuard<'_, CommitId> {
+        self.commit_id.lock().expect("no holder of the lock panics")
+    }
+
+    pub(super) async fn record_commit(&self, id @ CommitId { revision, .. }: CommitId) -> Result<(), CampaignError> {
+        let previous_revision = match &mut *self.lock_commit_id() {
+            mark if mark.revision < revision => std::mem::replace(mark, id).revision,
+            mark => mark.revision,
+        };
         let Some(file) = self.file.clone().filter(|_| previous_revision < revision) else { return Ok(()) };
         tokio::task::spawn_blocking(move || {
             file.write_revision(revision).map_err(|source| CampaignError::File { path: file.path.clone(), source })
@@ -61,27 +86,31 @@ impl HighWaterMark {
     }
 
     /// Call it before the query whose result is checked: a later value could include a concurrent commit.
-    pub(super) fn get_revision(&self) -> i64 {
-        self.revision.load(Ordering::Relaxed)
+    pub(super) fn get_commit_id(&self) -> CommitId {
+        *self.lock_commit_id()
     }
 
-    /// Fails if the ledger's revision is lower than the mark.
+    /// Fails if the ledger lacks the marked commit.
     pub(super) async fn check_ledger(&self, connection: &mut AnyConnection) -> sqlx::Result<()> {
+        let mark = self.get_commit_id();
         // Before the first commit, the table may not exist.
-        if self.get_revision() > 0 {
-            self.read_checked_revision(connection).await?;
+        if mark.revision == 0 {
+            return Ok(());
         }
-        Ok(())
+        let sql = format!("SELECT {} FROM ledger", mark.format_revision_query("revision"));
+        self.check_revision(sqlx::query_scalar(AssertSqlSafe(sql)).fetch_one(connection).await?, mark.revision)
     }
 
-    pub(super) async fn read_checked_revision(&self, connection: &mut AnyConnection) -> sqlx::Result<i64> {
-        let confirmed_revision = self.get_revision();
-        let revision = sqlx::query_scalar("SELECT revision FROM ledger").fetch_one(connection).await?;
-        self.check_revision(revision, confirmed_revision).map(|()| revision)
+    /// Like [`Self::check_ledger`] for a migrated ledger, and returns its last commit.
+    pub(super) async fn read_checked_commit_id(&self, connection: &mut AnyConnection) -> sqlx::Result<CommitId> {
+        let mark = self.get_commit_id();
+        let sql = format!("SELECT revision, epoch_id, {} FROM ledger", mark.format_revision_query("revision"));
+        let (revision, epoch_id, found_revision) = sqlx::query_as(AssertSqlSafe(sql)).fetch_one(connection).await?;
+        self.check_revision(found_revision, mark.revision).map(|()| CommitId { revision, epoch_id })
     }
 
-    pub(super) fn check_revision(&self, revision: i64, confirmed_revision: i64) -> sqlx::Result<()> {
-        if revision >= confirmed_revision {
+    pub(super) fn check_revision(&self, found_revision: i64, confirmed_revision: i64) -> sqlx::Result<()> {
+        if found_revision >= confirmed_revision {
             return Ok(());
         }
         let action = match &self.file {
@@ -89,7 +118,7 @@ impl HighWaterMark {
             None => "restart the coordinators".into(),
         };
         let message = format!(
-            "the ledger has revision {revision}, but revision {confirmed_revision} was confirmed; \
+            "the ledger lacks the commit that was confirmed as revision {confirmed_revision}; \
              restore the newer data, or {action} to accept the loss"
         );
         Err(sqlx::Error::Configuration(message.into()))

@@ -50,6 +50,7 @@ pub use verdict::VerdictCursor;
 pub use workers::{WorkerState, WorkerStatus};
 
 use crate::CampaignError;
+use high_water_mark::CommitId;
 use sqlx::any::AnyPoolOptions;
 use sqlx::migrate::{Migration, MigrationType, Migrator};
 use sqlx::{Any, AnyConnection, AnyPool, AssertSqlSafe, Connection, Executor, SqlSafeStr, Transaction};
@@ -59,12 +60,13 @@ use std::time::Duration;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 /// The schema's versions, from 1.
-const MIGRATIONS: [(&str, &str); 5] = [
+const MIGRATIONS: [(&str, &str); 6] = [
     ("create ledger", include_str!("../../migrations/0001_create_ledger.sql")),
     ("add farm", include_str!("../../migrations/0002_add_farm.sql")),
     ("add mismatches", include_str!("../../migrations/0003_add_mismatches.sql")),
     ("add run limits and objects", include_str!("../../migrations/0004_add_run_limits_and_objects.sql")),
     ("add executions", include_str!("../../migrations/0005_add_executions.sql")),
+    ("add epochs", include_str!("../../migrations/0006_add_epochs.sql")),
 ];
 
 /// All that differs between the databases.
@@ -125,7 +127,8 @@ impl Default for LeasePolicy {
 pub struct Ledger {
     pool: AnyPool,
     /// Queues this process's writers in order. SQLite's busy handler polls, so it can starve one.
-    write_lock: Arc<Mutex<()>>,
+    /// It holds the epoch of the last write, if that was confirmed.
+    write_lock: Arc<Mutex<Option<i64>>>,
     high_water_mark: HighWaterMark,
     heartbeats: Arc<std::sync::Mutex<heartbeat::Heartbeats>>,
     dialect: &'static Dialect,
@@ -140,7 +143,8 @@ struct WriteTransaction {
     dialect: &'static Dialect,
     policy: LeasePolicy,
     high_water_mark: HighWaterMark,
-    _write_guard: OwnedMutexGuard<()>,
+    epoch_id: i64,
+    write_guard: OwnedMutexGuard<Option<i64>>,
 }
 
 impl Ledger {
@@ -220,9 +224,9 @@ impl Ledger {
     pub async fn wait_for_replication(&self) -> Result<(), CampaignError> {
         let statement = "BEGIN; DO $$ BEGIN PERFORM pg_logical_emit_message(true, 'relaysim', ''); END $$";
         let mut transaction = self.pool.begin_with(statement).await?;
-        let revision = self.high_water_mark.read_checked_revision(&mut transaction).await?;
+        let commit_id = self.high_water_mark.read_checked_commit_id(&mut transaction).await?;
         commit::commit_transaction(transaction).await?;
-        self.high_water_mark.record_commit(revision).await
+        self.high_water_mark.record_commit(commit_id).await
     }
 
     /// Fails if the ledger lacks a confirmed commit, as after a restore.
@@ -247,20 +251,26 @@ impl Ledger {
     }
 
     /// Waits for this process's write transaction, and starts no other while the result is held.
-    pub(crate) async fn pause_writes(&self) -> OwnedMutexGuard<()> {
+    pub(crate) async fn pause_writes(&self) -> OwnedMutexGuard<Option<i64>> {
         self.write_lock.clone().lock_owned().await
     }
 
     async fn begin_write(&self) -> Result<WriteTransaction, CampaignError> {
-        let _write_guard = self.pause_writes().await;
+        let mut write_guard = self.pause_writes().await;
         let mut connection = self.pool.begin().await?;
+        // Another process can see an unconfirmed commit, whose loss this one would not notice.
+        let epoch_id = write_guard.take().unwrap_or_else(|| (uuid::Uuid::new_v4().as_u64_pair().1 >> 1) as i64);
+        let mark = self.high_water_mark.get_commit_id();
         let sql = format!(
-            "UPDATE ledger SET revision = revision + 1 RETURNING revision, {}",
-            self.dialect.clock_ms_expression
+            "UPDATE ledger SET revision = revision + 1, epoch_id = $1 RETURNING revision, {}, {}",
+            self.dialect.clock_ms_expression,
+            mark.format_revision_query("revision - 1")
         );
-        let confirmed_revision = self.high_water_mark.get_revision();
-        let (revision, now_ms): (i64, i64) = sqlx::query_as(AssertSqlSafe(sql)).fetch_one(&mut *connection).await?;
-        self.high_water_mark.check_revision(revision - 1, confirmed_revision)?;
+        let update = sqlx::query_as(AssertSqlSafe(sql)).bind(epoch_id).fetch_one(&mut *connection);
+        let (revision, now_ms, found_revision): (i64, i64, i64) = update.await?;
+        self.high_water_mark.check_revision(found_revision, mark.revision)?;
+        let query = sqlx::query("INSERT INTO epochs VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET last_revision = $2");
+        query.bind(epoch_id).bind(revision).execute(&mut *connection).await?;
         let high_water_mark = self.high_water_mark.clone();
         Ok(WriteTransaction {
             connection,
@@ -269,7 +279,8 @@ impl Ledger {
             dialect: self.dialect,
             policy: self.policy,
             high_water_mark,
-            _write_guard,
+            epoch_id,
+            write_guard,
         })
     }
 }
@@ -284,9 +295,10 @@ async fn prepare_connection(
 }
 
 impl WriteTransaction {
-    async fn commit(self) -> Result<(), CampaignError> {
+    async fn commit(mut self) -> Result<(), CampaignError> {
         commit::commit_transaction(self.connection).await?;
-        self.high_water_mark.record_commit(self.revision).await
+        *self.write_guard = Some(self.epoch_id);
+        self.high_water_mark.record_commit(CommitId { revision: self.revision, epoch_id: self.epoch_id }).await
     }
 
     fn get_lease_expiry_ms(&self) -> i64 {

@@ -1,10 +1,21 @@
 //! A ledger that is replaced, rolled back or damaged while the farm runs.
 
 use super::fixture::{Farm, Process, REFERENCE_OPTIONS, TOKEN, assert_reference_verdicts, wait_until};
+use super::postgresql::PostgresqlServer;
 use super::servers::{execute_sql, start_postgresql};
 use crate::fixture::run_command;
 use relaysim_campaign::protocol::ExchangeRequest;
 use std::process::Command;
+
+const BACKUP_SCRIPT: &str = "pg_dump --format custom --file farm.dump $0";
+const RESTORE_SCRIPT: &str = "pg_restore --clean --if-exists --single-transaction --dbname $0 farm.dump";
+
+/// `$0` is the URL of the database.
+fn run_script(postgresql: &PostgresqlServer, script: &str) {
+    let mut command = Command::new("sh");
+    command.args(["-c", script, &postgresql.format_url()]).current_dir(&postgresql.directory);
+    run_command(&mut command).assert_exit_code(0);
+}
 
 #[test]
 fn client_does_not_report_another_campaign_with_its_id() {
@@ -86,15 +97,10 @@ fn coordinator_refuses_a_damaged_write_ahead_log_until_the_loss_is_accepted() {
 fn logical_restore_is_refused_until_the_coordinators_restart() {
     let mut farm = Farm::new(4);
     let postgresql = start_postgresql(&mut farm);
-    let run_script = |script: &str| {
-        let mut command = Command::new("sh");
-        command.args(["-c", script, &postgresql.format_url()]).current_dir(&postgresql.directory);
-        run_command(&mut command).assert_exit_code(0);
-    };
     let coordinators = [0, 1, 2, 3].map(|index| farm.start_server(index, &["coordinator"]));
     let worker = farm.start_worker("a", "");
     let verdicts = assert_reference_verdicts(farm.run_campaign(&REFERENCE_OPTIONS));
-    run_script("pg_dump --format custom --file farm.dump $0");
+    run_script(&postgresql, BACKUP_SCRIPT);
     farm.run_campaign(&["--seeds=1"]).assert_passed(1);
     drop(worker);
 
@@ -108,7 +114,7 @@ fn logical_restore_is_refused_until_the_coordinators_restart() {
         }
     };
     assert_statuses(200);
-    run_script("pg_restore --clean --if-exists --single-transaction --dbname $0 farm.dump");
+    run_script(&postgresql, RESTORE_SCRIPT);
     assert_statuses(503);
 
     drop(coordinators);
@@ -199,20 +205,19 @@ fn prune_frees_the_full_disk_of_an_embedded_farm() {
 
 #[test]
 #[ignore = "needs PostgreSQL"]
-#[should_panic(expected = "KNOWN BUG masked-restore:")]
 fn restore_stays_refused_after_another_coordinator_has_written() {
     let mut farm = Farm::new(2);
     let postgresql = start_postgresql(&mut farm);
     let _coordinators = [0, 1].map(|index| farm.start_server(index, &["coordinator"]));
-    let body = serde_json::to_string(&ExchangeRequest { worker: "a".into(), ..Default::default() }).unwrap();
+    // Unlike an idle poll, this request always writes.
+    let body =
+        serde_json::to_string(&ExchangeRequest { worker: "a".into(), is_exiting: true, ..Default::default() }).unwrap();
     let mut exchange_at_next_coordinator = || {
         farm.addresses.rotate_left(1);
         farm.send_request(TOKEN, "POST /api/exchange", &["--json", &body]).0
     };
+    run_script(&postgresql, BACKUP_SCRIPT);
     assert_eq!(exchange_at_next_coordinator(), 200);
-    execute_sql(&postgresql, "UPDATE ledger SET revision = 0; DELETE FROM workers");
-    exchange_at_next_coordinator();
-    let status = exchange_at_next_coordinator();
-    assert_ne!(status, 200, "KNOWN BUG masked-restore: the first coordinator accepts a ledger without its commit");
-    assert_eq!(status, 503);
+    run_script(&postgresql, RESTORE_SCRIPT);
+    assert_eq!([(); 2].map(|()| exchange_at_next_coordinator()), [200, 503]);
 }

@@ -92,7 +92,7 @@ fn coordinator_refuses_a_ledger_that_lost_confirmed_commits() {
     wait_until(|| {
         let (status, body) = farm.send_request(TOKEN, &format!("GET /api/campaigns/{id}"), &[]);
         assert_eq!(status, 503, "{body}");
-        body.contains("the ledger has revision 0, but revision")
+        body.contains("the ledger lacks the commit that was confirmed as revision")
     });
 
     restart_after_script("mv data old-data && mv new-data data");
