@@ -15,7 +15,7 @@ use std::time::Instant;
 const HEARTBEATS_PER_LEASE_DURATION: i64 = 4;
 const FLUSHES_PER_LEASE_DURATION: u32 = 30;
 const COLUMNS: &str = "name, instance_id, last_seen_at_ms, heartbeat_at_ms, lease_count, execution_count, \
-                       failed_attempt_count, last_error, is_failing, has_exited";
+                       failed_attempt_count, last_error, is_failing, has_exited, first_revision, last_revision";
 
 /// A coordinator's state between exchanges. After its loss, each heartbeat is due again at the worker's next poll.
 #[derive(Debug, Default)]
@@ -45,6 +45,8 @@ struct WorkerRecord {
     last_error: Option<String>,
     is_failing: i64,
     has_exited: i64,
+    first_revision: i64,
+    last_revision: i64,
     needs_write: bool,
 }
 
@@ -58,7 +60,9 @@ implement_from_row!(WorkerRecord {
         failed_attempt_count,
         last_error,
         is_failing,
-        has_exited
+        has_exited,
+        first_revision,
+        last_revision
     ],
     defaults: [needs_write],
 });
@@ -74,6 +78,12 @@ impl WorkerRecord {
 
 fn list_names(requests: &[ExchangeRequest]) -> Vec<&String> {
     requests.iter().map(|request| &request.worker).collect()
+}
+
+/// Returns the parts of a worker's `name` without the random ones, which change at a restart.
+fn list_stable_parts(name: &str) -> impl Iterator<Item = &str> {
+    let is_random = |part: &str| part.len() == 8 && part.bytes().all(|byte| byte.is_ascii_hexdigit());
+    name.split('-').enumerate().filter(move |(index, part)| *index == 0 || !is_random(part)).map(|(_, part)| part)
 }
 
 fn is_idle(request: &ExchangeRequest) -> bool {
@@ -102,6 +112,14 @@ impl WorkerRecords {
             .get(worker)
             .filter(|record| record.instance_id == i64::from(instance_id))
             .map(|record| record.last_seen_at_ms)
+    }
+
+    /// Returns whether one of two workers can be a restart of the other: they have one base name, and never ran together.
+    pub fn can_be_restart(&self, first_name: &str, second_name: &str) -> bool {
+        list_stable_parts(first_name).eq(list_stable_parts(second_name))
+            && self.0.get(first_name).zip(self.0.get(second_name)).is_some_and(|(first, second)| {
+                first.last_revision < second.first_revision || second.last_revision < first.first_revision
+            })
     }
 
     pub fn has_completed_execution(&self, worker: &str) -> bool {
@@ -182,8 +200,11 @@ impl WriteTransaction {
             if !response.is_name_taken {
                 record.needs_write |=
                     !record.is_current(request, self.now_ms, lease_ms / HEARTBEATS_PER_LEASE_DURATION);
+                if record.instance_id != i64::from(request.instance_id) || record.last_seen_at_ms == 0 {
+                    record.first_revision = self.revision;
+                }
                 (record.instance_id, record.has_exited) = (request.instance_id.into(), request.is_exiting.into());
-                record.last_seen_at_ms = self.now_ms;
+                (record.last_seen_at_ms, record.last_revision) = (self.now_ms, self.revision);
             }
         }
         Ok(records)
@@ -206,7 +227,8 @@ impl WriteTransaction {
             let query = query.bind(record.name.clone()).bind(record.instance_id);
             let query = query.bind(record.last_seen_at_ms).bind(record.last_seen_at_ms).bind(record.lease_count);
             let query = query.bind(record.execution_count).bind(record.failed_attempt_count);
-            Ok(query.bind(record.last_error.clone()).bind(record.is_failing).bind(record.has_exited))
+            let query = query.bind(record.last_error.clone()).bind(record.is_failing).bind(record.has_exited);
+            Ok(query.bind(record.first_revision).bind(record.last_revision))
         })
         .await?;
         if !deferred_names.is_empty() {

@@ -1,11 +1,13 @@
 //! The attribution of differing executions to a worker.
 //!
 //! A mismatch does not show which of its two workers is wrong, so it counts against both. Only a worker that two others
-//! contradict is quarantined.
+//! contradict is quarantined. A worker and its restart count as one.
 
 use super::WriteTransaction;
+use super::heartbeat::WorkerRecords;
 use super::quarantine::QUARANTINE_SEED_COUNT;
 use crate::{CampaignError, SubmissionId};
+use itertools::Itertools;
 use std::collections::HashSet;
 
 impl WriteTransaction {
@@ -38,9 +40,15 @@ impl WriteTransaction {
              ON CONFLICT (submission_id, worker, other_worker) DO UPDATE SET seed_count = mismatches.seed_count + 1",
         );
         query.bind(id.0).bind(worker).bind(other_worker).execute(&mut *self.connection).await?;
-        let query = sqlx::query_scalar("SELECT seed_count FROM mismatches WHERE submission_id = $1 AND worker = $2");
-        let seed_counts: Vec<i64> = query.bind(id.0).bind(worker).fetch_all(&mut *self.connection).await?;
-        if seed_counts.len() < 2 || seed_counts.iter().sum::<i64>() < QUARANTINE_SEED_COUNT {
+        let query =
+            sqlx::query_as("SELECT other_worker, seed_count FROM mismatches WHERE submission_id = $1 AND worker = $2");
+        let rows: Vec<(String, i64)> = query.bind(id.0).bind(worker).fetch_all(&mut *self.connection).await?;
+        if rows.iter().map(|(_, seed_count)| seed_count).sum::<i64>() < QUARANTINE_SEED_COUNT {
+            return Ok(false);
+        }
+        let names = Vec::from_iter(rows.iter().map(|(name, _)| name));
+        let others = WorkerRecords::load_rows(&mut self.connection, self.dialect, names.clone()).await?;
+        if names.iter().tuple_combinations().all(|(first, second)| others.can_be_restart(first, second)) {
             return Ok(false);
         }
         // A nondeterministic test makes all workers contradict each other, and must keep half of them.

@@ -187,7 +187,26 @@ async fn unverified_passes_of_a_contradicted_worker_run_again() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG restarted-faulty-worker:")]
+async fn restarts_of_one_worker_cause_no_quarantine_but_two_workers_of_one_machine_do() {
+    for names in [["host-0123abcd", "host-4567cdef"], ["node", "node-4567cdef"], ["host-0123abcd-0", "host-4567cdef-0"]]
+    {
+        for is_restart in [true, false] {
+            let fixture = Fixture::new(LONG_LEASES).await;
+            let submission = fixture.submit_seeds("0..11").await;
+            fixture.execute_seeds(HEALTHY[0], 10).await;
+            if !is_restart {
+                fixture.acquire_leases(names[1], 0).await;
+            }
+            for name in names {
+                fixture.execute_seeds((name, FAULTY.1), 5).await;
+            }
+            assert_eq!(fixture.list_quarantined_workers(&submission).await.is_empty(), is_restart, "{names:?}");
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG renamed-faulty-worker:")]
 async fn worker_that_caused_a_quarantine_does_not_verify_itself() {
     let fixture = Fixture::new(LONG_LEASES).await;
     let submission = fixture.submit_seeds("0..11").await;
@@ -202,6 +221,6 @@ async fn worker_that_caused_a_quarantine_does_not_verify_itself() {
     assert_eq!(
         fixture.execute_seeds(restarted_worker, 1).await,
         0,
-        "KNOWN BUG restarted-faulty-worker: it verified itself"
+        "KNOWN BUG renamed-faulty-worker: it verified itself"
     );
 }

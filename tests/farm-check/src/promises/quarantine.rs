@@ -112,9 +112,21 @@ fn find_quarantine_index(
 
     let (mismatches, confirmations) = partition_comparisons(histories, worker);
     let mismatch_index = find_streak_end(mismatches, &confirmations, |streak| {
-        evidence.is_faulty(worker) && streak.iter().flat_map(|report| list_workers(report)).unique().count() > 2
+        let others = streak.iter().flat_map(|report| list_workers(report)).filter(|name| *name != worker).unique();
+        evidence.is_faulty(worker)
+            && !others.tuple_combinations().all(|(first, second)| is_restart(evidence, [first, second]))
     });
     failure_index.into_iter().chain(mismatch_index).min()
+}
+
+/// Returns whether the names of `workers` differ only in random parts, and no answered requests of theirs interleave.
+fn is_restart(evidence: &Evidence, workers: [&Value; 2]) -> bool {
+    let is_random = |part: &str| part.len() == 8 && u32::from_str_radix(part, 16).is_ok();
+    let base_names =
+        workers.map(|name| name.as_str().unwrap_or_default().split('-').filter(|part| !is_random(part)).join("-"));
+    let exchanges = evidence.calls.iter().filter_map(|call| call.match_success("POST", "/api/exchange"));
+    let senders = exchanges.map(|(request, _)| &request.body["worker"]).filter(|name| workers.contains(name));
+    base_names[0] == base_names[1] && senders.dedup().count() <= 2
 }
 
 /// Returns the workers of a verdict's two executions.
