@@ -53,6 +53,7 @@ use crate::CampaignError;
 use high_water_mark::CommitId;
 use sqlx::any::AnyPoolOptions;
 use sqlx::migrate::{Migration, MigrationType, Migrator};
+use sqlx::sqlite::{SqliteAutoVacuum, SqliteConnectOptions, SqliteConnection};
 use sqlx::{Any, AnyConnection, AnyPool, AssertSqlSafe, Connection, Executor, SqlSafeStr, Transaction};
 use std::path::Path;
 use std::sync::Arc;
@@ -76,12 +77,15 @@ struct Dialect {
     clock_ms_expression: &'static str,
     /// Tests whether the preceding value is a string in the JSON array `$1`.
     json_membership_test: &'static str,
+    /// Returns a given number of free pages to the file system.
+    vacuum_pragma: Option<&'static str>,
 }
 
 const SQLITE: Dialect = Dialect {
     connection_settings: "PRAGMA busy_timeout = 600000; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL",
     clock_ms_expression: "CAST(unixepoch('subsec') * 1000 AS BIGINT)",
     json_membership_test: "IN (SELECT value FROM json_each($1))",
+    vacuum_pragma: Some("PRAGMA incremental_vacuum"),
 };
 
 const POSTGRESQL: Dialect = Dialect {
@@ -97,6 +101,7 @@ const POSTGRESQL: Dialect = Dialect {
         END IF; END $$",
     clock_ms_expression: "CAST(EXTRACT(EPOCH FROM clock_timestamp()) * 1000 AS BIGINT)",
     json_membership_test: "= ANY (ARRAY(SELECT json_array_elements_text(CAST($1 AS JSON))))",
+    vacuum_pragma: None,
 };
 
 /// The limits on leases and retries.
@@ -154,17 +159,18 @@ impl Ledger {
     /// Opens or creates the SQLite ledger at `path`. Two processes must not create it concurrently.
     pub async fn open_sqlite(path: &Path) -> Result<Self, CampaignError> {
         let high_water_mark = HighWaterMark::open_beside(path)?;
-        let path =
+        let encoded_path =
             percent_encoding::percent_encode(path.as_os_str().as_encoded_bytes(), percent_encoding::NON_ALPHANUMERIC);
-        Self::connect_database(
-            &format!("sqlite:{path}?mode=rwc"),
-            &SQLITE,
-            Self::DEFAULT_CONNECTION_COUNT,
-            high_water_mark,
-        )
-        .await?
-        .migrate_schema()
-        .await
+        let url = format!("sqlite:{encoded_path}?mode=rwc");
+        if !path.metadata().is_ok_and(|metadata| metadata.len() > 0) {
+            // This setting is possible only before the first page is written.
+            let options = url.parse::<SqliteConnectOptions>()?.auto_vacuum(SqliteAutoVacuum::Incremental);
+            SqliteConnection::connect_with(&options).await?.close().await?;
+        }
+        Self::connect_database(&url, &SQLITE, Self::DEFAULT_CONNECTION_COUNT, high_water_mark)
+            .await?
+            .migrate_schema()
+            .await
     }
 
     /// Connects to the PostgreSQL database at `url`, and creates the ledger's tables if they are missing.

@@ -17,6 +17,8 @@ use std::time::Duration;
 const MAX_DELETED_VERDICT_COUNT: i64 = 20_000;
 /// The same for passing verdicts, which are decoded.
 const MAX_SUMMARIZED_VERDICT_COUNT: i64 = 500;
+/// The same for SQLite's free pages. It also bounds the growth of the write-ahead log on a full disk.
+const MAX_RELEASED_PAGE_COUNT: usize = 256;
 /// The age at which a pending upload can no longer be in progress.
 const MAX_UPLOAD_DURATION_MS: i64 = 24 * 3_600_000;
 /// Selects the campaigns whose submissions all stopped, and were last requested, by `$1`. It ends in its `HAVING` clause.
@@ -108,10 +110,12 @@ impl Ledger {
         }
         if !transaction.delete_unreferenced_verdicts().await? {
             removal.submission_ids = transaction.unlink_campaign(cutoff_ms, policy.keeps_failures).await?;
-            if removal.submission_ids.is_empty() && policy.drops_passes {
-                removal.pass_count = transaction.delete_passes(cutoff_ms).await?;
-            }
-            if removal.submission_ids.is_empty() && removal.pass_count == 0 {
+            if removal.submission_ids.is_empty()
+                && policy.drops_passes
+                && let Some(pass_count) = transaction.delete_passes(cutoff_ms).await?
+            {
+                removal.pass_count = pass_count;
+            } else if removal.submission_ids.is_empty() && !transaction.release_free_pages().await? {
                 removal.build_count = transaction.delete_unreferenced_builds(cutoff_ms).await?;
                 removal.is_complete = true;
                 let query = sqlx::query("DELETE FROM workers WHERE last_seen_at_ms < $1");
@@ -201,23 +205,33 @@ impl WriteTransaction {
     }
 
     /// Deletes some passing verdicts of a campaign that stopped before `cutoff_ms`, and returns their number.
-    async fn delete_passes(&mut self, cutoff_ms: i64) -> Result<u64, CampaignError> {
-        let query = sqlx::query_scalar(AssertSqlSafe(format!(
-            "UPDATE campaigns SET has_pruned_passes = 1 WHERE id = (
-                 SELECT campaign_id FROM ({OLD_CAMPAIGNS_QUERY}) AS stopped
-                 WHERE (SELECT MIN(seed) FROM verdicts WHERE campaign_id = stopped.campaign_id AND failure_kind IS NULL)
-                 IS NOT NULL LIMIT 1
-             ) RETURNING id"
+    /// Returns `None` if no such campaign is left.
+    async fn delete_passes(&mut self, cutoff_ms: i64) -> Result<Option<u64>, CampaignError> {
+        let query = sqlx::query_as::<_, (i64, String)>(AssertSqlSafe(format!(
+            "SELECT id, last_pruned_seed FROM campaigns
+             WHERE last_pruned_seed IS NOT NULL AND id IN ({OLD_CAMPAIGNS_QUERY} AND MAX(passed_count) > 0) LIMIT 1"
         )));
-        let Some(campaign_id) = query.bind(cutoff_ms).fetch_optional(&mut *self.connection).await? else {
-            return Ok(0);
+        let Some((campaign_id, seed)) = query.bind(cutoff_ms).fetch_optional(&mut *self.connection).await? else {
+            return Ok(None);
         };
-        let sql = format_verdict_deletion("failure_kind IS NULL", MAX_SUMMARIZED_VERDICT_COUNT) + " RETURNING verdict";
-        let query = sqlx::query_scalar::<_, String>(AssertSqlSafe(sql)).bind(campaign_id);
-        let texts = query.fetch_all(&mut *self.connection).await?;
-        let verdicts: Vec<Verdict> = texts.iter().filter_map(|text| serde_json::from_str(text).ok()).collect();
+        let sql = format_verdict_deletion("seed > $2 AND failure_kind IS NULL", MAX_SUMMARIZED_VERDICT_COUNT);
+        let query = sqlx::query_as::<_, (String, String)>(AssertSqlSafe(sql + " RETURNING seed, verdict"));
+        let rows = query.bind(campaign_id).bind(seed).fetch_all(&mut *self.connection).await?;
+        let verdicts: Vec<Verdict> = rows.iter().filter_map(|(_, text)| serde_json::from_str(text).ok()).collect();
         self.add_pruned_passes(campaign_id, &verdicts).await?;
-        Ok(texts.len() as u64)
+        let is_full_page = rows.len() as i64 == MAX_SUMMARIZED_VERDICT_COUNT;
+        let last_seed = rows.iter().map(|(seed, _)| seed).max().filter(|_| is_full_page).cloned();
+        let query = sqlx::query("UPDATE campaigns SET has_pruned_passes = 1, last_pruned_seed = $2 WHERE id = $1");
+        query.bind(campaign_id).bind(last_seed).execute(&mut *self.connection).await?;
+        Ok(Some(rows.len() as u64))
+    }
+
+    /// Shrinks the file of a SQLite ledger by a bounded amount. Returns whether it can have further free pages.
+    async fn release_free_pages(&mut self) -> Result<bool, CampaignError> {
+        let Some(pragma) = self.dialect.vacuum_pragma else { return Ok(false) };
+        // The pragma returns one row for each page.
+        let statement = sqlx::raw_sql(AssertSqlSafe(format!("{pragma}({MAX_RELEASED_PAGE_COUNT})")));
+        Ok(statement.fetch_all(&mut *self.connection).await?.len() == MAX_RELEASED_PAGE_COUNT)
     }
 
     /// Adds `verdicts` to the totals of every submission of the campaign whose range contains their seeds.

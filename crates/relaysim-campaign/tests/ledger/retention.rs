@@ -86,7 +86,6 @@ async fn damaged_verdict_blocks_neither_an_exchange_nor_a_prune() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG ledger-file-size:")]
 async fn prune_shrinks_a_sqlite_ledger() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("ledger.sqlite");
@@ -100,5 +99,25 @@ async fn prune_shrinks_a_sqlite_ledger() {
     fixture.ledger.close().await;
     let files = std::fs::read_dir(fixture.directory.path()).unwrap();
     let total_bytes: u64 = files.map(|file| file.unwrap().metadata().map_or(0, |metadata| metadata.len())).sum();
-    assert!(total_bytes < 1 << 20, "KNOWN BUG ledger-file-size: the files have {total_bytes} bytes");
+    assert!(total_bytes < 1 << 20, "the files have {total_bytes} bytes");
+}
+
+/// A pass behind the position of the prune shows whether a later step reads those rows again.
+#[tokio::test]
+async fn each_step_that_drops_passes_continues_after_the_previous_one() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    fixture.submit_seeds("0..1001").await;
+    fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, create_panic(0)).await;
+    fixture.pass_available_seeds("a").await;
+    let (policy, mut pass_count) =
+        (RetentionPolicy { keeps_failures: true, drops_passes: true, ..Default::default() }, 0);
+    loop {
+        let removal = fixture.ledger.prune_campaigns(policy).await.unwrap();
+        pass_count += removal.pass_count;
+        if removal.is_complete {
+            break assert_eq!(pass_count, 1000);
+        } else if pass_count > 0 {
+            fixture.execute_sql("UPDATE verdicts SET failure_kind = NULL").await;
+        }
+    }
 }
