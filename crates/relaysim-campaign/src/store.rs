@@ -104,14 +104,18 @@ impl Store {
         .await
     }
 
+    /// Returns the keys of at most `max_count` objects under the directory `prefix`.
+    pub async fn list_keys(&self, prefix: &str, max_count: usize) -> Result<Vec<String>, CampaignError> {
+        self.run_operation(|Endpoint(objects)| {
+            let page = objects.list(Some(&prefix.into())).take(max_count);
+            page.map_ok(|object| String::from(object.location)).try_collect()
+        })
+        .await
+    }
+
     /// Deletes a bounded number of the objects under the directory `prefix`. Returns whether none is left.
     pub async fn delete_page(&self, prefix: &str) -> Result<bool, CampaignError> {
-        let keys: Vec<String> = self
-            .run_operation(|Endpoint(objects)| {
-                let page = objects.list(Some(&prefix.into())).take(Self::MAX_DELETION_COUNT);
-                page.map_ok(|object| String::from(object.location)).try_collect()
-            })
-            .await?;
+        let keys = self.list_keys(prefix, Self::MAX_DELETION_COUNT).await?;
         let is_last_page = keys.len() < Self::MAX_DELETION_COUNT;
         self.delete_objects(keys).await?;
         if let (true, Some(directory)) = (is_last_page, &self.directory) {

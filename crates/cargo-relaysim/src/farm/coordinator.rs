@@ -121,9 +121,8 @@ pub async fn execute_command(arguments: Arguments) -> CommandResult {
         public_url: arguments.public_url,
     };
     let scheme = if options.tls_files.is_some() { "https" } else { "http" };
-    let server =
-        serve_farm(listener, options, || _ = writeln!(std::io::stdout(), "{READY_PREFIX}{scheme}://{address}"));
-    shutdown.run_until_cancelled(server).await.transpose()?;
+    let print_address = || _ = writeln!(std::io::stdout(), "{READY_PREFIX}{scheme}://{address}");
+    serve_farm(listener, options, print_address, shutdown.cancelled()).await?;
     Ok(ExitStatus::Success)
 }
 

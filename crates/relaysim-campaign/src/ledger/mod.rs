@@ -214,6 +214,12 @@ impl Ledger {
         Ok(Self { pool, write_lock, high_water_mark, heartbeats, dialect, policy })
     }
 
+    /// Fails if no coordinator has created a ledger in this PostgreSQL database.
+    pub async fn check_existence(&self) -> Result<(), CampaignError> {
+        let row = sqlx::query("SELECT 1 WHERE to_regclass('ledger') IS NOT NULL").fetch_optional(&self.pool).await?;
+        row.map(drop).ok_or_else(|| CampaignError::InvalidInput("the database of --ledger-url has no ledger".into()))
+    }
+
     /// Brings the schema to this release's version.
     pub async fn migrate_schema(self) -> Result<Self, CampaignError> {
         let migrations = (1..).zip(MIGRATIONS).map(|(version, (description, sql))| {
@@ -254,6 +260,17 @@ impl Ledger {
     /// Closes the connections of this ledger and its clones. SQLite then merges its write-ahead log.
     pub async fn close(&self) {
         self.pool.close().await;
+    }
+
+    /// Closes a SQLite ledger that no other process writes, after moving every commit into its main file.
+    pub async fn merge_log_and_close(&self) -> Result<(), CampaignError> {
+        let _write_guard = self.pause_writes().await;
+        while sqlx::query_scalar::<_, i64>("PRAGMA wal_checkpoint(TRUNCATE)").fetch_one(&self.pool).await? != 0 {
+            // Another connection is running a checkpoint.
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        self.close().await;
+        Ok(())
     }
 
     /// Waits for this process's write transaction, and starts no other while the result is held.

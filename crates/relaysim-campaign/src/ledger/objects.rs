@@ -99,6 +99,12 @@ impl Ledger {
         rows.into_iter().map(|(id, prefix)| Ok((serde_json::from_value(id.into())?, prefix))).collect()
     }
 
+    /// Returns the prefixes of the registered, pending and obsolete uploads.
+    pub async fn list_upload_prefixes(&self) -> Result<Vec<String>, CampaignError> {
+        let sql = "SELECT prefix FROM builds UNION SELECT prefix FROM pending_uploads UNION SELECT prefix FROM obsolete_prefixes";
+        Ok(sqlx::query_scalar(sql).fetch_all(&self.pool).await?)
+    }
+
     /// Returns the bundles that jobs, recorded executions and conflicts name.
     pub async fn list_provisional_bundle_keys(&self) -> Result<Vec<String>, CampaignError> {
         let query = sqlx::query_scalar(

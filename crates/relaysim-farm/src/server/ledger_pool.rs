@@ -12,6 +12,8 @@ use std::time::Duration;
 use tokio::time::timeout;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Less than the time after which `farm up` kills a stopping coordinator.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(9);
 /// Exceeds the time after which PostgreSQL ends the transaction of a paused coordinator.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(15);
 /// A load balancer sends no write to a coordinator that fails `/health`, so an error must expire.
@@ -67,8 +69,12 @@ pub(super) struct Cluster {
 }
 
 impl LedgerPool {
-    /// Connects to the ledger and migrates its schema.
-    pub async fn connect(location: LedgerLocation, policy: LeasePolicy) -> Result<Self, CampaignError> {
+    /// Connects to the ledger and migrates its schema. Unless it `can_create` one, a PostgreSQL ledger must exist.
+    pub async fn connect(
+        location: LedgerLocation,
+        policy: LeasePolicy,
+        can_create: bool,
+    ) -> Result<Self, CampaignError> {
         match location {
             LedgerLocation::Sqlite(path) if is_truncated(&path) => {
                 let message = format!("{} is empty; restore it, or delete it to start a new farm", path.display());
@@ -90,10 +96,23 @@ impl LedgerPool {
                     probes: moka::future::Cache::builder().time_to_live(PROBE_INTERVAL).build(),
                 };
                 let (_, ledger) = connect_primary(&cluster).await?;
+                if !can_create {
+                    ledger.check_existence().await?;
+                }
                 ledger.migrate_schema().await?.close().await;
                 Ok(Self::Postgresql { cluster: cluster.into(), primary: moka::future::Cache::builder().build() })
             }
         }
+    }
+
+    /// Makes the main file of a SQLite ledger complete. Later operations on that ledger fail.
+    pub async fn close(&self) -> Result<(), CampaignError> {
+        let Self::Sqlite { ledger, .. } = self else { return Ok(()) };
+        timeout(CLOSE_TIMEOUT, ledger.merge_log_and_close()).await.map_err(|_| {
+            CampaignError::Unavailable(format!(
+                "the ledger's write-ahead log was not merged within {CLOSE_TIMEOUT:?}; keep its -wal file"
+            ))
+        })?
     }
 
     /// Reserves space for the next prune of a SQLite ledger, if the disk has it.

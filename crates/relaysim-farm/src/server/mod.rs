@@ -81,19 +81,25 @@ pub fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)?.into_std()
 }
 
-/// Connects to the ledger, calls `on_ready` and serves requests. The process can be killed at any time.
+/// Connects to the ledger, calls `on_ready` and serves requests until `shutdown`. The process can be killed at any time.
 pub async fn serve_farm(
     listener: TcpListener,
     options: ServerOptions,
     on_ready: impl FnOnce(),
+    shutdown: impl Future<Output = ()>,
 ) -> Result<(), CampaignError> {
     let tls_config = OptionFuture::from(options.tls_files.map(tls::watch_certificate)).await.transpose()?;
-    let ledger = Arc::new(LedgerPool::connect(options.ledger, options.lease_policy).await?);
+    let mut shutdown = std::pin::pin!(shutdown);
+    let is_embedded = matches!(options.ledger, LedgerLocation::Sqlite(_));
+    let ledger = tokio::select! {
+        ledger = LedgerPool::connect(options.ledger, options.lease_policy, true) => Arc::new(ledger?),
+        () = &mut shutdown, if !is_embedded => return Ok(()),
+    };
     let store = FarmStore::new(options.store, &ledger);
     let exchange_metrics = metrics::ExchangeMetrics::default();
     let state = ServerState {
         exchange_queue: exchange::ExchangeQueue::start(ledger.clone(), store.clone(), exchange_metrics.clone()),
-        ledger,
+        ledger: ledger.clone(),
         store,
         build_cache: objects::create_build_cache(),
         summary_cache: pages::create_summary_cache(),
@@ -105,11 +111,16 @@ pub async fn serve_farm(
     let convert_error = |error| CampaignError::Unavailable(format!("the HTTP server failed: {error}"));
     let server = axum_server::from_tcp(listener).map_err(convert_error)?;
     on_ready();
-    match tls_config {
-        Some(config) => server.acceptor(RustlsAcceptor::new(config).acceptor(NoDelayAcceptor)).serve(service).await,
-        None => server.acceptor(NoDelayAcceptor).serve(service).await,
+    let serve_requests = async {
+        match tls_config {
+            Some(config) => server.acceptor(RustlsAcceptor::new(config).acceptor(NoDelayAcceptor)).serve(service).await,
+            None => server.acceptor(NoDelayAcceptor).serve(service).await,
+        }
+    };
+    tokio::select! {
+        result = serve_requests => result.map_err(convert_error),
+        () = shutdown => ledger.close().await,
     }
-    .map_err(convert_error)
 }
 
 fn create_router(grants: &[(Token, Permission)]) -> Router<Arc<ServerState>> {

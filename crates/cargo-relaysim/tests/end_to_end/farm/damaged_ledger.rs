@@ -124,6 +124,20 @@ fn logical_restore_is_refused_until_the_coordinators_restart() {
 }
 
 #[test]
+fn ledger_file_is_complete_after_a_clean_stop() {
+    let farm = Farm::new(1);
+    let supervisor = farm.start_server(0, &["up", "--workers=1"]);
+    farm.run_campaign(&["--seeds=1"]).assert_passed(1);
+    let expected = farm.list_campaigns();
+    supervisor.send_signal(rustix::process::Signal::TERM);
+    supervisor.wait_for_exit().assert_exit_code(0);
+    std::fs::create_dir(farm.get_path("backup")).unwrap();
+    std::fs::copy(farm.get_path(".relaysim-farm/farm.sqlite"), farm.get_path("backup/farm.sqlite")).unwrap();
+    let _coordinator = farm.start_server(0, &["coordinator", "--data-directory=backup"]);
+    assert_eq!(farm.list_campaigns(), expected);
+}
+
+#[test]
 fn copy_of_a_stopped_embedded_farm_is_a_complete_backup() {
     let farm = Farm::new(1);
     let processes = (farm.start_server(0, &["coordinator"]), farm.start_worker("a", ""));

@@ -63,7 +63,7 @@ fn ledger_that_lost_a_confirmed_bundle_accepts_no_verdict_for_it() {
 #[ignore = "needs PostgreSQL, SeaweedFS"]
 fn copied_store_replays_without_its_bucket() {
     let mut farm = Farm::new(1);
-    let (_postgresql, s3_server) = (start_postgresql(&mut farm), S3Server::new(&mut farm));
+    let (postgresql, s3_server) = (start_postgresql(&mut farm), S3Server::new(&mut farm));
     let s3_process = s3_server.start_process();
     // Nothing listens at this address, so the campaign ends only if the URL of the store has precedence.
     farm.variables.push(("AWS_ENDPOINT_URL_S3", format!("http://127.0.0.1:{}", find_free_port())));
@@ -74,6 +74,13 @@ fn copied_store_replays_without_its_bucket() {
         farm.send_request(TOKEN, &format!("GET /bundles/{key}"), &["--create-dirs", "--output", key]);
     }
     drop(processes);
+
+    execute_sql(&postgresql, "CREATE DATABASE other");
+    let other_option = format!("--ledger-url={}?dbname=other", postgresql.format_url());
+    for expected in ["has no ledger", "belongs to another farm"] {
+        farm.run_relaysim(&["farm", "copy-store", &other_option]).assert_exit_code(2).assert_contains(expected);
+        farm.start_server(0, &["coordinator", &other_option]);
+    }
 
     s3_server.send_request("PUT", &format!("/{damaged_key}"), "text").assert_exit_code(0);
     s3_server.send_request("DELETE", &format!("/{missing_key}"), "").assert_exit_code(0);

@@ -4,6 +4,7 @@ use super::FarmStore;
 use crate::LedgerLocation;
 use crate::server::ledger_pool::LedgerPool;
 use crate::server::objects::{verify_build, verify_bundle};
+use crate::server::require_input;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use relaysim_campaign::store::format_build_key;
@@ -37,7 +38,8 @@ pub async fn copy_store(
     source: &Store,
     mut on_object: impl FnMut(),
 ) -> Result<StoreCopy, CampaignError> {
-    let pool = Arc::new(LedgerPool::connect(location, LeasePolicy::default()).await?);
+    let pool = Arc::new(LedgerPool::connect(location, LeasePolicy::default(), false).await?);
+    check_same_farm(&pool, source).await?;
     let (destination, mut totals) = (&FarmStore::new(None, &pool), StoreCopy::default());
     let references = pool.run_operation(|ledger| async move {
         Ok((ledger.list_builds().await?, ledger.list_provisional_bundle_keys().await?))
@@ -62,6 +64,18 @@ pub async fn copy_store(
         let Some((keys, next_position)) = page.await? else { return Ok(totals) };
         (objects, position) = (keys.into_iter().map(|key| (key, None)).collect(), next_position);
     }
+}
+
+/// Fails if `source` has builds, and the ledger knows none of them. Each upload has a random prefix.
+async fn check_same_farm(pool: &LedgerPool, source: &Store) -> Result<(), CampaignError> {
+    let keys = source.list_keys("builds", usize::MAX).await?;
+    let prefixes = pool.run_operation(|ledger| async move { ledger.list_upload_prefixes().await }).await?;
+    require_input(keys.is_empty() || prefixes.iter().any(|prefix| keys.contains(&format_build_key(prefix))), || {
+        format!(
+            "the ledger of --ledger-url names none of the {} builds in --store-url; it belongs to another farm",
+            keys.len()
+        )
+    })
 }
 
 /// `build_id` is `None` for a bundle.
