@@ -24,14 +24,21 @@ pub struct VerdictConflict {
 }
 
 /// Prefers a failure to a pass, and an execution with a bundle to one without.
-fn find_conflict(verdict: &Verdict, executions: &[ReportedExecution]) -> Option<VerdictConflict> {
+fn find_conflict(verdict: &Verdict, executions: &[&ReportedExecution]) -> Option<VerdictConflict> {
+    let is_different = |outcome| compare_outcomes(&verdict.outcome, outcome) == Comparison::Different;
     let execution = executions
         .iter()
-        .filter(|execution| compare_outcomes(&verdict.outcome, &execution.outcome) == Comparison::Different)
+        .filter(|execution| {
+            is_different(&execution.outcome) || (is_hang(&verdict.outcome) && !is_hang(&execution.outcome))
+        })
         .max_by_key(|execution| (execution.outcome.failure.is_some(), execution.bundle_key.is_some()))?;
     let message = match &execution.outcome.failure {
         Some(FailureCause { kind: FailureKind::Nondeterminism, message, .. }) => message.clone(),
-        _ => describe_nondeterminism(&verdict.outcome, &execution.outcome).message,
+        _ if is_different(&execution.outcome) => describe_nondeterminism(&verdict.outcome, &execution.outcome).message,
+        _ => {
+            describe_nondeterminism(&verdict.outcome, &execution.outcome).message
+                + "; if that poll is only slow, raise --hang-timeout"
+        }
     };
     let bundle_key = execution.bundle_key.clone().or_else(|| verdict.bundle_key.clone());
     Some(VerdictConflict { seed: verdict.seed, message, bundle_key })
@@ -68,11 +75,16 @@ impl WriteTransaction {
         let campaign_id = self.find_campaign_id(id).await?;
         // Another campaign can have had a shorter hang timeout.
         rows.retain(|row| row.campaign_id == campaign_id || !is_hang(&row.execution.outcome));
-        let mut records = rows.into_iter().map(|row| (row.seed, row.execution)).into_group_map();
+        let mut records = rows.into_iter().into_group_map_by(|row| row.seed);
         let (mut conflicts, mut consistent_seeds) = (Vec::new(), Vec::new());
         let recorded_seeds = Vec::from_iter(records.keys().copied());
         for verdict in self.load_verdicts(campaign_id, &recorded_seeds).await? {
-            let executions = &records[&verdict.seed];
+            // It can also have had a longer one.
+            let rows = records[&verdict.seed].iter().filter(|row| {
+                row.campaign_id == campaign_id
+                    || compare_outcomes(&verdict.outcome, &row.execution.outcome) == Comparison::Different
+            });
+            let executions = &Vec::from_iter(rows.map(|row| &row.execution));
             if verdict.outcome.get_failure_kind() == Some(FailureKind::Nondeterminism) {
                 consistent_seeds.push(verdict.seed);
             } else if let Some(conflict) = find_conflict(&verdict, executions) {
@@ -91,7 +103,7 @@ impl WriteTransaction {
         .await?;
         self.delete_executions(campaign_id, &consistent_seeds).await?;
         consistent_seeds.iter().for_each(|seed| _ = records.remove(seed));
-        Ok(records.into_values().flatten().filter_map(|execution| execution.bundle_key).collect())
+        Ok(records.into_values().flatten().filter_map(|row| row.execution.bundle_key).collect())
     }
 
     /// Like [`Self::compare_verdicts`], for the other campaigns of the spec that have passed one of `failed_seeds`.
@@ -151,7 +163,7 @@ impl WriteTransaction {
 }
 
 /// Returns a hang that can have diverged from the completed execution of `verdict`.
-fn find_uncompared_hang(verdict: &Verdict, executions: &[ReportedExecution]) -> Option<ProvisionalOutcome> {
+fn find_uncompared_hang(verdict: &Verdict, executions: &[&ReportedExecution]) -> Option<ProvisionalOutcome> {
     let mut hangs = executions.iter().filter(|execution| is_hang(&execution.outcome) && !is_hang(&verdict.outcome));
     hangs.next().map(|hang| ProvisionalOutcome::new(hang.outcome.clone(), hang.bundle_key.clone().unwrap_or_default()))
 }

@@ -1,6 +1,5 @@
 //! The record of reported executions. Unlike a job's outcomes, it outlives leases, jobs and submissions.
 
-use super::quarantine::QUARANTINE_SEED_COUNT;
 use super::sql::{decode_seed, encode_seed, format_seed_list, get_json};
 use super::{Ledger, WriteTransaction};
 use crate::protocol::{AttemptResult, LeaseId, compute_spec_checksum};
@@ -125,9 +124,8 @@ impl WriteTransaction {
         };
         executions.retain(|(lease_id, _)| lease_id.spec_checksum == compute_spec_checksum(&spec_digest));
         let query =
-            sqlx::query_scalar("SELECT worker FROM worker_failures WHERE submission_id = $1 AND seed_count >= $2");
-        let quarantined_workers: Vec<String> =
-            query.bind(id.0).bind(QUARANTINE_SEED_COUNT).fetch_all(&mut *self.connection).await?;
+            sqlx::query_scalar("SELECT worker FROM worker_failures WHERE submission_id = $1 AND is_mismatch = 1");
+        let quarantined_workers: Vec<String> = query.bind(id.0).fetch_all(&mut *self.connection).await?;
         let columns = "campaign_id, seed, submission_id, lease_key, state, is_failure, execution";
         self.insert_rows("executions", columns, "DO NOTHING", &executions, |query, (lease_id, execution)| {
             let is_discounted = quarantined_workers.iter().any(|worker| execution.depends_on_worker(worker));
@@ -195,7 +193,7 @@ impl WriteTransaction {
         Ok(())
     }
 
-    /// Keeps the executions that depend on the quarantined `worker`, but compares no further verdict with them.
+    /// Keeps the executions that depend on the contradicted `worker`, but compares no further verdict with them.
     pub(super) async fn discount_executions(&mut self, id: SubmissionId, worker: &str) -> Result<(), CampaignError> {
         let query = sqlx::query("SELECT * FROM executions WHERE submission_id = $1 AND state = 'counted'").bind(id.0);
         for row in decode_rows(query.fetch_all(&mut *self.connection).await?)? {

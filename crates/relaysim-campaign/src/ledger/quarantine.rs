@@ -22,7 +22,7 @@ pub struct QuarantinedWorker {
     pub worker: String,
     /// The error that caused the quarantine.
     pub last_error: String,
-    /// The seeds for which it saved a failure that no other worker confirmed. They ran again instead.
+    /// After a quarantine for mismatches: its failures that no other worker confirmed. Their seeds ran again instead.
     pub unconfirmed_failures: Vec<(u64, UnconfirmedFailure)>,
 }
 
@@ -134,8 +134,9 @@ impl WriteTransaction {
         if seed_count == QUARANTINE_SEED_COUNT {
             self.discard_mismatches(id, worker).await?;
             self.discard_attempts(id, worker).await?;
-            self.discount_executions(id, worker).await?;
+            // Failed attempts are no evidence against the executions that the worker completed.
             if is_mismatch {
+                self.discount_executions(id, worker).await?;
                 self.audit_unverified_passes(id, worker).await?;
             }
             let canary_id = SubmissionId(-id.0);
@@ -180,6 +181,7 @@ impl WriteTransaction {
             let mut outcomes = outcomes.into_iter();
             (job.provisional_outcome, job.concurrent_outcome) = (outcomes.next(), outcomes.next());
             let ended_leases = job.end_leases(self.now_ms, |lease| lease.worker == worker);
+            job.revoked_leases.extend_from_slice(&ended_leases);
             if has_outcome {
                 job.revoke_leases(self.now_ms);
             }

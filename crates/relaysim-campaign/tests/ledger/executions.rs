@@ -20,7 +20,7 @@ impl Fixture {
     }
 
     /// Returns whether a submission remains after a prune without `--include-failures`.
-    async fn survives_pruning(&self) -> bool {
+    pub(super) async fn survives_pruning(&self) -> bool {
         self.prune_campaigns(RetentionPolicy { keeps_failures: true, ..Default::default() }).await;
         !self.ledger.list_submissions(1).await.unwrap().is_empty()
     }
@@ -135,17 +135,20 @@ async fn unconfirmed_failure_of_a_concurrent_lease_is_copied_and_not_pruned() {
 }
 
 #[tokio::test]
-async fn failure_of_a_quarantined_worker_is_kept_but_not_counted() {
+async fn failure_counts_although_failed_attempts_quarantine_its_worker() {
     let fixture = Fixture::new(LONG_LEASES).await;
     let submission = fixture.submit_seeds("0..20").await;
     fixture.acquire_leases("good", 0).await;
-    let id = fixture.acquire_leases("faulty", 1).await[0].id;
-    fixture.send_result("faulty", id, create_saved_failure("faulty", FailureKind::Panic)).await;
+    let leases = fixture.acquire_leases("faulty", 2).await;
+    fixture.send_result("faulty", leases[0].id, create_saved_failure("faulty", FailureKind::Panic)).await;
     fixture.fail_available_seeds("faulty").await;
     assert_eq!(fixture.pass_available_seeds("good").await.len(), 20);
-    assert_eq!(fixture.read_state(&submission).await, "finished");
-    assert_eq!(fixture.read_status(&submission).await.quarantined_workers[0].unconfirmed_failures[0].0, 0);
-    assert!(fixture.survives_pruning().await);
+    assert_eq!(fixture.read_status(&submission).await.quarantined_workers.len(), 1);
+    assert_eq!(fixture.list_conflict_bundles(&submission).await, ["faulty"]);
+    assert_eq!(fixture.read_state(&submission).await, "active");
+    fixture.send_result("faulty", leases[1].id, create_saved_failure("faulty", FailureKind::Panic)).await;
+    assert_eq!(fixture.list_conflict_bundles(&submission).await, ["faulty"; 2]);
+    assert_eq!(fixture.read_state(&submission).await, "mismatch");
 }
 
 #[tokio::test]
@@ -211,7 +214,6 @@ async fn cancelled_submission_names_two_passes_that_differ() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG pass-after-hang-verdict:")]
 async fn pass_after_a_hang_verdict_is_compared_with_it() {
     let fixture = Fixture::new(LONG_LEASES).await;
     let (submission, id) = fixture.create_straggler().await;
@@ -220,7 +222,7 @@ async fn pass_after_a_hang_verdict_is_compared_with_it() {
     let counters = RunCounters { event_count: 9, ..Default::default() };
     let outcome = Outcome { trace_hash: TraceHash(1), counters, ..create_outcome("slow") };
     fixture.send_result("slow", id, create_verdict(0, outcome)).await;
-    assert_ne!(fixture.read_state(&submission).await, "finished", "KNOWN BUG pass-after-hang-verdict: it is ignored");
+    assert_eq!(fixture.read_state(&submission).await, "mismatch");
 }
 
 #[tokio::test]

@@ -88,6 +88,23 @@ async fn contradicted_worker_loses_its_leases_and_outcomes_and_stays_quarantined
 }
 
 #[tokio::test]
+async fn failure_of_a_contradicted_worker_is_kept_but_not_counted() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let submission = fixture.submit_seeds("0..11").await;
+    fixture.execute_seeds(FAULTY, 10).await;
+    fixture.acquire_leases(HEALTHY[0].0, 0).await;
+    let id = fixture.acquire_leases(FAULTY.0, 1).await[0].id;
+    fixture.send_result(FAULTY.0, id, super::executions::create_saved_failure(FAULTY.0, FailureKind::Panic)).await;
+    for worker in HEALTHY {
+        fixture.execute_seeds(worker, 5).await;
+    }
+    assert_eq!(fixture.finish_submission(&submission, &HEALTHY).await, (1, 10));
+    assert_eq!(fixture.read_state(&submission).await, "finished");
+    assert_eq!(fixture.read_status(&submission).await.quarantined_workers[0].unconfirmed_failures[0].0, 10);
+    assert!(fixture.survives_pruning().await);
+}
+
+#[tokio::test]
 async fn one_contradicting_worker_causes_no_quarantine_and_does_not_verify_itself() {
     for workers in [[FAULTY, HEALTHY[0]], [HEALTHY[0], FAULTY]] {
         let fixture = Fixture::new(LONG_LEASES).await;

@@ -68,7 +68,7 @@ pub(super) fn list_contradictions<'a>(
     contradictions
 }
 
-/// Returns whether `report` depends on a worker that its own `campaign` has quarantined.
+/// Returns whether `report` depends on a worker that its own `campaign` has quarantined for mismatches.
 fn is_discounted(campaign: &Campaign, report: &Report) -> bool {
     let [verdict, provisional] = [&report.result["verdict"], &report.result["provisional"]];
     let workers = [
@@ -77,16 +77,19 @@ fn is_discounted(campaign: &Campaign, report: &Report) -> bool {
         &verdict["compared_worker"],
         &provisional["contradicted_worker"],
     ];
-    campaign.list_quarantined_workers().any(|worker| workers.contains(&worker))
+    campaign.status["quarantined_workers"].as_array().into_iter().flatten().any(|entry| {
+        workers.contains(&&entry["worker"])
+            && entry["last_error"].as_str().is_some_and(|error| error.starts_with("two executions of the seed differ"))
+    })
 }
 
-/// The history has no traces, so a hang that is shorter than the other execution counts as its prefix.
-fn is_different(first: &Value, second: &Value) -> bool {
+/// The history has no traces, so a hang that is shorter than the other execution counts as its prefix. Only a
+/// `verdict` that is a hang differs from every completed execution.
+fn is_different(verdict: &Value, other: &Value) -> bool {
     let count_events = |outcome: &Value| outcome["counters"]["event_count"].as_u64();
     let can_be_prefix = |prefix: &Value, whole: &Value| {
         is_hang(prefix) && (count_events(prefix) < count_events(whole) || prefix["trace_hash"] == whole["trace_hash"])
     };
-    summarize_outcome(first) != summarize_outcome(second)
-        && !can_be_prefix(first, second)
-        && !can_be_prefix(second, first)
+    summarize_outcome(verdict) != summarize_outcome(other)
+        && !(is_hang(other) && (can_be_prefix(verdict, other) || can_be_prefix(other, verdict)))
 }
