@@ -1,6 +1,6 @@
 //! A campaign in one process: the ledger, the store and a worker, without HTTP.
 
-use crate::protocol::{Coordinator, ExchangeRequest, ExchangeResponse};
+use crate::protocol::{Coordinator, ExchangeRequest, ExchangeResponse, FailureOrigin};
 use crate::{
     CampaignError, CampaignId, CampaignSpec, Ledger, Store, Submission, SubmissionId, SubmissionRequest,
     SubmissionStatus, VerdictAudit, VerdictCursor, VerifiedBuild, Worker, WorkerOptions,
@@ -193,7 +193,7 @@ impl Coordinator for LocalCoordinator {
         "failures".to_owned()
     }
 
-    async fn save_bundle(&self, key: &str, bytes: Vec<u8>) -> Result<(), CampaignError> {
+    async fn save_bundle(&self, key: &str, bytes: Vec<u8>, _: Option<FailureOrigin>) -> Result<(), CampaignError> {
         self.directory.store.save_object(key, bytes).await
     }
 

@@ -1,7 +1,7 @@
 //! The messages between a worker and its coordinator, independent of the transport.
 
 use crate::{CampaignError, CampaignId, CampaignSpec, SubmissionId, VerifiedBuild};
-use relaysim_format::{BuildId, Outcome, TimedOutRun, Verdict};
+use relaysim_format::{BuildId, Outcome, RunSummary, TimedOutRun, Verdict};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -82,6 +82,40 @@ impl ProvisionalOutcome {
     /// Describes an execution that neither replaced nor contradicted another.
     pub fn new(outcome: Outcome, bundle_key: String) -> Self {
         Self { outcome, bundle_key, replaced_wall_seconds: 0.0, contradicted_worker: None }
+    }
+}
+
+/// What the provisional bundle of a failure lacks to describe its execution.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FailureOrigin {
+    /// The lease of the execution.
+    pub lease_id: LeaseId,
+    worker: String,
+    wall_seconds: f64,
+    missing_guard_layers: Vec<String>,
+    contradicted_worker: Option<String>,
+}
+
+impl FailureOrigin {
+    /// Returns `None` unless `provisional` has failed, or differs from the execution before it.
+    pub(crate) fn new(lease_id: LeaseId, provisional: &ProvisionalOutcome) -> Option<Self> {
+        let ProvisionalOutcome { outcome, contradicted_worker, .. } = provisional;
+        (outcome.failure.is_some() || contradicted_worker.is_some()).then(|| Self {
+            lease_id,
+            worker: outcome.worker.clone(),
+            wall_seconds: outcome.wall_seconds,
+            missing_guard_layers: outcome.missing_guard_layers.clone(),
+            contradicted_worker: contradicted_worker.clone(),
+        })
+    }
+
+    /// Returns the report of the execution whose bundle has `summary`.
+    pub fn into_report(self, summary: &RunSummary) -> Result<(LeaseId, AttemptResult), CampaignError> {
+        let Self { lease_id, worker, wall_seconds, missing_guard_layers, contradicted_worker } = self;
+        let outcome = Outcome::from_summary(summary, Duration::ZERO, &worker).map_err(CampaignError::InvalidInput)?;
+        let outcome = Outcome { wall_seconds, missing_guard_layers, ..outcome };
+        let provisional = ProvisionalOutcome::new(outcome, crate::store::format_provisional_key(lease_id));
+        Ok((lease_id, AttemptResult::Provisional(ProvisionalOutcome { contradicted_worker, ..provisional })))
     }
 }
 
@@ -186,8 +220,14 @@ pub trait Coordinator: Send + Sync + 'static {
     /// Returns the directory in the store for the bundles of a campaign's verdicts.
     fn format_failure_prefix(&self, campaign_id: CampaignId) -> String;
 
-    /// Returns after `bytes` is durable under `key`.
-    fn save_bundle(&self, key: &str, bytes: Vec<u8>) -> impl Future<Output = Result<(), CampaignError>> + Send;
+    /// Returns after `bytes` is durable under `key`. With an `origin`, a farm also records the execution, whose
+    /// result may never arrive.
+    fn save_bundle(
+        &self,
+        key: &str,
+        bytes: Vec<u8>,
+        origin: Option<FailureOrigin>,
+    ) -> impl Future<Output = Result<(), CampaignError>> + Send;
 
     /// Returns the bundle saved under `key`, or `None` if it does not exist.
     fn load_bundle(&self, key: &str) -> impl Future<Output = Result<Option<Vec<u8>>, CampaignError>> + Send;

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) const IDEMPOTENCY_HEADER: &str = "idempotency-key";
 /// Distinguishes the responses of a coordinator from those of a proxy.
 pub(crate) const COORDINATOR_HEADER: &str = "relaysim-coordinator";
+/// The percent-encoded JSON of an uploaded bundle's `FailureOrigin`.
+pub(crate) const FAILURE_ORIGIN_HEADER: &str = "relaysim-failure-origin";
 /// The path below which a coordinator serves bundles by key.
 pub const BUNDLE_PATH_PREFIX: &str = "/bundles/";
 

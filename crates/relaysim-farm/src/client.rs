@@ -6,7 +6,8 @@ use crate::Token;
 use crate::api::{self, BuildStatus, VerdictPage};
 use crate::build_archive::{compress_build, extract_build};
 use bytes::Bytes;
-use relaysim_campaign::protocol::{ExchangeRequest, ExchangeResponse};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use relaysim_campaign::protocol::{ExchangeRequest, ExchangeResponse, FailureOrigin};
 use relaysim_campaign::{
     CampaignError, CampaignId, CampaignSpec, Removal, RetentionPolicy, SubmissionId, SubmissionProgress,
     SubmissionRequest, SubmissionResponse, SubmissionStatus, VerdictCursor, WorkerStatus,
@@ -180,11 +181,22 @@ impl FarmClient {
             .await
     }
 
-    /// Returns after `bytes` is durable under `key`.
-    pub async fn save_bundle(&self, key: &str, bytes: Bytes) -> Result<(), CampaignError> {
-        self.send_request(Method::PUT, &api::format_bundle_path(key), |request| request.body(bytes.clone()))
-            .await
-            .map(drop)
+    /// Returns after `bytes` is durable under `key`, and the ledger has recorded the execution of `origin`.
+    pub async fn save_bundle(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        origin: Option<FailureOrigin>,
+    ) -> Result<(), CampaignError> {
+        let origin = origin.as_ref().map(serde_json::to_string).transpose()?;
+        let configure = |mut request: RequestBuilder| {
+            if let Some(text) = &origin {
+                request =
+                    request.header(api::FAILURE_ORIGIN_HEADER, utf8_percent_encode(text, NON_ALPHANUMERIC).to_string());
+            }
+            request.body(bytes.clone())
+        };
+        self.send_request(Method::PUT, &api::format_bundle_path(key), configure).await.map(drop)
     }
 
     /// Returns the contents of the bundle under `key`.

@@ -2,7 +2,7 @@
 
 use crate::FarmClient;
 use crate::build_cache::BuildCache;
-use relaysim_campaign::protocol::{Coordinator, ExchangeRequest, ExchangeResponse};
+use relaysim_campaign::protocol::{Coordinator, ExchangeRequest, ExchangeResponse, FailureOrigin};
 use relaysim_campaign::{CampaignError, CampaignId, CampaignSpec, VerifiedBuild};
 use relaysim_format::BuildId;
 use std::path::Path;
@@ -47,8 +47,8 @@ impl Coordinator for RemoteCoordinator {
         relaysim_campaign::store::format_failure_prefix(campaign_id)
     }
 
-    async fn save_bundle(&self, key: &str, bytes: Vec<u8>) -> Result<(), CampaignError> {
-        self.client.save_bundle(key, bytes.into()).await
+    async fn save_bundle(&self, key: &str, bytes: Vec<u8>, origin: Option<FailureOrigin>) -> Result<(), CampaignError> {
+        self.client.save_bundle(key, bytes.into(), origin).await
     }
 
     async fn load_bundle(&self, key: &str) -> Result<Option<Vec<u8>>, CampaignError> {

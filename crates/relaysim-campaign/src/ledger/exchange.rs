@@ -63,6 +63,13 @@ impl Ledger {
         Ok(ExchangeCommit { responses, obsolete_bundle_keys })
     }
 
+    /// Records the executions in `reports`, and compares them with their verdicts. It changes no lease.
+    pub async fn record_executions(&self, reports: &[(LeaseId, AttemptResult)]) -> Result<(), CampaignError> {
+        let mut transaction = self.begin_write().await?;
+        transaction.save_changes(Changes { other_results: reports.iter().collect(), ..Changes::default() }).await?;
+        transaction.commit().await
+    }
+
     /// Returns the keys of the obsolete bundles.
     async fn commit_requests(
         &self,

@@ -2,7 +2,7 @@
 
 use super::WorkerOptions;
 use crate::error::format_error;
-use crate::protocol::{AttemptResult, Coordinator, Lease, ProvisionalOutcome};
+use crate::protocol::{AttemptResult, Coordinator, FailureOrigin, Lease, ProvisionalOutcome};
 use crate::store::{format_pass_key, format_provisional_key};
 use crate::{CampaignError, CampaignSpec, VerifiedBuild};
 use relaysim_format::{BuildId, Bundle, BundleError, Outcome, RunRequest, Verdict};
@@ -375,13 +375,11 @@ impl<C: Coordinator> Attempt<C> {
         contradicted_worker: Option<String>,
     ) -> Result<AttemptResult, InfrastructureError> {
         let bundle_key = format_provisional_key(self.lease.id);
-        self.context.coordinator.save_bundle(&bundle_key, bundle.encode()?).await?;
-        Ok(AttemptResult::Provisional(ProvisionalOutcome {
-            outcome,
-            bundle_key,
-            replaced_wall_seconds: self.sum_earlier_wall_seconds(),
-            contradicted_worker,
-        }))
+        let replaced_wall_seconds = self.sum_earlier_wall_seconds();
+        let provisional = ProvisionalOutcome { outcome, bundle_key, replaced_wall_seconds, contradicted_worker };
+        let origin = FailureOrigin::new(self.lease.id, &provisional);
+        self.context.coordinator.save_bundle(&provisional.bundle_key, bundle.encode()?, origin).await?;
+        Ok(AttemptResult::Provisional(provisional))
     }
 
     fn sum_earlier_wall_seconds(&self) -> f64 {
@@ -402,10 +400,10 @@ impl<C: Coordinator> Attempt<C> {
             let bytes = bundle.encode()?;
             let prefix = self.context.coordinator.format_failure_prefix(self.lease.campaign_id);
             let key = verdict.bundle_key.insert(format_failure_key(&prefix, &bundle.spec.test, verdict.seed, &bytes));
-            self.context.coordinator.save_bundle(key, bytes).await?;
+            self.context.coordinator.save_bundle(key, bytes, None).await?;
         } else if self.context.coordinator.saves_passes() {
             let key = format_pass_key(&bundle.spec.test, verdict.seed, &self.lease.spec_digest);
-            self.context.coordinator.save_bundle(&key, bundle.encode()?).await?;
+            self.context.coordinator.save_bundle(&key, bundle.encode()?, None).await?;
         }
         Ok(AttemptResult::Verdict(verdict))
     }

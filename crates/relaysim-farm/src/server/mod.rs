@@ -3,6 +3,7 @@
 mod authorization;
 mod campaigns;
 mod exchange;
+mod failure_queue;
 mod ledger_pool;
 mod ledger_url;
 mod metrics;
@@ -62,6 +63,7 @@ struct ServerState {
     ledger: Arc<LedgerPool>,
     store: FarmStore,
     exchange_queue: exchange::ExchangeQueue,
+    failure_queue: failure_queue::FailureQueue,
     build_cache: objects::BuildCache,
     summary_cache: pages::SummaryCache,
     exchange_metrics: metrics::ExchangeMetrics,
@@ -99,6 +101,7 @@ pub async fn serve_farm(
     let exchange_metrics = metrics::ExchangeMetrics::default();
     let state = ServerState {
         exchange_queue: exchange::ExchangeQueue::start(ledger.clone(), store.clone(), exchange_metrics.clone()),
+        failure_queue: failure_queue::FailureQueue::start(ledger.clone()),
         ledger: ledger.clone(),
         store,
         build_cache: objects::create_build_cache(),

@@ -1,14 +1,17 @@
 //! The transfer of builds and bundles. An upload is verified, and acknowledged only when it is durable.
 
 use super::{ServerState, State, require_input};
-use crate::api::BuildStatus;
+use crate::api::{BuildStatus, FAILURE_ORIGIN_HEADER};
 use crate::build_archive::{MAX_COMPRESSED_BUILD_BYTES, verify_compressed_build};
 use crate::server::HttpError;
 use axum::Json;
 use axum::extract::Path;
+use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use relaysim_campaign::store::{BundleKind, format_build_key, parse_bundle_key};
+use percent_encoding::percent_decode;
+use relaysim_campaign::protocol::FailureOrigin;
+use relaysim_campaign::store::{BundleKind, format_build_key, format_provisional_key, parse_bundle_key};
 use relaysim_campaign::{CampaignError, CampaignId};
 use relaysim_format::{BuildId, Bundle};
 use relaysim_runner::format_digest_suffix;
@@ -31,14 +34,16 @@ pub(super) async fn verify_build(id: BuildId, compressed: Bytes) -> Result<(), C
     spawn_blocking(move || verify_compressed_build(&*compressed, id)).await?
 }
 
-pub(super) async fn verify_bundle(key: &str, bytes: Bytes) -> Result<(), CampaignError> {
+pub(super) async fn verify_bundle(key: &str, bytes: Bytes) -> Result<Bundle, CampaignError> {
     let (kind, _) =
         parse_bundle_key(key).ok_or_else(|| CampaignError::InvalidInput(format!("{key:?} is no bundle key")))?;
-    let suffix = spawn_blocking(move || Bundle::decode(&bytes).map(|_| format_digest_suffix(&bytes))).await?;
-    let suffix = suffix.map_err(|error| CampaignError::InvalidInput(error.to_string()))?;
+    let result =
+        spawn_blocking(move || Bundle::decode(&bytes).map(|bundle| (bundle, format_digest_suffix(&bytes)))).await?;
+    let (bundle, suffix) = result.map_err(|error| CampaignError::InvalidInput(error.to_string()))?;
     require_input(kind == BundleKind::Provisional || key.ends_with(&suffix), || {
         format!("the key {key:?} does not end with the bundle's digest, {suffix:?}")
-    })
+    })?;
+    Ok(bundle)
 }
 
 async fn load_build(state: &ServerState, id: BuildId) -> Result<Bytes, CampaignError> {
@@ -99,7 +104,24 @@ pub(super) async fn download_bundle(state: State, Path(key): Path<String>) -> Re
     Err(if is_reported { CampaignError::MissingObject(name).into() } else { CampaignError::NotFound(name).into() })
 }
 
-pub(super) async fn upload_bundle(state: State, Path(key): Path<String>, body: Bytes) -> Result<(), HttpError> {
-    verify_bundle(&key, body.clone()).await?;
-    Ok(state.store.save_object(&key, body).await.inspect_err(|error| tracing::warn!("cannot save {key}: {error}"))?)
+pub(super) async fn upload_bundle(
+    state: State,
+    Path(key): Path<String>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<(), HttpError> {
+    let bundle = verify_bundle(&key, body.clone()).await?;
+    let report = headers.get(FAILURE_ORIGIN_HEADER).map(|value| {
+        let origin = serde_json::from_slice::<FailureOrigin>(&Vec::from_iter(percent_decode(value.as_bytes()))).ok();
+        let origin = origin.filter(|origin| format_provisional_key(origin.lease_id) == key);
+        let create_error = || CampaignError::InvalidInput(format!("{FAILURE_ORIGIN_HEADER} does not describe {key:?}"));
+        origin.ok_or_else(create_error)?.into_report(&bundle.summary)
+    });
+    let report = report.transpose()?;
+    drop(bundle);
+    state.store.save_object(&key, body).await.inspect_err(|error| tracing::warn!("cannot save {key}: {error}"))?;
+    if let Some(report) = report {
+        state.failure_queue.record_failure(report).await?;
+    }
+    Ok(())
 }

@@ -29,7 +29,7 @@ pub(super) fn check_mismatches(
         let reports = campaigns.filter_map(|other| histories.get(&(other.id, seed))).flat_map(|seed| &seed.reports);
         let causes =
             Vec::from_iter(reports.filter_map(Report::get_execution).filter(|other| is_different(outcome, other)));
-        let has_cause = !causes.is_empty();
+        let has_cause = !causes.is_empty() || names_unreported_execution(evidence, campaign, histories, conflict);
         // A failure without a bundle is named in preference to a pass with one.
         let can_be_named = |report: &&&Report| {
             report.get_execution().is_some_and(|other| !other["failure"].is_null())
@@ -45,6 +45,23 @@ pub(super) fn check_mismatches(
             format!("campaign {id} has {conflict}; has_cause is {has_cause}, has_bundle is {has_bundle}")
         });
     }
+}
+
+/// Returns whether `conflict` names the uploaded bundle of a lease that sent no outcome, and whose execution may differ.
+fn names_unreported_execution(
+    evidence: &Evidence,
+    campaign: &Campaign,
+    histories: &SeedHistories,
+    conflict: &Value,
+) -> bool {
+    let is_nondeterministic = campaign.spec["test"].as_str() == evidence.nondeterministic_test.as_deref();
+    histories.iter().filter(|((_, seed), _)| conflict["seed"] == *seed).any(|((id, seed), history)| {
+        history.grants.iter().any(|grant| {
+            conflict["bundle_key"] == format!("provisional/{id}/{seed}-{}", grant.token)
+                && (is_nondeterministic || history.grants.iter().any(|other| evidence.is_faulty(other.worker)))
+                && !history.reports.iter().any(|report| report.token == grant.token && report.get_execution().is_some())
+        })
+    })
 }
 
 /// Returns the acknowledged reports for which `campaign` must show a mismatch with `verdict`.

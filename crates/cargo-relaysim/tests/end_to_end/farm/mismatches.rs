@@ -92,6 +92,32 @@ fn failure_before_an_interruption_contradicts_the_pass_of_a_wider_or_stricter_co
 }
 
 #[test]
+#[ignore = "needs nginx"]
+fn uploaded_failure_counts_although_its_result_never_arrives() {
+    let mut farm = Farm::new(2);
+    let proxy_address = farm.addresses.pop().unwrap();
+    let _coordinator = farm.start_server(0, &["coordinator", "--lease-duration=3s"]);
+    let directives = format!(
+        "; proxy_http_version 1.1; location / {{ proxy_pass http://{0}; }}
+         location /api/exchange {{ if (-d {1}) {{ return 502; }} proxy_pass http://{0}; }}",
+        farm.addresses[0],
+        farm.get_path("started-0").display()
+    );
+    let _proxy = super::servers::start_nginx(&farm, &proxy_address, &directives);
+    let options = [farm.create_runner("a", &format_plan("0) mode=fail")), format!("--farm=http://{proxy_address}")];
+    let worker = Process::spawn(farm.create_command(&["farm", "worker", "--jobs=1", "--name=é a"]).args(options));
+    let client = farm.start_campaign(&[OPTIONS, ["--seeds=1", "--verify=0%"]].concat());
+    farm.wait_for_execution(0);
+    let directory = farm.get_path(&format!(".relaysim-farm/store/provisional/{}", farm.read_progress()["id"]));
+    wait_until(|| directory.exists());
+    worker.send_signal(Signal::TERM);
+    worker.wait_for_exit();
+    let _worker = farm.start_worker("b", "");
+    let output = client.wait_for_exit().assert_exit_code(3).assert_contains("failed on worker é a");
+    farm.run_relaysim(&["replay", parse_mismatch_bundle(&output.stderr)]).assert_contains("this execution is unlucky");
+}
+
+#[test]
 fn failure_whose_bundle_cannot_be_saved_contradicts_a_later_pass() {
     let farm = Farm::new(0);
     let plan = "0) mode=fail; touch .relaysim/provisional ;; 1) rm .relaysim/provisional";

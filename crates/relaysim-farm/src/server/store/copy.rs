@@ -89,7 +89,7 @@ async fn copy_object(
         let bytes = Bytes::from(bytes.ok_or_else(|| format!("{key} is missing"))?);
         let result = match build_id {
             Some(id) => verify_build(id, bytes.clone()).await,
-            None => verify_bundle(key, bytes.clone()).await,
+            None => verify_bundle(key, bytes.clone()).await.map(drop),
         };
         result.map(|()| bytes).map_err(|error| format!("{key} is damaged: {error}"))
     };
