@@ -155,9 +155,37 @@ impl AttemptResult {
     }
 }
 
+/// The version of a relaysim program. The default is that of this program.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReleaseVersion(pub String);
+
+impl Default for ReleaseVersion {
+    fn default() -> Self {
+        Self(env!("CARGO_PKG_VERSION").into())
+    }
+}
+
+impl ReleaseVersion {
+    /// Returns the version of the workers that send none.
+    fn create_initial() -> Self {
+        Self("0.1.0".into())
+    }
+
+    /// Fails unless the process that `peer` describes has the version of this program.
+    pub fn check_peer(&self, peer: &str) -> Result<(), CampaignError> {
+        let (Self(actual), Self(expected)) = (self, Self::default());
+        let format_message =
+            || format!("{peer} has relaysim {actual:?} instead of {expected:?}; a farm needs one release everywhere");
+        if *actual == expected { Ok(()) } else { Err(CampaignError::InvalidInput(format_message())) }
+    }
+}
+
 /// A worker's results, heartbeat and demand for work. Sending it twice never records a result twice.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ExchangeRequest {
+    /// The worker's version.
+    #[serde(default = "ReleaseVersion::create_initial")]
+    pub version: ReleaseVersion,
     /// The worker's unique name.
     pub worker: String,
     /// A random value that distinguishes processes with one name.

@@ -65,6 +65,27 @@ mod tests {
     use axum::http::StatusCode;
     use axum::routing::{get, post};
 
+    async fn connect_to_mock(router: axum::Router, version: &'static str) -> (RemoteCoordinator, tempfile::TempDir) {
+        let add_header = move |response: axum::response::Response| async move {
+            ([(crate::api::COORDINATOR_HEADER, version)], response)
+        };
+        let router = router.layer(axum::middleware::map_response(add_header));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let directory = tempfile::tempdir().unwrap();
+        let client = FarmClient::new(vec![url.parse().unwrap()], crate::Token::generate_random(), None).unwrap();
+        (RemoteCoordinator::new(client, directory.path()).unwrap(), directory)
+    }
+
+    #[tokio::test]
+    async fn coordinator_of_another_release_gets_no_exchange() {
+        let router = axum::Router::new().route("/health", get("ok\n"));
+        let (coordinator, _directory) = connect_to_mock(router, "0.1.0").await;
+        let message = coordinator.exchange_leases(ExchangeRequest::default()).await.unwrap_err().to_string();
+        assert!(message.contains("has relaysim \"0.1.0\""), "{message}");
+    }
+
     /// With the delays for the default lease duration, 40 retries take at least 50 s.
     #[tokio::test]
     async fn retry_delay_follows_a_short_lease_duration() {
@@ -74,14 +95,7 @@ mod tests {
             _ => Ok(axum::Json(ExchangeResponse { lease_duration: Duration::from_secs(1), ..Default::default() })),
         };
         let router = axum::Router::new().route("/health", get("ok\n")).route("/api/exchange", post(exchange_leases));
-        let add_header = async |response: axum::response::Response| ([(crate::api::COORDINATOR_HEADER, "1")], response);
-        let router = router.layer(axum::middleware::map_response(add_header));
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let url = format!("http://{}", listener.local_addr().unwrap());
-        tokio::spawn(axum::serve(listener, router).into_future());
-        let directory = tempfile::tempdir().unwrap();
-        let client = FarmClient::new(vec![url.parse().unwrap()], crate::Token::generate_random(), None).unwrap();
-        let coordinator = RemoteCoordinator::new(client, directory.path()).unwrap();
+        let (coordinator, _directory) = connect_to_mock(router, env!("CARGO_PKG_VERSION")).await;
         coordinator.exchange_leases(ExchangeRequest::default()).await.unwrap();
         let exchange = coordinator.exchange_leases(ExchangeRequest::default());
         tokio::time::timeout(Duration::from_secs(50), exchange).await.unwrap().unwrap();

@@ -142,6 +142,7 @@ impl<C: Coordinator> Worker<C> {
         let requested_lease_count = lease_limit.saturating_sub(self.held_leases.len());
         let idle_core_count = core_lease_limit.saturating_sub(self.held_leases.len());
         ExchangeRequest {
+            version: Default::default(),
             worker: self.name.clone(),
             instance_id: self.instance_id,
             is_exiting: false,

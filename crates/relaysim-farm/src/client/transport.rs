@@ -6,6 +6,7 @@ use crate::build_archive::MAX_COMPRESSED_BUILD_BYTES;
 use hyper_util::client::proxy::matcher::Matcher;
 use relaysim_campaign::CampaignError;
 use relaysim_campaign::format_error;
+use relaysim_campaign::protocol::ReleaseVersion;
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -27,6 +28,8 @@ pub(super) struct Transport {
     pub description: String,
     /// False until a coordinator has answered at a plain HTTP `url`, which could be a TLS port or a redirect to one.
     can_send_token: AtomicBool,
+    /// Whether the last response was from a coordinator of this release.
+    has_same_version: AtomicBool,
 }
 
 impl Transport {
@@ -48,7 +51,13 @@ impl Transport {
         } else if let Some(proxy) = url.as_str().parse().ok().and_then(|uri| Matcher::from_env().intercept(&uri)) {
             description += &format!(" through the proxy {} (see NO_PROXY)", proxy.uri());
         }
-        Ok(Self { http: builder.build().map_err(convert_error)?, url, description, can_send_token: has_tls.into() })
+        Ok(Self {
+            http: builder.build().map_err(convert_error)?,
+            url,
+            description,
+            can_send_token: has_tls.into(),
+            has_same_version: false.into(),
+        })
     }
 
     pub fn format_url(&self, path: &str) -> String {
@@ -66,8 +75,16 @@ impl Transport {
         token: &Token,
         output: W,
     ) -> Result<W, CampaignError> {
-        if !self.can_send_token.load(Ordering::Relaxed) {
-            copy_body(self.receive_header(self.create_request(Method::GET, "/health")).await?, Vec::new()).await?;
+        // Any release can read, but another one would misinterpret a change.
+        let is_write =
+            request.try_clone().and_then(|copy| copy.build().ok()).is_some_and(|copy| !copy.method().is_safe());
+        if !self.can_send_token.load(Ordering::Relaxed) || (is_write && !self.has_same_version.load(Ordering::Relaxed))
+        {
+            let response = self.receive_header(self.create_request(Method::GET, "/health")).await?;
+            if is_write {
+                self.check_version(&response)?;
+            }
+            copy_body(response, Vec::new()).await?;
             self.can_send_token.store(true, Ordering::Relaxed);
         }
         let response = self.receive_header(request.bearer_auth(token.expose_secret())).await?;
@@ -84,6 +101,11 @@ impl Transport {
         })
     }
 
+    fn check_version(&self, response: &Response) -> Result<(), CampaignError> {
+        let version = String::from_utf8_lossy(response.headers()[COORDINATOR_HEADER].as_bytes());
+        ReleaseVersion(version.into()).check_peer(&format!("the coordinator at {}", self.description))
+    }
+
     /// Returns only a coordinator's response. What a proxy answers itself, even a success, says nothing about the farm.
     async fn receive_header(&self, request: RequestBuilder) -> Result<Response, CampaignError> {
         let request = request.build().map_err(|error| CampaignError::InvalidInput(format_error(&error)))?;
@@ -91,7 +113,10 @@ impl Transport {
         let header_timeout = RESPONSE_TIMEOUT + Duration::from_secs(upload_bytes / MIN_UPLOAD_BYTES_PER_SECOND);
         let response = wait_for_network(header_timeout, self.http.execute(request)).await?;
         match response.status() {
-            _ if response.headers().contains_key(COORDINATOR_HEADER) => Ok(response),
+            _ if response.headers().contains_key(COORDINATOR_HEADER) => {
+                self.has_same_version.store(self.check_version(&response).is_ok(), Ordering::Relaxed);
+                Ok(response)
+            }
             StatusCode::PAYLOAD_TOO_LARGE => Err(CampaignError::InvalidInput(format!(
                 "a proxy at {} refuses a request of {upload_bytes} bytes; raise its limit, such as nginx's \
                  client_max_body_size, to 1 GiB",

@@ -69,6 +69,7 @@ pub(super) async fn exchange_leases(
 
 /// Rejects what would fail the whole batch, or make the ledger refer to an object of another kind.
 fn validate_request(request: &ExchangeRequest) -> Result<(), CampaignError> {
+    request.version.check_peer("this worker")?;
     let worker = &request.worker;
     require_input((1..=MAX_WORKER_NAME_BYTES).contains(&worker.len()) && !worker.contains(char::is_control), || {
         format!("a worker name must have 1 to {MAX_WORKER_NAME_BYTES} bytes and no control character")

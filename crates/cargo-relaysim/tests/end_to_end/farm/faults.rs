@@ -169,7 +169,10 @@ fn verdict_whose_bundle_the_store_has_lost_is_a_failed_attempt() {
 
     farm.start_campaign(&options).wait_for_text("Running");
     let exchange_leases = |results: Value| {
-        let request = json!({ "worker": "b", "results": results, "held_leases": [], "requested_lease_count": 2, "prefetch_count": 0 });
+        let request = json!({
+            "version": env!("CARGO_PKG_VERSION"), "worker": "b", "results": results, "held_leases": [],
+            "requested_lease_count": 2, "prefetch_count": 0
+        });
         send_json("POST /api/exchange", &["--header", "Content-Type: application/json", "--data", &request.to_string()])
     };
     // The first lease is that of the canary.

@@ -92,3 +92,12 @@ fn missing_build_does_not_block_other_campaigns() {
     select_build(&mut farm, 0);
     farm.run_campaign(&[]).assert_passed(100);
 }
+
+#[test]
+fn worker_of_an_earlier_release_is_refused() {
+    let farm = Farm::new(1);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let request = r#"{"worker":"a","results":[],"held_leases":[],"requested_lease_count":1,"prefetch_count":0}"#;
+    let (status, body) = farm.send_request(super::fixture::TOKEN, "POST /api/exchange", &["--json", request]);
+    assert!(status == 400 && body.contains(r#"this worker has relaysim "0.1.0""#), "{status}: {body}");
+}
