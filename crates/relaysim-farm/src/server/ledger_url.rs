@@ -70,7 +70,15 @@ fn list_host_urls(remainder: &str, read_variable: impl Fn(&str) -> Option<String
     };
     let mut parameters = collect_parameters(&parse_url("")?, read_variable)?;
     resolve_tls_mode(&mut parameters)?;
-    let hosts = if parameters.contains_key("host") { hosts.split(',').next().unwrap_or_default() } else { hosts };
+    let mut hosts = hosts;
+    if parameters.contains_key("host") || hosts.split(',').all(|host| split_port(host).0.is_empty()) {
+        // The parameter replaces only the names of the authority.
+        let ports = Vec::from_iter(hosts.split(',').map(|host| split_port(host).1));
+        if ports.iter().any(|port| !port.is_empty()) {
+            parameters.entry("port".into()).or_insert(ports.join(","));
+        }
+        hosts = "";
+    }
     let host_list = parameters.get("host").or(parameters.get("hostaddr").filter(|_| hosts.is_empty()));
     let host_count = host_list.map_or(hosts, String::as_str).split(',').count();
     let create_url = |(index, host): (usize, &str)| {
@@ -89,6 +97,11 @@ fn list_host_urls(remainder: &str, read_variable: impl Fn(&str) -> Option<String
         Ok(url.into())
     };
     hosts.split(',').cycle().take(host_count).enumerate().map(create_url).collect()
+}
+
+/// Returns the name and the port of `host`, either of which can be empty.
+fn split_port(host: &str) -> (&str, &str) {
+    host.rsplit_once(':').filter(|_| !host.ends_with(']')).unwrap_or((host, ""))
 }
 
 /// Reduces each list in `parameters` to its entry for the host with `index`. One port applies to all hosts.
@@ -189,6 +202,10 @@ mod tests {
             ),
             ("u@a,b/d?port=1,", &["u@a/d?port=1&", "u@b/d?"]),
             ("u@a/d?password=a+b%20c", &["u@a/d?password=a%2Bb+c&"]),
+            (":1/d?host=a", &["/d?host=a&port=1&"]),
+            ("a:1,b:2/d?host=x,y", &["/d?host=x&port=1&", "/d?host=y&port=2&"]),
+            ("[::1],b:2/d?host=x,y", &["/d?host=x&", "/d?host=y&port=2&"]),
+            ("a:1,b:2/d?host=x&port=3", &["/d?host=x&port=3&"]),
             ("/d?host=a,b", &["/d?host=a&", "/d?host=b&"]),
         ] {
             let expected = Vec::from_iter(expected.iter().map(|url| format!("postgres://{url}sslmode=prefer")));
