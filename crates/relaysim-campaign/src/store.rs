@@ -18,13 +18,17 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use relaysim_runner::format_failure_key;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 /// Keeps a file name below the usual limit of 255 bytes.
 const MAX_KEY_LENGTH: usize = 220;
 /// The time without a response after which an operation also starts at the next endpoint.
 const HEDGE_DELAY: Duration = Duration::from_secs(5);
+
+/// The time that an operation at a server has, besides that of its transfer.
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
+const MIN_TRANSFER_BYTES_PER_SECOND: u64 = 100_000;
 
 /// An object store whose writes are atomic and durable.
 #[derive(Clone, Debug)]
@@ -46,7 +50,7 @@ impl Store {
         Ok(Self { directory: Some(directory.into()), ..Self::from_endpoints(vec![objects]) })
     }
 
-    /// Creates a store whose `endpoints` all have the same objects.
+    /// Creates a store whose `endpoints` all have the same objects. They need no timeout of their own.
     pub fn from_endpoints(endpoints: Vec<Arc<dyn ObjectStore>>) -> Self {
         assert!(!endpoints.is_empty(), "a store needs at least one endpoint");
         Self { endpoints: endpoints.into(), preferred_index: Arc::default(), directory: None }
@@ -55,7 +59,7 @@ impl Store {
     /// Returns after `bytes` is durable under `key`.
     pub async fn save_object(&self, key: &str, bytes: impl Into<Bytes>) -> Result<(), CampaignError> {
         let bytes = &bytes.into();
-        self.run_operation(|Endpoint(objects)| async move {
+        self.run_transfer(&AtomicU64::new(bytes.len() as u64), |Endpoint(objects)| async move {
             objects.put(&key.into(), bytes.clone().into()).await.map(drop)
         })
         .await?;
@@ -71,12 +75,13 @@ impl Store {
     /// Returns the object under `key`, or `None` if every endpoint answers that it does not exist. One server of a
     /// cluster can lack an object that another has.
     pub async fn load_object(&self, key: &str) -> Result<Option<Vec<u8>>, CampaignError> {
-        let not_found_count = &AtomicUsize::new(0);
-        let operation = self.run_operation(|Endpoint(objects)| async move {
+        let (not_found_count, byte_count) = (&AtomicUsize::new(0), &AtomicU64::new(0));
+        let operation = self.run_transfer(byte_count, |Endpoint(objects)| async move {
             let result = objects.get(&key.into()).await;
-            not_found_count
-                .fetch_add(matches!(result, Err(object_store::Error::NotFound { .. })).into(), Ordering::Relaxed);
-            result?.bytes().await
+            not_found_count.fetch_add(result.as_ref().is_err_and(is_missing_object).into(), Ordering::Relaxed);
+            let object = result?;
+            byte_count.store(object.meta.size, Ordering::Relaxed);
+            object.bytes().await
         });
         match (operation.await, not_found_count.load(Ordering::Relaxed)) {
             (Ok(bytes), _) => Ok(Some(bytes.into())),
@@ -95,7 +100,7 @@ impl Store {
             let mut results =
                 objects.delete_stream(futures_util::stream::iter(keys.clone()).map(|key| Ok(key.into())).boxed());
             while let Some(result) = results.next().await {
-                if !matches!(result, Err(object_store::Error::NotFound { .. })) {
+                if !result.as_ref().is_err_and(is_missing_object) {
                     result?;
                 }
             }
@@ -131,8 +136,36 @@ impl Store {
         Ok(())
     }
 
-    /// Returns the first success of the idempotent `operation` at any endpoint, or else the last error.
     async fn run_operation<T, F: Future<Output = object_store::Result<T>>>(
+        &self,
+        operation: impl Fn(Endpoint) -> F,
+    ) -> Result<T, CampaignError> {
+        self.run_transfer(&AtomicU64::new(0), operation).await
+    }
+
+    /// Limits the time of `operation` at a server by `byte_count`, which a download sets once it knows it.
+    async fn run_transfer<T, F: Future<Output = object_store::Result<T>>>(
+        &self,
+        byte_count: &AtomicU64,
+        operation: impl Fn(Endpoint) -> F,
+    ) -> Result<T, CampaignError> {
+        let wait_for_timeout = async {
+            tokio::time::sleep(OPERATION_TIMEOUT).await;
+            let transfer_time = Duration::from_secs(byte_count.load(Ordering::Relaxed) / MIN_TRANSFER_BYTES_PER_SECOND);
+            tokio::time::sleep(transfer_time).await;
+            OPERATION_TIMEOUT + transfer_time
+        };
+        tokio::select! {
+            biased;
+            result = self.try_endpoints(operation) => result,
+            timeout = wait_for_timeout, if self.directory.is_none() => {
+                Err(CampaignError::Unavailable(format!("store operation failed: it did not end within {timeout:?}")))
+            }
+        }
+    }
+
+    /// Returns the first success of the idempotent `operation` at any endpoint, or else the last error.
+    async fn try_endpoints<T, F: Future<Output = object_store::Result<T>>>(
         &self,
         operation: impl Fn(Endpoint) -> F,
     ) -> Result<T, CampaignError> {
@@ -155,6 +188,11 @@ impl Store {
             }
         }
     }
+}
+
+/// S3 also answers 404 if the whole bucket is missing, and only the body tells the difference.
+fn is_missing_object(error: &object_store::Error) -> bool {
+    matches!(error, object_store::Error::NotFound { source, .. } if !source.to_string().contains("<Code>NoSuchBucket<"))
 }
 
 /// Hides the trait object's lifetime, with which rustc cannot prove that a closure's future is `Send`.

@@ -2,7 +2,7 @@
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 use relaysim_campaign::{CampaignError, Store};
 use reqwest::Url;
 use std::sync::Arc;
@@ -22,12 +22,18 @@ const CREDENTIAL_SOURCES: [&[AmazonS3ConfigKey]; 5] = [
 /// Opens an existing S3 bucket with the credentials that the `AWS_*` environment variables select. Each of `urls` is
 /// `s3://BUCKET[/PREFIX]` or `http[s]://HOST/BUCKET[/PREFIX]`, and all must name the same objects.
 pub fn open_s3_store(urls: &[Url]) -> Result<Store, CampaignError> {
-    Ok(Store::from_endpoints(urls.iter().map(open_endpoint).collect::<Result<_, _>>()?))
+    Ok(Store::from_endpoints(
+        urls.iter().map(|url| open_endpoint(url, AmazonS3Builder::from_env())).collect::<Result<_, _>>()?,
+    ))
 }
 
-fn open_endpoint(url: &Url) -> Result<Arc<dyn ObjectStore>, CampaignError> {
+fn open_endpoint(url: &Url, builder: AmazonS3Builder) -> Result<Arc<dyn ObjectStore>, CampaignError> {
     // Workers and clients retry, at another coordinator if there is one.
-    let mut builder = AmazonS3Builder::from_env().with_retry(RetryConfig { max_retries: 1, ..RetryConfig::default() });
+    let mut builder = builder.with_retry(RetryConfig { max_retries: 1, ..RetryConfig::default() });
+    if std::env::var_os("AWS_TIMEOUT").is_none() {
+        // `Store` has a timeout that depends on the object's size.
+        builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day");
+    }
     if let Ok(endpoint) = std::env::var(METADATA_ENDPOINT_VARIABLE) {
         builder = builder.with_metadata_endpoint(endpoint.trim_end_matches('/'));
     }
@@ -61,4 +67,43 @@ fn open_endpoint(url: &Url) -> Result<Arc<dyn ObjectStore>, CampaignError> {
         )));
     }
     Ok(Arc::new(PrefixStore::new(builder.build()?, prefix)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use axum::Router;
+    use axum::http::{StatusCode, Uri};
+    use std::time::Duration;
+
+    async fn open_mock_store(router: Router) -> Store {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}/bucket", listener.local_addr().unwrap()).parse().unwrap();
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let builder = AmazonS3Builder::new().with_access_key_id("test").with_secret_access_key("test");
+        Store::from_endpoints(vec![open_endpoint(&url, builder).unwrap()])
+    }
+
+    #[tokio::test]
+    async fn missing_bucket_is_no_missing_object() {
+        let format_error = async |uri: Uri| {
+            (
+                StatusCode::NOT_FOUND,
+                format!("<Error><Code>{}</Code></Error>", uri.path().trim_start_matches("/bucket/")),
+            )
+        };
+        let store = open_mock_store(Router::new().fallback(format_error)).await;
+        assert_eq!(store.load_object("NoSuchKey").await.unwrap(), None);
+        store.load_object("NoSuchBucket").await.unwrap_err();
+    }
+
+    #[tokio::test]
+    async fn large_upload_can_take_more_than_30_seconds() {
+        let save_object = async |body: axum::body::Body| {
+            axum::body::to_bytes(body, usize::MAX).await.unwrap();
+            tokio::time::sleep(Duration::from_secs(31)).await;
+            [("etag", "1")]
+        };
+        open_mock_store(Router::new().fallback(save_object)).await.save_object("key", vec![0; 32 << 20]).await.unwrap();
+    }
 }
