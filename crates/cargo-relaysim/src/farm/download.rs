@@ -1,4 +1,4 @@
-//! Bundles that are named by a URL. Downloads go to the user's cache directory, which has an output directory's layout.
+//! Bundles and builds that are named by a URL. Downloads go to the user's cache directory, which has an output directory's layout.
 
 use super::connection::create_client;
 use crate::exit::{CommandError, CommandResult};
@@ -12,18 +12,17 @@ use std::time::Duration;
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(3);
 
-struct RemoteBundle {
+struct RemoteObject {
     coordinator_url: Url,
     key: String,
     /// The coordinators that the command has named.
     other_urls: Vec<Url>,
 }
 
-impl RemoteBundle {
+impl RemoteObject {
     /// Returns `None` if `location` is a path.
     fn from_location(location: &Path) -> CommandResult<Option<Self>> {
-        let url = location.to_str().and_then(|text| Url::parse(text).ok());
-        let Some(url) = url.filter(|url| ["http", "https"].contains(&url.scheme())) else { return Ok(None) };
+        let Some(url) = parse_http_url(location) else { return Ok(None) };
         let parts = url
             .path()
             .rsplit_once(BUNDLE_PATH_PREFIX)
@@ -31,11 +30,15 @@ impl RemoteBundle {
         let (base_path, key) = parts
             .context("the URL names no bundle; expected COORDINATOR_URL/bundles/failures/CAMPAIGN/NAME.bundle")
             .map_err(CommandError::from_usage)?;
+        Ok(Some(Self::new(&url, base_path, key)))
+    }
+
+    fn new(url: &Url, base_path: &str, key: &str) -> Self {
         let mut coordinator_url = url.clone();
         coordinator_url.set_path(base_path);
         coordinator_url.set_query(None);
         coordinator_url.set_fragment(None);
-        Ok(Some(Self { coordinator_url, key: key.to_owned(), other_urls: Vec::new() }))
+        Self { coordinator_url, key: key.to_owned(), other_urls: Vec::new() }
     }
 
     /// The coordinator in a saved URL can be gone, and every other one has the same bundles.
@@ -76,6 +79,27 @@ impl RemoteBundle {
     }
 }
 
+fn parse_http_url(location: &Path) -> Option<Url> {
+    Url::parse(location.to_str()?).ok().filter(|url| ["http", "https"].contains(&url.scheme()))
+}
+
+fn find_cache_directory() -> CommandResult<PathBuf> {
+    let directory = dirs::cache_dir().context("cannot find a cache directory; set XDG_CACHE_HOME");
+    Ok(directory.map_err(CommandError::from_usage)?.join("relaysim"))
+}
+
+/// Returns a path unchanged. For a URL, caches the build and returns its path.
+pub fn resolve_build_path(location: &Path) -> CommandResult<PathBuf> {
+    let Some(url) = parse_http_url(location) else { return Ok(location.to_owned()) };
+    let parts = url.path().rsplit_once("/api/builds/");
+    let (remote, id) = (parts
+        .and_then(|(base_path, key)| Some((RemoteObject::new(&url, base_path, key), key.parse().ok()?))))
+    .context("the URL names no build; expected COORDINATOR_URL/api/builds/BUILD_ID")
+    .map_err(CommandError::from_usage)?;
+    let directory = find_cache_directory()?;
+    remote.run_request(async |client| client.download_build(id, &directory).await)
+}
+
 /// Reads the bundle at a path or URL.
 pub fn load_bundle(location: &str) -> CommandResult<Bundle> {
     load_bundle_from_farm(location, &[])
@@ -83,17 +107,16 @@ pub fn load_bundle(location: &str) -> CommandResult<Bundle> {
 
 /// Like [`load_bundle`], and also tries the coordinators at `urls`.
 pub fn load_bundle_from_farm(location: &str, urls: &[Url]) -> CommandResult<Bundle> {
-    match RemoteBundle::from_location(location.as_ref())? {
-        Some(remote) => Ok(RemoteBundle { other_urls: urls.to_vec(), ..remote }.download_bundle()?.0),
+    match RemoteObject::from_location(location.as_ref())? {
+        Some(remote) => Ok(RemoteObject { other_urls: urls.to_vec(), ..remote }.download_bundle()?.0),
         None => relaysim_runner::read_bundle(location.as_ref()).map_err(CommandError::from_usage),
     }
 }
 
 /// Returns a path unchanged. For a URL, caches the bundle and its build, and returns the bundle's path.
 pub fn resolve_bundle_path(location: &Path) -> CommandResult<PathBuf> {
-    let Some(remote) = RemoteBundle::from_location(location)? else { return Ok(location.to_owned()) };
-    let directory = dirs::cache_dir().context("cannot find a cache directory; set XDG_CACHE_HOME");
-    let directory = directory.map_err(CommandError::from_usage)?.join("relaysim");
+    let Some(remote) = RemoteObject::from_location(location)? else { return Ok(location.to_owned()) };
+    let directory = find_cache_directory()?;
     let path = directory.join(&remote.key);
     // Only the key of a verdict's bundle contains its digest, so that a cached copy is never stale.
     let cached_bundle = relaysim_runner::read_bundle(&path).ok().filter(|_| remote.key.starts_with("failures/"));

@@ -93,7 +93,7 @@ pub struct Arguments {
     /// median passing run, or 1 hour until a run has passed]
     #[arg(long, value_name = "DURATION", value_parser = parse_run_timeout)]
     pub run_timeout: Option<Duration>,
-    /// Run this archived build, such as .relaysim/builds/BUILD_ID, which needs neither the source nor cargo
+    /// Run this archived build, such as .relaysim/builds/BUILD_ID or a farm's URL, which needs neither the source nor cargo
     #[arg(long, value_name = "FILE", conflicts_with = "BuildOptions")]
     pub executable: Option<PathBuf>,
     #[command(flatten)]

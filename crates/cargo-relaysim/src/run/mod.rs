@@ -18,6 +18,7 @@ pub use remote::{AttachArguments, attach_campaign};
 use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult};
 use crate::farm::connection::create_client;
+use crate::farm::download::resolve_build_path;
 use crate::shutdown::{defer_suspension, listen_for_shutdown};
 use anyhow::anyhow;
 use coverage::CoverageFile;
@@ -52,7 +53,8 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     let exporter = arguments.coverage_path.is_some().then(CoverageExporter::locate_tool).transpose()?;
     let runner = arguments.runner.as_ref();
     let mut build = None;
-    let (root, mut executables) = match &arguments.executable {
+    let executable_path = arguments.executable.as_deref().map(resolve_build_path).transpose()?;
+    let (root, mut executables) = match &executable_path {
         Some(path) => (Path::new("."), vec![selection::inspect_executable(path, runner)?]),
         None => {
             let build = build.insert(pgo::build_campaign_tests(&arguments, &parameters, schedule.as_ref())?);

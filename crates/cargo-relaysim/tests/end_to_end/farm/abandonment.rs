@@ -28,6 +28,11 @@ fn endless_and_invalid_seeds_are_named_with_commands_that_reproduce_them() {
     let seeds = std::fs::read_to_string(farm.get_path("seeds")).unwrap();
     assert_eq!(seeds.lines().filter(|seed| ["1", "7"].contains(seed)).count(), 2);
 
+    let page = farm.send_request(TOKEN, &format!("GET /campaigns/{}", farm.list_campaigns()[0]["id"]), &[]).1;
+    let command =
+        page.split_once("reproduce: relaysim ").unwrap().1.split(['<', '\n']).next().unwrap().replace("&#39;", "");
+    farm.run_relaysim(&Vec::from_iter(command.split(' '))).assert_exit_code(2).assert_contains("no client");
+
     for (line, expected_code, expected_text) in [(invalid, 2, "no client"), (endless, 4, "reached virtual time")] {
         let command: relaysim_runner::RunnerCommand = line["command"].as_str().unwrap().parse().unwrap();
         let output = farm.run_relaysim(&Vec::from_iter(command.arguments.iter().map(String::as_str)));

@@ -141,7 +141,13 @@ pub(in crate::server) async fn render_campaign(
     let locate_bundle = |key: &str| origin.clone() + &format_bundle_path(key);
     let seed_count = progress.submission.seeds.count_seeds();
     let mut report = cached.summary.create_report(&spec.test, spec.build_id, seed_count, locate_bundle);
-    status.complete_report(&mut report, &spec, &Default::default(), locate_bundle);
+    let executable = Some(format!("{origin}/api/builds/{}", spec.build_id).into());
+    status.complete_report(
+        &mut report,
+        &spec,
+        &relaysim_campaign::CampaignFiles { executable, schedule: None },
+        locate_bundle,
+    );
     report.context = history.context;
     report.apply_history(history.earlier_campaigns);
     let activity = workers.map(|workers| Activity {
