@@ -1,6 +1,7 @@
 //! Reports and pages of campaigns that were pruned or resumed.
 
 use super::fixture::{Farm, REFERENCE_OPTIONS, TOKEN, wait_until};
+use relaysim_campaign::{Removal, RetentionPolicy};
 use rustix::process::Signal;
 use serde_json::Value;
 use std::fs;
@@ -55,4 +56,28 @@ fn rate_of_a_widened_campaign_omits_the_resumed_verdicts() {
     client.wait_for_text("Running periodic");
     let page = farm.send_request(TOKEN, &format!("GET /campaigns/{}", farm.list_campaigns()[0]["id"]), &[]).1;
     assert!(page.contains(">0.00 seeds/s"), "{page}");
+}
+
+#[test]
+fn prune_counts_what_it_deleted_before_an_error_of_the_store() {
+    let farm = Farm::new(1);
+    let _supervisor = farm.start_server(0, &["up", "--workers=1"]);
+    farm.run_campaign(&["--seeds=1"]).assert_passed(1);
+    let [store_path, moved_path] = [".relaysim-farm/store", "moved"].map(|path| farm.get_path(path));
+    fs::rename(&store_path, &moved_path).unwrap();
+    std::os::unix::fs::symlink("store", &store_path).unwrap();
+    let policy = serde_json::to_string(&RetentionPolicy::default()).unwrap();
+    let (mut campaign_count, mut build_count, mut error_count) = (0, 0, 0);
+    // The command adds up the responses in the same way, but retries for a limited time.
+    wait_until(|| {
+        let (_, body) = farm.send_request(TOKEN, "POST /api/prune", &["--json", &policy]);
+        let removal = serde_json::from_str::<Removal>(&body).inspect_err(|_| error_count += 1).unwrap_or_default();
+        (campaign_count, build_count) =
+            (campaign_count + removal.submission_ids.len(), build_count + removal.build_count);
+        if error_count == 10 && moved_path.exists() {
+            fs::remove_file(&store_path).and_then(|()| fs::rename(&moved_path, &store_path)).unwrap();
+        }
+        removal.is_complete
+    });
+    assert_eq!((campaign_count, build_count, error_count), (1, 1, 10));
 }
