@@ -70,6 +70,8 @@ const MIGRATIONS: [(&str, &str); 6] = [
     ("add epochs", include_str!("../../migrations/0006_add_epochs.sql")),
 ];
 
+const LOCK_NOTICE_DELAY: Duration = Duration::from_secs(3);
+
 /// All that differs between the databases.
 #[derive(Debug)]
 struct Dialect {
@@ -290,7 +292,7 @@ impl Ledger {
             mark.format_revision_query("revision - 1")
         );
         let update = sqlx::query_as(AssertSqlSafe(sql)).bind(epoch_id).fetch_one(&mut *connection);
-        let (revision, now_ms, found_revision): (i64, i64, i64) = update.await?;
+        let (revision, now_ms, found_revision): (i64, i64, i64) = report_long_wait(update).await?;
         self.high_water_mark.check_revision(found_revision, mark.revision)?;
         let query = sqlx::query("INSERT INTO epochs VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET last_revision = $2");
         query.bind(epoch_id).bind(revision).execute(&mut *connection).await?;
@@ -306,6 +308,16 @@ impl Ledger {
             write_guard,
         })
     }
+}
+
+/// SQLite cannot take the lock from a process that was stopped, so only the user can end the wait.
+async fn report_long_wait<T>(locking_statement: impl Future<Output = T>) -> T {
+    let mut statement = std::pin::pin!(locking_statement);
+    if let Ok(result) = tokio::time::timeout(LOCK_NOTICE_DELAY, &mut statement).await {
+        return result;
+    }
+    tracing::warn!("waiting for another process that writes to the ledger; if it is stopped, continue or end it");
+    statement.await
 }
 
 async fn prepare_connection(

@@ -83,6 +83,26 @@ fn suspended_local_command_does_not_block_its_output_directory() {
 }
 
 #[test]
+fn command_names_its_wait_for_a_stopped_writer() {
+    let farm = Farm::new(0);
+    let start_campaign = |options: &[&str]| {
+        let mut command = farm.create_command(&["run", "--message-format=json", "--jobs=2"]);
+        Process::spawn(command.args(options).arg("--executable").arg(&farm.executable_path))
+    };
+    let writer = start_campaign(&["--seeds=0..100000000"]);
+    writer.wait_for_text("trace_hash");
+    wait_until(|| {
+        writer.send_signal(Signal::STOP);
+        wait_until(|| writer.is_stopped());
+        let client = start_campaign(&["--seeds=0", "--parameter=mode=pass"]);
+        let has_text = |text| client.read_output()[1].contains(text);
+        wait_until(|| has_text("waiting for another process") || has_text("1 passed"));
+        writer.send_signal(Signal::CONT);
+        has_text("waiting for another process")
+    });
+}
+
+#[test]
 fn repetition_runs_a_canary_with_a_damaged_bundle_again() {
     let farm = Farm::new(1);
     let _supervisor = farm.start_server(0, &["up", "--workers=1"]);
