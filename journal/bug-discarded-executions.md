@@ -47,8 +47,7 @@ Outcomes belonged to an attempt, a lease, a job or a submission, and vanished wi
 - `prune` deleted a bundle that another campaign's `MISMATCH` named. A cancelled campaign did not name two differing passes.
 - A repetition kept the job of a decided seed, whose hang then recurred with a shorter timeout and gave exit code 4.
 - A first hang ended the concurrent leases, so a pass on a much faster worker could not become the verdict. They now continue.
-- Still open: a pass that arrives after a `hang` verdict is compared only by its event count. It has no bundle, and no later execution can recover
-  its trace. The seed fails either way. `pass_after_a_hang_verdict_is_compared_with_it` is marked as expected to fail.
+- A pass that arrived after a `hang` verdict was compared only by its event count. That was [fixed later](bug-failures-of-lost-workers.md).
 
 ## Cost
 

@@ -14,14 +14,20 @@ The ledger knows only what workers report. Two histories with equal reports must
 
 - A worker that is wrong on *k* seeds has none of them in a 5% sample with probability 0.95^*k*, which is 60% for ten. A quarantine needs ten
   sampled mismatches without a confirmation in between, so a worker that is wrong only on rare failing seeds is never quarantined. Only `--verify all` helps.
-- A lone worker, or two with one fault, report exactly what healthy workers would for a correct program.
+- A lone worker, or several with one fault, cannot be checked at any rate. Let a build fail a seed, and let every execution on those machines pass it with one hash.
+  A coordinator executes nothing, so it cannot tell that from a build that passes on healthy machines. A rule that rejects the first farm rejects
+  every healthy farm of that size. The canary finds only a fault that also hides the canary's panic.
 - Its passes in other campaigns are not audited, because a quarantine belongs to one submission.
 
-## Still open: a faulty worker that restarts
+## A faulty worker that restarts
 
-An independent test of the farm restarted the faulty one of two workers under a new name. Two names then contradict the healthy worker, which is
-quarantined, and the faulty one verifies itself. The campaign exits with 3, but its later passes are wrong.
+An independent test of the farm restarted the faulty one of two workers. A restart changes the random part of a default name, and adds one to a fixed name that
+is still live. Two names then contradicted the healthy worker, which was quarantined, and the faulty one verified itself. The campaign exited with 3, but its later passes were wrong.
 
-The reports are the same as when a healthy worker is replaced by another beside a faulty one. There the quarantine is right, and
-`one_contradicting_worker_causes_no_quarantine_and_does_not_verify_itself` requires it. So counting only live contradictors was not adopted. A fix needs an identity
-of the machine. `worker_that_caused_a_quarantine_does_not_verify_itself` is marked as expected to fail.
+Two workers now count as one if their names differ only in those parts and their processes never overlapped. The ledger compares revisions for that, which costs two columns.
+The name alone would merge the workers of one machine, and the overlap alone a healthy machine with its replacement.
+`restarts_of_one_worker_cause_no_quarantine_but_two_workers_of_one_machine_do` shows it.
+
+A machine that returns under an unrelated name, as a new container can, still counts twice. Its requests are the same as when a healthy worker is replaced by another beside a faulty one.
+There the quarantine is right, and `one_contradicting_worker_causes_no_quarantine_and_does_not_verify_itself` requires it. So no rule serves both, and
+`worker_that_caused_a_quarantine_does_not_verify_itself` is marked as expected to fail.

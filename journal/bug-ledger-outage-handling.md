@@ -22,6 +22,7 @@ Other errors do not count, so that a bad request cannot take a coordinator out o
 
 ## Not fixed: PgBouncer's defaults
 
-sqlx 0.9 always sends `extra_float_digits` through its `Any` driver, and has no URL parameter to omit it. A driver of our own cannot be
-registered, because the fields of `AnyDriver` are private. A patched copy of sqlx works, but an installed CLI would not get the patch.
+sqlx 0.9 always sends `extra_float_digits` through its `Any` driver, and has no URL parameter to omit it. That still holds in 0.9.1, the newest release.
+`PgConnectOptions` can omit it, but no public function turns a `PgConnection` into an `AnyConnection`. A driver of our own would need a second `Database` with all its associated
+types, on traits that sqlx exempts from semantic versioning. A patched copy of sqlx works, but an installed CLI would not get the patch.
 `coordinator_starts_with_the_default_settings_of_pgbouncer` is an expected failure.

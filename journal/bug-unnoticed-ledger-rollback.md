@@ -9,8 +9,7 @@
 coordinator that only answers health checks is protected too. SQLite's mark is synced to a file beside the ledger before a
 commit is confirmed. The loss is refused, not repaired: the frames after the damage need a backup.
 
-A coordinator that has not seen a revision cannot miss it. If it advances a restored ledger beyond the others' marks, they accept it again
-(`restore_stays_refused_after_another_coordinator_has_written`, an expected failure). That needs a row per coordinator, which was not tried.
+A revision alone did not suffice: see [the masked restore](bug-masked-restore.md).
 
 **Cost:** one query per read, and a second `fdatasync` per SQLite commit.
 

@@ -1,0 +1,17 @@
+# Small defects in the operation of a farm
+
+Reviews of deployments and bad nights, and independent tests of the operator's tools and of the pages, found them.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| `prune` never shrank a SQLite ledger | Free pages stayed in the file | New ledgers use incremental vacuuming, 256 pages for each step. `VACUUM` would block all writes, and needs the space that a full disk lacks | `prune_shrinks_a_sqlite_ledger` |
+| `--drop-passes` took quadratic time | Each step of 500 passes read the failures before them again, in every old campaign | Each campaign keeps its position | `each_step_that_drops_passes_continues_after_the_previous_one` |
+| A large build never reached a slow S3 server | Every request had 30 s | An operation has 60 s, as two tries had, plus 10 s for each MB | `large_upload_can_take_more_than_30_seconds` |
+| The objects of a deleted bucket read as missing | Both have status 404 | `NoSuchBucket` is an error of the store | `missing_bucket_is_no_missing_object` |
+| `u@:PORT/db?host=H` was refused, and `u@a:P,b:Q/db?host=X,Y` gave both hosts port P | Only the first host of the authority was kept | Its ports become the parameter `port` | `lists_and_plus_signs_have_the_meaning_of_libpq` |
+| A page's `reproduce:` command ran the reader's checkout | A page knows no local path of the build | It names the build's URL, which `--executable` downloads | `endless_and_invalid_seeds_are_named_with_commands_that_reproduce_them` |
+
+`prune_counts_what_it_deleted_before_an_error_of_the_store` covers an earlier fix that had no test.
+
+**Not changed.** An older ledger shrinks only after a manual `VACUUM`. A page's command has the placeholder `FILE` for a `--schedule`. A coordinator
+still caches up to 1 GiB of builds, and the growth of a long-lived worker was not examined.
