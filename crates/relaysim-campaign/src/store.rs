@@ -4,7 +4,7 @@
 //! | --- | --- | --- |
 //! | `builds/BUILD_ID` | `builds/BUILD_ID-UPLOAD/executable.zst` | An executable |
 //! | `failures/TEST-SEED-DIGEST.bundle` | `failures/CAMPAIGN/TEST-SEED-DIGEST.bundle` | The bundle of a verdict |
-//! | `provisional/SUBMISSION/SEED-TOKEN` | The same | The bundle of an execution that awaits its comparison |
+//! | `provisional/SUBMISSION/SEED-TOKEN-NONCE.bundle` | The same | The bundle of an execution that awaits its comparison |
 //!
 //! Different contents never share a key, so a worker with a stale lease cannot replace the bundle of a verdict.
 
@@ -212,7 +212,8 @@ pub fn parse_bundle_key(key: &str) -> Option<(BundleKind, i64)> {
     let (kind, id, name) = itertools::Itertools::collect_tuple(key.split('/'))?;
     let (kind, stem) = match kind {
         "failures" => (BundleKind::Failure, name.strip_suffix(".bundle")?),
-        "provisional" => (BundleKind::Provisional, name),
+        // The keys of release 0.1.0 have no extension.
+        "provisional" => (BundleKind::Provisional, name.strip_suffix(".bundle").unwrap_or(name)),
         _ => return None,
     };
     let is_valid_stem =
@@ -239,9 +240,9 @@ pub(crate) fn format_provisional_prefix(submission_id: SubmissionId) -> String {
     format!("provisional/{}", submission_id.0)
 }
 
-/// Returns the key of the provisional bundle of `lease_id`.
-pub fn format_provisional_key(lease_id: LeaseId) -> String {
-    format!("{}/{}-{}", format_provisional_prefix(lease_id.submission_id), lease_id.seed, lease_id.fencing_token)
+/// Returns the key of the provisional bundle of a lease. After a restore, only the nonce distinguishes two leases.
+pub fn format_provisional_key(LeaseId { submission_id, seed, fencing_token, nonce, .. }: LeaseId) -> String {
+    format!("{}/{seed}-{fencing_token}-{nonce}.bundle", format_provisional_prefix(submission_id))
 }
 
 #[cfg(test)]
@@ -271,6 +272,15 @@ mod tests {
         assert_eq!(load_object([&empty, &complete]).await.unwrap().unwrap(), b"a");
         for directories in [[&empty, &failing], [&failing, &empty]] {
             assert!(matches!(load_object(directories).await, Err(CampaignError::Unavailable(_))));
+        }
+    }
+
+    #[test]
+    fn lease_that_a_restored_ledger_repeats_has_another_key() {
+        let keys = [1, 2].map(|nonce| format_provisional_key(LeaseId { nonce, ..LeaseId::default() }));
+        assert_ne!(keys[0], keys[1]);
+        for key in [&keys[0], "provisional/0/0-0"] {
+            assert_eq!(parse_bundle_key(key), Some((BundleKind::Provisional, 0)));
         }
     }
 

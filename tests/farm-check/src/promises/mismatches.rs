@@ -57,7 +57,8 @@ fn names_unreported_execution(
     let is_nondeterministic = campaign.spec["test"].as_str() == evidence.nondeterministic_test.as_deref();
     histories.iter().filter(|((_, seed), _)| conflict["seed"] == *seed).any(|((id, seed), history)| {
         history.grants.iter().any(|grant| {
-            conflict["bundle_key"] == format!("provisional/{id}/{seed}-{}", grant.token)
+            conflict["bundle_key"]
+                == format!("provisional/{id}/{seed}-{}-{}.bundle", grant.token, grant.lease["id"]["nonce"])
                 && (is_nondeterministic || history.grants.iter().any(|other| evidence.is_faulty(other.worker)))
                 && !history.reports.iter().any(|report| report.token == grant.token && report.get_execution().is_some())
         })
