@@ -3,6 +3,9 @@
 use sqlx::migrate::MigrateError;
 use std::path::PathBuf;
 
+/// Follows the name of a campaign in [`CampaignError::NotFound`], and thus in a coordinator's response.
+pub(crate) const PRUNED_SUFFIX: &str = ", which was pruned,";
+
 /// A failure of the ledger, the store or a worker.
 #[derive(Debug, thiserror::Error)]
 pub enum CampaignError {
@@ -88,6 +91,11 @@ impl CampaignError {
     /// Returns whether the requested campaign, build or bundle does not exist.
     pub fn is_not_found(&self) -> bool {
         matches!(self, Self::NotFound(_) | Self::Refused { status: 404, .. })
+    }
+
+    /// Returns whether a prune has deleted the requested campaign.
+    pub fn is_pruned(&self) -> bool {
+        self.is_not_found() && self.to_string().contains(PRUNED_SUFFIX)
     }
 }
 

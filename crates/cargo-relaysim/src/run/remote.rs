@@ -137,7 +137,7 @@ async fn list_late_conflicts(
     };
     let current = match read_status.await {
         // `farm prune` deletes such a campaign, and nothing that the command printed refers to it.
-        Err(error) if error.is_not_found() && progress.failed_count + progress.conflict_count == 0 => {
+        Err(error) if error.is_pruned() && progress.failed_count + progress.conflict_count == 0 => {
             return Ok(Vec::new());
         }
         result => result?,

@@ -4,6 +4,7 @@ use super::job::Job;
 use super::job_table::query_jobs;
 use super::sql::get_json;
 use super::{Ledger, QuarantinedWorker, VerdictConflict};
+use crate::error::PRUNED_SUFFIX;
 use crate::{CampaignError, CampaignId, Submission, SubmissionId};
 use relaysim_format::{AbandonedSeed, AbandonmentReason, Expectations};
 use serde::{Deserialize, Serialize};
@@ -205,8 +206,12 @@ impl Ledger {
 
     /// Returns the state and totals of a submission.
     pub async fn read_progress(&self, id: SubmissionId) -> Result<SubmissionProgress, CampaignError> {
-        let progress = self.query_progress("AND submissions.id = $1", id.0).await?.pop();
-        progress.ok_or_else(|| CampaignError::NotFound(format!("campaign {}", id.0)))
+        if let Some(progress) = self.query_progress("AND submissions.id = $1", id.0).await?.pop() {
+            return Ok(progress);
+        }
+        let entry =
+            sqlx::query("SELECT 1 FROM history WHERE submission_id = $1").bind(id.0).fetch_optional(&self.pool).await?;
+        Err(CampaignError::NotFound(format!("campaign {}{}", id.0, entry.map_or("", |_| PRUNED_SUFFIX))))
     }
 
     async fn query_progress(&self, clause: &str, parameter: i64) -> Result<Vec<SubmissionProgress>, CampaignError> {

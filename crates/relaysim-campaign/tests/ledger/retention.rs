@@ -121,3 +121,12 @@ async fn each_step_that_drops_passes_continues_after_the_previous_one() {
         }
     }
 }
+
+#[tokio::test]
+async fn pruned_campaign_is_distinguished_from_one_that_the_ledger_never_had() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let id = fixture.run_campaign(0, create_pass(0, "a")).await.id;
+    fixture.prune_campaigns(RetentionPolicy::default()).await;
+    assert!(fixture.ledger.read_status(id).await.unwrap_err().is_pruned());
+    assert!(!Fixture::new(LONG_LEASES).await.ledger.read_status(id).await.unwrap_err().is_pruned());
+}

@@ -155,8 +155,8 @@ impl LedgerPool {
     ) -> Result<T, CampaignError> {
         self.run_committing_operation(|ledger| async move {
             let result = operation(ledger.clone()).await;
-            // A replaced primary lacks newer rows, and a client does not retry after `NotFound`.
-            if let Ok(_) | Err(CampaignError::NotFound(_)) = &result {
+            // A replaced primary lacks newer rows, and a client does not retry after these errors.
+            if let Ok(_) | Err(CampaignError::NotFound(_) | CampaignError::InconsistentLedger(_)) = &result {
                 match self {
                     Self::Sqlite { .. } => ledger.check_revision().await?,
                     Self::Postgresql { .. } => ledger.wait_for_replication().await?,

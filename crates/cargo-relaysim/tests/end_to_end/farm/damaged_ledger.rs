@@ -235,3 +235,19 @@ fn restore_stays_refused_after_another_coordinator_has_written() {
     run_script(&postgresql, RESTORE_SCRIPT);
     assert_eq!([(); 2].map(|()| exchange_at_next_coordinator()), [200, 503]);
 }
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn missing_verdict_is_reported_only_by_a_primary_that_can_commit() {
+    let mut farm = Farm::new(1);
+    let postgresql = start_postgresql(&mut farm);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    farm.start_campaign(&["--seeds=1"]).wait_for_text("Running");
+    let request_line = format!("GET /api/campaigns/{}/verdicts?checksum=1", farm.list_campaigns()[0]["id"]);
+    assert_eq!(farm.send_request(TOKEN, &request_line, &[]).0, 409);
+    // A primary that was replaced has lost its standbys too.
+    execute_sql(&postgresql, "ALTER SYSTEM SET synchronous_standby_names = 'absent'");
+    postgresql.abort_server();
+    postgresql.start_server();
+    assert_eq!(farm.send_request(TOKEN, &request_line, &[]).0, 503);
+}
