@@ -83,6 +83,11 @@ impl ProvisionalOutcome {
     pub fn new(outcome: Outcome, bundle_key: String) -> Self {
         Self { outcome, bundle_key, replaced_wall_seconds: 0.0, contradicted_worker: None }
     }
+
+    /// Returns whether it has failed, or differs from the execution before it.
+    pub(crate) fn is_failure(&self) -> bool {
+        self.outcome.failure.is_some() || self.contradicted_worker.is_some()
+    }
 }
 
 /// What the provisional bundle of a failure lacks to describe its execution.
@@ -97,10 +102,10 @@ pub struct FailureOrigin {
 }
 
 impl FailureOrigin {
-    /// Returns `None` unless `provisional` has failed, or differs from the execution before it.
+    /// Returns `None` unless `provisional` is a failure.
     pub(crate) fn new(lease_id: LeaseId, provisional: &ProvisionalOutcome) -> Option<Self> {
         let ProvisionalOutcome { outcome, contradicted_worker, .. } = provisional;
-        (outcome.failure.is_some() || contradicted_worker.is_some()).then(|| Self {
+        provisional.is_failure().then(|| Self {
             lease_id,
             worker: outcome.worker.clone(),
             wall_seconds: outcome.wall_seconds,

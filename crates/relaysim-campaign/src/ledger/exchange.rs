@@ -25,6 +25,8 @@ pub struct ExchangeCommit {
     pub responses: Vec<ExchangeResponse>,
     /// The provisional bundles that the ledger no longer refers to. The caller deletes them.
     pub obsolete_bundle_keys: Vec<String>,
+    /// Contains each of those keys whose execution failed or differed from another.
+    pub failure_bundle_keys: HashSet<String>,
 }
 
 /// The jobs that a batch of requests names, and the changes that its results cause.
@@ -40,6 +42,7 @@ struct Changes<'a> {
     /// The submissions with a new usage error or run timeout.
     limited_submissions: BTreeSet<SubmissionId>,
     obsolete_bundle_keys: Vec<String>,
+    failure_bundle_keys: HashSet<String>,
     health_events: HealthEvents,
 }
 
@@ -53,14 +56,15 @@ impl Ledger {
         scope: Option<SubmissionId>,
     ) -> Result<ExchangeCommit, CampaignError> {
         let (mut responses, mut obsolete_bundle_keys) = (vec![ExchangeResponse::default(); requests.len()], Vec::new());
+        let mut failure_bundle_keys = HashSet::new();
         if scope.is_some() || !self.defer_idle_requests(requests).await? {
-            obsolete_bundle_keys = self.commit_requests(requests, &mut responses, scope).await?;
+            (obsolete_bundle_keys, failure_bundle_keys) = self.commit_requests(requests, &mut responses, scope).await?;
         }
         let poll_interval = MIN_POLL_INTERVAL.max(POLL_INTERVAL_PER_WORKER * self.lock_heartbeats().live_worker_count);
         for response in &mut responses {
             (response.lease_duration, response.poll_interval) = (self.policy.lease_duration, poll_interval);
         }
-        Ok(ExchangeCommit { responses, obsolete_bundle_keys })
+        Ok(ExchangeCommit { responses, obsolete_bundle_keys, failure_bundle_keys })
     }
 
     /// Records the executions in `reports`, and compares them with their verdicts. It changes no lease.
@@ -70,13 +74,13 @@ impl Ledger {
         transaction.commit().await
     }
 
-    /// Returns the keys of the obsolete bundles.
+    /// Returns the bundle keys of an [`ExchangeCommit`].
     async fn commit_requests(
         &self,
         requests: &[ExchangeRequest],
         responses: &mut [ExchangeResponse],
         scope: Option<SubmissionId>,
-    ) -> Result<Vec<String>, CampaignError> {
+    ) -> Result<(Vec<String>, HashSet<String>), CampaignError> {
         let is_farm = scope.is_none();
         let mut transaction = self.begin_write().await?;
         let mut workers = WorkerRecords::default();
@@ -92,6 +96,7 @@ impl Ledger {
         let failing_job_flags =
             requests.iter().map(|request| request.held_leases.iter().any(has_repeated_failures)).collect_vec();
         let health_events = std::mem::take(&mut changes.health_events);
+        let failure_bundle_keys = std::mem::take(&mut changes.failure_bundle_keys);
         let obsolete_bundle_keys = transaction.save_changes(changes).await?;
         if is_farm {
             transaction.record_health_events(health_events).await?;
@@ -104,7 +109,7 @@ impl Ledger {
             self.lock_heartbeats().live_worker_count = live_worker_count;
         }
         transaction.commit().await?;
-        Ok(obsolete_bundle_keys)
+        Ok((obsolete_bundle_keys, failure_bundle_keys))
     }
 }
 
@@ -265,6 +270,8 @@ impl WriteTransaction {
                 self.mark_hang_truncated(id, outcome).await?;
             }
         }
+        let failures = outcomes.iter().filter(|outcome| outcome.is_failure());
+        changes.failure_bundle_keys.extend(failures.map(|failure| failure.bundle_key.clone()));
         // An audit can have no bundle, or that of a late verdict, which equal verdicts share.
         let keys = outcomes.into_iter().map(|outcome| outcome.bundle_key);
         changes.obsolete_bundle_keys.extend(keys.filter(|key| !key.is_empty() && !key.starts_with("failures/")));

@@ -102,6 +102,8 @@ async fn commit_batches(
     error_sender: watch::Sender<LastError>,
     metrics: ExchangeMetrics,
 ) {
+    // A bucket is backed up after its running ledger, whose dump can name an unconfirmed failure.
+    let keeps_failures = matches!((&*ledger, &store), (LedgerPool::Postgresql { .. }, FarmStore::Separate(_)));
     while let Some(first_exchange) = receiver.recv().await {
         let (mut requests, mut senders, mut row_count) = (Vec::new(), Vec::new(), 0);
         let pending = std::iter::once(first_exchange).chain(std::iter::from_fn(|| receiver.try_recv().ok()));
@@ -129,7 +131,8 @@ async fn commit_batches(
         metrics.commit_seconds.observe(start_time.elapsed().as_secs_f64());
         error_sender.send_replace(result.as_ref().err().map(|error| (Instant::now(), format_error(error))));
         match result {
-            Ok(commit) => {
+            Ok(mut commit) => {
+                commit.obsolete_bundle_keys.retain(|key| !(keeps_failures && commit.failure_bundle_keys.contains(key)));
                 metrics.request_count.inc_by(senders.len() as u64);
                 senders.into_iter().zip(commit.responses).for_each(|(sender, response)| _ = sender.send(Ok(response)));
                 // Retention deletes the bundles that do not fit in the queue.

@@ -182,3 +182,17 @@ fn build_that_takes_longer_to_read_than_a_request_waits_reaches_the_worker() {
     let _worker = farm.start_worker("a", "");
     client.wait_for_exit().assert_passed(1);
 }
+
+#[test]
+#[ignore = "needs PostgreSQL, SeaweedFS"]
+fn bucket_keeps_the_provisional_bundles_of_failures_only() {
+    let mut farm = Farm::new(1);
+    let (_postgresql, s3_server) = (start_postgresql(&mut farm), S3Server::new(&mut farm));
+    let _processes = (s3_server.start_process(), farm.start_server(0, &["coordinator"]), farm.start_worker("a", ""));
+    let [failure_prefix, pass_prefix] = [("--seeds=50", 1), ("--seeds=51", 0)].map(|(option, exit_code)| {
+        farm.run_campaign(&[option, "--verify=all", REFERENCE_OPTIONS[1]]).assert_exit_code(exit_code);
+        format!("provisional/{}/", farm.list_campaigns()[0]["id"])
+    });
+    super::fixture::wait_until(|| !s3_server.has_objects(&pass_prefix));
+    assert!(s3_server.has_objects(&failure_prefix));
+}
