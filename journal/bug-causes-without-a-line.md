@@ -24,13 +24,24 @@ And an outcome from before the upgrade, which has no digest, differed from its s
 | The spawn site as a hang's location | The sampled line is what the reader needs |
 
 A stored cause has no digest, and continues as a cause of its kind and message. The further IDs of one hang are merged into
-it, since they would otherwise become `resolved`. An older build lists no unfinished clients, so its first waiting task is used.
+it, since they would otherwise become `resolved`. An older build lists no unfinished clients, so its stalls get no digest.
 
-**Limits.** Two reasons for one client's stall are one cause, and so are two loops in tasks of one spawn site. A sample of the stack
-cannot tell the loop's frames from those that it calls, and sometimes has none of the user's. A stall of two kinds of client is
-another cause than a stall of either, so `shrink` keeps the faults of both.
+**The second version failed** in three more ways.
 
-**Cost.** These IDs change once, so `--known-failures` files need the new ones. They also change when the test is renamed.
+| Symptom | Fix | Rejected |
+| --- | --- | --- |
+| Hangs of different futures that one helper function spawned had one ID, so a known one tolerated the others | The digest also covers the outermost function of the user's code in the backtrace. Its v0 symbol has the generic arguments, so a generic wrapper differs too | The future's `type_name` is equal for sibling blocks, boxed futures and all handlers of one server. The common prefix of several samples depends on how the loop's time is distributed |
+| A campaign that spanned the upgrade listed one stall twice, because the first waiting task stood in for an older build's clients | That fallback is deleted | Merging the groups in the report, which cannot know to which new cause a stored verdict belongs |
+| A read error of the build gave a failure no fingerprint, and so another ID for good | The attempt fails and is repeated, as if its worker had died | |
+
+**Limits.** A cause is what the failure shows. Two reasons for one client's stall show the same client and no line, since a
+suspended future has no stack. Two loops below one function of a task are one cause too: a sample of the stack cannot tell a loop's
+frames from those that it calls. A loop inside a dependency that calls the user's code can have one ID per callback. A stall of two kinds
+of client is another cause than a stall of either, so `shrink` keeps the faults of both.
+
+**Cost.** These IDs change once, so `--known-failures` files need the new ones. They also change when the test is renamed, and that of a hang when its function is renamed or moved,
+or its block gets another ordinal.
 
 **Tests.** `causes::stalls_of_other_clients_or_tests_have_other_causes`, `causes::cause_of_a_hang_is_its_task_and_not_the_interrupted_line`,
-and `hang_continues_the_causes_that_an_earlier_release_stored_for_its_lines`.
+`causes::hangs_of_different_tasks_from_one_spawn_site_have_different_causes`, `stall_has_a_digest_only_if_its_build_lists_the_clients`,
+`unreadable_build_gives_an_error_instead_of_another_cause` and `hang_continues_the_causes_that_an_earlier_release_stored_for_its_lines`.

@@ -5,6 +5,7 @@ use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult, ExitStatus};
 use crate::recorded_run::BundleArguments;
 use crate::trace_selection::SelectionArguments;
+use relaysim_debug::DebugError;
 use relaysim_format::protocol::Frame;
 use relaysim_format::{Bundle, EventWindow, FailureKind, LogFilter, RunRequest, RunResult, RunSummary};
 use relaysim_runner::{Cancellation, Executable, Execution};
@@ -57,8 +58,10 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
         comparison += &format!("\n  {}", relaysim_runner::EMULATOR_HINT);
     }
     // The exit code reports the comparison even if the reader of standard output has exited.
-    let _ = writeln!(io::stdout(), "{}\n{comparison}", render_outcome(&executable, &bundle, &summary));
-    Ok(status)
+    match writeln!(io::stdout(), "{}\n{comparison}", render_outcome(&executable, &bundle, &summary)) {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(DebugError::Output(error).into()),
+        _ => Ok(status),
+    }
 }
 
 /// The output to print. The default selects none.
@@ -197,7 +200,7 @@ fn render_outcome(executable: &Executable, bundle: &Bundle, summary: &RunSummary
         _ => relaysim_runner::render_failure(&bundle.spec, summary, None),
     }];
     if let Some(failure) = summary.get_failure() {
-        let mut frames = relaysim_runner::resolve_backtrace(executable.path(), &failure.backtrace);
+        let mut frames = relaysim_runner::resolve_backtrace(executable.path(), &failure.backtrace).unwrap_or_default();
         frames.retain(|frame| frame.is_user_code);
         frames.dedup();
         lines.extend((!frames.is_empty()).then(|| "  backtrace:".into()));

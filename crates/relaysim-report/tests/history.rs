@@ -144,12 +144,3 @@ fn interrupted_campaign_is_not_active_and_its_unconfirmed_cause_is_not_absent() 
     let page = relaysim_report::render_report_page(&[report], &Default::default(), |_| None);
     assert_eq!((text.contains("did not recur"), page.contains("· interrupted")), (false, true));
 }
-
-#[test]
-#[should_panic(expected = "KNOWN BUG stalls-across-an-upgrade:")]
-fn timeouts_of_two_releases_in_one_campaign_have_one_cause() {
-    let failures = [None, Some(7)].map(|task_digest| Failure { task_digest, ..Failure::new(FailureKind::Timeout, "") });
-    let group_count = create_report("a", 2, &failures).failure_groups.len();
-    assert_ne!(group_count, 2, "KNOWN BUG stalls-across-an-upgrade: the stored verdict has no digest");
-    assert_eq!(group_count, 1);
-}

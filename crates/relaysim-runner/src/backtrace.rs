@@ -1,13 +1,15 @@
 //! Resolves code addresses to source locations with the build's DWARF line tables.
 
 use crate::source_origin::{SourceOrigin, classify_source, read_source_roots};
+use crate::task_digest::compute_task_digest;
 use addr2line::Context;
 use addr2line::gimli::{DwarfSections, EndianSlice, LittleEndian, SectionId};
 use object::{Object, ObjectSection, ReadCache};
-use relaysim_format::{Failure, SourceRoots};
+use relaysim_format::{Failure, SourceRoots, SourceTable};
 use std::borrow::Cow;
 use std::collections::HashMap;
 use std::fs::File;
+use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
@@ -26,24 +28,25 @@ pub struct SourceFrame {
 }
 
 /// Returns the frames that have line information, innermost first and including inlined calls.
-pub fn resolve_backtrace(build_path: &Path, addresses: &[u64]) -> Vec<SourceFrame> {
+pub fn resolve_backtrace(build_path: &Path, addresses: &[u64]) -> io::Result<Vec<SourceFrame>> {
     if addresses.is_empty() {
-        return Vec::new();
+        return Ok(Vec::new());
     }
-    let Ok(contents) = File::open(build_path).map(ReadCache::new) else { return Vec::new() };
-    let Some(sections) = load_sections(&contents) else { return Vec::new() };
+    let contents = ReadCache::new(File::open(build_path)?);
+    let sections = load_sections(&contents).map_err(io::Error::other)?;
     let dwarf = sections.borrow(|section| EndianSlice::new(section, LittleEndian));
-    let Ok(context) = Context::from_dwarf(dwarf) else { return Vec::new() };
-    let roots = read_source_roots(build_path);
-    addresses.iter().filter_map(|&address| resolve_address(&context, roots.as_ref(), address)).flatten().collect()
+    let Ok(context) = Context::from_dwarf(dwarf) else { return Ok(Vec::new()) };
+    let roots = read_source_roots(build_path)?;
+    Ok(addresses.iter().filter_map(|&address| resolve_address(&context, roots.as_ref(), address)).flatten().collect())
 }
 
-fn load_sections(contents: &ReadCache<File>) -> Option<DwarfSections<Cow<'_, [u8]>>> {
-    let file = object::File::parse(contents).ok()?;
-    let load_section = |id: SectionId| {
-        file.section_by_name(id.name()).map_or(Ok(Cow::default()), |section| section.uncompressed_data())
-    };
-    DwarfSections::load(load_section).ok()
+fn load_sections(contents: &ReadCache<File>) -> object::Result<DwarfSections<Cow<'_, [u8]>>> {
+    let file = object::File::parse(contents)?;
+    DwarfSections::load(|id: SectionId| {
+        let data = file.section_by_name(id.name()).map(|section| section.compressed_data()).transpose()?;
+        // Unlike a read error, an unknown compression has the same effect in every execution.
+        Ok(data.and_then(|data| data.decompress().ok()).unwrap_or_default())
+    })
 }
 
 fn resolve_address(
@@ -91,6 +94,8 @@ struct CallSites {
     user_location: Option<String>,
     /// The innermost frame in a dependency that this frame called.
     dependency_location: Option<String>,
+    /// The function of the outermost frame in the user's code, with its generic arguments.
+    entry_function: Option<String>,
 }
 
 /// Returns `location` relative to the directory of its package, if that is a dependency but no part of the simulator.
@@ -99,54 +104,56 @@ fn locate_in_dependency(roots: Option<&SourceRoots>, location: &str) -> Option<S
     Some(path.display().to_string()).filter(|path| !path.starts_with("relaysim"))
 }
 
+/// Replaces a location that is missing, or inside a dependency, with the innermost frame in the user's code.
+/// The dependency's location moves to `dependency_location`.
+fn move_to_user_location(roots: Option<&SourceRoots>, sites: CallSites, failure: &mut Failure) {
+    if let Some(location) = &failure.location
+        && let SourceOrigin::Dependency(path) = classify_source(roots, location.as_ref())
+    {
+        failure.dependency_location = Some(path.display().to_string());
+    }
+    if failure.kind.is_denied_call() && !failure.backtrace.is_empty() {
+        failure.dependency_location = sites.dependency_location;
+    }
+    failure.location = sites.user_location.or_else(|| failure.dependency_location.take()).or(failure.location.take());
+}
+
 impl LocationCache {
-    /// Sets the location of `failure` in the user's code, and its fingerprint.
-    pub(crate) fn resolve_location(&self, build_path: &Path, failure: &mut Failure) {
-        self.move_to_user_location(build_path, failure);
-        failure.fingerprint = failure.location.as_ref().and_then(|location| {
-            let table = relaysim_format::SourceTable::read_from_build(&mut std::fs::File::open(build_path).ok()?);
-            table.ok()?.find_fingerprint(location)
-        });
+    /// Sets the fields that identify the cause of `failure`: its location in the user's code, its fingerprint and its
+    /// task digest.
+    pub(crate) fn identify_failure(&self, build_path: &Path, test: &str, failure: &mut Failure) -> io::Result<()> {
+        let (roots, table) =
+            (read_source_roots(build_path)?, SourceTable::read_from_build(&mut File::open(build_path)?)?);
+        let origin = failure.location.as_ref().map(|location| classify_source(roots.as_ref(), location.as_ref()));
+        let mut entry_function = None;
+        if !matches!(origin, Some(SourceOrigin::User(_))) {
+            let mut sites = self.find_call_sites(build_path, &failure.backtrace)?;
+            entry_function = sites.entry_function.take();
+            move_to_user_location(roots.as_ref(), sites, failure);
+        }
+        failure.fingerprint = failure.location.as_ref().and_then(|location| table.find_fingerprint(location));
+        failure.task_digest = compute_task_digest(roots.as_ref(), &table, test, entry_function.as_deref(), failure);
+        Ok(())
     }
 
-    /// Replaces a location that is missing, or inside a dependency, with the innermost frame in the user's code.
-    /// The dependency's location moves to `dependency_location`.
-    fn move_to_user_location(&self, build_path: &Path, failure: &mut Failure) {
-        if let Some(location) = &failure.location {
-            match classify_source(read_source_roots(build_path).as_ref(), location.as_ref()) {
-                SourceOrigin::User(_) => return,
-                SourceOrigin::Dependency(path) => failure.dependency_location = Some(path.display().to_string()),
-                SourceOrigin::Other => {}
-            }
-        }
-        let CallSites { user_location, dependency_location } = self.find_call_sites(build_path, &failure.backtrace);
-        if failure.kind.is_denied_call() && !failure.backtrace.is_empty() {
-            failure.dependency_location = dependency_location;
-        }
-        failure.location = user_location.or_else(|| failure.dependency_location.take()).or(failure.location.take());
-    }
-
-    fn find_call_sites(&self, build_path: &Path, backtrace: &[u64]) -> CallSites {
+    fn find_call_sites(&self, build_path: &Path, backtrace: &[u64]) -> io::Result<CallSites> {
         let lock_entries = || self.0.lock().expect("no holder of the lock panics");
         if let Some(sites) = lock_entries().get(backtrace) {
-            return sites.clone();
+            return Ok(sites.clone());
         }
-        let frames = resolve_backtrace(build_path, backtrace);
-        // A read error also gives no frames, and can be transient.
-        if frames.is_empty() {
-            return CallSites::default();
-        }
+        let frames = resolve_backtrace(build_path, backtrace)?;
         let (roots, mut callees) =
-            (read_source_roots(build_path), frames.iter().take_while(|frame| !frame.is_user_code));
+            (read_source_roots(build_path)?, frames.iter().take_while(|frame| !frame.is_user_code));
         let sites = CallSites {
             user_location: frames.iter().find(|frame| frame.is_user_code).map(|frame| frame.location.clone()),
             dependency_location: callees.find_map(|frame| locate_in_dependency(roots.as_ref(), &frame.location)),
+            entry_function: frames.iter().rfind(|frame| frame.is_user_code).map(|frame| frame.function.clone()),
         };
         let mut entries = lock_entries();
         if entries.len() < MAX_CACHED_BACKTRACE_COUNT {
             entries.insert(backtrace.to_vec(), sites.clone());
         }
-        sites
+        Ok(sites)
     }
 }
 
@@ -168,9 +175,19 @@ mod tests {
             pair[0].2.line.is_none() && pair[1].2.line.is_some() && pair[1].0.wrapping_sub(pair[0].0) < 16
         };
         let pair = rows.windows(2).find(is_gap).unwrap();
-        let [frames, expected] = [0, 1].map(|index| resolve_backtrace(&build_path, &[pair[index].0]));
+        let [frames, expected] = [0, 1].map(|index| resolve_backtrace(&build_path, &[pair[index].0]).unwrap());
         assert!(!frames.is_empty());
         assert_eq!(frames, expected);
+    }
+
+    #[test]
+    fn unreadable_build_gives_an_error_instead_of_another_cause() {
+        let mut failure = Failure::new(relaysim_format::FailureKind::Panic, "");
+        failure.location = Some("src/lib.rs:1".into());
+        let build_path = std::env::current_exe().unwrap();
+        let [readable, unreadable] = [&build_path, &build_path.with_extension("missing")]
+            .map(|path| LocationCache::default().identify_failure(path, "test", &mut failure));
+        assert!(readable.is_ok() && unreadable.is_err());
     }
 
     #[test]
@@ -185,7 +202,7 @@ mod tests {
         });
         let cache = LocationCache::default();
         let find_locations =
-            |path| backtraces.each_ref().map(|backtrace| cache.find_call_sites(path, backtrace).user_location);
+            |path| backtraces.each_ref().map(|backtrace| cache.find_call_sites(path, backtrace).ok()?.user_location);
 
         assert_eq!(find_locations(&missing_path), [None, None]);
         let locations = find_locations(&build_path);

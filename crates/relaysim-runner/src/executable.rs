@@ -7,7 +7,6 @@ use crate::log_tail::LogTail;
 use crate::program_directory::ProgramDirectory;
 use crate::run_timeout::{RunTimeout, describe_timed_out_run, is_interrupted};
 use crate::snapshot::{PrefixCache, ResumedRun, SnapshotClient};
-use crate::task_digest::compute_task_digest;
 use crate::{describe_divergence, escape_control_characters};
 use relaysim_format::protocol::{self, Frame, LogLine};
 use relaysim_format::{RequiredOutput, RunRequest, RunResult, RunSpec, RunSummary, SnapshotState, TimedOutRun};
@@ -112,6 +111,14 @@ pub enum AttemptError {
     Spawn {
         /// The build or the runner command.
         program: PathBuf,
+        /// The cause.
+        error: io::Error,
+    },
+    /// The run failed, and the build's line tables could not be read.
+    #[error("cannot read {path} to locate the run's failure: {error}")]
+    UnreadableBuild {
+        /// The build.
+        path: PathBuf,
         /// The cause.
         error: io::Error,
     },
@@ -376,8 +383,9 @@ impl Executable {
         }
         let mut execution = Execution { wall_time: start_time.elapsed(), ..execution };
         if let RunResult::Failed(failure) = &mut execution.summary.result {
-            self.location_cache.resolve_location(&self.path, failure);
-            failure.task_digest = compute_task_digest(&self.path, &request.spec.test, failure);
+            self.location_cache
+                .identify_failure(&self.path, &request.spec.test, failure)
+                .map_err(|error| AttemptError::UnreadableBuild { path: self.path.clone(), error })?;
         }
         Ok(execution)
     }

@@ -3,6 +3,7 @@
 use relaysim_format::{BuildDescription, SourceRoots};
 use std::collections::BTreeSet;
 use std::fs::File;
+use std::io;
 use std::path::{Path, PathBuf};
 
 #[derive(Debug, PartialEq)]
@@ -16,8 +17,8 @@ pub(crate) enum SourceOrigin<'a> {
 }
 
 /// Returns `None` for a build without a description.
-pub(crate) fn read_source_roots(build_path: &Path) -> Option<SourceRoots> {
-    Some(BuildDescription::read_from_build(&mut File::open(build_path).ok()?).ok()??.source_roots)
+pub(crate) fn read_source_roots(build_path: &Path) -> io::Result<Option<SourceRoots>> {
+    Ok(BuildDescription::read_from_build(&mut File::open(build_path)?)?.map(|description| description.source_roots))
 }
 
 /// Classifies `path`, which is absolute or relative to the workspace root, and may end with a line number.

@@ -1,40 +1,61 @@
 //! The identity of a failure that has no source line of its own.
 
-use crate::source_origin::{SourceOrigin, classify_source, read_source_roots};
-use relaysim_format::{Failure, FailureKind, SourceTable};
-use std::fs::File;
-use std::path::Path;
+use crate::source_origin::{SourceOrigin, classify_source};
+use relaysim_format::{Failure, FailureKind, SourceRoots, SourceTable};
 
 /// Returns the digest of `test` and of the tasks that failed, or `None` if the location identifies `failure`.
-pub(crate) fn compute_task_digest(build_path: &Path, test: &str, failure: &Failure) -> Option<u32> {
-    let mut clients = failure.unfinished_clients.clone();
-    if clients.is_empty() {
-        // An older build names only its waiting tasks, those of clients first.
-        clients.extend(failure.waiting_tasks.first().map(|task| (task.host.replace(char::is_numeric, ""), 0)));
-    }
-    let location = if !clients.is_empty() {
+///
+/// `entry_function` is the outermost function of the user's code in its backtrace.
+pub(crate) fn compute_task_digest(
+    roots: Option<&SourceRoots>,
+    table: &SourceTable,
+    test: &str,
+    entry_function: Option<&str>,
+    failure: &Failure,
+) -> Option<u32> {
+    let (location, entry_function) = if !failure.unfinished_clients.is_empty() {
         // A stall has a location if a task is blocked on a lock.
-        failure.location.as_ref()
+        (failure.location.as_ref(), None)
+    } else if !failure.waiting_tasks.is_empty() {
+        // The stalls of an older build keep the cause that its stored verdicts have.
+        return None;
     } else if failure.kind == FailureKind::Hang || failure.location.is_none() {
-        // The location of a hang is wherever the watchdog's signal arrived.
-        failure.task.as_ref().map(|task| &task.spawn_location)
+        // The inner frames of a hang are wherever the watchdog's signal arrived. One line can spawn different futures.
+        (failure.task.as_ref().map(|task| &task.spawn_location), entry_function)
     } else {
         return None;
     };
-    let mut text =
-        format!("{test}\n{}", location.map(|location| identify_line(build_path, location)).unwrap_or_default());
-    text.extend(clients.iter().map(|(name, ordinal)| format!("\n{name} {ordinal}")));
+    let line = location.map(|location| identify_line(roots, table, location)).unwrap_or_default();
+    let mut text = format!("{test}\n{line}{}", entry_function.unwrap_or_default());
+    text.extend(failure.unfinished_clients.iter().map(|(name, ordinal)| format!("\n{name} {ordinal}")));
     blake3::hash(text.as_bytes()).as_bytes().first_chunk().copied().map(u32::from_le_bytes)
 }
 
 /// The result stays when the line moves within its function, or gets a duplicate elsewhere.
-fn identify_line(build_path: &Path, location: &str) -> String {
-    let table = File::open(build_path).and_then(|mut file| SourceTable::read_from_build(&mut file)).unwrap_or_default();
+fn identify_line(roots: Option<&SourceRoots>, table: &SourceTable, location: &str) -> String {
     if let Some(line) = table.find_fingerprint(location) {
         return format!("{:x}", line.context_hash);
     }
-    match classify_source(read_source_roots(build_path).as_ref(), location.as_ref()) {
+    match classify_source(roots, location.as_ref()) {
         SourceOrigin::Dependency(path) => path.display().to_string(),
         _ => location.to_owned(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use relaysim_format::{TaskDescription, TaskId};
+
+    /// A campaign that spans an upgrade has verdicts of both releases, and the earlier one stored no digest.
+    #[test]
+    fn stall_has_a_digest_only_if_its_build_lists_the_clients() {
+        let (host, spawn_location) = ("viewer".into(), "tests/sim.rs:3".into());
+        let task = TaskDescription { id: TaskId(0), host, incarnation: 1, spawn_location, waits: Vec::new() };
+        let mut failure = Failure { waiting_tasks: vec![task], ..Failure::new(FailureKind::Timeout, "") };
+        let compute_digest = |failure: &_| compute_task_digest(None, &SourceTable::default(), "test", None, failure);
+        assert_eq!(compute_digest(&failure), None);
+        failure.unfinished_clients.insert(("viewer".into(), 0));
+        assert!(compute_digest(&failure).is_some());
     }
 }

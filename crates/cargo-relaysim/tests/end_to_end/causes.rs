@@ -66,10 +66,9 @@ fn hang_without_a_task_has_one_cause() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG hangs-of-one-spawn-site:")]
 fn hangs_of_different_tasks_from_one_spawn_site_have_different_causes() {
-    let ids = list_cause_ids(&["other_loops", "--seeds=2..4", "--hang-timeout=200ms"]);
-    assert_ne!(ids[0], ids[1], "KNOWN BUG hangs-of-one-spawn-site: they have one ID");
+    let ids = list_cause_ids(&["other_loops", "--seeds=2..6", "--hang-timeout=200ms"]);
+    assert_eq!(group_ids(&ids), [0, 1, 2, 3]);
 }
 
 /// Runs a job in a new output directory. Returns the status and the number of rates of the first cause of `playback`.

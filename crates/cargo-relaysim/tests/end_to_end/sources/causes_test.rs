@@ -58,17 +58,22 @@ fn lock_deadlock(sim: &mut Sim) {
     });
 }
 
-/// Seeds 0 and 1 hang in the set-up function. Seeds 2 and 3 hang in different tasks that one line spawns.
+/// Seeds 0 and 1 hang in the set-up function. Seeds 2 to 5 hang in different tasks that one line spawns.
 #[relaysim::test]
 fn other_loops(sim: &mut Sim) {
     fn spawn_task(future: impl Future<Output = ()> + Send + 'static) -> tokio::task::JoinHandle<()> {
         tokio::spawn(future)
+    }
+    async fn wrap_future(future: impl Future<Output = ()>) {
+        future.await
     }
     let seed = sim.seed();
     while black_box(seed == 0) {}
     while black_box(seed == 1) {}
     sim.add_client("client", async move {
         spawn_task(async move { while black_box(seed == 2) {} }).await?;
-        spawn_task(async move { while black_box(seed == 3) {} }).await
+        spawn_task(async move { while black_box(seed == 3) {} }).await?;
+        spawn_task(wrap_future(async move { while black_box(seed == 4) {} })).await?;
+        spawn_task(wrap_future(async move { while black_box(seed == 5) {} })).await
     });
 }
