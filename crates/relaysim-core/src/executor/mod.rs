@@ -98,7 +98,8 @@ pub(crate) struct Executor {
     /// The event that is being handled, and so the cause of any wake.
     pub(crate) cause_index: u64,
     pub(crate) site_names: Vec<String>,
-    site_ids: FxHashMap<*const Location<'static>, SiteId>,
+    /// Keys compare by value, because the number of copies of a constant depends on the kind of build.
+    site_ids: FxHashMap<&'static Location<'static>, SiteId>,
     /// The entry of `site_ids` that was used last.
     latest_site: (*const Location<'static>, SiteId),
 }
@@ -202,6 +203,17 @@ pub(crate) mod tests {
         assert!(executor.remove_task(first.0).is_some());
         executor.wake_task(first.0);
         assert_eq!(list_polls(timeline, executor), []);
+    }
+
+    /// Whether the instances of a generic function share their constants depends on the kind of build.
+    #[test]
+    fn equal_locations_at_different_addresses_are_one_site() {
+        let (timeline, executor) = &mut create_executor();
+        let (owner, location) = (add_incarnation(executor, HostId(0)), Location::caller());
+        for location in [location, Box::leak(Box::new(*location)), Location::caller()] {
+            executor.spawn_task(timeline, owner, Box::pin(async {}), location, Affinity::Pinned);
+        }
+        assert_eq!(executor.site_names.len(), 2);
     }
 
     #[test]

@@ -119,7 +119,7 @@ impl Executor {
         affinity: Affinity,
     ) -> TaskId {
         if !std::ptr::eq(self.latest_site.0, location) {
-            let site = self.site_ids.get(&std::ptr::from_ref(location)).copied();
+            let site = self.site_ids.get(location).copied();
             self.latest_site = (location, site.unwrap_or_else(|| self.define_site(timeline, location)));
         }
         let site = self.latest_site.1;
