@@ -86,9 +86,11 @@ pub fn sleep_thread(duration: std::time::Duration) -> bool {
 
 /// Returns whose file system the caller uses, or `None` outside a run.
 pub fn get_file_context() -> Option<FileContext> {
-    with_idle_world(|World { timeline, executor, hosts, .. }| {
-        let (host, is_alive) =
-            (hosts.inspected_host.unwrap_or(executor.get_current_host()), executor.is_current_alive());
+    with_idle_world(|World { timeline, executor, .. }| {
+        let (host, is_alive) = (
+            executor.blocking.thread.inspected_host.unwrap_or(executor.get_current_host()),
+            executor.is_current_alive(),
+        );
         FileContext {
             host,
             is_alive,
@@ -136,7 +138,7 @@ pub fn get_descriptor_limit() -> Option<u32> {
 pub fn get_file_limit() -> Option<u32> {
     with_idle_world(|world| {
         let owner = world.executor.get_incarnation(world.executor.get_current_incarnation());
-        world.network.count_free_descriptors(owner).filter(|_| world.hosts.inspected_host.is_none())
+        world.network.count_free_descriptors(owner).filter(|_| world.executor.blocking.thread.inspected_host.is_none())
     })?
 }
 

@@ -57,6 +57,7 @@ fn process_state_follows_the_seed_and_the_incarnation() {
         ("blocking::write_lock_of_a_dead_process", "unsupported", "a lock that a dead process may hold"),
         ("blocking::static_lock_of_a_dead_process", "unsupported", "a lock that a dead process may hold"),
         ("blocking::parking_lot_lock_of_a_dead_process", "unsupported", "a lock of parking_lot"),
+        ("blocking::restart_during_a_wait_inside_with_host", "unsupported", "while with_host waited"),
         ("teardown::panic_after_abandoned_destructors", "panic", "poisoned: true, panicking: false"),
         ("teardown::crash_in_a_dead_destructor", "unsupported", "dead process: stack overflow"),
         ("teardown::abort_in_a_live_destructor", "crash", "abort()"),

@@ -30,6 +30,7 @@ const FIXED_CLASSES: &[(&str, StaticClass)] = &[
     ("arc_swap::debt::list::LIST_HEAD", Shared),
     ("regex_automata::util::pool::inner::COUNTER", Shared),
     ("std::panicking::panic_count::GLOBAL_PANIC_COUNT", Shared),
+    ("std::thread::*ThreadId::new::COUNTER", Shared),
     // Generators that take no entropy from the kernel.
     ("foldhash::seed::*::PER_HASHER_NONDETERMINISM", Seeded),
     ("futures_util::async_await::random::*::COUNTER", Seeded),

@@ -7,7 +7,7 @@ use super::group::TaskGroup;
 use super::incarnation::IncarnationId;
 use super::table::{Affinity, BoxedFuture};
 use corosensei::stack::DefaultStack;
-use relaysim_model::{Failure, FailureKind, TaskId};
+use relaysim_model::{Failure, FailureKind, HostId, TaskId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,6 +44,8 @@ pub(crate) struct ThreadState {
     pub(crate) is_in_panic_hook: bool,
     /// The next wait for a futex is that of a condition variable.
     pub(crate) expects_condition_wait: bool,
+    /// The argument of the innermost call of `with_host`.
+    pub(crate) inspected_host: Option<HostId>,
 }
 
 /// The unused stacks of each size.

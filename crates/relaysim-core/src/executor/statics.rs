@@ -6,9 +6,10 @@
 
 use super::Executor;
 use super::incarnation::IncarnationId;
-use relaysim_model::{Isolation, ProcessSlot, ThreadSlot};
+use relaysim_model::{Isolation, ProcessSlot, TaskId, ThreadSlot};
 use smallvec::SmallVec;
 use std::any::Any;
+use std::collections::BTreeMap;
 use std::mem::ManuallyDrop;
 use std::rc::Rc;
 
@@ -21,6 +22,8 @@ pub(crate) struct Statics {
     /// Indexed by incarnation.
     processes: Vec<Process>,
     pub(super) has_pinned_thread: bool,
+    /// The tasks that wait inside `with_host`, and the incarnation whose thread each occupies.
+    waiting_inspectors: BTreeMap<TaskId, IncarnationId>,
 }
 
 #[derive(Default)]
@@ -141,11 +144,24 @@ impl Executor {
 
     /// Keeps other polls off the selected thread, until `release_thread` receives the result.
     pub(crate) fn occupy_thread(&mut self) -> (IncarnationId, ThreadSlot) {
+        if let Some(task) = self.current_task.filter(|_| self.blocking.thread.inspected_host.is_some()) {
+            self.statics.waiting_inspectors.insert(task, self.current_incarnation);
+        }
         self.update_worker((self.current_incarnation, self.statics.thread), |worker| worker.suspended_poll_count += 1)
     }
 
     pub(crate) fn release_thread(&mut self, thread: (IncarnationId, ThreadSlot)) {
         self.update_worker(thread, |worker| worker.suspended_poll_count -= 1);
+        if let Some(incarnation) = self.current_task.and_then(|task| self.statics.waiting_inspectors.remove(&task)) {
+            self.current_incarnation = incarnation;
+        }
+    }
+
+    /// Returns whether a task of another process waits inside `with_host`, on a thread of `incarnation`.
+    pub(crate) fn has_waiting_inspector(&self, incarnation: IncarnationId) -> bool {
+        self.statics.waiting_inspectors.iter().any(|(&task, &inspected)| {
+            inspected == incarnation && self.is_task_alive(task) && self.slots[task.index()].owner != incarnation
+        })
     }
 
     /// Reserves the selected thread for pinned tasks, until `unpin_thread` receives the result.

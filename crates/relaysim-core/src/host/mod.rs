@@ -66,8 +66,6 @@ pub(crate) struct Hosts {
     pub(crate) running_client_count: usize,
     pub(crate) cpus: CpuTable,
     pub(crate) pending_changes: VecDeque<ProcessChange>,
-    /// The argument of the innermost call of `with_host`.
-    pub(crate) inspected_host: Option<HostId>,
     /// The latest loss of each file, latest first. It is on the side heap.
     pub(crate) file_loss_notes: Vec<String>,
 }
@@ -80,7 +78,6 @@ impl Hosts {
             running_client_count: 0,
             cpus: CpuTable::default(),
             pending_changes: VecDeque::new(),
-            inspected_host: None,
             file_loss_notes: Vec::new(),
         }
     }

@@ -64,6 +64,10 @@ pub(super) fn kill_process(host: HostId) {
     {
         end_run(failure.into());
     }
+    if with_world(|world| world.executor.has_waiting_inspector(world.hosts.get_host(host).incarnation)) {
+        let failure = Failure::new(FailureKind::Unsupported, "a process ended while with_host waited inside it");
+        end_run(failure.with_help("use `try_lock` inside with_host, and wait outside it").into());
+    }
     let futures = with_world(|World { timeline, executor, network, hosts, .. }| {
         hosts.end_incarnation(timeline, executor, network, host)
     });

@@ -30,11 +30,11 @@ pub fn with_host<R>(host_name: &str, read: impl FnOnce() -> R) -> R {
         reject_usage(Location::caller(), "with_host was called in the set-up function, before any host has started");
     }
     let inspection = with_world(|world| world.executor.start_inspection(world.hosts.get_host(host).incarnation));
-    let outer_host = with_world(|world| world.hosts.inspected_host.replace(host));
+    let outer_host = with_world(|world| world.executor.blocking.thread.inspected_host.replace(host));
     let mark_inspection = || with_world(|world| world.hooks.isolation).inspect(|isolation| isolation.mark_inspection());
     mark_inspection();
     let _guard = scopeguard::guard(inspection, |inspection| {
-        with_world(|world| world.hosts.inspected_host = outer_host);
+        with_world(|world| world.executor.blocking.thread.inspected_host = outer_host);
         if let Some(isolation) = with_world(|world| world.hooks.isolation).filter(|_| inspection.is_temporary) {
             isolation.end_process();
         }

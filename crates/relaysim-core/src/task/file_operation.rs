@@ -37,7 +37,10 @@ impl<T> Future for FileOperation<T> {
 /// Starts a task that calls `operation` in the current group. With `is_inline`, that task only delivers the output.
 pub fn start_file_operation<T: 'static>(is_inline: bool, operation: impl FnOnce() -> T + 'static) -> FileOperation<T> {
     let group = TaskGroup::require_current();
-    if group.is_closed() || !can_suspend() || with_world(|world| world.hosts.inspected_host.is_some()) {
+    if group.is_closed()
+        || !can_suspend()
+        || with_world(|world| world.executor.blocking.thread.inspected_host.is_some())
+    {
         FileOperation::Ready(std::future::ready(group.check_open().map(|()| operation())))
     } else if is_inline {
         let output = operation();

@@ -82,7 +82,7 @@ fn is_in_host(World { executor, hosts, .. }: &mut World) -> bool {
     let host = executor.get_current_host();
     host != HostId::NONE
         && executor.is_current_alive()
-        && hosts.inspected_host.is_none()
+        && executor.blocking.thread.inspected_host.is_none()
         && !hosts.get_host(host).is_client
 }
 

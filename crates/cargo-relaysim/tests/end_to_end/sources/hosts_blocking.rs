@@ -226,3 +226,10 @@ fn idle_waiter_of_a_shared_condition_variable(sim: &mut Sim) {
     sim.schedule_fault(DELAY / 2, Fault::restart("server", DELAY));
     sim.add_client("client", std::future::pending::<std::io::Result<()>>());
 }
+
+#[relaysim::test]
+fn restart_during_a_wait_inside_with_host(sim: &mut Sim) {
+    sim.add_host("server", std::future::pending::<std::io::Result<()>>);
+    sim.schedule_fault(DELAY, Fault::restart("server", DELAY));
+    sim.add_client("client", async { std::io::Result::Ok(relaysim::with_host("server", std::thread::park)) });
+}

@@ -102,3 +102,24 @@ fn random_waits_and_aborts(sim: &mut Sim) {
         });
     });
 }
+
+/// crossbeam's channels wake no waiter that has the caller's ID.
+#[relaysim::test]
+fn threads_of_different_processes_have_different_ids(sim: &mut Sim) {
+    let ids = Arc::new(std::sync::Mutex::new(std::collections::HashSet::new()));
+    for (name, ids) in [("first", ids.clone()), ("second", ids)] {
+        sim.add_client(name, async move { ids.lock().unwrap().insert(thread::current().id()).then_some(()).ok_or(()) });
+    }
+}
+
+#[relaysim::test]
+fn wait_inside_with_host_does_not_redirect_the_files_of_other_hosts(sim: &mut Sim) {
+    sim.add_host("idle", std::future::pending::<std::io::Result<()>>);
+    sim.add_client("inspector", async { std::io::Result::Ok(with_host("idle", || thread::sleep(2 * SECOND))) });
+    add_awaited_server(sim, || {
+        thread::sleep(SECOND);
+        std::fs::write("/tmp/state", "new").unwrap();
+        thread::sleep(2 * SECOND);
+        assert_eq!(std::fs::read_to_string("/tmp/state").unwrap(), "new");
+    });
+}
