@@ -3,7 +3,9 @@
 use crate::exit::{CommandError, CommandResult};
 use relaysim_debug::{TraceSource, get_trace_path};
 use relaysim_format::Bundle;
-use relaysim_runner::{Executable, RunnerCommand, SnapshotClient, archive_build, find_build, write_durably};
+use relaysim_runner::{
+    Executable, RunnerCommand, SnapshotClient, StorageError, archive_build, find_build, write_durably,
+};
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Args)]
@@ -32,7 +34,10 @@ impl BundleArguments {
 impl RecordedRun {
     pub fn open_executable(&self) -> CommandResult<Executable> {
         let executable =
-            relaysim_runner::open_build(&self.path, self.bundle.build_id).map_err(CommandError::from_usage)?;
+            relaysim_runner::open_build(&self.path, self.bundle.build_id).map_err(|error| match error {
+                StorageError::Write { .. } => CommandError::from_infrastructure(error),
+                _ => CommandError::from_usage(error),
+            })?;
         Ok(executable.with_runner(self.runner.clone()).with_snapshot_client(SnapshotClient::find_server(&self.bundle)))
     }
 

@@ -77,6 +77,18 @@ fn no_command_overwrites_stored_data() {
 }
 
 #[test]
+fn replay_that_cannot_write_its_build_or_its_result_is_an_infrastructure_error() {
+    let directory = tempfile::tempdir().unwrap();
+    run_campaign(&directory, &["client_action", "--parameter=action=panic"], 1);
+    run_command(&directory, &["export", &list_files(&directory, "failures")[0], "--output=run.export"], 0);
+    for (script, expected) in [("\"$@\"", 0), ("\"$@\" >/dev/full", 4), ("TMPDIR=run.export \"$@\"", 4)] {
+        let mut command = std::process::Command::new("sh");
+        command.args(["-c", script, "sh", env!("CARGO_BIN_EXE_relaysim"), "replay", "run.export"]);
+        assert_eq!(command.current_dir(&directory).output().unwrap().status.code(), Some(expected), "{script}");
+    }
+}
+
+#[test]
 fn schedules_with_millions_of_values_are_refused_under_a_memory_limit() {
     let directory = tempfile::tempdir().unwrap();
     let dotted_keys = String::from_iter((0..2_000).map(|index| format!("{index}{}=1\n", ".a".repeat(60))));

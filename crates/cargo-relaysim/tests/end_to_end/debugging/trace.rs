@@ -98,6 +98,7 @@ fn invalid_selection_names_its_cause() {
         (["--task", "7"], "such as 812.0"),
         (["--type", "packet"], "delivery"),
         (["--output", bundle], "would overwrite a bundle"),
+        (["--output", &format!("{bundle}.trace")], "the name of a bundle's saved trace"),
     ] {
         run_subcommand("trace", bundle, &arguments).assert_exit_code(2).assert_contains(expected);
     }
