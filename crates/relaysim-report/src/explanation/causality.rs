@@ -93,7 +93,13 @@ impl Causality {
             }
             return "No decisive window: every branch from the start fails, so the code or the set-up decides the failure".into();
         };
-        format!("Decisive window: {} to {}", format_virtual_time(window.start_ns), format_virtual_time(window.end_ns))
+        let [start, end] = [window.start_ns, window.end_ns].map(format_virtual_time);
+        let mut later_points = self.points.iter().filter(|point| point.time_ns >= window.end_ns);
+        let suffix = later_points.rfind(|point| point.failure_count < point.branch_count).map(|point| {
+            let (counts, time) = (point.format_counts(), format_virtual_time(point.time_ns));
+            format!(". A later event is necessary too: only {counts} branches from {time} fail")
+        });
+        format!("Decisive window: {start} to {end}{}", suffix.unwrap_or_default())
     }
 
     /// Returns the position of `time_ns` on the page's axis, in percent.
@@ -135,6 +141,33 @@ impl Causality {
             object["decisive_window"] = json!({ "start_ns": window.start_ns, "end_ns": window.end_ns });
             object["decisive_entries"] = window.entries.iter().map(|entry| json!(entry.to_json(names))).collect();
             object["omitted_entry_count"] = json!(window.omitted_entry_count);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn window_is_not_presented_as_the_whole_cause_if_later_branches_pass() {
+        let later_event = ". A later event is necessary too: only 14 of 16 branches from 2.000s fail";
+        for (failure_counts, suffix) in [([0, 16, 16, 16], ""), ([0, 10, 14, 16], later_event)] {
+            let points = (0..).zip(failure_counts).map(|(second, failure_count)| BranchPoint {
+                time_ns: second * 1_000_000_000,
+                branch_count: 16,
+                failure_count,
+                other_failure_count: 0,
+            });
+            let decisive_window = Some(DecisiveWindow {
+                start_ns: 0,
+                end_ns: 1_000_000_000,
+                entries: Vec::new(),
+                omitted_entry_count: 0,
+            });
+            let causality =
+                Causality { points: points.collect(), redraws: true, omits_later_faults: false, decisive_window };
+            assert_eq!(causality.describe_window(), format!("Decisive window: 0.000s to 1.000s{suffix}"));
         }
     }
 }
