@@ -5,6 +5,7 @@
 # - Any disk may be an old copy. A member that starts is therefore elected only after it has caught up with a primary, or
 #   if it has the latest log of all members that are not declared lost. Two members have each confirmed commit, so one may
 #   be missing if all others have run since they last caught up.
+# - Each log comparison starts a new term, which takes precedence over the timelines of disks that had no part in it.
 # - Patroni and etcd are killed after PROBE_TIMEOUT_SECONDS without a quorum, and an etcd that has lost its state waits
 #   longer than that before it starts a new cluster. No process carries the state of one cluster into the next.
 set -euo pipefail
@@ -55,15 +56,15 @@ readonly MIN_FREE_MIB=32
 # After a partition, an earlier version can overwrite the new primary's leader key, which discards confirmed commits.
 readonly MIN_PATRONI_VERSION='patroni 3.0.3'
 readonly PROBE_TIMEOUT_SECONDS=20 COLD_START_DELAY_SECONDS=23
-# Tells the next run_patroni that the member has run since it last caught up. A file could be an old copy.
-readonly CURRENT_DISK_STATUS=75
 readonly LEADER_KEY=/service/relaysim/leader SYNC_KEY=/service/relaysim/sync SETTINGS_KEY=/service/relaysim/config
 readonly POSITION_PREFIX=/relaysim/commit-lsn UPGRADE_PREFIX=/relaysim/upgraded NO_MEMBER=none
-# In strict synchronous mode a commit waits for two standbys, or for one if only one streams. No other is promoted.
+# Exists for PROBE_TIMEOUT_SECONDS after a log comparison, while the winner starts Patroni.
+readonly ELECTION_KEY=/relaysim/election
+# A commit waits for two standbys, or for one if only one streams. No other is promoted.
 # What such a standby lacks is unconfirmed, so no lag may keep it from being promoted.
 readonly PATRONI_SETTINGS='{
     "ttl": 20, "loop_wait": 2, "retry_timeout": 8, "primary_start_timeout": 30,
-    "synchronous_mode": true, "synchronous_mode_strict": true, "synchronous_node_count": 2,
+    "synchronous_mode": true, "synchronous_node_count": 2,
     "maximum_lag_on_failover": 1000000000000000,
     "postgresql": {
         "use_pg_rewind": true,
@@ -72,6 +73,9 @@ readonly PATRONI_SETTINGS='{
         }
     }
 }'
+# Without a standby, Patroni's strict mode sets synchronous_standby_names to *, which any replication client satisfies.
+# Outside that mode it removes the setting, so commits wait for this name.
+readonly POSTGRESQL_DEFAULTS="synchronous_standby_names = 'no_synchronous_standby'"
 
 # Prints HOST:PORT for member index $1 and port offset $2.
 format_address() {
@@ -119,24 +123,39 @@ default_enddate = 99991231235959Z
 basicConstraints = critical, CA:TRUE
 keyUsage = keyCertSign
 subjectKeyIdentifier = hash
+[intermediate]
+basicConstraints = critical, CA:TRUE
+keyUsage = keyCertSign
+subjectKeyIdentifier = hash
+authorityKeyIdentifier = keyid:always
 [certificate]
 authorityKeyIdentifier = keyid:always
 subjectAltName = ${alternative_names#,}
 CONFIGURATION
-    sign_certificate ca -selfsign
-    sign_certificate certificate -cert ca.pem
+    sign_certificate ca.pem ca key.pem -selfsign -keyfile key.pem
+    sign_certificate certificate.pem certificate key.pem -cert ca.pem -keyfile key.pem
 )
 
-# Writes $1.pem with the extensions of section $1. Further arguments select the issuer.
+# Writes server.pem and server-key.pem. PostgreSQL's channel binding rejects a certificate with an Ed25519 signature.
+create_server_credentials() (
+    cd "$tls_directory"
+    openssl genpkey -algorithm EC -pkeyopt ec_paramgen_curve:P-256 -out server-key.pem
+    sign_certificate intermediate.pem intermediate server-key.pem -cert ca.pem -keyfile key.pem
+    sign_certificate server.pem certificate server-key.pem -cert intermediate.pem -keyfile server-key.pem
+    cat intermediate.pem >>server.pem
+)
+
+# Writes certificate $1 with the extensions of section $2, for key $3. Further arguments select the issuer.
 sign_certificate() {
     local output
-    output=$(openssl req -new -config openssl.cnf -key key.pem -subj "/CN=relaysim-$1" |
-        openssl ca -batch -notext -config openssl.cnf -name signing -extensions "$1" -rand_serial -keyfile key.pem \
-            -in /dev/stdin -outdir . -out "$1.pem" "${@:2}" 2>&1) || exit_with_error "cannot create $PWD/$1.pem: $output"
+    output=$(openssl req -new -config openssl.cnf -key "$3" -subj "/CN=relaysim-${1%.pem}" |
+        openssl ca -batch -notext -config openssl.cnf -name signing -extensions "$2" -rand_serial \
+            -in /dev/stdin -outdir . -out "$1" "${@:4}" 2>&1) || exit_with_error "cannot create $PWD/$1: $output"
 }
 
+# The arguments name further required programs.
 create_temporary_credentials() {
-    require_programs curl etcdctl openssl
+    require_programs curl openssl "$@"
     tls_directory=$(mktemp --directory)
     trap 'rm --recursive "$tls_directory"' EXIT
     create_credentials
@@ -149,13 +168,26 @@ call_etcd() {
     timeout --foreground 3 etcdctl --endpoints "$etcd_scheme://${etcd_addresses//,/,$etcd_scheme://}" "${tls_options[@]}" "$@"
 }
 
-# Requests path $2 from the Patroni of member $1. Further arguments go to curl.
+# Requests path $2 from the Patroni at address $1. Further arguments go to curl.
+call_patroni_at() {
+    curl --silent --max-time 5 --cacert "$tls_directory/ca.pem" "${@:3}" "$patroni_scheme://$1/$2"
+}
+
+# $1 is a member's index.
 call_patroni() {
-    curl --silent --max-time 5 "${@:3}" "http://$(format_address "$1" $PATRONI_OFFSET)/$2"
+    call_patroni_at "$(format_address "$1" $PATRONI_OFFSET)" "${@:2}"
 }
 
 call_local_patroni() {
-    curl --silent --max-time 5 "${@:2}" "http://$(format_bind_address $PATRONI_OFFSET)/$1"
+    call_patroni_at "$(format_bind_address $PATRONI_OFFSET)" "$@"
+}
+
+# Prints the result of query $2 on the PostgreSQL at address $1.
+run_query() {
+    local parameters="sslmode=verify-ca&sslrootcert=$tls_directory/ca.pem"
+    [[ $patroni_scheme == https ]] || parameters=sslmode=prefer
+    PGPASSWORD=$password PGCONNECT_TIMEOUT=3 timeout 5 psql --no-psqlrc --no-align --tuples-only \
+        "postgres://relaysim@$1/postgres?$parameters" --command "$2"
 }
 
 # Prints the seconds since the boot, which no step of the system time changes.
@@ -195,7 +227,8 @@ watch_process() {
 # A read needs a quorum. A cluster without TLS counts only until every member is upgraded.
 probe_quorum() {
     local keys
-    keys=$(call_etcd get --prefix $UPGRADE_PREFIX --keys-only 2>/dev/null) && (($(wc --words <<<"$keys") < ${#hosts[@]}))
+    keys=$(call_etcd get --prefix $UPGRADE_PREFIX --keys-only 2>/dev/null) &&
+        [[ $etcd_scheme == https || $(wc --words <<<"$keys") -lt ${#hosts[@]} ]]
 }
 
 # Sets etcd_scheme to that of a cluster with a quorum. The previous release had no TLS, and wrote the file `generation`.
@@ -279,20 +312,24 @@ settle_etcd_version() {
     return 1
 }
 
-# Sets leader, electable_members, sync_revision and log_positions from one revision of etcd.
+# Sets leader, electable_members, sync_revision, elected_member, patroni_scheme and log_positions from one revision of etcd.
+# Patroni and PostgreSQL require TLS once every member is upgraded.
 # Patroni promotes only electable members. The primary adds a standby to them after it has caught up, and removes it
 # before it stops waiting for it.
 read_cluster_state() {
     local state positions
     state=$(call_etcd get --prefix / --write-out json 2>/dev/null | jq --raw-output --arg leader $LEADER_KEY \
-        --arg sync $SYNC_KEY --arg prefix $POSITION_PREFIX --argjson count ${#hosts[@]} '
+        --arg sync $SYNC_KEY --arg prefix $POSITION_PREFIX --argjson count ${#hosts[@]} \
+        --arg election $ELECTION_KEY --arg upgrade $UPGRADE_PREFIX '
         INDEX(.kvs[]? | .value |= (. // "" | @base64d); .key | @base64d) | [
             .[$leader].value,
             ([.[$sync].value // "{}" | fromjson | .leader, .sync_standby | strings] | join(",")),
             "\(.[$sync].mod_revision // 0)",
+            .[$election].value,
+            if all(.["\($upgrade)/member-\(range($count))"]; .) then "https" else "http" end,
             ([range($count) as $index | .["\($prefix)/member-\($index)"].value // "unknown"] | join(" "))
         ] | join(";")') || return
-    IFS=';' read -r leader electable_members sync_revision positions <<<"$state"
+    IFS=';' read -r leader electable_members sync_revision elected_member patroni_scheme positions <<<"$state"
     read -ra log_positions <<<"$positions"
 }
 
@@ -344,13 +381,9 @@ is_database_missing() {
     [[ $paths != */data/base/* || $paths == */data/backup_label/* ]]
 }
 
-# Prints TIMELINE:LSN of this disk's last record, in fixed width, or 0 without a database. Fails if that is unknown.
-read_log_position() {
+# Prints TIMELINE:LSN of this disk's last record, in fixed width. Fails if that is unknown.
+find_log_end() {
     local checkpoint_timeline timeline history_paths path_index start_lsn position
-    if is_database_missing; then
-        echo 0
-        return
-    fi
     checkpoint_timeline=$(read_control_field "Latest checkpoint's TimeLineID") || return
     # A standby receives a timeline's history file before the records that precede that timeline.
     history_paths=("$database_directory"/pg_wal/*.history)
@@ -358,7 +391,7 @@ read_log_position() {
         [[ ${history_paths[path_index]} =~ ([0-9A-F]{8})\.history$ ]] || continue
         timeline=$((0x${BASH_REMATCH[1]}))
         ((timeline > checkpoint_timeline)) || break
-        start_lsn=$(awk 'NF { lsn = $2 } END { print lsn }' "${history_paths[path_index]}" |
+        start_lsn=$(awk '/^[0-9]/ { lsn = $2 } END { print lsn }' "${history_paths[path_index]}" |
             grep --line-regexp --extended-regexp '[0-9A-F]+/[0-9A-F]+') || return
         position=$(find_last_record "$timeline" "$start_lsn") || return
         [[ -z $position ]] || { echo "$position" && return; }
@@ -367,18 +400,83 @@ read_log_position() {
     position=$(find_last_record "$checkpoint_timeline" "$start_lsn") && [[ -n $position ]] && echo "$position"
 }
 
+# Prints history file $1 without the terms after its last timeline switch, which no promotion has started.
+read_history() {
+    [[ $1 == */00000001.history ]] || awk '{ text = text $0 "\n" } /^[0-9]/ { printf "%s", text; text = "" }' "$1"
+}
+
+# PostgreSQL creates no history file for timeline 1.
+find_latest_history() {
+    local paths=("$database_directory"/pg_wal/*.history)
+    echo "${paths[-1]/\*/00000001}"
+}
+
+# Prints [term-TERM:]TIMELINE:LSN of this disk's last record, or 0 without a database. Fails if that is unknown.
+read_log_position() {
+    local position term
+    if is_database_missing; then
+        echo 0
+        return
+    fi
+    position=$(find_log_end) &&
+        term=$(read_history "$database_directory/pg_wal/${position%:*}.history" | awk '/^# term-/ { term = $2 ":" } END { print term }') &&
+        echo "$term$position"
+}
+
+# Appends a term to the history file, as a comment. The promotion copies it to the new timeline's file, which a standby
+# receives before any record of that timeline. The system time orders only terms of which neither continues the other.
+start_term() {
+    local path term
+    path=$(find_latest_history)
+    [[ -e $path ]] || touch "$path"
+    term=$(awk -F - 'BEGIN { term = 0 } /^# term-/ { term = $2 } END { print term }' "$path")
+    { cat "$path" && printf '# term-%016X\n' $((0x$term < EPOCHSECONDS ? EPOCHSECONDS : 0x$term + 1)); } >"$path.new"
+    chown --reference "$database_directory/PG_VERSION" "$path" "$path.new"
+    sync "$path.new"
+    mv "$path.new" "$path"
+    sync "${path%/*}"
+}
+
+# Requests a copy unless the primary's history continues this disk's. Two promotions can choose the same timeline, which
+# neither replication nor pg_rewind detects.
+compare_history_with_primary() {
+    local history system_id primary_state
+    ! is_database_missing || return 0
+    primary_state=$(run_query "$(format_address "${leader#member-}" $POSTGRESQL_OFFSET)" "
+        SELECT system_identifier, pg_read_file('pg_wal/' || left(pg_walfile_name(pg_current_wal_lsn()), 8) || '.history', 0, 1 << 24, true)
+        FROM pg_control_system()") || return
+    if system_id=$(read_control_field 'Database system identifier'); then
+        if [[ $primary_state != "$system_id|"* ]]; then
+            log_message "$database_directory and $leader have unrelated databases; empty the disks that have the wrong one"
+            return 1
+        fi
+        history=$(read_history "$(find_latest_history)") && [[ $primary_state == "$system_id|$history"* ]] && return
+    fi
+    touch "$directory/needs-copy"
+}
+
+# Prints + if the member has run on this disk since it last caught up. Another run's copy has another run_id.
+get_position_suffix() {
+    if [[ $directory -ef /dev/fd/9 && ! -e $database_directory/backup_label ]] && grep -qsx "$run_id" "$directory/caught-up"; then
+        echo +
+    fi
+}
+
 # Succeeds if no position is later than $1, and either all are known or all but one end in +, which marks a current disk.
 has_latest_log() {
-    local member_index position blocking_members='' current_count=0
+    local member_index position blocking_members='' blocking_index current_count=0
     for member_index in "${!hosts[@]}"; do
         position=${log_positions[member_index]}
-        if [[ ! $position =~ ^(0|[0-9A-F]{8}:[0-9A-F]{16})\+?$ || ${position%+} > $1 ]]; then
-            blocking_members+=", member-$member_index: $position"
+        if [[ ! $position =~ ^(0|(term-[0-9A-F]{16}:)?[0-9A-F]{8}:[0-9A-F]{16})\+?$ || ${position%+} > $1 ]]; then
+            blocking_members+=", member-$member_index: $position" blocking_index=$member_index
         elif [[ $position == *:*+ ]]; then
             current_count=$((current_count + 1))
         fi
     done
-    [[ -z $blocking_members || $blocking_members == *unknown && $current_count -eq $((${#hosts[@]} - 1)) ]] && return
+    [[ -n $blocking_members ]] || return 0
+    # A member that has just been elected has no position either.
+    [[ $blocking_members =~ ^,\ member-[0-9]+:\ unknown$ && $current_count -eq $((${#hosts[@]} - 1)) && -z $elected_member ]] &&
+        ! call_patroni "$blocking_index" patroni >/dev/null && return
     log_message "PostgreSQL waits for a primary, or for every member's log position; $name: $1$blocking_members"
     return 1
 }
@@ -390,11 +488,10 @@ can_follow_primary() {
 
 # Returns once PostgreSQL can start although its disk may be old: either it cannot be elected before it has caught up with
 # a primary, or it has the latest log of all members. A position stays published only while its PostgreSQL is stopped.
-# $1 is the position's suffix.
 wait_for_role() {
-    local position=''
+    local position='' lease_id
     while true; do
-        if ! find_quorum || ! read_cluster_state; then
+        if ! find_quorum || ! call_etcd put "$UPGRADE_PREFIX/$name" '' >/dev/null || ! read_cluster_state; then
             log_message 'PostgreSQL waits for a quorum of etcd'
         elif ((sync_revision == 0)); then
             # In a new cluster, these keys stop a Patroni that resumes from a pause before watch_process does.
@@ -402,16 +499,17 @@ wait_for_role() {
         elif [[ $leader == "$name" ]]; then
             delete_own_leader_key && continue
         elif can_follow_primary; then
-            check_free_space && call_etcd del "$POSITION_PREFIX/$name" >/dev/null && return
+            check_free_space && compare_history_with_primary && call_etcd del "$POSITION_PREFIX/$name" >/dev/null && return
         elif [[ $leader == member-* ]]; then
             log_message "PostgreSQL waits until $leader is the primary, and $name cannot be elected"
         elif [[ -z $position ]] && ! position=$(read_log_position); then
             log_message "cannot read the log position of $database_directory; PostgreSQL waits for a primary"
-        elif [[ ${log_positions[index]} != "$position$1" ]]; then
-            call_etcd put "$POSITION_PREFIX/$name" "$position$1" >/dev/null && continue
+        elif [[ ${log_positions[index]} != "$position$(get_position_suffix)" ]]; then
+            call_etcd put "$POSITION_PREFIX/$name" "$position$(get_position_suffix)" >/dev/null && continue
         elif has_latest_log "$position" && check_free_space && settle_etcd_version; then
-            update_etcd $SYNC_KEY "$sync_revision" "put $SYNC_KEY {\"leader\":\"$name\"}" "del $LEADER_KEY" \
-                "del $POSITION_PREFIX/$name" && return
+            lease_id=$(call_etcd lease grant $PROBE_TIMEOUT_SECONDS | cut --delimiter ' ' --fields 2) &&
+                update_etcd $SYNC_KEY "$sync_revision" "put $SYNC_KEY {\"leader\":\"$name\"}" "del $LEADER_KEY" \
+                    "del $POSITION_PREFIX/$name" "put --lease $lease_id $ELECTION_KEY $name" && return
         fi
         sleep 2
     done
@@ -434,8 +532,7 @@ check_free_space() {
 
 # Succeeds if synchronous_standby_names differs from the standbys that stream.
 has_stale_standby_names() {
-    [[ $(PGPASSWORD=$password PGCONNECT_TIMEOUT=3 timeout 5 psql --no-psqlrc --no-align --tuples-only \
-        "postgres://relaysim@$(format_bind_address $POSTGRESQL_OFFSET)/postgres" --command "
+    [[ $(run_query "$(format_bind_address $POSTGRESQL_OFFSET)" "
         SELECT count(*) FILTER (WHERE sync_state = 'sync') < greatest(least(count(*), 2),
             (SELECT count(*) FROM regexp_matches(current_setting('synchronous_standby_names'), 'member-', 'g')))
             OR count(*) > 0 AND current_setting('synchronous_standby_names') = '*'
@@ -454,18 +551,17 @@ get_stalled_position() {
 
 # Handles the states that Patroni, with process ID $1, does not leave by itself.
 monitor_patroni() {
-    local stale_names_count=0 stall_count=0 position last_position='' has_caught_up=false
+    local stale_names_count=0 stall_count=0 position last_position='' initial_scheme=$patroni_scheme
     while sleep 2 && check_free_space; do
         read_cluster_state || continue
         if is_member_electable "$index"; then
-            $has_caught_up || log_message "$name has caught up, and can be elected"
-            has_caught_up=true
+            grep -qsx "$run_id" "$directory/caught-up" || ! echo "$run_id" >"$directory/caught-up" ||
+                log_message "$name has caught up, and can be elected"
         elif [[ -z $leader && $electable_members != *,* ]]; then
             # The primary was lost while it had no synchronous standby.
-            $has_caught_up || break
-            kill "$1"
-            return $CURRENT_DISK_STATUS
+            break
         fi
+        [[ $patroni_scheme == "$initial_scheme" ]] || break
         ! is_log_comparison_pending || break
         # A member that was declared lost while it was cut off must not count as lost in a later comparison.
         [[ ${log_positions[index]} == unknown ]] || break
@@ -490,15 +586,22 @@ monitor_patroni() {
 
 # Patroni copies the primary's database only into an empty directory.
 prepare_database_directory() {
+    local base_settings='shared_buffers = 128MB'
     if is_database_missing; then
-        rm --recursive --force "$database_directory"
+        rm --recursive --force "$directory/caught-up" "$database_directory"
     elif [[ $leader == member-* && (-e $directory/needs-copy || -e $database_directory/backup_label) ]]; then
         # PostgreSQL renames backup_label at its first start. Before that, a power loss can truncate any file.
         log_message "$database_directory cannot catch up, so the primary's database is copied"
-        rm --recursive --force "$database_directory.old"
+        rm --recursive --force "$directory/caught-up" "$database_directory.old"
         mv "$database_directory" "$database_directory.old"
+    elif [[ $leader != member-* ]]; then
+        start_term
     fi
     rm --force "$directory/needs-copy"
+    # Patroni includes this file instead of the one that an earlier release kept from initdb.
+    [[ ! -e $database_directory/postgresql.base.conf ]] || base_settings=$(<"$database_directory/postgresql.base.conf")
+    printf '%s\n' "$base_settings" "$POSTGRESQL_DEFAULTS" |
+        install --mode 644 /dev/stdin "$directory/defaults.conf"
 }
 
 # Patroni reads these settings from etcd. It keeps a copy on the disk, from which a new cluster takes any others.
@@ -510,7 +613,9 @@ publish_settings() {
     if [[ -z $settings && -e $database_directory/patroni.dynamic.json ]]; then
         settings=$(<"$database_directory/patroni.dynamic.json")
     fi
-    settings=$(jq --compact-output --arg old "$settings" '(($old | fromjson?) // {}) * .' <<<"$PATRONI_SETTINGS")
+    # A member that is not upgraded lacks POSTGRESQL_DEFAULTS, and so needs the strict mode.
+    settings=$(jq --compact-output --arg old "$settings" --arg scheme "$patroni_scheme" \
+        '(($old | fromjson?) // {}) * . | .synchronous_mode_strict = ($scheme == "http")' <<<"$PATRONI_SETTINGS")
     [[ $settings == "$published_settings" ]] || update_etcd $SETTINGS_KEY \
         "$(jq '.kvs[0].mod_revision // 0' <<<"$response")" "put $SETTINGS_KEY $(jq tojson <<<"$settings")"
 }
@@ -526,18 +631,21 @@ kill_postgresql() {
     done < <(grep --no-messages --files-with-matches --line-regexp 'postgres\|pg_basebackup\|pg_rewind' /proc/[0-9]*/comm)
 }
 
-# $1 is the exit status of the previous call.
 run_patroni() {
-    local user_command=() process_id monitor_id exit_status=0
+    local user_command=() process_id monitor_id exit_status=0 connection_type=host server_tls='' client_tls=''
     kill_postgresql
     install --directory --mode 700 "$directory/postgresql"
     if ((EUID == 0)); then
         chown "$user" "$directory/postgresql" "$tls_directory"{,/*.pem}
         user_command=(setpriv --reuid "$user" --regid "$(id --group "$user")" --init-groups)
     fi
-    if (($1 == CURRENT_DISK_STATUS)); then wait_for_role +; else wait_for_role ''; fi
+    wait_for_role
     prepare_database_directory
     publish_settings
+    if [[ $patroni_scheme == https ]]; then
+        connection_type=hostssl client_tls="sslmode: verify-ca, sslrootcert: '$tls_directory/ca.pem'"
+        server_tls="certfile: '$tls_directory/server.pem', keyfile: '$tls_directory/server-key.pem'"
+    fi
     PATRONI_CONFIGURATION="
 scope: relaysim
 name: $name
@@ -549,10 +657,11 @@ etcd3:
   cacert: '$tls_directory/ca.pem'
   cert: '$tls_directory/certificate.pem'
   key: '$tls_directory/key.pem'
-restapi:
-  listen: $(format_bind_address $PATRONI_OFFSET)
-  connect_address: $(format_address "$index" $PATRONI_OFFSET)
-  authentication: {username: relaysim, password: '$password'}
+restapi: {
+  listen: '$(format_bind_address $PATRONI_OFFSET)', connect_address: '$(format_address "$index" $PATRONI_OFFSET)',
+  authentication: {username: relaysim, password: '$password'}, $server_tls}
+# Patroni verifies another member's certificate only if it has a client certificate.
+ctl: {cacert: '$tls_directory/ca.pem', $server_tls}
 bootstrap:
   initdb: [data-checksums, encoding: UTF8, locale: C]
 postgresql:
@@ -562,20 +671,24 @@ postgresql:
   pgpass: '$directory/postgresql/pgpass'
   remove_data_directory_on_rewind_failure: true
   basebackup: {checkpoint: fast}
-  parameters: {unix_socket_directories: ''}
-  pg_hba: [host all all all scram-sha-256, host replication all all scram-sha-256]
+  custom_conf: '$directory/defaults.conf'
+  parameters:
+    unix_socket_directories: ''
+    ssl: 'on'
+    ssl_cert_file: '$tls_directory/server.pem'
+    ssl_key_file: '$tls_directory/server-key.pem'
+  pg_hba: [$connection_type all all all scram-sha-256, $connection_type replication all all scram-sha-256]
   authentication:
-    superuser: {username: relaysim, password: '$password'}
-    replication: {username: replicator, password: '$password'}
+    superuser: {username: relaysim, password: '$password', $client_tls}
+    replication: {username: replicator, password: '$password', $client_tls}
 " HOME=$directory/postgresql env --chdir "$directory/postgresql" "${user_command[@]}" patroni &
     process_id=$!
     monitor_patroni $process_id &
     monitor_id=$!
     watch_process $process_id probe_quorum_and_disk || exit_status=$?
     ! is_process_running $monitor_id || kill $monitor_id
-    wait $monitor_id || (($? != CURRENT_DISK_STATUS)) || exit_status=$CURRENT_DISK_STATUS
     kill_postgresql
-    ((exit_status == CURRENT_DISK_STATUS)) || delete_own_leader_key
+    delete_own_leader_key
     return $exit_status
 }
 
@@ -588,12 +701,12 @@ stop_jobs() {
 }
 
 supervise_program() {
-    local exit_status=0
+    local exit_status
     trap stop_jobs TERM INT
     while true; do
         (
             trap stop_jobs TERM INT
-            "run_$1" $exit_status
+            "run_$1"
         ) &
         wait $! && exit_status=0 || exit_status=$?
         log_message "$1 exited with status $exit_status; restarting it"
@@ -635,6 +748,8 @@ run_member() {
     rm --recursive --force "$tls_directory"
     mkdir --mode 700 "$tls_directory"
     create_credentials
+    create_server_credentials
+    run_id=$(openssl rand -hex 16)
     trap stop_jobs TERM INT
     supervise_program etcd &
     etcd_supervisor_id=$!
@@ -650,16 +765,18 @@ run_member() {
 
 declare_member_lost() {
     check_index
-    create_temporary_credentials
+    create_temporary_credentials etcdctl jq
+    find_quorum && read_cluster_state ||
+        exit_with_error 'no quorum of etcd accepts the password; start a majority of the members, with empty disks if necessary'
     ! call_patroni "$index" patroni >/dev/null || exit_with_error "member-$index is running"
-    find_quorum || exit_with_error 'no quorum of etcd accepts the password; start a majority of the members, with empty disks if necessary'
+    [[ $etcd_scheme == http ]] || call_etcd put "$UPGRADE_PREFIX/member-$index" '' >/dev/null
     call_etcd put "$POSITION_PREFIX/member-$index" 0
 }
 
 # During its promotion a member passes the checks of both roles, so each member counts only once.
 is_ledger_redundant() {
     local member_index primary_count=0 synchronous_count=0
-    find_quorum && call_etcd endpoint health &>/dev/null || return
+    find_quorum && call_etcd endpoint health &>/dev/null && read_cluster_state || return
     for member_index in "${!hosts[@]}"; do
         if call_patroni "$member_index" primary --fail >/dev/null; then
             primary_count=$((primary_count + 1))
@@ -673,7 +790,7 @@ is_ledger_redundant() {
 }
 
 wait_until_ready() {
-    create_temporary_credentials
+    create_temporary_credentials etcdctl jq
     until is_ledger_redundant; do
         ((SECONDS < 300)) || exit_with_error 'after 300 s, etcd or PostgreSQL is not replicated on every member'
         sleep 1
@@ -681,8 +798,16 @@ wait_until_ready() {
 }
 
 print_environment() {
+    local member_index
+    create_temporary_credentials
     echo "RELAYSIM_LEDGER_URL=postgres://relaysim@$(format_member_list $POSTGRESQL_OFFSET ADDRESS)/postgres"
     echo "PGPASSWORD=$password"
+    for member_index in "${!hosts[@]}"; do
+        patroni_scheme=http call_patroni "$member_index" patroni --max-time 2 >/dev/null || continue
+        log_message "warning: member-$member_index has no TLS, so coordinators cannot verify it; repeat this command after the upgrade"
+        return
+    done
+    echo "RELAYSIM_LEDGER_CA=$(openssl x509 -in "$tls_directory/ca.pem" -outform DER | basenc --base64 --wrap 0)"
 }
 
 case ${1:-} in
@@ -702,7 +827,8 @@ while (($# > 0)); do
         --index) index=$2 ;;
         --data-directory) data_directory=${2%/} ;;
         --bind-address) bind_address=$2 ;;
-        --program-path) PATH=$2:$PATH ;;
+        # Patroni runs in another directory.
+        --program-path) PATH=$(tr : '\n' <<<"$2" | sed /^$/d | xargs -r --delimiter '\n' realpath -ms -- | tr '\n' :)$PATH ;;
         --user) user=$2 ;;
         *) exit_with_error "unknown option $1" ;;
     esac

@@ -41,7 +41,6 @@ have answered, and Patroni then uses an API that no longer exists. The winner no
 
 - After a majority was down for 20 s, the farm waits for **every** member, or for `declare-lost`. The loss of one member needs no operator.
 - A start without a quorum takes 23 s longer. The first `wait` returns after 44 to 49 s, and a restart of all members paused verdicts for 33 and 55 s, at load 30 to 50 on 32 cores.
-- A member that was declared lost must return with an empty disk. If it had been promoted alone, and returns during a later comparison, its timeline can win.
 
 ## Tests
 
@@ -51,3 +50,22 @@ without the last generation became one.
 
 The tests assume that no unplanned failover occurs, so at most one stack now runs per four cores. Disks in memory were tried too,
 and reverted, because they ease the tests' timing.
+
+## A superseded disk won a later election
+
+A review of the fix above predicted it, and an independent test of backups found the second form.
+
+| How it showed | Cause |
+| --- | --- |
+| A member was promoted alone, died and was declared lost. After a later restart of all three it won, and 107 of 134 printed verdicts were gone | Its successor chose the same timeline |
+| After a restore, a backup from before it won, and 200 of 240 verdicts were gone | The restored stack reused timelines that the backup had passed |
+
+**Fix.** The winner of each comparison appends a term to its history file, as a comment. PostgreSQL copies that file at the
+promotion, and sends it to standbys before any record of the new timeline, so a log and its term cannot be separated. Positions
+compare the term first. A returning member whose history the primary's does not continue copies the database, because
+neither replication nor `pg_rewind` distinguishes two timelines of one number. One with another system identifier waits instead.
+
+A term is the system time, or the previous term plus one if that is more. A counter alone cannot work: a restore from
+backups leaves no trace of the terms that it discards. A file beside the database would be written before or after the first commit.
+
+**Cost.** Such a member copies the whole database. **Test:** `member_that_was_promoted_alone_and_declared_lost_is_not_elected`.

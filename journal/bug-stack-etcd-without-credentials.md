@@ -14,6 +14,20 @@ marked, that cluster no longer counts as a quorum, so the members start a new on
 falls back to plain HTTP.
 
 **Cost:** the members need openssl, and `etcdctl` needs three more options. Under load, the three restarts of an upgrade paused
-verdicts for 15, 0.3 and 45 s, and lost none. PostgreSQL's and Patroni's ports still have a password, but no TLS.
+verdicts for 15, 0.3 and 45 s, and lost none.
 
 **Test:** `upgrade_under_load_applies_the_settings_and_requires_credentials`, which counts six open ports before and none after.
+
+## PostgreSQL and Patroni had no TLS
+
+Patroni sends the password with each request to another member, and a listener could derive etcd's key from it.
+
+**Fix:** both ports require TLS, and members verify each other. A member marks itself in etcd at each start, and all restart
+Patroni with TLS once every member is marked or declared lost. A coordinator's URL is unchanged, since it prefers TLS.
+`environment` also prints the root certificate as `RELAYSIM_LEDGER_CA`; a path would not survive being copied to another machine.
+It omits that, with a warning, while a member has no TLS. The server's certificate is signed by an intermediate P-256 key,
+because libpq's channel binding needs a signature with a digest, which Ed25519 lacks.
+
+**Cost:** health checks of Patroni need HTTPS. sqlx reads the system's roots for each verified connection, so an unoptimized
+coordinator starts with 1.1 s of CPU time instead of 0.74 s. Under load, the three restarts paused verdicts for 2.2, 0.3 and 65 s, and for 3.1, 2.4
+and 17 s if etcd already had TLS. The same test now counts the ports without TLS, and starts a coordinator with another root.

@@ -23,7 +23,7 @@ review and an independent test of the change both found. `backups_of_one_stopped
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| No failover if the primary was lost just after it had dropped both standbys | Only the primary was electable, and the comparison waited for it | Strict mode puts each confirmed commit on two members. If all others have run since they last caught up, they compare their logs without it (`running_standbys_replace_a_primary_that_had_excluded_them`). This assumes that no replication client other than a member is connected, because `*` matches any |
+| No failover if the primary was lost just after it had dropped both standbys | Only the primary was electable, and the comparison waited for it | Strict mode puts each confirmed commit on two members. If all others have run since they last caught up, they compare their logs without it (`running_standbys_replace_a_primary_that_had_excluded_them`). |
 | `run` did not exit after SIGTERM once a peer had lost power | With TLS, etcd's shutdown waits for that peer's connection | SIGKILL after 2 s (the same test) |
 | A power loss during the copy's sync left an empty `pg_control` | Its existence counted as a complete copy | A directory with `backup_label` has never been started, and is copied again (`rejoining.rs`) |
 | A member that was cut off during an upgrade never rejoined etcd | Its new cluster looked only for a quorum with TLS | It looks for both. Checked once with a partition of 60 s |
@@ -36,3 +36,11 @@ killed Patroni for 1.4 s, at load 100 on 32 cores.
 
 `wait` returned during a failover, which made the test of a hung disk fail once. A member that has the leader key but is not yet promoted
 counted as the primary and as a synchronous standby. Each member now counts once.
+
+## Two running members waited for an operator after a partition
+
+Found by checking the rule that the loss of one member needs no operator. With one member down, a partition of 40 s between the
+other two stopped the farm until `declare-lost`. That a member had run since it last caught up was an exit status, which the
+watchdog's kill discarded. It is now a file with a random ID of the script's process, which no old disk can have. The winner of a
+comparison has no position either, so that rule now waits 20 s after an election, and while the missing member's Patroni answers.
+Test: `running_members_resume_without_the_third_after_they_lost_their_quorum`.

@@ -84,7 +84,7 @@ find_member() {
     local host
     while true; do
         for host in "${members[@]}"; do
-            if curl --silent --fail --max-time 1 --output /dev/null "http://$SUBNET.$host:7413/$1"; then
+            if curl --silent --fail --max-time 1 --insecure --output /dev/null "https://$SUBNET.$host:7413/$1"; then
                 echo "$host"
                 return
             fi

@@ -3,7 +3,14 @@
 use percent_encoding::percent_decode_str;
 use relaysim_campaign::CampaignError;
 use reqwest::Url;
+use rustix::fs::{MemfdFlags, memfd_create};
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::IntoRawFd;
+
+/// A root certificate in base64, which is the default of `sslrootcert`.
+const ROOT_CERTIFICATE_VARIABLE: &str = "RELAYSIM_LEDGER_CA";
 
 /// The parameters that sqlx implements.
 const SUPPORTED_PARAMETERS: [&str; 12] = [
@@ -145,7 +152,20 @@ fn collect_parameters(
             return Err(format!("{origin} is not supported; the parameters are {}", SUPPORTED_PARAMETERS.join(", ")));
         }
     }
+    let certificate = read_variable(ROOT_CERTIFICATE_VARIABLE).filter(|text| !text.is_empty());
+    if let Some(certificate) = certificate.filter(|_| !parameters.contains_key("sslrootcert")) {
+        let path = create_certificate_file(&certificate)
+            .map_err(|error| format!("cannot store {ROOT_CERTIFICATE_VARIABLE}: {error}"))?;
+        parameters.insert("sslrootcert".into(), path);
+    }
     Ok(parameters)
+}
+
+/// Returns the path of a PEM file that exists until the process exits. A URL of sqlx cannot contain a certificate.
+fn create_certificate_file(base64_text: &str) -> io::Result<String> {
+    let mut file = File::from(memfd_create("ledger-ca", MemfdFlags::CLOEXEC)?);
+    writeln!(file, "-----BEGIN CERTIFICATE-----\n{base64_text}\n-----END CERTIFICATE-----")?;
+    Ok(format!("/proc/self/fd/{}", file.into_raw_fd()))
 }
 
 /// Sets an `sslmode` with which sqlx checks at least what libpq would.
@@ -157,7 +177,9 @@ fn resolve_tls_mode(parameters: &mut BTreeMap<String, String>) -> Result<(), Str
         // sqlx always trusts the system's roots, so without the host name check any public certificate would pass.
         (None | Some("require" | "verify-ca" | "verify-full"), _) => "verify-full",
         (Some(mode @ ("disable" | "allow" | "prefer")), true) => {
-            return Err(format!("sslmode={mode} would ignore sslrootcert; use sslmode=verify-full"));
+            return Err(format!(
+                "sslmode={mode} would ignore sslrootcert or {ROOT_CERTIFICATE_VARIABLE}; use sslmode=verify-full"
+            ));
         }
         (Some(mode), _) => return Err(format!("sslmode {mode:?} is unknown")),
     };

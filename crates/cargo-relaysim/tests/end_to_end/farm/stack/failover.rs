@@ -1,7 +1,10 @@
 //! Faults of the primary, after which the stack resumes without an operator.
 
-use super::{Stack, assert_scenario_loses_no_verdict, execute_sql, run_reference_campaign, write_unconfirmed_log};
-use crate::farm::fixture::wait_until;
+use super::{
+    Stack, assert_scenario_loses_no_verdict, execute_sql, format_database_url, run_reference_campaign,
+    write_unconfirmed_log,
+};
+use crate::farm::fixture::{Process, wait_until};
 use crate::fixture::run_command;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -91,13 +94,45 @@ fn running_standbys_replace_a_primary_that_had_excluded_them() {
         let campaign_id = run_reference_campaign(farm);
         stack.processes.values().for_each(|process| process.wait_for_text("has caught up"));
         let indexes @ [primary_index, standby_indexes @ ..] = stack.find_members();
+        let mut command = Command::new("pg_receivewal");
+        command.args(["--synchronous", "--dbname", &format_database_url(primary_index), "--directory"]);
+        let _replication_client = Process::spawn(command.arg(&stack.directory));
         super::old_disks::exclude_standbys(stack, indexes);
+        wait_until(|| !execute_sql(primary_index, &["SHOW synchronous_standby_names"]).contains("member-"));
+        let url = format_database_url(primary_index);
+        let _writer = Process::spawn(Command::new("psql").args(["-Xc", "CREATE TABLE unreplicated ()", &url]));
+        wait_until(|| {
+            let statement = "SELECT count(*) FROM pg_stat_activity, pg_stat_replication AS client
+                WHERE query LIKE 'CREATE%' AND wait_event = 'SyncRep' AND client.flush_lsn = pg_current_wal_lsn()
+                AND client.sync_state = 'async'";
+            let is_commit_waiting = execute_sql(primary_index, &[statement]) == "1";
+            let table_name = execute_sql(primary_index, &["SELECT to_regclass('unreplicated')"]);
+            assert_eq!(table_name, "", "pg_receivewal confirmed a commit");
+            is_commit_waiting
+        });
         // The script must exit although its etcd does not.
         let script =
             format!("kill -STOP $(grep -l 'member-{primary_index}/etc[d]' /proc/[0-9]*/cmdline | cut -d/ -f3)");
         run_command(Command::new("sh").args(["-c", &script])).assert_exit_code(0);
         stack.stop_member(primary_index);
         standby_indexes.into_iter().for_each(|index| _ = stack.signal_member(index, Signal::CONT));
+        execute_sql(stack.find_members()[0], &["CREATE TABLE after_failover ()"]);
+        stack.start_member(primary_index);
+        campaign_id
+    });
+}
+
+#[test]
+#[ignore = "needs the replicated stack"]
+fn running_members_resume_without_the_third_after_they_lost_their_quorum() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
+        let campaign_id = run_reference_campaign(farm);
+        stack.processes.values().for_each(|process| process.wait_for_text("has caught up"));
+        let [primary_index, paused_index, running_index] = stack.find_members();
+        stack.signal_member(paused_index, Signal::STOP);
+        stack.kill_members(&[primary_index]);
+        stack.processes[&running_index].wait_for_text("probe_local_etcd has not succeeded");
+        stack.signal_member(paused_index, Signal::CONT);
         execute_sql(stack.find_members()[0], &["CREATE TABLE after_failover ()"]);
         stack.start_member(primary_index);
         campaign_id

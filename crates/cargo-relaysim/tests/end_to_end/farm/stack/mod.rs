@@ -134,10 +134,14 @@ impl Stack {
         run_command(Command::new("cp").arg("--recursive").args(directories)).assert_exit_code(0);
         MEMBER_INDEXES.into_iter().for_each(|index| self.start_member(index));
         self.wait_until_redundant();
+        self.export_environment(farm);
+        self
+    }
+
+    fn export_environment(&self, farm: &mut Farm) {
         let environment = run_command(&mut self.create_command("environment")).assert_exit_code(0).stdout.leak();
         let variables = environment.lines().map(|line| line.split_once('=').unwrap());
         farm.variables.extend(variables.map(|(name, value)| (name, value.to_owned())));
-        self
     }
 
     fn get_member_directory(&self, index: u16) -> PathBuf {
@@ -182,8 +186,12 @@ impl Stack {
     }
 
     fn has_role(&self, index: u16, patroni_role: &str) -> bool {
-        let url = format!("http://{}/{patroni_role}", format_address(index, PATRONI_PORT_OFFSET));
-        run_command(Command::new("curl").args(["--fail", "--noproxy", "*", &url])).exit_code == Some(0)
+        // Patroni has no TLS until every member is upgraded.
+        ["https", "http"].into_iter().any(|scheme| {
+            let url = format!("{scheme}://{}/{patroni_role}", format_address(index, PATRONI_PORT_OFFSET));
+            run_command(Command::new("curl").args(["--fail", "--insecure", "--noproxy", "*", &url])).exit_code
+                == Some(0)
+        })
     }
 
     /// Returns the primary first.

@@ -2,7 +2,7 @@
 
 use super::{
     LOG_COMPARISON_MESSAGE, MEMBER_INDEXES, Stack, assert_scenario_loses_no_verdict, execute_sql,
-    run_reference_campaign, write_unconfirmed_log,
+    run_reference_campaign, signal_processes, write_unconfirmed_log,
 };
 use crate::farm::fixture::{Farm, wait_until};
 use crate::fixture::run_command;
@@ -239,6 +239,36 @@ fn longer_log_of_an_abandoned_timeline_is_not_elected() {
         [empty_index, deposed_index].into_iter().for_each(|index| stack.start_member(index));
         stack.assert_member_waits(deposed_index, LOG_COMPARISON_MESSAGE);
         stack.start_member(primary_index);
+        campaign_id
+    });
+}
+
+#[test]
+#[ignore = "needs the replicated stack"]
+fn member_that_was_promoted_alone_and_declared_lost_is_not_elected() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
+        let [primary_index, standby_index, lost_index] = stack.find_members();
+        stack.kill_members(&[primary_index, standby_index]);
+        // Without a quorum, Patroni would revert the promotion.
+        stack.signal_member(lost_index, Signal::STOP);
+        signal_processes(&stack.get_database_directory(lost_index), Signal::CONT);
+        assert_eq!(execute_sql(lost_index, &["SELECT pg_promote()"]), "t");
+        write_unconfirmed_log(lost_index);
+        stack.kill_members(&[lost_index]);
+        [primary_index, standby_index].into_iter().for_each(|index| stack.start_member(index));
+        wait_until(|| stack.declare_lost(lost_index).exit_code == Some(0));
+        stack.find_members();
+        let campaign_id = run_reference_campaign(farm);
+
+        // Patroni's exit starts a log comparison, without the delay of a new etcd cluster.
+        [primary_index, standby_index].into_iter().for_each(|index| stack.pause_postgresql(index));
+        stack.start_member(lost_index);
+        let key = format!("/relaysim/commit-lsn/member-{lost_index}");
+        wait_until(|| stack.call_etcd(primary_index, &["get", "--print-value-only", &key]).contains(':'));
+        for index in [primary_index, standby_index] {
+            signal_processes(&stack.get_member_directory(index).join("postgresql"), Signal::KILL);
+        }
+        assert_ne!(stack.find_members()[0], lost_index);
         campaign_id
     });
 }

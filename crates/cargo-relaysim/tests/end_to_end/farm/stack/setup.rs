@@ -1,6 +1,9 @@
 //! Installation, credentials and upgrades.
 
-use super::{ETCD_PEER_PORT_OFFSET, MEMBER_INDEXES, Stack, format_address, run_in_namespaces};
+use super::{
+    ETCD_PEER_PORT_OFFSET, MEMBER_INDEXES, PASSWORD, PATRONI_PORT_OFFSET, Stack, format_address, format_database_url,
+    run_in_namespaces,
+};
 use crate::farm::fixture::{Process, REFERENCE_OPTIONS, assert_reference_verdicts, wait_until};
 use crate::fixture::{get_repository_root, run_command};
 use std::fs;
@@ -65,9 +68,21 @@ fn upgrade_under_load_applies_the_settings_and_requires_credentials() {
                 .filter(|output| output.stdout.contains("etcdserver"))
                 .count()
         };
-        assert_eq!(count_open_ports(), 6);
+        let count_plaintext_ports = || {
+            let outputs = MEMBER_INDEXES.map(|index| {
+                let url = format!("http://{}/patroni", format_address(index, PATRONI_PORT_OFFSET));
+                [
+                    run_command(Command::new("curl").args(["--noproxy", "*", &url])),
+                    run_command(
+                        Command::new("psql").args(["-Xc;", &(format_database_url(index) + "?sslmode=disable")]),
+                    ),
+                ]
+            });
+            outputs.as_flattened().iter().filter(|output| output.exit_code == Some(0)).count()
+        };
+        assert_eq!((count_open_ports(), count_plaintext_ports()), (6, 6));
 
-        let _coordinator = farm.start_server(0, &["coordinator"]);
+        let coordinator = farm.start_server(0, &["coordinator"]);
         let _worker = farm.start_worker("a", "[ -e is-upgraded ] || sleep 1");
         let client = farm.start_campaign(&REFERENCE_OPTIONS);
         client.wait_for_text("trace_hash");
@@ -80,7 +95,22 @@ fn upgrade_under_load_applies_the_settings_and_requires_credentials() {
         }
         fs::write(farm.get_path("is-upgraded"), "").unwrap();
         assert_reference_verdicts(client.wait_for_exit());
-        assert_eq!(count_open_ports(), 0);
+        assert_eq!((count_open_ports(), count_plaintext_ports()), (0, 0));
+
+        drop(coordinator);
+        stack.export_environment(&mut farm);
+        let _coordinator = farm.start_server(0, &["coordinator"]);
+        farm.run_relaysim(&["farm", "list"]).assert_exit_code(0);
+        let output =
+            run_command(stack.create_command("environment").env("RELAYSIM_STACK_PASSWORD", "passwordOfAnotherStack"));
+        let mut command = Command::new(env!("CARGO_BIN_EXE_relaysim"));
+        command.envs(output.stdout.lines().map(|line| line.split_once('=').unwrap()));
+        command
+            .env("PGPASSWORD", PASSWORD)
+            .env("RELAYSIM_TOKEN", "token-of-another-farm")
+            .current_dir(&stack.directory);
+        Process::spawn(command.args(["farm", "coordinator", "--listen=127.0.0.1:0"]))
+            .wait_for_text("invalid peer certificate");
         let mut command = stack.create_command("declare-lost");
         stack.stop_member(0);
         let output =
