@@ -12,6 +12,11 @@ Test: `nat::closed_connections_do_not_evict_an_idle_one`.
 **In simultaneous hole punching, the first datagram was dropped although its mapping existed on arrival.** The mapping was
 needed at the send, to choose the link. Without one, the link is now that of the gateway's only host or, with `preserve_ports`,
 of the host that has the port bound. The mapping on arrival decides the receiver. If that is another host, the packet waits for the rest of
-that host's latency; an independent test of the first version got it after 11 ms on a link of 200 ms. Its loss and queue remain
-those of the first link. Choosing any host of a larger gateway was
+that host's latency; an independent test of the first version got it after 11 ms on a link of 200 ms. Choosing any host of a larger gateway was
 rejected: a stream to a dead port would fill an unrelated host's link. Test: `nat::mapping_admits_a_datagram_that_was_already_in_flight`.
+
+**Such a packet had the loss, queue and filters of another host's link,** if two hosts had bound its port. The same test found it.
+With several hosts, the packet now crosses no link until its host is known: it waits for each time at which it could reach one
+of them, and keeps its departure time. A copy per host was rejected, because it would fill their queues and appear in the trace
+as both dropped and delivered. It costs one event per such packet and host, and filters see it up to one latency late.
+Test: `nat::datagram_in_flight_has_the_loss_of_the_host_that_gets_its_mapping`.

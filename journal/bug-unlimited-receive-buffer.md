@@ -15,8 +15,11 @@ Over loopback, Linux delivers inside the system call, so what one poll sends can
 datagrams are now counted against the buffer when they are sent. The first version lost 891 of 1,000 although the poll read after
 each send, as an independent test showed, so an attempt to read now resets the count.
 
-**What remains.** A reader that keeps reading never overflows from another host's burst, because reading takes no time unless
-the test sets a packet cost. Any default speed would fail correct programs whose arrivals only rounding made simultaneous.
+**A reader that keeps reading** still never overflowed from another host's burst, because reading takes no time. A default
+speed would fail correct programs whose arrivals only rounding made simultaneous, such as thousands of viewers that start in one
+tick. So the limit is per sender: 2,048 datagrams beyond the buffer in one tick. That number is a judgement, not a measurement:
+at about a microsecond per system call, a larger burst arrives whole only if the reader is never descheduled for milliseconds.
+A `hold` is exempt, because it promises delivery. Smaller bursts overflow only with a packet cost.
 
 **Cost.** A lookup per loopback datagram, and further polls of a reader whose tick exceeds its buffer. Not measured.
 

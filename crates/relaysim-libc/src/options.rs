@@ -29,7 +29,7 @@ const SIMULATED_OPTIONS: &[(OptionKey, Option<SocketOption>, Option<TcpOption>)]
     ((IPPROTO_IPV6, IPV6_V6ONLY), Some(SocketOption::OnlyV6), Some(TcpOption::OnlyV6)),
     ((IPPROTO_IPV6, IPV6_TCLASS), Some(SocketOption::TrafficClass), Some(TcpOption::TrafficClass)),
     ((IPPROTO_IPV6, IPV6_DONTFRAG), Some(SocketOption::DontFragment), None),
-    ((IPPROTO_IPV6, IPV6_UNICAST_HOPS), Some(SocketOption::UnicastHops), None),
+    ((IPPROTO_IPV6, IPV6_UNICAST_HOPS), Some(SocketOption::UnicastHops), Some(TcpOption::UnicastHops)),
     ((IPPROTO_IPV6, IPV6_MULTICAST_HOPS), Some(SocketOption::MulticastHops), None),
     ((IPPROTO_IPV6, IPV6_MULTICAST_LOOP), Some(SocketOption::MulticastLoopV6), None),
     ((IPPROTO_IP, IP_FREEBIND), Some(SocketOption::FreeBind), Some(TcpOption::FreeBind)),
@@ -165,7 +165,9 @@ fn set_network_option(socket: &Socket, key: OptionKey, value: &[u8]) -> io::Resu
             if let Socket::Udp(socket) = socket
                 && matches!(key, (IPPROTO_IP, IP_MTU_DISCOVER) | (IPPROTO_IPV6, IPV6_MTU_DISCOVER))
             {
-                let forbids_fragments = matches!(integer?.cast_signed(), IP_PMTUDISC_DO | IP_PMTUDISC_PROBE);
+                let mode = integer?.cast_signed();
+                socket.set_option(SocketOption::IgnorePathMtu, (mode == IP_PMTUDISC_PROBE).into())?;
+                let forbids_fragments = matches!(mode, IP_PMTUDISC_DO | IP_PMTUDISC_PROBE);
                 socket.set_option(SocketOption::DontFragment, forbids_fragments.into())?;
             }
             let is_enabled = value.iter().any(|&byte| byte != 0);
@@ -255,9 +257,7 @@ fn get_network_option(socket: &Socket, key: OptionKey) -> io::Result<Option<Vec<
             let device = socket.with_settings(|settings| settings.device.clone());
             return Ok(Some(device.map_or(Vec::new(), |name| [name, vec![0]].concat())));
         }
-        (Socket::Udp(socket), (IPPROTO_IP, IP_MTU) | (IPPROTO_IPV6, IPV6_MTU), _) => {
-            if socket.peer_addr()?.ip().to_canonical().is_loopback() { u16::MAX.into() } else { ETH_DATA_LEN }
-        }
+        (Socket::Udp(socket), (IPPROTO_IP, IP_MTU) | (IPPROTO_IPV6, IPV6_MTU), _) => socket.get_path_mtu()?.into(),
         (Socket::Tcp(socket), (IPPROTO_IP, IP_MTU) | (IPPROTO_IPV6, IPV6_MTU), _) => {
             get_path_mtu(&socket.get_info()?, socket.peer_addr()?.ip().to_canonical().is_ipv6()).cast_signed()
         }

@@ -2,7 +2,7 @@
 
 use super::tcp::{TcpSocket, with_live_owner};
 use super::udp::UdpSocket;
-use crate::network::{DescriptorSettings, Errno, FIRST_DESCRIPTOR, SocketKey, TcpReadiness};
+use crate::network::{DescriptorSettings, Device, Errno, FIRST_DESCRIPTOR, SocketKey, TcpReadiness};
 use crate::world::{with_idle_world, with_world};
 use std::fmt::Debug;
 use std::os::fd::RawFd;
@@ -54,12 +54,19 @@ impl Socket {
 
     /// Sets `SO_BINDTODEVICE`. An empty `name` clears it.
     pub fn bind_device(&self, name: &[u8]) -> std::io::Result<()> {
-        let device = match name.split(|&byte| byte == 0).next().unwrap_or_default() {
+        let name = name.split(|&byte| byte == 0).next().unwrap_or_default();
+        let device = match name {
             b"" => None,
-            name @ (b"lo" | b"eth0") => Some(name.to_vec()),
+            b"lo" => Some(Device::Loopback),
+            b"eth0" => Some(Device::Ethernet),
             _ => return Err(Errno::NoDevice.into()),
         };
-        self.with_settings(|settings| settings.device = device);
+        self.with_settings(|settings| settings.device = device.map(|_| name.to_vec()));
+        let (key, owner) = self.get_identity();
+        with_live_owner(owner, |world| match key {
+            SocketKey::Udp(id) => world.network.bind_udp_device(id, device),
+            SocketKey::Tcp(id) => world.network.bind_tcp_device(id, device),
+        })?;
         Ok(())
     }
 

@@ -4,8 +4,11 @@ use crate::executor::IncarnationId;
 use crate::network::{Errno, ReceiveMode, SocketKey, TcpInfo, TcpOption, TcpReadiness, TcpSocketId};
 use crate::outcome::reject_usage;
 use crate::ownership::with_owner;
+use crate::task::blocking::{can_suspend, can_wait};
+use crate::timed_wait::block_thread;
 use crate::world::{World, try_with_world, update_world, with_world};
 use std::fmt::Debug;
+use std::future::poll_fn;
 use std::io;
 use std::io::IoSlice;
 use std::mem::ManuallyDrop;
@@ -128,7 +131,8 @@ impl TcpSocket {
         Ok(seconds.map(|seconds| Duration::from_secs(seconds.into())))
     }
 
-    /// Sets `SO_LINGER`, in whole seconds. With zero, closing resets the connection. Closing never blocks.
+    /// Sets `SO_LINGER`, in whole seconds. With zero, closing resets the connection. Otherwise it blocks the
+    /// thread for at most `duration`, until the peer has acknowledged everything.
     pub fn set_linger(&self, duration: Option<Duration>) -> io::Result<()> {
         let seconds = duration.map(|duration| duration.as_secs().min(i32::MAX as u64) as u32);
         Ok(with_live_owner(self.owner, |world| world.network.set_linger_seconds(self.id, seconds))?)
@@ -142,6 +146,11 @@ impl TcpSocket {
     /// Clears [`TcpReadiness::has_error`], as tokio does when an operation that waited for it would block.
     pub fn clear_error_readiness(&self) {
         _ = with_live_owner(self.owner, |world| world.network.clear_tcp_error_readiness(self.id));
+    }
+
+    /// Sets [`TcpReadiness::is_assumed_readable`].
+    pub fn set_assumed_readable(&self, is_assumed: bool) {
+        _ = with_live_owner(self.owner, |world| world.network.set_tcp_assumed_readable(self.id, is_assumed));
     }
 
     /// Returns the current readiness.
@@ -201,6 +210,8 @@ impl TcpSocket {
                 max_length,
                 copy,
             )?;
+            // A short read shows tokio that the socket is empty.
+            world.network.set_tcp_assumed_readable(self.id, length == max_length);
             world.charge_packet_cost();
             Poll::Ready(Ok(length))
         })?
@@ -245,12 +256,22 @@ impl TcpSocket {
 impl Drop for TcpSocket {
     fn drop(&mut self) {
         let Self { id, owner, .. } = *self;
-        update_world(move |world| {
-            world
-                .network
-                .release_socket(&world.executor, SocketKey::Tcp(id), owner)
-                .then(|| world.network.close_tcp_socket(&mut world.timeline, &mut world.executor, id))
-        });
+        // Returns how long the caller lingers.
+        let close = move |World { network, timeline, executor, .. }: &mut World| {
+            network.release_socket(executor, SocketKey::Tcp(id), owner).then_some(())?;
+            let linger_seconds = network.get_linger_seconds(id);
+            network.close_tcp_socket(timeline, executor, id);
+            linger_seconds.filter(|&seconds| seconds > 0 && executor.get_current_incarnation() == owner)
+        };
+        if !can_suspend() {
+            return update_world(close);
+        }
+        if let Some(seconds) = with_world(close).filter(|_| can_wait() && !std::thread::panicking()) {
+            let end = poll_fn(|context| {
+                with_world(|world| world.network.poll_tcp_close(&mut world.executor, id, context.waker()))
+            });
+            block_thread(end, Some(Duration::from_secs(seconds.into())));
+        }
     }
 }
 

@@ -101,6 +101,11 @@ impl UdpSocket {
         self.with_open_socket(|world| world.network.get_udp_option(self.id, option))?
     }
 
+    /// `IP_MTU`: the MTU towards the peer, as far as the host knows it.
+    pub fn get_path_mtu(&self) -> io::Result<u16> {
+        Ok(self.with_open_socket(|world| world.network.get_known_mtu(world.timeline.clock.now_ns(), self.id))??)
+    }
+
     /// `setsockopt`.
     pub fn set_option(&self, option: SocketOption, value: u32) -> io::Result<()> {
         Ok(self.with_open_socket(|world| world.network.set_udp_option(self.id, option, value))??)

@@ -15,6 +15,21 @@ use std::ops::Range;
 /// Linux's default `ip_local_port_range`.
 const EPHEMERAL_PORTS: Range<u16> = 32768..61000;
 
+/// The value of `SO_BINDTODEVICE`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Device {
+    Loopback,
+    Ethernet,
+}
+
+impl Device {
+    /// Whether a packet to the unicast address `ip` belongs to this device.
+    #[cold]
+    pub(super) fn carries_address(self, ip: IpAddr) -> bool {
+        ip.is_loopback() == (self == Self::Loopback)
+    }
+}
+
 /// The addresses on which a socket receives.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct LocalAddress {
@@ -24,20 +39,32 @@ pub(super) struct LocalAddress {
     pub(super) is_ipv6: bool,
     pub(super) accepts_ipv4: bool,
     pub(super) accepts_ipv6: bool,
-    /// Whether `address` is a broadcast or multicast address, which cannot be a source.
-    pub(super) is_group: bool,
+    pub(super) device: Option<Device>,
 }
 
 impl LocalAddress {
     pub(super) fn wildcard(is_ipv6: bool, only_v6: bool) -> Self {
-        Self { address: None, is_ipv6, accepts_ipv4: !(is_ipv6 && only_v6), accepts_ipv6: is_ipv6, is_group: false }
+        Self { address: None, is_ipv6, accepts_ipv4: !(is_ipv6 && only_v6), accepts_ipv6: is_ipv6, device: None }
+    }
+
+    pub(super) fn with_device_of(self, other: Self) -> Self {
+        Self { device: other.device, ..self }
+    }
+
+    /// Whether the socket's device receives a packet. As in Linux, the source selects the device of a group's packet.
+    #[inline]
+    pub(super) fn accepts_device(self, source: AddressId, destination: AddressId, addresses: &AddressTable) -> bool {
+        self.device.is_none_or(|device| {
+            let ip = addresses.get_ip(destination);
+            device.carries_address(if is_group_address(ip) { addresses.get_ip(source) } else { ip })
+        })
     }
 
     /// Narrows a wildcard to `address`.
     pub(super) fn with_address(self, address: AddressId, addresses: &AddressTable) -> Self {
         let ip = addresses.get_ip(address);
         let (accepts_ipv4, accepts_ipv6) = (ip.is_ipv4(), ip.is_ipv6());
-        Self { address: Some(address), accepts_ipv4, accepts_ipv6, is_group: is_group_address(ip), ..self }
+        Self { address: Some(address), accepts_ipv4, accepts_ipv6, ..self }
     }
 
     #[inline]
@@ -53,11 +80,12 @@ impl LocalAddress {
     pub(super) fn overlaps(self, other: Self) -> bool {
         (self.accepts_ipv4 && other.accepts_ipv4 || self.accepts_ipv6 && other.accepts_ipv6)
             && self.address.zip(other.address).is_none_or(|(first, second)| first == second)
+            && self.device.zip(other.device).is_none_or(|(first, second)| first == second)
     }
 
-    /// Of the sockets that accept a packet, Linux prefers a specific address, then an IPv4 socket.
+    /// Of the sockets that accept a packet, Linux prefers a specific address, then a device, then an IPv4 socket.
     pub(super) fn get_specificity(self) -> u8 {
-        2 * u8::from(self.address.is_some()) + u8::from(!self.is_ipv6)
+        4 * u8::from(self.address.is_some()) + 2 * u8::from(self.device.is_some()) + u8::from(!self.is_ipv6)
     }
 }
 

@@ -36,7 +36,7 @@ pub struct DescriptorSettings {
     pub reports_ipv6_destination: bool,
     /// The same for `IP_RECVTOS` and `IPV6_RECVTCLASS`.
     pub reports_traffic_class: [bool; 2],
-    /// `SO_BINDTODEVICE`. It does not affect delivery.
+    /// The name that `SO_BINDTODEVICE` has set.
     pub device: Option<Vec<u8>>,
     /// The values of options that the network does not interpret, by level and name.
     pub options: BTreeMap<(i32, i32), Vec<u8>>,

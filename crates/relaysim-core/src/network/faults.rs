@@ -18,9 +18,6 @@ use relaysim_model::{
 use std::rc::Rc;
 use std::time::Duration;
 
-/// The bytes that all `hold` faults together can queue, so that a long one cannot exhaust the run's memory.
-const MAX_HELD_SIZE: usize = 64 << 20;
-
 /// A fault on one of its hosts. It is not stored with its peers.
 pub(super) struct ActiveFault {
     index: u32,
@@ -73,7 +70,6 @@ impl PathSet {
 #[derive(Default)]
 pub(super) struct PathFaults {
     active_count: u32,
-    held_size: usize,
     /// The latest peer pattern and its hosts, which all hosts of one fault share.
     latest_peers: Option<(String, Rc<[HostId]>)>,
 }
@@ -83,10 +79,6 @@ impl PathFaults {
     pub(super) fn is_any_active(&self) -> bool {
         self.active_count > 0
     }
-}
-
-fn get_held_size(packet: &Packet) -> usize {
-    size_of::<PacketHeader>() + usize::from(packet.length)
 }
 
 fn check_traffic(fault: &Fault) -> Result<(), String> {
@@ -224,7 +216,6 @@ impl Network {
                 packets.sort_by_key(|packet| (packet.scheduled_ns, packet.send_index));
                 // They arrive now, not at the next tick, where packets that were never held would precede them.
                 for packet in packets {
-                    self.path_faults.held_size -= get_held_size(&packet);
                     self.receive_on_slow_path(timeline, executor, timeline.clock.now_ns(), packet);
                 }
                 self.enqueue_ingress_packets(timeline, executor);
@@ -397,20 +388,16 @@ impl Network {
     }
 
     /// Queues an arriving packet in the first `hold` fault on its path, or returns it if there is none.
-    pub(super) fn hold_packet(&mut self, packet: Packet) -> Result<Option<Packet>, DropReason> {
+    pub(super) fn hold_packet(&mut self, packet: Packet) -> Option<Packet> {
         let hold = [packet.source_host, packet.destination_host].into_iter().find_map(|host| {
             let fault = self.list_packet_faults(host, &packet).find(|fault| matches!(fault.effect, Effect::Hold(_)))?;
             Some((host, fault.index))
         });
-        let Some((host, index)) = hold else { return Ok(Some(packet)) };
-        if self.path_faults.held_size >= MAX_HELD_SIZE {
-            return Err(DropReason::QueueFull);
-        }
-        self.path_faults.held_size += get_held_size(&packet);
+        let Some((host, index)) = hold else { return Some(packet) };
         match self.extensions[host.0 as usize].faults.iter_mut().find(|fault| fault.index == index) {
             Some(ActiveFault { effect: Effect::Hold(packets), .. }) => packets.push(packet),
             _ => unreachable!("fault {index} is an active hold"),
         }
-        Ok(None)
+        None
     }
 }

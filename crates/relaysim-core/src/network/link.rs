@@ -41,7 +41,7 @@ pub(super) struct LinkModel {
     burst_loss: Option<BurstLoss>,
     pub(super) bandwidth: Option<Bandwidth>,
     pub(super) mtu: Option<u16>,
-    drops_fragments: bool,
+    pub(super) drops_fragments: bool,
     corruption_probability: f64,
 }
 

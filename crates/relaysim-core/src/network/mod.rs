@@ -17,6 +17,7 @@ mod extensions;
 mod faults;
 mod filter;
 mod flow;
+mod hop_limit;
 mod host_pattern;
 mod interface;
 mod jitter;
@@ -41,8 +42,10 @@ mod tcp;
 mod transit;
 mod translated_flows;
 mod udp;
+mod unmapped_packets;
 
 pub(crate) use address::is_in_subnet;
+pub(crate) use binding::Device;
 pub use descriptor::DescriptorSettings;
 pub use descriptor::FIRST_DESCRIPTOR;
 pub(crate) use descriptor::SocketKey;
@@ -72,6 +75,8 @@ enum NetworkEvent {
     RecordChange(Box<str>, u64),
     /// The name server sends its response to the query with this header.
     NameResponse(packet::PacketHeader, Box<[u8]>),
+    /// A packet that had no mapping could reach a host behind its gateway now.
+    UnmappedArrival(Packet),
 }
 
 pub(crate) struct Network {
@@ -89,6 +94,7 @@ pub(crate) struct Network {
     packet_streams: link_table::PacketStreams,
     queues: queues::QueueTable,
     overflow: overflow::OverflowTable,
+    overflow_counts: overflow::OverflowCounts,
     /// By host.
     extensions: Vec<extensions::HostExtensions>,
     services: service::ServiceTable,
@@ -102,6 +108,8 @@ pub(crate) struct Network {
     descriptor_limits: descriptor_limit::DescriptorLimits,
     /// Whether the bandwidth queues of this seed signal congestion with ECN.
     marks_congestion: bool,
+    /// Whether a socket has had a TTL that can expire.
+    has_low_hop_limit: bool,
     /// The netlink sockets of each host that wait for a change of its addresses.
     address_watchers: FxHashMap<HostId, crate::executor::WaiterList>,
     udp: udp::UdpTable,
@@ -119,6 +127,8 @@ impl Network {
         Self {
             seed,
             branch_key: 0,
+            has_low_hop_limit: false,
+            overflow_counts: Default::default(),
             interfaces: Vec::new(),
             arrivals: arrivals::ArrivalQueue::new(),
             packet_observer: Default::default(),
@@ -171,6 +181,11 @@ impl Network {
             NetworkEvent::Departure(key) => {
                 self.arrivals.accepts_due_packets = true;
                 self.forward_departures(timeline, executor, key);
+                self.arrivals.accepts_due_packets = false;
+            }
+            NetworkEvent::UnmappedArrival(packet) => {
+                self.arrivals.accepts_due_packets = true;
+                self.await_mapping(timeline, packet);
                 self.arrivals.accepts_due_packets = false;
             }
             NetworkEvent::NameResponse(query, response) => self.send_name_response(timeline, &query, &response),

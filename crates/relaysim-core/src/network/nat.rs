@@ -298,19 +298,37 @@ impl Network {
     ///
     /// The mapping can appear while the packet is in flight, so without one this is the host that is likely to get it.
     pub(super) fn predict_private_host(&self, gateway: &Gateway, header: &PacketHeader) -> Option<HostId> {
-        let has_port = |&host: &HostId| match header.protocol {
-            Protocol::Tcp => self.tcp.is_port_bound(host, header.destination_port),
-            _ => self.udp.is_port_bound(host, header.destination_port),
-        };
         let find_likely_host = || match gateway.hosts[..] {
             [host] => Some(host),
-            _ if gateway.settings.preserves_ports => gateway.hosts.iter().copied().find(has_port),
+            _ if gateway.settings.preserves_ports => self.list_hosts_with_port(gateway, header).next(),
             _ => None,
         };
         gateway
             .find_mapped_host(header, header.scheduled_ns)
             .or_else(find_likely_host)
             .or_else(|| gateway.find_mapped_host(header, 0))
+    }
+
+    /// Lists the hosts of `gateway` that have bound the destination port of a packet.
+    pub(super) fn list_hosts_with_port(
+        &self,
+        gateway: &Gateway,
+        header: &PacketHeader,
+    ) -> impl Iterator<Item = HostId> {
+        gateway.hosts.iter().copied().filter(|&host| match header.protocol {
+            Protocol::Tcp => self.tcp.is_port_bound(host, header.destination_port),
+            _ => self.udp.is_port_bound(host, header.destination_port),
+        })
+    }
+
+    /// Whether a packet is addressed to a port that has no mapping, and that any of several hosts can get.
+    #[inline]
+    pub(super) fn is_private_host_undecided(&self, header: &PacketHeader) -> bool {
+        self.nat.find_gateway(header.destination_address).is_some_and(|gateway| {
+            gateway.settings.preserves_ports
+                && gateway.hosts.len() > 1
+                && gateway.find_mapped_host(header, header.scheduled_ns).is_none()
+        })
     }
 
     pub(crate) fn is_behind_nat(&self, host: HostId) -> bool {

@@ -5,16 +5,47 @@
 
 use super::packet::Packet;
 use super::transit::record_drop;
-use super::{Network, SocketKey};
+use super::{Network, SocketId, SocketKey};
 use crate::executor::Executor;
 use crate::timeline::Timeline;
-use relaysim_model::DropReason;
+use relaysim_model::{DropReason, HostId};
+use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, VecDeque};
 
 /// Empty between instants.
 pub(super) type OverflowTable = BTreeMap<SocketKey, VecDeque<Packet>>;
 
+/// The datagrams of one host for which a reader can make room within an instant. That many system calls take
+/// milliseconds, during which no real reader can count on keeping its processor.
+const MAX_OVERFLOW_COUNT: u32 = 2048;
+
+/// The datagrams that each host has sent beyond the buffer of each socket, at the instant `time_ns`.
+#[derive(Default)]
+pub(super) struct OverflowCounts {
+    time_ns: u64,
+    counts: FxHashMap<(SocketId, HostId), u32>,
+}
+
 impl Network {
+    /// Counts a datagram that does not fit the buffer of `socket`, and returns whether the reader may still make room for it.
+    ///
+    /// A `hold` delivers all of its packets, and over loopback the reader runs between the sender's polls.
+    #[cold]
+    pub(super) fn admit_overflow(&mut self, timeline: &Timeline, socket: SocketId, packet: &Packet) -> bool {
+        let clock = &timeline.clock;
+        let was_held = clock.round_up_to_tick(packet.scheduled_ns) < clock.get_current_tick();
+        if was_held || packet.source_host == packet.destination_host {
+            return true;
+        }
+        let OverflowCounts { time_ns, counts } = &mut self.overflow_counts;
+        if std::mem::replace(time_ns, clock.now_ns()) != clock.now_ns() {
+            counts.clear();
+        }
+        let count = counts.entry((socket, packet.source_host)).or_default();
+        *count += 1;
+        *count <= MAX_OVERFLOW_COUNT
+    }
+
     #[cold]
     pub(super) fn defer_overflow(&mut self, socket: SocketKey, packet: Packet) {
         self.overflow.entry(socket).or_default().push_back(packet);

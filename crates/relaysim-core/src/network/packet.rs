@@ -67,6 +67,8 @@ pub(crate) struct PacketHeader {
     pub(super) mode: PacketMode,
     /// The DSCP and the ECN codepoint of a datagram.
     pub(super) traffic_class: u8,
+    /// The TTL, or `u8::MAX` if that cannot expire.
+    pub(super) hop_limit: u8,
     /// It is ignored in a copy of the header.
     pub(super) storage: PayloadStorage,
 }
@@ -93,6 +95,7 @@ impl PacketHeader {
             protocol,
             mode: PacketMode::Unicast,
             traffic_class: 0,
+            hop_limit: u8::MAX,
             storage: PayloadStorage::Inline,
         }
     }

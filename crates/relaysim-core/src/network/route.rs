@@ -2,7 +2,7 @@
 
 use super::Network;
 use super::address::{AddressTable, InternedAddress, is_broadcast, is_group_address};
-use super::binding::LocalAddress;
+use super::binding::{Device, LocalAddress};
 use super::errno::Errno;
 use super::packet::PacketHeader;
 use super::tcp::WIRE_HEADER_LENGTH;
@@ -84,13 +84,19 @@ impl Network {
         Ok(())
     }
 
-    /// The MTU of the link that the TCP segments on `route` cross now or after its fault, if it has one.
-    pub(super) fn get_path_mtu(&mut self, route: Route, now_ns: u64) -> Option<u16> {
-        let mut header = PacketHeader { scheduled_ns: now_ns, ..PacketHeader::new(Protocol::Tcp, 0) };
+    /// Returns the header of a packet that leaves on `route` at `now_ns`, if it crosses a link.
+    pub(super) fn create_routed_header(&self, protocol: Protocol, route: Route, now_ns: u64) -> Option<PacketHeader> {
+        let mut header = PacketHeader { scheduled_ns: now_ns, ..PacketHeader::new(protocol, 0) };
         (header.source_address, header.source_port) = (route.source.address, route.source.port);
         (header.destination_address, header.destination_port) = (route.destination.address, route.destination.port);
         header.source_host = route.source_host;
         header.destination_host = self.find_destination_host(&header).ok().filter(|_| !self.is_local_route(route))?;
+        Some(header)
+    }
+
+    /// The MTU of the link that the TCP segments on `route` cross now or after its fault, if it has one.
+    pub(super) fn get_path_mtu(&mut self, route: Route, now_ns: u64) -> Option<u16> {
+        let header = self.create_routed_header(Protocol::Tcp, route, now_ns)?;
         let fault_mtu = self.find_fault_link(&header).and_then(|(link, _)| link.mtu);
         fault_mtu.into_iter().chain(self.get_link_settings(header.source_host, header.destination_host).mtu).min()
     }
@@ -124,9 +130,15 @@ impl Network {
             cold_path();
             return Err(Errno::NetworkUnreachable);
         }
-        let bound_address = local.address.filter(|_| !local.is_group);
+        // A broadcast or multicast address cannot be a source.
+        let bound_address = local.address.filter(|&address| !is_group_address(self.addresses.get_ip(address)));
         let is_bound_to_loopback = bound_address.is_some_and(|address| self.addresses.get_ip(address).is_loopback());
-        let (source_address, target) = if ip.is_loopback() || ip.is_unspecified() || is_bound_to_loopback {
+        let (source_address, target) = if let Some(device) = local.device
+            && !ip.is_unspecified()
+            && !device.carries_address(ip)
+        {
+            self.find_route_on_wrong_device(timeline, device, ip)?
+        } else if ip.is_loopback() || ip.is_unspecified() || is_bound_to_loopback {
             cold_path();
             self.find_loopback_route(timeline, host, bound_address, ip)?
         } else {
@@ -172,6 +184,23 @@ impl Network {
         })
     }
 
+    /// Returns the source address and the destination, for an `ip` that is not on `device`.
+    ///
+    /// Linux sends an IPv4 packet on that device, where only a group can receive it.
+    #[cold]
+    fn find_route_on_wrong_device(
+        &mut self,
+        timeline: &mut Timeline,
+        device: Device,
+        ip: IpAddr,
+    ) -> Result<(AddressId, InternedAddress), Errno> {
+        if ip.is_ipv6() && !(device == Device::Loopback && ip.is_multicast()) {
+            return Err(Errno::NetworkUnreachable);
+        }
+        let [source, id] = [get_localhost(ip), ip].map(|ip| self.intern_address(timeline, ip).id);
+        Ok((source, InternedAddress { id, owner: HostId::NONE }))
+    }
+
     /// Returns the source address and the destination, where either is a loopback or unspecified address.
     #[inline(never)]
     fn find_loopback_route(
@@ -181,7 +210,7 @@ impl Network {
         bound_address: Option<AddressId>,
         ip: IpAddr,
     ) -> Result<(AddressId, InternedAddress), Errno> {
-        let localhost = if ip.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() };
+        let localhost = get_localhost(ip);
         let source_address = bound_address.unwrap_or_else(|| self.intern_address(timeline, localhost).id);
         let ip = match ip {
             IpAddr::V4(Ipv4Addr::UNSPECIFIED) => self.addresses.get_ip(source_address),
@@ -201,6 +230,11 @@ impl Network {
     pub(super) fn to_socket_address(&self, endpoint: Endpoint, is_ipv6_socket: bool) -> SocketAddr {
         self.addresses.to_socket_address(endpoint, is_ipv6_socket)
     }
+}
+
+/// Returns the loopback address of the family of `ip`.
+fn get_localhost(ip: IpAddr) -> IpAddr {
+    if ip.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() }
 }
 
 impl AddressTable {

@@ -38,6 +38,9 @@ impl Network {
                 self.flows.record_packet(header.get_flow(), packet);
             }
             self.check_interface(source)?;
+            if self.has_low_hop_limit {
+                header.hop_limit = self.find_hop_limit(header);
+            }
             if self.find_send_error(header.get_flow_protocol(), route).is_some() {
                 return Err(DropReason::SendError);
             }
@@ -48,7 +51,7 @@ impl Network {
         Ok(is_local)
     }
 
-    /// Applies the stages between the source's queue and the filters, and sets `destination_host` to an existing host.
+    /// Applies the source's gateway and routing, and sets `destination_host` to an existing host.
     fn route_packet(
         &mut self,
         timeline: &mut Timeline,
@@ -63,10 +66,7 @@ impl Network {
             }
             self.redirect_packet(header, self.find_destination_host(header)?);
         }
-        if [source, header.destination_host].iter().any(|&host| self.get_extensions(host).tracks_flows) {
-            self.flows.record_packet(header.get_flow(), packet);
-        }
-        if self.has_faults(header) { self.check_path(header, false) } else { Ok(()) }
+        Ok(())
     }
 
     /// Passes a packet through the gateway of its source, if it leaves that gateway's private network.
@@ -84,6 +84,7 @@ impl Network {
         if self.list_host_effects(header.source_host).any(|effect| matches!(effect, Effect::NatOutage)) {
             return Err(DropReason::NoNatMapping);
         }
+        header.decrement_hop_limit()?;
         let is_ipv4 = self.addresses.is_ipv4(header.source_address);
         self.nat.get_gateway_mut(gateway).translate_source(header, is_ipv4, tcp_flags, now_ns)
     }
@@ -138,6 +139,19 @@ impl Network {
         let result = self.route_packet(timeline, &mut header, &packet);
         let packet = packet.with_header(header);
         match result {
+            Ok(()) if self.is_private_host_undecided(&header) => self.await_mapping(timeline, packet),
+            Ok(()) => self.transmit_to_host(timeline, packet),
+            Err(reason) => record_drop(timeline, &header, reason),
+        }
+    }
+
+    /// Continues with a packet that has been routed.
+    pub(super) fn transmit_to_host(&mut self, timeline: &mut Timeline, packet: Packet) {
+        let header = *packet;
+        if [header.source_host, header.destination_host].iter().any(|&host| self.get_extensions(host).tracks_flows) {
+            self.flows.record_packet(header.get_flow(), &packet);
+        }
+        match if self.has_faults(&header) { self.check_path(&header, false) } else { Ok(()) } {
             Ok(()) if self.is_loopback(&header) => self.schedule_transit(timeline, packet, Default::default()),
             Ok(()) if self.has_matching_filter(&header) => self.filters.enqueue_packet(packet),
             Ok(()) => self.transmit_over_link(timeline, packet, 0),
@@ -147,7 +161,7 @@ impl Network {
 
     /// Returns the link that a packet crosses now, and the index of a fault that has its own queues.
     #[inline]
-    fn find_packet_link(&mut self, header: &PacketHeader) -> (LinkModel, Option<u32>) {
+    pub(super) fn find_packet_link(&mut self, header: &PacketHeader) -> (LinkModel, Option<u32>) {
         let fault_link = self.path_faults.is_any_active().then(|| self.find_fault_link(header)).flatten();
         fault_link.unwrap_or_else(|| (*self.get_configured_link(header.source_host, header.destination_host), None))
     }
@@ -159,7 +173,7 @@ impl Network {
         self.links.get_model(link_index)
     }
 
-    fn get_latency_ns(&mut self, header: &PacketHeader) -> u64 {
+    pub(super) fn get_latency_ns(&mut self, header: &PacketHeader) -> u64 {
         let pair_rng = self
             .links
             .create_pair_rng(self.get_interface(header.source_host), self.get_interface(header.destination_host));
@@ -309,13 +323,14 @@ impl Network {
         let host = header.destination_host;
         if !is_loopback && self.has_faults(&header) {
             self.check_path(&header, true)?;
-            let Some(unheld_packet) = self.hold_packet(packet)? else { return Ok(()) };
+            let Some(unheld_packet) = self.hold_packet(packet) else { return Ok(()) };
             packet = unheld_packet;
         }
         if let Some(gateway) = self.find_host_gateway(host)
             && (self.find_host_gateway(header.source_host) != Some(gateway)
                 || self.nat.find_gateway(header.destination_address).is_some())
         {
+            header.decrement_hop_limit()?;
             self.nat.get_gateway_mut(gateway).translate_destination(&mut header, packet.get_tcp_flags(), now_ns)?;
         }
         let Some(limit) = self.find_host_bandwidth(host).filter(|_| !is_loopback) else {

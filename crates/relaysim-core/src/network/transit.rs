@@ -69,6 +69,7 @@ impl Network {
             protocol,
             mode: PacketMode::Unicast,
             traffic_class: 0,
+            hop_limit: u8::MAX,
             storage: PayloadStorage::Inline,
         }
     }

@@ -87,7 +87,7 @@ macro_rules! define_device_access {
                 Ok(get_socket(self).with_settings(|settings| settings.device.clone()))
             }
 
-            /// Sets `SO_BINDTODEVICE` to `lo` or `eth0`. It does not affect delivery.
+            /// Sets `SO_BINDTODEVICE` to `lo` or `eth0`.
             pub fn bind_device(&self, interface: Option<&[u8]>) -> io::Result<()> {
                 get_socket(self).bind_device(interface.unwrap_or_default())
             }

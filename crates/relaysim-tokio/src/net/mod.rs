@@ -1,12 +1,14 @@
 //! Sockets and name lookup on the simulated network.
 
-/// Defines `async_io` on a socket type that has a `ready` method.
+/// Defines `async_io` on a socket type that has a `ready` method. The method `$record_read` sees the result of a read.
 #[cfg(feature = "net")]
 macro_rules! define_async_io {
-    () => {
+    ($($record_read:ident)?) => {
         /// As in tokio, the readiness for an error lasts until an operation with that interest would block.
         fn run_io<R>(&self, interest: Interest, operation: impl FnOnce() -> io::Result<R>) -> io::Result<R> {
-            operation().inspect_err(|error| {
+            let result = operation();
+            $(let result = if interest.is_readable() { self.$record_read(result) } else { result };)?
+            result.inspect_err(|error| {
                 if interest.is_error() && error.kind() == io::ErrorKind::WouldBlock {
                     self.socket.clear_error_readiness();
                 }

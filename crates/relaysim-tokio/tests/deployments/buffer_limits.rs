@@ -136,3 +136,45 @@ fn loopback_loses_nothing_if_the_sending_poll_also_reads() {
         });
     });
 }
+
+/// Each of `sender_count` hosts sends `count` datagrams at once, to a reader that must get `expected_count` in all.
+fn set_up_bursts(sim: &mut Sim, sender_count: usize, (count, length): (usize, usize), expected_count: usize) {
+    for index in 0..sender_count {
+        sim.add_client(format!("sender-{index}"), async move {
+            let (socket, payload) = (connect_udp("receiver:7000").await?, vec![0; length]);
+            (0..count).try_for_each(|_| socket.try_send(&payload).map(drop))
+        });
+    }
+    sim.add_client("receiver", async move {
+        let (socket, mut received_count) = (UdpSocket::bind("0.0.0.0:7000").await?, 0);
+        while timeout(secs(1), socket.recv(&mut [0])).await.is_ok() {
+            received_count += 1;
+        }
+        assert_eq!(received_count, expected_count);
+        OK
+    });
+}
+
+#[test]
+fn burst_from_another_host_can_overflow_a_busy_reader() {
+    assert_passes_on_default_link(|sim| set_up_bursts(sim, 1, (5000, 1200), 109 + 2048));
+}
+
+#[test]
+fn busy_reader_loses_nothing_of_many_senders_or_a_paced_link() {
+    assert_passes_on_default_link(|sim| set_up_bursts(sim, 50, (100, 1200), 5000));
+    assert_seeds_pass(|sim| {
+        set_up_bursts(sim, 1, (5000, 1200), 5000);
+        sim.set_link("*", "*", create_link().bandwidth(10_000_000_000, 8 << 20));
+    });
+}
+
+#[test]
+fn hold_delivers_any_number_of_packets_and_bytes() {
+    for burst @ (count, _) in [(1200, 60_000), (5000, 100)] {
+        assert_seeds_pass(|sim| {
+            set_up_bursts(sim, 1, burst, count);
+            sim.schedule_fault(ms(0), Fault::hold("sender-0", "receiver", ms(100)));
+        });
+    }
+}

@@ -5,7 +5,6 @@ extern crate relaysim_tokio as tokio;
 mod address_changes;
 mod buffer_limits;
 mod incidents;
-mod missing_outcomes;
 mod nat;
 mod overlapping_faults;
 mod packet_cost;
@@ -13,6 +12,7 @@ mod profile_limits;
 mod queue_model;
 mod queues;
 mod services;
+mod socket_options;
 mod tcp_under_faults;
 mod traffic;
 mod transfers;
@@ -98,7 +98,10 @@ impl Reply {
 
 /// Answers each datagram and each byte of a connection with a [`Reply`].
 async fn run_reflector(name: &'static str, address: impl ToSocketAddrs + Copy) -> io::Result<()> {
-    let (socket, listener) = (UdpSocket::bind(address).await?, TcpListener::bind(address).await?);
+    reflect_on_sockets(name, UdpSocket::bind(address).await?, TcpListener::bind(address).await?).await
+}
+
+async fn reflect_on_sockets(name: &'static str, socket: UdpSocket, listener: TcpListener) -> io::Result<()> {
     tokio::spawn(async move {
         while let Ok((_, source)) = socket.recv_from(&mut [0]).await {
             drop(socket.send_to(format!("{name} {source}").as_bytes(), source).await);

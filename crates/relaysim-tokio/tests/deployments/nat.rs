@@ -112,13 +112,14 @@ fn mapping_admits_a_datagram_that_was_already_in_flight() {
     assert_passes_on_default_link(|sim| set_up_hole_punch(sim, false));
 }
 
-/// Two hosts of one gateway bind one port, and the second gets the mapping while a datagram is in flight to it over `link`.
+/// Two hosts of one gateway bind one port, and the second gets the mapping while a datagram is in flight to it over `links[1]`.
 /// Returns the time that the datagram took.
-fn measure_transit_to_second_host(link: Link) -> Option<Duration> {
+fn measure_transit_to_second_host(links: [Link; 2]) -> Option<Duration> {
     let transit_time = Rc::new(std::cell::Cell::new(None));
     let summary = run_seed(0, |sim| {
         sim.set_link("*", "*", create_link());
-        sim.set_link("peer", "viewer-1", link);
+        sim.set_link("peer", "viewer-0", links[0]);
+        sim.set_link("peer", "viewer-1", links[1]);
         add_reflector(sim, "viewer-0");
         let public_ip = sim.add_nat("viewer-*", Nat::new(NatType::PortRestricted).preserve_ports(true));
         sim.add_client("peer", async move {
@@ -140,12 +141,16 @@ fn measure_transit_to_second_host(link: Link) -> Option<Duration> {
 
 #[test]
 fn datagram_in_flight_takes_the_latency_of_the_host_that_gets_its_mapping() {
-    assert_eq!(measure_transit_to_second_host(Link::new().latency(ms(200)..=ms(200))), Some(ms(200)));
+    assert_eq!(measure_transit_to_second_host([create_link(), Link::new().latency(ms(200)..=ms(200))]), Some(ms(200)));
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG link-of-sibling-host:")]
 fn datagram_in_flight_has_the_loss_of_the_host_that_gets_its_mapping() {
-    let transit_time = measure_transit_to_second_host(create_link().loss(1.0));
-    assert!(transit_time.is_none(), "KNOWN BUG link-of-sibling-host: it arrived after {transit_time:?}");
+    let transit_time = measure_transit_to_second_host([create_link(), create_link().loss(1.0)]);
+    assert_eq!(transit_time, None);
+    for sibling_link in
+        [create_link().loss(1.0), Link::new().latency(ms(200)..=ms(200)), create_link().bandwidth(1000, 100)]
+    {
+        assert_eq!(measure_transit_to_second_host([sibling_link, create_link()]), Some(ms(10)));
+    }
 }

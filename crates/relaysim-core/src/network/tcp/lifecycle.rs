@@ -117,6 +117,10 @@ impl Network {
         previous_state: State,
     ) {
         let socket = self.tcp.socket_mut(id);
+        if socket.connection.is_orphan {
+            // A `close` that lingers.
+            socket.writers.wake_all(executor);
+        }
         if let Some(listener) = socket.parent.take_if(|_| !socket.connection.is_connecting()) {
             self.finish_passive_open(timeline, executor, id, listener);
         }

@@ -48,8 +48,10 @@ pub enum TcpOption {
     SendBufferSize,
     /// `SO_RCVBUF`. The value that is set is doubled, and disables tuning.
     ReceiveBufferSize,
-    /// `IP_TTL`. It does not affect delivery.
+    /// `IP_TTL`. Each NAT gateway is a hop.
     Ttl,
+    /// `IPV6_UNICAST_HOPS`.
+    UnicastHops,
     /// `IP_TOS`. It does not affect delivery.
     Tos,
     /// `IPV6_TCLASS`. It does not affect delivery.
@@ -72,6 +74,7 @@ impl Default for TcpOptions {
         values[TcpOption::KeepAliveIntervalSeconds as usize] = 75;
         values[TcpOption::KeepAliveProbeCount as usize] = 9;
         values[TcpOption::Ttl as usize] = 64;
+        values[TcpOption::UnicastHops as usize] = 64;
         Self { values, linger_seconds: None }
     }
 }
@@ -109,6 +112,7 @@ impl TcpOptions {
             TcpOption::SendBufferSize => SocketOption::SendBufferSize.convert_value(value).ok(),
             TcpOption::ReceiveBufferSize => SocketOption::ReceiveBufferSize.convert_value(value).ok(),
             TcpOption::Ttl => SocketOption::Ttl.convert_value(value).ok(),
+            TcpOption::UnicastHops => SocketOption::UnicastHops.convert_value(value).ok(),
             // TCP, not the process, controls the ECN codepoint.
             TcpOption::Tos => Some(SocketOption::Tos.convert_value(value)? & !u32::from(ECN_MASK)),
             TcpOption::TrafficClass => Some(SocketOption::TrafficClass.convert_value(value)? & !u32::from(ECN_MASK)),

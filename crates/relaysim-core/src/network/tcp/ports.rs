@@ -7,7 +7,7 @@ use super::options::TcpOption;
 use super::{ConnectionKey, TcpSocketId, TcpTable};
 use crate::executor::Executor;
 use crate::network::Network;
-use crate::network::binding::{LocalAddress, PortTable};
+use crate::network::binding::{Device, LocalAddress, PortTable};
 use crate::network::errno::Errno;
 use crate::network::route::Route;
 use crate::timeline::Timeline;
@@ -116,7 +116,7 @@ impl Network {
         address: SocketAddr,
     ) -> Result<(), Errno> {
         let socket = self.tcp.socket(id);
-        let (host, owner) = (socket.route.source_host, socket.owner);
+        let (host, owner, unbound) = (socket.route.source_host, socket.owner, socket.local);
         if address.is_ipv6() && !socket.local.is_ipv6 {
             return Err(Errno::AddressFamilyNotSupported);
         }
@@ -124,8 +124,9 @@ impl Network {
             return Err(Errno::InvalidArgument);
         }
         let is_free_bind = socket.connection.options.is_enabled(TcpOption::FreeBind);
-        let local =
-            self.resolve_local_address(timeline, host, address.ip(), !socket.local.accepts_ipv4, is_free_bind)?;
+        let local = self
+            .resolve_local_address(timeline, host, address.ip(), !unbound.accepts_ipv4, is_free_bind)?
+            .with_device_of(unbound);
         let binding = self.tcp.create_binding(id, local, false);
         let conflicts = |other: &Binding| match address.port() {
             0 => local.overlaps(other.local),
@@ -136,6 +137,15 @@ impl Network {
         });
         self.tcp.insert_binding(id, binding, port.ok_or(Errno::AddressInUse)?);
         Ok(())
+    }
+
+    pub(crate) fn bind_tcp_device(&mut self, id: TcpSocketId, device: Option<Device>) {
+        let socket = self.tcp.socket_mut(id);
+        socket.local.device = device;
+        // The binding of an accepted socket is its listener's.
+        if let Some(binding_id) = socket.binding.filter(|_| socket.connection.state == State::Unconnected) {
+            self.tcp.bindings.entries[binding_id.0 as usize].local.device = device;
+        }
     }
 
     /// Completes the source of `route` for `connect`, so that its four-tuple is unique, and binds the socket to it.
@@ -177,6 +187,9 @@ impl Network {
         let bindings = self.tcp.bindings.list_bindings(route.source_host, route.source.port);
         let candidates = bindings
             .filter(|(_, binding)| binding.local.accepts(route.source.address, &self.addresses))
+            .filter(|(_, binding)| {
+                binding.local.accepts_device(route.destination.address, route.source.address, &self.addresses)
+            })
             .filter_map(|(_, binding)| Some((binding.local.get_specificity(), binding.listener?)));
         let (max_specificity, _) = candidates.clone().max()?;
         let group: SmallVec<[_; 4]> = candidates.filter(|&(specificity, _)| specificity == max_specificity).collect();

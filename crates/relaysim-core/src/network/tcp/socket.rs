@@ -1,18 +1,35 @@
 //! The system calls of a TCP socket.
 
-use super::TcpSocketId;
-use super::connection::{Connection, TcpInfo, TcpReadiness};
+use super::connection::{Connection, State, TcpInfo, TcpReadiness};
 use super::options::TcpOption;
+use super::{ConnectionKey, TcpSocketId, TcpTable};
 use crate::executor::{Executor, IncarnationId};
 use crate::network::Network;
 use crate::network::binding::LocalAddress;
 use crate::network::errno::Errno;
+use crate::network::route::Route;
 use crate::network::udp::ReceiveMode;
 use crate::timeline::Timeline;
 use std::io;
 use std::io::IoSlice;
 use std::net::SocketAddr;
 use std::task::{Poll, Waker, ready};
+
+impl TcpTable {
+    /// Whether data, a FIN or a reset is in flight to a socket over loopback. On Linux, a read would already find it.
+    fn awaits_loopback_segment(&self, id: TcpSocketId) -> bool {
+        let super::SocketState { connection, route, .. } = self.socket(id);
+        let key = ConnectionKey::new(Route { source: route.destination, destination: route.source, ..*route });
+        route.source_host == route.destination_host
+            && self.connections.get(&key).is_none_or(|&peer| connection.lags_behind(&self.socket(peer).connection))
+    }
+
+    /// Returns the TTL of the connection whose outgoing route is `route`.
+    pub(in crate::network) fn find_hop_limit(&self, route: Route, is_ipv4: bool) -> Option<u32> {
+        let options = &self.socket(*self.connections.get(&ConnectionKey::new(route))?).connection.options;
+        Some(options.get(if is_ipv4 { TcpOption::Ttl } else { TcpOption::UnicastHops }))
+    }
+}
 
 impl Network {
     pub(crate) fn open_tcp_socket(&mut self, executor: &Executor, owner: IncarnationId, is_ipv6: bool) -> TcpSocketId {
@@ -93,7 +110,7 @@ impl Network {
     pub(crate) fn get_tcp_option(&self, id: TcpSocketId, option: TcpOption) -> io::Result<u32> {
         let socket = self.tcp.socket(id);
         match option {
-            TcpOption::OnlyV6 | TcpOption::TrafficClass if !socket.local.is_ipv6 => {
+            TcpOption::OnlyV6 | TcpOption::TrafficClass | TcpOption::UnicastHops if !socket.local.is_ipv6 => {
                 Err(Errno::OperationNotSupported.into())
             }
             _ => Ok(socket.connection.get_option(option)),
@@ -110,11 +127,12 @@ impl Network {
     ) -> Result<(), Errno> {
         let socket = self.tcp.socket_mut(id);
         match option {
-            TcpOption::OnlyV6 | TcpOption::TrafficClass if !socket.local.is_ipv6 => {
+            TcpOption::OnlyV6 | TcpOption::TrafficClass | TcpOption::UnicastHops if !socket.local.is_ipv6 => {
                 return Err(Errno::OptionNotAvailable);
             }
             TcpOption::OnlyV6 if socket.route.source.port != 0 => return Err(Errno::InvalidArgument),
-            TcpOption::OnlyV6 => socket.local = LocalAddress::wildcard(true, value != 0),
+            TcpOption::OnlyV6 => socket.local = LocalAddress::wildcard(true, value != 0).with_device_of(socket.local),
+            TcpOption::Ttl | TcpOption::UnicastHops => self.register_hop_limit(value),
             _ => {}
         }
         self.update_connection(timeline, executor, id, |connection, effects| {
@@ -128,6 +146,23 @@ impl Network {
 
     pub(crate) fn set_linger_seconds(&mut self, id: TcpSocketId, seconds: Option<u32>) {
         self.tcp.socket_mut(id).connection.options.linger_seconds = seconds;
+    }
+
+    /// Waits until the peer has acknowledged the FIN of a socket that has been closed, or the connection has ended.
+    pub(crate) fn poll_tcp_close(&mut self, executor: &mut Executor, id: TcpSocketId, waker: &Waker) -> Poll<()> {
+        let Some(socket) = self.tcp.sockets.get_mut(id.0 as usize).filter(|socket| {
+            socket.connection.is_orphan
+                && matches!(socket.connection.state, State::FinWait1 | State::Closing | State::LastAck)
+        }) else {
+            return Poll::Ready(());
+        };
+        socket.writers.register(executor, waker);
+        Poll::Pending
+    }
+
+    #[inline]
+    pub(crate) fn set_tcp_assumed_readable(&mut self, id: TcpSocketId, is_assumed: bool) {
+        self.tcp.socket_mut(id).connection.is_assumed_readable = is_assumed;
     }
 
     pub(crate) fn get_tcp_info(&self, timeline: &Timeline, id: TcpSocketId) -> TcpInfo {
@@ -146,7 +181,9 @@ impl Network {
     }
 
     pub(crate) fn get_tcp_readiness(&self, id: TcpSocketId) -> TcpReadiness {
-        self.tcp.socket(id).connection.get_readiness()
+        let mut readiness = self.tcp.socket(id).connection.get_readiness();
+        readiness.is_assumed_readable = readiness.is_assumed_readable && !self.tcp.awaits_loopback_segment(id);
+        readiness
     }
 
     pub(crate) fn poll_tcp_readiness(
@@ -156,8 +193,8 @@ impl Network {
         waker: &Waker,
         is_expected: impl FnOnce(TcpReadiness) -> bool,
     ) -> Poll<io::Result<TcpReadiness>> {
+        let readiness = self.get_tcp_readiness(id);
         let socket = self.tcp.socket_mut(id);
-        let readiness = socket.connection.get_readiness();
         if is_expected(readiness) {
             return executor.poll_budget(waker).map(|()| Ok(readiness));
         }
@@ -175,6 +212,7 @@ impl Network {
     pub(crate) fn poll_tcp_readable(&mut self, executor: &mut Executor, id: TcpSocketId, waker: &Waker) -> Poll<()> {
         let socket = self.tcp.socket_mut(id);
         if !socket.connection.get_readiness().is_readable {
+            socket.connection.is_assumed_readable = false;
             socket.readers.register(executor, waker);
             return Poll::Pending;
         }

@@ -5,6 +5,7 @@ mod icmp;
 mod name_server;
 mod offload;
 mod options;
+mod path_mtu;
 mod receive;
 mod send;
 mod send_buffer;
@@ -58,6 +59,8 @@ struct SocketState {
     /// Why no send can succeed: the buffer is full, or the socket is shut down.
     send_error: Option<Errno>,
     send_mode: PacketMode,
+    /// `IP_PMTUDISC_PROBE`.
+    ignores_path_mtu: bool,
     /// `IP_TOS` and `IPV6_TCLASS`.
     traffic_classes: [u8; 2],
     /// `UDP_SEGMENT`.
@@ -110,6 +113,7 @@ pub(super) struct UdpTable {
     options: FxHashMap<SocketId, FxHashMap<SocketOption, u32>>,
     memberships: group::Memberships,
     icmp_limits: icmp::RateLimits,
+    mtu_discoveries: path_mtu::DiscoveryTimes,
     /// The sender of the datagram that is being transmitted, until its send buffer has been charged.
     pub(super) sending_socket: Option<SocketId>,
     offload_policy: offload::OffloadPolicy,
@@ -214,6 +218,7 @@ impl Network {
             has_error_readiness: false,
             send_error: None,
             send_mode: PacketMode::Unicast,
+            ignores_path_mtu: false,
             traffic_classes: [0; 2],
             segment_size: 0,
             has_receive_offload: false,
@@ -295,6 +300,7 @@ impl Network {
     fn accepts_datagram(&self, socket: SocketId, header: &PacketHeader) -> bool {
         let state = self.udp.socket(socket);
         state.local.accepts(header.destination_address, &self.addresses)
+            && state.local.accepts_device(header.source_address, header.destination_address, &self.addresses)
             && state.connection.is_none_or(|route| route.destination == header.source())
     }
 
@@ -388,7 +394,10 @@ impl Network {
         let state = self.udp.socket(socket);
         if state.queued_size >= state.receive_buffer_size || self.overflow.contains_key(&SocketKey::Udp(socket)) {
             std::hint::cold_path();
-            if state.reader_wake_ns == timeline.clock.now_ns() && !executor.get_incarnation(state.owner).is_paused {
+            if state.reader_wake_ns == timeline.clock.now_ns()
+                && !executor.get_incarnation(state.owner).is_paused
+                && self.admit_overflow(timeline, socket, &packet)
+            {
                 return self.defer_overflow(SocketKey::Udp(socket), packet);
             }
             return record_drop(timeline, &packet, DropReason::ReceiveBufferFull);

@@ -2,7 +2,7 @@
 
 use super::{SocketId, UdpTable};
 use crate::network::Network;
-use crate::network::binding::LocalAddress;
+use crate::network::binding::{Device, LocalAddress};
 use crate::network::errno::Errno;
 use crate::network::packet::PacketMode;
 use std::fmt::Debug;
@@ -30,19 +30,22 @@ pub enum SocketOption {
     OnlyV6,
     /// `SO_BROADCAST`.
     Broadcast,
-    /// `IP_PMTUDISC_PROBE` and `IPV6_DONTFRAG`: a datagram that exceeds the link's MTU is lost.
+    /// `IP_PMTUDISC_DO` and `IPV6_DONTFRAG`: a datagram that exceeds the link's MTU is lost, or fails with `EMSGSIZE`
+    /// once the host knows that MTU.
     DontFragment,
+    /// With `DontFragment`, `IP_PMTUDISC_PROBE`: only the MTU of the interface causes `EMSGSIZE`.
+    IgnorePathMtu,
     /// `SO_RCVBUF`. The value that is set is doubled.
     ReceiveBufferSize,
     /// `SO_SNDBUF`. The value that is set is doubled.
     SendBufferSize,
-    /// `IP_TTL`. It does not affect delivery.
+    /// `IP_TTL`. Each NAT gateway is a hop.
     Ttl,
     /// `IP_TOS`.
     Tos,
     /// `IPV6_TCLASS`.
     TrafficClass,
-    /// `IPV6_UNICAST_HOPS`. It does not affect delivery.
+    /// `IPV6_UNICAST_HOPS`.
     UnicastHops,
     /// `IP_MULTICAST_TTL`. With 0, datagrams stay on the host.
     MulticastTtl,
@@ -111,6 +114,11 @@ impl UdpTable {
         self.options.get(&socket).and_then(|values| values.get(&option).copied()).unwrap_or(option.get_default())
     }
 
+    /// Returns the TTL of the sending socket.
+    pub(in crate::network) fn find_hop_limit(&self, is_ipv4: bool) -> Option<u32> {
+        Some(self.get_option(self.sending_socket?, if is_ipv4 { SocketOption::Ttl } else { SocketOption::UnicastHops }))
+    }
+
     pub(super) fn is_enabled(&self, socket: SocketId, option: SocketOption) -> bool {
         self.get_option(socket, option) != 0
     }
@@ -123,9 +131,10 @@ impl UdpTable {
         let value = option.convert_value(value)?;
         match option {
             SocketOption::OnlyV6 if state.local_port != 0 => return Err(Errno::InvalidArgument),
-            SocketOption::OnlyV6 => state.local = LocalAddress::wildcard(true, value != 0),
+            SocketOption::OnlyV6 => state.local = LocalAddress::wildcard(true, value != 0).with_device_of(state.local),
             SocketOption::DontFragment if value == 0 => state.send_mode = PacketMode::Unicast,
             SocketOption::DontFragment => state.send_mode = PacketMode::DontFragment,
+            SocketOption::IgnorePathMtu => state.ignores_path_mtu = value != 0,
             SocketOption::ReceiveBufferSize => state.receive_buffer_size = value,
             SocketOption::Tos => state.traffic_classes[0] = value as u8,
             SocketOption::TrafficClass => state.traffic_classes[1] = value as u8,
@@ -147,6 +156,13 @@ impl Network {
     }
 
     pub(crate) fn set_udp_option(&mut self, socket: SocketId, option: SocketOption, value: u32) -> Result<(), Errno> {
+        if matches!(option, SocketOption::Ttl | SocketOption::UnicastHops) {
+            self.register_hop_limit(value);
+        }
         self.udp.set_option(socket, option, value)
+    }
+
+    pub(crate) fn bind_udp_device(&mut self, socket: SocketId, device: Option<Device>) {
+        self.udp.socket_mut(socket).local.device = device;
     }
 }

@@ -73,7 +73,12 @@ impl Network {
         let traffic_class = options.traffic_classes[family_index].unwrap_or(state.traffic_classes[family_index]);
         let ip_fields = (state.send_mode, traffic_class);
         let segment_size = options.segment_size.unwrap_or(state.segment_size).into();
-        if (1..payload.len()).contains(&segment_size) {
+        let is_segmented = (1..payload.len()).contains(&segment_size);
+        if state.send_mode == PacketMode::DontFragment {
+            let length = if is_segmented { segment_size } else { payload.len() };
+            self.check_datagram_size(timeline.clock.now_ns(), socket, route, length)?;
+        }
+        if is_segmented {
             self.transmit_segments(timeline, executor, socket, route, ip_fields, payload.chunks(segment_size))?;
         } else {
             self.transmit_datagram(timeline, executor, socket, route, ip_fields, Packet::create_datagram(payload));
@@ -196,6 +201,7 @@ impl Network {
             || state.pending_error.is_some()
             || state.send_error.is_some()
             || state.segment_size != 0
+            || state.send_mode == PacketMode::DontFragment
         {
             cold_path();
             return false;

@@ -26,7 +26,9 @@ impl Network {
             return Err(Errno::InvalidArgument);
         }
         let is_free_bind = self.udp.is_enabled(socket, SocketOption::FreeBind);
-        let local = self.resolve_local_address(timeline, host, address.ip(), !local.accepts_ipv4, is_free_bind)?;
+        let local = self
+            .resolve_local_address(timeline, host, address.ip(), !local.accepts_ipv4, is_free_bind)?
+            .with_device_of(local);
         self.bind_udp_socket(executor, socket, local, address.port())
     }
 
@@ -70,7 +72,7 @@ impl Network {
         let state = self.udp.socket_mut(socket);
         state.connection = None;
         if std::mem::take(&mut state.has_automatic_address) {
-            state.local = LocalAddress::wildcard(state.local.is_ipv6, only_v6);
+            state.local = LocalAddress::wildcard(state.local.is_ipv6, only_v6).with_device_of(state.local);
         }
         if state.has_automatic_port {
             self.release_udp_port(socket);

@@ -134,7 +134,7 @@ fn released_packets_respect_restarts_and_partitions() {
 }
 
 #[test]
-fn hold_queue_is_bounded() {
+fn hold_keeps_more_than_64_mib() {
     let observation = observe_network(|testbed| {
         testbed.add_peer("a", async |socket| {
             send_timestamps(socket, 1, 65_488, [1; 1030].into_iter().chain([21; 1030])).await
@@ -143,7 +143,7 @@ fn hold_queue_is_bounded() {
             .into_iter()
             .for_each(|start_ms| testbed.sim.schedule_fault(ms(start_ms), Fault::hold("a", "timer", ms(10))));
     });
-    assert_eq!(count_drops(&observation.summary, DropReason::QueueFull), 12);
+    assert_eq!(count_drops(&observation.summary, DropReason::QueueFull), 0);
 }
 
 #[test]

@@ -12,6 +12,10 @@ use std::task::{Context, Poll};
 /// The backlog that mio passes to `listen`.
 const DEFAULT_BACKLOG: u32 = 128;
 
+/// Whether tokio assumes that an accepted stream is readable. Only a simulation build has the version's `cfg`s.
+#[allow(unexpected_cfgs)]
+const IS_ACCEPTED_STREAM_READABLE: bool = cfg!(any(tokio_since_1_54, not(tokio_since_1_0)));
+
 /// A listening socket of the incarnation that bound it.
 #[derive(Debug)]
 pub struct TcpListener {
@@ -41,9 +45,10 @@ impl TcpListener {
     }
 
     fn poll_connection(&self, cx: &mut Context<'_>) -> Poll<io::Result<(TcpStream, SocketAddr)>> {
-        self.socket
-            .poll_input(cx, CoreSocket::poll_accept)?
-            .map(|(socket, peer)| Ok((TcpStream { socket: Registered::new(socket)? }, peer)))
+        self.socket.poll_input(cx, CoreSocket::poll_accept)?.map(|(socket, peer)| {
+            socket.set_assumed_readable(IS_ACCEPTED_STREAM_READABLE);
+            Ok((TcpStream { socket: Registered::new(socket)? }, peer))
+        })
     }
 
     define_tcp_options! { "IP_TTL": ttl, set_ttl(u32) = Ttl; }

@@ -27,7 +27,7 @@ macro_rules! define_connection_options {
             self.socket.linger()
         }
 
-        /// Sets `SO_LINGER`. Only zero has an effect, because a simulated close never blocks.
+        /// Sets `SO_LINGER`. With a non-zero `duration`, dropping the socket blocks its thread, as on Linux.
         pub fn set_linger(&self, duration: Option<std::time::Duration>) -> std::io::Result<()> {
             self.socket.set_linger(duration)
         }

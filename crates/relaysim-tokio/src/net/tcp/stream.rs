@@ -50,7 +50,7 @@ impl TcpStream {
         Ok(convert_readiness(readiness.await?, interest))
     }
 
-    /// Waits until a read would not block.
+    /// Waits until the stream is readable. As in tokio, a read can still fail with `WouldBlock`.
     pub fn readable(&self) -> impl Future<Output = io::Result<()>> {
         poll_fn(|cx| self.poll_readable(cx))
     }
@@ -61,9 +61,7 @@ impl TcpStream {
     }
 
     fn poll_readable(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.socket
-            .poll_input(cx, |socket, cx| socket.poll_readiness(cx, |readiness| readiness.is_readable))
-            .map_ok(drop)
+        self.socket.poll_input(cx, |socket, cx| socket.poll_readiness(cx, is_reported_readable)).map_ok(drop)
     }
 
     /// Waits until a write would not block.
@@ -115,7 +113,7 @@ impl TcpStream {
     /// Reads into each of `buffers` in turn, without waiting.
     pub fn try_read_vectored(&self, buffers: &mut [IoSliceMut<'_>]) -> io::Result<usize> {
         let (mut index, mut offset) = (0, 0);
-        self.socket.get_for_io()?.try_read_in_place(
+        self.record_read(self.socket.get_for_io()?.try_read_in_place(
             ReceiveMode::Consume,
             buffers.iter().map(|buffer| buffer.len()).sum(),
             |mut data| {
@@ -127,15 +125,14 @@ impl TcpStream {
                         if part.len() == target.len() { (index + 1, 0) } else { (index, offset + part.len()) };
                 }
             },
-        )
+        ))
     }
 
     /// Reads into the current chunk of `buffer`, without waiting.
     #[cfg(feature = "io-util")]
     pub fn try_read_buf<B: bytes::BufMut>(&self, buffer: &mut B) -> io::Result<usize> {
-        self.socket
-            .get_for_io()?
-            .try_read_in_place(ReceiveMode::Consume, buffer.chunk_mut().len(), |data| buffer.put_slice(data))
+        let (socket, max_length) = (self.socket.get_for_io()?, buffer.chunk_mut().len());
+        self.record_read(socket.try_read_in_place(ReceiveMode::Consume, max_length, |data| buffer.put_slice(data)))
     }
 
     /// Writes without waiting.
@@ -156,7 +153,13 @@ impl TcpStream {
         self.run_io(interest, operation)
     }
 
-    define_async_io!();
+    define_async_io!(record_read);
+
+    /// As in tokio, the stream stays readable until a read would block.
+    fn record_read<R>(&self, result: io::Result<R>) -> io::Result<R> {
+        self.socket.set_assumed_readable(result.is_ok());
+        result
+    }
 
     /// As in tokio, a connection that has already ended is no error.
     fn shut_down_writing(&self) -> io::Result<()> {
@@ -167,10 +170,14 @@ impl TcpStream {
     }
 }
 
+fn is_reported_readable(readiness: TcpReadiness) -> bool {
+    readiness.is_readable || readiness.is_assumed_readable
+}
+
 /// Maps the flags of `epoll` as mio does, and keeps those that belong to `interest`.
 fn convert_readiness(readiness: TcpReadiness, interest: Interest) -> Ready {
     let flags = [
-        (Ready::READABLE, interest.is_readable() && readiness.is_readable),
+        (Ready::READABLE, interest.is_readable() && is_reported_readable(readiness)),
         (Ready::READ_CLOSED, (interest.is_readable() || interest.is_priority()) && readiness.is_read_closed),
         (Ready::WRITABLE, interest.is_writable() && readiness.is_writable),
         (Ready::WRITE_CLOSED, interest.is_writable() && readiness.is_closed),

@@ -6,6 +6,27 @@ use std::io::{IoSlice, IoSliceMut};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
 test_on_both! {
+    async fn stream_stays_readable_until_a_read_finds_it_empty() {
+        let (mut client, mut server) = connect_pair!();
+        for step in ["accept", "try_read", "full read", "short read"] {
+            if step != "accept" {
+                client.write_all(b"ab").await.unwrap();
+                server.readable().await.unwrap();
+            }
+            match step {
+                "try_read" => assert_eq!(server.try_read(&mut [0; 3]).unwrap(), 2),
+                "full read" => assert_eq!(server.read(&mut [0; 2]).await.unwrap(), 2),
+                "short read" => assert_eq!(server.read(&mut [0; 3]).await.unwrap(), 2),
+                _ => {}
+            }
+            if step != "short read" {
+                tokio::time::timeout(Duration::from_secs(60), server.readable()).await.expect(step).unwrap();
+                assert_eq!(server.try_read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+            }
+            assert_blocks!(server.readable());
+        }
+    }
+
     async fn short_buffer_leaves_the_remainder() {
         let (mut client, mut server) = connect_pair!();
         client.write_all(b"abcde").await.unwrap();

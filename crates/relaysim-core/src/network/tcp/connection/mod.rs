@@ -98,6 +98,8 @@ fn is_timestamp_before(first: u32, second: u32, now_ns: u64) -> bool {
 pub struct TcpReadiness {
     /// `EPOLLIN`.
     pub is_readable: bool,
+    /// Whether tokio reports the socket as readable even without data, because no read has found it empty yet.
+    pub is_assumed_readable: bool,
     /// `EPOLLOUT`.
     pub is_writable: bool,
     /// `EPOLLRDHUP`.
@@ -114,6 +116,8 @@ pub(super) struct Connection {
     pub(super) error: Option<Errno>,
     /// Set with `error`, and cleared when an operation that waited for it would block.
     pub(super) has_error_readiness: bool,
+    /// As in [`TcpReadiness`].
+    pub(super) is_assumed_readable: bool,
     /// Whether the peer sent the first SYN.
     is_passive: bool,
     /// Whether the process has closed the socket.
@@ -138,6 +142,7 @@ impl Connection {
             error: None,
             is_orphan: false,
             has_error_readiness: false,
+            is_assumed_readable: false,
             is_passive: false,
             user_timeout_ms: 0,
             counters: info::Counters::default(),
@@ -222,6 +227,7 @@ impl Connection {
         TcpReadiness {
             is_readable: self.receiver.get_queued_length() > 0 || is_read_closed,
             is_writable: self.can_write() && !self.sender.is_blocked || is_write_closed,
+            is_assumed_readable: self.is_assumed_readable,
             is_read_closed,
             is_closed: is_read_closed && is_write_closed,
             has_error: self.has_error_readiness,
@@ -265,6 +271,11 @@ impl Connection {
                 }
             }
         }
+    }
+
+    /// Whether `peer` has sent a sequence number that has not arrived.
+    pub(super) fn lags_behind(&self, peer: &Self) -> bool {
+        peer.sender.next > self.receiver.next
     }
 
     /// Resets the connection.
