@@ -46,7 +46,30 @@ The same test found further faults of the first version:
 | Those two crates needed `share_statics` | They are exempt, and `isolate_statics` exempts any other dependency |
 | A log argument opened the page in a replay, and so hid the read after it | The end of the log statement closes it |
 
-A client that changes a static and restores it within one poll is still named. Locking a `Mutex` to read it looks the same, and is the usual mistake.
+## Two regressions
+
+An independent test of that fix found two kinds of correct program that it failed.
+
+**A client that restored a static within one poll,** such as a gauge, counted as a reader, because copies were compared only at a
+switch. A page that a client has read now stays read-only for it, at every switch, until its first write faults. Counting every write
+would lose the usual mistake, which locks a `Mutex` to read it. The guard therefore takes the first word that a client writes in a
+page for its lock, executes each store to it in the handler, and leaves the page protected. A word that hosts have left changed is data,
+not a lock. Recognizing locks by `cmpxchg` failed, because the build lowers atomic operations to plain stores. So a restored field that
+only clients use, in a static of which hosts change another, still looks like a lock. Single-stepping was rejected by analysis: debuggers intercept it. Each lock operation of a client that has
+not yet written costs a fault and two `mprotect` calls. AArch64 has no such emulation, so there a lock counts as a write.
+
+**An invariant that read a constant thread-local `Vec`** followed a displaced pointer. The displacement was a heuristic too: it
+changed a constant of 60e9 ns, or the pair `[1, 10]`. It is deleted. A variable with a destructor needs no substitution to show a
+use, because its first use registers that destructor. Such a use is named if a host changes the variable after initializing it, which
+also covers packet filters. Otherwise only the final checks get the hosts' values, including those of dead processes; nothing runs
+after them, so they cannot harm a host. A violation that is only in memory behind an unchanged variable, and is gone at the end, is no longer named.
+`invariant_overwrites_a_thread_local_buffer` now expects a pass with the host's buffer intact.
+
+## Logging changed what the budget covered
+
+Found by an independent test of restarts: `explain --log info` passed 4 of 4 long runs that had failed as `shared_static`. A log
+argument's read lengthened the page's lease, which used up the budget sooner. A log statement now leaves every lease, page state and
+count of switches as it found them, also if it calls `with_host`. The test replays `busy_client_reads_a_static_that_hosts_log` with logs.
 
 ## What remains
 

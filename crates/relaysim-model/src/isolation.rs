@@ -69,6 +69,12 @@ pub trait Isolation: Sync {
     /// Returns a number above that of every [`ThreadSlot`].
     fn count_thread_slots(&self) -> u32;
     /// Calls `check`, an invariant, with the values of the thread-locals that a host has modified in `thread`, and names
-    /// one of them. If there is none, `check` is not called. The run ends if `check` modifies one.
-    fn substitute_thread_locals(&self, thread: ThreadSlot, check: &mut dyn FnMut()) -> Option<&'static str>;
+    /// one of them. If there is none, `check` is not called. The run ends if `check` modifies one. Those with a destructor
+    /// are included only if `is_final`, after which no host may run.
+    fn substitute_thread_locals(
+        &self,
+        thread: ThreadSlot,
+        is_final: bool,
+        check: &mut dyn FnMut(),
+    ) -> Option<&'static str>;
 }

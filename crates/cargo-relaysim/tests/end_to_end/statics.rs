@@ -43,7 +43,11 @@ const EXPECTED_FAILURES: &[(&str, &str, &str)] = &[
     ("checks::invariant_reads_a_thread_local", "shared_static", "statics::REQUEST_COUNT"),
     ("checks::last_check_reads_a_thread_local", "shared_static", "statics::REQUEST_COUNT"),
     ("checks::invariant_modifies_a_thread_local", "shared_static", "own copy of statics::REQUEST_COUNT"),
-    ("checks::invariant_overwrites_a_thread_local_buffer", "shared_static", "own copy of statics::BUFFER"),
+    ("checks::invariant_reads_a_thread_local_buffer_that_hosts_empty_again", "shared_static", "statics::BUFFER"),
+    ("checks::invariant_reads_a_thread_local_buffer_of_a_dead_process", "shared_static", "statics::BUFFER"),
+    ("checks::busy_client_reads_a_static_that_hosts_log", "shared_static", "own copy of statics::NEXT_ID"),
+    ("checks::client_reads_under_a_mutex", "shared_static", "own copy of statics::LOCKED_COUNT"),
+    ("checks::client_reads_under_a_read_lock", "shared_static", "own copy of statics::ERROR_CODES"),
     ("checks::invariant_reads_after_with_host", "shared_static", "own copy of statics::NEXT_ID"),
     ("checks::invariant_fails_once", "invariant", "history: once"),
     ("checks::filter_reads_a_static", "shared_static", "own copy of statics::NEXT_ID"),
@@ -92,11 +96,12 @@ fn check_verdicts(output: CommandOutput) -> BTreeSet<String> {
     assert!(notes.concat().contains("its own copy of statics::NEXT_ID"), "{notes:?}");
 
     // The argument of a log statement reads the static first.
-    let verdict = verdicts.iter().find(|verdict| verdict["test"] == "checks::client_reads_a_static").unwrap();
-    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_relaysim"));
-    let replay =
-        run_command(command.args(["replay", verdict["bundle"].as_str().unwrap(), "--log=debug"])).assert_exit_code(0);
-    assert!(!(replay.stdout + &replay.stderr).contains("side effect"), "{}", replay.stderr);
+    for test in ["checks::client_reads_a_static", "checks::busy_client_reads_a_static_that_hosts_log"] {
+        let bundle = verdicts.iter().find(|verdict| verdict["test"] == test).unwrap()["bundle"].as_str().unwrap();
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_relaysim"));
+        let replay = run_command(command.args(["replay", bundle, "--log=debug"])).assert_exit_code(0);
+        assert!(!(replay.stdout + &replay.stderr).contains("side effect"), "logging changed the replay of {test}");
+    }
 
     let draws = verdicts.iter().filter(|verdict| verdict["test"] == GENERATOR_TEST);
     let values = Vec::from_iter(draws.flat_map(|verdict| verdict["message"].as_str().unwrap().split(',')));
@@ -142,16 +147,6 @@ fn killed_process_runs_no_destructor() {
     ];
     let verdicts = run_quick_dynamic_build(&arguments).parse_verdicts();
     assert!(verdicts[0]["kind"] != "panic", "KNOWN BUG destructors-after-kill: a destructor changed the test's state");
-    assert_eq!(verdicts[0]["status"], "passed");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN BUG restored-static:")]
-fn client_that_restores_a_static_needs_no_declaration() {
-    let arguments =
-        ["client_restores_a_static_within_one_poll", "--parameter=is_declared=false", "--output-directory=../gauge"];
-    let verdicts = run_quick_dynamic_build(&arguments).parse_verdicts();
-    assert!(verdicts[0]["kind"] != "shared_static", "KNOWN BUG restored-static: the changes count as a read");
     assert_eq!(verdicts[0]["status"], "passed");
 }
 

@@ -92,7 +92,7 @@ fn check_if_due(invariant: &mut Invariant, is_final: bool) -> bool {
     // wrong invariant notices that.
     let result = with_world(|world| world.hooks.isolation).and_then(|isolation| {
         invariant.thread_index = (invariant.thread_index + 1) % isolation.count_thread_slots();
-        check_with_thread_locals(invariant, isolation, ThreadSlot(invariant.thread_index))
+        check_with_thread_locals(invariant, isolation, ThreadSlot(invariant.thread_index), false)
     });
     if let Err(failure) = result.unwrap_or_else(|| call_check(invariant)) {
         fail_run(failure.with_location(invariant.location));
@@ -116,12 +116,13 @@ fn check_with_thread_locals(
     invariant: &mut Invariant,
     isolation: &dyn Isolation,
     thread: ThreadSlot,
+    is_final: bool,
 ) -> Option<CheckResult> {
     /// Each bit selects the thread-locals of one repetition. The order is irregular, so an invariant's state cannot imitate it.
     const REPETITION_PATTERN: u16 = 0b0100_1111_0001_0110;
     let check_thread = |invariant: &mut Invariant| {
         let mut result = Ok(());
-        let name = isolation.substitute_thread_locals(thread, &mut || result = call_check(invariant));
+        let name = isolation.substitute_thread_locals(thread, is_final, &mut || result = call_check(invariant));
         Some((name?, result))
     };
     let (name, result) = check_thread(invariant)?;
@@ -148,7 +149,7 @@ pub(crate) fn repeat_final_checks() {
     let mut invariants = with_world(|world| std::mem::take(&mut world.invariants));
     for invariant in &mut invariants {
         for thread in (0..isolation.count_thread_slots()).map(ThreadSlot) {
-            if let Some(Err(failure)) = check_with_thread_locals(invariant, isolation, thread)
+            if let Some(Err(failure)) = check_with_thread_locals(invariant, isolation, thread, true)
                 && failure.kind == FailureKind::SharedStatic
             {
                 fail_run(failure.with_location(invariant.location));

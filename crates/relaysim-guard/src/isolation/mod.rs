@@ -11,6 +11,7 @@ mod pager;
 mod reset;
 mod rules;
 mod thread_exit;
+mod thread_local_guard;
 mod threads;
 mod use_guard;
 
@@ -26,12 +27,14 @@ use page::{PageState, Restriction};
 use pager::{Pager, Violation};
 use relaysim_format::{Failure, Isolation, ProcessSlot, Sharing, StaticClass, StaticSymbol, StaticTable, ThreadSlot};
 use std::io::Write;
+use thread_local_guard::ThreadLocalGuard;
 use threads::Threads;
 
 struct State {
     table: &'static StaticTable,
     pager: Pager,
     threads: Threads,
+    thread_local_guard: ThreadLocalGuard,
     /// The live threads of each process.
     process_threads: Vec<Vec<ThreadSlot>>,
     free_processes: Vec<ProcessSlot>,
@@ -71,6 +74,7 @@ pub(crate) fn start_isolation(table: &'static StaticTable) {
     let state = State {
         table,
         threads: Threads::new(),
+        thread_local_guard: ThreadLocalGuard::default(),
         process_threads: vec![Vec::new()],
         free_processes: Vec::new(),
         has_process_ended: false,
@@ -83,16 +87,9 @@ pub(crate) fn start_isolation(table: &'static StaticTable) {
     unsafe { STATE = Some(state) };
 }
 
-/// Returns whether the segmentation fault at `address` was the use of an isolated static, which can now be repeated.
-pub(crate) fn handle_fault(address: usize) -> bool {
-    let handle_fault = |state: &mut State| {
-        let is_handled = state.pager.handle_fault(address);
-        if !is_handled && let Some(symbol) = state.threads.find_followed_variable(address) {
-            state.pager.violation = Some(Violation { restriction: Restriction::UseByInvariant, symbol });
-        }
-        is_handled
-    };
-    with_state(handle_fault) == Some(true)
+/// Returns whether the segmentation fault at `address` was the use of an isolated static, after which the code can resume.
+pub(crate) fn handle_fault(address: usize, registers: &mut libc::mcontext_t) -> bool {
+    with_state(|state| state.pager.handle_fault(address, registers)) == Some(true)
 }
 
 /// Reverts a call of [`enter_print_scope`](crate::enter_print_scope) that returned true.
@@ -183,6 +180,7 @@ impl Isolation for ProcessIsolation {
     fn start_thread(&self, process: ProcessSlot, seed: u64) -> ThreadSlot {
         let start_thread = |state: &mut State| {
             let thread = state.threads.create_thread(process);
+            state.thread_local_guard.reset_thread(thread);
             with_side_heap(|| state.process_threads[process.0 as usize].push(thread));
             state.switch_thread(thread);
             state.seeded_thread_locals.iter().for_each(|symbol| state.threads.write_integer(symbol, seed));
@@ -199,7 +197,11 @@ impl Isolation for ProcessIsolation {
 
     #[inline(never)]
     fn run_thread_destructors(&self) {
-        thread_exit::run_destructors(|address| with_state(|state| state.threads.is_shared(address)) == Some(true));
+        let prepare_destructor = |state: &mut State, address| {
+            state.thread_local_guard.reset_thread(state.threads.current);
+            state.threads.is_shared(address)
+        };
+        thread_exit::run_destructors(|address| with_state(|state| prepare_destructor(state, address)) == Some(true));
     }
 
     fn free_thread(&self, thread: ThreadSlot) {
@@ -227,13 +229,19 @@ impl Isolation for ProcessIsolation {
         with_state(|state| state.threads.count_slots()).expect(MISSING_TABLE_MESSAGE)
     }
 
-    fn substitute_thread_locals(&self, thread: ThreadSlot, check: &mut dyn FnMut()) -> Option<&'static str> {
-        let symbol = with_state(|state| state.threads.substitute_variables(thread))??;
+    fn substitute_thread_locals(
+        &self,
+        thread: ThreadSlot,
+        is_final: bool,
+        check: &mut dyn FnMut(),
+    ) -> Option<&'static str> {
+        let symbol =
+            with_state(|state| state.thread_local_guard.substitute_variables(&mut state.threads, thread, is_final))??;
         // The final check is repeated for each thread within one step.
         state::report_progress();
         check();
         with_state(|state| {
-            let symbol = state.threads.restore_variables();
+            let symbol = state.thread_local_guard.restore_variables(&mut state.threads);
             state.pager.violation = symbol.map(|symbol| Violation { restriction: Restriction::UseByInvariant, symbol });
         });
         Some(&symbol.name)
@@ -271,6 +279,11 @@ impl State {
         {
             self.pager.violation = Some(Violation { restriction: Restriction::Modification, symbol });
         }
+        if self.thread_local_guard.has_used_variable()
+            && let Some(symbol) = self.thread_local_guard.find_changed_variable(&self.threads)
+        {
+            self.pager.violation = Some(Violation { restriction: Restriction::UseByInvariant, symbol });
+        }
         let (outgoing, incoming) = (self.pager.current, self.threads.switch_thread(thread));
         if incoming != outgoing {
             self.pager.switch_process(incoming);
@@ -285,7 +298,10 @@ impl State {
         self.has_process_ended = false;
         self.pager.reset_process(process);
         for thread in self.process_threads[process.0 as usize].drain(..) {
-            self.threads.free_thread(thread);
+            // Otherwise the final checks need its values.
+            if !self.thread_local_guard.has_used_variable() {
+                self.threads.free_thread(thread);
+            }
         }
         with_side_heap(|| self.free_processes.push(process));
     }

@@ -18,6 +18,8 @@ pub(super) enum PageState {
     Readable,
     /// Holds the value of the current process, which may be newer than its copy.
     Writable,
+    /// As `Writable`, but read-only, because the current process is a client whose first write must be recorded.
+    Watched,
     /// Writable, with one value for all processes.
     Shared,
 }
@@ -31,7 +33,7 @@ pub(super) enum Restriction {
     UseByHost,
     /// Applies once a host has modified the page.
     UseByInvariant,
-    /// As `UseByInvariant`, and also for a client that never modifies its copy.
+    /// As `UseByInvariant`, and also for a client that never writes to its copy.
     UseByInvariantOrClient,
 }
 
@@ -50,6 +52,8 @@ pub(super) struct Page {
     copies: Vec<Rc<[u8]>>,
     /// Empty while the state has always been `Initial`.
     pub initial: Rc<[u8]>,
+    /// For `UseByInvariantOrClient`, `initial` with the first modification of each process applied.
+    merged_changes: Vec<u8>,
     /// The process that last got a copy of its own.
     latest_writer: ProcessSlot,
     pub is_modified_by_host: bool,
@@ -76,6 +80,7 @@ impl Page {
             lease_factor: 0,
             copies: Vec::new(),
             initial: Rc::default(),
+            merged_changes: Vec::new(),
             latest_writer: ProcessSlot::TEST,
             is_modified_by_host: false,
             is_sampled: false,
@@ -84,14 +89,36 @@ impl Page {
     }
 
     pub fn is_open(&self) -> bool {
-        matches!(self.state, PageState::Readable | PageState::Writable)
+        matches!(self.state, PageState::Readable | PageState::Writable | PageState::Watched)
+    }
+
+    #[inline]
+    fn can_change(&self) -> bool {
+        matches!(self.state, PageState::Writable | PageState::Watched)
+    }
+
+    /// Whether a process has left the bytes at `addresses` changed, either at its first modification or now.
+    #[cfg(target_arch = "x86_64")]
+    pub fn has_changed_bytes(&self, addresses: &Range<usize>) -> bool {
+        let offsets = addresses.start.wrapping_sub(self.range.start)..addresses.end - self.range.start;
+        let mut copies = self.copies.iter().map(|copy| &**copy).chain([&*self.merged_changes]);
+        copies.any(|copy| copy.get(offsets.clone()).is_none_or(|bytes| *bytes != self.initial[offsets.clone()]))
     }
 
     /// Whether an invariant must not use the test's copy.
     #[inline]
     pub fn is_guarded(&self) -> bool {
-        self.is_modified_by_host
-            && matches!(self.restriction, Restriction::UseByInvariant | Restriction::UseByInvariantOrClient)
+        self.is_modified_by_host && self.can_be_guarded()
+    }
+
+    /// Whether a process has ever had a copy of its own.
+    pub fn has_copy(&self) -> bool {
+        !self.copies.is_empty()
+    }
+
+    #[inline]
+    pub fn can_be_guarded(&self) -> bool {
+        matches!(self.restriction, Restriction::UseByInvariant | Restriction::UseByInvariantOrClient)
     }
 
     /// The page must not be `Closed`.
@@ -108,7 +135,7 @@ impl Page {
         self.state = state;
         let protection = match state {
             PageState::Closed => libc::PROT_NONE,
-            PageState::Initial | PageState::Readable => libc::PROT_READ,
+            PageState::Initial | PageState::Readable | PageState::Watched => libc::PROT_READ,
             PageState::Writable | PageState::Shared => libc::PROT_READ | libc::PROT_WRITE,
         };
         if self.is_protectable {
@@ -135,7 +162,7 @@ impl Page {
 
     /// Whether the memory has changed since the copy of `current` was saved.
     pub fn has_unsaved_change(&self, current: ProcessSlot) -> bool {
-        self.state == PageState::Writable && *self.read_memory() != **self.get_copy(current)
+        self.can_change() && *self.read_memory() != **self.get_copy(current)
     }
 
     /// Returns the variable of an open page that a host has modified, if the current process has its initial value.
@@ -153,7 +180,7 @@ impl Page {
     /// Stores the memory as the copy of `process`. Returns whether that replaced a copy which others have too.
     #[inline]
     pub fn save_copy(&mut self, process: ProcessSlot) -> bool {
-        if self.state != PageState::Writable {
+        if !self.can_change() {
             return false;
         }
         if let Some(copy) = self.copies.get_mut(process.0 as usize).and_then(Rc::get_mut) {
@@ -173,6 +200,14 @@ impl Page {
         let (memory, latest_copy) = (self.read_memory(), self.get_copy(self.latest_writer));
         let copy = if *memory == **latest_copy { latest_copy.clone() } else { with_side_heap(|| memory.into()) };
         self.latest_writer = process;
+        if self.restriction == Restriction::UseByInvariantOrClient {
+            if self.merged_changes.is_empty() {
+                self.merged_changes = with_side_heap(|| self.initial.to_vec());
+            }
+            for offset in (0..copy.len()).filter(|&offset| copy[offset] != self.initial[offset]) {
+                self.merged_changes[offset] = copy[offset];
+            }
+        }
         self.set_copy(process, copy);
     }
 

@@ -1,6 +1,7 @@
 //! Decides which pages a switch between processes exchanges, and which are protected until their next use.
 //!
-//! An access opens a page for a number of switches, its lease. The choice affects only speed; see journal/statics.md.
+//! An access opens a page for a number of switches, its lease. The choice affects speed, and which uses
+//! [`UseGuard`] sees, so a log statement must not change it. See journal/statics.md.
 
 use super::page::{Page, PageState, Restriction, protect_range};
 use super::use_guard::UseGuard;
@@ -37,8 +38,8 @@ pub(super) struct Pager {
     open_indices: Vec<usize>,
     /// The pages that were open when the running invariant started.
     hidden_indices: Vec<usize>,
-    /// The guarded pages that a log statement's arguments have opened. Only a replay evaluates those.
-    printed_indices: Vec<usize>,
+    /// The pages that a log statement's arguments have opened, with their previous states. Only a replay evaluates those.
+    printed_pages: Vec<(usize, PageState)>,
     pub use_guard: UseGuard,
     switch_count: u64,
     /// The switch count and page index of the latest use of a closed page.
@@ -68,7 +69,7 @@ impl Pager {
             used_indices: Vec::new(),
             open_indices: Vec::new(),
             hidden_indices: Vec::new(),
-            printed_indices: Vec::new(),
+            printed_pages: Vec::new(),
             use_guard: UseGuard::default(),
             switch_count: 0,
             latest_load: None,
@@ -107,14 +108,23 @@ impl Pager {
     }
 
     /// Permits the access that faulted at `address`. Returns false if no protection of this module caused the fault.
-    pub fn handle_fault(&mut self, address: usize) -> bool {
+    pub fn handle_fault(&mut self, address: usize, registers: &mut libc::mcontext_t) -> bool {
         let Some(index) = self.find_page(address) else { return false };
         match self.pages[index].state {
             PageState::Writable | PageState::Shared => return false,
+            _ if get_selected_heap() == HeapKind::Side && self.pages[index].can_be_guarded() => {
+                self.open_printed_page(index)
+            }
             PageState::Readable => {
                 let page = &mut self.pages[index];
                 page.set_state(PageState::Writable);
                 page.lease_end = self.switch_count;
+            }
+            PageState::Watched => {
+                if !self.use_guard.permit_lock_operation(&mut self.pages[index], self.current, address, registers) {
+                    self.use_guard.record_client_use(index, self.current, true);
+                    self.pages[index].set_state(PageState::Writable);
+                }
             }
             PageState::Initial => self.open_page(index),
             PageState::Closed => {
@@ -125,7 +135,10 @@ impl Pager {
                 self.check_use(index);
                 self.open_page(index);
                 let page = &mut self.pages[index];
-                if page.range.len() >= MIN_READ_ONLY_BYTES && page.has_common_copy(self.current) {
+                if self.use_guard.is_reader(index, self.current) {
+                    page.set_state(PageState::Watched);
+                    page.lease_end = self.switch_count;
+                } else if page.range.len() >= MIN_READ_ONLY_BYTES && page.has_common_copy(self.current) {
                     page.set_state(PageState::Readable);
                     page.lease_end += READ_ONLY_LEASE_LENGTH;
                 }
@@ -134,11 +147,16 @@ impl Pager {
         true
     }
 
+    /// Makes a page writable until the end of the running log statement, without changing its lease.
+    fn open_printed_page(&mut self, index: usize) {
+        let page = &mut self.pages[index];
+        with_side_heap(|| self.printed_pages.push((index, page.state)));
+        if page.is_open() { page.set_state(PageState::Writable) } else { self.load_page(index) }
+    }
+
     fn check_use(&mut self, index: usize) {
         let page = &mut self.pages[index];
-        if get_selected_heap() == HeapKind::Side && page.is_guarded() {
-            self.printed_indices.push(index);
-        } else if self.use_guard.record_use(page, index, self.current) {
+        if self.use_guard.record_use(page, index, self.current) {
             self.record_violation(index, Restriction::UseByInvariant);
         } else if self.current != ProcessSlot::TEST && page.restriction == Restriction::UseByHost {
             self.record_violation(index, Restriction::UseByHost);
@@ -172,7 +190,7 @@ impl Pager {
     fn load_page(&mut self, index: usize) {
         let page = &mut self.pages[index];
         with_side_heap(|| {
-            self.used_indices.extend((page.state == PageState::Initial).then_some(index));
+            self.used_indices.extend(page.initial.is_empty().then_some(index));
             self.open_indices.push(index);
         });
         page.set_state(PageState::Writable);
@@ -211,9 +229,12 @@ impl Pager {
 
     #[inline]
     pub fn switch_process(&mut self, incoming: ProcessSlot) {
-        self.switch_count += 1;
+        let is_printing = get_selected_heap() == HeapKind::Side;
+        self.switch_count += u64::from(!is_printing);
         self.use_guard.is_inspecting = false;
-        if !self.open_indices.is_empty() {
+        if is_printing {
+            self.exchange_printed_pages(incoming);
+        } else if !self.open_indices.is_empty() {
             self.exchange_open_pages(incoming);
         }
         self.current = incoming;
@@ -267,9 +288,29 @@ impl Pager {
         }
     }
 
+    /// Gives each page the state that it had before the log statement.
     pub fn close_printed_pages(&mut self) {
-        while let Some(index) = self.printed_indices.pop() {
-            self.close_page(index, PageState::Closed);
+        while let Some((index, state)) = self.printed_pages.pop() {
+            match state {
+                PageState::Initial | PageState::Closed => self.close_page(index, PageState::Closed),
+                _ => self.save_page(index),
+            }
+            if state != PageState::Closed && !(state == PageState::Initial && self.pages[index].has_copy()) {
+                self.pages[index].set_state(state);
+            }
+        }
+    }
+
+    /// Serves `with_host` in a log statement.
+    #[cold]
+    fn exchange_printed_pages(&mut self, incoming: ProcessSlot) {
+        for position in 0..self.open_indices.len() {
+            let index = self.open_indices[position];
+            if self.pages[index].state != PageState::Writable {
+                self.open_printed_page(index);
+            }
+            self.save_page(index);
+            self.pages[index].exchange_copy(self.current, incoming);
         }
     }
 

@@ -155,12 +155,10 @@ impl State {
                 Treatment::Share => self.threads.shared_symbols.push(symbol),
                 Treatment::Inherit(_) => self.threads.adopt_initial_value(symbol),
                 Treatment::Isolate(Restriction::Modification) => self.threads.constant_symbols.push(symbol),
-                Treatment::Isolate(Restriction::UseByInvariant) => self.threads.guarded_symbols.push(symbol),
+                Treatment::Isolate(Restriction::UseByInvariant) => self.thread_local_guard.add_variable(symbol),
                 Treatment::Isolate(_) => {}
             }
         }
-        // A message names the first.
-        self.threads.guarded_symbols.sort_by_key(|symbol| symbol.class == StaticClass::Dependency);
 
         if ambiguous_symbols.is_empty() {
             return Ok(());

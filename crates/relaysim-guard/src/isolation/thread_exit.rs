@@ -45,6 +45,7 @@ mod symbols {
 
     #[unsafe(no_mangle)]
     extern "C" fn __cxa_thread_atexit_impl(destructor: Option<Destructor>, pointer: *mut c_void, _: *mut u8) -> c_int {
+        super::super::with_state(|state| state.thread_local_guard.record_destructor(&state.threads, pointer.addr()));
         VALUES.with_borrow_mut(|values| values.push(ThreadValue { key: None, pointer, destructor }));
         0
     }

@@ -2,9 +2,7 @@
 //!
 //! Each has its own copy of the real thread's storage and control block, which the thread pointer register selects.
 
-use super::rules::list_words;
-use crate::memory::address_space::{MAPPINGS, STACK};
-use crate::memory::heaps::with_side_heap;
+use crate::memory::address_space::STACK;
 use crate::sys::float_mode::FloatMode;
 use crate::sys::kernel::{__getauxval, call_kernel};
 use relaysim_format::{ProcessSlot, StaticSymbol, ThreadSlot};
@@ -14,8 +12,6 @@ use std::cell::Cell;
 use std::hint::black_box;
 
 const WORD_SIZE: usize = size_of::<usize>();
-/// Added to each pointer in a substituted value, so that following it faults instead of reaching a host's memory.
-const POISON_OFFSET: usize = 1 << 46;
 /// The offset of the thread ID in glibc's `struct pthread`. It identifies the owner of a recursive mutex.
 const THREAD_ID_OFFSET: usize = if cfg!(target_arch = "x86_64") { 0x2d0 } else { 0xd0 };
 /// Above every real thread ID.
@@ -54,10 +50,6 @@ pub(super) struct Threads {
     pub shared_symbols: Vec<&'static StaticSymbol>,
     /// The variables that must keep their initial values.
     pub constant_symbols: Vec<&'static StaticSymbol>,
-    /// The variables of which an invariant must not use the test's copy.
-    pub guarded_symbols: Vec<&'static StaticSymbol>,
-    /// The variables that the test has from another thread, each with the test's value and that thread's.
-    substitutions: Vec<(&'static StaticSymbol, [Box<[u8]>; 2])>,
     free_slots: Vec<ThreadSlot>,
     anchor_offset: usize,
     alignment: usize,
@@ -118,8 +110,6 @@ impl Threads {
             has_fsgsbase: __getauxval(libc::AT_HWCAP2) & HWCAP2_FSGSBASE != 0,
             shared_symbols: Vec::new(),
             constant_symbols: Vec::new(),
-            guarded_symbols: Vec::new(),
-            substitutions: Vec::new(),
             free_slots: Vec::new(),
             anchor_offset: ANCHOR.with(|anchor| black_box(anchor).as_ptr().addr()) - block.start,
             alignment,
@@ -155,7 +145,7 @@ impl Threads {
         self.read_thread_variable(self.current, symbol)
     }
 
-    fn read_thread_variable(&self, thread: ThreadSlot, symbol: &StaticSymbol) -> &[u8] {
+    pub fn read_thread_variable(&self, thread: ThreadSlot, symbol: &StaticSymbol) -> &[u8] {
         // SAFETY: the variable is inside the block, and no code under test runs while `self` is borrowed.
         unsafe { std::slice::from_raw_parts(self.get_address(thread, symbol), symbol.size) }
     }
@@ -164,63 +154,33 @@ impl Threads {
         self.threads.len().max(1) as u32
     }
 
-    /// Copies the guarded variables that a host has modified in `thread` to the current thread. Returns the first.
-    pub fn substitute_variables(&mut self, thread: ThreadSlot) -> Option<&'static StaticSymbol> {
-        if self.get_thread(thread).process == ProcessSlot::TEST {
-            return None;
-        }
-        for index in 0..self.guarded_symbols.len() {
-            let symbol = self.guarded_symbols[index];
-            if *self.read_thread_variable(thread, symbol) != self.template[self.locate_variable(symbol)] {
-                with_side_heap(|| {
-                    let [own_value, mut host_value]: [Box<[u8]>; 2] =
-                        [self.current, thread].map(|thread| self.read_thread_variable(thread, symbol).into());
-                    for bytes in host_value.as_chunks_mut().0 {
-                        let word = usize::from_ne_bytes(*bytes);
-                        if (STACK.start..MAPPINGS.end).contains(&word) {
-                            *bytes = (word + POISON_OFFSET).to_ne_bytes();
-                        }
-                    }
-                    // SAFETY: the variable is inside the block. The run ends if the duplicate is modified or followed.
-                    unsafe { self.get_address(self.current, symbol).copy_from(host_value.as_ptr(), symbol.size) };
-                    self.substitutions.push((symbol, [own_value, host_value]));
-                });
-            }
-        }
-        Some(self.substitutions.first()?.0)
+    /// Whether `thread` is in use, and not the test's.
+    pub fn is_in_host(&self, thread: ThreadSlot) -> bool {
+        self.get_thread(thread).process != ProcessSlot::TEST
     }
 
-    /// Returns the substituted variable whose pointer has caused a fault at `address`.
-    pub fn find_followed_variable(&self, address: usize) -> Option<&'static StaticSymbol> {
-        // The allocator can fault first in its table of owners, which has a sixteenth of the heap's size.
-        let substitutions = self.substitutions.iter().filter(|_| address >= POISON_OFFSET / 16);
-        let words = substitutions.flat_map(|(symbol, [_, value])| list_words(value).map(|word| (*symbol, word)));
-        Some(words.min_by_key(|(_, word)| word.abs_diff(address))?.0)
-    }
-
-    /// Reverts [`Self::substitute_variables`]. Returns a variable that has been modified since.
-    pub fn restore_variables(&mut self) -> Option<&'static StaticSymbol> {
-        let mut modified_symbol = None;
-        while let Some((symbol, [own_value, host_value])) = self.substitutions.pop() {
-            if *self.read_variable(symbol) != *host_value {
-                modified_symbol = Some(symbol);
-            }
-            // SAFETY: the value was read from this variable.
-            unsafe { self.get_address(self.current, symbol).copy_from(own_value.as_ptr(), symbol.size) };
-        }
-        modified_symbol
+    /// Sets the current thread's `symbol`.
+    ///
+    /// # Safety
+    /// `value` must be valid for the variable.
+    pub unsafe fn write_variable(&mut self, symbol: &StaticSymbol, value: &[u8]) {
+        // SAFETY: as in `read_variable`.
+        unsafe { self.get_address(self.current, symbol).copy_from(value.as_ptr(), symbol.size.min(value.len())) }
     }
 
     /// Sets the first bytes of the current thread's `symbol`, which must be an integer.
     pub fn write_integer(&mut self, symbol: &StaticSymbol, value: u64) {
-        let bytes = value.to_ne_bytes();
-        // SAFETY: as in `read_variable`.
-        unsafe { self.get_address(self.current, symbol).copy_from(bytes.as_ptr(), symbol.size.min(bytes.len())) }
+        // SAFETY: any bytes are an integer.
+        unsafe { self.write_variable(symbol, &value.to_ne_bytes()) }
     }
 
     /// Whether the current thread's value of `symbol` differs from the initial one.
     pub fn is_modified(&self, symbol: &StaticSymbol) -> bool {
-        *self.read_variable(symbol) != self.template[self.locate_variable(symbol)]
+        self.is_modified_in_thread(self.current, symbol)
+    }
+
+    pub fn is_modified_in_thread(&self, thread: ThreadSlot, symbol: &StaticSymbol) -> bool {
+        *self.read_thread_variable(thread, symbol) != self.template[self.locate_variable(symbol)]
     }
 
     /// Makes the current thread's value of `symbol` the initial one.
@@ -231,8 +191,12 @@ impl Threads {
 
     /// Whether `address` is in a shared variable of the current thread.
     pub fn is_shared(&self, address: usize) -> bool {
-        let offset = address.wrapping_sub(self.get_thread(self.current).block_address);
-        self.shared_symbols.iter().any(|symbol| self.locate_variable(symbol).contains(&offset))
+        self.shared_symbols.iter().any(|symbol| self.is_in_variable(address, symbol))
+    }
+
+    /// Whether `address` is in the current thread's `symbol`.
+    pub fn is_in_variable(&self, address: usize, symbol: &StaticSymbol) -> bool {
+        address.wrapping_sub(self.get_address(self.current, symbol).addr()) < symbol.size
     }
 
     pub fn create_thread(&mut self, process: ProcessSlot) -> ThreadSlot {

@@ -1,10 +1,12 @@
 //! Detects that an invariant, a packet filter or a client uses its own copy of a static that a host has modified.
 //!
 //! Only a closed page shows a use. Closing one that hosts use all the time takes microseconds, so a long run does that
-//! at only some of the switches to a client, and in only some checks for a sampled page. That never depends on time.
+//! at only some of the switches to a client, and in only some checks for a sampled page. That never depends on time
+//! or on logging.
 
 use super::page::{Page, Restriction};
 use crate::memory::heaps::with_side_heap;
+use libc::mcontext_t;
 use relaysim_format::ProcessSlot;
 use std::collections::BTreeMap;
 
@@ -17,8 +19,11 @@ const FREE_CLIENT_CLOSING_COUNT: u64 = 64;
 #[derive(Default)]
 struct Client {
     closing_count: u64,
-    /// Whether it has modified each page that it is known to have used.
+    /// Whether it has written to each page that it is known to have used.
     used_pages: BTreeMap<usize, bool>,
+    /// The addresses of the locks that it has acquired in the other pages.
+    #[cfg(target_arch = "x86_64")]
+    lock_addresses: std::collections::BTreeSet<usize>,
 }
 
 #[derive(Default)]
@@ -70,6 +75,9 @@ impl UseGuard {
             self.invariant_closing_count += u64::from(is_closed && page.is_sampled);
             return is_closed;
         }
+        if self.is_reader(index, process) {
+            return true;
+        }
         if page.restriction == Restriction::UseByInvariantOrClient
             && let Some(Some(client)) = self.clients.get_mut(process.0 as usize)
             && let is_counted = client.closing_count >= FREE_CLIENT_CLOSING_COUNT
@@ -95,6 +103,49 @@ impl UseGuard {
         if page.restriction == Restriction::UseByInvariantOrClient && !self.is_inspecting {
             self.record_client_use(index, process, false);
         }
+        false
+    }
+
+    /// Whether `process` is a running client that has used the page at `index` without writing to it.
+    pub fn is_reader(&self, index: usize, process: ProcessSlot) -> bool {
+        let client = self.clients.get(process.0 as usize).and_then(Option::as_ref);
+        !self.is_inspecting && client.is_some_and(|client| client.used_pages.get(&index) == Some(&false))
+    }
+
+    /// Permits the write of the client `process` to the watched `page`, if it acquires or releases a lock, as a read must.
+    ///
+    /// The lock of a page is the first word that the client writes, unless other processes keep data in it.
+    #[cfg(target_arch = "x86_64")]
+    pub fn permit_lock_operation(
+        &mut self,
+        page: &mut Page,
+        process: ProcessSlot,
+        address: usize,
+        registers: &mut mcontext_t,
+    ) -> bool {
+        use super::page::PageState;
+        let Some(Some(client)) = self.clients.get_mut(process.0 as usize) else { return false };
+        let store = crate::sys::store::Store::decode_instruction(registers);
+        let is_lock = match client.lock_addresses.range(page.range.clone()).next() {
+            Some(&lock_address) => address == lock_address,
+            None => store.as_ref().is_some_and(|store| !page.has_changed_bytes(&store.range)),
+        };
+        if is_lock {
+            with_side_heap(|| client.lock_addresses.insert(address));
+            page.set_state(PageState::Writable);
+            if let Some(store) = store.filter(|store| store.range.start == address && store.range.end <= page.range.end)
+            {
+                // SAFETY: the store is inside the page, which is writable.
+                unsafe { store.execute_instruction() };
+                page.set_state(PageState::Watched);
+            }
+        }
+        is_lock
+    }
+
+    /// Acquiring a lock counts as a write.
+    #[cfg(not(target_arch = "x86_64"))]
+    pub fn permit_lock_operation(&mut self, _: &mut Page, _: ProcessSlot, _: usize, _: &mut mcontext_t) -> bool {
         false
     }
 

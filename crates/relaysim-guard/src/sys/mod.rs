@@ -14,4 +14,6 @@ pub mod registers;
 pub mod signal_flag;
 pub mod stdio;
 #[cfg(target_arch = "x86_64")]
+pub mod store;
+#[cfg(target_arch = "x86_64")]
 pub mod trampoline;

@@ -97,7 +97,7 @@ extern "C" fn handle_signal(signal: c_int, info: &libc::siginfo_t, context: &mut
         }
         if signal == SIGSEGV {
             // SAFETY: the kernel sets `si_addr` for `SIGSEGV`.
-            if isolation::handle_fault(unsafe { info.si_addr() }.addr()) {
+            if isolation::handle_fault(unsafe { info.si_addr() }.addr(), registers) {
                 return;
             }
             report_known_fault(info, registers);

@@ -2,7 +2,7 @@
 
 use crate::scenario::{DELAY, add_client, add_hosts, add_servers};
 use relaysim::{FilterAction, Sim, with_host};
-use statics::{BUFFER, HISTOGRAM, NEXT_ID, REQUEST_COUNT, SESSIONS, handle_request};
+use statics::*;
 use std::cell::Cell;
 use std::hint::black_box;
 use std::rc::Rc;
@@ -48,7 +48,7 @@ fn invariant_modifies_a_thread_local(sim: &mut Sim) {
 
 #[relaysim::test]
 fn invariant_overwrites_a_thread_local_buffer(sim: &mut Sim) {
-    add_hosts(sim, |_| async { BUFFER.set(vec![1]) });
+    add_servers(sim, |number| if number == 1 { BUFFER.set(vec![1]) } else { BUFFER.with_borrow(|buffer| assert_eq!(buffer, &[1])) });
     add_limit(sim, || (BUFFER.with_borrow_mut(|buffer| buffer.fill(2)), 0).1);
 }
 
@@ -188,9 +188,103 @@ fn destructor_of_a_killed_process_releases_a_lease(sim: &mut Sim) {
 
 #[relaysim::test]
 fn client_restores_a_static_within_one_poll(sim: &mut Sim) {
-    if sim.get_parameter("is_declared").unwrap_or(true) {
-        sim.isolate_statics("statics::NEXT_ID");
-    }
     add_servers(sim, handle_request);
     add_checker(sim, || _ = [black_box(&NEXT_ID).fetch_add(1, Relaxed), black_box(&NEXT_ID).fetch_sub(1, Relaxed)]);
+}
+
+#[relaysim::test]
+fn client_reads_and_later_restores_a_bounded_gauge(sim: &mut Sim) {
+    add_servers(sim, handle_request);
+    add_client(sim, "peer", async {
+        for _ in 0..200 {
+            sleep(DELAY / 100).await;
+            assert_eq!(NEXT_ID.load(Relaxed), 1);
+        }
+        black_box(&NEXT_ID).fetch_update(Relaxed, Relaxed, |count| (count < 10).then_some(count + 1)).unwrap();
+        assert_eq!(black_box(&NEXT_ID).fetch_sub(1, Relaxed), 2);
+    });
+}
+
+#[relaysim::test]
+fn client_restores_a_static_under_its_lock(sim: &mut Sim) {
+    add_servers(sim, |_| *LOCKED_COUNT.lock().unwrap() += 1);
+    add_checker(sim, || {
+        let guard = LOCKED_COUNT.lock();
+        assert!(LOCKED_COUNT.try_lock().is_err());
+        drop(guard);
+        *LOCKED_COUNT.try_lock().unwrap() += 1;
+        *LOCKED_COUNT.lock().unwrap() -= 1;
+    });
+}
+
+#[relaysim::test]
+fn client_acquires_a_lock_that_hosts_hold_across_polls(sim: &mut Sim) {
+    add_hosts(sim, |_| async { drop((LOCK.lock(), sleep(DELAY / 2).await)) });
+    add_checker(sim, || drop(LOCK.lock()));
+}
+
+#[relaysim::test]
+fn client_reads_under_a_mutex(sim: &mut Sim) {
+    add_servers(sim, |_| *LOCKED_COUNT.lock().unwrap() += 1);
+    add_checker(sim, || (0..2).for_each(|_| assert_eq!(*LOCKED_COUNT.lock().unwrap(), 0)));
+}
+
+#[relaysim::test]
+fn client_reads_under_a_read_lock(sim: &mut Sim) {
+    add_servers(sim, |number| ERROR_CODES.write().unwrap().push(number));
+    add_checker(sim, || {
+        assert_eq!(*ERROR_CODES.read().unwrap(), *ERROR_CODES.read().unwrap());
+        assert!(ERROR_CODES.try_write().unwrap().is_empty());
+    });
+}
+
+#[relaysim::test]
+fn invariant_reads_constant_thread_locals(sim: &mut Sim) {
+    fn check_constants() {
+        CODECS.with(|codecs| assert_eq!(codecs, &["opus"]));
+        assert_eq!((RETRY_BOUNDS.with(|&bounds| bounds), TIMEOUT_NS.with(|&time_ns| time_ns)), ([1, 10], 60_000_000_000));
+    }
+    add_servers(sim, |_| {
+        check_constants();
+        let wait = || tokio::runtime::Handle::current().block_on(sleep(DELAY / 4));
+        tokio::task::spawn_blocking(move || (check_constants(), wait()));
+    });
+    add_limit(sim, || (check_constants(), 0).1);
+}
+
+#[relaysim::test]
+fn invariant_reads_a_thread_local_buffer_that_hosts_empty_again(sim: &mut Sim) {
+    add_hosts(sim, |_| async { _ = (BUFFER.set(vec![0; 10]), sleep(DELAY / 2).await, BUFFER.take()) });
+    add_limit(sim, || BUFFER.with_borrow(Vec::len) as u32);
+}
+
+#[relaysim::test]
+fn invariant_reads_a_thread_local_buffer_of_a_dead_process(sim: &mut Sim) {
+    let is_first = Rc::new(Cell::new(true));
+    add_hosts(sim, move |name| std::future::ready(BUFFER.set(vec![10 * u8::from(name == "restarted" && is_first.take())])));
+    add_limit(sim, || BUFFER.with_borrow(|buffer| buffer.iter().sum::<u8>().into()));
+}
+
+/// Only the log statement uses the static often enough to exhaust the budget of closings.
+#[relaysim::test]
+fn busy_client_reads_a_static_that_hosts_log(sim: &mut Sim) {
+    const POLL_COUNT: u32 = 20_000;
+    sim.add_client("server", async {
+        for index in 0..POLL_COUNT + 2 {
+            if index % 100 == 0 {
+                NEXT_ID.fetch_add(1, Relaxed);
+            }
+            log::debug!("{}", NEXT_ID.load(Relaxed) + with_host("checker", || NEXT_ID.load(Relaxed)));
+            sleep(DELAY / 100).await;
+        }
+        Ok::<_, ()>(())
+    });
+    for name in ["checker", "peer-0", "peer-1", "peer-2", "peer-3", "peer-4"] {
+        add_client(sim, name, async move {
+            for _ in 0..POLL_COUNT {
+                sleep(DELAY / 100).await;
+            }
+            assert!(name != "checker" || black_box(&NEXT_ID).load(Relaxed) == 1);
+        });
+    }
 }

@@ -3,12 +3,14 @@
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
-use std::sync::{LazyLock, Mutex, OnceLock};
+use std::sync::{LazyLock, Mutex, OnceLock, RwLock};
 
 pub static NEXT_ID: AtomicU32 = AtomicU32::new(1);
 pub static SESSIONS: LazyLock<Mutex<HashMap<u32, String>>> = LazyLock::new(Mutex::default);
 pub static NAME: OnceLock<Box<u64>> = OnceLock::new();
 pub static LOCK: Mutex<()> = Mutex::new(());
+pub static LOCKED_COUNT: Mutex<u32> = Mutex::new(0);
+pub static ERROR_CODES: RwLock<Vec<u32>> = RwLock::new(Vec::new());
 pub static HISTOGRAM: [AtomicU64; 8192] = [const { AtomicU64::new(0) }; 8192];
 pub static TABLE: OnceLock<[u32; 4096]> = OnceLock::new();
 #[unsafe(link_section = "custom_counters")]
@@ -18,6 +20,10 @@ static UNMANGLED_COUNT: AtomicU32 = AtomicU32::new(1);
 
 thread_local! {
     pub static REQUEST_COUNT: Cell<u32> = const { Cell::new(1) };
+    pub static CODECS: Vec<String> = vec!["opus".into()];
+    /// As one word, it equals an address in the heap.
+    pub static RETRY_BOUNDS: [u32; 2] = std::hint::black_box([1, 10]);
+    pub static TIMEOUT_NS: u64 = std::hint::black_box(60_000_000_000);
     pub static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
 }
 

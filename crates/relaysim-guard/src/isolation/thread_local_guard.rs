@@ -1,0 +1,105 @@
+//! Detects that an invariant or a packet filter uses the test's copy of a thread-local that hosts modify.
+//!
+//! A use cannot be trapped. That of a variable with a destructor shows when it registers the destructor. Any other shows in
+//! the result of a check that gets a host's value.
+
+use super::threads::Threads;
+use crate::memory::heaps::{HeapKind, get_selected_heap, with_side_heap};
+use relaysim_format::{StaticClass, StaticSymbol, ThreadSlot};
+use std::collections::BTreeMap;
+
+/// The bytes of one variable, by thread slot.
+type ThreadValues = BTreeMap<u32, Box<[u8]>>;
+
+struct Variable {
+    symbol: &'static StaticSymbol,
+    has_destructor: bool,
+}
+
+#[derive(Default)]
+pub(super) struct ThreadLocalGuard {
+    variables: Vec<Variable>,
+    /// The variables with a destructor that the test has used, each with its first value in each thread of the hosts.
+    used_variables: Vec<(&'static StaticSymbol, ThreadValues)>,
+    /// The variables that the test has from another thread, each with the test's value and that thread's.
+    substitutions: Vec<(&'static StaticSymbol, [Box<[u8]>; 2])>,
+}
+
+impl ThreadLocalGuard {
+    pub fn add_variable(&mut self, symbol: &'static StaticSymbol) {
+        self.variables.push(Variable { symbol, has_destructor: false });
+        // A message names the first.
+        self.variables.sort_by_key(|variable| variable.symbol.class == StaticClass::Dependency);
+    }
+
+    /// Records that the current thread has registered a destructor for `address`.
+    pub fn record_destructor(&mut self, threads: &Threads, address: usize) {
+        for variable in self.variables.iter_mut().filter(|variable| threads.is_in_variable(address, variable.symbol)) {
+            variable.has_destructor = true;
+            // Only a replay evaluates the arguments of a log statement.
+            if threads.current == ThreadSlot::TEST && get_selected_heap() == HeapKind::Run {
+                with_side_heap(|| self.used_variables.push((variable.symbol, BTreeMap::new())));
+            }
+        }
+    }
+
+    #[inline]
+    pub fn has_used_variable(&self) -> bool {
+        !self.used_variables.is_empty()
+    }
+
+    /// Returns a variable that the test has used, if the current thread is a host's and has changed it after its initialization.
+    #[cold]
+    pub fn find_changed_variable(&mut self, threads: &Threads) -> Option<&'static StaticSymbol> {
+        let variables = self.used_variables.iter_mut().filter(|_| threads.is_in_host(threads.current));
+        variables.filter(|(symbol, _)| threads.is_modified(symbol)).find_map(|(symbol, first_values)| {
+            let value = threads.read_variable(symbol);
+            with_side_heap(|| **first_values.entry(threads.current.0).or_insert_with(|| value.into()) != *value)
+                .then_some(*symbol)
+        })
+    }
+
+    /// Forgets the values of `thread`, which starts or runs its destructors.
+    pub fn reset_thread(&mut self, thread: ThreadSlot) {
+        self.used_variables.iter_mut().for_each(|(_, first_values)| _ = first_values.remove(&thread.0));
+    }
+
+    /// Copies the variables that a host has modified in `thread` to the current thread. Returns the first.
+    ///
+    /// A check can modify the memory that a variable with a destructor owns, so it gets one only if it `is_final`.
+    pub fn substitute_variables(
+        &mut self,
+        threads: &mut Threads,
+        thread: ThreadSlot,
+        is_final: bool,
+    ) -> Option<&'static StaticSymbol> {
+        if !threads.is_in_host(thread) {
+            return None;
+        }
+        for &Variable { symbol, has_destructor } in &self.variables {
+            if (is_final || !has_destructor) && threads.is_modified_in_thread(thread, symbol) {
+                with_side_heap(|| {
+                    let values: [Box<[u8]>; 2] =
+                        [threads.current, thread].map(|thread| threads.read_thread_variable(thread, symbol).into());
+                    // SAFETY: the value is one of this variable. The run ends if the duplicate is modified.
+                    unsafe { threads.write_variable(symbol, &values[1]) };
+                    self.substitutions.push((symbol, values));
+                });
+            }
+        }
+        Some(self.substitutions.first()?.0)
+    }
+
+    /// Reverts [`Self::substitute_variables`]. Returns a variable that has been modified since.
+    pub fn restore_variables(&mut self, threads: &mut Threads) -> Option<&'static StaticSymbol> {
+        let mut modified_symbol = None;
+        while let Some((symbol, [own_value, host_value])) = self.substitutions.pop() {
+            if *threads.read_variable(symbol) != *host_value {
+                modified_symbol = Some(symbol);
+            }
+            // SAFETY: the value was read from this variable.
+            unsafe { threads.write_variable(symbol, &own_value) };
+        }
+        modified_symbol
+    }
+}
