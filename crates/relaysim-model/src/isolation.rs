@@ -66,6 +66,9 @@ pub trait Isolation: Sync {
     fn guard_client(&self);
     /// Exempts the current process from [`Self::guard_client`] until the next switch, because the test inspects it.
     fn mark_inspection(&self);
+    /// Returns a thread of the current process in which code under test has modified a thread-local: the current one, or
+    /// else the oldest. The workspace's variables have priority over those of dependencies.
+    fn find_stateful_thread(&self) -> Option<ThreadSlot>;
     /// Returns a number above that of every [`ThreadSlot`].
     fn count_thread_slots(&self) -> u32;
     /// Calls `check`, an invariant, with the values of the thread-locals that a host has modified in `thread`, and names

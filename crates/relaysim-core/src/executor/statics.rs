@@ -6,7 +6,7 @@
 
 use super::Executor;
 use super::incarnation::IncarnationId;
-use relaysim_model::{Isolation, ProcessSlot, TaskId, ThreadSlot};
+use relaysim_model::{HostId, Isolation, ProcessSlot, TaskId, ThreadSlot};
 use smallvec::SmallVec;
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -22,8 +22,10 @@ pub(crate) struct Statics {
     /// Indexed by incarnation.
     processes: Vec<Process>,
     pub(super) has_pinned_thread: bool,
-    /// The tasks that wait inside `with_host`, and the incarnation whose thread each occupies.
-    waiting_inspectors: BTreeMap<TaskId, IncarnationId>,
+    /// The tasks that wait inside `with_host`, and the thread that each occupies.
+    waiting_inspectors: BTreeMap<TaskId, (IncarnationId, ThreadSlot)>,
+    /// For each host: the thread on which `with_host` runs after the end of the incarnation with that number.
+    placeholder_threads: BTreeMap<HostId, (u32, ThreadSlot)>,
 }
 
 #[derive(Default)]
@@ -54,6 +56,11 @@ impl Statics {
         self.thread
     }
 
+    /// Returns whether a task waits inside `with_host` on `thread`, which must then stay allocated.
+    pub(crate) fn is_inspected(&self, thread: ThreadSlot) -> bool {
+        self.waiting_inspectors.values().any(|&(_, inspected)| inspected == thread)
+    }
+
     #[inline]
     fn get_process(&mut self, incarnation: IncarnationId) -> &mut Process {
         if self.processes.len() <= incarnation.index() {
@@ -71,8 +78,8 @@ impl Statics {
 pub(crate) struct Inspection {
     caller_incarnation: IncarnationId,
     caller_thread: ThreadSlot,
-    /// The selected process exists only for this inspection, and the caller must end it.
-    pub(crate) is_temporary: bool,
+    /// The caller must run the constructors of the selected process.
+    pub(crate) is_new_process: bool,
 }
 
 impl Executor {
@@ -145,21 +152,21 @@ impl Executor {
     /// Keeps other polls off the selected thread, until `release_thread` receives the result.
     pub(crate) fn occupy_thread(&mut self) -> (IncarnationId, ThreadSlot) {
         if let Some(task) = self.current_task.filter(|_| self.blocking.thread.inspected_host.is_some()) {
-            self.statics.waiting_inspectors.insert(task, self.current_incarnation);
+            self.statics.waiting_inspectors.insert(task, (self.current_incarnation, self.statics.thread));
         }
         self.update_worker((self.current_incarnation, self.statics.thread), |worker| worker.suspended_poll_count += 1)
     }
 
     pub(crate) fn release_thread(&mut self, thread: (IncarnationId, ThreadSlot)) {
         self.update_worker(thread, |worker| worker.suspended_poll_count -= 1);
-        if let Some(incarnation) = self.current_task.and_then(|task| self.statics.waiting_inspectors.remove(&task)) {
-            self.current_incarnation = incarnation;
+        if self.current_task.is_some_and(|task| self.statics.waiting_inspectors.remove(&task).is_some()) {
+            self.current_incarnation = thread.0;
         }
     }
 
     /// Returns whether a task of another process waits inside `with_host`, on a thread of `incarnation`.
     pub(crate) fn has_waiting_inspector(&self, incarnation: IncarnationId) -> bool {
-        self.statics.waiting_inspectors.iter().any(|(&task, &inspected)| {
+        self.statics.waiting_inspectors.iter().any(|(&task, &(inspected, _))| {
             inspected == incarnation && self.is_task_alive(task) && self.slots[task.index()].owner != incarnation
         })
     }
@@ -196,22 +203,40 @@ impl Executor {
         *self.statics.get_process(self.current_incarnation) = Process::default();
     }
 
-    /// Selects the statics of `incarnation` within the current step or, for `NONE`, ones with their initial values.
-    pub(crate) fn start_inspection(&mut self, incarnation: IncarnationId) -> Inspection {
-        let is_temporary = incarnation == IncarnationId::NONE;
-        let inspection = Inspection {
-            caller_incarnation: self.current_incarnation,
-            caller_thread: self.statics.thread,
-            is_temporary,
-        };
-        if !is_temporary {
+    /// Selects the statics of `incarnation` of `host` within the current step or, for `NONE`, those of a placeholder process.
+    pub(crate) fn start_inspection(
+        &mut self,
+        host: HostId,
+        incarnation: IncarnationId,
+        incarnation_count: u32,
+    ) -> Inspection {
+        let (caller_incarnation, caller_thread) = (self.current_incarnation, self.statics.thread);
+        let mut is_new_process = false;
+        if incarnation != IncarnationId::NONE {
             self.statics.resident = None;
             self.switch_incarnation(incarnation);
             self.select_pinned_thread(u32::MAX);
+            if let Some(thread) = self.hooks.isolation.and_then(Isolation::find_stateful_thread) {
+                self.select_thread(thread);
+            }
         } else if let Some(isolation) = self.hooks.isolation {
-            self.statics.thread = isolation.start_thread(isolation.create_process(0), 0);
+            is_new_process = self.select_placeholder_thread(isolation, host, incarnation_count);
         }
-        inspection
+        Inspection { caller_incarnation, caller_thread, is_new_process }
+    }
+
+    /// Returns whether its process is new. One serves a whole downtime, because its statics can own memory.
+    fn select_placeholder_thread(&mut self, isolation: &dyn Isolation, host: HostId, incarnation_count: u32) -> bool {
+        if let Some(&(earlier_count, thread)) = self.statics.placeholder_threads.get(&host) {
+            self.select_thread(thread);
+            if earlier_count == incarnation_count || self.statics.is_inspected(thread) {
+                return false;
+            }
+            isolation.end_process();
+        }
+        self.statics.thread = isolation.start_thread(isolation.create_process(0), 0);
+        self.statics.placeholder_threads.insert(host, (incarnation_count, self.statics.thread));
+        true
     }
 
     pub(crate) fn end_inspection(&mut self, inspection: Inspection) {

@@ -6,8 +6,9 @@ use crate::task::call_outlined;
 use crate::world::with_world;
 use std::panic::Location;
 
-/// Calls `read` with the statics of the host `host_name`, and the thread-locals of its tasks. If the host has no
-/// process, they have their initial values. `read` also uses the host's file system.
+/// Calls `read` with the statics of the host `host_name`, and the thread-locals of its tasks or, if that thread has
+/// modified none, of its oldest thread that has. If the host has no process, they have their initial values. `read` also
+/// uses the host's file system.
 ///
 /// Use it in an invariant or a client. `read` must return an owned value, because a reference into a static leads to the
 /// copy of whoever uses it. Returning such a reference or its lock guard ends the run as `shared_static`.
@@ -29,20 +30,24 @@ pub fn with_host<R>(host_name: &str, read: impl FnOnce() -> R) -> R {
     if with_world(|world| world.hosts.get_host(host).incarnation_count == 0) {
         reject_usage(Location::caller(), "with_host was called in the set-up function, before any host has started");
     }
-    let inspection = with_world(|world| world.executor.start_inspection(world.hosts.get_host(host).incarnation));
+    let inspection = with_world(|world| {
+        let state = world.hosts.get_host(host);
+        world.executor.start_inspection(host, state.incarnation, state.incarnation_count)
+    });
+    let is_new_process = inspection.is_new_process;
     let outer_host = with_world(|world| world.executor.blocking.thread.inspected_host.replace(host));
     let mark_inspection = || with_world(|world| world.hooks.isolation).inspect(|isolation| isolation.mark_inspection());
     mark_inspection();
     let _guard = scopeguard::guard(inspection, |inspection| {
         with_world(|world| world.executor.blocking.thread.inspected_host = outer_host);
-        if let Some(isolation) = with_world(|world| world.hooks.isolation).filter(|_| inspection.is_temporary) {
-            isolation.end_process();
-        }
         with_world(|world| world.executor.end_inspection(inspection));
         if outer_host.is_some() {
             mark_inspection();
         }
     });
+    if let Some(isolation) = with_world(|world| world.hooks.isolation).filter(|_| is_new_process) {
+        isolation.run_constructors();
+    }
     let output = call_outlined(read);
     super::static_reference::reject_static_reference(&output);
     output

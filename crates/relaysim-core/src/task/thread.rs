@@ -32,7 +32,9 @@ pub(crate) fn call_on_thread<R>(thread: Option<ThreadSlot>, function: impl FnOnc
             with_world(|world| {
                 let thread = world.executor.statics.get_thread();
                 world.executor.select_thread(self.outer_thread);
-                self.isolation.free_thread(thread);
+                if !world.executor.statics.is_inspected(thread) {
+                    self.isolation.free_thread(thread);
+                }
             });
         }
     }

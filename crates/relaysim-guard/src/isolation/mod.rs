@@ -225,6 +225,13 @@ impl Isolation for ProcessIsolation {
         with_state(|state| state.pager.use_guard.is_inspecting = true);
     }
 
+    fn find_stateful_thread(&self) -> Option<ThreadSlot> {
+        with_state(|State { threads, thread_local_guard, process_threads, pager, .. }| {
+            let live_threads = process_threads[pager.current.0 as usize].iter().copied();
+            thread_local_guard.find_modifying_thread(threads, std::iter::once(threads.current).chain(live_threads))
+        })?
+    }
+
     fn count_thread_slots(&self) -> u32 {
         with_state(|state| state.threads.count_slots()).expect(MISSING_TABLE_MESSAGE)
     }

@@ -59,6 +59,20 @@ impl ThreadLocalGuard {
         })
     }
 
+    /// Returns the first of `candidates` that has modified a variable of the workspace, or else one of a dependency.
+    pub fn find_modifying_thread(
+        &self,
+        threads: &Threads,
+        candidates: impl Iterator<Item = ThreadSlot>,
+    ) -> Option<ThreadSlot> {
+        let rank_thread = |thread| {
+            let variable =
+                self.variables.iter().find(|variable| threads.is_modified_in_thread(thread, variable.symbol))?;
+            Some((thread, variable.symbol.class == StaticClass::Dependency))
+        };
+        candidates.filter_map(rank_thread).min_by_key(|&(_, rank)| rank).map(|(thread, _)| thread)
+    }
+
     /// Forgets the values of `thread`, which starts or runs its destructors.
     pub fn reset_thread(&mut self, thread: ThreadSlot) {
         self.used_variables.iter_mut().for_each(|(_, first_values)| _ = first_values.remove(&thread.0));

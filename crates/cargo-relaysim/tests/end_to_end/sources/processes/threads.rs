@@ -6,7 +6,7 @@ use std::cell::Cell;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::thread;
-use tokio::runtime::{Builder, Handle, RuntimeFlavor};
+use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 use tokio::task::{LocalSet, block_in_place, spawn_local};
 use tokio::time::sleep;
 
@@ -122,4 +122,27 @@ fn wait_inside_with_host_does_not_redirect_the_files_of_other_hosts(sim: &mut Si
         thread::sleep(2 * SECOND);
         assert_eq!(std::fs::read_to_string("/tmp/state").unwrap(), "new");
     });
+}
+
+#[relaysim::test]
+fn with_host_reads_the_thread_that_has_the_state(sim: &mut Sim) {
+    thread_local!(static ERROR_COUNT: Cell<u32> = const { Cell::new(0) });
+    async fn count_error() {
+        sleep(SECOND).await;
+        ERROR_COUNT.set(1);
+        std::future::pending().await
+    }
+    fn run_task(builder: &mut Builder) {
+        builder.enable_all().build().unwrap().block_on(async { tokio::spawn(count_error()).await.unwrap() });
+    }
+    let seed = sim.seed();
+    sim.isolate_statics("sim::threads::*");
+    add_server(sim, move || match seed % 5 {
+        0 => run_task(Builder::new_multi_thread().worker_threads(1).on_thread_start(|| ())),
+        1 => thread::spawn(|| run_task(&mut Builder::new_current_thread())).join().unwrap(),
+        2 => LocalSet::new().block_on(&Runtime::new().unwrap(), async { spawn_local(count_error()).await.unwrap() }),
+        3 => Runtime::new().unwrap().block_on(count_error()),
+        _ => (ERROR_COUNT.set(1), thread::sleep(60 * SECOND)).0,
+    });
+    add_checking_client(sim, || assert_eq!(with_host("server", || ERROR_COUNT.get()), 1));
 }

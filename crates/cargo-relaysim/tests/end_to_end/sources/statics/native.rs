@@ -49,3 +49,15 @@ fn c_object_of_the_set_up_function_stays_valid(sim: &mut Sim) {
     let table = get_method_table();
     add_hosts(sim, move |_| async move { assert_eq!(**std::hint::black_box(table), 7) });
 }
+
+#[relaysim::test]
+fn host_without_a_process_has_the_results_of_constructors(sim: &mut Sim) {
+    sim.isolate_statics("native::NUMBERS");
+    add_servers(sim, |number| NUMBERS.lock().unwrap().push(number));
+    add_client(sim, "inspector", async {
+        for _ in 0..15 {
+            tokio::time::sleep(scenario::DELAY / 3).await;
+            assert_eq!(relaysim::with_host("restarted", || NUMBERS.lock().unwrap().first().copied()), Some(0));
+        }
+    });
+}
