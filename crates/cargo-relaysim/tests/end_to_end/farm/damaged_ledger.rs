@@ -4,6 +4,7 @@ use super::fixture::{Farm, Process, REFERENCE_OPTIONS, TOKEN, assert_reference_v
 use super::postgresql::PostgresqlServer;
 use super::servers::{execute_sql, start_postgresql};
 use crate::fixture::run_command;
+use relaysim_campaign::Ledger;
 use relaysim_campaign::protocol::ExchangeRequest;
 use std::process::Command;
 
@@ -129,6 +130,9 @@ fn ledger_file_is_complete_after_a_clean_stop() {
     let supervisor = farm.start_server(0, &["up", "--workers=1"]);
     farm.run_campaign(&["--seeds=1"]).assert_passed(1);
     let expected = farm.list_campaigns();
+    // SQLite itself merges the log if the last connection happens to close before the process exits.
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _reader = runtime.block_on(Ledger::open_sqlite(&farm.get_path(".relaysim-farm/farm.sqlite"))).unwrap();
     supervisor.send_signal(rustix::process::Signal::TERM);
     supervisor.wait_for_exit().assert_exit_code(0);
     std::fs::create_dir(farm.get_path("backup")).unwrap();
