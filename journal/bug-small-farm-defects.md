@@ -9,7 +9,7 @@ Reviews of deployments and bad nights, and independent tests of the operator's t
 | A large build never reached a slow S3 server | Every request had 30 s | An operation has 60 s, as two tries had, plus 10 s for each MB | `large_upload_can_take_more_than_30_seconds` |
 | The objects of a deleted bucket read as missing | Both have status 404 | `NoSuchBucket` is an error of the store | `missing_bucket_is_no_missing_object` |
 | `u@:PORT/db?host=H` was refused, and `u@a:P,b:Q/db?host=X,Y` gave both hosts port P | Only the first host of the authority was kept | Its ports become the parameter `port` | `lists_and_plus_signs_have_the_meaning_of_libpq` |
-| A page's `reproduce:` command ran the reader's checkout | A page knows no local path of the build | It names the build's URL, which `--executable` downloads | `endless_and_invalid_seeds_are_named_with_commands_that_reproduce_them` |
+| The `reproduce:` command of a page or of `farm attach` ran the reader's checkout | They know no local path of the build | It names the build's URL, which `--executable` downloads | `endless_and_invalid_seeds_are_named_with_commands_that_reproduce_them` |
 
 `prune_counts_what_it_deleted_before_an_error_of_the_store` covers an earlier fix that had no test.
 

@@ -33,7 +33,11 @@ fn endless_and_invalid_seeds_are_named_with_commands_that_reproduce_them() {
         page.split_once("reproduce: relaysim ").unwrap().1.split(['<', '\n']).next().unwrap().replace("&#39;", "");
     farm.run_relaysim(&Vec::from_iter(command.split(' '))).assert_exit_code(2).assert_contains("no client");
 
-    for (line, expected_code, expected_text) in [(invalid, 2, "no client"), (endless, 4, "reached virtual time")] {
+    let id = farm.list_campaigns()[0]["id"].to_string();
+    let [attached, _] = parse_not_run_lines(&farm.run_relaysim(&["farm", "attach", &id, "--message-format=json"]));
+    for (line, expected_code, expected_text) in
+        [(attached, 2, "no client"), (invalid, 2, "no client"), (endless, 4, "reached virtual time")]
+    {
         let command: relaysim_runner::RunnerCommand = line["command"].as_str().unwrap().parse().unwrap();
         let output = farm.run_relaysim(&Vec::from_iter(command.arguments.iter().map(String::as_str)));
         output.assert_exit_code(expected_code).assert_contains(expected_text);
