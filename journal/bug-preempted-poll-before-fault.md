@@ -1,11 +1,11 @@
-# Preempted polls finish before a fault without delay (open)
+# Preempted polls finished before a fault without delay
 
 Found by the independent test of fault injection. One task sets a flag and reaches the marker of a restart without delay;
 seven others take a tokio lock and then assert that the flag is clear. 25 of 100 seeds fail, and none without the lock.
 
 **Cause.** A triggered fault waits for the polls that are preempted at a lock, and those resume after the trigger's poll.
 
-**Attempt.** Starting the fault at once is a change of one condition in `start_next_poll`. The kill then leaks the preempted
+**First attempt.** Starting the fault at once is a change of one condition in `start_next_poll`. The kill then leaks the preempted
 futures, and `races::process_never_ends_during_a_preempted_poll` fails at seed 0 as `deadlock`: a channel never closes. A
 preempted poll also holds a permit, so a lock that the test shares between hosts would stay locked. That fails correct
 programs, which is worse, so it was undone.
@@ -17,9 +17,16 @@ programs, which is worse, so it was undone.
 | No preemption while such a trigger is pending | Hides every lock race before the crash point |
 | Finish the preempted polls inside `reach_marker` | They still see the flag, which was set before the marker |
 
-**What the outcome means.** No new poll starts before the fault. A preempted poll stands for another worker in the middle
-of its poll, and finishing just after the trigger's poll returns cannot be told from finishing just before, which a real
-worker can do. So such a failure can occur in production, and the seeds without a preemption still hit the exact point. A
-current-thread runtime or `worker_threads(1)` has no such polls.
+**Fix.** The fault starts at once, and preempted polls stay suspended across it, also during a pause. Only the poll that fired the
+trigger finishes first. Before a kill, each preempted poll of that process is cancelled: its acquisition releases the permit and
+returns `Pending`, as if the lock had been contended. The future is then back in its slot, and the kill drops it like any other.
+For that, the hook has moved from the cooperative budget into `Acquire::poll`.
 
-**Test.** `races::preempted_poll_does_not_resume_before_a_fault_without_delay`, expected to fail.
+A cancelled poll has no budget, so the other branches of its `select!` or `join!` complete no operation of tokio. Code that treats
+`Pending` as a result, such as `now_or_never`, does continue to its next wait. If it panics, exits or returns from `main`, the poll
+is abandoned and the run goes on.
+
+**Cost.** One more edit of tokio's source. A seed with a preemption at a triggered fault or at an exit has another trace.
+
+**Tests.** `races::preempted_poll_does_not_resume_before_a_fault_without_delay`, and with tokio's own locks
+`restart_without_delay_precedes_other_tasks_and_frees_their_lock`.

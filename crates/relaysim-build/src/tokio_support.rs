@@ -12,11 +12,19 @@ use crate::log_overlay::Edit;
 const SCHEDULER_IMPORT: &[(&str, &str)] =
     &[("use crate::runtime::scheduler;", "use crate::runtime::io::registration as scheduler;")];
 
-/// These make `AsyncFd` and the Unix sockets get the current runtime from the overlay's `registration.rs`.
+/// Locks, semaphores and bounded channels complete an acquisition with this expression.
+const PREEMPTION: &[(&str, &str)] = &[(
+    "Poll::Ready(Ok(()))\n",
+    "if relaysim_core::task::offer_preemption().is_pending() { *queued = false; semaphore.release(needed); \
+     return Poll::Pending; } %",
+)];
+
+/// The first three make `AsyncFd` and the Unix sockets get the current runtime from the overlay's `registration.rs`.
 pub(crate) const EDITS: &[Edit] = &[
     Edit::Replace("runtime/io/mod.rs", &[("mod registration;", "pub(crate) %")]),
     Edit::Replace("io/async_fd.rs", SCHEDULER_IMPORT),
     Edit::Replace("io/poll_evented.rs", SCHEDULER_IMPORT),
+    Edit::Replace("sync/batch_semaphore.rs", PREEMPTION),
 ];
 
 /// A later version gets a warning. If it adds a path to its real scheduler or clock, the guard still applies.

@@ -39,6 +39,7 @@ use blocking::BlockingState;
 use group::TaskGroupTable;
 use join::JoinEntry;
 use preemption::Preemption;
+pub(crate) use preemption::Suspension;
 use relaysim_model::{EventKind, HostId, SiteId, TaskId, TraceEvent};
 use relaysim_prefetch::TaskPrefetcher;
 use run_queue::RunQueue;

@@ -1,10 +1,11 @@
 //! Decides which polls are preempted, and which tasks wait for them.
 //!
-//! Invariant: while a poll is preempted, no `Affinity::Pinned` task of its incarnation starts a poll and no fault
-//! starts, unless every other task waits.
+//! Invariant: while a poll is preempted, no `Affinity::Pinned` task of its incarnation starts a poll, unless every
+//! other task waits. A kill first cancels the poll, whose future it would otherwise leak.
 
 use super::Executor;
 use super::incarnation::IncarnationId;
+use super::scheduler::POLL_BUDGET;
 use super::table::Affinity;
 use relaysim_model::TaskId;
 
@@ -13,10 +14,35 @@ const MAX_PARALLEL_POLLS: usize = 256;
 /// A poll is preempted at its `n`th lock once in `n` times this many, so a loop pays for the logarithm of its length.
 const PREEMPTION_INTERVAL: u64 = 8;
 
+/// The state of a suspended poll.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Suspension {
+    Preempted,
+    /// It started to wait for a futex while a poll was preempted.
+    Blocked,
+    /// It has fired a trigger, whose fault waits for its return.
+    Finishing,
+    /// Its process is about to be killed.
+    Cancelled,
+}
+
+impl Suspension {
+    fn delays_interruption(self) -> bool {
+        matches!(self, Self::Finishing | Self::Cancelled)
+    }
+}
+
+struct SuspendedPoll {
+    owner: IncarnationId,
+    task: TaskId,
+    state: Suspension,
+}
+
 #[derive(Default)]
 pub(crate) struct Preemption {
-    /// The preempted polls, and the polls that started to wait for a futex while there was one.
-    suspended_polls: Vec<(IncarnationId, TaskId)>,
+    suspended_polls: Vec<SuspendedPoll>,
+    /// The task whose poll has most recently resumed as [`Suspension::Cancelled`].
+    cancelled_task: Option<TaskId>,
     /// The value of `RunCounters::poll_count` when `lock_count` was last changed.
     poll_count: u64,
     lock_count: u64,
@@ -28,7 +54,20 @@ impl Preemption {
         !self.suspended_polls.is_empty()
     }
 
-    /// Whether `task` of `owner` must wait for a suspended poll. `is_fault_due` stops all but the suspended polls.
+    #[inline]
+    pub(crate) fn delays_interruption(&self) -> bool {
+        self.suspended_polls.iter().any(|poll| poll.state.delays_interruption())
+    }
+
+    fn get_state(&self, task: TaskId) -> Option<Suspension> {
+        Some(self.suspended_polls.iter().find(|poll| poll.task == task)?.state)
+    }
+
+    pub(super) fn is_cancelled(&self, task: TaskId) -> bool {
+        self.get_state(task) == Some(Suspension::Cancelled)
+    }
+
+    /// Whether `task` of `owner` must wait for a suspended poll. `is_fault_due` stops all but those that delay it.
     #[cold]
     pub(super) fn must_defer(
         &self,
@@ -37,17 +76,14 @@ impl Preemption {
         affinity: Affinity,
         is_fault_due: bool,
     ) -> bool {
-        (is_fault_due || affinity == Affinity::Pinned && self.count_polls(owner) > 0)
-            && !self.suspended_polls.contains(&(owner, task))
-    }
-
-    /// Stops waiting for the suspended polls, because none of them is runnable.
-    pub(super) fn clear_polls(&mut self) {
-        self.suspended_polls.clear();
+        match self.get_state(task) {
+            state if is_fault_due => !state.is_some_and(Suspension::delays_interruption),
+            state => state.is_none() && affinity == Affinity::Pinned && self.count_polls(owner) > 0,
+        }
     }
 
     fn count_polls(&self, owner: IncarnationId) -> usize {
-        self.suspended_polls.iter().filter(|(poll_owner, _)| *poll_owner == owner).count()
+        self.suspended_polls.iter().filter(|poll| poll.owner == owner).count()
     }
 
     /// Counts a lock of the poll with the number `poll_count`. Returns the inverse probability of its preemption.
@@ -91,17 +127,57 @@ impl Executor {
         self.preemption.count_polls(self.current_incarnation) > 0
     }
 
-    /// Counts the current poll as preempted, until [`Self::end_suspension`] receives the result.
-    pub(crate) fn start_suspension(&mut self) -> (IncarnationId, TaskId) {
-        let poll = (self.current_incarnation, self.current_task.expect("only a task can be suspended"));
-        self.preemption.suspended_polls.push(poll);
-        poll
+    /// Counts the current poll as suspended, until [`Self::end_suspension`] receives the result.
+    pub(crate) fn start_suspension(&mut self, state: Suspension) -> (IncarnationId, TaskId) {
+        let (owner, task) = (self.current_incarnation, self.current_task.expect("only a task can be suspended"));
+        self.preemption.suspended_polls.push(SuspendedPoll { owner, task, state });
+        (owner, task)
     }
 
-    pub(crate) fn end_suspension(&mut self, poll: (IncarnationId, TaskId)) {
-        self.preemption.suspended_polls.retain(|other_poll| *other_poll != poll);
-        if self.preemption.count_polls(poll.0) == 0 {
+    pub(crate) fn end_suspension(&mut self, (owner, task): (IncarnationId, TaskId)) {
+        if self.preemption.is_cancelled(task) {
+            self.preemption.cancelled_task = Some(task);
+            // The other branches of the task then make no progress. A thread has no budget, and would poll them forever.
+            if self.budget <= POLL_BUDGET {
+                self.budget = 0;
+            }
+        }
+        self.preemption.suspended_polls.retain(|poll| poll.task != task);
+        if self.preemption.count_polls(owner) == 0 {
             self.release_deferred_tasks();
         }
+    }
+
+    /// Whether the current poll only runs to return its future before a kill.
+    pub(crate) fn is_poll_cancelled(&self) -> bool {
+        self.current_task.is_some() && self.preemption.cancelled_task == self.current_task
+    }
+
+    /// Stops waiting for the suspended polls, because none of them is runnable. One that a pause holds is kept.
+    pub(super) fn clear_suspended_polls(&mut self) {
+        let is_paused = |poll: &SuspendedPoll| self.incarnations[poll.owner.index()].is_paused;
+        self.preemption.suspended_polls.retain(|poll| poll.state == Suspension::Preempted && is_paused(poll));
+    }
+
+    /// Lets the latest poll return before the next interruption, if it has been preempted.
+    pub(crate) fn finish_current_poll(&mut self) {
+        for poll in &mut self.preemption.suspended_polls {
+            if Some(poll.task) == self.current_task && poll.state == Suspension::Preempted {
+                poll.state = Suspension::Finishing;
+            }
+        }
+    }
+
+    /// Makes the preempted polls of `owner` return before the next interruption. Returns whether it has one.
+    pub(crate) fn cancel_preempted_polls(&mut self, owner: IncarnationId) -> bool {
+        let mut tasks = Vec::new();
+        for poll in &mut self.preemption.suspended_polls {
+            if poll.owner == owner && poll.state != Suspension::Blocked {
+                poll.state = Suspension::Cancelled;
+                tasks.push(poll.task);
+            }
+        }
+        tasks.iter().for_each(|&task| self.wake_task(task));
+        !tasks.is_empty()
     }
 }

@@ -170,7 +170,7 @@ impl Executor {
     /// Called when the run queue is empty. Returns whether that has made a task runnable.
     #[inline(never)]
     fn wake_idle_waiters(&mut self) -> bool {
-        self.preemption.clear_polls();
+        self.clear_suspended_polls();
         self.release_deferred_tasks();
         if self.run_queue.is_empty() {
             while let Some(task) = self.idle_waiters.pop() {
@@ -195,7 +195,7 @@ impl Executor {
         timeline: &mut Timeline,
         mut park_task: impl FnMut(HostId, Runnable),
     ) -> Result<StartedPoll, Interruption> {
-        if timeline.has_ended || self.is_interrupted && !self.preemption.is_active() {
+        if timeline.has_ended || self.is_interrupted && !self.preemption.delays_interruption() {
             return Err(Interruption::Idle);
         }
         if !self.deferred_calls.is_empty() {
@@ -220,7 +220,7 @@ impl Executor {
                 let get_runnable = || Runnable::new(entry.get_task(), wake, entry.cause_bits);
                 let (owner_id, owner) = (slot.owner, &self.incarnations[slot.owner.index()]);
                 let task = entry.get_task();
-                if owner.is_paused {
+                if owner.is_paused && !self.preemption.is_cancelled(task) {
                     std::hint::cold_path();
                     park_task(owner.host, get_runnable());
                 } else if self.preemption.is_active()

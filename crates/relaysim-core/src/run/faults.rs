@@ -1,7 +1,8 @@
 //! Applies the starts and ends of faults to the network and the hosts.
 
-use super::processes::{apply_process_changes, kill_process, start_process};
+use super::processes::{apply_process_changes, kill_process, postpone_kill, start_process};
 use crate::fault::Transition;
+use crate::host::ProcessChange;
 use crate::outcome::end_run;
 use crate::world::{World, with_world};
 use relaysim_model::{EventKind, HostId, RunResult};
@@ -9,6 +10,10 @@ use relaysim_model::{EventKind, HostId, RunResult};
 /// Applies the faults of `tick`. They follow the tick's arrivals and precede its polls.
 pub(super) fn apply_due_faults(tick: u64) {
     let pop_transition = |world: &mut World| {
+        // The other transitions follow a kill that waits for its cancelled polls.
+        if world.executor.preemption.delays_interruption() {
+            return None;
+        }
         let (injector, mut context) = world.borrow_injector();
         injector.pop_transition(&mut context, tick)
     };
@@ -33,6 +38,10 @@ fn apply_transition(&Transition { is_end, ref fault }: &Transition, host: HostId
     if is_killed {
         if let Some(message) = with_world(|world| world.hosts.get_host(host).describe_killed_client()) {
             end_run(RunResult::UsageError(message));
+        }
+        if postpone_kill(host, ProcessChange::Terminate(host)) {
+            with_world(|world| world.hosts.update_outage(kind, host, is_end, is_killed));
+            return;
         }
         kill_process(host);
     }

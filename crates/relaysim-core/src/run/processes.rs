@@ -3,7 +3,7 @@
 use crate::host::ProcessChange;
 use crate::outcome::{end_run, fail_run};
 use crate::task::unwinding::find_waiting_hook;
-use crate::task::{drop_dead_futures, release_std_locks, run_main};
+use crate::task::{abandon_cancelled_poll, drop_dead_futures, release_std_locks, run_main};
 use crate::world::{World, with_world};
 use relaysim_model::{Failure, FailureKind, HostId};
 
@@ -21,7 +21,9 @@ pub(super) fn start_process(host: HostId) {
             }
             create_main()
         };
-        match run_main(start_main).await {
+        let result = run_main(start_main).await;
+        abandon_cancelled_poll();
+        match result {
             Ok(()) => exit_process(host),
             Err(message) => fail_run(Failure::new(FailureKind::Error, message).with_location(location)),
         }
@@ -34,6 +36,7 @@ pub(super) fn start_process(host: HostId) {
 pub(super) fn apply_process_changes() {
     while let Some(change) = with_world(|world| world.hosts.pending_changes.pop_front()) {
         match change {
+            ProcessChange::Exit(host) | ProcessChange::Terminate(host) if postpone_kill(host, change) => return,
             ProcessChange::Exit(host) => exit_process(host),
             ProcessChange::Terminate(host) => {
                 kill_process(host);
@@ -47,6 +50,14 @@ pub(super) fn apply_process_changes() {
             ProcessChange::Restart(_) => {}
         }
     }
+}
+
+/// If `host` has preempted polls, cancels them, requests `change` for the time after their return, and returns true.
+pub(super) fn postpone_kill(host: HostId, change: ProcessChange) -> bool {
+    with_world(|World { executor, hosts, .. }| {
+        let has_polls = executor.cancel_preempted_polls(hosts.get_host(host).incarnation);
+        has_polls.then(|| hosts.request_change(executor, change)).is_some()
+    })
 }
 
 fn exit_process(host: HostId) {

@@ -149,6 +149,7 @@ fn run_program(program: &Program, (name, main): ProgramEntry) -> Result<(), Box<
     set_command_line.inspect(|set_command_line| set_command_line(&program.arguments, &program.environment));
     with_world(|world| world.hooks.isolation).inspect(|isolation| isolation.run_program_constructors(main as usize));
     let result = catch_unwind(main);
+    crate::task::abandon_cancelled_poll();
     let restarts = program.restart_delay.is_some() && !with_world(|world| world.timeline.has_ended);
     match result {
         Ok((exit_code, error)) => {
@@ -183,6 +184,7 @@ fn record_exit(program: RunningProgram, outcome: impl Display) {
 ///
 /// It returns only if the run must fail instead. The result is whether the caller is a program.
 pub fn exit_program(code: Option<u8>) -> bool {
+    crate::task::abandon_cancelled_poll();
     let find_program = |world: &mut World| {
         let host = world.get_live_host().filter(|&host| host != HostId::NONE)?;
         Some((host, world.hosts.get_host(host).process.program?))

@@ -28,6 +28,7 @@ pub use join::{
 };
 pub use panics::{PanicPayload, has_task_panicked};
 pub(crate) use polling::poll_runnable_tasks;
+pub(crate) use preemption::abandon_cancelled_poll;
 pub use preemption::offer_preemption;
 pub use relaysim_prefetch::HeapScanner;
 pub(crate) use thread::call_outlined;

@@ -1,30 +1,44 @@
 //! Suspends a poll when it takes a lock, so that other tasks run meanwhile, as other workers would run them. The
-//! preempted future never sees `Pending`. See journal/preemption.md.
+//! preempted future sees `Pending` only just before a kill. See journal/preemption.md.
 
-use super::blocking::{can_suspend, wait_for_future};
+use super::blocking::{can_suspend, can_wait, wait_for_future};
+use crate::executor::Suspension;
 use crate::world::{try_with_world, with_world};
 use std::task::Poll;
 
 /// Lets the seed preempt the current poll, which has just taken a lock or a permit.
-pub fn offer_preemption() {
+///
+/// After `Pending`, the caller must release that and return `Pending` too. Its process is killed before another poll.
+pub fn offer_preemption() -> Poll<()> {
     if try_with_world(|world| world.executor.draw_preemption(world.timeline.counters.poll_count)) == Some(true) {
-        preempt_poll();
+        return preempt_poll();
     }
+    Poll::Ready(())
 }
 
 #[cold]
-fn preempt_poll() {
+fn preempt_poll() -> Poll<()> {
     if std::thread::panicking() || !can_suspend() || !with_world(|world| world.executor.has_free_worker()) {
-        return;
+        return Poll::Ready(());
     }
     let lock_count = with_world(|world| world.executor.preemption.get_lock_count());
-    track_suspension(|| wait_for_future(yield_once()));
-    with_world(|world| world.executor.preemption.restore_lock_count(world.timeline.counters.poll_count, lock_count));
+    track_suspension(Suspension::Preempted, || wait_for_future(yield_once()));
+    with_world(|world| {
+        world.executor.preemption.restore_lock_count(world.timeline.counters.poll_count, lock_count);
+        if world.executor.is_poll_cancelled() { Poll::Pending } else { Poll::Ready(()) }
+    })
+}
+
+/// Does not return if the current poll has been cancelled, because the unexpected `Pending` has caused its failure.
+pub(crate) fn abandon_cancelled_poll() {
+    if can_wait() && with_world(|world| world.executor.is_poll_cancelled()) {
+        wait_for_future(std::future::pending())
+    }
 }
 
 /// Calls `wait`. A preempted poll may hold the lock that it waits for, so it then counts as preempted too.
 pub(super) fn wait_for_lock<T>(wait: impl FnOnce() -> T) -> T {
-    if has_preempted_poll() { track_suspension(wait) } else { wait() }
+    if has_preempted_poll() { track_suspension(Suspension::Blocked, wait) } else { wait() }
 }
 
 /// Completes when the current incarnation has no preempted poll, whose frames a kill would leak. The task must be pinned.
@@ -38,8 +52,8 @@ fn has_preempted_poll() -> bool {
     with_world(|world| world.executor.has_preempted_poll())
 }
 
-fn track_suspension<T>(suspend: impl FnOnce() -> T) -> T {
-    let poll = with_world(|world| world.executor.start_suspension());
+fn track_suspension<T>(state: Suspension, suspend: impl FnOnce() -> T) -> T {
+    let poll = with_world(|world| world.executor.start_suspension(state));
     let output = suspend();
     with_world(|world| world.executor.end_suspension(poll));
     output

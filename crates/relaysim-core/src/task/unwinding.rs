@@ -53,6 +53,7 @@ pub fn call_panic_hook(hook: &dyn Fn(&PanicHookInfo<'_>), info: &PanicHookInfo<'
     if with_idle_world(|world| replace(&mut world.executor.blocking.thread.is_in_panic_hook, true)) == Some(true) {
         return hook(info);
     }
+    super::abandon_cancelled_poll();
     RECORDER.get().inspect(|recorder| (recorder.record_panic)(info));
     let aborts =
         RECORDER.get().is_some_and(|recorder| recorder.aborts_on_panic) && with_idle_world(is_in_host) == Some(true);

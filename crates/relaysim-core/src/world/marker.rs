@@ -42,5 +42,8 @@ impl World {
         context.hooks.call_on_side_heap(|| injector.run_trigger_actions(&mut context));
         let current_tick = self.timeline.clock.get_current_tick();
         self.executor.is_interrupted |= self.faults.get_next_tick().is_some_and(|tick| tick <= current_tick);
+        if self.executor.is_interrupted {
+            self.executor.finish_current_poll();
+        }
     }
 }

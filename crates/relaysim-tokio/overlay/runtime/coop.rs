@@ -24,14 +24,9 @@ pub struct RestoreOnPending {
 impl RestoreOnPending {
     /// Charges the operation.
     #[inline(always)]
-    #[track_caller]
     pub fn made_progress(&self) {
         if !self.is_charged.replace(true) {
             core_task::consume_budget();
-        }
-        // Locks, semaphores and bounded channels acquire their permits in this file. The condition is a constant.
-        if std::panic::Location::caller().file().ends_with("sync/batch_semaphore.rs") {
-            core_task::offer_preemption();
         }
     }
 }

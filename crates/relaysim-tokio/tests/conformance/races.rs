@@ -26,6 +26,13 @@ enum Race {
 const RACES: [(Race, f64); 4] =
     [(Race::ThreeTimers, 0.11), (Race::Chain(1), 0.18), (Race::Chain(3), 0.03), (Race::CheckThenAct, 0.03)];
 
+/// Stands for an uncontended lock of tokio, which has the hook only in the shadow build.
+async fn take_locks(count: usize) {
+    for _ in 0..count {
+        std::future::poll_fn(|_| offer_preemption()).await;
+    }
+}
+
 /// Returns whether the faulty order occurred.
 async fn run_trial(race: Race) -> bool {
     let (order, deadline) = (Arc::new(Mutex::new(String::new())), Instant::now());
@@ -51,9 +58,13 @@ async fn run_trial(race: Race) -> bool {
         }
         Race::CheckThenAct => {
             for steps in [['R', 'W']; 2].map(|names| names.map(create_step)) {
-                tokio::spawn(
-                    async move { (sleep_until(deadline).await, steps.map(|step| (step(), offer_preemption()))) },
-                );
+                tokio::spawn(async move {
+                    sleep_until(deadline).await;
+                    for step in steps {
+                        step();
+                        take_locks(1).await;
+                    }
+                });
             }
             "RRWW"
         }
@@ -107,7 +118,7 @@ fn process_never_ends_during_a_preempted_poll() {
     let spawn_preemptible_tasks = |sender: tokio::sync::mpsc::Sender<()>| {
         for sender in vec![sender; 20] {
             tokio::spawn(async move {
-                (0..20).for_each(|_| offer_preemption());
+                take_locks(20).await;
                 reach_marker("locked");
                 (pending::<()>().await, sender)
             });
@@ -125,7 +136,7 @@ fn process_never_ends_during_a_preempted_poll() {
                     } else {
                         tokio::task::yield_now().await
                     }
-                    (0..20).for_each(|_| offer_preemption());
+                    take_locks(20).await;
                     Ok::<(), ()>(())
                 }
             });
@@ -149,7 +160,7 @@ fn trigger_without_a_fault_does_not_change_the_task_order() {
             for _ in 0..200 {
                 sleep(9 * MILLISECOND).await;
                 for _ in 0..8 {
-                    tokio::spawn(async { (offer_preemption(), reach_marker("accepted"), offer_preemption()) });
+                    tokio::spawn(async { (take_locks(1).await, reach_marker("accepted"), take_locks(1).await) });
                 }
             }
             Ok::<(), ()>(())
@@ -167,26 +178,35 @@ fn trigger_without_a_fault_does_not_change_the_task_order() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG preempted-poll-before-fault:")]
 fn preempted_poll_does_not_resume_before_a_fault_without_delay() {
-    for seed in 0..100 {
+    let faults = [Fault::restart, Fault::power_loss, Fault::stop, Fault::pause];
+    for (seed, create_fault) in (0..100).flat_map(|seed| faults.map(|fault| (seed, fault))) {
         let summary = relaysim_core::run(RunOptions { seed, ..RunOptions::default() }, |sim| {
-            sim.add_host("server", || async {
+            let (sender, mut receiver) = tokio::sync::mpsc::channel::<()>(1);
+            let mut senders = vec![sender; 8];
+            sim.add_host("server", move || {
                 let crash_point = Arc::new(std::sync::OnceLock::new());
-                for crash_point in vec![crash_point; 8] {
+                for (sender, crash_point) in senders.drain(..).zip(std::iter::repeat(crash_point)) {
                     tokio::spawn(async move {
-                        offer_preemption();
+                        take_locks(1).await;
                         reach_marker(if crash_point.set(()).is_ok() { "crash point" } else { "late poll" });
+                        take_locks(2).await;
+                        reach_marker("end of poll");
+                        (pending::<()>().await, sender)
                     });
                 }
-                pending::<Result<(), ()>>().await
+                pending::<Result<(), ()>>()
             });
-            let restart = Fault::restart("server", 10 * MILLISECOND);
-            sim.schedule_fault_after(Trigger::marker("crash point"), Duration::ZERO, restart);
-            crate::add_infallible_client(sim, "client", async { sleep(MILLISECOND).await });
+            sim.schedule_fault_after(
+                Trigger::marker("crash point"),
+                Duration::ZERO,
+                create_fault("server", 10 * MILLISECOND),
+            );
+            sim.schedule_fault(5 * MILLISECOND, Fault::restart("server", MILLISECOND));
+            crate::add_infallible_client(sim, "client", async move { assert_eq!(receiver.recv().await, None) });
         });
-        assert_eq!((summary.result, summary.markers["crash point"]), (RunResult::Passed, 1));
-        assert!(!summary.markers.contains_key("late poll"), "KNOWN BUG preempted-poll-before-fault: seed {seed}");
+        assert_eq!((summary.result, summary.markers["end of poll"]), (RunResult::Passed, 1), "seed {seed}");
+        assert!(!summary.markers.contains_key("late poll"), "seed {seed}");
     }
 }
 

@@ -146,3 +146,21 @@ fn with_host_reads_the_thread_that_has_the_state(sim: &mut Sim) {
     });
     add_checking_client(sim, || assert_eq!(with_host("server", || ERROR_COUNT.get()), 1));
 }
+
+fn restart_without_delay_precedes_other_tasks_and_frees_their_lock(sim: &mut Sim) {
+    let shared_lock = std::sync::Arc::new(tokio::sync::RwLock::new(std::sync::OnceLock::new()));
+    let mut locks = vec![shared_lock.clone(); 12];
+    sim.add_host("server", move || {
+        for lock in locks.drain(..) {
+            tokio::spawn(async move {
+                let own_lock = tokio::sync::Mutex::new(());
+                tokio::select! { biased; _ = own_lock.lock() => {}, () = async {} => panic!("a free lock was pending") }
+                lock.read().await.set(()).expect("no task runs after the crash point");
+                relaysim::reach_marker("crash point");
+            });
+        }
+        std::future::pending::<Result<(), ()>>()
+    });
+    sim.schedule_fault_after(relaysim::Trigger::marker("crash point"), 0 * SECOND, relaysim::Fault::restart("server", SECOND));
+    crate::add_checking_client(sim, move || assert!(shared_lock.try_write().unwrap().get().is_some()));
+}
