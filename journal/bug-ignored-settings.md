@@ -17,8 +17,22 @@ with idle workers for a single thread, and ignored `SIG_DFL` after a listener of
 
 **Cost.** Tests that relied on a setting being ignored can fail. `panic = "abort"` adds a rustflag, so such a project is rebuilt once.
 
-**Still open.** Only `pause` fails with `EINTR`. TTL, other resource limits, `SO_BINDTODEVICE`, a non-zero `SO_LINGER` and `atexit` have no effect. A
-mask affects neither tokio's listeners nor a default action, and `panic = "abort"` in a configuration file of cargo is not read. None was attempted.
+## Interruptions, masks, exit handlers and limits
 
-**Tests.** `end_to_end/sources/panic_abort.rs`, and `signals.rs`, `timers.rs` and `files.rs` in `end_to_end/sources/processes`.
-`signal_interrupts_a_blocking_call` is expected to fail.
+| Setting | Wrong verdict | Fix |
+| --- | --- | --- |
+| `EINTR` | An event loop that unwraps `poll` survived `SIGHUP` | Each blocking call registers under its thread, and a handler ends that of the receiving thread by the rules of signal(7). std's `accept`, `connect` and `sleep` repeat the call |
+| Masks of several threads | A signal that all threads blocked was delivered | The core has a mask per thread and per runtime, and holds the signal before any listener or default action sees it. That replaces the count of threads |
+| `atexit` | A lock file that a handler removes stayed | Each process has a list, which a return of `main` and `exit` run |
+| `RLIMIT_FSIZE`, `NPROC`, `MEMLOCK`, `AS`, `DATA` | A program passed beyond its own limit | Each is compared with a lower bound of the real use, so it fails only where Linux does |
+
+The exit handlers of C code are left out on purpose. OpenSSL registers one that frees its global state, and the simulator then drops the
+tasks of the ended process, whose destructors use that state. This was reasoned, not run.
+
+**Cost.** A table entry per blocking call. A process that lowers `RLIMIT_AS` below the memory limit makes the run count every allocation.
+
+**Still open.** Exit handlers, signal handlers and masks of C code, `RLIMIT_CPU` and `RLIMIT_STACK` have no effect, and `panic = "abort"` in a
+configuration file of cargo is not read.
+
+**Tests.** `end_to_end/sources/panic_abort.rs`, and `signals.rs`, `limits.rs`, `timers.rs` and `files.rs` in `end_to_end/sources/processes`.
+`exit_handler_of_c_runs` is expected to fail.

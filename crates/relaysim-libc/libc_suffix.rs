@@ -2,7 +2,7 @@
 // imports, so Rust callers reach `src/exports.rs`, and C callers still reach the guard.
 
 pub use crate::relaysim::{
-    accept, accept4, bind, connect, epoll_create, epoll_create1, epoll_ctl, epoll_wait, eventfd, getaddrinfo, listen,
+    accept, accept4, atexit, bind, connect, epoll_create, epoll_create1, epoll_ctl, epoll_wait, eventfd, getaddrinfo, listen,
     pipe, pipe2, poll, pthread_sigmask, raise, recv, recvfrom, recvmmsg, recvmsg, send, sendmmsg, sendmsg, sendto,
     sigaction, signal, sigprocmask, socket, socketpair, syscall, timerfd_create, timerfd_gettime, timerfd_settime,
 };
@@ -92,6 +92,8 @@ mod relaysim {
         pub fn signal(number: c_int, handler: usize) -> usize;
         #[link_name = "relaysim_sigaction"]
         pub fn sigaction(number: c_int, action: *const crate::sigaction, output: *mut crate::sigaction) -> c_int;
+        #[link_name = "relaysim_atexit"]
+        pub fn atexit(handler: extern "C" fn()) -> c_int;
         #[link_name = "relaysim_raise"]
         pub fn raise(number: c_int) -> c_int;
         #[link_name = "relaysim_pthread_sigmask"]

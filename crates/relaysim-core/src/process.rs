@@ -4,6 +4,7 @@ pub use crate::outcome::record_panic;
 pub use crate::sim::{exit_program, has_log_watchers, observe_log_message};
 pub use crate::task::blocking::{abandon_dead_destructor, can_suspend, wake_futex};
 pub use crate::task::blocking::{report_thread_panic, spawn_thread, yield_thread};
+pub use crate::task::exit_handlers::{add_exit_handler, run_exit_handlers};
 pub use crate::task::unwinding::{PanicRecorder, call_panic_hook, change_catch_depth, set_panic_recorder};
 pub use crate::timed_wait::{block_thread, wait_on_futex};
 pub use crate::trace::detect_vector_extensions;
@@ -17,6 +18,7 @@ use crate::world::{World, inspect_interrupted_world, summarize_run, with_idle_wo
 use relaysim_model::{ClockReading, Failure, FileContext, HostId, RunSummary, TaskId};
 use std::fmt::Debug;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 /// Where and when code under test is running.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,15 +75,21 @@ pub fn is_std_virtualized() -> bool {
     with_idle_world(|world| world.timeline.is_std_virtualized) == Some(true)
 }
 
-/// Waits for `duration` of virtual time. With only virtual std clocks, it returns false in async code.
-pub fn sleep_thread(duration: std::time::Duration) -> bool {
+/// Waits for `duration` of virtual time, and returns what a signal has left of it. With only virtual std clocks, it
+/// returns `None` in async code.
+pub fn sleep_thread(duration: Duration) -> Option<Duration> {
+    let clocks = read_std_clocks().filter(|_| is_std_virtualized() || crate::task::can_block())?;
     if is_std_virtualized() {
-        return block_thread(std::future::pending::<()>(), Some(duration)).is_none();
+        return Some(match crate::signal::block_interruptibly(std::future::pending::<()>(), Some(duration), false) {
+            Ok(_) => Duration::ZERO,
+            Err(_) => {
+                duration.saturating_sub(Duration::from_nanos(crate::time::get_monotonic_ns() - clocks.monotonic_ns))
+            }
+        });
     }
-    let Some(clocks) = read_std_clocks().filter(|_| crate::task::can_block()) else { return false };
     let mut timer = Timer::new(clocks.monotonic_ns + to_nanoseconds(duration));
     crate::task::block_on(std::future::poll_fn(move |context| timer.poll_elapsed(context)));
-    true
+    Some(Duration::ZERO)
 }
 
 /// Returns whose file system the caller uses, or `None` outside a run.
@@ -147,13 +155,9 @@ pub fn expect_condition_wait() {
     with_idle_world(|world| world.executor.blocking.thread.expects_condition_wait = true);
 }
 
-/// Returns the number of tasks, threads and multi-thread runtimes of the current process.
-pub fn count_tasks() -> usize {
-    let count_tasks = |World { executor, .. }: &mut World| {
-        let owner = executor.get_current_incarnation();
-        executor.list_tasks(owner).len() + executor.task_groups.count_groups_with_workers(owner)
-    };
-    with_idle_world(count_tasks).unwrap_or(0)
+/// Returns the number of threads of the current process. The workers of a runtime count as one.
+pub fn count_threads() -> usize {
+    with_idle_world(|world| Some(world.find_signal_masks()?.0.count_threads())).flatten().unwrap_or(0)
 }
 
 /// Limits the descriptors of the current process, until it ends.

@@ -1,15 +1,19 @@
 //! Unix signals of a process.
 
 use crate::executor::IncarnationId;
-use crate::host::ProcessChange;
+use crate::host::{InterruptibleCall, ProcessChange, get_signal_bit};
 use crate::outcome::reject_usage;
 use crate::ownership::with_owner;
 use crate::task::blocking::can_wait;
 use crate::timed_wait::block_thread;
 use crate::world::{World, with_world};
+use std::collections::btree_map::Entry;
 use std::fmt::Debug;
+use std::future::poll_fn;
 use std::panic::Location;
+use std::pin::pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 /// Receives the signals of one number that arrive after its creation. Signals between two polls coalesce.
 #[derive(Debug)]
@@ -33,6 +37,17 @@ impl SignalListener {
         Self { owner, signal_number, observed_delivery_count: delivery_count.unwrap_or(0) }
     }
 
+    /// As [`Self::new`], for a task that calls the handler of `sigaction` and then [`interrupt_receiver`].
+    pub fn for_action(signal_number: i32) -> Self {
+        let listener = Self::new(signal_number);
+        with_world(|World { executor, hosts, .. }| {
+            hosts
+                .get_signal_handler(executor.get_incarnation(listener.owner), signal_number)
+                .map(|handler| handler.has_action = true)
+        });
+        listener
+    }
+
     /// Returns `Ready` if a signal has arrived since the last `Ready`.
     pub fn poll_receive(&mut self, context: &mut Context<'_>) -> Poll<()> {
         with_owner(self.owner, "signal listener", |World { executor, hosts, .. }| {
@@ -54,22 +69,112 @@ pub fn has_listened_for(signal_number: i32) -> bool {
     })
 }
 
-/// Passes a signal that the current process has raised to its listeners. Returns false if it never had one.
+/// Delivers a signal to the caller's thread. Returns false if the process never had a listener for it.
 pub fn notify_listeners(signal_number: i32) -> bool {
-    with_world(|World { executor, hosts, .. }| {
-        executor.is_current_alive() && hosts.wake_signal_listeners(executor, executor.get_current_host(), signal_number)
+    with_world(|world| {
+        let (host, thread) = (world.executor.get_current_host(), world.find_signal_masks().map(|(_, thread)| thread));
+        thread.is_some_and(|thread| world.hosts.wake_signal_listeners(&mut world.executor, host, signal_number, thread))
     })
+}
+
+/// Returns the signals that the caller's thread blocks, as the first word of a `sigset_t`.
+pub fn get_signal_mask() -> u64 {
+    with_world(|world| {
+        let group = world.executor.get_current_group();
+        world.find_signal_masks().map_or(0, |(masks, thread)| masks.get_mask(thread, group))
+    })
+}
+
+/// Sets the result of [`get_signal_mask`], and calls `deliver_signal` for each pending signal that a handler then receives.
+pub fn set_signal_mask(mask: u64, deliver_signal: impl Fn(i32)) {
+    let take_signals = |world: &mut World| {
+        let group = world.executor.get_current_group();
+        let (masks, thread) = world.find_signal_masks()?;
+        masks.set_mask(thread, group, mask);
+        Some(
+            [&mut masks.pending_signals, &mut masks.fatal_signals]
+                .map(|set| std::mem::replace(set, *set & mask) & !mask),
+        )
+    };
+    let [signals, fatal_signals] = with_world(take_signals).unwrap_or_default();
+    for number in (1..=64).filter(|&number| signals & get_signal_bit(number) != 0) {
+        if has_listened_for(number) {
+            deliver_signal(number);
+        } else if fatal_signals & get_signal_bit(number) != 0 {
+            end_host_process();
+            deliver_signal(number);
+        }
+    }
+}
+
+/// Makes `signal_number` pending and returns true, if the caller's thread blocks it.
+pub fn postpone_blocked_signal(signal_number: i32) -> bool {
+    let bit = get_signal_mask() & get_signal_bit(signal_number);
+    with_world(|world| world.find_signal_masks().map(|(masks, _)| masks.pending_signals |= bit));
+    bit != 0
+}
+
+/// Interrupts the system call of the thread that has received `signal_number`. `restarts_calls` is `SA_RESTART`.
+pub fn interrupt_receiver(signal_number: i32, restarts_calls: bool) {
+    with_world(|World { executor, hosts, .. }| {
+        let process = &mut hosts.get_host_mut(executor.get_current_host()).process;
+        if let Some(handler) = process.signal_handlers.get(&signal_number) {
+            process.signal_masks.interrupt_call(executor, handler.receiver, restarts_calls);
+        }
+    });
+}
+
+/// A signal handler has run on the caller's thread.
+#[derive(Debug)]
+pub struct Interrupted;
+
+/// As [`block_thread`], for a system call that fails with `EINTR`. `is_restartable` is whether `SA_RESTART` prevents that.
+pub fn block_interruptibly<F: Future>(
+    future: F,
+    timeout: Option<Duration>,
+    is_restartable: bool,
+) -> Result<Option<F::Output>, Interrupted> {
+    if timeout == Some(Duration::ZERO) {
+        return Ok(block_thread(future, timeout));
+    }
+    let start_call = |world: &mut World| {
+        let (task, (masks, thread)) = (world.executor.current_task?, world.find_signal_masks()?);
+        let Entry::Vacant(entry) = masks.calls.entry(thread) else { return None };
+        entry.insert(InterruptibleCall { task, is_restartable });
+        Some(thread)
+    };
+    let Some(thread) = with_world(start_call) else { return Ok(block_thread(future, timeout)) };
+    let is_interrupted =
+        move |world: &mut World| world.find_signal_masks().is_some_and(|(masks, _)| !masks.calls.contains_key(&thread));
+    let call = async move {
+        let mut future = pin!(future);
+        poll_fn(|context| match with_world(is_interrupted) {
+            true => Poll::Ready(Err(Interrupted)),
+            false => future.as_mut().poll(context).map(Ok),
+        })
+        .await
+    };
+    let result = block_thread(call, timeout);
+    with_world(|world| world.find_signal_masks().map(|(masks, _)| masks.calls.remove(&thread)));
+    result.transpose()
 }
 
 /// Takes the default action of a signal that a fault has sent to the current process, as if that had had no handler.
 ///
 /// It returns if no fault has sent the signal, or if the process is a client.
 pub fn terminate_process(signal_number: i32) {
-    let find_host = |World { executor, hosts, .. }: &mut World| {
+    let has_received_signal = |World { executor, hosts, .. }: &mut World| {
         let owner = executor.get_incarnation(executor.get_current_incarnation());
-        let has_received_signal = hosts.get_signal_handler(owner, signal_number)?.has_fault;
-        (has_received_signal && !hosts.get_host(owner.host).is_client).then_some(owner.host)
+        hosts.get_signal_handler(owner, signal_number).is_some_and(|handler| handler.has_fault)
     };
+    if with_world(has_received_signal) {
+        end_host_process();
+    }
+}
+
+/// Returns only if the current process is a client.
+fn end_host_process() {
+    let find_host = |world: &mut World| world.get_live_host().filter(|&host| !world.hosts.get_host(host).is_client);
     if let Some(host) = with_world(find_host).filter(|_| can_wait()) {
         with_world(|world| world.hosts.request_change(&mut world.executor, ProcessChange::Terminate(host)));
         block_thread(std::future::pending::<()>(), None);

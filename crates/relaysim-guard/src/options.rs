@@ -43,8 +43,12 @@ pub struct Hooks {
     pub wait_for_signal_handler: fn(),
     /// Reads the virtual clocks. On `None` the run fails with `real_clock`.
     pub read_clocks: fn() -> Option<ClockReading>,
-    /// Waits in virtual time. On `false` the run fails with `real_clock`.
-    pub sleep_thread: fn(Duration) -> bool,
+    /// Waits in virtual time, and returns what a signal has left of it. On `None` the run fails with `real_clock`.
+    pub sleep_thread: fn(Duration) -> Option<Duration>,
+    /// Sends a signal to the current thread. Returns false if it has its default action.
+    pub raise_signal: fn(std::ffi::c_int) -> bool,
+    /// Calls the functions that the current process has passed to `atexit`.
+    pub run_exit_handlers: fn(),
     /// Passes the current host's name to the callback. Outside a host it does not call the callback.
     pub with_host_name: fn(HostNameCallback<'_>),
     /// Returns a number that no other incarnation has, or 0 outside a host.

@@ -5,6 +5,7 @@ use crate::local::{self, OpenFile};
 use libc::*;
 use relaysim_core::net::{DescriptorSettings, Socket};
 use relaysim_core::process::block_thread;
+use relaysim_core::signal::block_interruptibly;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind::WouldBlock};
 use std::ops::ControlFlow;
@@ -16,6 +17,15 @@ use std::time::Duration;
 pub(crate) enum Direction {
     Read = EPOLLIN as isize,
     Write = EPOLLOUT as isize,
+}
+
+/// When a blocking call continues after a signal handler, instead of failing with `EINTR`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Restart {
+    Always,
+    /// If the handler has `SA_RESTART`, and the call has no timeout.
+    OnRequest,
+    Never,
 }
 
 /// A reference to what a descriptor names.
@@ -144,9 +154,9 @@ impl Target {
         mut operation: impl FnMut() -> io::Result<T>,
     ) -> io::Result<T> {
         match operation() {
-            Err(error) if error.kind() == WouldBlock && self.may_wait(flags) => {
-                self.retry_operation(direction, self.get_timeout(direction), operation).unwrap_or(Err(error))
-            }
+            Err(error) if error.kind() == WouldBlock && self.may_wait(flags) => self
+                .retry_operation(direction, self.get_timeout(direction), Restart::OnRequest, operation)
+                .unwrap_or(Err(error)),
             result => result,
         }
     }
@@ -195,6 +205,7 @@ impl Target {
         &self,
         direction: Direction,
         timeout: Option<Duration>,
+        restart: Restart,
         mut operation: impl FnMut() -> io::Result<T>,
     ) -> Option<io::Result<T>> {
         require_virtual_std("a call on a blocking socket would block the simulation");
@@ -205,6 +216,10 @@ impl Target {
             }
             result => Poll::Ready(result),
         });
-        block_thread(attempts, timeout)
+        if restart == Restart::Always {
+            return block_thread(attempts, timeout);
+        }
+        let is_restartable = restart == Restart::OnRequest && timeout.is_none();
+        block_interruptibly(attempts, timeout, is_restartable).unwrap_or_else(|_| Some(create_error(EINTR)))
     }
 }

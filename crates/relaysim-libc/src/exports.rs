@@ -85,6 +85,12 @@ export_function!(
     is_deliverable(number)
 );
 
+#[unsafe(export_name = "relaysim_atexit")]
+extern "C" fn atexit(handler: extern "C" fn()) -> c_int {
+    relaysim_core::process::add_exit_handler(handler);
+    0
+}
+
 /// Serves the calls that crates make through `libc::syscall`, because an old glibc lacks their functions.
 #[unsafe(export_name = "relaysim_syscall")]
 unsafe extern "C" fn dispatch_system_call(

@@ -1,10 +1,10 @@
 //! `epoll`, `poll` and `eventfd`.
 
-use crate::descriptor::{Direction, Target, is_simulated};
-use crate::errors::{create_error, fail_unsupported};
+use crate::descriptor::{Direction, Restart, Target, is_simulated};
+use crate::errors::{convert_result, create_error, fail_unsupported};
 use crate::local::{EventCounter, LocalFile, Waiters, open_file, with_local_file};
 use libc::*;
-use relaysim_core::process::block_thread;
+use relaysim_core::signal::block_interruptibly;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
@@ -152,7 +152,7 @@ pub unsafe fn epoll_ctl(descriptor: c_int, operation: c_int, target: c_int, even
 pub unsafe fn epoll_wait(descriptor: c_int, output: *mut epoll_event, capacity: c_int, timeout_ms: c_int) -> c_int {
     with_local_file(descriptor, |target, epoll: &Epoll| {
         let take_events = || if capacity > 0 { epoll.take_events(capacity as usize) } else { create_error(EINVAL) };
-        let events = target.retry_operation(Direction::Read, convert_timeout(timeout_ms), take_events);
+        let events = target.retry_operation(Direction::Read, convert_timeout(timeout_ms), Restart::Never, take_events);
         let events = events.transpose()?.unwrap_or_default();
         // SAFETY: the caller guarantees `capacity` events at `output`.
         unsafe { output.copy_from_nonoverlapping(events.as_ptr(), events.len()) };
@@ -185,5 +185,6 @@ pub unsafe fn poll(entries: *mut pollfd, count: nfds_t, timeout_ms: c_int) -> c_
             ready_count => Poll::Ready(ready_count as c_int),
         }
     });
-    block_thread(attempts, convert_timeout(timeout_ms)).unwrap_or(0)
+    let result = block_interruptibly(attempts, convert_timeout(timeout_ms), false);
+    convert_result(result.map(Option::unwrap_or_default).or_else(|_| create_error(EINTR)))
 }

@@ -1,7 +1,7 @@
 //! The functions that create, name and connect sockets.
 
 use crate::address::{read_address, write_address};
-use crate::descriptor::{Direction, Target, with_target};
+use crate::descriptor::{Direction, Restart, Target, with_target};
 use crate::errors::{convert_result, create_error, fail_unsupported};
 use crate::local::{self, NetlinkSocket, UnixSocket};
 use crate::memory::{borrow_input, write_output};
@@ -87,11 +87,18 @@ pub unsafe fn bind(descriptor: c_int, address: *const sockaddr, length: socklen_
 pub unsafe fn connect(descriptor: c_int, address: *const sockaddr, length: socklen_t) -> c_int {
     // SAFETY: the caller guarantees the address.
     let address = unsafe { borrow_input(address.cast(), length as usize) };
-    with_target(descriptor, |target| connect_target(target, address, target.get_timeout(Direction::Write)).map(|()| 0))
+    with_target(descriptor, |target| {
+        connect_target(target, address, target.get_timeout(Direction::Write), Restart::OnRequest).map(|()| 0)
+    })
 }
 
 /// `bytes` are a `sockaddr`. A handshake that does not end within `timeout` continues, as with `SO_SNDTIMEO`.
-pub(crate) fn connect_target(target: &Target, bytes: &[u8], timeout: Option<Duration>) -> io::Result<()> {
+pub(crate) fn connect_target(
+    target: &Target,
+    bytes: &[u8],
+    timeout: Option<Duration>,
+    restart: Restart,
+) -> io::Result<()> {
     // SAFETY: the pointer and the length are those of a slice.
     let address = unsafe { read_address(bytes.as_ptr().cast(), bytes.len() as socklen_t) };
     let is_disconnect = bytes.starts_with(&(AF_UNSPEC as sa_family_t).to_ne_bytes());
@@ -106,7 +113,7 @@ pub(crate) fn connect_target(target: &Target, bytes: &[u8], timeout: Option<Dura
                 true => socket.take_error()?.map_or(Ok(()), Err),
                 false => create_error(EAGAIN),
             };
-            let wait = || target.retry_operation(Direction::Write, timeout, finish_handshake);
+            let wait = || target.retry_operation(Direction::Write, timeout, restart, finish_handshake);
             target.is_blocking().then(wait).flatten().unwrap_or_else(|| create_error(EINPROGRESS))
         }
     }

@@ -1,7 +1,7 @@
 //! What the facade of `std` calls after `Sim::virtualize_std`.
 
 use crate::address::{read_address, write_address};
-use crate::descriptor::Target;
+use crate::descriptor::{Restart, Target};
 use crate::options::set_option;
 use crate::socket::{accept, bind, connect_target, listen, socket, socketpair};
 use crate::transfer::{create_header, receive_message, send_message};
@@ -135,7 +135,12 @@ impl Backend for Simulator {
     }
 
     fn connect_socket(&self, socket: BorrowedFd<'_>, peer: &Address, timeout: Option<Duration>) -> Result<()> {
-        match connect_target(&Target::require(socket.as_raw_fd())?, EncodedAddress::new(peer).as_bytes(), timeout) {
+        match connect_target(
+            &Target::require(socket.as_raw_fd())?,
+            EncodedAddress::new(peer).as_bytes(),
+            timeout,
+            Restart::Always,
+        ) {
             Err(error) if error.raw_os_error() == Some(EINPROGRESS) => {
                 Err(Error::new(ErrorKind::TimedOut, "connection timed out"))
             }
@@ -145,11 +150,14 @@ impl Backend for Simulator {
 
     fn accept_connection(&self, listener: BorrowedFd<'_>) -> Result<(OwnedFd, Address)> {
         let mut peer = EncodedAddress::OUTPUT;
-        // SAFETY: the pointer and the length are those of `peer`, and the result is an owned descriptor.
-        let socket = unsafe {
-            OwnedFd::from_raw_fd(check_result(accept(listener.as_raw_fd(), peer.as_mut_ptr(), &mut peer.length))?)
-        };
-        Ok((socket, peer.decode_address()?))
+        loop {
+            // SAFETY: the pointer and the length are those of `peer`.
+            match check_result(unsafe { accept(listener.as_raw_fd(), peer.as_mut_ptr(), &mut peer.length) }) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                // SAFETY: the result is an owned descriptor.
+                result => return Ok((unsafe { OwnedFd::from_raw_fd(result?) }, peer.decode_address()?)),
+            }
+        }
     }
 
     fn send_data(
@@ -188,9 +196,15 @@ impl Backend for Simulator {
         main: Box<dyn FnOnce()>,
         stack_size: usize,
         location: &'static Location<'static>,
-    ) -> SpawnedThread {
+    ) -> Result<SpawnedThread> {
+        let mut limit = rlimit { rlim_cur: RLIM_INFINITY, rlim_max: RLIM_INFINITY };
+        // SAFETY: the pointer is that of a local variable.
+        unsafe { getrlimit(RLIMIT_NPROC, &mut limit) };
+        if process::count_threads() as u64 >= limit.rlim_cur {
+            return Err(Error::from_raw_os_error(EAGAIN));
+        }
         let (thread, task) = process::spawn_thread(facade::get_real_thread, main, stack_size, location);
-        SpawnedThread { thread, wait_for_exit: Box::new(|| _ = process::block_thread(task, None)) }
+        Ok(SpawnedThread { thread, wait_for_exit: Box::new(|| _ = process::block_thread(task, None)) })
     }
 
     fn report_panic(&self, payload: &(dyn Any + Send)) {

@@ -102,7 +102,7 @@ pub trait Backend: Sync {
         main: Box<dyn FnOnce()>,
         stack_size: usize,
         location: &'static Location<'static>,
-    ) -> SpawnedThread;
+    ) -> Result<SpawnedThread>;
     /// Treats the panic of a managed thread as that of a task.
     fn report_panic(&self, payload: &(dyn Any + Send));
     /// Adds `change` to the number of `catch_unwind` calls on the caller's stack.

@@ -20,6 +20,7 @@ const SOURCES: &[(&str, &str)] = &[
     ("main", include_str!("sources/processes/main.rs")),
     ("files", include_str!("sources/processes/files.rs")),
     ("known_bugs", include_str!("sources/processes/known_bugs.rs")),
+    ("limits", include_str!("sources/processes/limits.rs")),
     ("panics", include_str!("sources/processes/panics.rs")),
     ("signals", include_str!("sources/processes/signals.rs")),
     ("threads", include_str!("sources/processes/threads.rs")),
@@ -33,6 +34,7 @@ fn describe_outcome(verdict: &Value) -> String {
     let is_in_package = location.starts_with("tests/sim/") || location.starts_with("src/bin/");
     match (kind, message) {
         _ if verdict["status"] == "passed" => "passed".into(),
+        _ if verdict["test"].as_str().unwrap().ends_with(&format!("_ends_as_{kind}")) => "named kind".into(),
         ("panic" | "error", "planted bug") if is_in_package => message.into(),
         _ => format!("{kind} at {location}: {message:.200}"),
     }
@@ -42,6 +44,7 @@ fn list_expected_outcomes(test: &str) -> &'static [&'static str] {
     match test.rsplit('_').next() {
         Some("fails") => &["planted bug"],
         Some("seed") if test.ends_with("_fails_by_seed") => &["passed", "planted bug"],
+        _ if test.contains("_ends_as_") => &["named kind"],
         _ => &["passed"],
     }
 }
@@ -90,13 +93,13 @@ fn parking_lot_lock_is_shared_by_two_processes() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG settings-without-effect:")]
-fn signal_interrupts_a_blocking_call() {
-    check_known_bug("settings-without-effect", "signal_interrupts_a_blocking_call", "poll was not interrupted");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN BUG mixed-cryptography:")]
 fn fast_mac_equals_that_of_another_implementation() {
     check_known_bug("mixed-cryptography", "fast_mac_equals_that_of_another_implementation", "the tags differ");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG handlers-of-c-code:")]
+fn exit_handler_of_c_runs() {
+    check_known_bug("handlers-of-c-code", "exit_handler_of_c_runs", "no handler ran");
 }

@@ -6,7 +6,7 @@ use super::Executor;
 use super::context::Selection;
 use super::incarnation::IncarnationId;
 use super::reactor::Reactor;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::any::Any;
 use std::fmt::Debug;
 use std::rc::Rc;
@@ -31,6 +31,7 @@ pub struct GroupOptions {
 pub(crate) struct TaskGroupTable {
     created_groups: Vec<CreatedGroup>,
     default_group_states: FxHashMap<TaskGroup, Rc<dyn Any>>,
+    unused_default_groups: FxHashSet<TaskGroup>,
     /// By the index of each incarnation that does not use its default group, until it creates a second group with I/O.
     only_io_groups: FxHashMap<usize, Option<TaskGroup>>,
 }
@@ -67,15 +68,15 @@ impl TaskGroupTable {
 
     pub(crate) fn disable_default_group(&mut self, owner: IncarnationId) {
         self.only_io_groups.insert(owner.index(), None);
+        self.unused_default_groups.insert(TaskGroup::get_default(owner));
+    }
+
+    pub(crate) fn find_default_group(&self, owner: IncarnationId) -> Option<TaskGroup> {
+        Some(TaskGroup::get_default(owner)).filter(|group| !self.unused_default_groups.contains(group))
     }
 
     pub(crate) fn is_only_io_group(&self, group: TaskGroup) -> bool {
         self.only_io_groups.get(&self.get_owner(group).index()) == Some(&Some(group))
-    }
-
-    pub(crate) fn count_groups_with_workers(&self, owner: IncarnationId) -> usize {
-        let open_groups = self.created_groups.iter().filter(|group| group.owner == owner && !group.is_closed);
-        open_groups.filter(|group| !group.options.uses_main_thread).count()
     }
 
     pub(crate) fn is_closed(&self, group: TaskGroup) -> bool {
@@ -103,7 +104,7 @@ impl TaskGroupTable {
 /// A group of one incarnation. Use by another incarnation ends the run as `stale_handle`.
 // The field is the index of the incarnation whose default group this is, or `CREATED_BIT` and an index into
 // `created_groups`. One comparison therefore validates a resource of a default group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TaskGroup(u32);
 
 impl TaskGroup {

@@ -27,6 +27,9 @@ pub(crate) struct ProcessState {
     pub(super) restart_tick: Option<u64>,
     pub(crate) main_task: Option<TaskId>,
     pub(crate) signal_handlers: SignalHandlers,
+    pub(crate) signal_masks: super::SignalMasks,
+    /// The arguments of `atexit`.
+    pub(crate) exit_handlers: Vec<extern "C" fn()>,
 }
 
 impl ProcessState {
@@ -105,11 +108,13 @@ impl Hosts {
             FaultKind::Stop { .. } if is_end => return true,
             FaultKind::Stop { signal } | FaultKind::Signal { signal, is_fatal: true } if !is_end => {
                 let is_fatal = self.get_host(host).incarnation != IncarnationId::NONE
-                    && !self.deliver_signal(timeline, executor, host, signal);
+                    && !self.deliver_signal(timeline, executor, host, signal, true);
                 let fatal_signal = &mut self.get_host_mut(host).process.fatal_signal;
                 *fatal_signal = fatal_signal.or(is_fatal.then_some(signal));
             }
-            FaultKind::Signal { signal, .. } if !is_end => _ = self.deliver_signal(timeline, executor, host, signal),
+            FaultKind::Signal { signal, .. } if !is_end => {
+                _ = self.deliver_signal(timeline, executor, host, signal, false)
+            }
             FaultKind::Pause if update_count(&mut process.pause_count, is_end) => {
                 let event = if is_end { EventKind::ProcessResume {} } else { EventKind::ProcessPause {} };
                 executor.record_lifecycle_event(timeline, host, event, &[]);
@@ -203,6 +208,7 @@ impl Hosts {
         self.remove_signal_handlers(executor, host);
         self.cpus.discard_work(host);
         let process = &mut self.get_host_mut(host).process;
+        (process.signal_masks, process.exit_handlers) = Default::default();
         process.parked_tasks.clear();
         (process.fatal_signal, process.program, process.has_exited_in_panic_hook) = (None, None, false);
     }

@@ -5,8 +5,10 @@ mod faults;
 mod packet_cost;
 mod restart;
 mod signal;
+mod signal_masks;
 
 pub(crate) use restart::{ProcessChange, RunningProgram};
+pub(crate) use signal_masks::{InterruptibleCall, SignalMasks, ThreadKey, get_signal_bit};
 
 use crate::executor::{Affinity, BoxedFuture, Executor, Incarnation, IncarnationId};
 use crate::network::Network;

@@ -1,6 +1,6 @@
 //! The signal handlers of a process.
 
-use super::Hosts;
+use super::{Hosts, ThreadKey, get_signal_bit};
 use crate::executor::{Executor, Incarnation, TaskWaits, WaiterList};
 use crate::timeline::Timeline;
 use relaysim_model::{EventKind, HostId, Signal};
@@ -15,6 +15,10 @@ pub(crate) struct SignalHandler {
     pub(crate) delivery_count: u64,
     /// One of the signals came from a fault, and not from `raise`.
     pub(crate) has_fault: bool,
+    /// The thread that has received the latest signal.
+    pub(crate) receiver: ThreadKey,
+    /// A task calls the handler of `sigaction`, and then interrupts `receiver`.
+    pub(crate) has_action: bool,
     waiters: WaiterList,
 }
 
@@ -47,26 +51,44 @@ impl Hosts {
         owner.is_alive.then(|| handlers.entry(signal_number).or_default())
     }
 
-    /// Wakes the listeners for `signal` on `host`. Returns false if its process has no handler.
+    /// Wakes the listeners for `signal` on `host`. Returns false if its process neither handles nor blocks it.
     pub(super) fn deliver_signal(
         &mut self,
         timeline: &mut Timeline,
         executor: &mut Executor,
         host: HostId,
         signal: Signal,
+        is_fatal: bool,
     ) -> bool {
         executor.record_lifecycle_event(timeline, host, EventKind::Signal { signal_number: signal as u16 }, &[]);
         if let Some(handler) = self.get_host_mut(host).process.signal_handlers.get_mut(&(signal as i32)) {
             handler.has_fault = true;
         }
-        self.wake_signal_listeners(executor, host, signal as i32)
+        let default_group = executor.task_groups.find_default_group(self.get_host(host).incarnation);
+        let (masks, bit) = (&mut self.get_host_mut(host).process.signal_masks, get_signal_bit(signal as i32));
+        let Some(receiver) = masks.select_receiver(signal as i32, default_group) else {
+            masks.pending_signals |= bit;
+            masks.fatal_signals |= if is_fatal { bit } else { 0 };
+            return true;
+        };
+        self.wake_signal_listeners(executor, host, signal as i32, receiver)
     }
 
-    /// As [`Self::deliver_signal`], without an event.
-    pub(crate) fn wake_signal_listeners(&mut self, executor: &mut Executor, host: HostId, signal_number: i32) -> bool {
-        let Some(handler) = self.hosts[host.0 as usize].process.signal_handlers.get_mut(&signal_number) else {
-            return false;
-        };
+    /// Delivers a signal that `receiver` does not block. Returns false if the process has no handler.
+    pub(crate) fn wake_signal_listeners(
+        &mut self,
+        executor: &mut Executor,
+        host: HostId,
+        signal_number: i32,
+        receiver: ThreadKey,
+    ) -> bool {
+        let process = &mut self.get_host_mut(host).process;
+        let Some(handler) = process.signal_handlers.get_mut(&signal_number) else { return false };
+        // The handler of tokio has `SA_RESTART`.
+        if !handler.has_action {
+            process.signal_masks.interrupt_call(executor, receiver, true);
+        }
+        handler.receiver = receiver;
         handler.delivery_count += 1;
         handler.waiters.wake_all(executor);
         true

@@ -1,6 +1,7 @@
 //! The operations of a [`TaskGroup`] that a tokio runtime calls.
 
 use crate::executor::{GroupOptions, Scope, Selection, TaskGroup};
+use crate::host::ThreadKey;
 use crate::ownership::with_owner;
 use crate::world::{try_with_world, update_world, with_world};
 use relaysim_model::TaskId;
@@ -21,7 +22,11 @@ impl TaskGroup {
     pub fn new(options: GroupOptions, state: Rc<dyn Any>) -> Self {
         with_world(|world| {
             let now_ns = world.timeline.get_monotonic_ns(|| world.executor.get_current_host());
-            world.executor.create_group(options, state, now_ns)
+            let group = world.executor.create_group(options, state, now_ns);
+            if !options.uses_main_thread {
+                world.inherit_signal_mask(ThreadKey::Workers(group));
+            }
+            group
         })
     }
 
@@ -99,6 +104,7 @@ impl TaskGroup {
 
     /// Counts the caller as a thread in the `block_on` of a current-thread group, until the result is dropped.
     pub fn add_driver(self) -> impl Drop {
+        with_world(|world| world.find_signal_masks().map(|(masks, thread)| masks.drivers.insert(self, thread)));
         self.update_reactor([1, 0])
     }
 
@@ -130,7 +136,13 @@ impl TaskGroup {
 
     /// Makes the timers and sockets of a created group fail, and wakes the tasks that may wait for one.
     pub fn close(self) {
-        with_world(|world| world.executor.close_group(self));
+        with_world(|world| {
+            if let Some((masks, _)) = world.find_signal_masks() {
+                masks.remove_thread(ThreadKey::Workers(self));
+                masks.drivers.remove(&self);
+            }
+            world.executor.close_group(self)
+        });
     }
 
     /// Returns the argument of [`Self::new`]. The state of a default group starts as `T::default()`.

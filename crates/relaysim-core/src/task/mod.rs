@@ -2,6 +2,7 @@
 
 pub(crate) mod blocking;
 mod context;
+pub(crate) mod exit_handlers;
 mod file_operation;
 mod group;
 mod join;

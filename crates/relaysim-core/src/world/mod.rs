@@ -4,6 +4,7 @@ mod access;
 mod branch;
 mod invariant;
 mod marker;
+mod signal_masks;
 mod summary;
 mod task_list;
 mod waker;

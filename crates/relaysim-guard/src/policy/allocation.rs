@@ -8,6 +8,7 @@ use crate::memory::heaps::{
     set_run_heap_capacity,
 };
 use crate::memory::live_bytes;
+use crate::memory::owners::Owner;
 use crate::state;
 use relaysim_format::{Failure, FailureKind};
 use std::alloc::{GlobalAlloc, Layout};
@@ -67,8 +68,7 @@ unsafe fn retry_allocation(
         if let Some(block) = try_allocate() {
             return block;
         }
-        borrow_run_heap(|heap| live_bytes::start_counting(heap, state::report_progress));
-        set_run_heap_capacity(usize::MAX);
+        start_counting();
     }
     if let Some((block, layout)) = old_block {
         // SAFETY: the caller guarantees the block.
@@ -80,7 +80,27 @@ unsafe fn retry_allocation(
     let block = try_allocate().unwrap_or_else(|| fail_for_dead_memory("heap blocks", RUN_HEAP.len()));
     // SAFETY: the block has just been allocated with `layout`.
     live_bytes::add_block(unsafe { Heap::describe_block(block.addr(), layout) });
+    if live_bytes::exceeds_limit(Owner::get_current()) {
+        fail_run(|| {
+            let message = format!("an allocation of {} bytes exceeded RLIMIT_AS or RLIMIT_DATA", layout.size());
+            Failure::new(FailureKind::MemoryLimit, message)
+                .with_help("raise the limit that the process passes to setrlimit")
+        });
+    }
     block
+}
+
+fn start_counting() {
+    borrow_run_heap(|heap| live_bytes::start_counting(heap, state::report_progress));
+    set_run_heap_capacity(usize::MAX);
+}
+
+/// Ends the run once the heap blocks of the current process exceed `limit_bytes`.
+pub fn limit_process_heap(limit_bytes: usize) {
+    live_bytes::set_limit(Owner::get_current(), limit_bytes);
+    if limit_bytes < get_memory_limit() && !live_bytes::is_counting() {
+        start_counting();
+    }
 }
 
 /// # Safety

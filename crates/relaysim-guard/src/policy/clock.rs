@@ -1,6 +1,5 @@
 //! Clock reads.
 
-use super::CallResult;
 use super::escape::Escape;
 use super::futex::can_suspend_stack;
 use crate::state;
@@ -34,11 +33,9 @@ pub fn convert_timespec(time: libc::timespec) -> Duration {
     Duration::from_secs(time.tv_sec.max(0) as u64) + Duration::from_nanos(time.tv_nsec.max(0) as u64)
 }
 
-/// Waits for `duration` of virtual time, or ends the run.
-pub fn sleep_thread(duration: libc::timespec) -> CallResult {
-    let duration = convert_timespec(duration);
-    if !can_suspend_stack() || !state::get_active_hooks().is_some_and(|hooks| (hooks.sleep_thread)(duration)) {
-        Escape::ThreadSleep.report("std::thread::sleep() or nanosleep()");
-    }
-    Ok(0)
+/// Waits for `duration` of virtual time, or ends the run. Returns what a signal has left of it.
+pub fn sleep_thread(duration: libc::timespec) -> Duration {
+    let hooks = state::get_active_hooks().filter(|_| can_suspend_stack());
+    let remainder = hooks.and_then(|hooks| (hooks.sleep_thread)(convert_timespec(duration)));
+    remainder.unwrap_or_else(|| Escape::ThreadSleep.report("std::thread::sleep() or nanosleep()"))
 }

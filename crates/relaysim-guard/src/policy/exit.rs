@@ -15,6 +15,11 @@ pub fn exit_process(code: c_int) -> ! {
 }
 
 pub fn abort_process() -> ! {
+    crash_process("abort()")
+}
+
+/// `cause` is the subject of the failure's message.
+pub fn crash_process(cause: &str) -> ! {
     exit_program(None);
-    Escape::Abort.report("abort()")
+    Escape::Abort.report(cause)
 }

@@ -1,8 +1,8 @@
-//! The resource limits of each simulated process. Only that on descriptors is enforced.
+//! The resource limits of each simulated process.
 
 use crate::memory::heaps::with_side_heap;
 use crate::state;
-use libc::{EINVAL, EPERM, RLIM_INFINITY, RLIMIT_NOFILE, RLIMIT_STACK, rlimit};
+use libc::{EINVAL, EPERM, RLIM_INFINITY, RLIMIT_AS, RLIMIT_DATA, RLIMIT_NOFILE, RLIMIT_STACK, rlimit};
 use std::collections::BTreeMap;
 use std::ffi::c_int;
 use std::sync::Mutex;
@@ -40,6 +40,10 @@ pub fn replace_resource_limit(resource: u32, limit: rlimit) -> Result<rlimit, c_
     with_side_heap(|| _ = CHANGED_LIMITS.lock().expect("no holder panics").insert(key, limit));
     if let (RLIMIT_NOFILE, Some(hooks)) = (resource, state::get_active_hooks()) {
         (hooks.set_descriptor_limit)(limit.rlim_cur as u32);
+    }
+    let heap_limit = get_resource_limit(RLIMIT_AS).rlim_cur.min(get_resource_limit(RLIMIT_DATA).rlim_cur);
+    if matches!(resource, RLIMIT_AS | RLIMIT_DATA) {
+        super::allocation::limit_process_heap(heap_limit as usize);
     }
     Ok(old_limit)
 }

@@ -47,8 +47,8 @@ unsafe fn serve_call(number: c_long, arguments: [usize; 4]) -> CallResult {
                 let time = read_clock(CLOCK_REALTIME);
                 write_result(first, timeval { tv_sec: time.as_secs() as i64, tv_usec: time.subsec_micros().into() })
             }
-            SYS_nanosleep => sleep_thread((first as *const timespec).read()),
-            SYS_clock_nanosleep if second as c_int == 0 => sleep_thread((third as *const timespec).read()),
+            SYS_nanosleep => emulate_sleep(first, second),
+            SYS_clock_nanosleep if second as c_int == 0 => emulate_sleep(third, fourth),
             SYS_clock_getres => write_result(second, timespec { tv_sec: 0, tv_nsec: 1 }),
 
             SYS_getpid | SYS_gettid => Ok(identity::get_process_id()),
@@ -75,6 +75,8 @@ unsafe fn serve_call(number: c_long, arguments: [usize; 4]) -> CallResult {
 
             SYS_munmap | SYS_mprotect | SYS_msync => mappings::change_mapping(number, arguments),
             SYS_madvise if third as c_int == MADV_DONTNEED => mappings::change_mapping(number, arguments),
+            SYS_mlock if get_resource_limit(RLIMIT_MEMLOCK).rlim_cur == 0 => Err(EPERM),
+            SYS_mlock if get_resource_limit(RLIMIT_MEMLOCK).rlim_cur < second as u64 => Err(ENOMEM),
             SYS_madvise | SYS_mlock | SYS_munlock | SYS_sched_yield => Ok(0),
             // As on a kernel that was built without it.
             SYS_membarrier => Err(ENOSYS),
@@ -96,6 +98,16 @@ unsafe fn serve_call(number: c_long, arguments: [usize; 4]) -> CallResult {
             _ => files::emulate_file_call(number, arguments)
                 .unwrap_or_else(|| classify_denied_call(number).report(SystemCallName(number))),
         }
+    }
+}
+
+/// Both arguments are the address of a `timespec`. `remainder_output` may be null.
+unsafe fn emulate_sleep(duration: usize, remainder_output: usize) -> CallResult {
+    // SAFETY: the caller guarantees both addresses.
+    unsafe {
+        let remainder = sleep_thread((duration as *const timespec).read());
+        let output = timespec { tv_sec: remainder.as_secs() as i64, tv_nsec: remainder.subsec_nanos().into() };
+        if remainder.is_zero() { Ok(0) } else { write_result(remainder_output, output).and(Err(EINTR)) }
     }
 }
 

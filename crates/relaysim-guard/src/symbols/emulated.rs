@@ -39,7 +39,6 @@ forward_functions! {
     SYS_clock_getres: clock_getres;
     SYS_gettimeofday: gettimeofday;
     SYS_nanosleep: nanosleep;
-    SYS_clock_nanosleep: clock_nanosleep;
     SYS_getpid: getpid, gettid;
     SYS_getppid: getppid;
     SYS_getuid: getuid, geteuid, getgid, getegid;
@@ -52,10 +51,11 @@ forward_functions! {
     SYS_munmap: munmap;
     SYS_mprotect: mprotect;
     SYS_madvise: madvise;
-    SYS_mlock: mlock, munlock;
+    SYS_mlock: mlock;
+    SYS_munlock: munlock;
     SYS_rt_sigaction: sigaction;
     SYS_rt_sigprocmask: sigprocmask, pthread_sigmask;
-    SYS_exit_group: exit, quick_exit, _exit, _Exit;
+    SYS_exit_group: quick_exit, _exit, _Exit;
 }
 
 /// Defines functions whose first argument is a descriptor, which may name a simulated socket.
@@ -113,6 +113,19 @@ unsafe extern "C" fn syscall(
 ) -> isize {
     // SAFETY: the arguments are valid for `number`.
     convert_result(unsafe { emulate_system_call(number, [first, second, third, fourth, fifth, sixth]) })
+}
+
+/// It returns the error instead of setting `errno`.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn clock_nanosleep(clock: usize, flags: usize, duration: usize, remainder: usize) -> c_int {
+    // SAFETY: the function's arguments are those of the system call.
+    unsafe { emulate_system_call(libc::SYS_clock_nanosleep, [clock, flags, duration, remainder]) }.err().unwrap_or(0)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn exit(code: c_int) -> ! {
+    crate::state::get_active_hooks().inspect(|hooks| (hooks.run_exit_handlers)());
+    crate::policy::exit::exit_process(code)
 }
 
 #[unsafe(no_mangle)]

@@ -140,8 +140,7 @@ pub(crate) struct ProcessTables {
     descriptors: RefCell<BTreeMap<c_int, Rc<OpenFile>>>,
     unix_names: unix::NameTable,
     pub(crate) signal_actions: crate::signals::ActionTable,
-    pub(crate) signal_mask: crate::signals::SignalMask,
-    pub(crate) handler_calls: crate::signals::HandlerCalls,
+    pub(crate) handled_signals: crate::signals::HandledSignals,
 }
 
 pub(crate) fn get_tables() -> Rc<ProcessTables> {

@@ -77,7 +77,7 @@ impl Builder {
         // SAFETY: the caller guarantees the lifetime.
         let main: Box<dyn FnOnce() + Send> = unsafe { std::mem::transmute(main) };
         let SpawnedThread { thread, wait_for_exit } = match get_backend() {
-            Some(backend) => backend.spawn_thread(main, self.stack_size, Location::caller()),
+            Some(backend) => backend.spawn_thread(main, self.stack_size, Location::caller())?,
             None => spawn_real_thread(self.real, main)?,
         };
         Ok(JoinHandle { thread: Thread::with_name(thread, self.name), wait_for_exit, output })

@@ -5,6 +5,7 @@
 use super::stack::{DEFAULT_STACK_SIZE, StackKind};
 use super::{abandon_dead_destructor, block_in_place, call_on_coroutine, can_suspend, wait_for_future};
 use crate::executor::IncarnationId;
+use crate::host::ThreadKey;
 use crate::outcome::{describe_panic, fail_run, reject_usage};
 use crate::task::preemption::yield_once;
 use crate::task::thread::{call_on_thread, create_thread};
@@ -31,8 +32,11 @@ pub fn spawn_thread<R>(
     let (slot, thread) = create_thread(initialize);
     let call = call_on_coroutine(StackKind::BlockingCall(stack_size.max(DEFAULT_STACK_SIZE)), move || {
         call_outside_runtime(|| block_in_place(|| call_on_thread(slot, main)));
+        with_world(|world| world.find_signal_masks().map(|(masks, thread)| masks.remove_thread(thread)));
     });
-    (thread, spawn_with(call, |future, _| spawn_boxed(future, location, Affinity::Parallel)))
+    let handle = spawn_with(call, |future, _| spawn_boxed(future, location, Affinity::Parallel));
+    with_world(|world| world.inherit_signal_mask(ThreadKey::Task(handle.id())));
+    (thread, handle)
 }
 
 /// Fails the run, unless the test allows the panic of a managed thread's function.

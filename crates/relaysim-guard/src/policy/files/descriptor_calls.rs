@@ -22,7 +22,7 @@ pub(super) unsafe fn emulate_open_file_call(number: c_long, arguments: [usize; 4
     loop {
         // SAFETY: the caller guarantees the arguments.
         match with_host_files(|files| unsafe { files.serve_descriptor_call(number, arguments) }) {
-            Err(EWOULDBLOCK) if may_wait => sleep_thread(LOCK_RETRY_INTERVAL)?,
+            Err(EWOULDBLOCK) if may_wait => sleep_thread(LOCK_RETRY_INTERVAL),
             result => return result,
         };
     }
@@ -117,6 +117,11 @@ impl HostFiles<'_> {
     fn write_file(&mut self, file: &OpenFile, offset: Option<usize>, bytes: &[u8]) -> CallResult {
         let length = file.inode.borrow_contents()?.get_length();
         let start = if file.flags.get() & O_APPEND != 0 { length } else { offset.unwrap_or(file.offset.get()) };
+        let bytes = if bytes.is_empty() {
+            bytes
+        } else {
+            &bytes[..bytes.len().min(self.check_size_limit(check_range(start, 1)?)? - start)]
+        };
         let end = check_range(start, bytes.len())?;
         file.inode.borrow_contents()?.write_at(start, bytes);
         self.get_mappings().load_changes(&file.inode, start.min(length)..end);
@@ -130,7 +135,10 @@ impl HostFiles<'_> {
 
     pub(super) fn truncate_file(&mut self, inode: &Inode, length: usize) -> Result<(), Errno> {
         let previous_length = inode.borrow_contents()?.get_length();
-        inode.borrow_contents()?.set_length(check_range(length, 0)?);
+        if check_range(length, 0)? > previous_length {
+            self.check_size_limit(length)?;
+        }
+        inode.borrow_contents()?.set_length(length);
         self.get_mappings().load_changes(inode, length..previous_length);
         inode.modification_ns.set(self.get_tree().now_ns);
         Ok(())

@@ -41,6 +41,8 @@ pub(super) struct FileTable {
     unmeasured_count: usize,
     /// Ends the run when the current call has left the side stack, so that the failure has the caller's frames.
     escape: Option<(Escape, String)>,
+    /// Raises `SIGXFSZ` at the same point.
+    has_exceeded_size_limit: bool,
 }
 
 /// The table, as the current host uses it.
@@ -58,15 +60,19 @@ fn with_table<T>(operation: impl FnOnce(&mut FileTable) -> T) -> T {
 
 /// Calls `operation`, unless the caller is a destructor of a dead process: production would not run it.
 pub(super) fn with_host_files(operation: impl FnOnce(&mut HostFiles<'_>) -> CallResult) -> CallResult {
-    let mut escape = None;
+    let (mut escape, mut raises_signal) = (None, false);
     let result = with_table(|table| {
         let context = state::get_active_hooks().and_then(|hooks| (hooks.get_file_context)());
         let mut files = HostFiles { table, context: context.unwrap_or(FileContext::OUTSIDE_RUN) };
         let result = if files.context.is_alive { operation(&mut files) } else { Err(libc::EIO) };
         escape = table.escape.take().map(Box::new);
+        raises_signal = std::mem::take(&mut table.has_exceeded_size_limit);
         // An integer has no padding that could carry bytes of the side stack.
         result.map_or_else(|code| -code as isize, |value| value as isize)
     });
+    if raises_signal && !state::get_active_hooks().is_some_and(|hooks| (hooks.raise_signal)(libc::SIGXFSZ)) {
+        crate::policy::exit::crash_process("SIGXFSZ, for a file beyond RLIMIT_FSIZE,");
+    }
     match escape {
         Some(escape) => escape.0.report(&escape.1),
         None => usize::try_from(result).map_err(|_| -result as Errno),
@@ -122,6 +128,13 @@ impl HostFiles<'_> {
         let limit = state::get_active_hooks().and_then(|hooks| (hooks.get_file_limit)());
         let is_reached = limit.is_some_and(|limit| self.table.count_descriptors(self.context.host) >= limit);
         if is_reached { Err(libc::EMFILE) } else { Ok(()) }
+    }
+
+    /// Returns `RLIMIT_FSIZE`, unless a file of `length` bytes exceeds it.
+    pub(super) fn check_size_limit(&mut self, length: usize) -> CallResult {
+        let limit = crate::policy::resource_limits::get_resource_limit(libc::RLIMIT_FSIZE).rlim_cur as usize;
+        self.table.has_exceeded_size_limit = length > limit;
+        if length > limit { Err(libc::EFBIG) } else { Ok(limit) }
     }
 
     /// A number is reused as late as possible, so that a stream of a dead process cannot reach another file.

@@ -1,7 +1,7 @@
 //! Each name states the verdict of real processes, which the simulator does not reach.
 
 use crate::{SECOND, add_awaited_server, add_checking_client};
-use relaysim::{Fault, Signal, Sim};
+use relaysim::Sim;
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
@@ -40,15 +40,6 @@ fn parking_lot_lock_is_shared_by_two_processes(sim: &mut Sim) {
 }
 
 #[relaysim::test]
-fn signal_interrupts_a_blocking_call(sim: &mut Sim) {
-    add_awaited_server(sim, || {
-        signal_hook::flag::register(libc::SIGHUP, Default::default()).unwrap();
-        assert!(unsafe { libc::poll(0 as _, 0, 2000) } == -1, "poll was not interrupted");
-    });
-    sim.schedule_fault(SECOND, Fault::signal("server", Signal::Sighup));
-}
-
-#[relaysim::test]
 fn fast_mac_equals_that_of_another_implementation(sim: &mut Sim) {
     use {hmac::Mac, sha1::{Digest, Sha1}};
     sim.use_fast_crypto();
@@ -57,4 +48,16 @@ fn fast_mac_equals_that_of_another_implementation(sim: &mut Sim) {
         let mac = hmac::Hmac::<Sha1>::new_from_slice(&[]).unwrap().chain_update([0x36; 300]);
         assert!(mac.verify_slice(&expected_tag).is_ok(), "the tags differ");
     });
+}
+
+#[relaysim::test]
+fn exit_handler_of_c_runs(sim: &mut Sim) {
+    unsafe extern "C" {
+        safe fn atexit(handler: extern "C" fn()) -> i32;
+    }
+    extern "C" fn create_file() {
+        std::fs::write("exited", "").unwrap();
+    }
+    crate::add_server(sim, || _ = atexit(create_file));
+    add_checking_client(sim, || assert!(relaysim::with_host("server", || std::fs::exists("exited")).unwrap(), "no handler ran"));
 }

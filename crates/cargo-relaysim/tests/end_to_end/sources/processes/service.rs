@@ -16,6 +16,10 @@ async fn panic_with<T>(_value: T) {
     panic!("planted bug");
 }
 
+extern "C" fn record_call<const NUMBER: u8>() {
+    std::fs::write("calls", std::fs::read_to_string("calls").unwrap_or_default() + &NUMBER.to_string()).unwrap();
+}
+
 #[tokio::main]
 async fn main() {
     match std::env::args().nth(1).unwrap().as_str() {
@@ -32,6 +36,15 @@ async fn main() {
         "concurrent_exit" => {
             static EXIT_CODE: tokio::sync::RwLock<i32> = tokio::sync::RwLock::const_new(0);
             _ = [(); 8].map(|()| tokio::spawn(async { exit(*EXIT_CODE.read().await) }));
+        }
+        "exit_handlers" => {
+            unsafe { (libc::atexit(record_call::<1>), libc::atexit(record_call::<2>)) };
+            match std::env::args().nth(2).unwrap().as_str() {
+                "return" => return,
+                "exit" => exit(0),
+                "_exit" => unsafe { libc::_exit(0) },
+                _ => {}
+            }
         }
         mode => panic!("unknown mode {mode}"),
     }

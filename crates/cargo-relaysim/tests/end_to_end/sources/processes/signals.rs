@@ -2,6 +2,7 @@
 
 use crate::{SECOND, add_awaited_server, add_checking_client};
 use relaysim::{Fault, HostState, Signal, Sim};
+use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -104,4 +105,106 @@ fn listener_of_tokio_ends_pause_and_shares_a_raised_signal(sim: &mut Sim) {
         assert!(!flag.load(SeqCst));
     });
     sim.schedule_fault(SECOND, Fault::signal("server", Signal::Sighup));
+}
+
+fn change_mask(operation: i32, number: i32) {
+    unsafe {
+        let mut mask = std::mem::zeroed();
+        libc::sigaddset(&mut mask, number);
+        libc::pthread_sigmask(operation, &mask, 0 as _);
+    }
+}
+
+/// Sends `SIGHUP` to the server once per second.
+fn schedule_hangups(sim: &mut Sim) {
+    (1..20).for_each(|index| sim.schedule_fault(index * SECOND, Fault::signal("server", Signal::Sighup)));
+}
+
+fn assert_interrupted<T: std::fmt::Debug>(result: std::io::Result<T>) {
+    assert_eq!(result.unwrap_err().kind(), std::io::ErrorKind::Interrupted);
+}
+
+#[relaysim::test]
+fn handler_with_restart_interrupts_only_polling_sleeps_and_calls_with_a_timeout(sim: &mut Sim) {
+    let uses_tokio = sim.seed() % 2 == 0;
+    add_awaited_server(sim, move || unsafe {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        match uses_tokio {
+            true => _ = runtime.block_on(async { tokio::signal::unix::signal(libc::SIGHUP.into()) }).unwrap(),
+            false => _ = signal_hook::flag::register(libc::SIGHUP, Arc::default()).unwrap(),
+        }
+        let check_result = |result| if result == -1 { Err(std::io::Error::last_os_error()) } else { Ok(result) };
+        let mut duration = libc::timespec { tv_sec: 3, tv_nsec: 0 };
+        assert_interrupted(check_result(libc::poll(0 as _, 0, 2000)));
+        assert_interrupted(check_result(libc::epoll_wait(libc::epoll_create1(0), &mut std::mem::zeroed(), 1, 2000)));
+        assert_interrupted(check_result(libc::nanosleep(&duration, &mut duration)));
+        assert_eq!(duration.tv_sec, 2);
+
+        let (socket, listener) = (UdpSocket::bind("127.0.0.1:7").unwrap(), TcpListener::bind("127.0.0.1:7").unwrap());
+        assert_interrupted(socket.set_read_timeout(Some(2 * SECOND)).and(socket.recv(&mut [0])));
+        std::thread::spawn(|| {
+            assert_eq!(libc::poll(0 as _, 0, 2500), 0, "only the main thread receives the signal");
+            UdpSocket::bind("127.0.0.1:0")?.send_to(b"x", "127.0.0.1:7").and(TcpStream::connect("127.0.0.1:7"))
+        });
+        socket.set_read_timeout(None).and(socket.recv(&mut [0])).and(listener.accept()).unwrap();
+    });
+    schedule_hangups(sim);
+}
+
+#[relaysim::test]
+fn handler_without_restart_interrupts_the_calls_that_std_does_not_repeat(sim: &mut Sim) {
+    add_awaited_server(sim, || unsafe {
+        extern "C" fn handle_signal(_: i32) {}
+        let action = libc::sigaction { sa_sigaction: handle_signal as *const () as usize, ..std::mem::zeroed() };
+        libc::sigaction(libc::SIGHUP, &action, 0 as _);
+        let (listener, start) = (TcpListener::bind("127.0.0.1:7").unwrap(), std::time::Instant::now());
+        std::thread::sleep(5 * SECOND / 2);
+        assert_eq!(start.elapsed().as_millis(), 2501);
+        let _peer = std::thread::spawn(|| (std::thread::sleep(2 * SECOND), TcpStream::connect("127.0.0.1:7")));
+        assert_interrupted(listener.accept().unwrap().0.peek(&mut [0]));
+        libc::signal(libc::SIGHUP, libc::SIG_IGN);
+        assert_eq!(libc::poll(0 as _, 0, 2000), 0);
+    });
+    schedule_hangups(sim);
+}
+
+#[relaysim::test]
+fn signal_that_every_thread_blocks_waits_for_one_to_unblock_it(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        let flag = Arc::<AtomicBool>::default();
+        signal_hook::flag::register(libc::SIGHUP, flag.clone()).unwrap();
+        let thread = std::thread::spawn(move || {
+            change_mask(libc::SIG_BLOCK, libc::SIGHUP);
+            std::thread::sleep(3 * SECOND / 2);
+            assert!(!flag.load(SeqCst));
+            change_mask(libc::SIG_UNBLOCK, libc::SIGHUP);
+            assert!(flag.load(SeqCst));
+            assert_eq!(unsafe { libc::poll(0 as _, 0, 2000) }, -1);
+        });
+        change_mask(libc::SIG_BLOCK, libc::SIGHUP);
+        assert_eq!(unsafe { libc::poll(0 as _, 0, 5000) }, 0);
+        thread.join().unwrap();
+    });
+    schedule_hangups(sim);
+}
+
+#[relaysim::test]
+fn mask_that_workers_inherit_delays_a_listener_and_a_default_action(sim: &mut Sim) {
+    let has_survived = HostState::<bool>::new_persistent();
+    let state = has_survived.clone();
+    crate::add_server(sim, move || {
+        _ = [libc::SIGHUP, libc::SIGTERM].map(|number| change_mask(libc::SIG_BLOCK, number));
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let mut listener = tokio::signal::unix::signal(libc::SIGHUP.into()).unwrap();
+            tokio::time::timeout(2 * SECOND, listener.recv()).await.unwrap_err();
+            change_mask(libc::SIG_UNBLOCK, libc::SIGHUP);
+            listener.recv().await;
+        });
+        state.update_value(|has_survived| *has_survived = true);
+        change_mask(libc::SIG_UNBLOCK, libc::SIGTERM);
+        unreachable!("SIGTERM was pending");
+    });
+    sim.schedule_fault(SECOND, Fault::signal("server", Signal::Sighup));
+    sim.schedule_fault(SECOND, Fault::stop("server", 9 * SECOND));
+    add_checking_client(sim, move || assert!(has_survived.read_value("server", |has_survived| *has_survived)));
 }

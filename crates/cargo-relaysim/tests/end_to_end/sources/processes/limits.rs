@@ -1,0 +1,87 @@
+//! The limits of `setrlimit`, and the handlers of `atexit`.
+
+use crate::{SECOND, add_awaited_server, add_checking_client};
+use relaysim::{Fault, Program, Sim, with_host};
+use std::io::Write;
+use std::{fs, thread};
+
+fn set_limit(resource: u32, limit: u64) {
+    assert_eq!(unsafe { libc::setrlimit(resource, &libc::rlimit { rlim_cur: limit, rlim_max: limit }) }, 0);
+}
+
+#[relaysim::test]
+fn file_size_limit_shortens_and_then_refuses_a_write(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        set_limit(libc::RLIMIT_FSIZE, 10);
+        unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+        let mut file = fs::File::create("log").unwrap();
+        assert_eq!(file.write(&[0; 16]).unwrap(), 10);
+        for error in [file.write(&[0]).unwrap_err(), file.set_len(11).unwrap_err()] {
+            assert_eq!(error.raw_os_error(), Some(libc::EFBIG));
+        }
+    });
+}
+
+#[relaysim::test]
+fn file_size_limit_without_a_handler_ends_as_crash(sim: &mut Sim) {
+    add_awaited_server(sim, || _ = (set_limit(libc::RLIMIT_FSIZE, 10), fs::write("log", [0; 16])));
+}
+
+#[relaysim::test]
+fn process_limit_refuses_a_thread(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        set_limit(libc::RLIMIT_NPROC, 2);
+        let spawn_thread = || thread::Builder::new().spawn(|| thread::sleep(SECOND));
+        let first_thread = spawn_thread().unwrap();
+        assert_eq!(spawn_thread().unwrap_err().raw_os_error(), Some(libc::EAGAIN));
+        first_thread.join().unwrap();
+        spawn_thread().unwrap();
+    });
+}
+
+#[relaysim::test]
+fn lock_limit_refuses_a_larger_range(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        set_limit(libc::RLIMIT_MEMLOCK, 8192);
+        let bytes = vec![0_u8; 1 << 16];
+        assert_eq!([1, bytes.len()].map(|length| unsafe { libc::mlock(bytes.as_ptr().cast(), length) }), [0, -1]);
+    });
+}
+
+fn allocate_under_limit(sim: &mut Sim, live_count: usize) {
+    sim.add_process("unlimited", || {
+        thread::sleep(SECOND);
+        std::io::Result::Ok(drop(std::hint::black_box(Vec::<u8>::with_capacity(80 << 20))))
+    });
+    add_awaited_server(sim, move || {
+        set_limit(libc::RLIMIT_AS, 64 << 20);
+        for _ in 0..9 {
+            std::hint::black_box(Vec::from_iter((0..live_count).map(|_| Vec::<u8>::with_capacity(10 << 20))));
+            thread::sleep(SECOND);
+        }
+    });
+}
+
+#[relaysim::test]
+fn address_space_limit_counts_only_live_blocks_of_its_process(sim: &mut Sim) {
+    allocate_under_limit(sim, 2);
+}
+
+#[relaysim::test]
+fn exceeded_address_space_limit_ends_as_memory_limit(sim: &mut Sim) {
+    allocate_under_limit(sim, 7);
+}
+
+#[relaysim::test]
+fn exit_handlers_run_in_reverse_order_after_a_normal_exit(sim: &mut Sim) {
+    let cases = [("return", "21"), ("exit", "21"), ("_exit", ""), ("kill", "")];
+    for (index, (end, _)) in cases.into_iter().enumerate() {
+        sim.add_program(format!("server-{index}"), Program::new("service").args(["exit_handlers", end]));
+    }
+    sim.schedule_fault(SECOND, Fault::restart("server-3", 9 * SECOND));
+    add_checking_client(sim, move || {
+        for (index, (end, expected)) in cases.into_iter().enumerate() {
+            assert_eq!(with_host(&format!("server-{index}"), || fs::read_to_string("calls").unwrap_or_default()), expected, "{end}");
+        }
+    });
+}
