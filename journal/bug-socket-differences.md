@@ -19,3 +19,28 @@ The separate numbers caused a regression: after tokio's `from_std`, `as_raw_fd` 
 number that it took over (`clone_keeps_its_descriptor_in_tokio`).
 
 **Tests.** `conformance/std_sockets.rs`, which also runs on Linux.
+
+## Further differences
+
+The same tests had listed these without a script.
+
+| Symptom | Cause and fix |
+| --- | --- |
+| An edge-triggered Unix stream got a read event when its peer read | One list of waiters. Room for writing now wakes only writers |
+| `poll` found an idle epoll descriptor readable | It reported the queue of candidates, which it now checks |
+| Closing a duplicate of a Unix socket ended its registration | The registration now refers to the open file |
+| A blocking `recvmmsg` returned after one datagram | `MSG_WAITFORONE` was implied, and the timeout was ignored |
+| A connected Unix datagram socket accepted other senders | They get `EPERM` |
+| A second non-blocking `connect` gave `EISCONN` | It returns the result of the handshake once |
+| `pipe::Receiver::from_owned_fd` was a `real_file` | `fstat` and `F_GETFL` now describe simulated descriptors |
+| `File::create("new/")` succeeded | A trailing slash was checked only for an existing name |
+| `Metadata::created` failed | `statx` is now served |
+| The main thread had no name | It is `main` |
+| An absolute timerfd ignored `clock_set` | Its deadline was converted once. It now follows the steps of its clock |
+| A `LocalSet` that was no longer polled kept running | A member now wakes the set's owner, and waits for a poll in the same instant |
+| A timer fired while the only worker was blocked | Each worker now counts as a driver, which a blocked poll occupies |
+
+**Cost.** One more poll of a `LocalSet` in each instant in which a member runs.
+
+**Tests.** `conformance/std_descriptors.rs`, `std_files.rs` and `std_runtimes.rs`, which also run on Linux. The creation time, the name and
+the timerfd are in `end_to_end/sources/processes`.

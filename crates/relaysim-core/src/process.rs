@@ -12,6 +12,7 @@ pub use crate::world::is_world_borrowed;
 pub use relaysim_crypto::is_enabled as uses_fast_crypto;
 
 use crate::duration::to_nanoseconds;
+use crate::host::ThreadKey;
 use crate::time::Timer;
 use crate::trace::PROGRESS;
 use crate::world::{World, inspect_interrupted_world, summarize_run, with_idle_world};
@@ -137,6 +138,15 @@ pub fn watch_host_addresses(waker: &std::task::Waker) {
     with_idle_world(|world| world.network.watch_addresses(&mut world.executor, waker));
 }
 
+/// Wakes `waker` when a fault next moves the current host's wall clock or boot clock against its monotonic clock.
+pub fn watch_clocks(waker: &std::task::Waker) {
+    with_idle_world(|world| {
+        if let Some(host) = world.get_live_host().filter(|&host| host != HostId::NONE) {
+            world.hosts.get_host_mut(host).process.clock_watchers.register(&mut world.executor, waker);
+        }
+    });
+}
+
 /// Returns the argument of [`Sim::set_descriptor_limit`](crate::Sim) for the current host.
 pub fn get_descriptor_limit() -> Option<u32> {
     with_idle_world(|world| world.network.get_descriptor_limit(world.executor.get_current_host()))?
@@ -153,6 +163,12 @@ pub fn get_file_limit() -> Option<u32> {
 /// Marks the caller's next wait for a futex as that of a condition variable, which no dead process can hold.
 pub fn expect_condition_wait() {
     with_idle_world(|world| world.executor.blocking.thread.expects_condition_wait = true);
+}
+
+/// Whether the caller runs on the main thread of a process.
+pub fn is_main_thread() -> bool {
+    with_idle_world(|world| world.find_signal_masks().is_some_and(|(_, thread)| thread == ThreadKey::Main))
+        == Some(true)
 }
 
 /// Returns the number of threads of the current process. The workers of a runtime count as one.

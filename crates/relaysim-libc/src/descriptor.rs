@@ -84,6 +84,11 @@ impl Target {
         self.with_settings(|settings| settings.is_blocking)
     }
 
+    /// Returns the `S_IFMT` bits and the `O_ACCMODE` bits.
+    pub(crate) fn get_mode(&self) -> (mode_t, c_int) {
+        if let Self::Local(local) = self { local.file.get_mode() } else { (S_IFSOCK, O_RDWR) }
+    }
+
     pub(crate) fn is_socket(&self) -> bool {
         !matches!(self, Self::Local(local) if local.file.get_kind().is_err())
     }
@@ -141,7 +146,12 @@ impl Target {
                     socket.watch_readiness(false, waker);
                 }
             }
-            Self::Local(local) => local.file.get_waiters().add_waker(waker),
+            Self::Local(local) => {
+                local.file.get_waiters().add_waker(waker);
+                if events & EPOLLOUT != 0 {
+                    local.file.get_writers().add_waker(waker);
+                }
+            }
         }
     }
 

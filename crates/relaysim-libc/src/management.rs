@@ -25,7 +25,12 @@ pub unsafe fn manage_descriptor(number: c_long, arguments: [usize; 5]) -> Option
             (SYS_fcntl, F_GETFD) => Ok(FD_CLOEXEC),
             (SYS_fcntl, F_SETFD) => Ok(0),
             (SYS_fcntl, F_DUPFD | F_DUPFD_CLOEXEC) | (SYS_dup, _) => target.into_duplicate(),
-            (SYS_fcntl, F_GETFL) => Ok(if target.is_blocking() { O_RDWR } else { O_RDWR | O_NONBLOCK }),
+            (SYS_fcntl, F_GETFL) => Ok(target.get_mode().1 | if target.is_blocking() { 0 } else { O_NONBLOCK }),
+            // The guard has written the other fields.
+            (SYS_fstat, _) => {
+                (*(second as *mut stat)).st_mode = target.get_mode().0 | 0o600;
+                Ok(0)
+            }
             (SYS_fcntl, F_SETFL) => set_blocking(third as c_int & O_NONBLOCK == 0),
             (SYS_ioctl, request) if request == FIONBIO as c_int => set_blocking((third as *const c_int).read() == 0),
             (SYS_ioctl, request) if matches!(request as c_ulong, FIOCLEX | FIONCLEX) => Ok(0),

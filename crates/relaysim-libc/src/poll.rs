@@ -2,14 +2,14 @@
 
 use crate::descriptor::{Direction, Restart, Target, is_simulated};
 use crate::errors::{convert_result, create_error, fail_unsupported};
-use crate::local::{EventCounter, LocalFile, Waiters, open_file, with_local_file};
+use crate::local::{EventCounter, LocalFile, OpenFile, Waiters, find_file, open_file, with_local_file};
 use libc::*;
 use relaysim_core::signal::block_interruptibly;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
 use std::io;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Poll, Wake, Waker};
@@ -50,6 +50,14 @@ struct Registration {
     token: u64,
     entry: Arc<QueueEntry>,
     waker: Waker,
+    /// A duplicate keeps the registration of a local file after its descriptor has been closed.
+    local_file: Weak<OpenFile>,
+}
+
+impl Registration {
+    fn find_target(&self) -> Option<Target> {
+        self.local_file.upgrade().map(Target::Local).or_else(|| Target::find(self.entry.descriptor))
+    }
 }
 
 /// Invariant: each registered descriptor is in the queue, or its next event wakes its entry.
@@ -64,7 +72,8 @@ impl Epoll {
         let mut registrations = self.registrations.borrow_mut();
         let registration = registrations.entry(descriptor).or_insert_with(|| {
             let entry = Arc::new(QueueEntry { descriptor, is_queued: false.into(), queue: self.queue.clone() });
-            Registration { interest: 0, token: 0, waker: entry.clone().into(), entry }
+            let local_file = find_file(descriptor).as_ref().map(Rc::downgrade).unwrap_or_default();
+            Registration { interest: 0, token: 0, waker: entry.clone().into(), entry, local_file }
         });
         (registration.interest, registration.token) = (event.events.cast_signed() | EPOLLERR | EPOLLHUP, event.u64);
         registration.waker.wake_by_ref();
@@ -74,8 +83,10 @@ impl Epoll {
     fn take_event(&self, descriptor: c_int) -> Option<epoll_event> {
         let mut registrations = self.registrations.borrow_mut();
         // A close wakes the entry, and ends the registration.
-        let Some(target) = Target::find(descriptor) else { return registrations.remove(&descriptor).and(None) };
-        let Registration { interest, token, entry, waker } = registrations.get_mut(&descriptor)?;
+        let Some(target) = registrations.get(&descriptor)?.find_target() else {
+            return registrations.remove(&descriptor).and(None);
+        };
+        let Registration { interest, token, entry, waker, .. } = registrations.get_mut(&descriptor)?;
         entry.is_queued.swap(false, Relaxed).then_some(())?;
         target.watch_events(*interest, waker);
         let events = Some(target.get_events() & *interest).filter(|&events| events != 0)?;
@@ -97,7 +108,19 @@ impl Epoll {
 
 impl LocalFile for Epoll {
     fn get_events(&self) -> c_int {
-        if self.queue.lock_descriptors().is_empty() { 0 } else { EPOLLIN }
+        let get_events = |descriptor| {
+            let registrations = self.registrations.borrow();
+            let registration = registrations.get(&descriptor)?;
+            Some(registration.find_target()?.get_events() & registration.interest)
+        };
+        while let Some(descriptor) = { self.queue.lock_descriptors().front().copied() } {
+            if get_events(descriptor).is_some_and(|events| events != 0) {
+                return EPOLLIN;
+            }
+            self.queue.lock_descriptors().pop_front();
+            self.take_event(descriptor);
+        }
+        0
     }
 
     fn get_waiters(&self) -> &Waiters {

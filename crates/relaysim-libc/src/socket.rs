@@ -108,13 +108,21 @@ pub(crate) fn connect_target(
         Target::Network(Socket::Udp(socket)) => socket.connect(address?),
         _ if is_disconnect => fail_unsupported(format_args!("connect() of a TCP socket to AF_UNSPEC")),
         Target::Network(Socket::Tcp(socket)) => {
-            socket.start_connect(address?)?;
+            let set_unfinished =
+                |value| target.with_settings(|settings| std::mem::replace(&mut settings.is_connect_unfinished, value));
+            match socket.start_connect(address?) {
+                Err(error) if error.raw_os_error() == Some(EISCONN) && set_unfinished(false) => return Ok(()),
+                Err(error) if error.raw_os_error() == Some(EALREADY) && target.is_blocking() => {}
+                result => result?,
+            }
             let finish_handshake = || match socket.get_readiness()?.is_writable {
                 true => socket.take_error()?.map_or(Ok(()), Err),
                 false => create_error(EAGAIN),
             };
             let wait = || target.retry_operation(Direction::Write, timeout, restart, finish_handshake);
-            target.is_blocking().then(wait).flatten().unwrap_or_else(|| create_error(EINPROGRESS))
+            let result = target.is_blocking().then(wait).flatten().unwrap_or_else(|| create_error(EINPROGRESS));
+            set_unfinished(result.is_err());
+            result
         }
     }
 }

@@ -207,6 +207,10 @@ impl Backend for Simulator {
         Ok(SpawnedThread { thread, wait_for_exit: Box::new(|| _ = process::block_thread(task, None)) })
     }
 
+    fn is_main_thread(&self) -> bool {
+        process::is_main_thread()
+    }
+
     fn report_panic(&self, payload: &(dyn Any + Send)) {
         process::report_thread_panic(payload);
     }

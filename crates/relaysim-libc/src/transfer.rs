@@ -7,9 +7,11 @@ use crate::errors::fail_unsupported;
 use crate::memory::{borrow_input, write_output};
 use libc::*;
 use relaysim_core::net::{Datagram, ReceiveMode, Socket};
+use relaysim_core::time::get_monotonic_ns;
 use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::ptr::null_mut;
+use std::time::Duration;
 
 fn check_flags(flags: c_int, simulated_flags: c_int) {
     let other_flags = flags & !(simulated_flags | MSG_NOSIGNAL | MSG_DONTWAIT);
@@ -140,7 +142,8 @@ unsafe fn transfer_messages(
     for index in 0..count as usize {
         // SAFETY: the caller guarantees `count` headers.
         let header = unsafe { &mut *headers.add(index) };
-        match transfer(&mut header.msg_hdr, if index == 0 { flags } else { flags | MSG_DONTWAIT }).try_into() {
+        let extra_flags = if index > 0 && flags & MSG_WAITFORONE != 0 { MSG_DONTWAIT } else { 0 };
+        match transfer(&mut header.msg_hdr, flags & !MSG_WAITFORONE | extra_flags).try_into() {
             Ok(length) => header.msg_len = length,
             Err(_) => return if index == 0 { -1 } else { index as c_int },
         }
@@ -258,14 +261,22 @@ pub unsafe fn recvmmsg(
     headers: *mut mmsghdr,
     count: c_uint,
     flags: c_int,
-    _timeout: *mut timespec,
+    timeout: *mut timespec,
 ) -> c_int {
     let has_error = || Target::find(descriptor).is_some_and(|target| target.get_events() & EPOLLERR != 0);
-    // SAFETY: the caller guarantees `count` headers and their pointers.
+    // SAFETY: the caller guarantees `count` headers and their pointers, and `timeout` unless it is null.
     unsafe {
-        transfer_messages(headers, count, flags & !MSG_WAITFORONE, |header, flags| {
+        // Linux checks the timeout only after each message.
+        let timeout = timeout.as_ref().map(|time| Duration::new(time.tv_sec as u64, time.tv_nsec as u32));
+        let deadline_ns = timeout.map(|timeout| u128::from(get_monotonic_ns()) + timeout.as_nanos());
+        let has_expired = || deadline_ns.is_some_and(|deadline_ns| deadline_ns <= get_monotonic_ns().into());
+        transfer_messages(headers, count, flags, |header, flags| {
             // After the first message, an error stays pending for the next system call.
-            if !std::ptr::addr_eq(header, headers) && has_error() { -1 } else { recvmsg(descriptor, header, flags) }
+            if !std::ptr::addr_eq(header, headers) && (has_error() || has_expired()) {
+                -1
+            } else {
+                recvmsg(descriptor, header, flags)
+            }
         })
     }
 }

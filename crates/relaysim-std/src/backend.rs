@@ -103,6 +103,8 @@ pub trait Backend: Sync {
         stack_size: usize,
         location: &'static Location<'static>,
     ) -> Result<SpawnedThread>;
+    /// Whether the caller runs on the main thread of a process.
+    fn is_main_thread(&self) -> bool;
     /// Treats the panic of a managed thread as that of a task.
     fn report_panic(&self, payload: &(dyn Any + Send));
     /// Adds `change` to the number of `catch_unwind` calls on the caller's stack.

@@ -44,7 +44,17 @@ fn overlay_and_dependent_crates_conform_with_the_locked_tokio() {
         &project,
         &[
             &TOKIO_MODULES[..],
-            &["system", "descriptor", "ecosystem", "quinn_udp", "std_net", "std_polling", "std_sockets", "std_wakes"],
+            &[
+                "system",
+                "descriptor",
+                "ecosystem",
+                "quinn_udp",
+                "std_descriptors",
+                "std_net",
+                "std_polling",
+                "std_sockets",
+                "std_wakes",
+            ],
         ]
         .concat(),
         "",

@@ -142,7 +142,7 @@ impl Executor {
     }
 
     pub(crate) fn create_group(&mut self, options: GroupOptions, state: Rc<dyn Any>, now_ns: u64) -> TaskGroup {
-        let reactor = Reactor::new(options.uses_main_thread, now_ns);
+        let reactor = Reactor::new(if options.uses_main_thread { 0 } else { options.max_parallel_polls }, now_ns);
         let groups = &mut self.task_groups.created_groups;
         groups.push(CreatedGroup { owner: self.current_incarnation, options, is_closed: false, reactor, state });
         let group = TaskGroup(TaskGroup::CREATED_BIT | (groups.len() as u32 - 1));

@@ -1,4 +1,4 @@
-//! When a current-thread runtime can notice its timers and sockets: only in its `block_on`, between two polls.
+//! When a runtime can notice its timers and sockets: only while one of its threads is between two polls.
 
 use super::waker::OwnedWaker;
 use super::{Executor, TaskGroup, WaiterList};
@@ -6,9 +6,9 @@ use std::task::{Poll, Waker};
 
 #[derive(Default)]
 pub(crate) struct Reactor {
-    /// The threads that are in the runtime's `block_on`. A multi-thread runtime always has one.
+    /// The threads that are in the runtime's `block_on`, or the workers of a multi-thread runtime.
     driver_count: i32,
-    /// The polls in progress. Each one occupies a driver.
+    /// The polls in progress, or the blocked polls of workers. Each one occupies a driver.
     poll_count: i32,
     /// The monotonic time since which no driver is free.
     stall_start_ns: u64,
@@ -21,8 +21,8 @@ pub(crate) struct Reactor {
 }
 
 impl Reactor {
-    pub(super) fn new(is_current_thread: bool, now_ns: u64) -> Self {
-        Self { driver_count: (!is_current_thread).into(), stall_start_ns: now_ns, ..Self::default() }
+    pub(super) fn new(worker_count: usize, now_ns: u64) -> Self {
+        Self { driver_count: worker_count.try_into().unwrap_or(i32::MAX), stall_start_ns: now_ns, ..Self::default() }
     }
 
     #[inline]

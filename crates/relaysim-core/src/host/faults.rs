@@ -2,7 +2,7 @@
 
 use super::signal::SignalHandlers;
 use super::{Host, Hosts, RunningProgram};
-use crate::executor::{Executor, IncarnationId};
+use crate::executor::{Executor, IncarnationId, WaiterList};
 use crate::network::Network;
 use crate::timeline::{MAX_DRIFT_PPM, Timeline};
 use relaysim_model::{ClockDirection, EventKind, FaultKind, HostId, Signal, TaskId};
@@ -28,6 +28,8 @@ pub(crate) struct ProcessState {
     pub(crate) main_task: Option<TaskId>,
     pub(crate) signal_handlers: SignalHandlers,
     pub(crate) signal_masks: super::SignalMasks,
+    /// Woken when the wall clock or the boot clock moves against the monotonic one.
+    pub(crate) clock_watchers: WaiterList,
     /// The arguments of `atexit`.
     pub(crate) exit_handlers: Vec<extern "C" fn()>,
 }
@@ -93,6 +95,9 @@ impl Hosts {
         is_end: bool,
     ) -> bool {
         let process = &mut self.get_host_mut(host).process;
+        if matches!(kind, FaultKind::ClockSet { .. }) || matches!(kind, FaultKind::Suspend) && is_end {
+            process.clock_watchers.wake_all(executor);
+        }
         match *kind {
             FaultKind::Restart => return !is_end,
             FaultKind::PowerLoss => {

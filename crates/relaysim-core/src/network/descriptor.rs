@@ -30,6 +30,8 @@ pub struct DescriptorSettings {
     pub is_blocking: bool,
     /// Whether `shutdown` has ended the reading direction of a UDP socket.
     pub is_read_shut_down: bool,
+    /// Whether `connect` has started a handshake, and no such call has returned its result.
+    pub is_connect_unfinished: bool,
     /// Whether `IP_PKTINFO` is on. Every receive reads it, so it is a copy of the entry in `options`.
     pub reports_ipv4_destination: bool,
     /// The same for `IPV6_RECVPKTINFO`.

@@ -9,7 +9,9 @@ use std::task::{Context, Poll, Waker, ready};
 pub(super) fn block_group_thread() -> Option<impl Drop> {
     let (group, thread_count) = with_world(|world| world.executor.find_blocked_group())?;
     with_world(|world| world.executor.blocking.blocked_groups.block_thread(group, thread_count));
+    let driver_guard = (!group.is_default()).then(|| group.occupy_driver());
     Some(scopeguard::guard(group, |group| {
+        drop(driver_guard);
         let wakers = with_world(|world| world.executor.blocking.blocked_groups.release_thread(group));
         wakers.into_iter().for_each(Waker::wake);
     }))

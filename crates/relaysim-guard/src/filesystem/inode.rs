@@ -24,6 +24,7 @@ pub struct Inode {
     /// The simulated user owns every inode, so only the owner's bits have an effect.
     pub permissions: Cell<u32>,
     pub link_count: Cell<u32>,
+    pub creation_ns: i64,
     pub modification_ns: Cell<i64>,
     /// The test has declared or written the file.
     pub is_input: Cell<bool>,
@@ -33,10 +34,20 @@ pub struct Inode {
 }
 
 impl Inode {
-    pub(super) fn new(kind: InodeKind, number: u64) -> Rc<Self> {
+    pub(super) fn new(kind: InodeKind, number: u64, creation_ns: i64) -> Rc<Self> {
         let permissions = Cell::new(if matches!(kind, InodeKind::Directory(_)) { 0o755 } else { 0o600 });
-        let (link_count, modification_ns, is_input, has_reader, link) = Default::default();
-        Rc::new(Self { kind, number, permissions, link_count, modification_ns, is_input, has_reader, link })
+        let (link_count, is_input, has_reader, link) = Default::default();
+        Rc::new(Self {
+            kind,
+            number,
+            permissions,
+            link_count,
+            creation_ns,
+            modification_ns: creation_ns.into(),
+            is_input,
+            has_reader,
+            link,
+        })
     }
 
     /// Returns the `S_IFMT` bits.

@@ -73,7 +73,7 @@ pub struct Tree {
 
 impl Tree {
     pub(super) fn new() -> Self {
-        let root = Inode::new(InodeKind::Directory(Default::default()), 1);
+        let root = Inode::new(InodeKind::Directory(Default::default()), 1, 0);
         root.link_count.set(1);
         let working_directory = root.clone();
         Self {
@@ -128,8 +128,7 @@ impl Tree {
     /// Returns an inode without a link.
     pub fn create_inode(&mut self, kind: InodeKind) -> Rc<Inode> {
         self.last_inode_number += 1;
-        let inode = Inode::new(kind, self.last_inode_number);
-        inode.modification_ns.set(self.now_ns);
+        let inode = Inode::new(kind, self.last_inode_number, self.now_ns);
         _ = inode.borrow_contents().map(|mut contents| contents.sampling_seed = self.rng.u64(..));
         self.inodes.push(Rc::downgrade(&inode));
         inode

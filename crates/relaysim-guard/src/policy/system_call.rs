@@ -23,8 +23,10 @@ const PR_GET_AUXV: c_int = 0x4155_5856;
 pub unsafe fn emulate_system_call<const COUNT: usize>(number: c_long, arguments: [usize; COUNT]) -> CallResult {
     let get_argument = |index: usize| *arguments.get(index).unwrap_or(&0);
     match number {
-        // Only this call has more than four arguments that matter.
+        // Only these calls have more than four arguments that matter.
         SYS_mmap => mappings::create_mapping(std::array::from_fn(get_argument)),
+        // SAFETY: the caller guarantees the arguments.
+        SYS_statx => unsafe { serve_call(number, [0, 1, 4, 2].map(get_argument)) },
         // SAFETY: the caller guarantees the arguments.
         _ => unsafe { serve_call(number, std::array::from_fn(get_argument)) },
     }

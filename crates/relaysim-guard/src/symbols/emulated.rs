@@ -115,6 +115,12 @@ unsafe extern "C" fn syscall(
     convert_result(unsafe { emulate_system_call(number, [first, second, third, fourth, fifth, sixth]) })
 }
 
+#[unsafe(no_mangle)]
+unsafe extern "C" fn statx(directory: usize, path: usize, flags: usize, mask: usize, output: usize) -> isize {
+    // SAFETY: the function's contract is that of the system call.
+    convert_result(unsafe { emulate_system_call(libc::SYS_statx, [directory, path, flags, mask, output]) })
+}
+
 /// It returns the error instead of setting `errno`.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn clock_nanosleep(clock: usize, flags: usize, duration: usize, remainder: usize) -> c_int {

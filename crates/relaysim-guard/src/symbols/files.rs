@@ -80,7 +80,7 @@ define_functions! {
     sync: () => SYS_sync[0; 4];
     umask: (mask) => SYS_umask[mask, 0, 0, 0];
     // Each of these fails with `ENOSYS`.
-    statx, renameat2, copy_file_range, sendfile, sendfile64, splice: () => SYS_statx[0; 4];
+    renameat2, copy_file_range, sendfile, sendfile64, splice: () => SYS_renameat2[0; 4];
 }
 
 /// Defines each function under several names.

@@ -75,6 +75,16 @@ pub(crate) trait LocalFile: Any {
 
     fn get_waiters(&self) -> &Waiters;
 
+    /// Returns the further waiters that only new room for writing wakes.
+    fn get_writers(&self) -> &Waiters {
+        self.get_waiters()
+    }
+
+    /// Returns the `S_IFMT` bits and the `O_ACCMODE` bits.
+    fn get_mode(&self) -> (libc::mode_t, c_int) {
+        (self.get_kind().map_or(0, |_| libc::S_IFSOCK), libc::O_RDWR)
+    }
+
     /// An empty `destination` is the peer.
     fn send_data(&self, _buffers: &[IoSlice<'_>], _destination: &[u8]) -> Result<usize> {
         create_error(EINVAL)

@@ -34,6 +34,14 @@ impl LocalFile for PipeEnd {
         self.socket.get_waiters()
     }
 
+    fn get_writers(&self) -> &Waiters {
+        self.socket.get_writers()
+    }
+
+    fn get_mode(&self) -> (libc::mode_t, c_int) {
+        (libc::S_IFIFO, if self.is_reader { libc::O_RDONLY } else { libc::O_WRONLY })
+    }
+
     fn send_data(&self, buffers: &[IoSlice<'_>], _: &[u8]) -> Result<usize> {
         if self.is_reader { create_error(EBADF) } else { self.socket.send_data(buffers, &[]) }
     }

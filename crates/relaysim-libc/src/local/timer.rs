@@ -5,7 +5,7 @@ use crate::descriptor::combine_events;
 use crate::errors::{convert_result, create_error, fail_unsupported};
 use libc::*;
 use relaysim_core::net::ReceiveMode;
-use relaysim_core::process::read_std_clocks;
+use relaysim_core::process::{read_std_clocks, watch_clocks};
 use relaysim_core::time::{Timer, get_monotonic_ns};
 use std::cell::{Cell, RefCell};
 use std::io::Result;
@@ -21,6 +21,8 @@ struct TimerFile {
     /// Its deadline is the first unread expiration.
     timer: RefCell<Timer>,
     interval_ns: Cell<u64>,
+    /// How far `clock` was ahead of the monotonic clock, if the deadline follows its steps.
+    offset_ns: Cell<Option<u64>>,
     waiters: Arc<Waiters>,
 }
 
@@ -55,13 +57,28 @@ impl TimerFile {
     /// Must follow each check that finds no expiration: after a clock fault, the timer's event can have come early.
     fn schedule_wake(&self) {
         let waker = self.waiters.clone().into();
+        self.offset_ns.get().inspect(|_| watch_clocks(&waker));
         if self.timer.borrow_mut().poll_elapsed(&mut Context::from_waker(&waker)).is_ready() {
             self.waiters.wake_all();
         }
     }
 
+    fn read_offset_ns(&self) -> Option<u64> {
+        Some(read_clock_ns(self.clock).ok()?.wrapping_sub(get_monotonic_ns()))
+    }
+
+    /// Moves a future deadline against the steps of `clock` since the previous call.
+    fn apply_clock_steps(&self) -> Option<()> {
+        let (old_offset_ns, offset_ns) = (self.offset_ns.get()?, self.read_offset_ns()?);
+        self.offset_ns.set(Some(offset_ns));
+        let (deadline_ns, change_ns) = (self.timer.borrow().deadline_ns(), old_offset_ns.wrapping_sub(offset_ns));
+        (change_ns != 0 && (get_monotonic_ns()..NEVER).contains(&deadline_ns))
+            .then(|| self.set_deadline(deadline_ns.saturating_add_signed(change_ns.cast_signed())))
+    }
+
     /// Returns the number of unread expirations, and the time of the next one.
     fn count_expirations(&self) -> (u64, u64) {
+        self.apply_clock_steps();
         let (deadline_ns, interval_ns) = (self.timer.borrow().deadline_ns(), self.interval_ns.get());
         match get_monotonic_ns().checked_sub(deadline_ns).map(|delay_ns| delay_ns.checked_div(interval_ns)) {
             None => (0, deadline_ns),
@@ -110,7 +127,13 @@ impl LocalFile for TimerFile {
 
 /// `timerfd_create(2)`.
 pub unsafe fn timerfd_create(clock: clockid_t, flags: c_int) -> c_int {
-    let file = TimerFile { clock, timer: Timer::new(NEVER).into(), interval_ns: 0.into(), waiters: Arc::default() };
+    let file = TimerFile {
+        clock,
+        timer: Timer::new(NEVER).into(),
+        interval_ns: 0.into(),
+        offset_ns: None.into(),
+        waiters: Arc::default(),
+    };
     convert_result(read_clock_ns(clock).map(|_| open_file(Rc::new(file), flags)))
 }
 
@@ -133,6 +156,9 @@ pub unsafe fn timerfd_settime(
         let delay_ns = if value_ns == 0 { NEVER } else { value_ns.saturating_sub(origin_ns) };
         output.into_iter().for_each(|output| *output = file.get_setting());
         file.interval_ns.set(interval_ns);
+        let follows_steps =
+            file.clock == CLOCK_BOOTTIME || file.clock == CLOCK_REALTIME && flags & TFD_TIMER_ABSTIME != 0;
+        file.offset_ns.set(file.read_offset_ns().filter(|_| follows_steps));
         file.set_deadline(get_monotonic_ns().saturating_add(delay_ns));
         Ok(0)
     })

@@ -39,6 +39,7 @@ pub(crate) struct UnixSocket {
     backlog: Cell<Option<u32>>,
     accept_queue: RefCell<VecDeque<Rc<Self>>>,
     waiters: Arc<Waiters>,
+    writers: Arc<Waiters>,
     /// The sockets that found the receive buffer or the accept queue full.
     blocked_senders: Waiters,
 }
@@ -124,7 +125,7 @@ impl UnixSocket {
 
     /// Fails with `EAGAIN`, and notifies this socket when `receiver` has room.
     fn wait_for_room<T>(&self, receiver: &Self) -> Result<T> {
-        receiver.blocked_senders.add_waker(&self.waiters.clone().into());
+        receiver.blocked_senders.add_waker(&self.writers.clone().into());
         create_error(EAGAIN)
     }
 
@@ -161,6 +162,10 @@ impl LocalFile for UnixSocket {
         &self.waiters
     }
 
+    fn get_writers(&self) -> &Waiters {
+        &self.writers
+    }
+
     fn send_data(&self, buffers: &[IoSlice<'_>], destination: &[u8]) -> Result<usize> {
         let receiver = match self.find_peer() {
             _ if self.is_write_closed.get() => return create_error(EPIPE),
@@ -168,6 +173,9 @@ impl LocalFile for UnixSocket {
             Some(peer) => peer,
             None => return create_error(if self.connection.take().is_some() { ECONNREFUSED } else { ENOTCONN }),
         };
+        if receiver.connection.borrow().as_ref().is_some_and(|(peer, _)| !peer.ptr_eq(&self.self_reference)) {
+            return create_error(EPERM);
+        }
         let payload = match receiver.get_free_size() {
             _ if receiver.is_read_closed.get() => return create_error(EPIPE),
             0 => return self.wait_for_room(&receiver),
@@ -202,7 +210,7 @@ impl LocalFile for UnixSocket {
             self.datagrams.borrow_mut().pop_front();
             self.received_bytes.borrow_mut().drain(..payload.len());
             self.blocked_senders.wake_all();
-            self.find_peer().inspect(|peer| peer.waiters.wake_all());
+            self.find_peer().inspect(|peer| peer.writers.wake_all());
         }
         Ok(Message { payload, source })
     }

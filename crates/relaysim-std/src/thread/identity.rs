@@ -41,7 +41,10 @@ impl Thread {
 
     /// As in std.
     pub fn name(&self) -> Option<&str> {
-        self.0.name().or_else(|| get_backend().and_then(|_| lock_names().get(&self.id()).copied()))
+        self.0.name().or_else(|| {
+            let is_main = get_backend()?.is_main_thread() && self.id() == real::current().id();
+            lock_names().get(&self.id()).copied().or(is_main.then_some("main"))
+        })
     }
 
     /// As in std.

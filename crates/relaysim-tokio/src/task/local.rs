@@ -103,6 +103,7 @@ impl LocalSet {
         let (mut driver, mut future) = (DriverGuard::new(&self.state), pin!(future));
         poll_fn(|cx| {
             let _context = self.enter();
+            self.state.tasks.record_poll(cx);
             driver.poll_as_driver(true, cx, |cx| future.as_mut().poll(cx))
         })
         .await
@@ -127,6 +128,7 @@ impl Future for LocalSet {
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
         let Self { state, driver, .. } = &mut *self;
         let guard = driver.get_or_insert_with(|| DriverGuard::new(state));
+        state.tasks.record_poll(cx);
         ready!(guard.poll_as_driver(true, cx, |cx| state.tasks.poll_empty(cx)));
         *driver = None;
         Poll::Ready(())

@@ -8,6 +8,7 @@ use relaysim_core::task::{
     AbortHandle, Affinity, BoxedFuture, Driver, ThreadPin, find_running_waker, get_current_id, has_fatal_panic,
     has_task_panicked, postpone_abort, spawn_boxed, yield_as_driver,
 };
+use relaysim_core::time::get_monotonic_ns;
 use relaysim_model::TaskId;
 use slab::Slab;
 use std::cell::{Cell, RefCell};
@@ -69,6 +70,8 @@ pub(crate) struct TaskSet {
     foreign_waker: Cell<Option<Waker>>,
     /// A member has woken `foreign_waker`.
     has_blocked_member: Cell<bool>,
+    /// The monotonic time and the waker of the latest poll of a `LocalSet`, whose owner can stop polling it.
+    latest_poll: RefCell<Option<(u64, Waker)>>,
     is_closed: Cell<bool>,
     /// `UnhandledPanic::ShutdownRuntime`.
     pub(crate) closes_on_panic: Cell<bool>,
@@ -101,6 +104,17 @@ impl TaskSet {
             waker.wake();
         }
         self.has_blocked_member.get()
+    }
+
+    /// Lets the members run for the rest of this instant.
+    pub(super) fn record_poll(&self, cx: &Context<'_>) {
+        self.latest_poll.replace(Some((get_monotonic_ns(), cx.waker().clone())));
+    }
+
+    /// Returns whether the members have to wait for the poll of the set that this requests.
+    fn request_poll(&self) -> bool {
+        let earlier_poll = self.latest_poll.borrow().as_ref().filter(|poll| poll.0 != get_monotonic_ns()).cloned();
+        earlier_poll.map(|(_, waker)| waker.wake()).is_some()
     }
 
     fn wake_deferred_members(&self) {
@@ -222,7 +236,7 @@ impl<S: Scheduler> Entry<S> {
     fn poll_on_driver(&self, cx: &mut Context<'_>, poll: impl FnOnce(&mut Context<'_>) -> Poll<()>) -> Poll<()> {
         let tasks = self.scheduler.get_tasks();
         match tasks.find_driver() {
-            Some(driver) if driver.is_thread_unavailable() && tasks.wake_foreign_executor() => {
+            Some(driver) if driver.is_thread_unavailable() && tasks.wake_foreign_executor() || tasks.request_poll() => {
                 tasks.deferred_wakers.borrow_mut().push(cx.waker().clone());
                 Poll::Pending
             }

@@ -93,6 +93,7 @@ mod runtime;
 mod runtime_context;
 mod signatures;
 mod std_async_fd;
+mod std_descriptors;
 mod std_files;
 mod std_net;
 mod std_polling;

@@ -1,5 +1,6 @@
-//! `tokio::fs`, whose operations run on another thread.
+//! Paths, metadata, and `tokio::fs`, whose operations run on another thread.
 
+use std::io::ErrorKind;
 use std::path::PathBuf;
 
 fn create_path(name: &str) -> PathBuf {
@@ -7,6 +8,20 @@ fn create_path(name: &str) -> PathBuf {
 }
 
 test_main_in_shadow_build! {
+    fn trailing_slash_requires_a_directory() {
+        let (path, directory_path) = (create_path("source"), create_path("destination/"));
+        std::fs::write(&path, "").unwrap();
+        let results = [
+            std::fs::write(&directory_path, ""),
+            std::fs::rename(&path, &directory_path),
+            std::fs::hard_link(&path, &directory_path),
+            std::os::unix::fs::symlink(&path, &directory_path),
+        ];
+        let expected = [ErrorKind::IsADirectory, ErrorKind::NotADirectory, ErrorKind::NotFound, ErrorKind::NotFound];
+        assert_eq!(results.map(|result| result.unwrap_err().kind()), expected);
+        std::fs::remove_file(path).unwrap();
+    }
+
     fn loop_of_file_operations_lets_other_tasks_run() {
         let path = create_path("ready");
         tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {

@@ -23,6 +23,29 @@ macro_rules! create_current_thread_runtime {
 }
 
 test_main_in_shadow_build! {
+    fn local_set_runs_its_tasks_only_while_it_is_polled() {
+        use tokio::time::{Duration, sleep, timeout};
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let (mut set, (sender, receiver)) = (tokio::task::LocalSet::new(), tokio::sync::oneshot::channel());
+            let (task, delay) = (set.spawn_local(receiver), Duration::from_millis(5));
+            timeout(delay, &mut set).await.unwrap_err();
+            sleep(delay).await;
+            sender.send(()).unwrap();
+            sleep(delay).await;
+            assert!(!task.is_finished());
+            set.await;
+        });
+    }
+
+    fn timer_needs_a_worker_that_is_not_blocked() {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let ((sender, receiver), delay) = (std::sync::mpsc::channel(), std::time::Duration::from_millis(5));
+        runtime.spawn(async move { (sender.send(()), std::thread::sleep(20 * delay), sender.send(())) });
+        receiver.recv().unwrap();
+        runtime.block_on(async { tokio::time::sleep(delay).await });
+        receiver.try_recv().unwrap();
+    }
+
     fn timers_outlive_the_polls_of_a_dropped_runtime() {
         let (sender, receiver) = mpsc::sync_channel(1);
         thread::spawn(move || receiver.iter().count());

@@ -1,7 +1,7 @@
 //! The system calls on an open file.
 
 use super::file_mappings::WHOLE_FILE;
-use super::metadata::{describe_file_system, describe_inode, set_times};
+use super::metadata::{describe_file_system, describe_inode, extend_metadata, set_times};
 use super::open_file::OpenFile;
 use super::table::{HostFiles, with_host_files};
 use crate::filesystem::{BLOCK_SIZE, Errno, Inode, MAX_FILE_LENGTH};
@@ -65,6 +65,9 @@ impl HostFiles<'_> {
                 (SYS_lseek, _) => return file.seek_to(second as isize, third as c_int),
                 (SYS_getdents64, _) => return file.list_entries(&mut *locate_buffer(second, third as u32 as usize)),
                 (SYS_fstat, _) => return write_result(second, describe_inode(inode)),
+                (SYS_statx, _) => {
+                    return write_result(second, extend_metadata(describe_inode(inode), inode.creation_ns));
+                }
                 (SYS_fstatfs, _) => return write_result(second, describe_file_system()),
                 (SYS_dup, _) | (SYS_fcntl, F_DUPFD | F_DUPFD_CLOEXEC) => return self.add_descriptor(file),
                 (SYS_fcntl, F_GETFL) => return Ok(file.flags.get() as usize),

@@ -1,6 +1,6 @@
 //! Descriptors without state: the standard streams, `/dev/null` and the random devices.
 
-use super::metadata::describe_device;
+use super::metadata::{describe_device, extend_metadata};
 use crate::filesystem::{NULL_DESCRIPTOR, RANDOM_DESCRIPTOR};
 use crate::memory::heaps::with_side_heap;
 use crate::options::OutputStream;
@@ -24,8 +24,18 @@ pub(super) unsafe fn emulate_device_call(number: c_long, [first, second, third, 
         match (number, second as c_int) {
             (SYS_read, _) => read_descriptor(descriptor, &mut *locate_buffer(second, third)),
             (SYS_write, _) => write_descriptor(descriptor, &*locate_buffer(second, third)),
+            (SYS_statx, _) => {
+                let mut metadata = describe_device();
+                emulate_device_call(SYS_fstat, [first, &raw mut metadata as usize, 0, 0])?;
+                write_result(second, extend_metadata(metadata, 0))
+            }
             (SYS_fstat, _) if !is_open => {
-                Escape::Descriptor.report(format_args!("fstat() of file descriptor {descriptor}"))
+                write_result(second, describe_device())?;
+                state::get_active_hooks()
+                    .and_then(|hooks| (hooks.manage_descriptor)(number, [first, second, 0, 0, 0]))
+                    .unwrap_or_else(|| {
+                        Escape::Descriptor.report(format_args!("fstat() of file descriptor {descriptor}"))
+                    })
             }
             (SYS_close | SYS_dup | SYS_fcntl | SYS_ioctl, _) if !is_open && is_socket(descriptor) => {
                 Escape::Socket.report(format_args!("a raw system call on descriptor {descriptor}"))

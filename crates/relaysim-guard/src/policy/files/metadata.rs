@@ -33,6 +33,22 @@ pub(super) fn describe_inode(inode: &Inode) -> libc::stat {
     metadata
 }
 
+/// Converts `metadata` to the result of `statx`.
+pub(super) fn extend_metadata(metadata: libc::stat, creation_ns: i64) -> libc::statx {
+    // SAFETY: `statx` consists of integers.
+    let mut output: libc::statx = unsafe { std::mem::zeroed() };
+    (output.stx_mask, output.stx_mode) = (libc::STATX_BASIC_STATS | libc::STATX_BTIME, metadata.st_mode as u16);
+    (output.stx_uid, output.stx_gid, output.stx_nlink) = (metadata.st_uid, metadata.st_gid, metadata.st_nlink as _);
+    (output.stx_dev_minor, output.stx_ino) = (metadata.st_dev as u32, metadata.st_ino);
+    (output.stx_size, output.stx_blocks) = (metadata.st_size as u64, metadata.st_blocks as u64);
+    output.stx_blksize = metadata.st_blksize as u32;
+    (output.stx_mtime.tv_sec, output.stx_mtime.tv_nsec) = (metadata.st_mtime, metadata.st_mtime_nsec as u32);
+    [output.stx_atime, output.stx_ctime] = [output.stx_mtime; 2];
+    output.stx_btime.tv_sec = creation_ns.div_euclid(NANOSECONDS_PER_SECOND);
+    output.stx_btime.tv_nsec = creation_ns.rem_euclid(NANOSECONDS_PER_SECOND) as u32;
+    output
+}
+
 pub(super) fn describe_file_system() -> libc::statfs {
     // SAFETY: `statfs` consists of integers.
     let mut totals: libc::statfs = unsafe { std::mem::zeroed() };

@@ -35,7 +35,7 @@ pub const WORKING_DIRECTORY: usize = AT_FDCWD as usize;
 /// Returns `None` unless `number` is a call on a path or a descriptor.
 ///
 /// # Safety
-/// `arguments` must be valid for the system call `number`.
+/// `arguments` must be valid for the system call `number`. Those of `statx` have the order of `fstatat`.
 pub unsafe fn emulate_file_call(number: c_long, arguments: [usize; 4]) -> Option<CallResult> {
     #[cfg(target_arch = "x86_64")]
     let (number, arguments) = convert_legacy_call(number, arguments);
@@ -43,8 +43,8 @@ pub unsafe fn emulate_file_call(number: c_long, arguments: [usize; 4]) -> Option
     // SAFETY: the caller guarantees the arguments, and each arm passes on an equivalent call.
     Some(unsafe {
         match number {
-            // Callers then use `fstatat`, `linkat`, or `read` and `write`.
-            SYS_statx | SYS_renameat2 | SYS_copy_file_range => Err(ENOSYS),
+            // Callers then use `linkat`, or `read` and `write`.
+            SYS_renameat2 | SYS_copy_file_range => Err(ENOSYS),
             SYS_umask => table::with_host_files(|files| {
                 Ok(std::mem::replace(&mut files.get_tree().umask, first as u32 & 0o777) as usize)
             }),
@@ -52,8 +52,10 @@ pub unsafe fn emulate_file_call(number: c_long, arguments: [usize; 4]) -> Option
             SYS_writev => transfer_parts(SYS_write, arguments),
             SYS_preadv => transfer_parts(SYS_pread64, arguments),
             SYS_pwritev => transfer_parts(SYS_pwrite64, arguments),
-            SYS_newfstatat if fourth as c_int & AT_EMPTY_PATH != 0 && (second as *const u8).as_ref() <= Some(&0) => {
-                emulate_descriptor_call(SYS_fstat, [first, third, 0, 0])
+            SYS_newfstatat | SYS_statx
+                if fourth as c_int & AT_EMPTY_PATH != 0 && (second as *const u8).as_ref() <= Some(&0) =>
+            {
+                emulate_descriptor_call(if number == SYS_statx { number } else { SYS_fstat }, [first, third, 0, 0])
             }
             SYS_utimensat if second == 0 => emulate_descriptor_call(number, arguments),
             SYS_read | SYS_write | SYS_pread64 | SYS_pwrite64 | SYS_lseek | SYS_getdents64 | SYS_close | SYS_dup

@@ -1,6 +1,6 @@
 //! The system calls on a path.
 
-use super::metadata::{describe_file_system, describe_inode, set_times};
+use super::metadata::{describe_file_system, describe_inode, extend_metadata, set_times};
 use super::missing_paths::record_missing_path;
 use super::open_file::OpenFile;
 use super::table::{HostFiles, with_host_files};
@@ -36,7 +36,7 @@ pub(super) unsafe fn emulate_path_call(number: c_long, arguments: [usize; 4]) ->
     // The first two arguments become the directory and the path.
     let (name, arguments) = match number {
         SYS_openat => ("open", arguments),
-        SYS_newfstatat => ("stat", arguments),
+        SYS_newfstatat | SYS_statx => ("stat", arguments),
         SYS_faccessat => ("access", [first, second, third, 0]),
         SYS_faccessat2 => ("access", arguments),
         SYS_readlinkat => ("readlink", arguments),
@@ -64,7 +64,11 @@ pub(super) unsafe fn emulate_path_call(number: c_long, arguments: [usize; 4]) ->
         if !files.is_virtualized() {
             files.check_input_access(name, path, entry.as_ref().ok(), arguments[2] as c_int)?;
         }
-        let result = entry.and_then(|entry| files.serve_path_call(number, entry, arguments[2], arguments[3]));
+        let result = entry.and_then(|entry| match number {
+            SYS_openat if arguments[2] as c_int & O_CREAT != 0 && is_directory_path(path) => Err(EISDIR),
+            SYS_symlinkat | SYS_mknodat if entry.inode.is_none() && is_directory_path(path) => Err(ENOENT),
+            _ => files.serve_path_call(number, entry, arguments[2], arguments[3]),
+        });
         if result == Err(ENOENT) && ["open", "stat", "access", "realpath", "chdir"].contains(&name) {
             record_missing_path(path.to_bytes());
         }
@@ -72,10 +76,14 @@ pub(super) unsafe fn emulate_path_call(number: c_long, arguments: [usize; 4]) ->
     }))
 }
 
+fn is_directory_path(path: &CStr) -> bool {
+    path.to_bytes().ends_with(b"/")
+}
+
 fn follows_symlink(number: c_long, [_, _, third, fourth]: [usize; 4]) -> bool {
     match number {
         SYS_openat => third as c_int & (O_NOFOLLOW | O_EXCL) == 0,
-        SYS_newfstatat | SYS_faccessat2 | SYS_utimensat => fourth as c_int & AT_SYMLINK_NOFOLLOW == 0,
+        SYS_newfstatat | SYS_statx | SYS_faccessat2 | SYS_utimensat => fourth as c_int & AT_SYMLINK_NOFOLLOW == 0,
         SYS_readlinkat | SYS_mkdirat | SYS_mknodat | SYS_unlinkat | SYS_renameat | SYS_linkat | SYS_symlinkat
         | SYS_fchownat => false,
         _ => true,
@@ -136,6 +144,11 @@ impl HostFiles<'_> {
             match number {
                 SYS_openat => return self.open_entry(entry, third as c_int, fourth),
                 SYS_newfstatat => return write_result(third, describe_inode(&*inode?)),
+                SYS_statx => {
+                    return inode.and_then(|inode| {
+                        write_result(third, extend_metadata(describe_inode(&inode), inode.creation_ns))
+                    });
+                }
                 SYS_statfs => return inode.and_then(|_| write_result(third, describe_file_system())),
                 SYS_readlinkat => {
                     let InodeKind::Symlink(target) = &inode?.kind else { return Err(EINVAL) };
@@ -156,13 +169,18 @@ impl HostFiles<'_> {
                 SYS_unlinkat => self.get_tree().remove_link(entry, third as c_int & AT_REMOVEDIR != 0)?,
                 SYS_linkat => {
                     let (inode, destination) = (inode?, self.resolve_path(third, borrow_path(fourth)?, false)?);
-                    if inode.is_directory() {
+                    if destination.inode.is_none() && is_directory_path(borrow_path(fourth)?) {
+                        return Err(ENOENT);
+                    } else if inode.is_directory() {
                         return destination.check_creation().and(Err(EPERM));
                     }
                     self.get_tree().add_link(destination, inode)?;
                 }
                 SYS_renameat => {
                     let destination = self.resolve_path(third, borrow_path(fourth)?, false)?;
+                    if is_directory_path(borrow_path(fourth)?) && !inode?.is_directory() {
+                        return Err(ENOTDIR);
+                    }
                     self.get_tree().rename_link(entry, destination)?;
                 }
                 SYS_fchmodat => inode?.permissions.set(third as u32 & !S_IFMT),

@@ -187,3 +187,14 @@ fn files_and_sockets_share_the_descriptor_limit(sim: &mut Sim) {
     });
     sim.set_descriptor_limit("server", 2);
 }
+
+#[relaysim::test]
+fn write_keeps_the_creation_time(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        let (expected, file) = (std::time::SystemTime::now(), fs::File::create("log").unwrap());
+        (std::thread::sleep(SECOND), fs::write("log", "line").unwrap());
+        for metadata in [file.metadata().unwrap(), fs::metadata("log").unwrap()] {
+            assert!(metadata.created().unwrap() == expected && metadata.modified().unwrap() > expected);
+        }
+    });
+}

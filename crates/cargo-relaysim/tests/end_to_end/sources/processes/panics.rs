@@ -142,3 +142,8 @@ fn panic_while_a_thread_holds_stdout_fails(sim: &mut Sim) {
         panic!("planted bug");
     });
 }
+
+#[relaysim::test]
+fn program_is_refused_the_calls_that_tokio_forbids_and_then_fails(sim: &mut Sim) {
+    add_service(sim, "forbidden_calls", false);
+}

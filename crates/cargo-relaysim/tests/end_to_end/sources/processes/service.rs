@@ -37,6 +37,12 @@ async fn main() {
             static EXIT_CODE: tokio::sync::RwLock<i32> = tokio::sync::RwLock::const_new(0);
             _ = [(); 8].map(|()| tokio::spawn(async { exit(*EXIT_CODE.read().await) }));
         }
+        "forbidden_calls" => {
+            assert!(panic::catch_unwind(|| tokio::task::spawn_local(async {})).is_err());
+            assert!(panic::catch_unwind(|| drop(tokio::sync::Mutex::new(()).blocking_lock())).is_err());
+            assert!(panic::catch_unwind(|| tokio::runtime::Handle::current().block_on(async {})).is_err());
+            tokio::task::block_in_place(|| panic!("planted bug"))
+        }
         "exit_handlers" => {
             unsafe { (libc::atexit(record_call::<1>), libc::atexit(record_call::<2>)) };
             match std::env::args().nth(2).unwrap().as_str() {

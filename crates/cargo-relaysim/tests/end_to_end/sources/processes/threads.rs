@@ -164,3 +164,9 @@ fn restart_without_delay_precedes_other_tasks_and_frees_their_lock(sim: &mut Sim
     sim.schedule_fault_after(relaysim::Trigger::marker("crash point"), 0 * SECOND, relaysim::Fault::restart("server", SECOND));
     crate::add_checking_client(sim, move || assert!(shared_lock.try_write().unwrap().get().is_some()));
 }
+
+#[relaysim::test]
+fn only_the_main_thread_has_the_name_main(sim: &mut Sim) {
+    let is_main = || std::thread::current().name() == Some("main");
+    add_awaited_server(sim, move || assert!(is_main() && !std::thread::spawn(is_main).join().unwrap()));
+}

@@ -43,3 +43,16 @@ fn paused_clock_advances_exactly_to_each_deadline(sim: &mut Sim) {
         })
     });
 }
+
+#[relaysim::test]
+fn absolute_wall_clock_timer_follows_a_step_of_the_clock(sim: &mut Sim) {
+    add_awaited_server(sim, || unsafe {
+        let (start, descriptor) = (std::time::Instant::now(), libc::timerfd_create(libc::CLOCK_REALTIME, 0));
+        let mut setting: libc::itimerspec = std::mem::zeroed();
+        libc::clock_gettime(libc::CLOCK_REALTIME, &mut setting.it_value);
+        setting.it_value.tv_sec += 10;
+        libc::timerfd_settime(descriptor, libc::TFD_TIMER_ABSTIME, &setting, 0 as _);
+        assert_eq!((libc::read(descriptor, [0_u64].as_mut_ptr().cast(), 8), start.elapsed().as_secs()), (8, 3));
+    });
+    sim.schedule_fault(SECOND, Fault::clock_forward("server", 7 * SECOND, 20 * SECOND));
+}

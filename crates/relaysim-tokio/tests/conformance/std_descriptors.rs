@@ -1,0 +1,91 @@
+//! Registrations, batches, repeated connects and the types of descriptors, after `Sim::virtualize_std`.
+
+use mio::unix::SourceFd;
+use std::io::{Read, Write};
+use std::net::{TcpListener, UdpSocket};
+use std::os::fd::AsRawFd;
+use std::os::unix::net::{UnixDatagram, UnixStream};
+use std::time::Duration;
+
+fn register_reader(stream: &UnixStream) -> mio::Poll {
+    let poll = mio::Poll::new().unwrap();
+    poll.registry().register(&mut SourceFd(&stream.as_raw_fd()), mio::Token(0), mio::Interest::READABLE).unwrap();
+    poll
+}
+
+fn has_event(poll: &mut mio::Poll) -> bool {
+    let mut events = mio::Events::with_capacity(1);
+    poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+    !events.is_empty()
+}
+
+fn is_ready(descriptor: &impl AsRawFd, events: i16, timeout_ms: i32) -> bool {
+    // SAFETY: the pointer is that of one entry.
+    unsafe { libc::poll(&mut libc::pollfd { fd: descriptor.as_raw_fd(), events, revents: 0 }, 1, timeout_ms) == 1 }
+}
+
+test_main_in_shadow_build! {
+    fn read_by_the_peer_is_no_read_event() {
+        let (mut stream, mut peer) = UnixStream::pair().unwrap();
+        let mut poll = register_reader(&stream);
+        stream.write_all(b"x").and(peer.write_all(b"x")).unwrap();
+        assert!(has_event(&mut poll));
+        peer.read_exact(&mut [0]).unwrap();
+        assert!(!has_event(&mut poll));
+    }
+
+    fn epoll_descriptor_is_readable_only_with_an_event() {
+        let (stream, mut peer) = UnixStream::pair().unwrap();
+        let mut poll = register_reader(&stream);
+        assert!(!is_ready(&poll, libc::POLLIN, 0));
+        std::thread::spawn(move || peer.write_all(b"x"));
+        assert!(is_ready(&poll, libc::POLLIN, -1) && has_event(&mut poll));
+    }
+
+    fn duplicate_keeps_the_registration_of_a_closed_descriptor() {
+        let (stream, mut peer) = UnixStream::pair().unwrap();
+        let mut poll = register_reader(&stream.try_clone().unwrap());
+        peer.write_all(b"x").unwrap();
+        assert!(has_event(&mut poll));
+    }
+
+    fn blocking_batch_waits_for_all_datagrams() {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let sender = socket.try_clone().unwrap();
+        let send_later = move |_| (std::thread::sleep(Duration::from_millis(20)), sender.send_to(b"", sender.local_addr()?)).1.map(drop);
+        std::thread::spawn(|| (0..4).try_for_each(send_later));
+        // SAFETY: a zeroed header has no buffers.
+        let receive_batch = |flags, timeout| unsafe {
+            libc::recvmmsg(socket.as_raw_fd(), [std::mem::zeroed(); 2].as_mut_ptr(), 2, flags, timeout)
+        };
+        assert_eq!(receive_batch(0, std::ptr::null_mut()), 2);
+        assert_eq!(receive_batch(0, &mut libc::timespec { tv_sec: 0, tv_nsec: 0 }), 1);
+        assert_eq!(receive_batch(libc::MSG_WAITFORONE, std::ptr::null_mut()), 1);
+    }
+
+    fn connected_datagram_socket_refuses_other_senders() {
+        let path = std::env::temp_dir().join(format!("relaysim-conformance-{}-connected", std::process::id()));
+        let socket = UnixDatagram::bind(&path).unwrap();
+        socket.connect(&path).and(socket.send(b"x")).unwrap();
+        assert_eq!(UnixDatagram::unbound().unwrap().send_to(b"x", &path).unwrap_err().raw_os_error(), Some(libc::EPERM));
+        std::fs::remove_file(path).unwrap();
+    }
+
+    fn second_connect_returns_the_result_of_the_handshake() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM.nonblocking(), None).unwrap();
+        let connect = || socket.connect(&listener.local_addr().unwrap().into()).err().and_then(|error| error.raw_os_error());
+        assert_eq!(connect(), Some(libc::EINPROGRESS));
+        assert!(is_ready(&socket, libc::POLLOUT, -1));
+        assert_eq!([connect(), connect()], [None, Some(libc::EISCONN)]);
+    }
+
+    fn pipe_of_tokio_checks_the_type_and_direction_of_a_descriptor() {
+        use tokio::net::unix::pipe::{Receiver, pipe};
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let (_guard, (sender, receiver)) = (runtime.enter(), pipe().unwrap());
+        Receiver::from_owned_fd(receiver.into_blocking_fd().unwrap()).unwrap();
+        Receiver::from_owned_fd(sender.into_blocking_fd().unwrap()).unwrap_err();
+        Receiver::from_owned_fd(UnixStream::pair().unwrap().0.into()).unwrap_err();
+    }
+}
