@@ -147,6 +147,7 @@ fn with_host_reads_the_thread_that_has_the_state(sim: &mut Sim) {
     add_checking_client(sim, || assert_eq!(with_host("server", || ERROR_COUNT.get()), 1));
 }
 
+#[relaysim::test]
 fn restart_without_delay_precedes_other_tasks_and_frees_their_lock(sim: &mut Sim) {
     let shared_lock = std::sync::Arc::new(tokio::sync::RwLock::new(std::sync::OnceLock::new()));
     let mut locks = vec![shared_lock.clone(); 12];
