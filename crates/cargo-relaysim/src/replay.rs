@@ -7,7 +7,7 @@ use crate::recorded_run::BundleArguments;
 use crate::trace_selection::SelectionArguments;
 use relaysim_debug::DebugError;
 use relaysim_format::protocol::Frame;
-use relaysim_format::{Bundle, EventWindow, FailureKind, LogFilter, RunRequest, RunResult, RunSummary};
+use relaysim_format::{Bundle, EventWindow, LogFilter, RunRequest, RunResult, RunSummary};
 use relaysim_runner::{Cancellation, Executable, Execution};
 use std::io::{self, Write};
 
@@ -34,7 +34,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     let (executable, mut bundle) = (run.open_executable()?, run.bundle);
     let (mut summary, missing_layers) = if arguments.debugger.is_enabled {
         let Some(summary) = arguments.debugger.debug_run(&executable, &bundle)? else { return Ok(ExitStatus::Success) };
-        (summary, Vec::new())
+        (restore_recorded_hang(&bundle, summary), Vec::new())
     } else {
         let selection = OutputSelection::new(&arguments, &bundle.summary).map_err(CommandError::from_usage)?;
         let execution =
@@ -89,10 +89,8 @@ impl OutputSelection {
     }
 
     fn create_request(&self, bundle: &Bundle) -> RunRequest {
-        let mut request = RunRequest::new(bundle.create_replay_spec());
+        let mut request = relaysim_runner::create_default_replay_request(bundle);
         request.capture.log_filter = self.log_filter.clone();
-        let is_hang = bundle.summary.get_failure().is_some_and(|failure| failure.kind == FailureKind::Hang);
-        request.capture.checkpoint_event_count = is_hang.then_some(bundle.summary.counters.event_count);
         request
     }
 }
@@ -191,7 +189,18 @@ fn execute_bundle(
         Ok(execution)
     })?;
     execution.check_required_layer(&bundle.summary)?;
-    Ok((execution, has_logged))
+    Ok((Execution { summary: restore_recorded_hang(bundle, execution.summary), ..execution }, has_logged))
+}
+
+/// Returns the record instead of a `summary` that has matched all of it, and has then completed the poll of its hang.
+fn restore_recorded_hang(bundle: &Bundle, summary: RunSummary) -> RunSummary {
+    if !relaysim_runner::has_completed_hang(&bundle.summary, &summary) {
+        return summary;
+    }
+    print_diagnostic!(
+        "note: the recorded hang is a finite poll, which this replay completed; the backtrace is the record's"
+    );
+    bundle.summary.clone()
 }
 
 fn render_outcome(executable: &Executable, bundle: &Bundle, summary: &RunSummary) -> String {
@@ -216,13 +225,6 @@ fn compare_with_record(bundle: &Bundle, summary: &RunSummary) -> (ExitStatus, St
         mismatches.push(format!("MISMATCH the bundle records two executions that differ\n{divergence}"));
     }
     if let Some(divergence) = relaysim_runner::describe_divergence(&bundle.summary, summary) {
-        let hash = bundle.summary.trace_hash;
-        if mismatches.is_empty() && summary.trace.requested_checkpoint.is_some_and(|checkpoint| checkpoint.hash == hash)
-        {
-            let note =
-                "note: the recorded hang is a finite poll, which this machine completes too quickly to interrupt";
-            return (ExitStatus::Success, format!("replay matched the record: trace hash {hash}\n  {note}"));
-        }
         mismatches.push(format!("MISMATCH the replay differs from the record\n{divergence}"));
     }
     if mismatches.is_empty() {

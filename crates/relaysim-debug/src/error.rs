@@ -35,3 +35,7 @@ pub enum DebugError {
     #[error("the debugger {program} failed ({status}) before the end of the run")]
     DebuggerFailed { program: String, status: ExitStatus },
 }
+
+impl DebugError {
+    pub(crate) const SHORT_HANG_DESCRIPTION: &str = "a hang in a poll that is too short to interrupt on this machine";
+}

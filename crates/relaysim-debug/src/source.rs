@@ -3,7 +3,9 @@
 use crate::DebugError;
 use relaysim_format::protocol::{self, Frame};
 use relaysim_format::{Bundle, Capture, EventSelector, EventWindow, RequiredOutput, RunRequest, RunSummary};
-use relaysim_runner::{Cancellation, Executable, Execution, create_replay_request, describe_divergence, format_count};
+use relaysim_runner::{
+    Cancellation, Executable, Execution, create_replay_request, describe_divergence, format_count, has_completed_hang,
+};
 use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -55,13 +57,17 @@ pub(crate) fn replay_frames(
     let end_time_ns = window_end_ns.max(capture.task_list_time_ns.map(|time_ns| time_ns.saturating_add(1)));
     let end_time_ns = end_time_ns.unwrap_or(u64::MAX);
     let last_checkpoint = bundle.summary.trace.checkpoints.iter().find(|checkpoint| checkpoint.time_ns >= end_time_ns);
-    let capture = Capture { checkpoints: capture.checkpoints || last_checkpoint.is_some(), ..capture };
-    let request = RunRequest { capture, ..create_replay_request(executable, bundle, cancellation)? };
+    let mut request = create_replay_request(executable, bundle, cancellation)?;
+    let Capture { checkpoint_event_count, ends_after_checkpoint, .. } = request.capture;
+    let checkpoints = capture.checkpoints || last_checkpoint.is_some();
+    request.capture = Capture { checkpoints, checkpoint_event_count, ends_after_checkpoint, ..capture };
 
     let mut early_result = None;
     let execution = executable.execute_suffix(&request, output, cancellation, |frame| {
         early_result = match (frame, last_checkpoint) {
             _ if early_result.is_some() => return,
+            // The events of a hang's unfinished poll are no part of its trace.
+            (Frame::Event(event), _) if checkpoint_event_count.is_some_and(|count| event.index >= count) => return,
             (Frame::Checkpoint(actual), Some(expected)) if actual == expected => Some(Ok(())),
             (Frame::Checkpoint(actual), Some(expected)) if actual.event_count == expected.event_count => {
                 let (event_count, actual, expected) = (format_count(actual.event_count), actual.hash, expected.hash);
@@ -116,7 +122,9 @@ fn read_frames(path: &Path, bundle: &Bundle, capture: Capture, on_frame: FrameCa
 
 pub(crate) fn verify_execution(expected: &RunSummary, execution: &Execution) -> Result<(), DebugError> {
     execution.check_required_layer(expected)?;
-    execution.describe_divergence(expected).map_or(Ok(()), |divergence| Err(DebugError::Mismatch(divergence)))
+    let divergence =
+        execution.describe_divergence(expected).filter(|_| !has_completed_hang(expected, &execution.summary));
+    divergence.map_or(Ok(()), |divergence| Err(DebugError::Mismatch(divergence)))
 }
 
 fn verify_summary(expected: &RunSummary, actual: &RunSummary) -> Result<(), DebugError> {

@@ -66,6 +66,9 @@ pub struct Capture {
     /// The summary gets the hash of this many events as its `requested_checkpoint`. Older builds ignore it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checkpoint_event_count: Option<u64>,
+    /// The run ends as a `hang` instead of starting a poll after `checkpoint_event_count` events.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ends_after_checkpoint: bool,
     /// Lists the tasks that are alive after this virtual time, or at an earlier end of the run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub task_list_time_ns: Option<u64>,

@@ -138,6 +138,9 @@ pub struct Failure {
 }
 
 impl Failure {
+    /// The message of a `hang` that a replay requested, and that no timeout caused.
+    pub const REQUESTED_END_MESSAGE: &str = "the run has completed the poll in which its record ends";
+
     /// Limits the message to 16 KiB and a marker. A second call changes nothing.
     pub fn truncate_message(&mut self) {
         const MAX_BYTE_COUNT: usize = 16 * 1024;

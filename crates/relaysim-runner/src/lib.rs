@@ -39,7 +39,10 @@ pub use executable::{
 };
 pub use export::{open_build, write_export};
 pub use fault_relevance::{Relevance, list_affected_hosts, rate_faults};
-pub use hang_timeout::{create_replay_request, search_hang_timeouts};
+pub use hang_timeout::{
+    create_default_replay_request, create_replay_request, find_trial_hang_timeout, has_completed_hang,
+    search_hang_timeouts,
+};
 pub use log_diagnosis::find_perturbing_statement;
 pub use relaysim_format::format_virtual_time;
 pub use render::{

@@ -107,17 +107,26 @@ fn record_hang_in_short_poll() -> tempfile::TempDir {
 
 #[test]
 fn a_hang_in_a_poll_that_is_too_short_to_interrupt_is_no_mismatch() {
-    assert_replay(&record_hang_in_short_poll(), &[], 0, &["replay matched the record", "is a finite poll"]);
+    assert_replay(
+        &record_hang_in_short_poll(),
+        &[],
+        0,
+        &["error[hang]", "replay matched the record", "is a finite poll"],
+    );
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG finite-hang-trace:")]
-fn trace_shows_a_hang_in_a_poll_that_is_too_short_to_interrupt() {
+fn debugging_commands_end_at_a_hang_in_a_poll_that_is_too_short_to_interrupt() {
     let directory = record_hang_in_short_poll();
-    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_relaysim"));
-    let exit_code = command.args(["trace", BUNDLE_PATH]).current_dir(&directory).output().unwrap().status.code();
-    assert!(exit_code != Some(3), "KNOWN BUG finite-hang-trace: trace reports a mismatch");
-    assert_eq!(exit_code, Some(0));
+    let bundle = Bundle::decode(&fs::read(directory.path().join(BUNDLE_PATH)).unwrap()).unwrap();
+    let trace = run_command(&directory, &["trace", BUNDLE_PATH, "--format=json"], 0);
+    let events = trace.lines().filter_map(|line| serde_json::from_str::<serde_json::Value>(line).ok());
+    let last_index = events.filter_map(|event| event["index"].as_u64()).max();
+    assert_eq!(last_index, Some(bundle.summary.counters.event_count - 1), "{trace}");
+    assert!(run_command(&directory, &["explain", BUNDLE_PATH], 0).contains("hang"));
+    assert!(
+        run_command(&directory, &["shrink", BUNDLE_PATH, "--output=small.toml"], 2).contains("too short to interrupt")
+    );
 }
 
 #[test]

@@ -99,6 +99,7 @@ pub(crate) struct StartedPoll {
 pub(crate) enum Interruption {
     DeferredCall,
     Livelock,
+    RequestedEnd,
     Idle,
 }
 
@@ -238,6 +239,10 @@ impl Executor {
                 }
             }
         };
+        if timeline.trace.is_end_due {
+            std::hint::cold_path();
+            return Err(Interruption::RequestedEnd);
+        }
         let (task, cause_index, host) = (entry.get_task(), entry.get_cause_index(timeline), owner.host);
         let event = EventKind::Poll { incarnation: owner.number, task, site: slot.site, cause_index };
         let (owner, has_object) = (slot.owner, slot.hint.has_object());

@@ -29,6 +29,7 @@ pub(crate) fn poll_runnable_tasks() {
             }
             Err(Interruption::DeferredCall) => make_deferred_call(),
             Err(Interruption::Livelock) => report_livelock(),
+            Err(Interruption::RequestedEnd) => report_requested_end(),
             Err(Interruption::Idle) => return,
         }
         next_poll = with_world(World::start_next_poll);
@@ -46,6 +47,11 @@ fn make_deferred_call() {
     if let Some(call) = with_world(|world| world.executor.start_deferred_call()) {
         call_outlined(call);
     }
+}
+
+#[cold]
+fn report_requested_end() -> ! {
+    fail_run(Failure::new(FailureKind::Hang, Failure::REQUESTED_END_MESSAGE))
 }
 
 #[cold]

@@ -50,6 +50,8 @@ pub(crate) struct Trace {
     checkpoints: Vec<Checkpoint>,
     checkpoint_interval: u64,
     requested_checkpoint: Option<Checkpoint>,
+    /// `Observation::ends_after_checkpoint` forbids the next poll.
+    pub(crate) is_end_due: bool,
     lifecycle_records: VecDeque<(u64, TraceRecord)>,
     /// By the index of the fault.
     earlier_fault_starts: BTreeMap<u32, Vec<(u64, TraceEvent)>>,
@@ -71,6 +73,7 @@ impl Trace {
             checkpoints: Vec::new(),
             checkpoint_interval: BLOCK_LENGTH,
             requested_checkpoint: None,
+            is_end_due: false,
             lifecycle_records: VecDeque::new(),
             earlier_fault_starts: BTreeMap::new(),
             step_start: 0,
@@ -157,6 +160,7 @@ impl Trace {
             Some(event_count) if event_count == self.event_count => {
                 let hash = self.hash_prefix(event_count);
                 self.requested_checkpoint = Some(Checkpoint { event_count, time_ns: record.0[0], hash });
+                self.is_end_due = self.observation.ends_after_checkpoint;
             }
             Some(event_count) if event_count > self.event_count => {
                 self.publish_count = self.publish_count.min(event_count)

@@ -10,7 +10,9 @@ use itertools::Itertools;
 use regex::Regex;
 use relaysim_format::{Branch, Bundle, Capture, FaultSchedule, HostId, RunRequest, RunSpec, RunSummary};
 use relaysim_report::{BranchPoint, Causality, CauseKey};
-use relaysim_runner::{AttemptError, Cancellation, Executable, Execution, create_replay_request, format_virtual_time};
+use relaysim_runner::{
+    AttemptError, Cancellation, Executable, Execution, find_trial_hang_timeout, format_virtual_time,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::OnceLock;
@@ -57,8 +59,8 @@ pub fn measure_causality(
         return Err(DebugError::NotBranchable("a branch"));
     }
     let failure = bundle.summary.get_failure().ok_or(DebugError::NotBranchable("a run that did not fail"))?;
-    let replay_timeout = create_replay_request(executable, bundle, &Cancellation::new())?.hang_timeout;
-    let hang_timeout = replay_timeout.min(RunRequest::SINGLE_ATTEMPT_HANG_TIMEOUT);
+    let hang_timeout = find_trial_hang_timeout(executable, bundle, &Cancellation::new())?
+        .ok_or(DebugError::NotBranchable(DebugError::SHORT_HANG_DESCRIPTION))?;
     let (cause, outcomes) = (CauseKey::from_failure(failure), BTreeMap::new());
     let mut runner = BranchRunner {
         executable,

@@ -91,8 +91,10 @@ struct DebuggedRun<'a> {
 impl DebuggedRun<'_> {
     fn prepare_target(&mut self, breakpoint: EventWindow) -> io::Result<Target> {
         // Conditional breakpoints and watchpoints slow a poll down without limit.
-        let mut request =
-            RunRequest { hang_timeout: Duration::from_hours(24), ..RunRequest::new(self.bundle.create_replay_spec()) };
+        let mut request = RunRequest {
+            hang_timeout: Duration::from_hours(24),
+            ..relaysim_runner::create_default_replay_request(self.bundle)
+        };
         request.capture.breakpoint = Some(breakpoint.clone());
         let client = self.executable.get_snapshot_client();
         let Some(fork) = client.and_then(|client| client.resume_run(&request, &breakpoint.into())) else {

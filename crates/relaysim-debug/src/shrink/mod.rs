@@ -17,7 +17,7 @@ use candidate::Candidate;
 pub use regression::{FailureRate, Recommendation, Reliability};
 use relaysim_format::{Bundle, Capture, FaultSchedule, RunRequest, RunSummary};
 use relaysim_report::Explanation;
-use relaysim_runner::{AttemptError, Cancellation, Executable, create_replay_request};
+use relaysim_runner::{AttemptError, Cancellation, Executable, create_replay_request, find_trial_hang_timeout};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::time::Duration;
 use trial::TrialRunner;
@@ -66,12 +66,14 @@ pub fn shrink_failure(
         return Err(DebugError::NotShrinkable("nondeterminism"));
     }
     let cause = trial::get_cause(&original.summary).ok_or(DebugError::NotShrinkable("a run that did not fail"))?;
-    let replay_request = create_replay_request(executable, original, &Cancellation::new())?;
+    let hang_timeout = find_trial_hang_timeout(executable, original, &Cancellation::new())?
+        .ok_or(DebugError::NotShrinkable(DebugError::SHORT_HANG_DESCRIPTION))?;
     // Without the layer no trial could fail, and the escape would take effect in each.
     if original.summary.get_failure().is_some_and(|failure| failure.required_layer.is_some()) {
-        executable.execute(&replay_request, &Cancellation::new())?.check_required_layer(&original.summary)?;
+        let request = create_replay_request(executable, original, &Cancellation::new())?;
+        executable.execute(&request, &Cancellation::new())?.check_required_layer(&original.summary)?;
     }
-    let trials = TrialRunner::new(executable, original, cause, replay_request.hang_timeout, options);
+    let trials = TrialRunner::new(executable, original, cause, hang_timeout, options);
     let mut smallest = original.clone();
     smallest.spec.schedule = Some(original.summary.schedule.clone());
     on_progress(&smallest)?;
@@ -99,8 +101,10 @@ pub fn shrink_failure(
 
     let bundle = shrinker.smallest;
     if !shrinker.trials.is_timed_out() {
-        let request = RunRequest { spec: bundle.spec.clone(), ..replay_request };
-        match executable.execute(&request, &shrinker.trials.add_deadline(&Cancellation::new())) {
+        let cancellation = shrinker.trials.add_deadline(&Cancellation::new());
+        let request = create_replay_request(executable, &bundle, &cancellation);
+        let request = request.map(|request| RunRequest { spec: bundle.spec.clone(), ..request });
+        match request.and_then(|request| executable.execute(&request, &cancellation)) {
             Err(AttemptError::Cancelled) => {}
             execution => verify_execution(&bundle.summary, &execution?)?,
         }

@@ -46,8 +46,7 @@ impl<'a> TrialRunner<'a> {
             executable,
             original,
             cause,
-            // Another schedule can cause a real hang.
-            hang_timeout: hang_timeout.min(RunRequest::SINGLE_ATTEMPT_HANG_TIMEOUT),
+            hang_timeout,
             options,
             start_time: Instant::now(),
             timeout: options.timeout.mul_f64(SEARCH_TIME_SHARE),

@@ -32,6 +32,7 @@ pub(super) fn create_observation() -> Observation {
         on_event: needs_events.then_some(capture_event),
         on_checkpoint: capture.checkpoints.then_some(capture_checkpoint),
         checkpoint_event_count: capture.checkpoint_event_count,
+        ends_after_checkpoint: capture.ends_after_checkpoint,
         pause_event_count: capture.pause_event_count,
         pause_time_ns: capture.pause_time_ns,
         task_listing: capture.task_list_time_ns.map(|time_ns| (time_ns, task_list::accept_request())),
