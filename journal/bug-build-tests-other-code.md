@@ -18,10 +18,17 @@ dynamically linked build repeats its steps after the link.
 
 **Tests:** one for each row in `cargo_equivalence/`, and `a_dynamically_linked_build_replays_without_its_shared_library`.
 
-## Not fixed: build scripts see symlinks
+## Build scripts and macros saw symlinks
 
-A build script that counts the regular files of its package finds none (`build_script_sees_regular_files`, an expected failure).
-These were rejected by reasoning, not tried:
+A documented limit, which the review of known bugs reproduced. A build script that counted the regular files of its package found
+none, git reported a modified tree, and `..` of a symlinked member was another directory.
+
+The rustc wrapper now replaces the build script of a mirrored package with a copy of itself. That copy runs the script in the
+original directory, and then links the files that it generated into the mirror. rustc, and so every macro, gets the original
+`CARGO_MANIFEST_DIR` too. Its current directory stays in the mirror, which holds the edited root files.
+
+It costs one process and one listing of the mirror's directories per run of a script. The tests are the last three of
+`cargo_equivalence/sources.rs`. These options were rejected by reasoning:
 
 | Option | Why not |
 | --- | --- |

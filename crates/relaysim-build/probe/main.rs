@@ -3,6 +3,7 @@
 //! Cargo compiles it with the user's toolchain and without dependencies, so it uses only std.
 
 mod crypto;
+mod original_directory;
 mod programs;
 mod source_edits;
 
@@ -19,7 +20,11 @@ const REPORTED_VARIABLES: [&str; 5] = ["HOST", "TARGET", "CARGO_ENCODED_RUSTFLAG
 
 fn main() -> io::Result<ExitCode> {
     let arguments = Vec::from_iter(env::args_os().skip(1));
-    if arguments.is_empty() { report_configuration() } else { wrap_rustc(arguments) }
+    if arguments.is_empty() {
+        original_directory::run_build_script().unwrap_or_else(report_configuration)
+    } else {
+        wrap_rustc(arguments)
+    }
 }
 
 /// Writes what cargo passes to a build script. The failure keeps cargo from caching the run or compiling the library.
@@ -51,6 +56,9 @@ fn wrap_rustc(mut arguments: Vec<OsString>) -> io::Result<ExitCode> {
             // Cargo cannot be told to omit a package's binaries, and requires only that the file exists.
             return fs::write(path, []).map(|()| ExitCode::SUCCESS);
         }
+    }
+    if let Some(result) = original_directory::compile_build_script(&arguments) {
+        return result;
     }
     add_instrumentation_flags(&mut arguments);
     remap_mirror_paths(&mut arguments);
@@ -104,7 +112,7 @@ fn create_command(arguments: &[OsString]) -> Command {
     let user_wrapper = env::var_os("RELAYSIM_USER_WRAPPER").filter(|path| !path.is_empty());
     let mut words = user_wrapper.iter().chain(arguments);
     let mut command = Command::new(words.next().expect("the first argument is the compiler"));
-    command.args(words);
+    original_directory::set_manifest_variables(command.args(words));
     command
 }
 

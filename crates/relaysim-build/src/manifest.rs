@@ -62,7 +62,8 @@ pub(crate) fn rewrite_paths(manifest: &mut Table, directory: &Path, map_path: im
 /// the newer artifacts of another checkout as fresh, so a campaign would test that checkout's code. Lint levels are
 /// part of the fingerprint, and rustc ignores clippy's.
 pub(crate) fn add_directory_to_fingerprint(manifest: &mut Table, directory: &Path) {
-    let lint = format!("directory_{}", hash_to_file_name(directory));
+    // Cargo does not track the wrapper, which replaces the package's build script.
+    let lint = format!("directory_{}", hash_to_file_name((directory, include_str!("../probe/original_directory.rs"))));
     if manifest.contains_key("workspace") {
         get_or_insert_table(manifest, &["workspace", "lints", "clippy"]).insert(lint.clone(), "allow".into());
     }

@@ -1,7 +1,8 @@
 //! A view of the file system in which the workspace has its own manifests and `Cargo.lock`.
 //!
 //! The mirror of `/a/b` is `<root>/a/b`. The members' directories and their ancestors are real directories; all their
-//! other entries are symlinks. Every relative path, such as a build script's `../proto`, therefore resolves.
+//! other entries are symlinks. Every relative path, such as `include_str!("../../schema")`, therefore resolves.
+//! Build scripts and macros get the original directory instead; see `probe/original_directory.rs`.
 //!
 //! Invariants:
 //! - The files that the build writes, manifests and the root `Cargo.lock`, are never symlinks.
@@ -68,10 +69,6 @@ impl Mirror {
                 }
                 manifest::add_directory_to_fingerprint(&mut manifest, directory);
                 mirror.write_manifest(directory, &manifest)?;
-                // Macros that read the manifest's comments use this file, which cargo adds to published packages too.
-                let link = destination.join("Cargo.toml.orig");
-                std::os::unix::fs::symlink(directory.join(MANIFEST_FILE), &link).with_path("create", &link)?;
-                filesystem::clear_modification_time(&link)?;
             }
             filesystem::link_missing_entries(directory, &destination, |entry| {
                 entry != target_directory && entry != lock_file && !entry.ends_with(MANIFEST_FILE)

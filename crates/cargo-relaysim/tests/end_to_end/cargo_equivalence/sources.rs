@@ -8,7 +8,7 @@ use std::process::Stdio;
 use rustix::process::{Pid, Signal, kill_process_group};
 
 use super::ONE_SEED;
-use crate::fixture::{Project, format_client_test};
+use crate::fixture::{Project, format_client_test, format_package, run_command};
 
 const ALLOCATOR_SOURCE: &str = "#[global_allocator]\nstatic ALLOCATOR: std::alloc::System = std::alloc::System;\n";
 
@@ -99,14 +99,51 @@ fn build_script_that_outlives_a_killed_command_still_sees_its_package() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG mirrored-symlinks:")]
-fn build_script_sees_regular_files() {
+fn build_script_and_macro_see_regular_files() {
     let project = Project::new("regular-files");
     let statement = format_rule_count_statement("entry.file_type().unwrap().is_file()");
     project.write_file("build.rs", format!("fn main() {{ {statement} }}")).write_file("firewall.rules", "");
-    project
-        .write_file("tests/sim.rs", format_client_test("rules", r#"assert_ne!(env!("RULE_COUNT"), "0", "no rules")"#));
-    let output = project.run_campaign(ONE_SEED);
-    assert!(!output.stdout.contains("no rules"), "KNOWN BUG mirrored-symlinks: the build script found no regular file");
-    output.assert_passed(1);
+    let source = r#"#[proc_macro] pub fn has_rules(_: proc_macro::TokenStream) -> proc_macro::TokenStream {
+        let path = std::env::var("CARGO_MANIFEST_DIR").unwrap() + "/firewall.rules";
+        std::fs::symlink_metadata(path).unwrap().is_file().to_string().parse().unwrap()
+    }"#;
+    project.write_package("macros", format_package("macros") + "[lib]\nproc-macro = true\n", source);
+    project.append_to_file("Cargo.toml", "macros.path = 'macros'\n");
+    let check = r#"assert_eq!((env!("RULE_COUNT"), macros::has_rules!()), ("1", true))"#;
+    project.write_file("tests/sim.rs", format_client_test("rules", check));
+    project.run_campaign(ONE_SEED).assert_passed(1);
+}
+
+#[test]
+fn build_script_sees_a_clean_checkout_and_the_parent_of_a_symlinked_member() {
+    let project = Project::new("original-directory");
+    let build_script = r#"fn main() {
+        let output = std::process::Command::new("git").args(["diff", "--name-only"]).output().unwrap();
+        assert!(output.status.success() && output.stdout.is_empty(), "{output:?}");
+        assert_eq!(std::fs::read_to_string("../schema").unwrap(), "outer");
+    }"#;
+    project.write_package("../codec", format_package("codec"), "").write_file("../codec/build.rs", build_script);
+    for arguments in [["-C", "../codec", "init", "."], ["-C", "../codec", "add", "."]] {
+        run_command(&mut project.create_command("git", &arguments)).assert_exit_code(0);
+    }
+    symlink("../codec", project.root.join("codec")).unwrap();
+    project.write_file("../schema", "outer").write_file("schema", "inner");
+    project.append_to_file("Cargo.toml", "codec.path = 'codec'\n[workspace]\n");
+    project.write_file("tests/sim.rs", format_client_test("passes", "()")).run_campaign(ONE_SEED).assert_passed(1);
+}
+
+#[test]
+fn module_that_a_build_script_generates_in_its_package_is_compiled() {
+    let project = Project::new("generated-module");
+    let build_script = r#"fn main() {
+        std::fs::copy("input.txt", "generated.rs").unwrap();
+        println!("cargo::rerun-if-changed=input.txt");
+    }"#;
+    let test = format_client_test("value", "assert_eq!(generated_module::VALUE, 1)");
+    project.write_file("build.rs", build_script).write_file("tests/sim.rs", test);
+    project.append_to_file("Cargo.toml", "[lib]\npath = 'lib.rs'\n");
+    project.write_file("lib.rs", "mod generated; pub use generated::VALUE;");
+    project.write_file("input.txt", "pub const VALUE: u8 = 1;").run_campaign(ONE_SEED).assert_passed(1);
+    project.run_campaign(&["--seeds=1"]).assert_passed(1);
+    project.write_file("input.txt", "pub const VALUE: u8 = 2;").run_campaign(ONE_SEED).assert_exit_code(1);
 }
