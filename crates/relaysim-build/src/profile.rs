@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use cargo_metadata::Metadata;
 use toml::{Table, toml};
 
+use crate::BuildError;
 use crate::manifest::get_or_insert_table;
 
 pub(crate) const PROFILE_NAME: &str = "relaysim";
@@ -41,13 +42,24 @@ pub(crate) fn list_logging_packages(graph: &Metadata) -> Vec<String> {
     packages.map(|package| format!("{}@{}", package.name, package.version)).collect()
 }
 
-/// Whether a panic ends the process in production: `panic` of `[profile.relaysim]`, or else of the release profile.
-pub(crate) fn aborts_on_panic(manifest: &Table, overrides: [&Table; 2]) -> bool {
-    let mut profiles = [PROFILE_NAME, "release"].into_iter().zip(overrides);
-    let strategy = profiles.find_map(|(name, overrides)| {
-        overrides.get("panic").or_else(|| manifest.get("profile")?.get(name)?.get("panic"))
-    });
-    strategy.is_some_and(|strategy| strategy.as_str() == Some("abort"))
+/// Whether a panic ends the process in production.
+///
+/// `[profile.relaysim]` decides, then `flag_strategy` of the rustflags, and then the profiles that it inherits from.
+pub(crate) fn aborts_on_panic(
+    manifest: &Table,
+    flag_strategy: Option<&str>,
+    read_overrides: impl Fn(&str) -> Result<Table, BuildError>,
+) -> Result<bool, BuildError> {
+    let (mut name, mut visited_names) = (PROFILE_NAME.to_owned(), BTreeSet::new());
+    while visited_names.insert(name.clone()) {
+        let overrides = read_overrides(&name)?;
+        let get_setting = |key| overrides.get(key).or_else(|| manifest.get("profile")?.get(&name)?.get(key))?.as_str();
+        if let Some(strategy) = get_setting("panic").or(flag_strategy) {
+            return Ok(strategy == "abort");
+        }
+        name = get_setting("inherits").unwrap_or("release").to_owned();
+    }
+    Ok(false)
 }
 
 /// Returns whether the profile that [`add_profile`] has completed optimizes across crates.
@@ -141,6 +153,30 @@ mod tests {
         let mut manifest = toml! { profile.release.package.log.opt-level = 1 };
         add_profile(&mut manifest, &Table::new(), Optimization::Quick, &BTreeSet::new(), &["log@0.4.0".into()]);
         assert_eq!(manifest["profile"]["relaysim"]["package"], toml! { log.debug-assertions = true }.into());
+    }
+
+    #[test]
+    fn panic_strategy_follows_inheritance_overrides_and_rustflags() {
+        let chain = "profile = { relaysim.inherits = 'staging', staging.inherits = 'dist', dist.inherits = 'release' }";
+        for (manifest, aborting_override, flag_strategy, expected) in [
+            (chain, "other", None, false),
+            (chain, "dist", None, true),
+            (chain, "release", None, true),
+            (chain, "other", Some("abort"), true),
+            ("profile = { relaysim.inherits = 'dist', dist.panic = 'abort' }", "other", None, true),
+            ("profile = { relaysim.inherits = 'dist', dist.panic = 'unwind' }", "release", None, false),
+            ("profile.relaysim.panic = 'unwind'", "release", Some("abort"), false),
+        ] {
+            let read_overrides = |name: &str| {
+                Ok(if name == aborting_override {
+                    toml! { panic = "abort" }
+                } else {
+                    Table::new()
+                })
+            };
+            let actual = aborts_on_panic(&manifest.parse().unwrap(), flag_strategy, read_overrides).unwrap();
+            assert_eq!(actual, expected, "{manifest} {aborting_override} {flag_strategy:?}");
+        }
     }
 
     #[test]

@@ -50,6 +50,12 @@ pub(crate) fn extend_user_flags(user_flags: Vec<String>) -> Result<Vec<String>, 
     Ok(flags)
 }
 
+/// Removes each `-C panic`, with which rustc refuses to compile a test. Returns the value of the last one.
+pub(crate) fn remove_panic_strategy(flags: &mut Vec<String>) -> Option<String> {
+    let is_strategy = |flag: &mut String| flag.starts_with("-Cpanic=") || flag.starts_with("--codegen=panic=");
+    flags.extract_if(.., is_strategy).last()?.rsplit('=').next().map(String::from)
+}
+
 /// A build needs its symbols, its real source paths, and rustc's default linker, which supports linker scripts.
 fn is_unusable(flag: &str) -> bool {
     let linker_argument = flag.split_once("link-arg=").map_or("", |(_, argument)| argument);
@@ -72,6 +78,13 @@ mod tests {
         for flags in ["-Ctarget-cpu=native", "-C target-cpu=native", "--codegen=target_cpu=native"] {
             assert!(matches!(extend_flags(flags), Err(BuildError::NativeTargetCpu)), "{flags}");
         }
+    }
+
+    #[test]
+    fn panic_strategy_is_removed_and_returned() {
+        let mut flags = extend_flags("--codegen panic=unwind -C panic=abort").unwrap();
+        assert_eq!(remove_panic_strategy(&mut flags).as_deref(), Some("abort"));
+        assert_eq!(flags, SIMULATION_FLAGS);
     }
 
     #[test]

@@ -9,6 +9,7 @@ use relaysim_format::{BuildDescription, TestTarget};
 use crate::cargo::Cargo;
 use crate::error::{BuildError, IoContext};
 use crate::facade::Patch;
+use crate::manifest::read_manifest;
 use crate::mirror::Mirror;
 use crate::profile_overrides::read_profile_overrides;
 use crate::programs::{Program, ProgramPlanner};
@@ -88,13 +89,13 @@ impl<'a> ShadowBuild<'a> {
         target_selection::configure_targets(mirror, self.workspace, &targets)?;
         let logging_packages = profile::list_logging_packages(&patched_graph);
         let overrides = read_profile_overrides(options, profile::PROFILE_NAME)?;
-        let release_overrides = read_profile_overrides(options, "release")?;
+        let flag_strategy = rustflags::remove_panic_strategy(&mut self.cargo.toolchain.rustflags);
+        let read_overrides = |name: &str| read_profile_overrides(options, name);
+        if profile::aborts_on_panic(&read_manifest(workspace_root)?, flag_strategy.as_deref(), read_overrides)? {
+            self.cargo.toolchain.rustflags.push("--cfg=relaysim_panic_abort".into());
+        }
         let mut uses_lto = false;
         mirror.edit_manifest(workspace_root, |manifest| {
-            self.cargo.toolchain.rustflags.extend(
-                profile::aborts_on_panic(manifest, [&overrides, &release_overrides])
-                    .then(|| "--cfg=relaysim_panic_abort".into()),
-            );
             profile::add_profile(manifest, &overrides, optimization, &user_packages, &logging_packages);
             uses_lto = profile::uses_lto(manifest, &overrides);
         })?;
