@@ -79,6 +79,28 @@ pub fn compile_with_programs(arguments: &[OsString], programs: &[Program]) -> io
     fs::write(get_dependency_path(arguments), dependencies).map(|()| ExitCode::SUCCESS)
 }
 
+/// Saves the command that would link the program at `archive_path` alone. It names the archive of each crate that it uses.
+///
+/// `arguments` compile a test. While cargo compiles a library, the archives of its dependencies can still be missing.
+fn record_link_command(archive_path: &Path, arguments: &[OsString]) -> io::Result<()> {
+    let test_path = find_output_path(arguments).expect("cargo names the output");
+    let [source_path, output_path] = ["link.rs", "link"].map(|extension| test_path.with_extension(extension));
+    fs::write(&source_path, "extern crate program; fn main() {}")?;
+    let mut command = Command::new(&arguments[0]);
+    command.args(["--crate-name=program_link", "--print=link-args", "-Clinker=true"]).arg(&source_path);
+    command.arg(format!("--extern=program={}", archive_path.display())).arg("-o").arg(&output_path);
+    command.args(arguments.windows(2).filter(|pair| pair[0] == "-L" || pair[0] == "--target").flatten());
+    let is_joined_path = |text: &str| text.starts_with("--sysroot=") || text.starts_with("-L") && text != "-L";
+    let output =
+        command.args(arguments.iter().filter(|argument| argument.to_str().is_some_and(is_joined_path))).output()?;
+    if !output.status.success() {
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        return Err(io::Error::other(format!("cannot list the crates of {}: {stderr}", archive_path.display())));
+    }
+    // The other tests of the package write the same file.
+    fs::write(&output_path, output.stdout).and_then(|()| fs::rename(output_path, archive_path.with_extension("link")))
+}
+
 /// Cargo reads the inputs of the first rule, and the variables. It does not set `CARGO_BIN_NAME` for a library.
 fn merge_dependencies(library: &str, program: &str) -> String {
     let inputs = program.lines().find_map(|line| line.split_once(": ")).unwrap_or_default().1;
@@ -133,6 +155,7 @@ pub fn link_programs(arguments: &[OsString], command: &mut Command) -> io::Resul
             let Program { name, required_features, .. } = program;
             return Err(io::Error::other(format!("program `{name}` needs the features `{required_features}`")));
         };
+        record_link_command(&path, arguments)?;
         command.arg(format!("--extern=relaysim_program_{index}={}", path.display()));
         names.extend([program.name, "\n"]);
     }

@@ -117,9 +117,13 @@ impl<'a> ShadowBuild<'a> {
         let artifacts =
             compile::compile_tests(&self.cargo, &manifest_path, self.patch_config, self.facade_directory, &programs)?;
         tree.verify_features(&artifacts, [&original_graph, &patched_graph], &patches)?;
+        let linked_crates = crate::programs::linked_crates::read_linked_crates(&programs, &artifacts)?;
         let program_artifacts = if programs.is_empty() { &[][..] } else { &artifacts };
-        let duplicate_symbols =
-            crate::programs::duplicate_symbols::list_duplicate_symbols(program_artifacts, &patched_graph)?;
+        let duplicate_symbols = crate::programs::duplicate_symbols::list_duplicate_symbols(
+            program_artifacts,
+            &linked_crates,
+            &patched_graph,
+        )?;
 
         let common_description = BuildDescription {
             target: TestTarget::default(),
@@ -134,7 +138,7 @@ impl<'a> ShadowBuild<'a> {
         let crate_roles = statics::CrateRoles::new(&original_graph, &user_packages);
         for TestExecutable { path, description, .. } in &mut executables {
             *path = post_link::finish_executable(path, description, is_dynamic, |copy_path| {
-                statics::write_static_table(copy_path, &crate_roles, &duplicate_symbols)
+                statics::write_static_table(copy_path, &crate_roles, &duplicate_symbols, &linked_crates)
                     .with_path("list the statics of", &*path)?;
                 Ok(source_table::create_source_table(path, &artifacts, &description.source_roots, mirror))
             })?;

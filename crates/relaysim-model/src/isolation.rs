@@ -40,7 +40,9 @@ pub trait Isolation: Sync {
     /// Creates a process whose statics have their initial values. `seed` seeds its generators.
     fn create_process(&self, seed: u64) -> ProcessSlot;
     /// Runs the constructors that a new process needs. They are code under test.
-    fn run_constructors(&self);
+    ///
+    /// `entry_address` is the entry point of its binary, if it runs one.
+    fn run_constructors(&self, entry_address: Option<usize>);
     /// Runs the constructors of the binary whose entry point is at `entry_address`. They are code under test.
     fn run_program_constructors(&self, entry_address: usize);
     /// Gives the static at `path` its initial value in the current process, which must be dead.

@@ -3,7 +3,7 @@
 //! The section holds a [`StaticTable`] as JSON, followed by zero bytes.
 
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// The writable variables of an executable, apart from those of the simulator and the C runtime.
@@ -21,6 +21,8 @@ pub struct StaticTable {
     pub rust_constructors: Vec<usize>,
     /// The address of each of those that a binary defines, after that of its entry point.
     pub program_constructors: Vec<(usize, usize)>,
+    /// The address of each of those whose crate a binary does not link, after that of its entry point.
+    pub omitted_constructors: BTreeSet<(usize, usize)>,
     /// The address and the name of each function that the packages of two programs define differently.
     pub ambiguous_functions: Vec<(usize, String)>,
     /// The variables in which `__builtin_cpu_init` keeps the features of the CPU.

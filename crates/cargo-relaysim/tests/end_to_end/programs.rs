@@ -119,12 +119,34 @@ fn program_lacks_the_constructors_of_another_binary() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG constructors-of-other-programs:")]
 fn program_lacks_the_constructors_of_a_library_that_it_does_not_link() {
-    let project = create_two_programs("library-constructors", |member| [SUBMISSION.into(), format_route_check(member)]);
-    let verdicts = project.run_campaign(&["--seeds=0"]).parse_verdicts();
-    assert!(verdicts[0]["kind"] != "panic", "KNOWN BUG constructors-of-other-programs: it has both routes");
-    assert_eq!(verdicts[0]["status"], "passed");
+    // Each process repeats the constructors after this one, and otherwise copies their results.
+    let process_constructor = r#"#[used] #[unsafe(link_section = ".init_array")] static ENTRY: extern "C" fn() = {
+        extern "C" fn read_process_id() { std::hint::black_box((module_path!(), std::process::id())); }
+        read_process_id
+    };"#;
+    for (name, constructor) in [("library-constructors", ""), ("repeated-constructors", process_constructor)] {
+        let project = create_two_programs(name, |member| [SUBMISSION.into(), format_route_check(member)]);
+        project.append_to_file("control/src/lib.rs", constructor);
+        project.append_to_file(
+            "routes/src/lib.rs",
+            "pub fn count_routes() -> usize { inventory::iter::<Route>().count() }",
+        );
+        project.append_to_file("Cargo.toml", "\n[dependencies.routes]\npath = 'routes'");
+        let statements = "sim.add_program(\"relay\", relaysim::Program::new(\"relay\")); sim.add_client";
+        let test = project.read_file("tests/sim.rs").replace("sim.add_client", statements);
+        project.write_file("tests/sim.rs", test.replace(".await", ".await; assert_eq!(routes::count_routes(), 2)"));
+        project.run_campaign(&["--seeds=0..4", "--verify=all"]).assert_passed(4);
+    }
+}
+
+#[test]
+fn call_of_a_function_that_two_binaries_define_differently_is_unsupported() {
+    let project = create_two_programs("duplicate-binary-symbols", |member| {
+        let function = format!("#[unsafe(no_mangle)] extern \"C\" fn get_version() -> usize {{ {} }}", member.len());
+        [String::new(), function + "fn main() { std::hint::black_box(get_version as extern \"C\" fn() -> usize)(); }"]
+    });
+    project.run_campaign(&["--seeds=0"]).assert_exit_code(1).assert_contains("define the symbol `get_version`");
 }
 
 #[test]

@@ -6,6 +6,7 @@
 
 mod binary_dependency;
 pub(crate) mod duplicate_symbols;
+pub(crate) mod linked_crates;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -164,12 +165,16 @@ impl Program {
         *self.test_package.name == package_name
     }
 
+    fn get_file_suffix(&self) -> String {
+        hash_to_file_name((get_directory(&self.package), &self.target.name))
+    }
+
     /// Returns a line of `RELAYSIM_PROGRAMS`, which `probe/programs.rs` parses.
     fn format_line(&self, mirror: &Mirror) -> String {
         let root = mirror.map_path(&path_clean::clean(mirror.restore_paths(self.target.src_path.as_str())));
         let [test_directory, directory, root] =
             [get_directory(&self.test_package), get_directory(&self.package), &root].map(Path::to_string_lossy);
-        let file_suffix = hash_to_file_name((&directory, &self.target.name));
+        let file_suffix = self.get_file_suffix();
         let package_name = self.package.name.split(binary_dependency::NAME_SEPARATOR).next().unwrap_or_default();
         let (binary_name, features) = (&self.target.name, self.target.required_features.join(","));
         [&*self.name, &test_directory, &directory, package_name, binary_name, &root, &file_suffix, &features].join("\t")

@@ -1,6 +1,7 @@
 //! Lays out the statics of a test executable, and lists them in a reserved section so that a run parses no symbols.
 
 mod classes;
+mod constructors;
 mod names;
 
 pub(crate) use classes::CrateRoles;
@@ -15,6 +16,7 @@ use relaysim_format::{StaticClass, StaticSymbol, StaticTable};
 
 use crate::BuildError;
 use crate::filesystem::{write_if_changed, write_section};
+use crate::programs::linked_crates::LinkedCrates;
 use classes::Classifier;
 use names::RustName;
 
@@ -51,10 +53,12 @@ pub(crate) fn write_static_table(
     path: &Path,
     roles: &CrateRoles,
     duplicate_symbols: &BTreeSet<String>,
+    programs: &[LinkedCrates],
 ) -> io::Result<()> {
     let bytes = fs::read(path)?;
     let file = object::File::parse(&*bytes).map_err(io::Error::other)?;
     let mut table = read_table(&file, roles)?;
+    constructors::assign_constructors(&file, programs, &mut table)?;
     table.ambiguous_functions = crate::programs::duplicate_symbols::locate_functions(&file, duplicate_symbols)?;
     if file.section_by_name(".interp").is_some() {
         table.library_sites = crate::dynamic_linking::list_library_sites(path)?;
@@ -112,8 +116,9 @@ fn read_table(file: &object::File<'_>, roles: &CrateRoles) -> io::Result<StaticT
         paged_ranges,
         statics,
         thread_locals,
-        rust_constructors: list_rust_constructors(file),
-        program_constructors: list_program_constructors(file),
+        rust_constructors: constructors::list_rust_constructors(file),
+        program_constructors: Default::default(),
+        omitted_constructors: Default::default(),
         ambiguous_functions: Default::default(),
         cpu_model_ranges,
         library_sites: Default::default(),
@@ -140,37 +145,4 @@ fn is_writable(file: &object::File<'_>, symbol: &object::Symbol<'_, '_>) -> bool
         matches!(section.kind(), Data | UninitializedData | Tls | UninitializedTls)
             && section.name() != Ok(".relaysim_constants")
     })
-}
-
-fn list_rust_constructors(file: &object::File<'_>) -> Vec<usize> {
-    let entries = file.section_by_name(".init_array").and_then(|section| section.data().ok()).unwrap_or_default();
-    let symbols = file.symbol_map();
-    let is_code_under_test = |&address: &u64| {
-        let name = symbols.before(address).and_then(|symbol| RustName::parse(symbol.name()));
-        name.is_some_and(|name| !["relaysim::harness::", "std::"].iter().any(|prefix| name.path.starts_with(prefix)))
-    };
-    let addresses = entries.as_chunks().0.iter().copied().map(u64::from_le_bytes);
-    addresses.filter(is_code_under_test).map(|address| address as usize).collect()
-}
-
-fn list_program_constructors(file: &object::File<'_>) -> Vec<(usize, usize)> {
-    let entry_points = Vec::from_iter(file.symbols().filter_map(|symbol| {
-        let name = RustName::parse(
-            symbol
-                .name()
-                .ok()
-                .filter(|name| name.contains("5Entry8run_main") && name.contains("__relaysim_program"))?,
-        )?;
-        Some((name.crate_hash, symbol.address() as usize))
-    }));
-    if entry_points.is_empty() {
-        return Vec::new();
-    }
-    let symbols = file.symbol_map();
-    let list_pairs = |address: usize| {
-        let crate_hash =
-            symbols.before(address as u64).and_then(|symbol| Some(RustName::parse(symbol.name())?.crate_hash));
-        entry_points.iter().filter(move |entry| Some(entry.0) == crate_hash).map(move |entry| (entry.1, address))
-    };
-    list_rust_constructors(file).into_iter().flat_map(list_pairs).collect()
 }

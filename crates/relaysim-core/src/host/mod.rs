@@ -34,6 +34,8 @@ pub(crate) struct Host {
     /// A client runs once, and the run passes when every client has returned.
     pub(crate) is_client: bool,
     pub(crate) allows_task_panics: bool,
+    /// Its main function runs the constructors, which depend on the program of the incarnation.
+    pub(crate) runs_program: bool,
     pub(crate) create_main: MainFactory,
     /// Where the set-up function added the host.
     pub(crate) location: &'static Location<'static>,
@@ -55,6 +57,7 @@ impl Host {
             name,
             is_client,
             allows_task_panics: false,
+            runs_program: false,
             create_main,
             location,
             process,

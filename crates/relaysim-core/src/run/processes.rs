@@ -17,7 +17,9 @@ pub(super) fn start_process(host: HostId) {
                 if with_world(|world| world.hosts.get_host(host).is_client) {
                     isolation.guard_client();
                 }
-                isolation.run_constructors();
+                if !with_world(|world| world.hosts.get_host(host).runs_program) {
+                    isolation.run_constructors(None);
+                }
             }
             create_main()
         };

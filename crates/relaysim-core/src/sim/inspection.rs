@@ -46,7 +46,7 @@ pub fn with_host<R>(host_name: &str, read: impl FnOnce() -> R) -> R {
         }
     });
     if let Some(isolation) = with_world(|world| world.hooks.isolation).filter(|_| is_new_process) {
-        isolation.run_constructors();
+        isolation.run_constructors(None);
     }
     let output = call_outlined(read);
     super::static_reference::reject_static_reference(&output);

@@ -124,6 +124,10 @@ impl Sim {
             run_program(&version.0, version.1).unwrap_or_else(|failure| fail_run(failure.with_location(location)));
             Ok::<(), ()>(())
         });
+        with_world(|World { hosts, .. }| {
+            let host = hosts.list_ids().last().expect("add_process has added a host");
+            hosts.get_host_mut(host).runs_program = true;
+        });
     }
 
     /// Makes the incarnations of the host `name` that start from virtual time `at` run `program`.
@@ -146,8 +150,10 @@ fn run_program(program: &Program, (name, main): ProgramEntry) -> Result<(), Box<
         hosts.get_host_mut(executor.get_current_host()).process.program = Some(running_program);
         hooks.set_command_line
     });
+    let isolation = with_world(|world| world.hooks.isolation);
+    isolation.inspect(|isolation| isolation.run_constructors(Some(main as usize)));
     set_command_line.inspect(|set_command_line| set_command_line(&program.arguments, &program.environment));
-    with_world(|world| world.hooks.isolation).inspect(|isolation| isolation.run_program_constructors(main as usize));
+    isolation.inspect(|isolation| isolation.run_program_constructors(main as usize));
     let result = catch_unwind(main);
     crate::task::abandon_cancelled_poll();
     let restarts = program.restart_delay.is_some() && !with_world(|world| world.timeline.has_ended);

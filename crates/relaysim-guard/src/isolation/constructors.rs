@@ -1,7 +1,7 @@
 //! What the constructors leave is the initial value of each process, unless that process must run them again.
 
 use super::libraries::is_in_library;
-use super::page::Page;
+use super::page::{Page, PageState, Restriction};
 use super::rules::{get_class, list_words};
 use super::{State, with_state};
 use crate::memory::address_space::{MAPPINGS, RUN_HEAP};
@@ -10,6 +10,7 @@ use crate::sys::entry_point::{Constructor, call_constructor};
 use crate::{entropy, state};
 use relaysim_format::{ProcessSlot, StaticClass};
 use std::hash::{DefaultHasher, Hasher};
+use std::rc::Rc;
 
 #[derive(Default)]
 pub(super) struct Constructors {
@@ -21,6 +22,12 @@ pub(super) struct Constructors {
     c_hash: Option<u64>,
     /// A constructor of Rust has modified a variable of C, so the two languages must be repeated together.
     are_coupled: bool,
+    /// The hash of the Rust variables that programs can use, after the latest constructor.
+    rust_hash: Option<u64>,
+    /// Those of Rust that have run once for all processes, each with whether it has changed `rust_hash`.
+    unrepeated: Vec<(Constructor, bool)>,
+    /// The index of each page that those have changed, and its earlier contents.
+    original_pages: Vec<(usize, Rc<[u8]>)>,
 }
 
 impl Constructors {
@@ -44,14 +51,54 @@ pub(crate) fn run_first_constructors(constructors: &[Constructor]) {
     with_side_heap(|| with_state(|state| state.finish_constructors(depends_on_process)));
 }
 
-/// Runs the constructors whose results a new process cannot copy.
-pub(super) fn repeat_constructors() {
-    for (constructor, _) in
-        (0..).map_while(|index| with_state(|state| state.constructors.repeated.get(index).copied())?)
-    {
+/// Runs the constructors whose results a new process cannot copy. `entry_address` identifies its program.
+pub(super) fn repeat_constructors(entry_address: Option<usize>) {
+    let Some(table) = with_state(|state| state.table) else { return };
+    let is_omitted = |constructor: Constructor| {
+        entry_address.is_some_and(|address| table.omitted_constructors.contains(&(address, constructor as usize)))
+    };
+    let is_reverted = entry_address.is_some() && revert_constructors(is_omitted);
+    let get_constructor = |index| {
+        with_state(|State { constructors, .. }| {
+            let reverted = if is_reverted { &constructors.unrepeated[..] } else { &[] };
+            constructors.repeated.iter().chain(reverted).nth(index).map(|entry| entry.0)
+        })?
+    };
+    for constructor in (0..).map_while(get_constructor).filter(|&constructor| !is_omitted(constructor)) {
         // SAFETY: the current process has not run it.
         unsafe { call_constructor(constructor) };
     }
+}
+
+/// If an omitted constructor has changed the initial values, gives the current process those from before all
+/// constructors of Rust, and returns true. A variable that is shared, or that belongs to C, cannot be reverted.
+fn revert_constructors(is_omitted: impl Fn(Constructor) -> bool) -> bool {
+    let is_needed = with_state(|State { constructors, pager, .. }| {
+        constructors.unrepeated.iter().any(|&(constructor, has_effect)| has_effect && is_omitted(constructor))
+            && constructors.original_pages.iter().all(|&(index, _)| pager.pages[index].state != PageState::Shared)
+            && !constructors.are_coupled
+    });
+    if is_needed != Some(true) {
+        return false;
+    }
+    let prepare_page = |index| {
+        with_state(|State { constructors, pager, .. }| {
+            let (page_index, contents): &(usize, Rc<[u8]>) = constructors.original_pages.get(index)?;
+            // The test's copy has the results of the test's constructors, so a check may read it.
+            pager.pages[*page_index].restriction = Restriction::None;
+            Some((pager.pages[*page_index].range.start as *mut u8, Rc::as_ptr(contents)))
+        })?
+    };
+    for (destination, contents) in (0..).map_while(prepare_page) {
+        // SAFETY: `contents` is never freed, and has the page's length. The pager handles the write as any other.
+        unsafe { destination.copy_from_nonoverlapping(contents.cast(), contents.len()) };
+    }
+    true
+}
+
+/// Whether the page has a variable of Rust that a program can use.
+fn is_in_program_crate(page: &Page) -> bool {
+    matches!(get_class(page), StaticClass::Workspace | StaticClass::Dependency | StaticClass::CWrapper)
 }
 
 fn get_program_constructors() -> &'static [(usize, usize)] {
@@ -66,18 +113,24 @@ pub(super) fn run_program_constructors(entry_address: usize) {
 }
 
 impl State {
+    /// Returns `None` if no page that `is_selected` has changed.
+    fn hash_changed_pages(&self, is_selected: fn(&Page) -> bool) -> Option<u64> {
+        let (pages, mut hasher) = (self.pager.list_used_pages(), None);
+        for page in pages.filter(|page| is_selected(page) && page.has_unsaved_change(ProcessSlot::TEST)) {
+            hasher.get_or_insert_with(DefaultHasher::new).write(page.read_memory());
+        }
+        hasher.map(|hasher| hasher.finish())
+    }
+
     /// Once a variable of C is modified, any later constructor may have changed the memory that it points to.
     fn record_constructor(&mut self, constructor: Constructor) {
         let is_rust = self.table.rust_constructors.contains(&(constructor as usize));
-        let mut hasher = None;
-        for page in self
-            .pager
-            .list_used_pages()
-            .filter(|page| get_class(page) == StaticClass::C && page.has_unsaved_change(ProcessSlot::TEST))
-        {
-            hasher.get_or_insert_with(DefaultHasher::new).write(page.read_memory());
+        if is_rust && !self.table.omitted_constructors.is_empty() {
+            let hash = self.hash_changed_pages(is_in_program_crate);
+            let has_effect = std::mem::replace(&mut self.constructors.rust_hash, hash) != hash;
+            self.constructors.unrepeated.push((constructor, has_effect));
         }
-        let hash = hasher.map(|hasher| hasher.finish());
+        let hash = self.hash_changed_pages(|page| get_class(page) == StaticClass::C);
         self.constructors.are_coupled |= std::mem::replace(&mut self.constructors.c_hash, hash) != hash && is_rust;
         if is_rust || hash.is_some() {
             self.constructors.repeated.push((constructor, is_rust));
@@ -108,8 +161,13 @@ impl State {
                     page.save_copy(ProcessSlot::TEST);
                     self.constructors.c_page_indices.extend((!is_rust).then_some(index));
                 }
+                self.constructors.unrepeated.retain(|_| !is_rust);
             } else {
-                pages.into_iter().for_each(|(_, page)| page.adopt_initial_value());
+                for (index, page) in pages {
+                    let original_page = is_in_program_crate(page).then(|| (index, page.initial.clone()));
+                    self.constructors.original_pages.extend(original_page);
+                    page.adopt_initial_value();
+                }
                 self.constructors.repeated.retain(|constructor| constructor.1 != is_rust);
             }
         }

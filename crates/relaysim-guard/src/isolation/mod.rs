@@ -145,8 +145,8 @@ impl Isolation for ProcessIsolation {
         with_side_heap(|| with_state(|state| state.create_process(seed))).expect(MISSING_TABLE_MESSAGE)
     }
 
-    fn run_constructors(&self) {
-        constructors::repeat_constructors();
+    fn run_constructors(&self, entry_address: Option<usize>) {
+        constructors::repeat_constructors(entry_address);
     }
 
     fn run_program_constructors(&self, entry_address: usize) {
