@@ -24,8 +24,7 @@ Found by the independent tests of the guard and of dynamic builds. The gaps in s
 ## What remains
 
 - The resolvers of other shared libraries. Each has a private `__cpu_model` without a symbol, and other objects bind its exported functions.
-- `cpuid` and `rdrand` in generated code. A search for their bytes was rejected without being built: `cpuid` has two bytes, so it would
-  match in most large code, and a page that is both writable and executable has no moment at which to search.
+- [Generated code](bug-generated-code.md) has its own entry.
 
 ## Cost
 

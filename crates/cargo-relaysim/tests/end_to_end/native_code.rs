@@ -72,16 +72,11 @@ fn check_verdicts(project: &Project, arguments: &[&str], known_bugs: &[&str]) ->
 
 fn check_both_builds(arguments: &[&str]) -> [BTreeMap<String, Value>; 2] {
     [
-        check_verdicts(&STATIC_PROJECT, arguments, &["generated_code_is_guarded", "sum_of_nans_is_sent"]),
+        check_verdicts(&STATIC_PROJECT, arguments, &["sum_of_nans_is_sent"]),
         check_verdicts(
             &DYNAMIC_PROJECT,
             arguments,
-            &[
-                "generated_code_is_guarded",
-                "sum_of_nans_is_sent",
-                "resolver_is_guarded",
-                "host_modifies_library_after_set_up",
-            ],
+            &["sum_of_nans_is_sent", "resolver_is_guarded", "host_modifies_library_after_set_up"],
         ),
     ]
 }
@@ -161,8 +156,9 @@ fn resolver_of_a_shared_library_sees_the_simulated_cpu() {
 
 #[test]
 #[should_panic(expected = "KNOWN BUG generated-code:")]
-fn generated_code_sees_the_simulated_cpu() {
-    let verdict = &list_verdicts(&STATIC_PROJECT, &["generated_code_is_guarded"])["generated_code_is_guarded"];
+fn generated_code_sees_the_simulated_cpu_after_a_long_loop() {
+    const TEST: &str = "long_generated_loop_completes";
+    let verdict = &list_verdicts(&STATIC_PROJECT, &[TEST, "--parameter=checks_value=true"])[TEST];
     assert!(verdict["kind"] != "panic", "KNOWN BUG generated-code: it saw the real CPU");
     assert_eq!(verdict["status"], "passed");
 }

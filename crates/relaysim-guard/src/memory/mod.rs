@@ -1,6 +1,8 @@
 //! Memory at addresses that are equal in every run.
 
 pub mod address_space;
+#[cfg(target_arch = "x86_64")]
+pub mod code_pages;
 pub mod heap;
 pub mod heap_transfer;
 pub mod heaps;

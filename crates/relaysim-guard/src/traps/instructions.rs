@@ -79,7 +79,12 @@ pub fn emulate_instruction(registers: &mut mcontext_t) -> bool {
     let Ok(index) = sites.binary_search_by_key(&address, |site| site.0) else {
         return super::missing_extensions::emulate_instruction(Decoder::new(registers, None));
     };
-    let mut decoder = Decoder::new(registers, Some(sites[index].1));
+    emulate_site(Decoder::new(registers, Some(sites[index].1)));
+    true
+}
+
+/// Executes a trapped instruction, or ends the run.
+pub(super) fn emulate_site(mut decoder: Decoder<'_>) {
     if decoder.opcode == X87_OPCODE {
         Escape::InexactInstruction.report("a transcendental x87 instruction");
     }
@@ -107,7 +112,6 @@ pub fn emulate_instruction(registers: &mut mcontext_t) -> bool {
         _ => Escape::HardwareClock.report("a timestamp counter instruction"),
     }
     decoder.finish_instruction();
-    true
 }
 
 /// Executes `rdrand` or `rdseed` from seeded entropy, or `rdpid` as processor 0. They have one opcode.

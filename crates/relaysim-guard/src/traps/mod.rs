@@ -3,6 +3,8 @@
 #[cfg(target_arch = "x86_64")]
 mod aes_emulation;
 #[cfg(target_arch = "x86_64")]
+mod generated_code;
+#[cfg(target_arch = "x86_64")]
 pub mod instructions;
 pub mod layers;
 #[cfg(target_arch = "x86_64")]

@@ -92,7 +92,14 @@ extern "C" fn handle_signal(signal: c_int, info: &libc::siginfo_t, context: &mut
         registers::set_system_call_result(registers, encode_result(result));
     } else {
         #[cfg(target_arch = "x86_64")]
-        if signal == SIGILL && super::instructions::emulate_instruction(registers) {
+        if match signal {
+            SIGILL => super::instructions::emulate_instruction(registers),
+            // A breakpoint instruction has `SI_KERNEL`.
+            SIGTRAP => info.si_code != libc::SI_KERNEL && super::generated_code::handle_step(registers),
+            // SAFETY: the kernel sets `si_addr` for `SIGSEGV`.
+            SIGSEGV => super::generated_code::handle_fault(unsafe { info.si_addr() }.addr(), registers),
+            _ => false,
+        } {
             return;
         }
         if signal == SIGSEGV {

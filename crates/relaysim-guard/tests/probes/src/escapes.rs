@@ -25,11 +25,11 @@ unsafe extern "C" {
     fn attempt_native_escape(name: *const std::ffi::c_char);
 }
 
-/// Executes instructions that the build cannot find, as a just-in-time compiler does.
+/// Executes instructions on the heap, where neither the build nor the guard looks for them.
 fn execute_generated_code(code: &[u8]) {
-    let protection = libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC;
     unsafe {
-        let page = libc::mmap(std::ptr::null_mut(), 4096, protection, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1, 0);
+        let page = libc::aligned_alloc(4096, 4096);
+        assert_eq!(libc::mprotect(page, 4096, libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC), 0);
         page.copy_from(code.as_ptr().cast(), code.len());
         std::mem::transmute::<*mut libc::c_void, extern "C" fn()>(page)();
     }

@@ -192,16 +192,65 @@ fn assembly_is_guarded_and_keeps_its_tables(sim: &mut Sim) {
     });
 }
 
+/// push rbx; mov eax, 1; cpuid; pop rbx; ret
+const CPUID_CODE: &[u8] = &[0x53, 0xb8, 1, 0, 0, 0, 0x0f, 0xa2, 0x5b, 0xc3];
+const READ_WRITE: i32 = libc::PROT_READ | libc::PROT_WRITE;
+const READ_WRITE_EXECUTE: i32 = READ_WRITE | libc::PROT_EXEC;
+
+fn map_two_pages(protection: i32) -> *mut u8 {
+    unsafe { libc::mmap(std::ptr::null_mut(), 8192, protection, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1, 0).cast() }
+}
+
+fn write_function(address: *mut u8, code: &[u8]) -> extern "C" fn() -> u32 {
+    unsafe {
+        address.copy_from(code.as_ptr(), code.len());
+        std::mem::transmute(address)
+    }
+}
+
 #[relaysim::test]
 fn generated_code_is_guarded(sim: &mut Sim) {
-    // push rbx; mov eax, 1; cpuid; pop rbx; ret
-    const CODE: [u8; 10] = [0x53, 0xb8, 1, 0, 0, 0, 0x0f, 0xa2, 0x5b, 0xc3];
-    add_check(sim, || unsafe {
-        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
-        let code = libc::mmap(std::ptr::null_mut(), 4096, libc::PROT_READ | libc::PROT_WRITE, flags, -1, 0);
-        code.cast::<[u8; 10]>().write(CODE);
-        assert_eq!(libc::mprotect(code, 4096, libc::PROT_READ | libc::PROT_EXEC), 0);
-        assert_eq!(std::mem::transmute::<_, extern "C" fn() -> u32>(code)(), CPU_SIGNATURE);
+    add_check(sim, || {
+        let pages = map_two_pages(READ_WRITE);
+        let read_signature = write_function(pages, CPUID_CODE);
+        assert_eq!(unsafe { libc::mprotect(pages.cast(), 4096, libc::PROT_READ | libc::PROT_EXEC) }, 0);
+        assert_eq!([read_signature(), read_signature()], [CPU_SIGNATURE; 2]);
+        assert_eq!(unsafe { libc::munmap(pages.cast(), 8192) }, 0);
+
+        let pages = map_two_pages(READ_WRITE_EXECUTE);
+        for address in (4080..=4096).map(|offset| pages.wrapping_add(offset)) {
+            unsafe { pages.write_bytes(0, 8192) };
+            for (code, expected) in [
+                // mov eax, 7; ret
+                (&[0xb8, 7, 0, 0, 0, 0xc3][..], 7),
+                (CPUID_CODE, CPU_SIGNATURE),
+                // The operand has the bytes of cpuid and syscall.
+                (&[0xb8, 0x0f, 0xa2, 0x0f, 0x05, 0xc3], 0x050f_a20f),
+                // mov eax, SYS_getpid; syscall; ret
+                (&[0xb8, 39, 0, 0, 0, 0x0f, 0x05, 0xc3], std::process::id()),
+                // inc byte [rip + 1]; mov eax, 7; ret
+                (&[0xfe, 0x05, 1, 0, 0, 0, 0xb8, 7, 0, 0, 0, 0xc3], 8),
+            ] {
+                assert_eq!(write_function(address, code)(), expected, "{code:x?} at {address:p}");
+            }
+        }
+    });
+}
+
+#[relaysim::test]
+fn generated_random_number_is_sent(sim: &mut Sim) {
+    // rdrand eax; ret
+    send_values(sim, || vec![write_function(map_two_pages(READ_WRITE_EXECUTE), &[0x0f, 0xc7, 0xf0, 0xc3])().into()]);
+}
+
+#[relaysim::test]
+fn long_generated_loop_completes(sim: &mut Sim) {
+    let checks_value = sim.get_parameter("checks_value").unwrap_or(false);
+    // mov ecx, 1 << 24; dec ecx; jnz -4
+    let code = [&[0xb9, 0, 0, 0, 1, 0xff, 0xc9, 0x75, 0xfc], CPUID_CODE].concat();
+    add_client(declare_statics(sim), "client", async move {
+        let signature = write_function(map_two_pages(READ_WRITE_EXECUTE), &code)();
+        assert!(!checks_value || signature == CPU_SIGNATURE);
     });
 }
 

@@ -1,0 +1,72 @@
+//! The anonymous mappings that the code under test has made executable, as a just-in-time compiler does.
+//!
+//! Such a page is really executable only while `traps::generated_code` allows it.
+
+use super::heaps::with_side_heap;
+use super::range_set::RangeSet;
+use crate::sys::kernel::call_kernel;
+use crate::sys::stdio::abandon_attempt;
+use libc::{PROT_EXEC, PROT_READ, PROT_WRITE, c_int};
+use std::ops::Range;
+use std::sync::Mutex;
+
+static PAGES: Mutex<Option<CodePages>> =
+    Mutex::new(Some(CodePages { executable: RangeSet::new(), writable: RangeSet::new(), verified: RangeSet::new() }));
+
+pub struct CodePages {
+    /// The addresses whose requested protection has `PROT_EXEC`.
+    executable: RangeSet,
+    /// Those of them for which it has `PROT_WRITE` too.
+    writable: RangeSet,
+    /// Those of them that are executable and read-only, because they hold no trapped instruction.
+    verified: RangeSet,
+}
+
+/// Returns `None` after [`release_code_pages`].
+pub fn edit_code_pages<T>(edit: impl FnOnce(&mut CodePages) -> T) -> Option<T> {
+    with_side_heap(|| PAGES.try_lock().ok()?.as_mut().map(edit))
+}
+
+/// Records the requested `protection` of the pages `range`, and returns the one that the kernel must get.
+pub fn record_protection(range: Range<usize>, protection: c_int) -> c_int {
+    let is_executable = protection & PROT_EXEC != 0;
+    let is_recorded = edit_code_pages(|pages| {
+        pages.executable.set_membership(range.clone(), is_executable);
+        pages.writable.set_membership(range.clone(), is_executable && protection & PROT_WRITE != 0);
+        pages.verified.set_membership(range, false);
+    });
+    if is_executable && is_recorded.is_some() { protection & !PROT_EXEC | PROT_READ } else { protection }
+}
+
+/// Gives all present and future pages their requested protection.
+pub fn release_code_pages() {
+    with_side_heap(|| {
+        let Some(pages) = PAGES.try_lock().ok().and_then(|mut pages| pages.take()) else { return };
+        for (ranges, protection) in [(pages.executable, PROT_EXEC), (pages.writable, PROT_EXEC | PROT_WRITE)] {
+            ranges.list_ranges(0..usize::MAX).for_each(|range| protect_range(range, protection));
+        }
+    });
+}
+
+fn protect_range(range: Range<usize>, protection: c_int) {
+    // SAFETY: the handler of `SIGSEGV` resumes each access that the requested protection allows.
+    unsafe { call_kernel(libc::SYS_mprotect, [range.start, range.len(), (protection | PROT_READ) as usize]) }
+        .unwrap_or_else(|error| abandon_attempt("protect generated code", &error));
+}
+
+impl CodePages {
+    pub fn contains_page(&self, page: Range<usize>) -> bool {
+        self.executable.list_ranges(page).next().is_some()
+    }
+
+    pub fn is_verified(&self, page: Range<usize>) -> bool {
+        self.verified.list_ranges(page).next().is_some()
+    }
+
+    /// Gives `page` those flags of `protection` that were requested. With `PROT_EXEC` alone, it counts as verified.
+    pub fn protect_page(&mut self, page: Range<usize>, protection: c_int) {
+        let is_writable = self.writable.list_ranges(page.clone()).next().is_some();
+        self.verified.set_membership(page.clone(), protection == PROT_EXEC);
+        protect_range(page, if is_writable { protection } else { protection & !PROT_WRITE });
+    }
+}
