@@ -6,6 +6,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use object::elf::STT_GNU_IFUNC;
+use object::read::elf::ElfFile64;
+use object::{Endianness, Object, ObjectSymbol};
 use relaysim_format::shared_libraries::{LOADER_NAME, SharedLibrary, append_libraries};
 
 /// Writes a copy of `executable` that contains its loader and libraries, and returns its path.
@@ -24,6 +27,18 @@ pub(crate) fn archive_libraries(executable: &Path) -> io::Result<PathBuf> {
 pub(crate) fn list_library_sites(executable: &Path) -> io::Result<BTreeMap<String, Vec<u32>>> {
     let libraries = read_dependencies(executable)?.into_iter().filter(|(name, _)| name != LOADER_NAME);
     libraries.map(|(name, contents)| Ok((name, crate::instruction_sites::find_library_sites(&contents)?))).collect()
+}
+
+/// Returns the indirect functions that each library of `executable` exports, with the offsets of their resolvers.
+pub(crate) fn list_library_resolvers(executable: &Path) -> io::Result<BTreeMap<String, BTreeMap<String, u32>>> {
+    let list_resolvers = |(name, contents): SharedLibrary| {
+        let file = ElfFile64::<Endianness>::parse(&*contents).map_err(io::Error::other)?;
+        let symbols = file.dynamic_symbols();
+        let resolvers =
+            symbols.filter(|symbol| symbol.elf_symbol().st_type() == STT_GNU_IFUNC && !symbol.is_undefined());
+        Ok((name, resolvers.filter_map(|symbol| Some((symbol.name().ok()?.into(), symbol.address() as u32))).collect()))
+    };
+    read_dependencies(executable)?.into_iter().filter(|(name, _)| name != LOADER_NAME).map(list_resolvers).collect()
 }
 
 fn read_dependencies(executable: &Path) -> io::Result<Vec<SharedLibrary>> {

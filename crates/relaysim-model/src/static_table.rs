@@ -29,6 +29,8 @@ pub struct StaticTable {
     pub cpu_model_ranges: Vec<Range<usize>>,
     /// By the file name of a shared library, the sorted offsets of its instructions whose results depend on the machine.
     pub library_sites: BTreeMap<String, Vec<u32>>,
+    /// By the file name of a shared library, the offset of the resolver of each indirect function that it exports.
+    pub library_resolvers: BTreeMap<String, BTreeMap<String, u32>>,
 }
 
 /// A writable static or thread-local variable. The optimizer can split a variable into several symbols of one name.

@@ -73,11 +73,7 @@ fn check_verdicts(project: &Project, arguments: &[&str], known_bugs: &[&str]) ->
 fn check_both_builds(arguments: &[&str]) -> [BTreeMap<String, Value>; 2] {
     [
         check_verdicts(&STATIC_PROJECT, arguments, &["sum_of_nans_is_sent"]),
-        check_verdicts(
-            &DYNAMIC_PROJECT,
-            arguments,
-            &["sum_of_nans_is_sent", "resolver_is_guarded", "host_modifies_library_after_set_up"],
-        ),
+        check_verdicts(&DYNAMIC_PROJECT, arguments, &["sum_of_nans_is_sent", "host_modifies_library_after_set_up"]),
     ]
 }
 
@@ -144,14 +140,6 @@ fn refused_stack_gives_no_verdict() {
 fn too_many_copies_of_statics_are_a_named_limit() {
     let output = run_campaign(&STATIC_PROJECT, &["large_static_is_copied", "--parameter=host_count=400"]);
     output.assert_exit_code(1).assert_contains("\"unsupported\"").assert_contains("copies of statics");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN BUG library-resolver:")]
-fn resolver_of_a_shared_library_sees_the_simulated_cpu() {
-    let verdict = &list_verdicts(&DYNAMIC_PROJECT, &["resolver_is_guarded"])["resolver_is_guarded"];
-    assert!(verdict["kind"] != "panic", "KNOWN BUG library-resolver: it saw the real CPU");
-    assert_eq!(verdict["status"], "passed");
 }
 
 #[test]

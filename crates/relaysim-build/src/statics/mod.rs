@@ -62,6 +62,7 @@ pub(crate) fn write_static_table(
     table.ambiguous_functions = crate::programs::duplicate_symbols::locate_functions(&file, duplicate_symbols)?;
     if file.section_by_name(".interp").is_some() {
         table.library_sites = crate::dynamic_linking::list_library_sites(path)?;
+        table.library_resolvers = crate::dynamic_linking::list_library_resolvers(path)?;
     }
     write_section(path, &bytes, SECTION_NAME, serde_json::to_vec(&table)?)
 }
@@ -122,6 +123,7 @@ fn read_table(file: &object::File<'_>, roles: &CrateRoles) -> io::Result<StaticT
         ambiguous_functions: Default::default(),
         cpu_model_ranges,
         library_sites: Default::default(),
+        library_resolvers: Default::default(),
     })
 }
 

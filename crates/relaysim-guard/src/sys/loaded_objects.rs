@@ -69,6 +69,18 @@ impl LoadedObject {
         table.map_or(&[], |(address, size)| unsafe { std::slice::from_raw_parts(address as _, size / size_of::<T>()) })
     }
 
+    /// # Safety
+    /// `index` must be inside the dynamic symbol table.
+    #[cfg(target_arch = "x86_64")]
+    pub unsafe fn find_symbol_name(&self, index: usize) -> Option<&'static str> {
+        const DT_SYMTAB: usize = 6;
+        // SAFETY: the caller guarantees the index, and `st_name` is the offset of a string.
+        unsafe {
+            let offset = (*(self.find_address(DT_SYMTAB)? as *const libc::Elf64_Sym).add(index)).st_name as usize;
+            CStr::from_ptr((self.find_address(DT_STRTAB)? + offset) as *const c_char).to_str().ok()
+        }
+    }
+
     /// Appends the libraries that this object needs to `libraries`, each after its own dependencies.
     fn add_dependencies<'a>(&self, unvisited_objects: &mut Vec<&'a Self>, libraries: &mut Vec<&'a Self>) {
         for address in self.list_values(DT_NEEDED).filter_map(|offset| Some(self.find_address(DT_STRTAB)? + offset)) {

@@ -72,5 +72,6 @@ static bool (*resolve_variant())() {
     return __builtin_cpu_supports("sse4.2") ? return_true : return_false;
 }
 static bool call_variant() __attribute__((ifunc("resolve_variant")));
-bool uses_variant_for_real_cpu() { return call_variant(); }
+bool call_exported_variant() __attribute__((ifunc("resolve_variant")));
+bool uses_variant_for_real_cpu() { return call_variant() || call_exported_variant(); }
 }

@@ -32,6 +32,7 @@ unsafe extern "C" {
     safe fn read_process_id_directly() -> u32;
     safe fn sort_large_array();
     safe fn compute_complex_exponential(value: f64) -> f64;
+    safe fn call_exported_variant() -> bool;
     safe fn uses_variant_for_real_cpu() -> bool;
 }
 
@@ -109,7 +110,7 @@ fn early_constructor_is_guarded(sim: &mut Sim) {
 
 #[relaysim::test]
 fn resolver_is_guarded(sim: &mut Sim) {
-    add_check(sim, || assert!(!uses_variant_for_real_cpu()));
+    add_check(sim, || assert!(!uses_variant_for_real_cpu() && !call_exported_variant()));
 }
 
 #[relaysim::test]
