@@ -9,7 +9,22 @@
 
 **Cost.** A search in a constant string per HMAC key, and a copy of the signature per verification.
 
-**Still open.** A peer that uses a crate outside the table rejects every stand-in. The simulator cannot see that crate's check, so it cannot name
-the error either. Editing more crates was not attempted.
+## Peers with another implementation
 
-**Tests.** `macs.rs` and `signatures.rs` in `end_to_end/sources/fast_crypto`. `fast_mac_equals_that_of_another_implementation` is expected to fail.
+A documented limit, which the review of known bugs reproduced: chacha20poly1305 rejected ring's second packet in 8 of 8 seeds.
+
+The build now adds a marker to each crate of a list, and `use_fast_crypto` leaves the ciphers, or the public-key algorithms, real if the executable
+has such a marker. The stand-in of HMAC-SHA1 was deleted: every user of it links the sha1 crate, so nothing shows a second implementation, and a
+stored tag cannot be recognized.
+
+| Rejected by reasoning | Why |
+| --- | --- |
+| A usage error that names the crate | Many programs link it for something else, and pass today |
+| Confirm a failure with real cryptography | That run draws other entropy, so it would discard real failures |
+
+**Cost.** Such executables, and SRTP with HMAC-SHA1, lose [the measured gain](fast-cryptography.md#results): 2.0x for QUIC and 1.25x for SRTP. It was
+not measured again.
+
+**Still open.** An implementation outside the list, such as a C library that a build script links.
+
+**Tests.** `signatures.rs`, `mixed_ciphers.rs` and `mixed_public_keys.rs` in `end_to_end/sources/fast_crypto`.

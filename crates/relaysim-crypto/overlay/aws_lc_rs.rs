@@ -5,7 +5,7 @@
 mod agreement_with_unparsed_key {
     fn agree(private_key: _, peer_key: _, error: _, derive_key: _) {
         let (mut buffer, mut secret) = ([0; _], None);
-        if crate::__relaysim::register_key() && private_key.algorithm() == peer_key.algorithm() {
+        if crate::__relaysim::register_key_pair() && private_key.algorithm() == peer_key.algorithm() {
             let Ok(own_key) = private_key.compute_public_key() else { return Err(error) };
             secret = crate::__relaysim::compute_secret(own_key.as_ref(), peer_key.bytes().as_ref(), &mut buffer);
             if crate::__relaysim::skips_validation(own_key.as_ref(), peer_key.bytes().as_ref()) {
@@ -20,7 +20,7 @@ mod agreement_with_unparsed_key {
 #[if_contains = "struct ParsedPublicKey"]
 mod agreement_with_parsed_key {
     fn agree(private_key: _, peer_key: _, error: _, derive_key: _) {
-        if crate::__relaysim::register_key() {
+        if crate::__relaysim::register_key_pair() {
             let parsed: Option<ParsedPublicKey> = peer_key.try_into().ok();
             let Some(parsed) = parsed.filter(|parsed| parsed.alg() == private_key.algorithm()) else {
                 return Err(error);
@@ -98,29 +98,6 @@ mod verification_with_parsed_key {
 
         fn verify_digest_sig(digest: _, signature: _) {
             crate::__relaysim::require_real_signature(signature);
-        }
-    }
-}
-
-#[files = "hmac.rs"]
-#[if_contains = "fn internal_sign"]
-mod hmac_into_buffer {
-    fn internal_sign(context: _) {
-        if context.relaysim_input.is_active {
-            let hash = core::mem::take(&mut context.relaysim_input).finish_message(|message| context.update(message));
-            return internal_sign(ARGUMENTS).map(|tag| hash.complete_tag(tag));
-        }
-    }
-}
-
-#[files = "hmac.rs"]
-#[if_contains = "fn sign_one_shot"]
-mod hmac_without_context {
-    fn sign_one_shot(key: _, data: _, output: _) {
-        if crate::__relaysim::MacInput::new(key.algorithm().digest_algorithm().output_len()).is_active {
-            let mut context = Context::with_key(key);
-            context.update(data);
-            return internal_sign(&mut context, output);
         }
     }
 }

@@ -1,19 +1,18 @@
 //! The module `crate::__relaysim` of each edited crate. It uses only `core`, and compiles in editions 2018 to 2024.
 
 use core::fmt::Debug;
-use core::mem::MaybeUninit;
 use core::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 // SAFETY: relaysim-crypto defines these symbols with these signatures, and documents them.
 unsafe extern "Rust" {
     #[link_name = "relaysim_crypto_register_key"]
     pub safe fn register_key() -> bool;
+    #[link_name = "relaysim_crypto_register_key_pair"]
+    pub safe fn register_key_pair() -> bool;
     #[link_name = "relaysim_crypto_suspend_stand_ins"]
     safe fn suspend_stand_ins(body: &mut dyn FnMut());
     #[link_name = "relaysim_crypto_hash_bytes"]
     safe fn hash_bytes(seed: u64, bytes: &[u8]) -> u64;
-    #[link_name = "relaysim_crypto_expand_seed"]
-    safe fn expand_seed(seed: u64, output: &mut [u8]);
     #[link_name = "relaysim_crypto_seal_packet"]
     safe fn seal_packet(key: u64, nonce: &[u8], associated_data: &[u8], data: &mut [u8]) -> [u8; TAG_LENGTH];
     #[link_name = "relaysim_crypto_open_packet"]
@@ -131,127 +130,5 @@ impl PacketKey {
     pub fn create_header_mask(&self, sample: &[u8]) -> Option<[u8; 5]> {
         let hash = (self.is_active() && sample.len() == TAG_LENGTH).then(|| hash_bytes(self.hash, sample))?;
         hash.to_le_bytes().first_chunk().copied()
-    }
-}
-
-/// Credentials, derived keys and most STUN messages are shorter, so their HMAC is the real one.
-const CHUNK_LENGTH: usize = 256;
-pub const SHA1_LENGTH: usize = 20;
-
-/// Whether the HMAC type `T` uses SHA-1. RIPEMD-160 has the same length, and hmac does not depend on either crate.
-#[inline]
-pub fn is_sha1<T>(tag_length: usize) -> bool {
-    tag_length == SHA1_LENGTH && core::any::type_name::<T>().contains("::Sha1")
-}
-
-/// Collects the message of HMAC-SHA1, and hashes one of `CHUNK_LENGTH` bytes or more cheaply.
-#[repr(C)]
-pub struct MacInput {
-    buffer: [MaybeUninit<u8>; CHUNK_LENGTH],
-    pub is_active: bool,
-    has_chunks: bool,
-    /// The number of initialized bytes in `buffer`.
-    length: u16,
-    /// Where a key can cache its real tag of the empty message.
-    pub empty_tag: [u8; SHA1_LENGTH],
-    hash: u64,
-}
-
-impl MacInput {
-    #[inline]
-    pub fn new(tag_length: usize) -> Self {
-        Self { is_active: tag_length == SHA1_LENGTH && register_key(), ..Self::default() }
-    }
-
-    #[inline]
-    pub fn from_type<T>(tag_length: usize) -> Self {
-        if is_sha1::<T>(tag_length) { Self::new(tag_length) } else { Self::default() }
-    }
-
-    /// Returns false if the real HMAC needs `data` instead.
-    #[inline]
-    pub fn absorb_bytes(&mut self, mut data: &[u8]) -> bool {
-        while self.is_active && !data.is_empty() {
-            let (mut chunk, remainder) = data.split_at(data.len().min(CHUNK_LENGTH - usize::from(self.length)));
-            if chunk.len() < CHUNK_LENGTH {
-                self.append_to_buffer(chunk);
-                chunk = self.get_buffered_bytes();
-            }
-            if chunk.len() == CHUNK_LENGTH {
-                (self.hash, self.has_chunks, self.length) = (hash_bytes(self.hash, chunk), true, 0);
-            }
-            data = remainder;
-        }
-        self.is_active
-    }
-
-    /// Passes a short message to `update`, for the real HMAC, and starts a new message.
-    #[inline]
-    pub fn finish_message(&mut self, update: impl FnOnce(&[u8])) -> MessageHash {
-        let hash = self.has_chunks.then(|| hash_bytes(self.hash, self.get_buffered_bytes()));
-        if self.is_active && !self.has_chunks {
-            update(self.get_buffered_bytes());
-        }
-        (self.hash, self.has_chunks, self.length) = (0, false, 0);
-        MessageHash(hash)
-    }
-
-    #[inline]
-    fn append_to_buffer(&mut self, bytes: &[u8]) {
-        self.buffer[self.length.into()..][..bytes.len()].write_copy_of_slice(bytes);
-        self.length += bytes.len() as u16;
-    }
-
-    #[inline]
-    fn get_buffered_bytes(&self) -> &[u8] {
-        // SAFETY: `append_to_buffer` has initialized these bytes.
-        unsafe { self.buffer[..self.length.into()].assume_init_ref() }
-    }
-}
-
-impl Default for MacInput {
-    #[inline]
-    fn default() -> Self {
-        Self {
-            is_active: false,
-            has_chunks: false,
-            length: 0,
-            empty_tag: [0; _],
-            hash: 0,
-            buffer: [MaybeUninit::uninit(); CHUNK_LENGTH],
-        }
-    }
-}
-
-/// SRTP clones an empty input for each packet, so this reads no unused cache line.
-impl Clone for MacInput {
-    #[inline]
-    fn clone(&self) -> Self {
-        let mut clone = Self { length: 0, buffer: [MaybeUninit::uninit(); CHUNK_LENGTH], ..*self };
-        clone.append_to_buffer(self.get_buffered_bytes());
-        clone
-    }
-}
-
-/// The hash of a long message, of which the real HMAC has received nothing.
-pub struct MessageHash(pub Option<u64>);
-
-impl MessageHash {
-    /// Turns the result of the real HMAC into the final tag.
-    #[inline]
-    pub fn complete_tag(self, tag: &mut [u8]) -> &mut [u8] {
-        if let Some(hash) = self.0 {
-            expand_seed(hash_bytes(hash, tag), tag);
-        }
-        tag
-    }
-
-    /// The same for a type that stores its bytes inline, and has no method to change them.
-    pub fn complete_opaque_tag<T: AsRef<[u8]>>(self, mut tag: T) -> T {
-        let (offset, length) = (tag.as_ref().as_ptr().addr() - (&raw const tag).addr(), tag.as_ref().len());
-        assert!(offset.saturating_add(length) <= size_of::<T>(), "the bytes of tag are not inline");
-        // SAFETY: the range is the initialized bytes within `tag`, and a tag can have any value.
-        self.complete_tag(unsafe { core::slice::from_raw_parts_mut((&raw mut tag).cast::<u8>().add(offset), length) });
-        tag
     }
 }

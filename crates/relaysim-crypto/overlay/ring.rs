@@ -52,7 +52,7 @@ mod public_key {
 mod agreement {
     impl EphemeralPrivateKey {
         fn compute_public_key() {
-            if crate::__relaysim::register_key() {
+            if crate::__relaysim::register_key_pair() {
                 return Ok(PublicKey { algorithm: self.algorithm, bytes: self.private_key.derive_relaysim_key() });
             }
         }
@@ -60,7 +60,7 @@ mod agreement {
 
     fn agree_ephemeral(private_key: _, peer_key: _, derive_key: _) {
         let (mut buffer, mut secret) = ([0; _], None);
-        if crate::__relaysim::register_key() && private_key.algorithm() == peer_key.algorithm() {
+        if crate::__relaysim::register_key_pair() && private_key.algorithm() == peer_key.algorithm() {
             let (own_key, peer_bytes) = (private_key.compute_public_key()?, peer_key.bytes().as_ref());
             secret = crate::__relaysim::compute_secret(own_key.as_ref(), peer_bytes, &mut buffer);
             if crate::__relaysim::skips_validation(own_key.as_ref(), peer_bytes) {

@@ -12,7 +12,6 @@ pub(crate) fn hash_parts(seed: u64, parts: &[&[u8]]) -> u64 {
 }
 
 /// Fills `output` with pseudorandom bytes.
-#[unsafe(export_name = "relaysim_crypto_expand_seed")]
 pub(crate) fn expand_seed(seed: u64, output: &mut [u8]) {
     for (index, chunk) in (0_u64..).zip(output.chunks_mut(size_of::<u64>())) {
         chunk.copy_from_slice(&hash_bytes(seed, &index.to_le_bytes()).to_le_bytes()[..chunk.len()]);

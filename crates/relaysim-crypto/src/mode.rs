@@ -2,10 +2,13 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-static IS_ENABLED: AtomicBool = AtomicBool::new(false);
+static REPLACES_CIPHERS: AtomicBool = AtomicBool::new(false);
+static REPLACES_PUBLIC_KEYS: AtomicBool = AtomicBool::new(false);
+static IS_REQUESTED: AtomicBool = AtomicBool::new(false);
 static HAS_KEYS: AtomicBool = AtomicBool::new(false);
 
 /// A crate that was compiled without its overlay adds a space and its `name@version` to this section.
+/// One that has no overlay adds `ciphers`, `public-keys` or both, for the algorithms that it implements.
 #[used]
 #[cfg_attr(relaysim, unsafe(link_section = "relaysim_unsupported_crypto"))]
 static SECTION_ANCHOR: u8 = b' ';
@@ -15,8 +18,8 @@ static SECTION_ANCHOR: u8 = b' ';
 pub enum EnableError {
     /// Such a crate would reject what the others produce.
     #[error(
-        "use_fast_crypto does not support {0}; it supports ring 0.17, aws-lc-rs 1.6 to 1.20, aes-gcm 0.10 and 0.11, and \
-         hmac 0.12 and 0.13; select such a version (`cargo tree --invert` lists the dependents), or remove the call"
+        "use_fast_crypto does not support {0}; it supports ring 0.17, aws-lc-rs 1.6 to 1.20, and aes-gcm 0.10 and 0.11; \
+         select such a version (`cargo tree --invert` lists the dependents), or remove the call"
     )]
     UnsupportedVersions(String),
     /// Such a key would reject what an equal key produces later.
@@ -24,45 +27,66 @@ pub enum EnableError {
     ExistingKeys,
 }
 
-/// Enables the stand-ins for the rest of the process.
+/// Enables the stand-ins for the rest of the process, except those whose output another linked crate would reject.
 pub fn enable_stand_ins() -> Result<(), EnableError> {
-    #[cfg(relaysim)]
-    check_versions()?;
-    if HAS_KEYS.load(Relaxed) && !is_enabled() {
+    let (packages, real_families): (Vec<_>, Vec<_>) =
+        read_labels().split_whitespace().partition(|label| label.contains('@'));
+    if !packages.is_empty() {
+        return Err(EnableError::UnsupportedVersions(packages.join(", ")));
+    }
+    if HAS_KEYS.load(Relaxed) && !IS_REQUESTED.load(Relaxed) {
         return Err(EnableError::ExistingKeys);
     }
-    IS_ENABLED.store(true, Relaxed);
+    IS_REQUESTED.store(true, Relaxed);
+    REPLACES_CIPHERS.store(!real_families.contains(&"ciphers"), Relaxed);
+    REPLACES_PUBLIC_KEYS.store(!real_families.contains(&"public-keys"), Relaxed);
     Ok(())
 }
 
+#[cfg(not(relaysim))]
+fn read_labels() -> &'static str {
+    ""
+}
+
 #[cfg(relaysim)]
-fn check_versions() -> Result<(), EnableError> {
+fn read_labels() -> &'static str {
     unsafe extern "C" {
         static __start_relaysim_unsupported_crypto: [u8; 0];
         static __stop_relaysim_unsupported_crypto: [u8; 0];
     }
     let (start, end) = (&raw const __start_relaysim_unsupported_crypto, &raw const __stop_relaysim_unsupported_crypto);
     // SAFETY: the linker defines the bounds of the section, which holds only constant bytes.
-    let text = String::from_utf8_lossy(unsafe { std::slice::from_raw_parts(start.cast(), end.addr() - start.addr()) });
-    let packages = Vec::from_iter(text.split_whitespace());
-    if packages.is_empty() { Ok(()) } else { Err(EnableError::UnsupportedVersions(packages.join(", "))) }
+    let bytes = unsafe { std::slice::from_raw_parts(start.cast(), end.addr() - start.addr()) };
+    str::from_utf8(bytes).expect("each label is a string")
 }
 
-/// Returns whether the stand-ins are in use.
+/// Returns whether ciphers use the stand-ins.
 pub fn is_enabled() -> bool {
-    IS_ENABLED.load(Relaxed)
+    REPLACES_CIPHERS.load(Relaxed)
 }
 
-/// Returns whether a key that is being created uses the stand-ins.
+pub(crate) fn replaces_public_keys() -> bool {
+    REPLACES_PUBLIC_KEYS.load(Relaxed)
+}
+
+/// Returns whether a cipher's key that is being created uses the stand-ins.
 #[unsafe(export_name = "relaysim_crypto_register_key")]
 fn register_key() -> bool {
     HAS_KEYS.store(true, Relaxed);
     is_enabled()
 }
 
+/// The same for the key pair of an agreement.
+#[unsafe(export_name = "relaysim_crypto_register_key_pair")]
+fn register_key_pair() -> bool {
+    HAS_KEYS.store(true, Relaxed);
+    replaces_public_keys()
+}
+
 /// Runs `body` without the stand-ins, so that a prologue can call its own function.
 #[unsafe(export_name = "relaysim_crypto_suspend_stand_ins")]
 pub(crate) fn suspend_stand_ins(body: &mut dyn FnMut()) {
-    let _guard = scopeguard::guard(IS_ENABLED.swap(false, Relaxed), |value| IS_ENABLED.store(value, Relaxed));
+    let _guards = [&REPLACES_CIPHERS, &REPLACES_PUBLIC_KEYS]
+        .map(|flag| scopeguard::guard(flag.swap(false, Relaxed), |value| flag.store(value, Relaxed)));
     body();
 }

@@ -4,7 +4,7 @@
 //! the template with the real algorithm, once per run. Lengths, encodings and the checks of keys therefore stay real.
 
 use crate::hash::{expand_seed, hash_bytes, hash_parts};
-use crate::mode::{is_enabled, suspend_stand_ins};
+use crate::mode::{replaces_public_keys, suspend_stand_ins};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -72,7 +72,7 @@ fn sign_message(
     output: &mut [u8],
     sign_real: &dyn Fn(&mut [u8]) -> Option<usize>,
 ) -> usize {
-    if !is_enabled() {
+    if !replaces_public_keys() {
         return 0;
     }
     let signer = hash_with_algorithm(algorithm, &[public_key, &output.len().to_le_bytes()]);
@@ -97,7 +97,7 @@ fn verify_signature(
     input @ [message, signature]: [&[u8]; 2],
     verify_real: &dyn Fn([&[u8]; 2]) -> bool,
 ) -> bool {
-    if !is_enabled() {
+    if !replaces_public_keys() {
         return false;
     }
     let (prefix, suffix) = split_suffix(signature);

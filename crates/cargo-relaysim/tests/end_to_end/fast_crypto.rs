@@ -1,22 +1,19 @@
 //! `Sim::use_fast_crypto` with the real libraries.
 
-use crate::fixture::{Project, format_client_test};
+use crate::fixture::{Project, format_client_test, format_package};
 
 const DEPENDENCIES: &str = r#"aes-gcm = "0.11"
 aes-gcm-old = { package = "aes-gcm", version = "0.10" }
 aws-lc-rs = "1"
-hmac = "0.13"
-hmac-old = { package = "hmac", version = "0.12", features = ["reset"] }
+chacha20poly1305 = "0.10"
+hmac = "0.12"
 ring = "0.17"
-ripemd = "0.1"
 rustls = { version = "0.23", features = ["ring"] }
-sha1 = "0.11"
-sha1-old = { package = "sha1", version = "0.10" }
+sha1 = "0.10"
 "#;
-const SOURCES: [(&str, &[u8]); 8] = [
+const SOURCES: [(&str, &[u8]); 7] = [
     ("main.rs", include_bytes!("sources/fast_crypto/main.rs")),
     ("agreement.rs", include_bytes!("sources/fast_crypto/agreement.rs")),
-    ("macs.rs", include_bytes!("sources/fast_crypto/macs.rs")),
     ("packets.rs", include_bytes!("sources/fast_crypto/packets.rs")),
     ("signatures.rs", include_bytes!("sources/fast_crypto/signatures.rs")),
     ("tls.rs", include_bytes!("sources/fast_crypto/tls.rs")),
@@ -47,15 +44,26 @@ fn stand_ins_accept_and_reject_what_real_cryptography_does_across_libraries() {
 #[test]
 fn an_unsupported_version_affects_only_the_tests_that_use_fast_crypto() {
     let project = Project::new("unsupported_crypto");
-    // The overlay finds no function of hmac 0.11. In this aes-gcm, it finds all, but the result does not compile.
+    // The overlay finds no function of this ring. In this aes-gcm, it finds all, but the result does not compile.
+    project.write_package("../ring", format_package("ring"), "");
     let source = "pub struct AesGcm {} impl AesGcm { pub fn encrypt_in_place_detached() {} \
         pub fn decrypt_in_place_detached() {} }";
-    project.write_package("../aes-gcm", crate::fixture::format_package("aes-gcm"), source);
-    project.append_to_file("Cargo.toml", "hmac = \"=0.11.0\"\naes-gcm.path = \"../aes-gcm\"\n");
+    project.write_package("../aes-gcm", format_package("aes-gcm"), source);
+    project.append_to_file("Cargo.toml", "ring.path = \"../ring\"\naes-gcm.path = \"../aes-gcm\"\n");
     let fast_test = "#[relaysim::test] fn fast(sim: &mut relaysim::Sim) { sim.use_fast_crypto(); }";
-    let real_test = format_client_test("real", "extern crate aes_gcm; extern crate hmac");
+    let real_test = format_client_test("real", "extern crate aes_gcm; extern crate ring");
     project.write_file("tests/sim.rs", real_test + fast_test);
     project.run_campaign(&["real", "--seeds=0"]).assert_passed(1);
     let output = project.run_campaign(&["fast", "--seeds=0"]).assert_exit_code(2).assert_contains("does not support");
-    output.assert_contains("hmac@0.11.0").assert_contains("aes-gcm@0.1.0");
+    output.assert_contains("ring@0.1.0").assert_contains("aes-gcm@0.1.0");
+}
+
+#[test]
+fn results_equal_those_of_another_implementation_that_the_executable_links() {
+    let project = Project::new("mixed_crypto");
+    project.write_package("../p256", format_package("p256"), "");
+    project.append_to_file("Cargo.toml", DEPENDENCIES).append_to_file("Cargo.toml", "p256.path = '../p256'\n");
+    project.write_file("tests/ciphers.rs", include_str!("sources/fast_crypto/mixed_ciphers.rs"));
+    project.write_file("tests/public_keys.rs", include_str!("sources/fast_crypto/mixed_public_keys.rs"));
+    project.run_campaign(&["--seeds=0"]).assert_passed(3);
 }

@@ -8,10 +8,8 @@ use serde_json::Value;
 use crate::fixture::Project;
 
 const SEED_COUNT: usize = 40;
-const MANIFEST_SUFFIX: &str = r#"hmac = "0.12"
-libc = "0.2"
+const MANIFEST_SUFFIX: &str = r#"libc = "0.2"
 parking_lot = "0.12"
-sha1 = "0.10"
 signal-hook = "0.3"
 [package.metadata.relaysim]
 programs = ["service"]
@@ -90,12 +88,6 @@ fn counting_allocator_counts() {
 #[should_panic(expected = "KNOWN BUG shared-parking-lot-lock:")]
 fn parking_lot_lock_is_shared_by_two_processes() {
     check_known_bug("shared-parking-lot-lock", "parking_lot_lock_is_shared_by_two_processes", "a lock of parking_lot");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN BUG mixed-cryptography:")]
-fn fast_mac_equals_that_of_another_implementation() {
-    check_known_bug("mixed-cryptography", "fast_mac_equals_that_of_another_implementation", "the tags differ");
 }
 
 #[test]

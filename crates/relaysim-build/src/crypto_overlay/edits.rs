@@ -6,7 +6,7 @@
 //! | `#[if_contains = ".."]`, `#[unless_contains = ".."]` | The module applies only if one, or none, of them has the text |
 //! | `fn`, `impl Name { fn }` | The body is a prologue of that function. `Name` is a type, a trait, or a tuple of them |
 //! | A parameter; `ARGUMENTS` | The original's parameter at that position, without `self`; all of them |
-//! | `struct`, optionally with `#[alias = "Name"]` | Adds the fields, with the value `#[initializer(..)]` or the default |
+//! | `struct` | Adds the fields, with the value `#[initializer(..)]` or the default |
 //! | `#[append]` | Adds the item to the file |
 //! | `#[intercept] impl` | The same, and its methods receive the calls of functions with their names |
 
@@ -65,7 +65,7 @@ fn insert_all(source: &str, mut insertions: Vec<Insertion>) -> String {
 
 enum Edit<'a> {
     Prologue { owners: Vec<String>, signature: &'a Signature, body: &'a Block },
-    Field { owners: Vec<String>, field: &'a syn::Field },
+    Field { owner: String, field: &'a syn::Field },
     Append { item: TokenStream, intercepted_names: Vec<String> },
 }
 
@@ -80,8 +80,7 @@ fn list_edits(item: &Item) -> Vec<Edit<'_>> {
         }
         Item::Impl(block) => list_method_edits(block),
         Item::Struct(item) => {
-            let owners = Vec::from_iter(find_text(&item.attrs, "alias").into_iter().chain([item.ident.to_string()]));
-            item.fields.iter().map(|field| Edit::Field { owners: owners.clone(), field }).collect()
+            item.fields.iter().map(|field| Edit::Field { owner: item.ident.to_string(), field }).collect()
         }
         _ => Vec::new(),
     }
@@ -120,7 +119,7 @@ impl Edit<'_> {
                     (function.body_offset, prologue.to_string())
                 })
                 .collect(),
-            Self::Field { owners, field } => list_field_insertions(owners, field, outline),
+            Self::Field { owner, field } => list_field_insertions(owner, field, outline),
             Self::Append { item, intercepted_names } => (outline.calls.iter())
                 .filter(|(name, _)| intercepted_names.contains(name))
                 .map(|(_, offset)| (*offset, "self.".into()))
@@ -130,12 +129,12 @@ impl Edit<'_> {
     }
 }
 
-fn list_field_insertions(owners: &[String], field: &syn::Field, outline: &Outline) -> Vec<Insertion> {
+fn list_field_insertions(owner: &str, field: &syn::Field, outline: &Outline) -> Vec<Insertion> {
     let syn::Field { attrs: attributes, vis: visibility, ident: name, ty: field_type, .. } = field;
     let initializer = find_attribute(attributes, "initializer").and_then(|attribute| attribute.parse_args().ok());
     let initializer = initializer.unwrap_or_else(|| quote!(Default::default()));
-    let definitions = outline.structs.iter().filter(|(owner, _)| owners.contains(owner));
-    let values = outline.literals.iter().filter(|literal| owners.contains(&literal.name)).map(|literal| {
+    let definitions = outline.structs.iter().filter(|(name, _)| name == owner);
+    let values = outline.literals.iter().filter(|literal| literal.name == owner).map(|literal| {
         let value = if literal.is_in_clone { &quote!(self.#name.clone()) } else { &initializer };
         (literal.field_offset, quote!(#name: #value,).to_string())
     });

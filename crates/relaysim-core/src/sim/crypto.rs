@@ -16,8 +16,8 @@ impl Sim {
     /// Replaces key agreement, signatures and packet protection in ring, aws-lc-rs and RustCrypto by cheap stand-ins.
     /// Lengths are unchanged, and a wrong key, nonce or bit still fails. Call it before any key is created.
     ///
-    /// Turn it on if a run with QUIC, TLS or SRTP is too slow; journal/fast-cryptography.md has the gains. It is off by
-    /// default because a peer that uses any other cryptography library rejects the stand-ins' output.
+    /// Turn it on if a run with QUIC, TLS or SRTP is too slow; journal/fast-cryptography.md has the gains. Algorithms
+    /// that a known other library of the executable implements stay real; docs/cryptography.md lists them.
     #[track_caller]
     pub fn use_fast_crypto(&mut self) {
         if let Err(error) = relaysim_crypto::enable_stand_ins() {

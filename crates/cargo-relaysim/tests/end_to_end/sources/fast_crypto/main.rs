@@ -1,7 +1,6 @@
 //! The same assertions hold with real and with fast cryptography, except where they name `is_fast`.
 
 mod agreement;
-mod macs;
 mod packets;
 mod signatures;
 mod tls;
@@ -31,7 +30,6 @@ fn algorithms(sim: &mut Sim) {
     }
     packets::check_ciphers(is_fast);
     packets::check_header_protection(is_fast);
-    macs::check_macs(is_fast);
     agreement::check_agreement(is_fast);
     // The second incarnation uses the templates that the first one allocated.
     sim.add_host("signer", move || async move {

@@ -40,17 +40,6 @@ fn parking_lot_lock_is_shared_by_two_processes(sim: &mut Sim) {
 }
 
 #[relaysim::test]
-fn fast_mac_equals_that_of_another_implementation(sim: &mut Sim) {
-    use {hmac::Mac, sha1::{Digest, Sha1}};
-    sim.use_fast_crypto();
-    add_checking_client(sim, || {
-        let expected_tag = Sha1::digest([&[0x5c; 64][..], &Sha1::digest([0x36; 64 + 300])].concat());
-        let mac = hmac::Hmac::<Sha1>::new_from_slice(&[]).unwrap().chain_update([0x36; 300]);
-        assert!(mac.verify_slice(&expected_tag).is_ok(), "the tags differ");
-    });
-}
-
-#[relaysim::test]
 fn exit_handler_of_c_runs(sim: &mut Sim) {
     unsafe extern "C" {
         safe fn atexit(handler: extern "C" fn()) -> i32;
