@@ -121,6 +121,17 @@ fn uninitialized_stack_bytes_are_equal_in_every_environment() {
     }
 }
 
+#[test]
+#[should_panic(expected = "KNOWN BUG uninitialized-bytes-under-trace:")]
+fn uninitialized_stack_bytes_are_equal_while_events_are_captured() {
+    let mut request = create_request_with("scenarios::determinism::uninitialized_stack", &[("context", "blocking")]);
+    let expected = execute_request(&request).log_tail;
+    assert!(expected.iter().any(|line| line.text.starts_with("stack")));
+    request.capture.events = Some(Default::default());
+    let is_equal = execute_request(&request).log_tail == expected;
+    assert!(is_equal, "KNOWN BUG uninitialized-bytes-under-trace: the capture has left its frames");
+}
+
 #[cfg(target_arch = "x86_64")]
 #[test]
 #[ignore = "needs qemu-user"]
