@@ -36,7 +36,9 @@ pub use local::timer::{timerfd_create, timerfd_gettime, timerfd_settime};
 pub use lookup::getaddrinfo;
 pub use management::manage_descriptor;
 pub use options::{getsockopt, setsockopt};
-pub use poll::{epoll_create, epoll_create1, epoll_ctl, epoll_wait, eventfd, poll, watch_descriptor};
+pub use poll::{
+    epoll_create, epoll_create1, epoll_ctl, epoll_wait, eventfd, poll, wake_epoll_waiters, watch_descriptor,
+};
 pub use signals::{raise_signal, wait_for_signal_handler};
 pub use socket::{accept, accept4, bind, connect, getpeername, getsockname, listen, shutdown};
 pub use socket::{pipe, pipe2, socket, socketpair};

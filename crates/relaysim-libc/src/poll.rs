@@ -2,9 +2,10 @@
 
 use crate::descriptor::{Direction, Restart, Target, is_simulated};
 use crate::errors::{convert_result, create_error, fail_unsupported};
-use crate::local::{EventCounter, LocalFile, OpenFile, Waiters, find_file, open_file, with_local_file};
+use crate::local::{EventCounter, LocalFile, OpenFile, Waiters, find_file, list_files, open_file, with_local_file};
 use libc::*;
 use relaysim_core::signal::block_interruptibly;
+use std::any::Any;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
@@ -136,6 +137,12 @@ fn convert_timeout(timeout_ms: c_int) -> Option<Duration> {
 /// Wakes `waker` at the next event that can make `descriptor` readable.
 pub fn watch_descriptor(descriptor: c_int, waker: &Waker) {
     Target::find(descriptor).inspect(|target| target.watch_events(EPOLLIN, waker));
+}
+
+/// Makes every waiter of an epoll instance of the process repeat its attempt, because its runtime may have shut down.
+pub fn wake_epoll_waiters() {
+    let instances = list_files().into_iter().filter(|local| (&*local.file as &dyn Any).is::<Epoll>());
+    instances.for_each(|local| local.file.get_waiters().wake_all());
 }
 
 /// `eventfd(2)`.

@@ -95,3 +95,31 @@ fn parking_lot_lock_is_shared_by_two_processes() {
 fn exit_handler_of_c_runs() {
     check_known_bug("handlers-of-c-code", "exit_handler_of_c_runs", "no handler ran");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN BUG no-lifo-slot:")]
+fn task_in_the_lifo_slot_waits_for_its_worker() {
+    check_known_bug("no-lifo-slot", "task_in_the_lifo_slot_waits_for_its_worker", "the task has finished");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG immediate-wake-of-yield:")]
+fn yield_wakes_only_after_the_poll_of_its_task() {
+    check_known_bug("immediate-wake-of-yield", "yield_wakes_only_after_the_poll_of_its_task", "the task has finished");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG files-outside-the-pool:")]
+fn file_operation_waits_for_the_blocking_pool() {
+    check_known_bug("files-outside-the-pool", "file_operation_waits_for_the_blocking_pool", "the task has finished");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG worker-thread-locals:")]
+fn dropped_runtime_drops_the_thread_locals_of_its_workers() {
+    check_known_bug(
+        "worker-thread-locals",
+        "dropped_runtime_drops_the_thread_locals_of_its_workers",
+        "the value is alive",
+    );
+}

@@ -79,6 +79,11 @@ impl TaskGroupTable {
         self.only_io_groups.get(&self.get_owner(group).index()) == Some(&Some(group))
     }
 
+    pub(crate) fn has_earlier_workers(&self, group: TaskGroup) -> bool {
+        let earlier_groups = &self.created_groups[..group.get_created_index().unwrap_or(0)];
+        earlier_groups.iter().rev().any(|other| other.owner == self.get_owner(group) && !other.options.uses_main_thread)
+    }
+
     pub(crate) fn is_closed(&self, group: TaskGroup) -> bool {
         self.get_created_group(group).is_some_and(|group| group.is_closed)
     }

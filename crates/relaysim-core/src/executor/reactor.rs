@@ -10,9 +10,15 @@ pub(crate) struct Reactor {
     driver_count: i32,
     /// The polls in progress, or the blocked polls of workers. Each one occupies a driver.
     poll_count: i32,
+    /// How often a driver has gone from the reactor to a poll.
+    pub(crate) turn_count: u32,
+    /// A socket has been pending under a foreign waker.
+    pub(crate) has_foreign_waiter: bool,
+    /// Wakes the waiters of sockets that are not part of the network.
+    pub(crate) on_close: Option<fn()>,
     /// The monotonic time since which no driver is free.
     stall_start_ns: u64,
-    /// The addresses of the sockets that were not ready after the last driver had left.
+    /// The addresses of the sockets that were not ready while no driver was free.
     stalled_sockets: Vec<usize>,
     /// Woken when a driver becomes free.
     waiters: WaiterList,
@@ -26,12 +32,12 @@ impl Reactor {
     }
 
     #[inline]
-    fn has_driver(&self) -> bool {
+    pub(crate) fn has_driver(&self) -> bool {
         self.driver_count > 0
     }
 
     #[inline]
-    fn is_stalled(&self) -> bool {
+    pub(crate) fn is_stalled(&self) -> bool {
         self.driver_count <= self.poll_count
     }
 
@@ -48,6 +54,7 @@ impl Executor {
         let reactor = self.task_groups.get_reactor(group);
         if !reactor.is_stalled() {
             reactor.stall_start_ns = now_ns;
+            reactor.turn_count = reactor.turn_count.wrapping_add((polls > 0).into());
         }
         reactor.driver_count += drivers;
         reactor.poll_count += polls;
@@ -98,7 +105,15 @@ impl Executor {
     #[inline]
     pub(crate) fn finish_resource_poll(&mut self, group: TaskGroup, address: usize, is_pending: bool, waker: &Waker) {
         self.reactor_group = None;
-        if is_pending && self.budget > 0 && !self.task_groups.get_reactor(group).has_driver() {
+        if !is_pending || self.budget == 0 {
+            return;
+        }
+        let is_foreign = self.get_waker_task(waker).is_none();
+        let can_be_driver =
+            self.task_groups.get_options(group).uses_main_thread && self.get_current_group() == Some(group);
+        let reactor = self.task_groups.get_reactor(group);
+        reactor.has_foreign_waiter |= is_foreign;
+        if reactor.is_stalled() && !(can_be_driver && reactor.has_driver()) {
             self.task_groups.get_reactor(group).stalled_sockets.push(address);
             self.add_reactor_waiter(group, waker);
         }

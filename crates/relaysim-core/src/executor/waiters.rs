@@ -1,7 +1,7 @@
 //! The wakers that wait for one condition of a socket.
 
-use super::Executor;
 use super::waker::OwnedWaker;
+use super::{Executor, TaskGroup};
 use relaysim_model::TaskId;
 use relaysim_prefetch::prefetch_lines;
 use std::num::NonZeroU32;
@@ -100,6 +100,14 @@ impl WaiterList {
     pub(super) fn list_tasks(&self) -> impl Iterator<Item = TaskId> {
         let wakers = self.overflow.iter().flat_map(|overflow| overflow.first_waker.iter().chain(&overflow.wakers));
         self.get_first_task().into_iter().chain(wakers.map(|waker| waker.task))
+    }
+
+    /// Calls [`Self::wake_all`] if a waker was passed to a socket of `group`, and is not that of the first task.
+    pub(crate) fn wake_group(&mut self, executor: &mut Executor, group: TaskGroup) {
+        let mut wakers = self.overflow.iter().flat_map(|overflow| overflow.first_waker.iter().chain(&overflow.wakers));
+        if wakers.any(|waker| waker.reactor_group == Some(group)) {
+            self.wake_all(executor);
+        }
     }
 
     /// Wakes and removes every waiter. Returns whether there was one.

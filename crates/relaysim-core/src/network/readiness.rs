@@ -3,7 +3,7 @@
 use super::Network;
 use super::descriptor::SocketKey;
 use super::tcp::TcpReadiness;
-use crate::executor::{Executor, WaiterList};
+use crate::executor::{Executor, TaskGroup, WaiterList};
 use crate::timeline::Timeline;
 use relaysim_model::{EventKind, HostId};
 use std::task::Waker;
@@ -22,6 +22,11 @@ impl Network {
             SocketKey::Udp(id) => self.udp.get_waiters(id, is_writer),
             SocketKey::Tcp(id) => self.tcp.get_waiters(id, is_writer),
         }
+    }
+
+    /// Wakes the foreign wakers that wait for a socket of `group`.
+    pub(crate) fn wake_group_waiters(&mut self, executor: &mut Executor, group: TaskGroup) {
+        self.udp.iterate_waiters().chain(self.tcp.iterate_waiters()).for_each(|list| list.wake_group(executor, group));
     }
 
     pub(crate) fn watch_addresses(&mut self, executor: &mut Executor, waker: &Waker) {

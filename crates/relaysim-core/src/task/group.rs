@@ -3,13 +3,14 @@
 use crate::executor::{GroupOptions, Scope, Selection, TaskGroup};
 use crate::host::ThreadKey;
 use crate::ownership::with_owner;
-use crate::world::{try_with_world, update_world, with_world};
+use crate::world::{World, try_with_world, update_world, with_world};
 use relaysim_model::TaskId;
 use std::any::Any;
 use std::fmt::Debug;
 use std::io;
+use std::num::NonZeroU32;
 use std::rc::Rc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 
 /// The message of an operation that needs a group where there is none. Programs compare it with tokio's.
 pub const MISSING_GROUP_MESSAGE: &str =
@@ -102,6 +103,40 @@ impl TaskGroup {
         result
     }
 
+    /// Returns a number that changes once a driver can have noticed a new socket. A default group notices it at once.
+    pub fn get_turn(self) -> Option<NonZeroU32> {
+        let get_count = |world: &mut World| match world.executor.task_groups.get_options(self).uses_main_thread {
+            true => world.executor.task_groups.get_reactor(self).turn_count,
+            false => world.timeline.counters.poll_count as u32,
+        };
+        (!self.is_default()).then(|| NonZeroU32::MIN.saturating_add(with_world(get_count)))
+    }
+
+    /// Completes when a driver has noticed the sockets of `turn`. Without `waker`, the caller does not wait for that.
+    ///
+    /// A reader waits only if there is no driver, because a new socket has no data for which a driver would wake it.
+    #[cold]
+    pub fn poll_next_turn(self, turn: NonZeroU32, waker: Option<&Waker>, is_reader: bool) -> Poll<()> {
+        if self.get_turn() != Some(turn) || self.is_closed() {
+            return Poll::Ready(());
+        }
+        with_world(|World { executor, .. }| {
+            let is_stalled = executor.task_groups.get_reactor(self).is_stalled();
+            match waker {
+                _ if is_reader && executor.task_groups.get_reactor(self).has_driver() => return Poll::Ready(()),
+                Some(waker) if is_stalled => executor.add_reactor_waiter(self, waker),
+                None if is_stalled || !executor.task_groups.get_options(self).uses_main_thread => {}
+                _ => return Poll::Ready(()),
+            }
+            Poll::Pending
+        })
+    }
+
+    /// Whether the process has created a multi-thread group before this one.
+    pub fn has_earlier_workers(self) -> bool {
+        with_world(|world| world.executor.task_groups.has_earlier_workers(self))
+    }
+
     /// Counts the caller as a thread in the `block_on` of a current-thread group, until the result is dropped.
     pub fn add_driver(self) -> impl Drop {
         with_world(|world| world.find_signal_masks().map(|(masks, thread)| masks.drivers.insert(self, thread)));
@@ -136,13 +171,25 @@ impl TaskGroup {
 
     /// Makes the timers and sockets of a created group fail, and wakes the tasks that may wait for one.
     pub fn close(self) {
-        with_world(|world| {
+        let on_close = with_world(|world| {
             if let Some((masks, _)) = world.find_signal_masks() {
                 masks.remove_thread(ThreadKey::Workers(self));
                 masks.drivers.remove(&self);
             }
-            world.executor.close_group(self)
+            world.executor.close_group(self);
+            if world.executor.task_groups.get_reactor(self).has_foreign_waiter {
+                world.network.wake_group_waiters(&mut world.executor, self);
+            }
+            world.executor.task_groups.get_reactor(self).on_close
         });
+        on_close.inspect(|on_close| on_close());
+    }
+
+    /// Makes [`Self::close`] call `callback`.
+    pub fn set_close_callback(self, callback: fn()) {
+        if !self.is_default() {
+            with_world(|world| world.executor.task_groups.get_reactor(self).on_close = Some(callback));
+        }
     }
 
     /// Returns the argument of [`Self::new`]. The state of a default group starts as `T::default()`.

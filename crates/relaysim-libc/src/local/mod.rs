@@ -175,6 +175,10 @@ fn find_tables(descriptor: c_int) -> Option<Rc<ProcessTables>> {
     DESCRIPTORS.contains(&descriptor).then(get_kernel_state)?
 }
 
+pub(crate) fn list_files() -> Vec<Rc<OpenFile>> {
+    get_tables().descriptors.borrow().values().cloned().collect()
+}
+
 pub(crate) fn find_file(descriptor: c_int) -> Option<Rc<OpenFile>> {
     find_tables(descriptor)?.descriptors.borrow().get(&descriptor).cloned()
 }

@@ -47,14 +47,14 @@ define_descriptor_access!(
 );
 
 macro_rules! define_std_conversions {
-    ($($name:ident: $protocol:ident),*) => {$(
+    ($($name:ident: $protocol:ident $(.$initialize:ident())?),*) => {$(
         impl $name {
             /// Takes over a socket that `socket2` or [`Self::into_std`] created.
             #[track_caller]
             pub fn from_std(socket: net::$name) -> io::Result<Self> {
                 let descriptor = socket.into_raw_fd();
                 let socket = take_socket!(descriptor, $protocol, $name);
-                let socket = Self { socket: Registered::with_descriptor(socket, NonZeroI32::new(descriptor))? };
+                let socket = Self { socket: Registered::with_descriptor(socket, NonZeroI32::new(descriptor))?$(.$initialize())? };
                 reject_blocking_socket(&socket);
                 Ok(socket)
             }
@@ -77,7 +77,7 @@ macro_rules! define_std_conversions {
     )*};
 }
 
-define_std_conversions!(UdpSocket: Udp, TcpListener: Tcp, TcpStream: Tcp);
+define_std_conversions!(UdpSocket: Udp.clear_readiness(), TcpListener: Tcp, TcpStream: Tcp);
 
 macro_rules! define_device_access {
     ($($name:ident),*) => {$(

@@ -1,9 +1,10 @@
 //! The tie between a socket and the runtime in which it was created.
 
 use relaysim_core::task::{TaskGroup, with_replaceable_waker};
-use std::num::NonZeroI32;
+use std::num::{NonZeroI32, NonZeroU32};
 use std::ops::Deref;
-use std::task::{Context, Poll};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::task::{Context, Poll, Waker, ready};
 use std::{fmt, io};
 
 /// A socket whose I/O fails once its runtime has shut down. `Deref` is for the operations that need no runtime.
@@ -12,6 +13,8 @@ pub(crate) struct Registered<S> {
     group: TaskGroup,
     /// The number that `from_std` has taken over, which may be that of a duplicate.
     pub(super) descriptor: Option<NonZeroI32>,
+    /// The result of [`TaskGroup::get_turn`] while the socket has no readiness yet, and otherwise 0.
+    creation_turn: AtomicU32,
 }
 
 impl<S> Registered<S> {
@@ -23,7 +26,18 @@ impl<S> Registered<S> {
 
     #[track_caller]
     pub(super) fn with_descriptor(socket: S, descriptor: Option<NonZeroI32>) -> io::Result<Self> {
-        Ok(Self { socket, group: TaskGroup::require_io()?, descriptor })
+        Ok(Self { socket, group: TaskGroup::require_io()?, descriptor, creation_turn: 0.into() })
+    }
+
+    /// As in tokio, makes a new socket not ready until a driver has noticed it.
+    pub(super) fn clear_readiness(self) -> Self {
+        Self { creation_turn: self.group.get_turn().map_or(0, NonZeroU32::get).into(), ..self }
+    }
+
+    #[inline(always)]
+    fn poll_first_readiness(&self, waker: Option<&Waker>, is_reader: bool) -> Poll<()> {
+        let Some(turn) = NonZeroU32::new(self.creation_turn.load(Relaxed)) else { return Poll::Ready(()) };
+        self.group.poll_next_turn(turn, waker, is_reader).map(|()| self.creation_turn.store(0, Relaxed))
     }
 
     /// Calls `poll` as a `poll_*` method that reads. Only the latest such caller is woken.
@@ -46,6 +60,9 @@ impl<S> Registered<S> {
     /// Borrows the socket for a transfer or a wait.
     #[inline(always)]
     pub(super) fn get_for_io(&self) -> io::Result<&S> {
+        if self.poll_first_readiness(None, false).is_pending() {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
         self.group.check_open().map(|()| &self.socket)
     }
 
@@ -56,6 +73,7 @@ impl<S> Registered<S> {
         cx: &mut Context<'_>,
         poll: impl FnOnce(&S, &mut Context<'_>) -> Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
+        ready!(self.poll_first_readiness(Some(cx.waker()), true));
         self.group.poll_with_driver(
             std::ptr::from_ref(self).addr(),
             cx,
@@ -71,6 +89,7 @@ impl<S> Registered<S> {
         cx: &mut Context<'_>,
         poll: impl FnOnce(&S, &mut Context<'_>) -> Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
+        ready!(self.poll_first_readiness(Some(cx.waker()), false));
         // The address of `self` stands for its reading direction.
         self.group.poll_with_driver(std::ptr::from_ref(self).addr() + 1, cx, |cx| poll(&self.socket, cx))
     }
@@ -87,7 +106,7 @@ impl<S> Registered<S> {
 
     /// Ties `socket` to the runtime of `self`.
     pub(super) fn with_socket(&self, socket: S) -> Self {
-        Self { socket, group: self.group, descriptor: self.descriptor }
+        Self { socket, group: self.group, descriptor: self.descriptor, creation_turn: 0.into() }
     }
 }
 

@@ -1,7 +1,7 @@
-//! The threads of a multi-thread runtime that has `on_thread_start` or `on_thread_stop`.
+//! The threads of a multi-thread runtime that has `on_thread_start` or `on_thread_stop`, or is not the first of its process.
 //!
 //! Those hooks usually prepare thread-locals, so each worker is a blocking call that lends its thread to the tasks. The
-//! tasks of other multi-thread runtimes use the threads of their process, which saves a switch per poll.
+//! tasks of the first runtime otherwise use the threads of their process, which saves a switch per poll.
 
 use super::state::{RuntimeState, call_thread_hook};
 use crate::task::DriverGuard;
@@ -23,7 +23,8 @@ pub(super) struct Workers {
 impl Workers {
     /// Gives the tasks of the multi-thread runtime `state` a driver.
     pub(super) fn start_all(&self, state: &Rc<RuntimeState>, group: TaskGroup) {
-        if state.hooks.on_thread_start.is_none() && state.hooks.on_thread_stop.is_none() {
+        if state.hooks.on_thread_start.is_none() && state.hooks.on_thread_stop.is_none() && !group.has_earlier_workers()
+        {
             state.tasks.add_driver(Driver::from_group(group));
             return;
         }

@@ -3,7 +3,7 @@
 use super::set::{DriverGuard, Scheduler, TaskSet};
 use super::{JoinHandle, TaskMeta};
 use crate::runtime::{self, Runtime, RuntimeState};
-use relaysim_core::task::{AbortHandle, Affinity, TaskGroup, replace_local_set, spawn_with};
+use relaysim_core::task::{AbortHandle, Affinity, BoxedFuture, TaskGroup, replace_local_set, spawn_with};
 use std::any::Any;
 use std::fmt;
 use std::future::poll_fn;
@@ -68,6 +68,11 @@ impl Scheduler for SetState {
     fn poll_member(self: &Rc<Self>, _: &TaskMeta<'_>, poll: impl FnOnce() -> Poll<()>) -> Poll<()> {
         let _context = self.enter_context();
         poll()
+    }
+
+    fn drop_future(self: &Rc<Self>, future: Option<BoxedFuture>) {
+        let _context = self.enter_context();
+        drop(future);
     }
 }
 

@@ -25,6 +25,9 @@ pub(crate) trait Scheduler: Sized + 'static {
     /// Calls `poll`, which polls the member `task`.
     fn poll_member(self: &Rc<Self>, task: &TaskMeta<'_>, poll: impl FnOnce() -> Poll<()>) -> Poll<()>;
 
+    /// Drops the `future` of a member.
+    fn drop_future(self: &Rc<Self>, _future: Option<BoxedFuture>) {}
+
     /// Called when a member is runnable and no driver can poll it.
     fn request_driver(self: &Rc<Self>) {}
 
@@ -314,7 +317,7 @@ impl<S: Scheduler> Drop for Member<S> {
             driver = entry.scheduler.get_tasks().find_driver();
         }
         let finish = || {
-            drop(future);
+            entry.scheduler.drop_future(future);
             entry.get_meta().inspect(|meta| entry.scheduler.finish_member(meta));
         };
         match driver {

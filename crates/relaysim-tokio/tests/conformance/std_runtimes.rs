@@ -23,6 +23,25 @@ macro_rules! create_current_thread_runtime {
 }
 
 test_main_in_shadow_build! {
+    fn destructor_of_an_aborted_local_task_can_spawn() {
+        struct Cleanup(tokio::sync::mpsc::UnboundedSender<()>);
+        #[rustfmt::skip]
+        impl Drop for Cleanup { fn drop(&mut self) { let sender = self.0.clone(); tokio::task::spawn_local(async move { sender.send(()) }); } }
+        let (runtime, (sender, mut receiver)) = (tokio::runtime::Runtime::new().unwrap(), tokio::sync::mpsc::unbounded_channel());
+        tokio::task::LocalSet::new().block_on(&runtime, async {
+            let cleanup = Cleanup(sender);
+            tokio::task::spawn_local(async { (std::future::pending::<()>().await, cleanup) }).abort();
+            receiver.recv().await.unwrap();
+        });
+    }
+
+    fn workers_of_each_runtime_have_their_own_thread_locals() {
+        thread_local!(static IS_USED: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+        for runtime in [(); 3].map(|()| tokio::runtime::Runtime::new().unwrap()) {
+            assert!(!runtime.block_on(runtime.spawn(async { IS_USED.replace(true) })).unwrap());
+        }
+    }
+
     fn local_set_runs_its_tasks_only_while_it_is_polled() {
         use tokio::time::{Duration, sleep, timeout};
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {

@@ -88,6 +88,38 @@ test_in_shadow_build! {
 }
 
 test_main_in_shadow_build! {
+    fn new_udp_socket_is_ready_only_after_a_turn_of_its_driver() {
+        use futures_util::FutureExt;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let socket = runtime.block_on(tokio::net::UdpSocket::bind("127.0.0.1:0")).unwrap();
+        let address = socket.local_addr().unwrap();
+        assert_eq!(socket.try_send_to(b"x", address).unwrap_err().kind(), ErrorKind::WouldBlock);
+        assert!(socket.send_to(b"x", address).now_or_never().is_none());
+        runtime.block_on(socket.writable()).and(socket.try_send_to(b"x", address)).unwrap();
+    }
+
+    fn shutdown_wakes_foreign_wakers() {
+        let (runtime, flags) = (tokio::runtime::Runtime::new().unwrap(), <[Arc<FlagWaker>; 2]>::default());
+        let socket = runtime.block_on(tokio::net::UdpSocket::bind("127.0.0.1:0")).unwrap();
+        let (stream, _peer) = runtime.block_on(async { tokio::net::UnixStream::pair() }).unwrap();
+        assert!(socket.poll_recv_ready(&mut Context::from_waker(&flags[0].clone().into())).is_pending());
+        assert!(stream.poll_read_ready(&mut Context::from_waker(&flags[1].clone().into())).is_pending());
+        drop(runtime);
+        std::thread::sleep(DELAY);
+        assert_eq!(flags.map(|flag| flag.0.load(SeqCst)), [true; 2]);
+    }
+
+    fn read_in_another_runtime_waits_for_a_blocked_driver() {
+        let create_runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        create_runtime().block_on(async {
+            let socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+            socket.writable().await.unwrap();
+            let send_data = async { (socket.try_send_to(b"x", socket.local_addr().unwrap()).unwrap(), tokio::time::sleep(DELAY).await) };
+            let read = async { tokio::select! { biased; _ = socket.readable() => panic!("it is readable"), _ = send_data => {} } };
+            std::thread::scope(|scope| _ = scope.spawn(|| create_runtime().block_on(read)));
+        });
+    }
+
     fn ready_needs_a_driver() {
         use tokio::io::Interest;
         let [idle_runtime, runtime] = [(); 2].map(|()| tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap());

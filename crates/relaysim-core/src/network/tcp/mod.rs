@@ -133,6 +133,10 @@ impl TcpTable {
         }
     }
 
+    pub(super) fn iterate_waiters(&mut self) -> impl Iterator<Item = &mut WaiterList> {
+        self.sockets.iter_mut().flat_map(|(_, socket)| [&mut socket.readers, &mut socket.writers])
+    }
+
     pub(super) fn get_waiters(&mut self, id: TcpSocketId, is_writer: bool) -> &mut WaiterList {
         let socket = self.socket_mut(id);
         if is_writer { &mut socket.writers } else { &mut socket.readers }

@@ -161,6 +161,12 @@ impl UdpTable {
         }
     }
 
+    pub(super) fn iterate_waiters(&mut self) -> impl Iterator<Item = &mut WaiterList> {
+        self.sockets.iter_mut().flat_map(|socket| {
+            socket.send_buffer.iter_mut().map(|buffer| &mut buffer.writers).chain([&mut socket.readers])
+        })
+    }
+
     pub(super) fn get_waiters(&mut self, id: SocketId, is_writer: bool) -> &mut WaiterList {
         let socket = self.socket_mut(id);
         if is_writer { &mut socket.send_buffer.get_or_insert_default().writers } else { &mut socket.readers }

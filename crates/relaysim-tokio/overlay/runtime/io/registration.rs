@@ -72,6 +72,7 @@ impl Registration {
         handle: Handle,
     ) -> io::Result<Self> {
         let (group, poll) = (handle.0?, mio::Poll::new()?);
+        group.set_close_callback(relaysim_libc::wake_epoll_waiters);
         poll.registry().register(source, mio::Token(0), interest.to_mio())?;
         let state = State { poll, events: mio::Events::with_capacity(1), ready: Ready::EMPTY, event_count: 0 };
         Ok(Self { group, state: state.into(), reader: Arc::default(), writer: Arc::default() })

@@ -26,7 +26,7 @@ impl UdpSocket {
     /// Binds to the first address of `address` that is available.
     pub async fn bind<A: ToSocketAddrs>(address: A) -> io::Result<Self> {
         let socket = try_each_address(address.to_target()?, relaysim_core::net::UdpSocket::bind).await?;
-        Ok(Self { socket: Registered::new(socket)? })
+        Ok(Self { socket: Registered::new(socket)?.clear_readiness() })
     }
 
     /// Sets the default destination, and filters out datagrams from any other source.

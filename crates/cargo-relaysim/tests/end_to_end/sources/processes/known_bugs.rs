@@ -50,3 +50,59 @@ fn exit_handler_of_c_runs(sim: &mut Sim) {
     crate::add_server(sim, || _ = atexit(create_file));
     add_checking_client(sim, || assert!(relaysim::with_host("server", || std::fs::exists("exited")).unwrap(), "no handler ran"));
 }
+
+/// Asserts that `task` does not finish on a runtime with four workers and one blocking thread.
+fn assert_task_hangs<F: Future<Output: Send> + Send + 'static>(sim: &mut Sim, create_task: fn() -> F) {
+    add_awaited_server(sim, move || {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).max_blocking_threads(1).build().unwrap();
+        let task = Box::leak(Box::new(runtime)).spawn(create_task());
+        std::thread::sleep(SECOND);
+        assert!(!task.is_finished(), "the task has finished");
+    });
+}
+
+#[relaysim::test]
+fn task_in_the_lifo_slot_waits_for_its_worker(sim: &mut Sim) {
+    assert_task_hangs(sim, || async {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        tokio::spawn(async move { sender.send(()) });
+        receiver.recv()
+    });
+}
+
+#[relaysim::test]
+fn yield_wakes_only_after_the_poll_of_its_task(sim: &mut Sim) {
+    struct ChannelWaker(std::sync::mpsc::Sender<()>);
+    impl std::task::Wake for ChannelWaker {
+        fn wake(self: std::sync::Arc<Self>) {
+            _ = self.0.send(());
+        }
+    }
+    assert_task_hangs(sim, || async {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let waker = std::sync::Arc::new(ChannelWaker(sender)).into();
+        _ = std::pin::pin!(tokio::task::yield_now()).poll(&mut std::task::Context::from_waker(&waker));
+        receiver.recv()
+    });
+}
+
+#[relaysim::test]
+fn file_operation_waits_for_the_blocking_pool(sim: &mut Sim) {
+    assert_task_hangs(sim, || async {
+        tokio::task::spawn_blocking(|| std::thread::sleep(2 * SECOND));
+        tokio::fs::write("state", "").await
+    });
+}
+
+#[relaysim::test]
+fn dropped_runtime_drops_the_thread_locals_of_its_workers(sim: &mut Sim) {
+    thread_local!(static VALUE: std::cell::Cell<std::sync::Arc<()>> = Default::default());
+    sim.isolate_statics("sim::known_bugs::dropped_*");
+    add_awaited_server(sim, || {
+        let (runtime, value) = (tokio::runtime::Runtime::new().unwrap(), std::sync::Arc::new(()));
+        let reference = std::sync::Arc::downgrade(&value);
+        runtime.block_on(runtime.spawn(async { VALUE.set(value) })).unwrap();
+        drop(runtime);
+        assert!(reference.upgrade().is_none(), "the value is alive");
+    });
+}
