@@ -11,6 +11,7 @@ mod packet_cost;
 mod profile_limits;
 mod queue_model;
 mod queues;
+mod recovery;
 mod services;
 mod socket_options;
 mod tcp_under_faults;
