@@ -411,7 +411,14 @@ find_latest_history() {
     echo "${paths[-1]/\*/00000001}"
 }
 
-# Prints [term-TERM:]TIMELINE:LSN of this disk's last record, or 0 without a database. Fails if that is unknown.
+# Prints the last term of the history on the standard input. The first term is the time in the system identifier.
+find_last_term() {
+    local system_id
+    system_id=$(read_control_field 'Database system identifier') &&
+        awk -F - -v term="$(printf %016X $((system_id >> 32 & 0xFFFFFFFF)))" '/^# term-/ { term = $2 } END { print term "" }'
+}
+
+# Prints TERM:TIMELINE:LSN of this disk's last record, or 0 without a database. Fails if that is unknown.
 read_log_position() {
     local position term
     if is_database_missing; then
@@ -419,8 +426,8 @@ read_log_position() {
         return
     fi
     position=$(find_log_end) &&
-        term=$(read_history "$database_directory/pg_wal/${position%:*}.history" | awk '/^# term-/ { term = $2 ":" } END { print term }') &&
-        echo "$term$position"
+        term=$(read_history "$database_directory/pg_wal/${position%:*}.history" | find_last_term) &&
+        echo "$term:$position"
 }
 
 # Appends a term to the history file, as a comment. The promotion copies it to the new timeline's file, which a standby
@@ -429,7 +436,7 @@ start_term() {
     local path term
     path=$(find_latest_history)
     [[ -e $path ]] || touch "$path"
-    term=$(awk -F - 'BEGIN { term = 0 } /^# term-/ { term = $2 } END { print term }' "$path")
+    term=$(find_last_term <"$path")
     { cat "$path" && printf '# term-%016X\n' $((0x$term < EPOCHSECONDS ? EPOCHSECONDS : 0x$term + 1)); } >"$path.new"
     chown --reference "$database_directory/PG_VERSION" "$path" "$path.new"
     sync "$path.new"
@@ -447,8 +454,9 @@ compare_history_with_primary() {
         FROM pg_control_system()") || return
     if system_id=$(read_control_field 'Database system identifier'); then
         if [[ $primary_state != "$system_id|"* ]]; then
-            log_message "$database_directory and $leader have unrelated databases; empty the disks that have the wrong one"
-            return 1
+            log_message "$leader has an unrelated database; this one stays in $database_directory.$system_id until you delete it"
+            mv --backup=numbered --no-target-directory "$database_directory" "$database_directory.$system_id"
+            return
         fi
         history=$(read_history "$(find_latest_history)") && [[ $primary_state == "$system_id|$history"* ]] && return
     fi
@@ -467,7 +475,7 @@ has_latest_log() {
     local member_index position blocking_members='' blocking_index current_count=0
     for member_index in "${!hosts[@]}"; do
         position=${log_positions[member_index]}
-        if [[ ! $position =~ ^(0|(term-[0-9A-F]{16}:)?[0-9A-F]{8}:[0-9A-F]{16})\+?$ || ${position%+} > $1 ]]; then
+        if [[ ! $position =~ ^(0|[0-9A-F]{16}:[0-9A-F]{8}:[0-9A-F]{16})\+?$ || ${position%+} > $1 ]]; then
             blocking_members+=", member-$member_index: $position" blocking_index=$member_index
         elif [[ $position == *:*+ ]]; then
             current_count=$((current_count + 1))
@@ -636,7 +644,8 @@ run_patroni() {
     kill_postgresql
     install --directory --mode 700 "$directory/postgresql"
     if ((EUID == 0)); then
-        chown "$user" "$directory/postgresql" "$tls_directory"{,/*.pem}
+        # A copy of a disk can belong to root.
+        chown --recursive "$user" "$directory/postgresql/." "$tls_directory"
         user_command=(setpriv --reuid "$user" --regid "$(id --group "$user")" --init-groups)
     fi
     wait_for_role
@@ -646,7 +655,9 @@ run_patroni() {
         connection_type=hostssl client_tls="sslmode: verify-ca, sslrootcert: '$tls_directory/ca.pem'"
         server_tls="certfile: '$tls_directory/server.pem', keyfile: '$tls_directory/server-key.pem'"
     fi
-    PATRONI_CONFIGURATION="
+    # Patroni's etcd client prefers pyOpenSSL, which cannot check a host name without the optional package idna.
+    install --mode 644 /dev/stdin "$tls_directory/OpenSSL.py" <<<'raise ImportError'
+    PYTHONPATH=$tls_directory${PYTHONPATH:+:$PYTHONPATH} PATRONI_CONFIGURATION="
 scope: relaysim
 name: $name
 log: {level: WARNING}

@@ -59,13 +59,14 @@ A review of the fix above predicted it, and an independent test of backups found
 | --- | --- |
 | A member was promoted alone, died and was declared lost. After a later restart of all three it won, and 107 of 134 printed verdicts were gone | Its successor chose the same timeline |
 | After a restore, a backup from before it won, and 200 of 240 verdicts were gone | The restored stack reused timelines that the backup had passed |
+| After a rebuild from a dump, an earlier disk never rejoined, or won and stopped the farm | Positions of unrelated databases were compared |
 
 **Fix.** The winner of each comparison appends a term to its history file, as a comment. PostgreSQL copies that file at the
 promotion, and sends it to standbys before any record of the new timeline, so a log and its term cannot be separated. Positions
 compare the term first. A returning member whose history the primary's does not continue copies the database, because
-neither replication nor `pg_rewind` distinguishes two timelines of one number. One with another system identifier waits instead.
+neither replication nor `pg_rewind` distinguishes two timelines of one number. One with another system identifier also keeps its own database.
 
-A term is the system time, or the previous term plus one if that is more. A counter alone cannot work: a restore from
+A term is the system time, or the previous term plus one if that is more. The first is the time of `initdb`. A counter alone cannot work: a restore from
 backups leaves no trace of the terms that it discards. A file beside the database would be written before or after the first commit.
 
 **Cost.** Such a member copies the whole database. **Test:** `member_that_was_promoted_alone_and_declared_lost_is_not_elected`.

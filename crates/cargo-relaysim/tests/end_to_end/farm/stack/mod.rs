@@ -131,7 +131,11 @@ impl Stack {
     fn start_as_ledger(mut self, farm: &mut Farm) -> Self {
         // `cargo xtask test` installs Patroni in the repository, which PostgreSQL's account may be unable to enter.
         let directories = [get_repository_root().join("target/test-patroni"), self.directory.join("patroni")];
-        run_command(Command::new("cp").arg("--recursive").args(directories)).assert_exit_code(0);
+        run_command(Command::new("cp").args(["--recursive", "-H"]).args(directories)).assert_exit_code(0);
+        // Patroni must not depend on pyOpenSSL, which is broken without its optional packages.
+        if self.script_path.ends_with("deploy/replicated-stack.sh") {
+            fs::write(self.directory.join("patroni/OpenSSL.py"), "raise SystemExit('pyOpenSSL was imported')").unwrap();
+        }
         MEMBER_INDEXES.into_iter().for_each(|index| self.start_member(index));
         self.wait_until_redundant();
         self.export_environment(farm);

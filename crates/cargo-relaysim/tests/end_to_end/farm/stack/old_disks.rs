@@ -296,3 +296,30 @@ fn backups_of_one_stopped_member_at_a_time_can_be_restored() {
         campaign_id
     });
 }
+
+#[test]
+#[ignore = "needs the replicated stack"]
+fn disk_from_before_a_rebuild_rejoins_and_keeps_its_database() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
+        let [restored_index, ..] = stack.find_members();
+        let system_id = execute_sql(restored_index, &["SELECT system_identifier FROM pg_control_system()"]);
+        write_unconfirmed_log(restored_index);
+        stack.save_snapshot(restored_index);
+        // etcd continues, which saves the delay of a new cluster.
+        let replace_databases = |script: &str| {
+            MEMBER_INDEXES.into_iter().for_each(|index| stack.pause_postgresql(index));
+            run_command(Command::new("sh").args(["-ec", script]).current_dir(&stack.directory)).assert_exit_code(0);
+            for index in MEMBER_INDEXES {
+                signal_processes(&stack.get_member_directory(index).join("postgresql"), Signal::KILL);
+            }
+            stack.wait_until_redundant();
+        };
+        replace_databases("rm -r member-?/postgresql/data");
+        let campaign_id = run_reference_campaign(farm);
+        // `cp -r` also changes the owner.
+        let path = format!("{restored_index}/postgresql/data");
+        replace_databases(&format!("rm -r member-{path}; cp -r snapshot-{path} member-{path}"));
+        assert!(stack.get_database_directory(restored_index).with_extension(system_id).exists());
+        campaign_id
+    });
+}
