@@ -494,12 +494,19 @@ can_follow_primary() {
         call_patroni "${leader#member-}" primary --fail >/dev/null
 }
 
+# A new etcd cluster has forgotten an upgrade, so a member that has seen its end also marks the absent members.
+publish_upgrade() {
+    local indexes=("$index")
+    [[ ! -e $directory/upgraded ]] || indexes=("${!hosts[@]}")
+    printf '\n%s\n\n\n' "$(printf "put $UPGRADE_PREFIX/member-%s true\n" "${indexes[@]}")" | call_etcd txn >/dev/null
+}
+
 # Returns once PostgreSQL can start although its disk may be old: either it cannot be elected before it has caught up with
 # a primary, or it has the latest log of all members. A position stays published only while its PostgreSQL is stopped.
 wait_for_role() {
     local position='' lease_id
     while true; do
-        if ! find_quorum || ! call_etcd put "$UPGRADE_PREFIX/$name" '' >/dev/null || ! read_cluster_state; then
+        if ! find_quorum || ! publish_upgrade || ! read_cluster_state; then
             log_message 'PostgreSQL waits for a quorum of etcd'
         elif ((sync_revision == 0)); then
             # In a new cluster, these keys stop a Patroni that resumes from a pause before watch_process does.
@@ -652,6 +659,7 @@ run_patroni() {
     prepare_database_directory
     publish_settings
     if [[ $patroni_scheme == https ]]; then
+        touch "$directory/upgraded"
         connection_type=hostssl client_tls="sslmode: verify-ca, sslrootcert: '$tls_directory/ca.pem'"
         server_tls="certfile: '$tls_directory/server.pem', keyfile: '$tls_directory/server-key.pem'"
     fi

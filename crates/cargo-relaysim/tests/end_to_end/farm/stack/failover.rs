@@ -133,7 +133,8 @@ fn running_members_resume_without_the_third_after_they_lost_their_quorum() {
         stack.kill_members(&[primary_index]);
         stack.processes[&running_index].wait_for_text("probe_local_etcd has not succeeded");
         stack.signal_member(paused_index, Signal::CONT);
-        execute_sql(stack.find_members()[0], &["CREATE TABLE after_failover ()"]);
+        let statements = ["CREATE TABLE after_failover ()", "SELECT DISTINCT type FROM pg_hba_file_rules"];
+        assert_eq!(execute_sql(stack.find_members()[0], &statements), "hostssl");
         stack.start_member(primary_index);
         campaign_id
     });

@@ -305,20 +305,21 @@ fn disk_from_before_a_rebuild_rejoins_and_keeps_its_database() {
         let system_id = execute_sql(restored_index, &["SELECT system_identifier FROM pg_control_system()"]);
         write_unconfirmed_log(restored_index);
         stack.save_snapshot(restored_index);
-        // etcd continues, which saves the delay of a new cluster.
-        let replace_databases = |script: &str| {
-            MEMBER_INDEXES.into_iter().for_each(|index| stack.pause_postgresql(index));
-            run_command(Command::new("sh").args(["-ec", script]).current_dir(&stack.directory)).assert_exit_code(0);
-            for index in MEMBER_INDEXES {
-                signal_processes(&stack.get_member_directory(index).join("postgresql"), Signal::KILL);
-            }
-            stack.wait_until_redundant();
-        };
-        replace_databases("rm -r member-?/postgresql/data");
+        stack.kill_members(&MEMBER_INDEXES);
+        for index in MEMBER_INDEXES {
+            fs::remove_dir_all(stack.get_member_directory(index)).unwrap();
+            stack.start_member(index);
+        }
+        stack.wait_until_redundant();
         let campaign_id = run_reference_campaign(farm);
+        stack.kill_members(&MEMBER_INDEXES);
         // `cp -r` also changes the owner.
-        let path = format!("{restored_index}/postgresql/data");
-        replace_databases(&format!("rm -r member-{path}; cp -r snapshot-{path} member-{path}"));
+        let script =
+            format!("rm -r member-{restored_index} && cp -r snapshot-{restored_index} member-{restored_index}");
+        run_command(Command::new("sh").args(["-c", &script]).current_dir(&stack.directory)).assert_exit_code(0);
+        MEMBER_INDEXES.into_iter().for_each(|index| stack.start_member(index));
+        assert_ne!(stack.find_members()[0], restored_index);
+        stack.wait_until_redundant();
         assert!(stack.get_database_directory(restored_index).with_extension(system_id).exists());
         campaign_id
     });
