@@ -21,3 +21,6 @@ Generated `link` faults drop fragments, and so stay black holes that never cause
 
 **Cost.** A store per TCP read, a branch per received datagram, and a link lookup per send with `IP_PMTUDISC_DO`. Not measured.
 A long `hold` takes as much memory as it queues.
+
+An independent test of these fixes found that the host stored only when it had learned an MTU, and so also "knew" that of a later black
+hole, and that a hairpin counted as two hops. The tests are `learned_mtu_is_independent_of_later_links` and `hairpin_is_one_hop`.

@@ -16,7 +16,7 @@ that host's latency; an independent test of the first version got it after 11 ms
 rejected: a stream to a dead port would fill an unrelated host's link. Test: `nat::mapping_admits_a_datagram_that_was_already_in_flight`.
 
 **Such a packet had the loss, queue and filters of another host's link,** if two hosts had bound its port. The same test found it.
-With several hosts, the packet now crosses no link until its host is known: it waits for each time at which it could reach one
-of them, and keeps its departure time. A copy per host was rejected, because it would fill their queues and appear in the trace
-as both dropped and delivered. It costs one event per such packet and host, and filters see it up to one latency late.
+Each of those hosts now gets a copy over its own link, which takes no bandwidth, and the gateway passes only that of the mapping's
+host. The first version held the packet until its host was known. An independent test showed that later packets overtook it, and that
+it crossed a partition that had ended meanwhile (`datagrams_that_precede_their_mapping_keep_their_order_and_faults`).
 Test: `nat::datagram_in_flight_has_the_loss_of_the_host_that_gets_its_mapping`.

@@ -19,3 +19,4 @@ Tests: `profile_limits.rs` in relaysim-tokio's `deployments` tests.
 **A request over TCP took 350 s, where the manual derived 80 s.** The model is right: TCP's backoff reaches 120 s and skips quiet
 periods of 20 s, as on Linux. Quiet periods long enough for it would leave a run of 10 minutes almost without faults. The manual
 now says that this backoff counts, and how to bound it. With a timeout of 2 s per attempt, the finder's 5,000 seeds passed.
+So did 1,000 seeds with a `TCP_USER_TIMEOUT` of 5 s. `recovery.rs` checks both remedies on a seed that fails without them.

@@ -108,6 +108,12 @@ pub(crate) fn set_option(target: &Target, key: OptionKey, value: &[u8]) -> io::R
         Target::Local(local) if key == (SOL_NETLINK, NETLINK_ADD_MEMBERSHIP) => {
             local.file.join_group(u32::from_ne_bytes(read_field(value, 0)?))?;
         }
+        Target::Local(local) if key == (SOL_SOCKET, SO_SNDBUF) && target.is_socket() => {
+            let size = SocketOption::convert_send_buffer_size(u32::from_ne_bytes(read_field(value, 0)?));
+            local.file.set_send_buffer_size(size as usize);
+            target.with_settings(|settings| settings.options.insert(key, size.to_ne_bytes().into()));
+            return Ok(0);
+        }
         Target::Local(local) => local.file.get_kind().and_then(|_| check_local_option(key))?,
     }
     target.with_settings(|settings| settings.options.insert(key, value.to_vec()));

@@ -179,9 +179,12 @@ pub(crate) fn shut_down_socket(target: &Target, direction: c_int) -> io::Result<
         SHUT_RDWR => Shutdown::Both,
         _ => return create_error(EINVAL),
     };
+    if !target.is_stream() {
+        target
+            .with_settings(|settings| settings.is_read_shut_down |= direction != Shutdown::Write && target.is_socket());
+    }
     match target {
         Target::Network(socket @ Socket::Udp(udp_socket)) => {
-            socket.with_settings(|settings| settings.is_read_shut_down |= direction != Shutdown::Write);
             socket.wake_readers();
             udp_socket.shutdown(direction).map(|()| 0)
         }

@@ -28,7 +28,7 @@ pub(crate) enum SocketKey {
 pub struct DescriptorSettings {
     /// Whether `O_NONBLOCK` is clear.
     pub is_blocking: bool,
-    /// Whether `shutdown` has ended the reading direction of a UDP socket.
+    /// Whether `shutdown` has ended the reading direction of a datagram socket.
     pub is_read_shut_down: bool,
     /// Whether `connect` has started a handshake, and no such call has returned its result.
     pub is_connect_unfinished: bool,

@@ -42,7 +42,6 @@ mod tcp;
 mod transit;
 mod translated_flows;
 mod udp;
-mod unmapped_packets;
 
 pub(crate) use address::is_in_subnet;
 pub(crate) use binding::Device;
@@ -75,8 +74,6 @@ enum NetworkEvent {
     RecordChange(Box<str>, u64),
     /// The name server sends its response to the query with this header.
     NameResponse(packet::PacketHeader, Box<[u8]>),
-    /// A packet that had no mapping could reach a host behind its gateway now.
-    UnmappedArrival(Packet),
 }
 
 pub(crate) struct Network {
@@ -181,11 +178,6 @@ impl Network {
             NetworkEvent::Departure(key) => {
                 self.arrivals.accepts_due_packets = true;
                 self.forward_departures(timeline, executor, key);
-                self.arrivals.accepts_due_packets = false;
-            }
-            NetworkEvent::UnmappedArrival(packet) => {
-                self.arrivals.accepts_due_packets = true;
-                self.await_mapping(timeline, packet);
                 self.arrivals.accepts_due_packets = false;
             }
             NetworkEvent::NameResponse(query, response) => self.send_name_response(timeline, &query, &response),

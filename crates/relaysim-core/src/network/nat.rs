@@ -310,25 +310,22 @@ impl Network {
     }
 
     /// Lists the hosts of `gateway` that have bound the destination port of a packet.
-    pub(super) fn list_hosts_with_port(
-        &self,
-        gateway: &Gateway,
-        header: &PacketHeader,
-    ) -> impl Iterator<Item = HostId> {
+    fn list_hosts_with_port(&self, gateway: &Gateway, header: &PacketHeader) -> impl Iterator<Item = HostId> {
         gateway.hosts.iter().copied().filter(|&host| match header.protocol {
             Protocol::Tcp => self.tcp.is_port_bound(host, header.destination_port),
             _ => self.udp.is_port_bound(host, header.destination_port),
         })
     }
 
-    /// Whether a packet is addressed to a port that has no mapping, and that any of several hosts can get.
+    /// Returns the hosts that can get the mapping of a packet while it is in flight, if there are several.
     #[inline]
-    pub(super) fn is_private_host_undecided(&self, header: &PacketHeader) -> bool {
-        self.nat.find_gateway(header.destination_address).is_some_and(|gateway| {
+    pub(super) fn list_candidate_hosts(&self, header: &PacketHeader) -> Option<Vec<HostId>> {
+        let gateway = self.nat.find_gateway(header.destination_address).filter(|gateway| {
             gateway.settings.preserves_ports
                 && gateway.hosts.len() > 1
                 && gateway.find_mapped_host(header, header.scheduled_ns).is_none()
-        })
+        })?;
+        Some(Vec::from_iter(self.list_hosts_with_port(gateway, header))).filter(|hosts| hosts.len() > 1)
     }
 
     pub(crate) fn is_behind_nat(&self, host: HostId) -> bool {

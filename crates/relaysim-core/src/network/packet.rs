@@ -69,6 +69,8 @@ pub(crate) struct PacketHeader {
     pub(super) traffic_class: u8,
     /// The TTL, or `u8::MAX` if that cannot expire.
     pub(super) hop_limit: u8,
+    /// Whether this is one host's copy of a packet without a NAT mapping. Only the host that gets the mapping receives it.
+    pub(super) is_candidate_copy: bool,
     /// It is ignored in a copy of the header.
     pub(super) storage: PayloadStorage,
 }
@@ -96,6 +98,7 @@ impl PacketHeader {
             mode: PacketMode::Unicast,
             traffic_class: 0,
             hop_limit: u8::MAX,
+            is_candidate_copy: false,
             storage: PayloadStorage::Inline,
         }
     }

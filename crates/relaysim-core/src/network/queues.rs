@@ -84,9 +84,7 @@ impl Network {
     ) -> bool {
         let packet = &mut entry.packet;
         let (queue, time_ns) = (self.queues.get_or_insert_queue(timeline, key, limit), packet.scheduled_ns);
-        // A packet that has waited for its mapping is older, and the queue no longer knows its backlog of that time.
-        let backlog_time_ns = time_ns.max(timeline.clock.now_ns().saturating_sub(timeline.clock.resolution_ns));
-        let mut is_accepted = queue.packets.has_capacity(size, backlog_time_ns);
+        let mut is_accepted = queue.packets.has_capacity(size, time_ns);
         // A host transmits a broadcast once for all of its copies.
         if packet.is_group() && matches!(key, QueueKey::Egress(_)) {
             match queue.latest_group_send {
@@ -101,7 +99,7 @@ impl Network {
             record_drop(timeline, packet, if is_link { DropReason::QueueFull } else { DropReason::HostQueueFull });
             return false;
         }
-        if packet.is_ecn_capable() && self.marks_congestion && queue.packets.is_congested(backlog_time_ns) {
+        if packet.is_ecn_capable() && self.marks_congestion && queue.packets.is_congested(time_ns) {
             packet.mark_congestion();
         }
         queue.packets.push_packet(entry, size, time_ns);

@@ -139,14 +139,20 @@ impl Network {
         let result = self.route_packet(timeline, &mut header, &packet);
         let packet = packet.with_header(header);
         match result {
-            Ok(()) if self.is_private_host_undecided(&header) => self.await_mapping(timeline, packet),
+            Ok(()) if let Some(hosts) = self.list_candidate_hosts(&header) => {
+                header.is_candidate_copy = true;
+                for host in hosts {
+                    self.redirect_packet(&mut header, host);
+                    self.transmit_to_host(timeline, packet.clone().with_header(header));
+                }
+            }
             Ok(()) => self.transmit_to_host(timeline, packet),
             Err(reason) => record_drop(timeline, &header, reason),
         }
     }
 
     /// Continues with a packet that has been routed.
-    pub(super) fn transmit_to_host(&mut self, timeline: &mut Timeline, packet: Packet) {
+    fn transmit_to_host(&mut self, timeline: &mut Timeline, packet: Packet) {
         let header = *packet;
         if [header.source_host, header.destination_host].iter().any(|&host| self.get_extensions(host).tracks_flows) {
             self.flows.record_packet(header.get_flow(), &packet);
@@ -185,6 +191,8 @@ impl Network {
         let (link, fault_index) = self.find_packet_link(&packet);
         let Some(limit) = link.bandwidth else { return self.propagate_packet(timeline, packet, added_delay_ns) };
         let size = match link.fragment_packet(&packet, &self.addresses) {
+            // A stream to a dead port must not fill the links of unrelated hosts.
+            Ok(_) if packet.is_candidate_copy => 0,
             Ok((_, size)) => size,
             Err(reason) => return record_drop(timeline, &packet, reason),
         };
@@ -272,6 +280,9 @@ impl Network {
             .and_then(|gateway| gateway.find_mapped_host(&header, arrival_ns))
             && host != header.destination_host
         {
+            if header.is_candidate_copy {
+                return record_drop(timeline, &header, DropReason::NoNatMapping);
+            }
             let elapsed_ns = self.get_latency_ns(&header);
             self.redirect_packet(&mut header, host);
             if let remaining_ns @ 1.. =
@@ -330,7 +341,9 @@ impl Network {
             && (self.find_host_gateway(header.source_host) != Some(gateway)
                 || self.nat.find_gateway(header.destination_address).is_some())
         {
-            header.decrement_hop_limit()?;
+            if self.find_host_gateway(header.source_host) != Some(gateway) {
+                header.decrement_hop_limit()?;
+            }
             self.nat.get_gateway_mut(gateway).translate_destination(&mut header, packet.get_tcp_flags(), now_ns)?;
         }
         let Some(limit) = self.find_host_bandwidth(host).filter(|_| !is_loopback) else {

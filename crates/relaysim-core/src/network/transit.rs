@@ -70,6 +70,7 @@ impl Network {
             mode: PacketMode::Unicast,
             traffic_class: 0,
             hop_limit: u8::MAX,
+            is_candidate_copy: false,
             storage: PayloadStorage::Inline,
         }
     }

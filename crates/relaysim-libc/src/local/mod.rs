@@ -2,6 +2,7 @@
 //!
 //! A host has one process, so every file here ends with the incarnation that opened it.
 
+mod charges;
 mod event_counter;
 mod netlink;
 mod pipe;
@@ -94,6 +95,9 @@ pub(crate) trait LocalFile: Any {
     fn receive_data(&self, _capacity: usize, _mode: ReceiveMode) -> Result<Message> {
         create_error(EINVAL)
     }
+
+    /// `size` is the value that `SO_SNDBUF` returns.
+    fn set_send_buffer_size(&self, _size: usize) {}
 
     /// Returns and clears `SO_ERROR`.
     fn take_error(&self) -> c_int {

@@ -17,6 +17,7 @@ impl PipeEnd {
     /// Returns the reading end and the writing end.
     pub(crate) fn create_pair() -> [Rc<Self>; 2] {
         let [reader, writer] = UnixSocket::create_pair(SOCK_STREAM);
+        writer.is_pipe.set(true);
         [(reader, true), (writer, false)].map(|(socket, is_reader)| Rc::new(Self { socket, is_reader }))
     }
 }

@@ -1,5 +1,6 @@
 //! Unix sockets. Data reaches the peer at once, and no fault affects it.
 
+use super::charges::Charges;
 use super::{BUFFER_SIZE, LocalFile, Message, Waiters, gather_bytes, get_tables};
 use crate::descriptor::combine_events;
 use crate::errors::create_error;
@@ -16,6 +17,9 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 const FAMILY: [u8; 2] = (AF_UNIX as sa_family_t).to_ne_bytes();
+const PIPE_SIZE: usize = 64 << 10;
+/// The length of the parts in which Linux queues a write to a stream.
+const MAX_PART_LENGTH: usize = 36_544;
 
 /// The bound sockets, by the number of their file or their abstract name.
 pub(super) type NameTable = RefCell<BTreeMap<Vec<u8>, Weak<UnixSocket>>>;
@@ -31,6 +35,11 @@ pub(crate) struct UnixSocket {
     received_bytes: RefCell<VecDeque<u8>>,
     /// The length and the source of each datagram in `received_bytes`.
     datagrams: RefCell<VecDeque<(usize, Vec<u8>)>>,
+    charges: RefCell<Charges>,
+    /// `None` for the default.
+    send_buffer_size: Cell<Option<usize>>,
+    /// Whether this is the writing end of a pipe, whose writes have no overhead.
+    pub(super) is_pipe: Cell<bool>,
     is_read_closed: Cell<bool>,
     is_write_closed: Cell<bool>,
     /// The peer has closed with unread data, and no receive has reported that.
@@ -119,8 +128,18 @@ impl UnixSocket {
         !self.received_bytes.borrow().is_empty() || !self.datagrams.borrow().is_empty()
     }
 
-    fn get_free_size(&self) -> usize {
-        BUFFER_SIZE.saturating_sub(self.received_bytes.borrow().len() + self.datagrams.borrow().len())
+    fn get_send_buffer_size(&self) -> usize {
+        self.send_buffer_size.get().unwrap_or(BUFFER_SIZE)
+    }
+
+    /// Returns how many bytes of a stream this socket can send to `receiver` now.
+    fn get_free_size(&self, receiver: &Self) -> usize {
+        // A short write to a pipe is atomic, and so is each part of a write to a stream.
+        if self.is_pipe.get() {
+            return PIPE_SIZE.saturating_sub(receiver.received_bytes.borrow().len()).next_multiple_of(PIPE_BUF);
+        }
+        let size = self.get_send_buffer_size();
+        size.saturating_sub(receiver.charges.borrow().total_size).next_multiple_of(MAX_PART_LENGTH.min(size / 2))
     }
 
     /// Fails with `EAGAIN`, and notifies this socket when `receiver` has room.
@@ -140,7 +159,10 @@ impl UnixSocket {
 impl Drop for UnixSocket {
     fn drop(&mut self) {
         if let Some(peer) = self.find_peer().filter(|_| self.socket_type != SOCK_DGRAM) {
-            peer.is_reset.set(self.has_queued_data());
+            peer.is_reset.update(|is_reset| is_reset || self.has_queued_data());
+        }
+        for socket in self.accept_queue.take() {
+            socket.find_peer().inspect(|peer| peer.is_reset.set(true));
         }
         _ = self.shut_down(Shutdown::Both);
     }
@@ -151,8 +173,9 @@ impl LocalFile for UnixSocket {
         let (is_read_closed, is_write_closed) = (self.is_read_closed.get(), self.is_write_closed.get());
         combine_events([
             (EPOLLIN, is_read_closed || self.has_queued_data() || !self.accept_queue.borrow().is_empty()),
-            (EPOLLOUT, is_write_closed || self.find_peer().is_some_and(|peer| peer.get_free_size() > 0)),
+            (EPOLLOUT, is_write_closed || self.find_peer().is_some_and(|peer| self.get_free_size(&peer) > 0)),
             (EPOLLOUT, self.socket_type == SOCK_DGRAM && self.find_peer().is_none()),
+            (EPOLLERR, self.is_reset.get()),
             (EPOLLRDHUP, is_read_closed),
             (EPOLLHUP, is_read_closed && is_write_closed),
         ])
@@ -176,17 +199,18 @@ impl LocalFile for UnixSocket {
         if receiver.connection.borrow().as_ref().is_some_and(|(peer, _)| !peer.ptr_eq(&self.self_reference)) {
             return create_error(EPERM);
         }
-        let payload = match receiver.get_free_size() {
+        let payload = match self.get_free_size(&receiver) {
             _ if receiver.is_read_closed.get() => return create_error(EPIPE),
             0 => return self.wait_for_room(&receiver),
-            // A short write to a pipe is atomic.
-            free_size if self.socket_type == SOCK_STREAM => gather_bytes(buffers, free_size.max(PIPE_BUF)),
-            _ => gather_bytes(buffers, BUFFER_SIZE + 1),
+            free_size if self.socket_type == SOCK_STREAM => gather_bytes(buffers, free_size),
+            _ => gather_bytes(buffers, self.get_send_buffer_size() + 1),
         };
-        if payload.len() > BUFFER_SIZE {
+        if self.socket_type == SOCK_STREAM {
+            payload.chunks(MAX_PART_LENGTH).for_each(|part| receiver.charges.borrow_mut().add_write(part.len()));
+        } else if payload.len() > self.get_send_buffer_size() {
             return create_error(EMSGSIZE);
-        }
-        if self.socket_type != SOCK_STREAM {
+        } else {
+            receiver.charges.borrow_mut().add_write(payload.len());
             receiver.datagrams.borrow_mut().push_back((payload.len(), self.get_name()?));
         }
         receiver.received_bytes.borrow_mut().extend(&payload);
@@ -198,21 +222,28 @@ impl LocalFile for UnixSocket {
         if self.socket_type != SOCK_DGRAM && self.connection.borrow().is_none() {
             return create_error(EINVAL);
         }
+        if (self.socket_type == SOCK_SEQPACKET || !self.has_queued_data()) && self.is_reset.take() {
+            return create_error(ECONNRESET);
+        }
         if !self.has_queued_data() {
-            if self.is_reset.take() {
-                return create_error(ECONNRESET);
-            }
-            return if self.is_read_closed.get() { Ok(Message::default()) } else { create_error(EAGAIN) };
+            let is_at_end = self.is_read_closed.get() && self.socket_type != SOCK_DGRAM;
+            return if is_at_end { Ok(Message::default()) } else { create_error(EAGAIN) };
         }
         let (length, source) = self.datagrams.borrow().front().cloned().unwrap_or((capacity, Vec::new()));
         let payload = Vec::from_iter(self.received_bytes.borrow().iter().take(length).copied());
         if matches!(mode, ReceiveMode::Consume) {
             self.datagrams.borrow_mut().pop_front();
             self.received_bytes.borrow_mut().drain(..payload.len());
+            self.charges.borrow_mut().record_read(payload.len());
             self.blocked_senders.wake_all();
             self.find_peer().inspect(|peer| peer.writers.wake_all());
         }
         Ok(Message { payload, source })
+    }
+
+    fn set_send_buffer_size(&self, size: usize) {
+        self.send_buffer_size.set(Some(size));
+        self.writers.wake_all();
     }
 
     fn take_error(&self) -> c_int {

@@ -24,7 +24,61 @@ fn is_ready(descriptor: &impl AsRawFd, events: i16, timeout_ms: i32) -> bool {
     unsafe { libc::poll(&mut libc::pollfd { fd: descriptor.as_raw_fd(), events, revents: 0 }, 1, timeout_ms) == 1 }
 }
 
+/// Returns the number of writes of `length` bytes that a non-blocking `writer` accepts.
+fn count_writes(mut writer: impl Write, length: usize) -> usize {
+    std::iter::from_fn(|| writer.write(&vec![0; length]).ok()).count()
+}
+
 test_main_in_shadow_build! {
+    fn each_write_to_a_unix_socket_has_an_overhead() {
+        for socket_type in [socket2::Type::STREAM, socket2::Type::DGRAM] {
+            for (buffer_size, length, expected) in [(106_496, 16, 200..300), (106_496, 1000, 80..100), (4096, 16, 8..12)] {
+                let (socket, mut peer) = socket2::Socket::pair(socket2::Domain::UNIX, socket_type, None).unwrap();
+                socket.set_nonblocking(true).and(socket.set_send_buffer_size(buffer_size)).unwrap();
+                assert_eq!(socket.send_buffer_size().unwrap(), 2 * buffer_size);
+                for _ in 0..2 {
+                    let count = count_writes(&socket, length);
+                    assert!(expected.contains(&count), "{count} writes of {length} bytes");
+                    peer.read_exact(&mut vec![0; count * length]).unwrap();
+                }
+            }
+        }
+    }
+
+    fn pipe_holds_64_kib() {
+        let (writer, _reader) = mio::unix::pipe::new().unwrap();
+        assert_eq!(count_writes(writer, 1024), 64);
+    }
+
+    fn unaccepted_unix_connection_is_reset() {
+        use std::os::linux::net::SocketAddrExt;
+        let address = std::os::unix::net::SocketAddr::from_abstract_name(format!("unaccepted-{}", std::process::id())).unwrap();
+        let listener = std::os::unix::net::UnixListener::bind_addr(&address).unwrap();
+        let mut stream = UnixStream::connect_addr(&address).unwrap();
+        drop(listener);
+        let (mut poll, mut events) = (register_reader(&stream), mio::Events::with_capacity(1));
+        poll.poll(&mut events, None).unwrap();
+        assert!(events.iter().any(|event| event.is_error()));
+        assert_eq!(stream.read(&mut [0]).unwrap_err().raw_os_error(), Some(libc::ECONNRESET));
+    }
+
+    fn reset_precedes_the_queued_packets() {
+        let (mut socket, mut peer) = socket2::Socket::pair(socket2::Domain::UNIX, libc::SOCK_SEQPACKET.into(), None).unwrap();
+        socket.write_all(b"x").and(peer.write_all(b"x")).unwrap();
+        drop(peer);
+        assert!(is_ready(&socket, 0, 60_000));
+        assert_eq!(socket.read(&mut [0]).unwrap_err().raw_os_error(), Some(libc::ECONNRESET));
+        assert_eq!(socket.read(&mut [0]).unwrap(), 1);
+    }
+
+    fn shutdown_ends_only_a_blocking_datagram_read() {
+        let (socket, _peer) = UnixDatagram::pair().unwrap();
+        socket.shutdown(std::net::Shutdown::Read).unwrap();
+        assert_eq!(socket.recv(&mut [0]).unwrap(), 0);
+        socket.set_nonblocking(true).unwrap();
+        assert_eq!(socket.recv(&mut [0]).unwrap_err().raw_os_error(), Some(libc::EAGAIN));
+    }
+
     fn read_by_the_peer_is_no_read_event() {
         let (mut stream, mut peer) = UnixStream::pair().unwrap();
         let mut poll = register_reader(&stream);

@@ -154,3 +154,37 @@ fn datagram_in_flight_has_the_loss_of_the_host_that_gets_its_mapping() {
         assert_eq!(measure_transit_to_second_host([sibling_link, create_link()]), Some(ms(10)));
     }
 }
+
+/// Datagram n leaves at 100 + n ms and takes 50 ms. The mapping appears at 120 ms.
+#[test]
+fn datagrams_that_precede_their_mapping_keep_their_order_and_faults() {
+    let link = Link::new().latency(ms(50)..=ms(50));
+    for link in [link.bandwidth(10_000_000, 64_000), link.jitter(ms(5))] {
+        assert_seeds_pass(|sim| {
+            sim.set_link("*", "*", link);
+            add_reflector(sim, "viewer-0");
+            let public_ip = sim.add_nat("viewer-*", Nat::new(NatType::PortRestricted).preserve_ports(true));
+            sim.schedule_fault(ms(50), Fault::partition("peer", "viewer-1", ms(60)));
+            sim.schedule_fault(ms(145), Fault::loss("peer", 1.0, secs(1)));
+            sim.add_client("peer", async move {
+                let (start, socket) = (Instant::now(), UdpSocket::bind("0.0.0.0:7000").await?);
+                for index in (0..5).chain(12..40) {
+                    tokio::time::sleep_until(start + ms(100 + u64::from(index))).await;
+                    socket.send_to(&[index; 1200], (public_ip, 7000)).await?;
+                }
+                OK
+            });
+            sim.add_client("viewer-1", async {
+                let (socket, mut buffer) = (UdpSocket::bind("0.0.0.0:7000").await?, [0]);
+                sleep(ms(120)).await;
+                socket.send_to(&[0], "peer:7000").await?;
+                for index in 12..40 {
+                    timeout(secs(1), socket.recv(&mut buffer)).await??;
+                    assert_eq!(buffer, [index]);
+                }
+                assert!(timeout(secs(1), socket.recv(&mut buffer)).await.is_err());
+                OK
+            });
+        });
+    }
+}

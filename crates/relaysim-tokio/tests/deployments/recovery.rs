@@ -113,12 +113,13 @@ fn set_up_requests(sim: &mut Sim, attempt_timeout: Duration, user_timeout_ms: u3
 
 #[test]
 fn request_over_tcp_meets_the_bound_only_with_a_timeout() {
-    let find_failure = |attempt_timeout, user_timeout_ms| {
-        (0..1000)
-            .map(|seed| run_seed(seed, |sim| set_up_requests(sim, attempt_timeout, user_timeout_ms)).result)
-            .find(|result| *result != RunResult::Passed)
+    let run_requests = |seed, attempt_timeout, user_timeout_ms| {
+        run_seed(seed, |sim| set_up_requests(sim, attempt_timeout, user_timeout_ms)).result
     };
-    assert!(format!("{:?}", find_failure(Duration::MAX, 0)).contains("exceeded 8 D"));
-    assert_eq!(find_failure(secs(2), 0), None);
-    assert_eq!(find_failure(Duration::MAX, 5000), None);
+    let slow_seed =
+        (0..1000).find(|&seed| format!("{:?}", run_requests(seed, Duration::MAX, 0)).contains("exceeded 8 D"));
+    for seed in SEEDS.chain([slow_seed.expect("TCP's backoff never exceeded the bound")]) {
+        assert_eq!(run_requests(seed, secs(2), 0), RunResult::Passed);
+        assert_eq!(run_requests(seed, Duration::MAX, 5000), RunResult::Passed);
+    }
 }

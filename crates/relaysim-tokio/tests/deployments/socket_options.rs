@@ -176,3 +176,41 @@ fn host_can_die_while_it_lingers() {
         });
     }
 }
+
+#[test]
+fn learned_mtu_is_independent_of_later_links() {
+    assert_seeds_pass(|sim| {
+        add_reflector(sim, "server");
+        sim.schedule_fault(secs(0), Fault::link("client", "server", create_link().mtu(1400), secs(1)));
+        sim.schedule_fault(secs(1), Fault::link("client", "server", create_link().mtu(1280).drop_fragments(), secs(1)));
+        let address = SocketAddr::new(sim.get_host_address("server"), 7000);
+        sim.add_client("client", async move {
+            let socket = relaysim_core::net::UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0).into())?;
+            socket.set_option(SocketOption::DontFragment, 1).and(socket.connect(address))?;
+            sleep(ms(500)).await;
+            socket.try_send(&[0; 1373], None)?;
+            for _ in 0..2 {
+                sleep(secs(1)).await;
+                assert_eq!(socket.get_path_mtu()?, 1400);
+                assert_eq!([1372, 1373].map(|length| socket.try_send(&vec![0; length], None).is_ok()), [true, false]);
+            }
+            OK
+        });
+    });
+}
+
+#[test]
+fn hairpin_is_one_hop() {
+    assert_passes_on_default_link(|sim| {
+        add_reflector(sim, "server");
+        sim.add_nat("viewer", Nat::new(NatType::FullCone));
+        sim.add_client("viewer", async {
+            let (socket, mut buffer) = (UdpSocket::bind("0.0.0.0:0").await?, [0; 100]);
+            socket.set_ttl(2)?;
+            socket.send_to(&[0], "server:7000").await?;
+            let length = socket.recv(&mut buffer).await?;
+            socket.send_to(&[0], Reply::parse(&buffer[..length]).source).await?;
+            timeout(secs(1), socket.recv(&mut buffer)).await?.map(drop)
+        });
+    });
+}

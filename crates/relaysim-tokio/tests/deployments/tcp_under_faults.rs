@@ -160,3 +160,28 @@ fn old_syn_does_not_spoil_a_simultaneous_open() {
         });
     });
 }
+
+/// Returns the number of seeds in which a client connects to a listener that it has spawned, and has not waited for.
+fn count_early_connections(yield_count: usize) -> usize {
+    let connect = move || async move {
+        tokio::spawn(run_echo_server());
+        for _ in 0..yield_count {
+            tokio::task::yield_now().await;
+        }
+        TcpStream::connect((Ipv4Addr::LOCALHOST, 7000)).await.map(drop)
+    };
+    SEEDS
+        .filter(|&seed| run_seed(seed, |sim| _ = sim.add_client("client", connect())).result == RunResult::Passed)
+        .count()
+}
+
+#[test]
+fn loopback_connect_finds_a_listener_that_was_spawned_before_a_yield() {
+    assert_eq!(count_early_connections(1), SEEDS.count());
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG late-loopback-listener:")]
+fn loopback_connect_can_be_refused_before_the_listener_is_bound() {
+    assert!(count_early_connections(0) < SEEDS.count(), "KNOWN BUG late-loopback-listener: every seed connected");
+}

@@ -113,7 +113,7 @@ pub(super) struct UdpTable {
     options: FxHashMap<SocketId, FxHashMap<SocketOption, u32>>,
     memberships: group::Memberships,
     icmp_limits: icmp::RateLimits,
-    mtu_discoveries: path_mtu::DiscoveryTimes,
+    mtu_discoveries: path_mtu::Discoveries,
     /// The sender of the datagram that is being transmitted, until its send buffer has been charged.
     pub(super) sending_socket: Option<SocketId>,
     offload_policy: offload::OffloadPolicy,

@@ -80,6 +80,11 @@ impl SocketOption {
         )
     }
 
+    /// Returns the size that results from setting `SO_SNDBUF` to `value`, on any kind of socket.
+    pub fn convert_send_buffer_size(value: u32) -> u32 {
+        Self::SendBufferSize.convert_value(value).expect("every size is valid")
+    }
+
     /// Returns what the kernel stores for `value`, which it reads as signed.
     pub(in crate::network) fn convert_value(self, value: u32) -> Result<u32, Errno> {
         let buffer_size = value.min(MAX_REQUESTED_BUFFER_SIZE) * 2;

@@ -15,8 +15,8 @@ const ETHERNET_MTU: u16 = 1500;
 /// `net.ipv4.route.mtu_expires`.
 const DISCOVERY_LIFETIME_NS: u64 = 600_000_000_000;
 
-/// For each host and destination, when the latest "packet too big" error arrives.
-pub(super) type DiscoveryTimes = FxHashMap<(HostId, AddressId), u64>;
+/// For each host and destination, when the latest "packet too big" error arrives, and its MTU.
+pub(super) type Discoveries = FxHashMap<(HostId, AddressId), (u64, u16)>;
 
 impl Network {
     /// Fails if the sender knows that a datagram of `length` bytes does not fit `route`.
@@ -34,31 +34,34 @@ impl Network {
         if self.udp.socket(socket).ignores_path_mtu && size <= u32::from(ETHERNET_MTU) {
             return Ok(());
         }
-        self.discover_path_mtu(now_ns, route, size)
+        self.discover_path_mtu(now_ns, route, size, self.udp.socket(socket).ignores_path_mtu)
     }
 
     #[inline(never)]
-    fn discover_path_mtu(&mut self, now_ns: u64, route: Route, size: u32) -> Result<(), Errno> {
+    fn discover_path_mtu(&mut self, now_ns: u64, route: Route, size: u32, is_probe: bool) -> Result<(), Errno> {
+        if !is_probe && self.find_learned_mtu(now_ns, route).is_some_and(|mtu| size > u32::from(mtu)) {
+            return Err(Errno::MessageTooLong);
+        }
         let Some(header) = self.create_routed_header(Protocol::Udp, route, now_ns) else { return Ok(()) };
         let link = self.find_packet_link(&header).0;
-        if link.mtu.is_none_or(|mtu| size <= u32::from(mtu)) {
-            return Ok(());
-        }
-        let discovery_ns = self.find_discovery_time(now_ns, route);
-        if size > u32::from(ETHERNET_MTU) || discovery_ns.is_some_and(|time_ns| time_ns <= now_ns) {
+        let Some(mtu) = link.mtu.filter(|&mtu| size > u32::from(mtu)) else { return Ok(()) };
+        if size > u32::from(ETHERNET_MTU) {
             return Err(Errno::MessageTooLong);
         }
         // A path that drops fragments also drops the error.
-        if discovery_ns.is_none() && !link.drops_fragments {
-            let time_ns = now_ns + self.get_latency_ns(&header);
-            self.udp.mtu_discoveries.insert((route.source_host, route.destination.address), time_ns);
+        if !link.drops_fragments {
+            let arrival_ns = now_ns + self.get_latency_ns(&header);
+            let discovery = self.udp.mtu_discoveries.entry((route.source_host, route.destination.address)).or_default();
+            if discovery.0 <= now_ns {
+                *discovery = (arrival_ns, mtu);
+            }
         }
         Ok(())
     }
 
-    fn find_discovery_time(&self, now_ns: u64, route: Route) -> Option<u64> {
-        let time_ns = *self.udp.mtu_discoveries.get(&(route.source_host, route.destination.address))?;
-        (now_ns < time_ns + DISCOVERY_LIFETIME_NS).then_some(time_ns)
+    fn find_learned_mtu(&self, now_ns: u64, route: Route) -> Option<u16> {
+        let &(arrival_ns, mtu) = self.udp.mtu_discoveries.get(&(route.source_host, route.destination.address))?;
+        (arrival_ns..arrival_ns + DISCOVERY_LIFETIME_NS).contains(&now_ns).then_some(mtu)
     }
 
     /// `IP_MTU`.
@@ -69,7 +72,6 @@ impl Network {
         }
         let header = self.create_routed_header(Protocol::Udp, route, now_ns);
         let mtu = header.and_then(|header| self.find_packet_link(&header).0.mtu).unwrap_or(ETHERNET_MTU);
-        let is_discovered = self.find_discovery_time(now_ns, route).is_some_and(|time_ns| time_ns <= now_ns);
-        Ok(if is_discovered { mtu } else { mtu.max(ETHERNET_MTU) })
+        Ok(self.find_learned_mtu(now_ns, route).unwrap_or(mtu.max(ETHERNET_MTU)))
     }
 }

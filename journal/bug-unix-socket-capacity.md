@@ -1,0 +1,14 @@
+# Unix sockets and pipes held far more than Linux's
+
+Found by an independent comparison with Linux. A stream took 13,312 writes of 16 bytes instead of 278, so a client that sent 2,000
+requests before it read a reply passed, and deadlocks on Linux. A pipe held 208 KiB instead of 64, and `SO_SNDBUF` had no effect.
+
+**Cause.** One constant limited the queued bytes of all of them.
+
+**Fix.** Each write is charged as Linux charges it, against the sender's `SO_SNDBUF`. `max_dgram_qlen` is not modelled: it is 10 in
+the kernel and 512 under systemd, and the buffer's limit lies between them.
+
+The same comparison found four details of resets and shutdowns: no `POLLERR`, no reset for a connection that was never accepted,
+a reset after instead of before the queued packets of `SOCK_SEQPACKET`, and 0 from a non-blocking datagram read after `shutdown`.
+
+**Cost.** 16 bytes per unread write. **Tests:** `conformance/std_descriptors.rs`, which also runs on Linux.
