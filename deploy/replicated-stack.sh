@@ -182,11 +182,11 @@ call_local_patroni() {
     call_patroni_at "$(format_bind_address $PATRONI_OFFSET)" "$@"
 }
 
-# Prints the result of query $2 on the PostgreSQL at address $1.
+# Prints the result of query $2 on the PostgreSQL at address $1. With TLS, libpq fails if it cannot enter HOME.
 run_query() {
     local parameters="sslmode=verify-ca&sslrootcert=$tls_directory/ca.pem"
     [[ $patroni_scheme == https ]] || parameters=sslmode=prefer
-    PGPASSWORD=$password PGCONNECT_TIMEOUT=3 timeout 5 psql --no-psqlrc --no-align --tuples-only \
+    HOME=$tls_directory PGPASSWORD=$password PGCONNECT_TIMEOUT=3 timeout 5 psql --no-psqlrc --no-align --tuples-only \
         "postgres://relaysim@$1/postgres?$parameters" --command "$2"
 }
 
@@ -785,7 +785,7 @@ run_member() {
 declare_member_lost() {
     check_index
     create_temporary_credentials etcdctl jq
-    find_quorum && read_cluster_state ||
+    { find_quorum && read_cluster_state; } ||
         exit_with_error 'no quorum of etcd accepts the password; start a majority of the members, with empty disks if necessary'
     ! call_patroni "$index" patroni >/dev/null || exit_with_error "member-$index is running"
     [[ $etcd_scheme == http ]] || call_etcd put "$UPGRADE_PREFIX/member-$index" '' >/dev/null
@@ -847,7 +847,7 @@ while (($# > 0)); do
         --data-directory) data_directory=${2%/} ;;
         --bind-address) bind_address=$2 ;;
         # Patroni runs in another directory.
-        --program-path) PATH=$(tr : '\n' <<<"$2" | sed /^$/d | xargs -r --delimiter '\n' realpath -ms -- | tr '\n' :)$PATH ;;
+        --program-path) PATH=$(tr : '\n' <<<"$2" | sed '/^$/d' | xargs -r --delimiter '\n' realpath -ms -- | tr '\n' :)$PATH ;;
         --user) user=$2 ;;
         *) exit_with_error "unknown option $1" ;;
     esac

@@ -170,9 +170,7 @@ fn count_early_connections(yield_count: usize) -> usize {
         }
         TcpStream::connect((Ipv4Addr::LOCALHOST, 7000)).await.map(drop)
     };
-    SEEDS
-        .filter(|&seed| run_seed(seed, |sim| _ = sim.add_client("client", connect())).result == RunResult::Passed)
-        .count()
+    SEEDS.filter(|&seed| run_seed(seed, |sim| sim.add_client("client", connect())).result == RunResult::Passed).count()
 }
 
 #[test]
