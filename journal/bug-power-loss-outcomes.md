@@ -29,7 +29,9 @@ These three were recorded limits of the first fix.
 
 Independent entries had been rejected because they can duplicate a directory or make a cycle. A rename is one change, and depends
 on the links of its destination's ancestors. The latest surviving move of a cycle would thus have had that cycle when it was made.
-Old changes are merged only if every possible sync stores all or none of them.
+Old changes are merged only if every possible sync stores all or none of them. The first version decided that with a set per change.
+An independent test found that 400,000 renames into 4,096 directories then ended as a `hang`. The set is now a mask of 128 bits, which is exact
+for about 40 directories and merges more beyond that.
 
 A sync of a new directory also stores its creation. POSIX does not promise that, but `create_dir_all` without a sync of the parent is
 in `examples/deployed-relay` too, and is safe on the journaling file systems. The creation is a change of its own, or such a sync would

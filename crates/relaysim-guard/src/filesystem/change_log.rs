@@ -9,8 +9,6 @@ use std::rc::Rc;
 
 /// Older changes can be merged.
 pub(super) const MAX_SEPARATE_CHANGE_COUNT: usize = 4096;
-/// Bounds the cost of merging with many directories.
-const MAX_ROOT_COUNT: usize = 512;
 
 /// Increases with time. An ID that the log lacks imposes no order.
 type ChangeId = usize;
@@ -38,6 +36,9 @@ struct Change {
 impl Change {
     /// Keeps only the net effect on each entry, which frees the files that were created and removed.
     fn combine_updates(&mut self) {
+        if self.updates.len() < 2 {
+            return;
+        }
         let mut updates = BTreeMap::<_, Update>::new();
         for mut update in self.updates.drain(..) {
             let key = get_key(&update.previous_entry);
@@ -47,6 +48,7 @@ impl Change {
         let has_effect =
             |update: &Update| update.previous_entry.inode.as_ref().map(|inode| inode.number) != update.inode_number;
         self.updates = updates.into_values().filter(has_effect).collect();
+        self.updates.shrink_to_fit();
     }
 }
 
@@ -134,28 +136,28 @@ impl ChangeLog {
         let indexes = self.get_directory_indexes();
         let indexed_ids = BTreeSet::from_iter(indexes.iter().flat_map(|index| index.values().copied()));
         let mut dependents = BTreeMap::<ChangeId, BTreeSet<ChangeId>>::new();
-        // Each change has the nearest indexed changes that depend on it. A sync starts at one of those.
-        let mut merged_changes = BTreeMap::<ChangeId, (Change, BTreeSet<ChangeId>)>::new();
-        let mut target_ids = BTreeMap::new();
+        // A sync starts at an indexed change. Each change has a mask of those that depend on it. They share its bits,
+        // because exact sets take quadratic time with many directories.
+        let mut merged_changes = BTreeMap::<ChangeId, (Change, u128)>::new();
+        let (mut target_ids, mut next_bit) = (BTreeMap::new(), 1_u128);
         for (id, change) in std::mem::take(&mut self.changes).into_iter().rev() {
             let dependent_ids = dependents.remove(&id).unwrap_or_default();
-            let roots = dependent_ids.iter().flat_map(|id| &merged_changes[id].1);
-            let target_id = dependent_ids.first().copied().filter(|first_id| {
-                let has_equal_roots = || roots.clone().all(|root| merged_changes[first_id].1.contains(root));
-                *first_id < end_id && !indexed_ids.contains(&id) && (dependent_ids.len() == 1 || has_equal_roots())
-            });
-            if target_id.is_none() {
-                let roots = BTreeSet::from_iter(roots.copied());
-                let is_root = indexed_ids.contains(&id) || roots.len() > MAX_ROOT_COUNT;
-                merged_changes.insert(id, (Change::default(), if is_root { [id].into() } else { roots }));
-            }
-            let target_id = *target_ids.entry(id).or_insert(target_id.unwrap_or(id));
+            let mut mask = dependent_ids.iter().fold(0, |mask, id| mask | merged_changes[id].1);
+            let target_id = match dependent_ids.first() {
+                _ if indexed_ids.contains(&id) => {
+                    (mask, next_bit) = (mask | next_bit, next_bit.rotate_left(1));
+                    id
+                }
+                Some(&first_id) if first_id < end_id && merged_changes[&first_id].1 == mask => first_id,
+                _ => id,
+            };
+            target_ids.insert(id, target_id);
             change.dependencies.iter().for_each(|&id| _ = dependents.entry(id).or_default().insert(target_id));
-            let (target, _) = merged_changes.entry(target_id).or_default();
+            let (target, _) = merged_changes.entry(target_id).or_insert((Change::default(), mask));
             target.updates.extend(change.updates);
             target.dependencies.extend(change.dependencies);
         }
-        let mut update_count = 0;
+        let mut update_count = 0_usize;
         self.removals.clear();
         for (id, (mut change, _)) in merged_changes {
             change.combine_updates();
@@ -167,7 +169,8 @@ impl ChangeLog {
         for index in [&mut self.latest_changes, &mut self.creations, &mut self.renames] {
             index.retain(|_, id| self.changes.contains_key(id));
         }
-        self.next_merge_id = self.next_id + update_count.max(MAX_SEPARATE_CHANGE_COUNT) / 2;
+        self.next_merge_id =
+            self.next_id + update_count.saturating_sub(MAX_SEPARATE_CHANGE_COUNT).max(MAX_SEPARATE_CHANGE_COUNT / 2);
     }
 
     /// Syncs the entries of `directory` and, as ext4, XFS and Btrfs do, the creation of it and of its ancestors.

@@ -329,18 +329,18 @@ mod tests {
     #[test]
     fn files_that_pass_through_unsynced_directories_are_freed() {
         let mut tree = Tree::new();
-        let paths = Vec::from_iter((0..9).map(|index| format!("{index}/job")));
+        let paths = Vec::from_iter((0..1002).map(|index| format!("{index}/job")));
         paths.iter().for_each(|path| _ = tree.install_file(format!("{path}.lock").as_bytes(), b"").unwrap());
-        for index in 0..3 * MAX_SEPARATE_CHANGE_COUNT {
+        for index in 0..4 * MAX_SEPARATE_CHANGE_COUNT {
             let file = tree.create_inode(InodeKind::File(Default::default()));
-            let route = [0, 1 + index % 7, 8].map(|index| &paths[index]);
+            let route = [0, 1 + index % 1000, 1001].map(|index| &paths[index]);
             tree.add_link(find_entry(&tree, route[0]), file).unwrap();
             route
                 .windows(2)
                 .for_each(|pair| tree.rename_link(find_entry(&tree, pair[0]), find_entry(&tree, pair[1])).unwrap());
             tree.remove_link(find_entry(&tree, route[2]), false).unwrap();
         }
-        assert!(tree.list_inodes().len() < MAX_SEPARATE_CHANGE_COUNT);
+        assert!(tree.list_inodes().len() < 2 * MAX_SEPARATE_CHANGE_COUNT);
     }
 
     #[test]
