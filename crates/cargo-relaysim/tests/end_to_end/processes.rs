@@ -123,3 +123,21 @@ fn dropped_runtime_drops_the_thread_locals_of_its_workers() {
         "the value is alive",
     );
 }
+
+#[test]
+#[should_panic(expected = "KNOWN BUG killed-receiver:")]
+fn killed_receiver_takes_no_message() {
+    check_known_bug("killed-receiver", "killed_receiver_takes_no_message", "no reply");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG killed-lock-holder:")]
+fn killed_thread_releases_a_lock_of_tokio() {
+    check_known_bug("killed-lock-holder", "killed_thread_releases_a_lock_of_tokio", "the lock is held");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG thread-of-the-main-future:")]
+fn main_future_keeps_its_thread() {
+    check_known_bug("thread-of-the-main-future", "main_future_keeps_its_thread", "the thread has changed");
+}

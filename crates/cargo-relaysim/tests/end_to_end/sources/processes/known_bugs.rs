@@ -106,3 +106,35 @@ fn dropped_runtime_drops_the_thread_locals_of_its_workers(sim: &mut Sim) {
         assert!(reference.upgrade().is_none(), "the value is alive");
     });
 }
+
+#[relaysim::test]
+fn killed_receiver_takes_no_message(sim: &mut Sim) {
+    let (sender, receiver) = std::sync::mpsc::channel::<std::sync::mpsc::Sender<()>>();
+    sim.add_process("server", move || receiver.recv().map(|reply| _ = reply.send(())));
+    sim.schedule_fault(SECOND, relaysim::Fault::restart("server", SECOND));
+    add_checking_client(sim, move || {
+        let (reply_sender, reply_receiver) = std::sync::mpsc::channel();
+        sender.send(reply_sender).unwrap();
+        reply_receiver.recv_timeout(SECOND).expect("no reply");
+    });
+}
+
+#[relaysim::test]
+fn killed_thread_releases_a_lock_of_tokio(sim: &mut Sim) {
+    let lock = std::sync::Arc::new(tokio::sync::Mutex::new(()));
+    let server_lock = lock.clone();
+    crate::add_server(sim, move || drop((server_lock.blocking_lock(), std::thread::sleep(2 * SECOND))));
+    sim.schedule_fault(SECOND, relaysim::Fault::restart("server", SECOND));
+    add_checking_client(sim, move || assert!(lock.try_lock().is_ok(), "the lock is held"));
+}
+
+#[relaysim::test]
+fn main_future_keeps_its_thread(sim: &mut Sim) {
+    sim.virtualize_std();
+    sim.add_client("client", async {
+        let id = std::thread::current().id();
+        tokio::spawn(async { std::thread::sleep(2 * SECOND) });
+        tokio::time::sleep(SECOND).await;
+        (std::thread::current().id() == id).then_some(()).ok_or("the thread has changed")
+    });
+}
