@@ -40,7 +40,7 @@ would use up the address space.
 
 ## Cost
 
-Real memory grows with what dead processes leak, and `memory_limit_mib` does not bound it. Peak resident memory for 500 restarts, in quick builds:
+Real memory grew with what dead processes leaked, and `memory_limit_mib` did not bound it. Peak resident memory for 500 restarts, in quick builds:
 
 | Workload | Before | After |
 | --- | --- | --- |
@@ -51,7 +51,20 @@ Real memory grows with what dead processes leak, and `memory_limit_mib` does not
 Each allocation and deallocation tests one flag. Once the heap exceeds the limit, they are out of line and new memory has no huge
 pages, which would keep reserved capacity resident. That time was not measured.
 
+## Swap files
+
+That growth was itself a regression, on a farm of small machines. When a process starts and memory has grown by 64 MiB, the guard now
+writes each 2 MiB of heap that is three quarters dead, and each dead writable mapping, to an unlinked file, and maps that file
+privately in its place. Every byte keeps its address and value, so the estimate of what is dead needs no proof, and an access needs no
+handler and no second run. A file is never written twice, so snapshots can share it. A shared mapping would have let forks see each
+other's writes, and compression does nothing for media. A full disk only leaves the pages resident.
+
+It costs disk space and the time to write it, and the prefetcher no longer scans such a heap. The owner table and the frames of dead
+threads stay resident.
+
 ## Tests
+
+`leaks_of_dead_incarnations_leave_real_memory` took 797 to 908 MiB without swap files, and must stay below 390.
 
 In `harness/memory.rs`:
 

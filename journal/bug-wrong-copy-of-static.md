@@ -71,6 +71,12 @@ Found by an independent test of restarts: `explain --log info` passed 4 of 4 lon
 argument's read lengthened the page's lease, which used up the budget sooner. A log statement now leaves every lease, page state and
 count of switches as it found them, also if it calls `with_host`. The test replays `busy_client_reads_a_static_that_hosts_log` with logs.
 
+## Repeated checks reached markers
+
+Found by the same test. The calls that only compare an invariant's results also recorded its values and reached its markers, so a rate
+had a false minimum of 0. They are now ignored, as are the values that a dead process's destructor records. The test is
+`invariant_reports_repeated_checks`.
+
 ## What remains
 
 - A client's read of a `LazyLock` initializes its copy. That looks like any client's use of a lazy constant, such as a regex.

@@ -29,6 +29,7 @@ const PREREQUISITES: &[(&str, &str)] = &[
     // The version must equal the LLVM version of rustc.
     ("llvm-profdata-22", "llvm-22"),
     ("tshark", "tshark"),
+    ("time", "time"),
     ("valgrind", "valgrind"),
     ("qemu-x86_64", "qemu-user"),
 ];

@@ -45,7 +45,7 @@ const EXPECTED_FAILURES: &[(&str, &str, &str)] = &[
     ("checks::invariant_modifies_a_thread_local", "shared_static", "own copy of statics::REQUEST_COUNT"),
     ("checks::invariant_reads_a_thread_local_buffer_that_hosts_empty_again", "shared_static", "statics::BUFFER"),
     ("checks::invariant_reads_a_thread_local_buffer_of_a_dead_process", "shared_static", "statics::BUFFER"),
-    ("checks::busy_client_reads_a_static_that_hosts_log", "shared_static", "own copy of statics::NEXT_ID"),
+    ("checks::busy_client_reads_a_static_that_hosts_log", "shared_static", "own copy of statics::HISTOGRAM"),
     ("checks::client_reads_under_a_mutex", "shared_static", "own copy of statics::LOCKED_COUNT"),
     ("checks::client_reads_under_a_read_lock", "shared_static", "own copy of statics::ERROR_CODES"),
     ("checks::invariant_reads_after_with_host", "shared_static", "own copy of statics::NEXT_ID"),
@@ -94,6 +94,10 @@ fn check_verdicts(output: CommandOutput) -> BTreeSet<String> {
     let bundle = relaysim_runner::read_bundle(verdict["bundle"].as_str().unwrap().as_ref()).unwrap();
     let notes = &bundle.summary.get_failure().unwrap().notes;
     assert!(notes.concat().contains("its own copy of statics::NEXT_ID"), "{notes:?}");
+
+    let verdict =
+        verdicts.iter().find(|verdict| verdict["test"] == "checks::invariant_reports_repeated_checks").unwrap();
+    assert!(!verdict.to_string().contains("repeated check"), "{verdict}");
 
     // The argument of a log statement reads the static first.
     for test in ["checks::client_reads_a_static", "checks::busy_client_reads_a_static_that_hosts_log"] {

@@ -1,8 +1,9 @@
 //! The memory of dead incarnations. Each scenario has a memory limit of 32 MiB.
 
 use crate::fixture::{EXECUTABLE, create_request_with, execute_request};
-use relaysim_format::{EventWindow, FailureKind, RunRequest, RunResult};
+use relaysim_format::{EventWindow, FailureKind, RunRequest, RunResult, protocol};
 use relaysim_runner::Cancellation;
+use std::process::{Command, Stdio};
 
 const HOLDERS: [&str; 9] =
     ["static", "small_blocks", "thread_local", "leak", "cycle", "mapping", "main", "blocking_call", "blocked_poll"];
@@ -93,6 +94,65 @@ fn addresses_below_the_frames_of_abandoned_stacks_are_reused() {
 
 #[test]
 fn a_leak_of_a_live_host_keeps_counting() {
-    let request = create_request_with("scenarios::memory::leak_of_live_host", &[("restart_count", "50")]);
-    assert_eq!(execute_request(&request).summary.get_failure().unwrap().kind, FailureKind::MemoryLimit);
+    for test in ["scenarios::memory::leak_of_live_host", "scenarios::memory::leak_after_inspection"] {
+        let summary = execute_request(&create_request_with(test, &[("restart_count", "50")])).summary;
+        assert_eq!(summary.get_failure().map(|failure| failure.kind), Some(FailureKind::MemoryLimit), "{test}");
+    }
+}
+
+#[test]
+fn volatile_state_that_an_invariant_has_created_stops_counting() {
+    let request =
+        create_request_with("scenarios::memory::invariant_creates_volatile_state", &[("restart_count", "50")]);
+    assert_eq!(execute_request(&request).summary.result, RunResult::Passed);
+}
+
+/// Returns the peak resident memory of a run. `ru_maxrss` would include that of the test's process before `exec`.
+fn measure_peak_mib(request: &RunRequest) -> u64 {
+    let mut command = Command::new("time");
+    command.arg("--format=%M").arg(EXECUTABLE.path()).arg(protocol::RUN_ARGUMENT);
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    protocol::write_request(&mut child.stdin.take().unwrap(), request).unwrap();
+    String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap().trim().parse::<u64>().unwrap() >> 10
+}
+
+/// The dead incarnations leak 780 MiB.
+#[test]
+#[ignore = "needs time"]
+fn leaks_of_dead_incarnations_leave_real_memory() {
+    for holder in ["static", "small_blocks", "cycle", "mapping"] {
+        let peak_mib = measure_peak_mib(&create_holder_request(holder, "4000", "2", "100"));
+        assert!((8..390).contains(&peak_mib), "{holder} took {peak_mib} MiB");
+    }
+}
+
+/// With a limit of 0 on the size of files, no page moves.
+#[test]
+fn swapped_pages_keep_their_contents_and_addresses() {
+    let request = create_request_with("scenarios::memory::modified_dead_memory", &[("restart_count", "60")]);
+    let [expected, actual] = ["prlimit --fsize=0", "env"].map(|runner| {
+        let executable = EXECUTABLE.clone().with_runner(Some(runner.parse().unwrap()));
+        executable.execute(&request, &Cancellation::new()).unwrap()
+    });
+    assert_eq!(actual.summary.result, RunResult::Passed);
+    assert_eq!((actual.summary, actual.log_tail), (expected.summary, expected.log_tail));
+}
+
+#[test]
+fn dead_memory_that_fills_the_address_space_is_a_named_limit() {
+    for (is_mapping, expected_text) in [("false", "heap blocks of dead"), ("true", "stacks and mappings of dead")] {
+        let parameters = [("is_mapping", is_mapping), ("restart_count", "10")];
+        let summary = execute_request(&create_request_with("scenarios::memory::reserved_memory", &parameters)).summary;
+        let failure = summary.get_failure().unwrap();
+        assert!(failure.kind == FailureKind::Unsupported && failure.message.contains(expected_text), "{failure:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG memory-of-the-sender:")]
+fn blocks_that_a_live_process_has_received_keep_counting() {
+    let request = create_request_with("scenarios::memory::leak_of_received_blocks", &[("restart_count", "50")]);
+    let summary = execute_request(&request).summary;
+    let failure = summary.get_failure().expect("KNOWN BUG memory-of-the-sender: 40 MiB passed a limit of 32");
+    assert_eq!(failure.kind, FailureKind::MemoryLimit);
 }

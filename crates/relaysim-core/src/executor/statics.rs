@@ -241,6 +241,7 @@ impl Executor {
 
     pub(crate) fn end_inspection(&mut self, inspection: Inspection) {
         self.current_incarnation = inspection.caller_incarnation;
+        self.hooks.process_memory.inspect(|memory| memory.select_process(self.current_incarnation.0));
         self.select_thread(inspection.caller_thread);
     }
 }

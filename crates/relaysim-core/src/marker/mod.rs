@@ -13,6 +13,8 @@ const MAX_NAME_LENGTH: usize = 256;
 /// Allocated on the side heap.
 #[derive(Default)]
 pub(crate) struct Markers {
+    /// An invariant is running only for a comparison of its results.
+    pub(crate) is_repeating_check: bool,
     pub(crate) reach_counts: BTreeMap<String, u64>,
     /// The markers that a log message reaches by containing their name.
     pub(crate) log_markers: BTreeSet<String>,

@@ -104,6 +104,22 @@ impl<T: Default> HostState<T> {
         read(&value)
     }
 
+    /// Whoever creates a volatile value, its memory stops counting towards the limit when the process of `host` ends.
+    fn create_cell(&self, host: HostId) -> Arc<RwLock<T>> {
+        let (memory, owner, caller) = with_world(|world| {
+            (
+                world.hooks.process_memory,
+                world.hosts.get_host(host).incarnation,
+                world.executor.get_current_incarnation(),
+            )
+        });
+        let _guard = memory.filter(|_| !self.is_persistent).map(|memory| {
+            memory.select_process(owner.0);
+            scopeguard::guard((), move |()| memory.select_process(caller.0))
+        });
+        Arc::default()
+    }
+
     /// Returns the value of the latest incarnation of `host`. Rejects an access that would wait for the current task.
     #[track_caller]
     fn get_cell(&self, host: HostId, is_update: bool) -> Arc<RwLock<T>> {
@@ -114,13 +130,16 @@ impl<T: Default> HostState<T> {
             )
         });
         let mut values = self.values.lock().unwrap_or_else(PoisonError::into_inner);
-        let value =
-            values.entry(host).or_insert_with(|| HostValue { cell: Arc::default(), incarnation_number, accessor });
+        let value = values.entry(host).or_insert_with(|| HostValue {
+            cell: self.create_cell(host),
+            incarnation_number,
+            accessor,
+        });
         if std::mem::replace(&mut value.incarnation_number, incarnation_number) != incarnation_number
             && !self.is_persistent
         {
             // A destructor of the old value would act as the current incarnation.
-            std::mem::forget(std::mem::take(&mut value.cell));
+            std::mem::forget(std::mem::replace(&mut value.cell, self.create_cell(host)));
         }
         let previous_accessor = std::mem::replace(&mut value.accessor, accessor);
         if Arc::get_mut(&mut value.cell).is_none() {

@@ -127,6 +127,7 @@ fn check_with_thread_locals(
     };
     let (name, result) = check_thread(invariant)?;
     let Err(failure) = result else { return Some(Ok(())) };
+    let _repetition = start_repetition();
     let depends_on_thread = (0..u16::BITS).all(|bit| match REPETITION_PATTERN >> bit & 1 {
         0 => call_check(invariant).is_ok(),
         _ => matches!(check_thread(invariant), Some((_, Err(_)))),
@@ -142,11 +143,18 @@ fn check_with_thread_locals(
     Some(Err(Failure::new(FailureKind::SharedStatic, message).with_help(help).into()))
 }
 
+/// Ignores markers and recorded values until the result is dropped.
+fn start_repetition() -> impl Drop {
+    let replace_flag = |value| with_world(|world| std::mem::replace(&mut world.markers.is_repeating_check, value));
+    scopeguard::guard(replace_flag(true), move |outer_value| _ = replace_flag(outer_value))
+}
+
 /// Repeats each invariant with the thread-locals of every thread. That can change its state, so no check may follow.
 pub(crate) fn repeat_final_checks() {
     let Some(isolation) = with_world(|world| world.hooks.isolation.filter(|_| world.summary.is_none())) else { return };
     with_world(|world| world.executor.enter_code_under_test(&mut world.timeline, IncarnationId::NONE));
     let mut invariants = with_world(|world| std::mem::take(&mut world.invariants));
+    let _repetition = start_repetition();
     for invariant in &mut invariants {
         for thread in (0..isolation.count_thread_slots()).map(ThreadSlot) {
             if let Some(Err(failure)) = check_with_thread_locals(invariant, isolation, thread, true)

@@ -45,6 +45,9 @@ impl Sim {
 /// ```
 #[track_caller]
 pub fn reach_marker(name: &str) {
+    if try_with_world(|world| world.markers.is_repeating_check) == Some(true) {
+        return;
+    }
     let result =
         try_with_world(|world| world.markers.register_marker(&world.hooks, name).map(|()| world.record_marker(name)));
     reject_error(result.unwrap_or(Ok(())));

@@ -27,6 +27,9 @@ pub fn record_value(name: &str, value: f64) {
 
 /// Returns whether `name` is within the limits.
 fn add_value(world: &mut World, name: &str, value: f64) -> bool {
+    if world.get_live_host().is_none() {
+        return true;
+    }
     if let Some(distribution) = world.values.get_mut(name) {
         distribution.add_value(value);
     } else if world.values.len() < MAX_NAME_COUNT && (1..=MAX_NAME_LENGTH).contains(&name.len()) {

@@ -6,9 +6,10 @@ use relaysim_model::{EventKind, HostId};
 use xxhash_rust::xxh3::xxh3_64;
 
 impl World {
-    /// Returns `None` while the futures of a killed process are dropped: that code would not run in production.
+    /// Returns `None` while the futures of a killed process are dropped, or an invariant is repeated: that code is
+    /// no part of the run.
     pub(crate) fn get_live_host(&self) -> Option<HostId> {
-        self.executor.is_current_alive().then(|| self.executor.get_current_host())
+        (self.executor.is_current_alive() && !self.markers.is_repeating_check).then(|| self.executor.get_current_host())
     }
 
     /// Records a marker that the simulator defines, unless the run already has the maximum number of markers.

@@ -55,22 +55,9 @@ pub unsafe fn unmap_range(range: Range<usize>) {
         .unwrap_or_else(|error| abandon_attempt("unmap memory", &error));
 }
 
-/// Fills `range` with zeros, and returns the pages of a long one to the kernel.
-///
-/// # Safety
-/// `range` must be in a private, anonymous and writable mapping, and nothing may use its contents.
-pub unsafe fn clear_range(range: Range<usize>) {
-    const MAX_PAGE_SIZE: usize = 64 << 10;
-    let pages = range.start.next_multiple_of(MAX_PAGE_SIZE)..range.end / MAX_PAGE_SIZE * MAX_PAGE_SIZE;
-    let arguments = [pages.start, pages.len(), libc::MADV_DONTNEED as usize];
-    // SAFETY: the caller guarantees the range, which contains `pages`.
-    unsafe {
-        let is_released = pages.len() >= MIB && call_kernel(libc::SYS_madvise, arguments).is_ok();
-        let pages = if is_released { pages } else { range.end..range.end };
-        for part in [range.start..pages.start, pages.end..range.end] {
-            (part.start as *mut u8).write_bytes(0, part.len());
-        }
-    }
+pub fn is_zero(bytes: &[u8]) -> bool {
+    static ZEROS: [u8; 4096] = [0; _];
+    bytes.chunks(ZEROS.len()).all(|part| *part == ZEROS[..part.len()])
 }
 
 /// Whether the caller runs inside a signal handler.

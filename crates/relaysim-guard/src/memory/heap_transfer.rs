@@ -2,7 +2,8 @@
 //!
 //! The stream is a sequence of chunks: a 64-bit address, a 64-bit length and the bytes. An empty chunk ends it.
 
-use super::address_space::clear_range;
+use super::address_space::is_zero;
+use super::swap_file::discard_pages;
 use super::{heaps, owners};
 use std::io::{self, Read, Write};
 use std::ops::Range;
@@ -26,15 +27,10 @@ pub unsafe fn export_heaps(mut output: impl Write) -> io::Result<()> {
                 output.write_all(bytes)?;
             }
         }
-        // SAFETY: heaps are private, anonymous and writable, and the caller guarantees that they are unused.
-        unsafe { clear_range(range) };
+        // SAFETY: heaps are private and writable, and the caller guarantees that they are unused.
+        unsafe { discard_pages(range) };
     }
     write_header(&mut output, 0..0)
-}
-
-fn is_zero(bytes: &[u8]) -> bool {
-    static ZEROS: [u8; 4096] = [0; _];
-    bytes.chunks(ZEROS.len()).all(|part| *part == ZEROS[..part.len()])
 }
 
 fn write_header(output: &mut impl Write, chunk: Range<usize>) -> io::Result<()> {

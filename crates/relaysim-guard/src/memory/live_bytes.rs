@@ -22,7 +22,7 @@ pub fn is_counting() -> bool {
 pub fn start_counting(heap: &mut Heap, report_progress: fn()) {
     IS_COUNTING.store(true, Relaxed);
     heap.mark_free_blocks(report_progress);
-    for (range, owner) in heap.list_blocks().inspect(|_| report_progress()) {
+    for (range, owner) in heap.list_blocks_without_dead_chunks().inspect(|_| report_progress()) {
         if owner != Owner::FREE && owner != Owner::CHUNK {
             add_block((owner, range.len()));
         }

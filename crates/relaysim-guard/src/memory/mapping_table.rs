@@ -1,10 +1,12 @@
 //! The anonymous mappings of the code under test, and the stacks of coroutines.
 
-use super::address_space::{MAPPINGS, unmap_range};
+use super::address_space::{MAPPINGS, READ_WRITE, unmap_range};
 use super::heaps::with_side_heap;
 use super::owners::Owner;
 use super::range_set::RangeSet;
+use super::swap_file::swap_in;
 use std::collections::BTreeMap;
+use std::ffi::c_int;
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
@@ -21,7 +23,17 @@ static TABLE: Mutex<MappingTable> = Mutex::new(MappingTable {
     free_starts: BTreeMap::new(),
     next_address: MAPPINGS.start,
     counted_pages: RangeSet::new(),
+    uncounted_dead_bytes: 0,
 });
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SwapState {
+    /// It is entirely readable and writable, and no stack.
+    Swappable,
+    /// Its pages may be in a file.
+    Swapped,
+    Unswappable,
+}
 
 struct Mapping {
     range: Range<usize>,
@@ -30,6 +42,18 @@ struct Mapping {
     /// The addresses that are reserved below `range`.
     padding_size: usize,
     owner: Owner,
+    swap_state: SwapState,
+}
+
+impl Mapping {
+    fn get_pages(&self) -> Range<usize> {
+        let page_size = crate::sys::kernel::__getauxval(libc::AT_PAGESZ) as usize;
+        self.range.start..self.range.end.next_multiple_of(page_size)
+    }
+
+    fn can_swap_out(&self) -> bool {
+        self.swap_state == SwapState::Swappable && self.owner.is_dead()
+    }
 }
 
 /// Call a method that allocates through [`edit_mapping_table`].
@@ -41,6 +65,8 @@ pub struct MappingTable {
     next_address: usize,
     /// The accessible pages of the code under test. The memory limit applies to them separately from the heap.
     pub counted_pages: RangeSet,
+    /// The bytes that have left `counted_pages` because their owners were dead.
+    pub uncounted_dead_bytes: usize,
 }
 
 pub fn lock_mapping_table() -> MutexGuard<'static, MappingTable> {
@@ -54,7 +80,7 @@ pub fn edit_mapping_table<T>(edit: impl FnOnce(&mut MappingTable) -> T) -> T {
 
 impl MappingTable {
     /// Returns the address for a new mapping, or `None` if the address space is exhausted.
-    pub fn reserve_range(&mut self, size: usize, is_stack: bool) -> Option<usize> {
+    pub fn reserve_range(&mut self, size: usize, protection: c_int, is_stack: bool) -> Option<usize> {
         let (alignment, padding_size, owner) = if is_stack {
             (MAX_PAGE_SIZE, STACK_PADDING_SIZE, Owner::TEST)
         } else {
@@ -66,7 +92,10 @@ impl MappingTable {
             self.next_address = Some(start + reserved_size).filter(|&end| end <= MAPPINGS.end)?;
             Some((start, padding_size))
         })?;
-        self.mappings.insert(start, Mapping { range: start..start + size, reserved_size, padding_size, owner });
+        let swap_state =
+            if protection == READ_WRITE && !is_stack { SwapState::Swappable } else { SwapState::Unswappable };
+        self.mappings
+            .insert(start, Mapping { range: start..start + size, reserved_size, padding_size, owner, swap_state });
         Some(start)
     }
 
@@ -108,8 +137,34 @@ impl MappingTable {
 
     /// Removes the mappings of dead processes from `counted_pages`.
     pub fn stop_counting_dead_mappings(&mut self) {
+        let counted_bytes = self.counted_pages.get_address_count();
         for mapping in self.mappings.values().filter(|mapping| mapping.owner.is_dead()) {
             self.counted_pages.set_membership(mapping.range.start..mapping.range.start + mapping.reserved_size, false);
+        }
+        self.uncounted_dead_bytes += counted_bytes - self.counted_pages.get_address_count();
+    }
+
+    /// Lists the mappings of dead processes that can move to a file.
+    pub fn list_swappable_ranges(&self) -> impl Iterator<Item = Range<usize>> {
+        self.mappings.values().filter(|mapping| mapping.can_swap_out()).map(Mapping::get_pages)
+    }
+
+    /// As [`Self::list_swappable_ranges`], for a caller that may move each of them.
+    pub fn mark_swapped_mappings(&mut self) -> impl Iterator<Item = Range<usize>> {
+        self.mappings.values_mut().filter(|mapping| mapping.can_swap_out()).map(|mapping| {
+            mapping.swap_state = SwapState::Swapped;
+            mapping.get_pages()
+        })
+    }
+
+    /// Makes the mappings that overlap `range` anonymous permanently, before the code under test changes it.
+    pub fn prepare_change(&mut self, range: Range<usize>) {
+        let mappings = self.mappings.range_mut(..range.end).rev().map(|(_, mapping)| mapping);
+        for mapping in mappings.take_while(|mapping| mapping.range.end > range.start) {
+            if std::mem::replace(&mut mapping.swap_state, SwapState::Unswappable) == SwapState::Swapped {
+                // SAFETY: nothing has changed the mapping since its creation.
+                unsafe { swap_in(mapping.get_pages()) };
+            }
         }
     }
 

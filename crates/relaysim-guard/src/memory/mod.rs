@@ -3,6 +3,7 @@
 pub mod address_space;
 #[cfg(target_arch = "x86_64")]
 pub mod code_pages;
+pub mod dead_pages;
 pub mod heap;
 pub mod heap_transfer;
 pub mod heaps;
@@ -13,3 +14,4 @@ pub mod prefetching;
 pub mod range_set;
 pub mod side_stack;
 pub mod stack;
+pub mod swap_file;

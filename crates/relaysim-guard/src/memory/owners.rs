@@ -4,6 +4,7 @@
 //! has a [`LargeBlock`] record there.
 
 use super::address_space::{OWNER_TABLE_OFFSET, READ_WRITE, map_range, request_huge_pages};
+use crate::sys::signal_flag::clobber_memory;
 use std::alloc::Layout;
 use std::io;
 use std::ops::Range;
@@ -52,7 +53,10 @@ impl Owner {
 
     #[inline]
     pub fn make_current(self) {
+        // As in `select_heap`, no allocation may move across the store.
+        clobber_memory();
         CURRENT_OWNER.store(self.0, Relaxed);
+        clobber_memory();
     }
 
     pub fn add_live_processes(self, count: i16) {

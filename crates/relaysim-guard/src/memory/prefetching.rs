@@ -5,7 +5,7 @@ use relaysim_prefetch::{HashTable, ObjectPrefetcher, ScannedHeap};
 use std::ops::Range;
 use std::sync::Mutex;
 
-/// A scan takes 1/16 of the heap's size from the side heap, and the blocks of dead processes can make that size very large.
+/// A scan takes 1/16 of the heap's size from the side heap.
 const MAX_SCANNED_BYTES: usize = 8 << 30;
 
 static OBJECT_PREFETCHER: Mutex<Option<Box<ObjectPrefetcher>>> = Mutex::new(None);
@@ -63,7 +63,8 @@ pub fn find_first_pointer(block: Range<usize>) -> usize {
 
 /// Calls [`relaysim_prefetch::find_working_sets`] for the run heap. The side heap must be selected.
 pub fn find_working_sets(roots: &[Range<usize>], visit: &mut dyn FnMut(&[usize], Range<usize>), report_progress: fn()) {
-    if RunHeap.get_used_range().len() > MAX_SCANNED_BYTES {
+    // A scan would read the pages of dead processes back from their files.
+    if RunHeap.get_used_range().len() > MAX_SCANNED_BYTES || super::dead_pages::is_swapping() {
         roots.iter().for_each(|_| visit(&[], 0..0));
     } else if let Ok(mut prefetcher) = OBJECT_PREFETCHER.try_lock() {
         relaysim_prefetch::find_working_sets(

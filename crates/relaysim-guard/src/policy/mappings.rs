@@ -25,7 +25,7 @@ pub fn create_mapping(arguments: [usize; 6]) -> CallResult {
         return Err(libc::EINVAL);
     }
     let is_stack = !is_memory_counted();
-    let Some(start) = edit_mapping_table(|table| table.reserve_range(size, is_stack)) else {
+    let Some(start) = edit_mapping_table(|table| table.reserve_range(size, protection, is_stack)) else {
         if lock_mapping_table().measure_dead_bytes() > MAPPINGS.len() / 2 {
             fail_for_dead_memory("stacks and mappings", MAPPINGS.len());
         }
@@ -59,6 +59,9 @@ pub unsafe fn change_mapping(number: c_long, arguments: [usize; 4]) -> CallResul
     let is_file = prepare_mapping_call(number, arguments)? > 0;
     if is_file && number == libc::SYS_madvise {
         return Ok(0);
+    }
+    if number != libc::SYS_msync {
+        edit_mapping_table(|table| table.prepare_change(start..start.saturating_add(size)));
     }
     // SAFETY: the caller guarantees the arguments.
     unsafe { call_kernel(number, arguments) }.map_err(|error| match error.raw_os_error() {

@@ -1,8 +1,10 @@
 //! The memory that dead processes have leaked (journal/bug-dead-memory-scan.md).
 //!
 //! It stops counting towards the memory limit, but stays allocated: nothing tells exactly whether the test still uses it.
+//! Its pages can move to files.
 
 use crate::isolation;
+use crate::memory::dead_pages::swap_out_dead_pages;
 use crate::memory::heaps::borrow_run_heap;
 use crate::memory::live_bytes;
 use crate::memory::mapping_table::edit_mapping_table;
@@ -17,6 +19,7 @@ pub struct MemoryReclaimer;
 impl ProcessMemory for MemoryReclaimer {
     fn start_process(&self, process_index: u32) {
         Owner::from_process_index(process_index).add_live_processes(1);
+        swap_out_dead_pages(crate::state::report_progress);
     }
 
     fn select_process(&self, process_index: u32) {

@@ -4,11 +4,12 @@ use super::layers::{SECCOMP_LAYER, TSC_LAYER, VDSO_LAYER, find_vdso};
 use super::watchdog;
 use crate::failure::{fail_run, with_trapping_layer};
 use crate::isolation;
-use crate::memory::address_space::{READ_WRITE, SIGNAL_STACK, STACK_GUARD, map_range};
+use crate::memory::address_space::{MAPPINGS, READ_WRITE, RUN_HEAP, SIGNAL_STACK, STACK_GUARD, map_range};
 use crate::policy::escape::Escape;
 use crate::policy::system_call::emulate_trapped_call;
 use crate::sys::kernel::call_kernel;
 use crate::sys::registers;
+use crate::sys::stdio::abandon_attempt;
 use libc::{SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP};
 use relaysim_format::{Failure, FailureKind};
 use std::ffi::c_int;
@@ -108,6 +109,11 @@ extern "C" fn handle_signal(signal: c_int, info: &libc::siginfo_t, context: &mut
                 return;
             }
             report_known_fault(info, registers);
+        }
+        // SAFETY: the kernel sets `si_addr` for `SIGBUS`.
+        let is_swappable = || (RUN_HEAP.start..MAPPINGS.end).contains(&unsafe { info.si_addr() }.addr());
+        if signal == SIGBUS && info.si_code == libc::BUS_ADRERR && is_swappable() {
+            abandon_attempt("read a page from its swap file", &io::ErrorKind::InvalidData.into());
         }
         relaysim_report_fatal_signal(signal);
     }

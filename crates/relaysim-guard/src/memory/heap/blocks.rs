@@ -1,7 +1,7 @@
 //! The blocks of a heap, with their owners.
 
 use super::{CACHE_LINE_SIZE, ChunkHeader, Heap, find_size_class, get_block_size, pad_large_layout};
-use crate::memory::owners::{LargeBlock, Owner, locate_entry};
+use crate::memory::owners::{GRANULE_SIZE, LargeBlock, Owner, locate_entry};
 use std::alloc::Layout;
 use std::ops::Range;
 
@@ -66,10 +66,38 @@ impl Heap {
 
     /// Lists each block and chunk with its owner.
     pub fn list_blocks(&self) -> impl Iterator<Item = (Range<usize>, Owner)> {
+        self.list_large_blocks().flat_map(list_nested_blocks)
+    }
+
+    /// As [`list_blocks`](Self::list_blocks), but a chunk without a live block counts as one free block, and is not read.
+    pub fn list_blocks_without_dead_chunks(&self) -> impl Iterator<Item = (Range<usize>, Owner)> {
         self.list_large_blocks().flat_map(|block| {
-            // SAFETY: nothing is freed while `self` is borrowed.
-            let small_blocks = unsafe { list_small_blocks(block) }.map(|block| (block.range, block.owner));
-            small_blocks.chain([(block.get_range(), block.owner)])
+            // SAFETY: the table covers the chunk.
+            let mut owners =
+                block.get_range().step_by(GRANULE_SIZE).map(|address| unsafe { locate_entry(address).read() });
+            let is_dead_chunk = block.owner == Owner::CHUNK
+                && owners
+                    .by_ref()
+                    .skip(size_of::<ChunkHeader>() / GRANULE_SIZE)
+                    .all(|owner| owner == Owner::FREE || owner.is_dead());
+            list_nested_blocks(if is_dead_chunk { LargeBlock { owner: Owner::FREE, ..block } } else { block })
         })
     }
+
+    /// Lists the large blocks of dead processes, and the chunks whose first block is theirs, in order of their addresses.
+    pub fn estimate_dead_ranges(&self) -> impl Iterator<Item = Range<usize>> {
+        let is_dead = |block: &LargeBlock| match block.owner {
+            // SAFETY: the table covers the chunk.
+            Owner::CHUNK => unsafe { locate_entry(block.address + size_of::<ChunkHeader>()).read() }.is_dead(),
+            owner => owner.is_dead(),
+        };
+        self.list_large_blocks().filter(is_dead).map(|block| block.get_range())
+    }
+}
+
+/// Lists the small blocks in `block`, and then `block` itself.
+fn list_nested_blocks(block: LargeBlock) -> impl Iterator<Item = (Range<usize>, Owner)> {
+    // SAFETY: no chunk is freed.
+    let small_blocks = unsafe { list_small_blocks(block) }.map(|block| (block.range, block.owner));
+    small_blocks.chain([(block.get_range(), block.owner)])
 }

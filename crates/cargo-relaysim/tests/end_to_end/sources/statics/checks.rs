@@ -265,26 +265,40 @@ fn invariant_reads_a_thread_local_buffer_of_a_dead_process(sim: &mut Sim) {
     add_limit(sim, || BUFFER.with_borrow(|buffer| buffer.iter().sum::<u8>().into()));
 }
 
-/// Only the log statement uses the static often enough to exhaust the budget of closings.
+/// Only the log statement uses the pages often enough to exhaust the budget of closings.
 #[relaysim::test]
 fn busy_client_reads_a_static_that_hosts_log(sim: &mut Sim) {
-    const POLL_COUNT: u32 = 20_000;
-    sim.add_client("server", async {
-        for index in 0..POLL_COUNT + 2 {
-            if index % 100 == 0 {
-                NEXT_ID.fetch_add(1, Relaxed);
-            }
-            log::debug!("{}", NEXT_ID.load(Relaxed) + with_host("checker", || NEXT_ID.load(Relaxed)));
+    sim.add_host("server", || async {
+        for index in 0.. {
             sleep(DELAY / 100).await;
+            if index % 25 == 0 {
+                HISTOGRAM.iter().step_by(512).for_each(|count| _ = count.fetch_add(1, Relaxed));
+            }
+            if index % 2 == 0 {
+                log::debug!("{}", HISTOGRAM.iter().step_by(512).map(|count| count.load(Relaxed)).sum::<u64>());
+            }
         }
         Ok::<_, ()>(())
     });
-    for name in ["checker", "peer-0", "peer-1", "peer-2", "peer-3", "peer-4"] {
-        add_client(sim, name, async move {
-            for _ in 0..POLL_COUNT {
-                sleep(DELAY / 100).await;
-            }
-            assert!(name != "checker" || black_box(&NEXT_ID).load(Relaxed) == 1);
-        });
-    }
+    add_client(sim, "checker", async {
+        for _ in 0..40_010 {
+            sleep(DELAY / 100).await;
+        }
+        log::debug!("{}", with_host("server", || HISTOGRAM[0].load(Relaxed)));
+        assert_eq!(black_box(&HISTOGRAM)[0].load(Relaxed), 0);
+    });
+}
+
+#[relaysim::test]
+fn invariant_reports_repeated_checks(sim: &mut Sim) {
+    add_servers(sim, handle_request);
+    let mut previous_time = None;
+    sim.add_periodic_invariant("rate", DELAY * 3 / 2, move || {
+        let time = tokio::time::Instant::now();
+        if previous_time.replace(time) == Some(time) {
+            relaysim::reach_marker("repeated check");
+            relaysim::record_value("repeated check", 0.0);
+        }
+        Ok::<(), u8>(())
+    });
 }
