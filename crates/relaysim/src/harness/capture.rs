@@ -5,6 +5,7 @@ use relaysim_core::{Observation, process};
 use relaysim_format::protocol::{CapturedEvent, Frame, TlsSecret};
 use relaysim_format::{Capture, Checkpoint, EventKind, EventSelector, TraceRecord};
 use relaysim_guard::with_side_heap;
+use std::hint::black_box;
 use std::sync::Mutex;
 
 static STATE: Mutex<Option<CaptureState>> = Mutex::new(None);
@@ -31,12 +32,17 @@ pub(super) fn create_observation() -> Observation {
     Observation {
         on_event: needs_events.then_some(capture_event),
         on_checkpoint: capture.checkpoints.then_some(capture_checkpoint),
-        checkpoint_event_count: capture.checkpoint_event_count,
+        checkpoint_event_count: copy_without_padding(&capture.checkpoint_event_count),
         ends_after_checkpoint: capture.ends_after_checkpoint,
-        pause_event_count: capture.pause_event_count,
+        pause_event_count: copy_without_padding(&capture.pause_event_count),
         pause_time_ns: capture.pause_time_ns,
         task_listing: capture.task_list_time_ns.map(|time_ns| (time_ns, task_list::accept_request())),
     }
+}
+
+/// The unused word of a `None` that the main thread has decoded can hold a random address, which must not reach the run's stack.
+fn copy_without_padding(count: &Option<u64>) -> Option<u64> {
+    black_box(count.is_some()).then_some(black_box(count.unwrap_or(0)))
 }
 
 fn needs_last_polls(capture: &Capture) -> bool {
