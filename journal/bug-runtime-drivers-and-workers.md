@@ -8,6 +8,7 @@
 | A read in `FuturesUnordered` stayed pending after its socket's runtime was dropped | A shutdown woke only tasks and timers | It also wakes the foreign wakers of the runtime's sockets, and the waiters of epoll instances |
 | `try_send_to` on a new UDP socket succeeded, and `send_to` needed no driver | Readiness was exact from the start | A socket stores the turn of its creation, and is not ready before the next |
 | A task of another runtime read from a socket whose driver was blocked | The check was for a driver, not for a free one | It is now for a free one |
+| `futures::executor::block_on(sleep(..))` completed on the only worker | A timer woke a foreign waker without a driver | That wake is held, as a socket's is |
 | A second multi-thread runtime saw the thread-locals of the first | All used the threads of the process | Each later runtime has its own, as one with hooks does |
 
 **Cost.** A load per socket call. A shutdown scans all sockets if the runtime has had a foreign waker. A later runtime pays a thread switch per poll.

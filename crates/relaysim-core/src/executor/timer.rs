@@ -128,7 +128,9 @@ impl TimerState {
     fn register_waker(&mut self, timeline: &mut Timeline, executor: &mut Executor, waker: &Waker) {
         self.deregister_waker(timeline, executor);
         let target = executor.get_waker_task(waker).map(TimerTarget::Task).unwrap_or_else(|| {
-            let timer = OwnedWaker { owner: executor.current_incarnation, ..executor.clone_waker(waker) };
+            let reactor_group = Some(self.group).filter(|group| !group.is_default());
+            let timer =
+                OwnedWaker { owner: executor.current_incarnation, reactor_group, ..executor.clone_waker(waker) };
             TimerTarget::Foreign(executor.foreign_timers.insert(timer) as u32)
         });
         self.set_target(timeline, executor, target);

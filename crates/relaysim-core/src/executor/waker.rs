@@ -14,7 +14,7 @@ pub(crate) struct OwnedWaker {
     pub(super) task: TaskId,
     /// The next waker with this key replaces it in a `WaiterList`.
     pub(super) key: WakerKey,
-    /// The created group to whose socket or listener the waker was passed.
+    /// The created group to whose socket, timer or listener the waker was passed.
     pub(super) reactor_group: Option<TaskGroup>,
 }
 

@@ -98,6 +98,17 @@ test_main_in_shadow_build! {
         runtime.block_on(socket.writable()).and(socket.try_send_to(b"x", address)).unwrap();
     }
 
+    fn timer_does_not_wake_the_only_worker_while_that_blocks() {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let task = runtime.spawn(async {
+            let (flag, timer) = (Arc::<FlagWaker>::default(), pin!(tokio::time::sleep(DELAY)));
+            assert!(timer.poll(&mut Context::from_waker(&flag.clone().into())).is_pending());
+            std::thread::sleep(2 * DELAY);
+            flag.0.load(SeqCst)
+        });
+        assert!(!runtime.block_on(task).unwrap());
+    }
+
     fn shutdown_wakes_foreign_wakers() {
         let (runtime, flags) = (tokio::runtime::Runtime::new().unwrap(), <[Arc<FlagWaker>; 2]>::default());
         let socket = runtime.block_on(tokio::net::UdpSocket::bind("127.0.0.1:0")).unwrap();
