@@ -18,7 +18,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use relaysim_runner::format_failure_key;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 /// Keeps a file name below the usual limit of 255 bytes.
@@ -26,9 +26,9 @@ const MAX_KEY_LENGTH: usize = 220;
 /// The time without a response after which an operation also starts at the next endpoint.
 const HEDGE_DELAY: Duration = Duration::from_secs(5);
 
-/// The time that an operation at a server has, besides that of its transfer.
-const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
-const MIN_TRANSFER_BYTES_PER_SECOND: u64 = 100_000;
+/// The time that a server has for a response, besides that of an upload, and for each part of a download.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_UPLOAD_BYTES_PER_SECOND: u64 = 100_000;
 
 /// An object store whose writes are atomic and durable.
 #[derive(Clone, Debug)]
@@ -59,8 +59,9 @@ impl Store {
     /// Returns after `bytes` is durable under `key`.
     pub async fn save_object(&self, key: &str, bytes: impl Into<Bytes>) -> Result<(), CampaignError> {
         let bytes = &bytes.into();
-        self.run_transfer(&AtomicU64::new(bytes.len() as u64), |Endpoint(objects)| async move {
-            objects.put(&key.into(), bytes.clone().into()).await.map(drop)
+        let timeout = RESPONSE_TIMEOUT + Duration::from_secs(bytes.len() as u64 / MIN_UPLOAD_BYTES_PER_SECOND);
+        self.run_operation(|Endpoint(objects)| async move {
+            self.limit_time(timeout, objects.put(&key.into(), bytes.clone().into())).await.map(drop)
         })
         .await?;
         // `put` syncs a directory's entry only if it created the directory. An earlier call can have failed to.
@@ -75,16 +76,22 @@ impl Store {
     /// Returns the object under `key`, or `None` if every endpoint answers that it does not exist. One server of a
     /// cluster can lack an object that another has.
     pub async fn load_object(&self, key: &str) -> Result<Option<Vec<u8>>, CampaignError> {
-        let (not_found_count, byte_count) = (&AtomicUsize::new(0), &AtomicU64::new(0));
-        let operation = self.run_transfer(byte_count, |Endpoint(objects)| async move {
-            let result = objects.get(&key.into()).await;
+        let not_found_count = &AtomicUsize::new(0);
+        let operation = self.run_operation(|Endpoint(objects)| async move {
+            let result = self.limit_time(RESPONSE_TIMEOUT, objects.get(&key.into())).await;
             not_found_count.fetch_add(result.as_ref().is_err_and(is_missing_object).into(), Ordering::Relaxed);
             let object = result?;
-            byte_count.store(object.meta.size, Ordering::Relaxed);
-            object.bytes().await
+            if self.directory.is_some() {
+                return object.bytes().await.map(Vec::from);
+            }
+            let (mut chunks, mut bytes) = (object.into_stream(), Vec::new());
+            while let Some(chunk) = self.limit_time(RESPONSE_TIMEOUT, chunks.try_next()).await? {
+                bytes.extend_from_slice(&chunk);
+            }
+            Ok(bytes)
         });
         match (operation.await, not_found_count.load(Ordering::Relaxed)) {
-            (Ok(bytes), _) => Ok(Some(bytes.into())),
+            (Ok(bytes), _) => Ok(Some(bytes)),
             (Err(error), 0) => Err(error),
             (Err(_), count) if count == self.endpoints.len() => Ok(None),
             (Err(_), _) => {
@@ -99,7 +106,7 @@ impl Store {
         self.run_operation(|Endpoint(objects)| async move {
             let mut results =
                 objects.delete_stream(futures_util::stream::iter(keys.clone()).map(|key| Ok(key.into())).boxed());
-            while let Some(result) = results.next().await {
+            while let Some(result) = self.limit_time(RESPONSE_TIMEOUT, async { Ok(results.next().await) }).await? {
                 if !result.as_ref().is_err_and(is_missing_object) {
                     result?;
                 }
@@ -113,7 +120,7 @@ impl Store {
     pub async fn list_keys(&self, prefix: &str, max_count: usize) -> Result<Vec<String>, CampaignError> {
         self.run_operation(|Endpoint(objects)| {
             let page = objects.list(Some(&prefix.into())).take(max_count);
-            page.map_ok(|object| String::from(object.location)).try_collect()
+            self.limit_time(RESPONSE_TIMEOUT, page.map_ok(|object| String::from(object.location)).try_collect())
         })
         .await
     }
@@ -136,36 +143,22 @@ impl Store {
         Ok(())
     }
 
-    async fn run_operation<T, F: Future<Output = object_store::Result<T>>>(
+    /// Applies `timeout` to a `request` to a server.
+    async fn limit_time<T>(
         &self,
-        operation: impl Fn(Endpoint) -> F,
-    ) -> Result<T, CampaignError> {
-        self.run_transfer(&AtomicU64::new(0), operation).await
-    }
-
-    /// Limits the time of `operation` at a server by `byte_count`, which a download sets once it knows it.
-    async fn run_transfer<T, F: Future<Output = object_store::Result<T>>>(
-        &self,
-        byte_count: &AtomicU64,
-        operation: impl Fn(Endpoint) -> F,
-    ) -> Result<T, CampaignError> {
-        let wait_for_timeout = async {
-            tokio::time::sleep(OPERATION_TIMEOUT).await;
-            let transfer_time = Duration::from_secs(byte_count.load(Ordering::Relaxed) / MIN_TRANSFER_BYTES_PER_SECOND);
-            tokio::time::sleep(transfer_time).await;
-            OPERATION_TIMEOUT + transfer_time
-        };
-        tokio::select! {
-            biased;
-            result = self.try_endpoints(operation) => result,
-            timeout = wait_for_timeout, if self.directory.is_none() => {
-                Err(CampaignError::Unavailable(format!("store operation failed: it did not end within {timeout:?}")))
-            }
+        timeout: Duration,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> object_store::Result<T> {
+        if self.directory.is_some() {
+            return request.await;
         }
+        let create_error =
+            |_| object_store::Error::Generic { store: "S3", source: format!("no response within {timeout:?}").into() };
+        tokio::time::timeout(timeout, request).await.map_err(create_error)?
     }
 
     /// Returns the first success of the idempotent `operation` at any endpoint, or else the last error.
-    async fn try_endpoints<T, F: Future<Output = object_store::Result<T>>>(
+    async fn run_operation<T, F: Future<Output = object_store::Result<T>>>(
         &self,
         operation: impl Fn(Endpoint) -> F,
     ) -> Result<T, CampaignError> {

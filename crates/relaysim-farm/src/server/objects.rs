@@ -30,6 +30,13 @@ pub(super) fn create_build_cache() -> BuildCache {
         .build()
 }
 
+/// Whether each build is stored, until a request has received that result.
+pub(super) type BuildChecks = moka::future::Cache<BuildId, bool>;
+
+pub(super) fn create_build_checks() -> BuildChecks {
+    BuildChecks::builder().time_to_live(Duration::from_mins(5)).build()
+}
+
 pub(super) async fn verify_build(id: BuildId, compressed: Bytes) -> Result<(), CampaignError> {
     spawn_blocking(move || verify_compressed_build(&*compressed, id)).await?
 }
@@ -57,11 +64,20 @@ async fn load_build(state: &ServerState, id: BuildId) -> Result<Bytes, CampaignE
 
 /// A damaged build counts as missing, so the next submission replaces it.
 pub(super) async fn read_build_status(state: State, Path(id): Path<BuildId>) -> Result<Json<BuildStatus>, HttpError> {
-    match load_build(&state, id).await {
+    let checks = state.build_checks.clone();
+    // The check continues after the client's timeout, so that a retry finds its result.
+    let check = tokio::spawn(async move { state.build_checks.try_get_with(id, is_build_stored(&state, id)).await });
+    let is_stored = check.await.expect("loading a build does not panic")?;
+    checks.invalidate(&id).await;
+    Ok(Json(BuildStatus { is_stored }))
+}
+
+async fn is_build_stored(state: &ServerState, id: BuildId) -> Result<bool, CampaignError> {
+    match load_build(state, id).await {
         Err(CampaignError::NotFound(_) | CampaignError::MissingObject(_) | CampaignError::DamagedObject(_)) => {
-            Ok(Json(BuildStatus { is_stored: false }))
+            Ok(false)
         }
-        result => result.map(|_| Json(BuildStatus { is_stored: true })).map_err(HttpError::from),
+        result => result.map(|_| true),
     }
 }
 

@@ -179,8 +179,9 @@ fn build_that_takes_longer_to_read_than_a_request_waits_reaches_the_worker() {
              AS 'BEGIN PERFORM pg_sleep(5) WHERE prefix LIKE ''builds/%''; RETURN TRUE; END';
          CREATE VIEW object_chunks AS SELECT * FROM stored_chunks WHERE delay_read(prefix)",
     );
-    let _worker = farm.start_worker("a", "");
+    let (_worker, repeated_client) = (farm.start_worker("a", ""), farm.start_campaign(&["--seeds=7"]));
     client.wait_for_exit().assert_passed(1);
+    repeated_client.wait_for_exit().assert_passed(1);
 }
 
 #[test]

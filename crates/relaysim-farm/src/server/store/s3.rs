@@ -31,7 +31,7 @@ fn open_endpoint(url: &Url, builder: AmazonS3Builder) -> Result<Arc<dyn ObjectSt
     // Workers and clients retry, at another coordinator if there is one.
     let mut builder = builder.with_retry(RetryConfig { max_retries: 1, ..RetryConfig::default() });
     if std::env::var_os("AWS_TIMEOUT").is_none() {
-        // `Store` has a timeout that depends on the object's size.
+        // `Store` has timeouts that allow for large objects.
         builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day");
     }
     if let Ok(endpoint) = std::env::var(METADATA_ENDPOINT_VARIABLE) {
@@ -95,6 +95,19 @@ mod tests {
         let store = open_mock_store(Router::new().fallback(format_error)).await;
         assert_eq!(store.load_object("NoSuchKey").await.unwrap(), None);
         store.load_object("NoSuchBucket").await.unwrap_err();
+    }
+
+    #[tokio::test]
+    async fn stalled_download_fails_whatever_its_size() {
+        let load_object = async || {
+            let headers =
+                [("etag", "1"), ("last-modified", "Thu, 01 Jan 1970 00:00:00 GMT"), ("content-length", "100000000")];
+            (headers, axum::body::Body::from_stream(futures_util::stream::pending::<std::io::Result<Vec<u8>>>()))
+        };
+        let store = open_mock_store(Router::new().fallback(load_object)).await;
+        let error =
+            tokio::time::timeout(Duration::from_secs(100), store.load_object("key")).await.unwrap().unwrap_err();
+        assert!(error.to_string().contains("within 30s"), "{error}");
     }
 
     #[tokio::test]
