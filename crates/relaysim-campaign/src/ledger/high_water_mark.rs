@@ -104,7 +104,9 @@ impl HighWaterMark {
     /// Like [`Self::check_ledger`] for a migrated ledger, and returns its last commit.
     pub(super) async fn read_checked_commit_id(&self, connection: &mut AnyConnection) -> sqlx::Result<CommitId> {
         let mark = self.get_commit_id();
-        let sql = format!("SELECT revision, epoch_id, {} FROM ledger", mark.format_revision_query("revision"));
+        // A process of an earlier release advances the revision, but not its epoch.
+        let epoch_query = "COALESCE((SELECT id FROM epochs WHERE id = epoch_id AND last_revision = revision), 0)";
+        let sql = format!("SELECT revision, {epoch_query}, {} FROM ledger", mark.format_revision_query("revision"));
         let (revision, epoch_id, found_revision) = sqlx::query_as(AssertSqlSafe(sql)).fetch_one(connection).await?;
         self.check_revision(found_revision, mark.revision).map(|()| CommitId { revision, epoch_id })
     }

@@ -255,3 +255,14 @@ fn missing_verdict_is_reported_only_by_a_primary_that_can_commit() {
     postgresql.start_server();
     assert_eq!(farm.send_request(TOKEN, &request_line, &[]).0, 503);
 }
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn write_of_an_earlier_release_is_no_lost_commit() {
+    let mut farm = Farm::new(1);
+    let postgresql = start_postgresql(&mut farm);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    farm.run_relaysim(&["farm", "prune", "--older-than=0s"]).assert_exit_code(0);
+    execute_sql(&postgresql, "UPDATE ledger SET revision = revision + 1");
+    assert_eq!([(); 2].map(|()| farm.send_request(TOKEN, "GET /api/campaigns", &[]).0), [200; 2]);
+}
