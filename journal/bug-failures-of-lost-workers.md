@@ -9,6 +9,8 @@ Reviews and an independent test of [the record of executions](bug-discarded-exec
 | An execution that completed after the verdict `hang` was dropped, even a panic | The hang could be its prefix | It is a mismatch. Either it diverged, or load decided the verdict, and the message names both | `pass_after_a_hang_verdict_is_compared_with_it` |
 | No execution of a worker of release 0.1.0 was recorded | It drops the checksum of a lease, and nothing compared versions | An exchange has the worker's version. Before a write, workers and clients check the coordinator's | `worker_of_an_earlier_release_is_refused`, `coordinator_of_another_release_gets_no_exchange` |
 
+A client of release 0.1.0 is not refused, because its requests are those of any user of the HTTP interface.
+
 Waiting a bounded time for the result of an upload was rejected: the bundle has the whole outcome, and a dead worker never sends the result.
 
 ## What cannot be fixed

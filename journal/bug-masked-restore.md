@@ -17,3 +17,6 @@ A random ID for each commit was rejected: its table would grow with every exchan
 
 **Test.** `restore_stays_refused_after_another_coordinator_has_written`. It used to reset the counter by hand and to send idle polls,
 which need no write. It now restores a real dump, and each request writes.
+
+An independent test of the fix stopped an older coordinator late. Its write advanced the revision under another's epoch, which then looked like a loss.
+Such a revision is now marked without an epoch (`write_of_an_earlier_release_is_no_lost_commit`).

@@ -124,6 +124,11 @@ impl Ledger {
             }
         }
         transaction.commit().await?;
+        if removal.is_complete && self.dialect.vacuum_pragma.is_some() {
+            // SQLite truncates its file only in a checkpoint. This kind waits for no reader.
+            // On a full disk it can fail, and the objects must still be deleted.
+            let _ = sqlx::query("PRAGMA wal_checkpoint(PASSIVE)").execute(&self.pool).await;
+        }
         Ok(removal)
     }
 

@@ -92,10 +92,11 @@ async fn prune_shrinks_a_sqlite_ledger() {
     let ledger = Ledger::open_sqlite(&path).await.unwrap();
     let fixture = Fixture { ledger, url: String::new(), directory: directory.into() };
     fixture.submit_seeds("7").await;
-    let outcome = Outcome { missing_guard_layers: vec![" ".repeat(2 << 20)], ..create_outcome("a") };
+    let outcome = Outcome { missing_guard_layers: vec![" ".repeat(8 << 20)], ..create_outcome("a") };
     fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, create_verdict(7, outcome)).await;
     fixture.prune_campaigns(RetentionPolicy::default()).await;
     assert_eq!(fixture.ledger.list_submissions(1).await.unwrap(), []);
+    assert!(path.metadata().unwrap().len() < 1 << 20);
     fixture.ledger.close().await;
     let files = std::fs::read_dir(fixture.directory.path()).unwrap();
     let total_bytes: u64 = files.map(|file| file.unwrap().metadata().map_or(0, |metadata| metadata.len())).sum();
