@@ -14,3 +14,6 @@ The recorded histories passed the stricter rules without a change to the product
 
 A later fix records [a failure at its upload](bug-failures-of-lost-workers.md). The checker decodes no bundle, so it accepts such a mismatch only if it
 names the bundle of a granted lease that reported no outcome, and the test or a worker of the seed was declared unreliable.
+
+An independent review of these rules led to two more changes. A client that goes on to follow another campaign must read the earlier one again. And an
+unanswered exchange disables the rule on overlapping seeds only if it can have followed the submission. The checker still cannot notice an uploaded failure that the ledger drops.

@@ -80,9 +80,17 @@ fn has_conflict_at_last_read(
                 .iter()
                 .flat_map(|verdict| list_contradictions(evidence, campaign, histories, verdict));
             response.body["state"] == "active"
+                || has_followed_other_campaign(evidence, client, response.index)
                 || !response.body["verdict_conflicts"][0].is_null()
                 || contradictions.any(|report| report.response_index.is_some_and(|index| index < request.index))
         })
+}
+
+/// Returns whether `client` still read an active campaign after `index`. It must then read the earlier ones again.
+fn has_followed_other_campaign(evidence: &Evidence, client: &str, index: usize) -> bool {
+    let calls = evidence.calls.iter().filter(|call| call.request.client.as_deref() == Some(client));
+    let mut responses = calls.filter(|call| call.request.index > index).filter_map(|call| call.response.as_ref());
+    responses.any(|response| !response.body["verdicts"][0].is_null() && response.body["progress"]["state"] == "active")
 }
 
 fn compute_exit_code(campaign: &Campaign, has_conflict: bool) -> i32 {

@@ -48,11 +48,16 @@ fn check_overlap_waits(evidence: &Evidence, histories: &SeedHistories, violation
         let grants =
             list_seed_histories(histories, *id).filter_map(|(seed, history)| Some((seed, history.grants.first()?)));
         let grants = grants.sorted_by_key(|(_, grant)| grant.token).collect_vec();
+        let key = evidence.list_receipts(*id).next().map(|(request, _)| &request.idempotency_key);
+        let first_call = evidence.calls.iter().find(|call| Some(&call.request.idempotency_key) == key);
+        let submission_ms = first_call.map_or(0, |call| timeline.get_time_ms(call.request.index));
         let mut max_seed = 0;
         for (index, &(seed, grant)) in grants.iter().enumerate() {
             max_seed = max_seed.max(seed);
             // An unanswered exchange can have leased the seed.
-            if seed == max_seed || timeline.has_unanswered_exchange(0, timeline.get_time_ms(grant.response_index)) {
+            if seed == max_seed
+                || timeline.has_unanswered_exchange(submission_ms, timeline.get_time_ms(grant.response_index))
+            {
                 continue;
             }
             // The ledger counts at most half a lease duration between two exchanges.

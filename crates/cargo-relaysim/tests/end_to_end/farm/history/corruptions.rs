@@ -168,6 +168,13 @@ const CORRUPTIONS: &[Corruption] = &[
         append_conflict(evidence);
         evidence.calls.iter_mut().for_each(|call| call.request.client = Some("other".into()));
     }),
+    (ExitCode, |evidence| {
+        append_conflict(evidence);
+        let Campaign { id, verdicts, .. } = evidence.campaigns.last().unwrap().clone();
+        let page = json!({ "verdicts": verdicts, "progress": { "state": "active" } });
+        append_call(evidence, &format!("GET /api/campaigns/{id}/verdicts"), Value::Null, page);
+        evidence.calls.last_mut().unwrap().request.client = Some("client-0".into());
+    }),
     (Uniqueness, |evidence| {
         let id = evidence.campaigns[0].id;
         let responses = evidence.calls.iter_mut().filter_map(|call| call.response.as_mut());
