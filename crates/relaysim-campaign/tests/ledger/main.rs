@@ -33,6 +33,13 @@ struct Fixture {
     directory: Arc<TempDir>,
 }
 
+/// The schemas of all tests share one migration lock, whose timeout does not allow for a queue of them.
+async fn connect_postgresql(url: &str) -> Result<Ledger, CampaignError> {
+    static MIGRATION_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+    let _guard = MIGRATION_LOCK.lock().await;
+    Ledger::connect_postgresql(url).await
+}
+
 impl Fixture {
     async fn new(policy: LeasePolicy) -> Self {
         let directory = tempfile::Builder::new().prefix("ledger ?#%é").tempdir().unwrap();
@@ -43,7 +50,7 @@ impl Fixture {
                 let pool = sqlx::PgPool::connect(&url).await.unwrap();
                 sqlx::query(sqlx::AssertSqlSafe(format!("CREATE SCHEMA {schema}"))).execute(&pool).await.unwrap();
                 let url = format!("{url}?options[search_path]={schema}");
-                (Ledger::connect_postgresql(&url).await, url)
+                (connect_postgresql(&url).await, url)
             }
             Err(_) => {
                 let path = directory.path().join("ledger.sqlite");
@@ -60,7 +67,7 @@ impl Fixture {
         let ledger = if self.url.starts_with("sqlite:") {
             Ledger::open_sqlite(&self.directory.path().join("ledger.sqlite")).await
         } else {
-            Ledger::connect_postgresql(&self.url).await
+            connect_postgresql(&self.url).await
         };
         Self { ledger: ledger.unwrap().with_policy(policy), url: self.url.clone(), directory: self.directory.clone() }
     }

@@ -83,7 +83,11 @@ pub(super) fn check_attributions(subject: &str, history: &SeedHistory, violation
 fn list_leased_outcomes<'a>(history: &SeedHistory<'a>, report: &Report) -> Vec<&'a Value> {
     let Some(grant) = history.grants.iter().find(|grant| grant.token == report.token) else { return Vec::new() };
     let is_sent = |outcome: &&Value| {
-        history.reports.iter().any(|other| other.get_execution() == Some(outcome) && *other.worker == outcome["worker"])
+        history.reports.iter().any(|other| {
+            // Only the audit of a hang can have an outcome without a bundle.
+            let sent_outcome = if is_hang(outcome) { other.get_execution() } else { other.get_outcome() };
+            sent_outcome == Some(outcome) && *other.worker == outcome["worker"]
+        })
     };
     ["provisional_outcome", "concurrent_outcome"]
         .iter()

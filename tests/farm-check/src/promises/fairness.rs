@@ -74,7 +74,9 @@ fn check_overlap_waits(evidence: &Evidence, histories: &SeedHistories, violation
                     .filter(|other| other.id != *id && other.shared_id == *shared_id)
                     .all(|other| !histories.contains_key(&(other.id, seed)))
             };
-            let overtaking = grants[..index].iter().filter(|(other_seed, _)| *other_seed > seed && is_new(*other_seed));
+            let overtaking = grants[..index].iter().filter(|(other_seed, other)| {
+                *other_seed > seed && other.request_index < grant.response_index && is_new(*other_seed)
+            });
             let wait_ms: u64 = overtaking.map(|(_, grant)| *grant).tuple_windows().map(compute_gap_ms).sum();
             violations.check_promise(Promise::Fairness, wait_ms <= max_wait_ms, || {
                 format!("campaign {id} seed {seed} waited for at least {wait_ms} ms, expected at most {max_wait_ms} ms")

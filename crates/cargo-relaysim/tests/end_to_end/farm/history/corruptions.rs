@@ -235,7 +235,8 @@ pub fn assert_corruptions_are_detected(original: &Evidence) {
     let mut evidence = original.clone();
     append_leases(&mut evidence, &[1, 2], &[1]);
     append_attempts(&mut evidence, 9, json!({ "failed": "disk error" }));
-    assert!(find_violations(&evidence).unwrap().is_empty());
+    let violations = find_violations(&evidence).unwrap();
+    assert!(violations.is_empty(), "{violations:#?}");
     for (index, (promise, edit_evidence)) in VALID_EDITS.iter().enumerate() {
         let mut evidence = original.clone();
         edit_evidence(&mut evidence);
