@@ -100,7 +100,7 @@ format_member_list() {
 create_credentials() (
     local host alternative_names='' key_hex
     for host in "${hosts[@]}" ${bind_address:+"$bind_address"}; do
-        [[ $host =~ ^[0-9.]+$ ]] && alternative_names+=,IP:$host || alternative_names+=,DNS:$host
+        [[ $host =~ ^[0-9.]+$ ]] && alternative_names+=,IP:$host || alternative_names+=,DNS:${host%.}
     done
     cd "$tls_directory"
     # The prefix is the PKCS #8 header of an Ed25519 key, from RFC 8410.
@@ -470,7 +470,8 @@ get_position_suffix() {
     fi
 }
 
-# Succeeds if no position is later than $1, and either all are known or all but one end in +, which marks a current disk.
+# Succeeds if no position is later than $1. One member can be ignored if the others' positions end in +, which marks a current
+# disk: at once if it has none, and otherwise from the uptime $2, since it may be unable to start.
 has_latest_log() {
     local member_index position blocking_members='' blocking_index current_count=0
     for member_index in "${!hosts[@]}"; do
@@ -483,7 +484,8 @@ has_latest_log() {
     done
     [[ -n $blocking_members ]] || return 0
     # A member that has just been elected has no position either.
-    [[ $blocking_members =~ ^,\ member-[0-9]+:\ unknown$ && $current_count -eq $((${#hosts[@]} - 1)) && -z $elected_member ]] &&
+    [[ $current_count -eq $((${#hosts[@]} - 1)) && -z $elected_member ]] &&
+        [[ ${log_positions[blocking_index]} == unknown || $(get_uptime) -ge $2 ]] &&
         ! call_patroni "$blocking_index" patroni >/dev/null && return
     log_message "PostgreSQL waits for a primary, or for every member's log position; $name: $1$blocking_members"
     return 1
@@ -504,7 +506,7 @@ publish_upgrade() {
 # Returns once PostgreSQL can start although its disk may be old: either it cannot be elected before it has caught up with
 # a primary, or it has the latest log of all members. A position stays published only while its PostgreSQL is stopped.
 wait_for_role() {
-    local position='' lease_id
+    local position='' lease_id deadline=0
     while true; do
         if ! find_quorum || ! publish_upgrade || ! read_cluster_state; then
             log_message 'PostgreSQL waits for a quorum of etcd'
@@ -520,8 +522,9 @@ wait_for_role() {
         elif [[ -z $position ]] && ! position=$(read_log_position); then
             log_message "cannot read the log position of $database_directory; PostgreSQL waits for a primary"
         elif [[ ${log_positions[index]} != "$position$(get_position_suffix)" ]]; then
+            deadline=$(($(get_uptime) + PROBE_TIMEOUT_SECONDS / 2))
             call_etcd put "$POSITION_PREFIX/$name" "$position$(get_position_suffix)" >/dev/null && continue
-        elif has_latest_log "$position" && check_free_space && settle_etcd_version; then
+        elif has_latest_log "$position" "$deadline" && check_free_space && settle_etcd_version; then
             lease_id=$(call_etcd lease grant $PROBE_TIMEOUT_SECONDS | cut --delimiter ' ' --fields 2) &&
                 update_etcd $SYNC_KEY "$sync_revision" "put $SYNC_KEY {\"leader\":\"$name\"}" "del $LEADER_KEY" \
                     "del $POSITION_PREFIX/$name" "put --lease $lease_id $ELECTION_KEY $name" && return
@@ -564,15 +567,26 @@ get_stalled_position() {
         call_local_patroni patroni | jq --exit-status .xlog.replayed_location
 }
 
+# Succeeds if this standby has the log up to target_lsn, and advances that to the primary's position. With more than three
+# members, some standbys never become electable.
+has_reached_target() {
+    local response
+    [[ $leader == member-* ]] && response=$(run_query "$(format_address "${leader#member-}" $POSTGRESQL_OFFSET)" "
+        SELECT pg_current_wal_flush_lsn(), EXISTS (SELECT FROM pg_stat_replication
+            WHERE application_name = '$name' AND state = 'streaming' AND flush_lsn >= '$target_lsn')") || return
+    target_lsn=${response%|*}
+    [[ $response == *t ]]
+}
+
 # Handles the states that Patroni, with process ID $1, does not leave by itself.
 monitor_patroni() {
-    local stale_names_count=0 stall_count=0 position last_position='' initial_scheme=$patroni_scheme
+    local stale_names_count=0 stall_count=0 position last_position='' initial_scheme=$patroni_scheme target_lsn=FFFFFFFF/0
     while sleep 2 && check_free_space; do
         read_cluster_state || continue
-        if is_member_electable "$index"; then
-            grep -qsx "$run_id" "$directory/caught-up" || ! echo "$run_id" >"$directory/caught-up" ||
-                log_message "$name has caught up, and can be elected"
-        elif [[ -z $leader && $electable_members != *,* ]]; then
+        if ! grep -qsx "$run_id" "$directory/caught-up" && { is_member_electable "$index" || has_reached_target; }; then
+            ! echo "$run_id" >"$directory/caught-up" || log_message "$name has caught up"
+        fi
+        if [[ -z $leader && $electable_members != *,* ]] && ! is_member_electable "$index"; then
             # The primary was lost while it had no synchronous standby.
             break
         fi

@@ -29,7 +29,7 @@ It omits that, with a warning, while a member has no TLS. The server's certifica
 because libpq's channel binding needs a signature with a digest, which Ed25519 lacks.
 
 **Cost:** health checks of Patroni need HTTPS. sqlx reads the system's roots for each verified connection, so an unoptimized
-coordinator starts with 1.1 s of CPU time instead of 0.74 s. Under load, the three restarts paused verdicts for 2.2, 0.3 and 65 s, and for 3.1, 2.4
+coordinator starts with 1.1 s of CPU time instead of 0.74 s; with two crates optimized, it takes 0.55 s. Under load, the three restarts paused verdicts for 2.2, 0.3 and 65 s, and for 3.1, 2.4
 and 17 s if etcd already had TLS. The same test now counts the ports without TLS, and starts a coordinator with another root.
 
 **With TLS, no stack formed from host names** if Python had pyOpenSSL without `idna`. The control of an earlier test showed it. Patroni's

@@ -44,3 +44,12 @@ other two stopped the farm until `declare-lost`. That a member had run since it 
 watchdog's kill discarded. It is now a file with a random ID of the script's process, which no old disk can have. The winner of a
 comparison has no position either, so that rule now waits 20 s after an election, and while the missing member's Patroni answers.
 Test: `running_members_resume_without_the_third_after_they_lost_their_quorum`.
+
+An independent test of that fix and of TLS found four more stops.
+
+| How it showed | Fix |
+| --- | --- |
+| A member with a full disk and the latest log blocked the election | The current members ignore it after 10 s (`primary_with_a_full_disk_stops_until_space_is_freed`) |
+| Four running members of five waited, because only electable ones counted as caught up | Any standby that has reached a position of the primary counts. CI has no stack of five |
+| With a `HOME` that the account cannot enter, no member rejoined | `psql` gets another `HOME` |
+| A coordinator rejected the certificate of a host name with a trailing dot | The certificate omits the dot |

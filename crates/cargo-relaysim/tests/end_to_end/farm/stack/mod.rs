@@ -348,8 +348,8 @@ fn primary_with_a_full_disk_stops_until_space_is_freed() {
         }
         let stack = Stack::start(&mut farm);
         let [full_index, ..] = stack.find_members();
-        let directory = stack.get_member_directory(full_index);
-        let set_free_space = |size: u64| {
+        let set_free_space = |index, size: u64| {
+            let directory = stack.get_member_directory(index);
             let statistics = rustix::fs::statvfs(&directory).unwrap();
             let option = format!(
                 "--options=remount,size={}",
@@ -357,10 +357,21 @@ fn primary_with_a_full_disk_stops_until_space_is_freed() {
             );
             run_command(Command::new("mount").arg(option).arg(&directory)).assert_exit_code(0);
         };
-        set_free_space(20 << 20);
+        set_free_space(full_index, 20 << 20);
         wait_until(|| stack.find_members()[0] != full_index);
         stack.assert_member_waits(full_index, "MiB of free space");
-        set_free_space(8 << 30);
+        set_free_space(full_index, 8 << 30);
         stack.wait_until_redundant();
+
+        // Now the full disk has the latest log in a comparison.
+        stack.processes.values().for_each(|process| process.wait_for_text("has caught up"));
+        let indexes @ [full_index, standby_indexes @ ..] = stack.find_members();
+        old_disks::exclude_standbys(&stack, indexes);
+        write_unconfirmed_log(full_index);
+        set_free_space(full_index, 20 << 20);
+        wait_until(|| !stack.has_role(full_index, "primary"));
+        stack.assert_member_waits(full_index, LOG_COMPARISON_MESSAGE);
+        standby_indexes.into_iter().for_each(|index| _ = stack.signal_member(index, Signal::CONT));
+        assert_ne!(stack.find_members()[0], full_index);
     });
 }

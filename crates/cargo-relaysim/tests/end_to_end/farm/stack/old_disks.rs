@@ -146,8 +146,8 @@ fn later_log_is_elected_although_only_the_old_disk_was_electable() {
         stack.save_snapshot(primary_index);
         let campaign_id = run_reference_campaign(farm);
         exclude_standbys(stack, indexes);
-        stack.kill_members(&[primary_index]);
-        standby_indexes.into_iter().for_each(|index| _ = stack.signal_member(index, Signal::CONT));
+        stack.kill_members(&MEMBER_INDEXES);
+        standby_indexes.into_iter().for_each(|index| stack.start_member(index));
         stack.start_from_snapshot(primary_index);
         assert_ne!(stack.find_members()[0], primary_index);
         campaign_id
