@@ -29,6 +29,10 @@ with idle workers for a single thread, and ignored `SIG_DFL` after a listener of
 The exit handlers of C code are left out on purpose. OpenSSL registers one that frees its global state, and the simulator then drops the
 tasks of the ended process, whose destructors use that state. This was reasoned, not run.
 
+An independent test found three regressions. The heap of a process includes its socket buffers, so a correct program exceeded `RLIMIT_DATA`.
+Only single allocations are now compared, and a sum beyond the limit is still open. A signal that was pending before its handler existed did not
+count as that of a fault. And exit handlers ran as async code, where `block_on` panics.
+
 **Cost.** A table entry per blocking call. A process that lowers `RLIMIT_AS` below the memory limit makes the run count every allocation.
 
 **Still open.** Exit handlers, signal handlers and masks of C code, `RLIMIT_CPU` and `RLIMIT_STACK` have no effect, and `panic = "abort"` in a

@@ -26,6 +26,9 @@ A cancelled poll has no budget, so the other branches of its `select!` or `join!
 `Pending` as a result, such as `now_or_never`, does continue to its next wait. If it panics, exits or returns from `main`, the poll
 is abandoned and the run goes on.
 
+An independent test found that such a branch could still sync a file after the power loss, and then commit data that was gone. Its file
+calls now fail, as those of a dead process do (`preempted_poll_cannot_sync_after_a_power_loss`).
+
 **Cost.** One more edit of tokio's source. A seed with a preemption at a triggered fault or at an exit has another trace.
 
 **Tests.** `races::preempted_poll_does_not_resume_before_a_fault_without_delay`, and with tokio's own locks

@@ -11,6 +11,9 @@
 | `futures::executor::block_on(sleep(..))` completed on the only worker | A timer woke a foreign waker without a driver | That wake is held, as a socket's is |
 | A second multi-thread runtime saw the thread-locals of the first | All used the threads of the process | Each later runtime has its own, as one with hooks does |
 
+Another independent test found two regressions. A busy retry of `try_send_to` never ended on a multi-thread runtime, where now only the first
+call fails. And a `LocalSet` recorded only the start of its poll, so its tasks starved if each poll blocked.
+
 **Cost.** A load per socket call. A shutdown scans all sockets if the runtime has had a foreign waker. A later runtime pays a thread switch per poll.
 
 **Still open,** and not attempted: tokio's LIFO slot and its deferred wake of `yield_now`, which both hang a poll that blocks; `fs` and

@@ -98,7 +98,7 @@ pub fn get_file_context() -> Option<FileContext> {
     with_idle_world(|World { timeline, executor, .. }| {
         let (host, is_alive) = (
             executor.blocking.thread.inspected_host.unwrap_or(executor.get_current_host()),
-            executor.is_current_alive(),
+            executor.is_current_alive() && !executor.is_poll_cancelled(),
         );
         FileContext {
             host,

@@ -163,9 +163,8 @@ pub fn block_interruptibly<F: Future>(
 ///
 /// It returns if no fault has sent the signal, or if the process is a client.
 pub fn terminate_process(signal_number: i32) {
-    let has_received_signal = |World { executor, hosts, .. }: &mut World| {
-        let owner = executor.get_incarnation(executor.get_current_incarnation());
-        hosts.get_signal_handler(owner, signal_number).is_some_and(|handler| handler.has_fault)
+    let has_received_signal = |world: &mut World| {
+        world.find_signal_masks().is_some_and(|(masks, _)| masks.fault_signals & get_signal_bit(signal_number) != 0)
     };
     if with_world(has_received_signal) {
         end_host_process();

@@ -141,3 +141,9 @@ fn killed_thread_releases_a_lock_of_tokio() {
 fn main_future_keeps_its_thread() {
     check_known_bug("thread-of-the-main-future", "main_future_keeps_its_thread", "the thread has changed");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN BUG address-space-limit:")]
+fn sum_of_blocks_ends_as_memory_limit() {
+    check_known_bug("address-space-limit", "sum_of_blocks_ends_as_memory_limit", "passed");
+}

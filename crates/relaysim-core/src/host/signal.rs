@@ -13,8 +13,6 @@ pub(crate) type SignalHandlers = BTreeMap<i32, SignalHandler>;
 #[derive(Default)]
 pub(crate) struct SignalHandler {
     pub(crate) delivery_count: u64,
-    /// One of the signals came from a fault, and not from `raise`.
-    pub(crate) has_fault: bool,
     /// The thread that has received the latest signal.
     pub(crate) receiver: ThreadKey,
     /// A task calls the handler of `sigaction`, and then interrupts `receiver`.
@@ -61,11 +59,9 @@ impl Hosts {
         is_fatal: bool,
     ) -> bool {
         executor.record_lifecycle_event(timeline, host, EventKind::Signal { signal_number: signal as u16 }, &[]);
-        if let Some(handler) = self.get_host_mut(host).process.signal_handlers.get_mut(&(signal as i32)) {
-            handler.has_fault = true;
-        }
         let default_group = executor.task_groups.find_default_group(self.get_host(host).incarnation);
         let (masks, bit) = (&mut self.get_host_mut(host).process.signal_masks, get_signal_bit(signal as i32));
+        masks.fault_signals |= bit;
         let Some(receiver) = masks.select_receiver(signal as i32, default_group) else {
             masks.pending_signals |= bit;
             masks.fatal_signals |= if is_fatal { bit } else { 0 };

@@ -32,6 +32,8 @@ pub(crate) struct SignalMasks {
     /// The latest thread in the `block_on` of each current-thread runtime.
     pub(crate) drivers: BTreeMap<TaskGroup, ThreadKey>,
     pub(crate) calls: BTreeMap<ThreadKey, InterruptibleCall>,
+    /// The signals that have come from a fault, and not only from `raise`.
+    pub(crate) fault_signals: u64,
     pub(crate) pending_signals: u64,
     /// The pending signals that end the process unless it has a handler.
     pub(crate) fatal_signals: u64,

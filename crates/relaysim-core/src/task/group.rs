@@ -132,6 +132,11 @@ impl TaskGroup {
         })
     }
 
+    /// Whether this is a created multi-thread group.
+    pub fn has_workers(self) -> bool {
+        with_world(|world| !world.executor.task_groups.get_options(self).uses_main_thread)
+    }
+
     /// Whether the process has created a multi-thread group before this one.
     pub fn has_earlier_workers(self) -> bool {
         with_world(|world| world.executor.task_groups.has_earlier_workers(self))

@@ -37,8 +37,9 @@ pub fn set_limit(owner: Owner, limit_bytes: usize) {
     OWNER_LIMITS[owner.get_index()].store(limit_bytes.max(1), Relaxed);
 }
 
-pub fn exceeds_limit(owner: Owner) -> bool {
-    (1..OWNER_BYTES[owner.get_index()].load(Relaxed)).contains(&OWNER_LIMITS[owner.get_index()].load(Relaxed))
+/// The total of `owner` cannot be compared instead, because it includes socket buffers, which Linux does not count.
+pub fn exceeds_limit(owner: Owner, block_size: usize) -> bool {
+    (1..block_size).contains(&OWNER_LIMITS[owner.get_index()].load(Relaxed))
 }
 
 pub fn add_block((owner, size): (Owner, usize)) {

@@ -80,7 +80,7 @@ unsafe fn retry_allocation(
     let block = try_allocate().unwrap_or_else(|| fail_for_dead_memory("heap blocks", RUN_HEAP.len()));
     // SAFETY: the block has just been allocated with `layout`.
     live_bytes::add_block(unsafe { Heap::describe_block(block.addr(), layout) });
-    if live_bytes::exceeds_limit(Owner::get_current()) {
+    if live_bytes::exceeds_limit(Owner::get_current(), layout.size()) {
         fail_run(|| {
             let message = format!("an allocation of {} bytes exceeded RLIMIT_AS or RLIMIT_DATA", layout.size());
             Failure::new(FailureKind::MemoryLimit, message)
@@ -95,7 +95,7 @@ fn start_counting() {
     set_run_heap_capacity(usize::MAX);
 }
 
-/// Ends the run once the heap blocks of the current process exceed `limit_bytes`.
+/// Ends the run once a heap block of the current process exceeds `limit_bytes`.
 pub fn limit_process_heap(limit_bytes: usize) {
     live_bytes::set_limit(Owner::get_current(), limit_bytes);
     if limit_bytes < get_memory_limit() && !live_bytes::is_counting() {

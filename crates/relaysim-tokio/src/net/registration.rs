@@ -37,7 +37,12 @@ impl<S> Registered<S> {
     #[inline(always)]
     fn poll_first_readiness(&self, waker: Option<&Waker>, is_reader: bool) -> Poll<()> {
         let Some(turn) = NonZeroU32::new(self.creation_turn.load(Relaxed)) else { return Poll::Ready(()) };
-        self.group.poll_next_turn(turn, waker, is_reader).map(|()| self.creation_turn.store(0, Relaxed))
+        let readiness = self.group.poll_next_turn(turn, waker, is_reader);
+        // Another worker can notice the socket before the caller's next attempt.
+        if readiness.is_ready() || self.group.has_workers() {
+            self.creation_turn.store(0, Relaxed);
+        }
+        readiness
     }
 
     /// Calls `poll` as a `poll_*` method that reads. Only the latest such caller is woken.

@@ -109,7 +109,10 @@ impl LocalSet {
         poll_fn(|cx| {
             let _context = self.enter();
             self.state.tasks.record_poll(cx);
-            driver.poll_as_driver(true, cx, |cx| future.as_mut().poll(cx))
+            let output = driver.poll_as_driver(true, cx, |cx| future.as_mut().poll(cx));
+            // Time has passed if `future` has blocked.
+            self.state.tasks.record_poll(cx);
+            output
         })
         .await
     }

@@ -23,6 +23,24 @@ macro_rules! create_current_thread_runtime {
 }
 
 test_main_in_shadow_build! {
+    fn local_task_runs_although_each_poll_of_its_set_blocks() {
+        tokio::task::LocalSet::new().block_on(&tokio::runtime::Runtime::new().unwrap(), async {
+            let task = tokio::task::spawn_local(async {});
+            for _ in 0..50 {
+                std::thread::sleep(std::time::Duration::from_millis(1));
+                tokio::task::yield_now().await;
+            }
+            assert!(task.is_finished());
+        });
+    }
+
+    fn worker_notices_a_new_socket_during_a_busy_retry() {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+            while socket.try_send_to(b"x", socket.local_addr().unwrap()).is_err() {}
+        });
+    }
+
     fn destructor_of_an_aborted_local_task_can_spawn() {
         struct Cleanup(tokio::sync::mpsc::UnboundedSender<()>);
         #[rustfmt::skip]

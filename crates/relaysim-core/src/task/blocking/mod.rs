@@ -111,7 +111,7 @@ pub(crate) async fn run_main<E: 'static>(
         world.executor.get_current_incarnation()
     })))
     .await;
-    super::exit_handlers::run_exit_handlers();
+    super::call_outside_runtime(|| block_in_place(super::exit_handlers::run_exit_handlers));
     super::preemption::wait_for_preempted_polls().await;
     Ok(())
 }

@@ -198,3 +198,19 @@ fn write_keeps_the_creation_time(sim: &mut Sim) {
         }
     });
 }
+
+#[relaysim::test]
+fn preempted_poll_cannot_sync_after_a_power_loss(sim: &mut Sim) {
+    sim.write_file("server", "state", "");
+    sim.add_host("server", || async {
+        tokio::spawn(async {
+            fs::write("state", "record").unwrap();
+            tokio::spawn(async { relaysim::reach_marker("crash point") });
+            let take_locks = async { for _ in 0..100 { drop(tokio::sync::Mutex::new(()).lock().await) } };
+            tokio::join!(take_locks, async { (sync_path("state"), fs::write("commit", "").unwrap()) })
+        });
+        std::future::pending::<Result<(), ()>>().await
+    });
+    sim.schedule_fault_after(relaysim::Trigger::marker("crash point"), 0 * SECOND, Fault::power_loss("server", 9 * SECOND));
+    add_checking_client(sim, || with_host("server", || assert!(!fs::exists("commit").unwrap() || fs::read("state").unwrap() == b"record")));
+}

@@ -138,3 +138,8 @@ fn main_future_keeps_its_thread(sim: &mut Sim) {
         (std::thread::current().id() == id).then_some(()).ok_or("the thread has changed")
     });
 }
+
+#[relaysim::test]
+fn sum_of_blocks_ends_as_memory_limit(sim: &mut Sim) {
+    crate::limits::allocate_under_limit(sim, 7, 10);
+}

@@ -48,7 +48,7 @@ fn lock_limit_refuses_a_larger_range(sim: &mut Sim) {
     });
 }
 
-fn allocate_under_limit(sim: &mut Sim, live_count: usize) {
+pub fn allocate_under_limit(sim: &mut Sim, live_count: usize, size_mib: usize) {
     sim.add_process("unlimited", || {
         thread::sleep(SECOND);
         std::io::Result::Ok(drop(std::hint::black_box(Vec::<u8>::with_capacity(80 << 20))))
@@ -56,7 +56,7 @@ fn allocate_under_limit(sim: &mut Sim, live_count: usize) {
     add_awaited_server(sim, move || {
         set_limit(libc::RLIMIT_AS, 64 << 20);
         for _ in 0..9 {
-            std::hint::black_box(Vec::from_iter((0..live_count).map(|_| Vec::<u8>::with_capacity(10 << 20))));
+            std::hint::black_box(Vec::from_iter((0..live_count).map(|_| Vec::<u8>::with_capacity(size_mib << 20))));
             thread::sleep(SECOND);
         }
     });
@@ -64,12 +64,12 @@ fn allocate_under_limit(sim: &mut Sim, live_count: usize) {
 
 #[relaysim::test]
 fn address_space_limit_counts_only_live_blocks_of_its_process(sim: &mut Sim) {
-    allocate_under_limit(sim, 2);
+    allocate_under_limit(sim, 2, 10);
 }
 
 #[relaysim::test]
 fn exceeded_address_space_limit_ends_as_memory_limit(sim: &mut Sim) {
-    allocate_under_limit(sim, 7);
+    allocate_under_limit(sim, 1, 70);
 }
 
 #[relaysim::test]
@@ -84,4 +84,13 @@ fn exit_handlers_run_in_reverse_order_after_a_normal_exit(sim: &mut Sim) {
             assert_eq!(with_host(&format!("server-{index}"), || fs::read_to_string("calls").unwrap_or_default()), expected, "{end}");
         }
     });
+}
+
+#[relaysim::test]
+fn exit_handler_can_build_a_runtime(sim: &mut Sim) {
+    extern "C" fn flush_metrics() {
+        tokio::runtime::Runtime::new().unwrap().block_on(tokio::fs::write("metrics", "")).unwrap();
+    }
+    crate::add_server(sim, || _ = unsafe { libc::atexit(flush_metrics) });
+    add_checking_client(sim, || assert!(with_host("server", || fs::exists("metrics")).unwrap()));
 }

@@ -208,3 +208,15 @@ fn mask_that_workers_inherit_delays_a_listener_and_a_default_action(sim: &mut Si
     sim.schedule_fault(SECOND, Fault::stop("server", 9 * SECOND));
     add_checking_client(sim, move || assert!(has_survived.read_value("server", |has_survived| *has_survived)));
 }
+
+#[relaysim::test]
+fn signal_that_precedes_its_handler_can_be_raised_again(sim: &mut Sim) {
+    crate::add_server(sim, || {
+        (change_mask(libc::SIG_BLOCK, libc::SIGTERM), std::thread::sleep(2 * SECOND));
+        let mut signals = signal_hook::iterator::Signals::new([libc::SIGTERM]).unwrap();
+        change_mask(libc::SIG_UNBLOCK, libc::SIGTERM);
+        signal_hook::low_level::emulate_default_handler(signals.forever().next().unwrap()).unwrap();
+    });
+    sim.schedule_fault(SECOND, Fault::stop("server", 9 * SECOND));
+    add_checking_client(sim, || ());
+}
