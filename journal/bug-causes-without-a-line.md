@@ -34,6 +34,9 @@ it, since they would otherwise become `resolved`. An older build lists no unfini
 | A campaign that spanned the upgrade listed one stall twice, because the first waiting task stood in for an older build's clients | That fallback is deleted | Merging the groups in the report, which cannot know to which new cause a stored verdict belongs |
 | A read error of the build gave a failure no fingerprint, and so another ID for good | The attempt fails and is repeated, as if its worker had died | |
 
+A backtrace had only its innermost 64 frames, so that fix gave one hang in a deep recursion three IDs. That of a hang now also keeps
+its outermost 192; with 64, an unoptimized build had only the simulator's (`hang_in_a_deep_recursion_has_one_cause`).
+
 **Limits.** A cause is what the failure shows. Two reasons for one client's stall show the same client and no line, since a
 suspended future has no stack. Two loops below one function of a task are one cause too: a sample of the stack cannot tell a loop's
 frames from those that it calls. A loop inside a dependency that calls the user's code can have one ID per callback. A stall of two kinds

@@ -5,14 +5,16 @@ use crate::state;
 use crate::sys::kernel;
 use crate::sys::signal_flag::SignalFlag;
 use crate::sys::stdio::{ABANDONED_EXIT_CODE, RealStream};
-use relaysim_format::Failure;
+use relaysim_format::{Failure, FailureKind};
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::io::{self, Write};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-const MAX_FRAME_COUNT: usize = 64;
+const INNER_FRAME_COUNT: usize = 64;
+/// The backtrace of a hang also has its outermost frames, which identify its cause. Over 64 can be the simulator's.
+const MAX_FRAME_COUNT: usize = 4 * INNER_FRAME_COUNT;
 
 /// The first failure, until it is passed to the harness.
 static PENDING_FAILURE: Mutex<Option<Failure>> = Mutex::new(None);
@@ -50,10 +52,16 @@ pub(crate) fn stop_run() {
 pub(crate) fn fail_run(describe: impl FnOnce() -> Failure) -> ! {
     stop_run();
     if !HAS_FAILED.replace(true) {
+        let mut is_hang = false;
         if let Ok(mut pending_failure) = PENDING_FAILURE.try_lock() {
-            *pending_failure = Some(Failure { required_layer: TRAPPING_LAYER.get().map(String::from), ..describe() });
+            let failure = Failure { required_layer: TRAPPING_LAYER.get().map(String::from), ..describe() };
+            is_hang = pending_failure.insert(failure).kind == FailureKind::Hang;
         }
-        record_frames();
+        if is_hang {
+            record_frames::<true>()
+        } else {
+            record_frames::<false>()
+        }
         if let Ok(Some(failure)) = PENDING_FAILURE.try_lock().as_deref_mut() {
             failure.backtrace = copy_frames();
         }
@@ -86,7 +94,7 @@ fn report_pending_failure() -> ! {
 
 /// Returns an address inside the current instruction of each stack frame, innermost first.
 pub fn capture_backtrace() -> Vec<u64> {
-    record_frames();
+    record_frames::<false>();
     copy_frames()
 }
 
@@ -94,20 +102,27 @@ fn copy_frames() -> Vec<u64> {
     FRAMES.iter().take(FRAME_COUNT.load(Relaxed)).map(|frame| frame.load(Relaxed)).collect()
 }
 
-fn record_frames() {
-    extern "C" fn record_frame(context: *mut c_void, _data: *mut c_void) -> c_int {
+fn record_frames<const KEEPS_OUTER_FRAMES: bool>() {
+    extern "C" fn record_frame<const KEEPS_OUTER_FRAMES: bool>(context: *mut c_void, _data: *mut c_void) -> c_int {
         const CONTINUE: c_int = 0;
         const END_OF_STACK: c_int = 5;
         let mut is_signal_frame = 0;
         // SAFETY: the unwinder passes a valid `context`.
         let address = unsafe { _Unwind_GetIPInfo(context, &mut is_signal_frame) } as u64;
-        let Some(frame) = FRAMES.get(FRAME_COUNT.load(Relaxed)).filter(|_| address != 0) else { return END_OF_STACK };
+        let frame_count = FRAME_COUNT.load(Relaxed);
+        if address == 0 || frame_count == INNER_FRAME_COUNT && !KEEPS_OUTER_FRAMES {
+            return END_OF_STACK;
+        }
+        if frame_count == MAX_FRAME_COUNT {
+            FRAMES[INNER_FRAME_COUNT..].windows(2).for_each(|pair| pair[0].store(pair[1].load(Relaxed), Relaxed));
+        }
+        let index = frame_count.min(MAX_FRAME_COUNT - 1);
         // A return address can belong to the line after the call.
-        frame.store(address - u64::from(is_signal_frame == 0), Relaxed);
-        FRAME_COUNT.fetch_add(1, Relaxed);
+        FRAMES[index].store(address - u64::from(is_signal_frame == 0), Relaxed);
+        FRAME_COUNT.store(index + 1, Relaxed);
         CONTINUE
     }
     FRAME_COUNT.store(0, Relaxed);
     // SAFETY: `record_frame` ignores its data pointer.
-    unsafe { _Unwind_Backtrace(record_frame, std::ptr::null_mut()) };
+    unsafe { _Unwind_Backtrace(record_frame::<KEEPS_OUTER_FRAMES>, std::ptr::null_mut()) };
 }

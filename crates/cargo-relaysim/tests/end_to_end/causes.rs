@@ -71,6 +71,11 @@ fn hangs_of_different_tasks_from_one_spawn_site_have_different_causes() {
     assert_eq!(group_ids(&ids), [0, 1, 2, 3]);
 }
 
+#[test]
+fn hang_in_a_deep_recursion_has_one_cause() {
+    assert_eq!(group_ids(&list_cause_ids(&["deep_recursion", "--seeds=0..4", "--hang-timeout=200ms"])), [0; 4]);
+}
+
 /// Runs a job in a new output directory. Returns the status and the number of rates of the first cause of `playback`.
 fn run_nightly_job(directory: &Path, arguments: &[&str], expected_exit_code: i32) -> Option<(String, usize)> {
     let path = directory.join("last.json");
@@ -78,7 +83,13 @@ fn run_nightly_job(directory: &Path, arguments: &[&str], expected_exit_code: i32
     run_campaign(
         directory,
         &[
-            &["--skip=endless_loop", "--skip=other_loops", "--skip=lock_deadlock", "--report=last.json"],
+            &[
+                "--skip=endless_loop",
+                "--skip=other_loops",
+                "--skip=deep_recursion",
+                "--skip=lock_deadlock",
+                "--report=last.json",
+            ],
             arguments,
             &baseline_option,
         ]

@@ -77,3 +77,20 @@ fn other_loops(sim: &mut Sim) {
         spawn_task(wrap_future(async move { while black_box(seed == 5) {} })).await
     });
 }
+
+/// The seed decides which of two functions is at each distance from the loop.
+#[relaysim::test]
+fn deep_recursion(sim: &mut Sim) {
+    #[inline(never)]
+    fn parse_list(depth: u64) {
+        while black_box(depth == 0) {}
+        black_box(parse_item(depth - 1));
+    }
+    #[inline(never)]
+    fn parse_item(depth: u64) {
+        while black_box(depth == 0) {}
+        black_box(parse_list(depth - 1));
+    }
+    let depth = 300 + sim.seed();
+    sim.add_client("client", async move { Ok::<(), ()>(parse_list(depth)) });
+}
