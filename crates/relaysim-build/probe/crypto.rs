@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, Read, Write};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{ChildStderr, ExitCode, Stdio};
 use std::{env, fs};
@@ -24,6 +25,9 @@ pub fn compile_crate(arguments: &[OsString]) -> Option<io::Result<ExitCode>> {
         crate::create_command(&arguments)
     };
     (directory.join("unsupported").exists() && arguments.contains(&"--cfg=relaysim".into())).then(|| {
+        if !directory.join("edited").exists() {
+            return Err(create_command("unsupported").exec());
+        }
         let mut compiler = create_command("edited").stderr(Stdio::piped()).spawn()?;
         let held_messages = forward_after_metadata(compiler.stderr.take().expect("standard error is a pipe"))?;
         let mut status = compiler.wait()?;

@@ -67,3 +67,14 @@ fn results_equal_those_of_another_implementation_that_the_executable_links() {
     project.write_file("tests/public_keys.rs", include_str!("sources/fast_crypto/mixed_public_keys.rs"));
     project.run_campaign(&["--seeds=0"]).assert_passed(3);
 }
+
+#[test]
+#[should_panic(expected = "KNOWN BUG mixed-cryptography:")]
+fn signatures_are_real_for_an_implementation_that_the_build_does_not_know() {
+    let project = Project::new("unknown_crypto");
+    let source = include_str!("sources/fast_crypto/mixed_public_keys.rs").replace("extern crate p256;", "");
+    project.append_to_file("Cargo.toml", DEPENDENCIES).write_file("tests/sim.rs", source);
+    let verdicts = project.run_campaign(&["--seeds=0"]).parse_verdicts();
+    assert!(verdicts[0]["kind"] != "panic", "KNOWN BUG mixed-cryptography: the second signature is a stand-in");
+    assert_eq!(verdicts[0]["status"], "passed");
+}
