@@ -16,8 +16,8 @@ Nothing is reverted if one of those statics is shared, or if a constructor of Ru
 **C symbols.** Two releases with one C function both called the first definition. The build now lists each strong unmangled symbol that
 two packages from a path or git define in object files whose code or data differ. The guard traps such a function, and a call is `unsupported`.
 A variable fails the build. A first version failed the build for functions too, which stopped the package's unrelated tests. The object files of two binaries
-always differ, so for a `#[no_mangle]` in a binary only the symbol's own section is compared. The check misses two such functions that differ only
-in what they refer to, and does not read LLVM bitcode.
+always differ, so for a `#[no_mangle]` in a binary only the symbol's section, its constants and the names that it refers to are compared. The check misses two
+releases of one binary that differ only in a callee, and does not read LLVM bitcode.
 
 The cost is that a rolling upgrade across a changed C file needs other symbol names in one release.
 

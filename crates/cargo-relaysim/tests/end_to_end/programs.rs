@@ -141,9 +141,39 @@ fn program_lacks_the_constructors_of_a_library_that_it_does_not_link() {
 }
 
 #[test]
+#[should_panic(expected = "KNOWN BUG constructors-of-other-programs:")]
+fn program_lacks_the_constructors_of_another_library_if_one_changes_a_shared_static() {
+    let constructor = r#"pub static IS_LOADED: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
+    #[used] #[unsafe(link_section = ".init_array")] static ENTRY: extern "C" fn() = {
+        extern "C" fn set_flag() { IS_LOADED.store(true, std::sync::atomic::Ordering::Relaxed) }
+        set_flag
+    };"#;
+    let project = create_two_programs("shared-constructors", |member| [SUBMISSION.into(), format_route_check(member)]);
+    let test = project
+        .read_file("tests/sim.rs")
+        .replace("sim.add_client", "sim.share_statics(\"relay::IS_LOADED\"); sim.add_client");
+    project.append_to_file("relay/src/lib.rs", constructor).write_file("tests/sim.rs", test);
+    let verdicts = project.run_campaign(&["--seeds=0"]).parse_verdicts();
+    assert!(verdicts[0]["kind"] != "panic", "KNOWN BUG constructors-of-other-programs: it has both routes");
+    assert_eq!(verdicts[0]["status"], "passed");
+}
+
+#[test]
+fn function_that_two_binaries_define_equally_can_be_called() {
+    const PROGRAM: &str = r#"#[unsafe(no_mangle)] extern "C" fn get_version() -> usize { "equal".as_ptr().addr() }
+    fn main() { std::hint::black_box(get_version as extern "C" fn() -> usize)(); }"#;
+    let project = create_two_programs("equal-binary-symbols", |_| [String::new(), PROGRAM.into()]);
+    project.run_campaign(&["--seeds=0"]).assert_passed(1);
+}
+
+#[test]
 fn call_of_a_function_that_two_binaries_define_differently_is_unsupported() {
     let project = create_two_programs("duplicate-binary-symbols", |member| {
-        let function = format!("#[unsafe(no_mangle)] extern \"C\" fn get_version() -> usize {{ {} }}", member.len());
+        // The two functions have equal instructions.
+        let function = format!(
+            "#[unsafe(no_mangle)] extern \"C\" fn get_version() -> usize {{ {:?}.as_ptr().addr() }}",
+            &member[..5]
+        );
         [String::new(), function + "fn main() { std::hint::black_box(get_version as extern \"C\" fn() -> usize)(); }"]
     });
     project.run_campaign(&["--seeds=0"]).assert_exit_code(1).assert_contains("define the symbol `get_version`");

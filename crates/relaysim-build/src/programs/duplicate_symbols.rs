@@ -6,11 +6,16 @@ use std::{fs, io};
 
 use cargo_metadata::{Artifact, Metadata};
 use object::read::archive::ArchiveFile;
-use object::{Architecture, Object, ObjectSection, ObjectSymbol, SectionKind, SymbolKind};
+use object::{
+    Architecture, Object, ObjectSection, ObjectSymbol, RelocationTarget, SectionIndex, SectionKind, SymbolKind,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::linked_crates::LinkedCrates;
 use crate::error::{BuildError, IoContext};
+
+/// Sections can refer to each other.
+const MAX_REFERENCE_DEPTH: u32 = 3;
 
 /// Lists the symbols that two of `programs` and of the packages of `graph` from a path or git define differently.
 pub(crate) fn list_duplicate_symbols(
@@ -62,7 +67,7 @@ pub(crate) fn locate_functions(
 struct DefinitionHashes {
     /// Covers the code and data of the symbol's object file.
     file: u64,
-    /// Covers the symbol's section.
+    /// Covers the symbol's section, and what it refers to.
     section: u64,
 }
 
@@ -79,10 +84,31 @@ fn list_definitions(archive: &[u8]) -> Vec<(String, DefinitionHashes)> {
         });
         for (name, section_index) in symbols.filter_map(|symbol| symbol.name().ok().zip(symbol.section_index())) {
             if !(name.starts_with("_R") || name.starts_with("__") || name.contains('.')) {
-                let data = file.section_by_index(section_index).and_then(|section| section.data()).unwrap_or_default();
-                definitions.push((name.to_owned(), DefinitionHashes { file: *file_hash, section: xxh3_64(data) }));
+                let section = hash_section(&file, section_index, MAX_REFERENCE_DEPTH).unwrap_or_default();
+                definitions.push((name.to_owned(), DefinitionHashes { file: *file_hash, section }));
             }
         }
     }
     definitions
+}
+
+/// Hashes a section, the names of the symbols that it refers to, and the anonymous constants within `depth` references.
+fn hash_section(file: &object::File<'_>, index: SectionIndex, depth: u32) -> Option<u64> {
+    let section = file.section_by_index(index).ok()?;
+    let mut bytes = section.data().ok()?.to_vec();
+    for (_, relocation) in section.relocations().take_while(|_| depth > 0) {
+        let RelocationTarget::Symbol(symbol_index) = relocation.target() else { continue };
+        let symbol = file.symbol_by_index(symbol_index).ok()?;
+        let target = symbol.section_index().and_then(|index| file.section_by_index(index).ok());
+        let is_constant = |name: &str| name.starts_with(".rodata") || name.starts_with(".data.rel.ro");
+        if let Some(target) = target.as_ref().filter(|target| target.name().is_ok_and(is_constant)) {
+            bytes.extend(hash_section(file, target.index(), depth - 1)?.to_le_bytes());
+        } else {
+            // The symbol of a section has no name, but the section's name ends with that of its function or variable.
+            let name = target.as_ref().map_or(symbol.name(), |target| target.name()).ok()?;
+            let path = name.split('.').find_map(|part| rustc_demangle::try_demangle(part).ok());
+            bytes.extend(path.map(|path| format!("{path:#}")).unwrap_or_default().bytes());
+        }
+    }
+    Some(xxh3_64(&bytes))
 }
