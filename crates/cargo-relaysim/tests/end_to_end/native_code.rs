@@ -72,8 +72,21 @@ fn check_verdicts(project: &Project, arguments: &[&str], known_bugs: &[&str]) ->
 
 fn check_both_builds(arguments: &[&str]) -> [BTreeMap<String, Value>; 2] {
     [
-        check_verdicts(&STATIC_PROJECT, arguments, &["sum_of_nans_is_sent"]),
-        check_verdicts(&DYNAMIC_PROJECT, arguments, &["sum_of_nans_is_sent", "host_modifies_library_after_set_up"]),
+        check_verdicts(
+            &STATIC_PROJECT,
+            arguments,
+            &["caching_resolver_is_guarded", "stack_after_a_variadic_call_is_sent", "sum_of_nans_is_sent"],
+        ),
+        check_verdicts(
+            &DYNAMIC_PROJECT,
+            arguments,
+            &[
+                "caching_resolver_is_guarded",
+                "stack_after_a_variadic_call_is_sent",
+                "sum_of_nans_is_sent",
+                "host_modifies_library_after_set_up",
+            ],
+        ),
     ]
 }
 
@@ -87,6 +100,19 @@ fn both_builds_have_the_expected_verdicts_and_equal_hashers() {
 #[ignore = "needs qemu-user"]
 fn hashes_are_equal_on_another_cpu() {
     assert_eq!(check_both_builds(&["--runner=qemu-x86_64 -cpu Nehalem"]), check_both_builds(&[]));
+}
+
+#[test]
+#[ignore = "needs qemu-user"]
+#[should_panic(expected = "KNOWN BUG uninitialized-bytes-on-another-cpu:")]
+fn uninitialized_stack_of_a_dynamic_build_is_equal_on_another_cpu() {
+    const TEST: &str = "stack_after_a_variadic_call_is_sent";
+    let [expected, actual] = ["Haswell", "Nehalem"].map(|model| {
+        let verdict = &list_verdicts(&DYNAMIC_PROJECT, &[TEST, &format!("--runner=qemu-x86_64 -cpu {model}")])[TEST];
+        assert_eq!(verdict["status"], "passed");
+        verdict["trace_hash"].clone()
+    });
+    assert_eq!(actual, expected, "KNOWN BUG uninitialized-bytes-on-another-cpu: its string functions differ");
 }
 
 #[test]
@@ -140,6 +166,15 @@ fn refused_stack_gives_no_verdict() {
 fn too_many_copies_of_statics_are_a_named_limit() {
     let output = run_campaign(&STATIC_PROJECT, &["large_static_is_copied", "--parameter=host_count=400"]);
     output.assert_exit_code(1).assert_contains("\"unsupported\"").assert_contains("copies of statics");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG library-resolver:")]
+fn caching_resolver_of_a_shared_library_sees_the_simulated_cpu() {
+    const TEST: &str = "caching_resolver_is_guarded";
+    let verdict = &list_verdicts(&DYNAMIC_PROJECT, &[TEST])[TEST];
+    assert!(verdict["kind"] != "panic", "KNOWN BUG library-resolver: it saw the real CPU");
+    assert_eq!(verdict["status"], "passed");
 }
 
 #[test]

@@ -73,5 +73,11 @@ static bool (*resolve_variant())() {
 }
 static bool call_variant() __attribute__((ifunc("resolve_variant")));
 bool call_exported_variant() __attribute__((ifunc("resolve_variant")));
+static int cached_support = -1;
+static bool (*resolve_cached_variant())() {
+    if (cached_support < 0) cached_support = resolve_variant()();
+    return cached_support ? return_true : return_false;
+}
+bool call_cached_variant() __attribute__((ifunc("resolve_cached_variant")));
 bool uses_variant_for_real_cpu() { return call_variant() || call_exported_variant(); }
 }

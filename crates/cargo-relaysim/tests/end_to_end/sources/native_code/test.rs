@@ -32,6 +32,7 @@ unsafe extern "C" {
     safe fn read_process_id_directly() -> u32;
     safe fn sort_large_array();
     safe fn compute_complex_exponential(value: f64) -> f64;
+    safe fn call_cached_variant() -> bool;
     safe fn call_exported_variant() -> bool;
     safe fn uses_variant_for_real_cpu() -> bool;
 }
@@ -111,6 +112,11 @@ fn early_constructor_is_guarded(sim: &mut Sim) {
 #[relaysim::test]
 fn resolver_is_guarded(sim: &mut Sim) {
     add_check(sim, || assert!(!uses_variant_for_real_cpu() && !call_exported_variant()));
+}
+
+#[relaysim::test]
+fn caching_resolver_is_guarded(sim: &mut Sim) {
+    add_check(sim, || assert!(!call_cached_variant()));
 }
 
 #[relaysim::test]
@@ -337,4 +343,18 @@ fn constructor_sets_thread_local(sim: &mut Sim) {
     sim.share_statics("c::*");
     let checks_value = sim.get_parameter("checks_value").unwrap_or(false);
     add_check(sim, move || assert!(!checks_value || has_main_thread_mark()));
+}
+
+#[relaysim::test]
+fn stack_after_a_variadic_call_is_sent(sim: &mut Sim) {
+    #[inline(never)]
+    fn read_stack() -> Vec<u64> {
+        let mut words = std::mem::MaybeUninit::<[u64; 1024]>::uninit();
+        unsafe { std::slice::from_raw_parts(black_box(words.as_mut_ptr().cast::<u64>()), 1024).to_vec() }
+    }
+    send_values(sim, || {
+        let mut text = [0; 64];
+        unsafe { libc::snprintf(text.as_mut_ptr(), 64, c"%s %f".as_ptr(), c"session".as_ptr(), 1.5) };
+        read_stack()
+    });
 }
