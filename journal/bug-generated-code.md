@@ -12,11 +12,14 @@ for the bytes of each trapped opcode. Without a match, the page becomes executab
 A match can be part of an operand, so ending the run there would fail correct programs, and a patch would corrupt them. The guard
 instead steps through such a page with the trap flag, and emulates an instruction that really starts at a match.
 
+An independent test of this fix found that `pushf` on a stepped page, with `popf` on another, was a phantom `crash`. The guard now clears such a trap flag.
+
 ## What remains
 
 Each step is a signal, so a hot loop on such a page would be a phantom `hang`. After 250,000 signals without a trapped
 instruction, the guard stops inspecting, and only the kernel's layers remain. A decoder of instruction lengths in the guard could
-remove that limit; it was not built. Executable heap memory and file mappings are not inspected, nor are the x87 transcendentals.
+remove that limit; it was not built. Executable heap memory and file mappings are not inspected, nor are the x87 transcendentals
+and `vrcpps`. The two faults of each write to a page that has run count as signals too.
 
 ## Tests
 

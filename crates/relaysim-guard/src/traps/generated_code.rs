@@ -85,7 +85,12 @@ pub fn handle_step(registers: &mut mcontext_t) -> bool {
     if is_stepping && count_signal(registers) {
         if is_in_page { prepare_step(registers) } else { stop_stepping(registers) }
     }
-    is_stepping
+    // Code that has saved the flags on a stepped page can restore them elsewhere.
+    let is_flag_restored = !is_stepping && registers.gregs[REG_EFL as usize] & TRAP_FLAG != 0;
+    if is_flag_restored {
+        stop_stepping(registers);
+    }
+    is_stepping || is_flag_restored
 }
 
 /// Returns false if this signal exceeds [`MAX_SIGNAL_COUNT`].

@@ -235,6 +235,8 @@ fn generated_code_is_guarded(sim: &mut Sim) {
                 (&[0xb8, 0x0f, 0xa2, 0x0f, 0x05, 0xc3], 0x050f_a20f),
                 // mov eax, SYS_getpid; syscall; ret
                 (&[0xb8, 39, 0, 0, 0, 0x0f, 0x05, 0xc3], std::process::id()),
+                // mov eax, 0xa20f; pushf; nop; popf; nop; ret
+                (&[0xb8, 0x0f, 0xa2, 0, 0, 0x9c, 0x90, 0x9d, 0x90, 0xc3], 0xa20f),
                 // inc byte [rip + 1]; mov eax, 7; ret
                 (&[0xfe, 0x05, 1, 0, 0, 0, 0xb8, 7, 0, 0, 0, 0xc3], 8),
             ] {
