@@ -13,6 +13,9 @@ If a constructor that a program lacks has changed a static, that program's proce
 run their own. Repeating them in every process was rejected: each host would then modify those statics, which can be `shared_static`.
 Nothing is reverted if one of those statics is shared, or if a constructor of Rust has changed a variable of C.
 
+A first version exempted the reverted statics from `shared_static`, and an independent test of the fix showed a false pass. Now only a write after the constructors
+counts as a modification. That test also found that `linkme` slices still hold the entries of all programs: the linker builds one section. No fix was tried.
+
 **C symbols.** Two releases with one C function both called the first definition. The build now lists each strong unmangled symbol that
 two packages from a path or git define in object files whose code or data differ. The guard traps such a function, and a call is `unsupported`.
 A variable fails the build. A first version failed the build for functions too, which stopped the package's unrelated tests. The object files of two binaries

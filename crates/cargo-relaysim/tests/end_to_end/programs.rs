@@ -159,6 +159,39 @@ fn program_lacks_the_constructors_of_another_library_if_one_changes_a_shared_sta
 }
 
 #[test]
+fn client_that_reads_a_constructed_static_which_a_program_modifies_is_named() {
+    let project = create_two_programs("constructed-static", |member| {
+        let library = format!(
+            r#"pub extern "C" fn add_count() {{ routes::COUNT.fetch_add({}, std::sync::atomic::Ordering::Relaxed); }}
+            #[used] #[unsafe(link_section = ".init_array")] static ENTRY: extern "C" fn() = add_count;"#,
+            member.len()
+        );
+        [library, format!("fn main() {{ {member}::add_count(); std::thread::park() }}")]
+    });
+    let declaration = "pub static COUNT: std::sync::atomic::AtomicU8 = std::sync::atomic::AtomicU8::new(0);";
+    project
+        .append_to_file("routes/src/lib.rs", declaration)
+        .append_to_file("Cargo.toml", "\n[dependencies.routes]\npath = 'routes'");
+    let check = ".await; assert_eq!(routes::COUNT.load(std::sync::atomic::Ordering::Relaxed), 12)";
+    project.write_file("tests/sim.rs", project.read_file("tests/sim.rs").replace(".await", check));
+    project.run_campaign(&["--seeds=0"]).assert_exit_code(1).assert_contains("shared_static");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG sections-of-other-programs:")]
+fn program_lacks_the_section_entries_of_a_library_that_it_does_not_link() {
+    let project = create_two_programs("library-sections", |member| {
+        let program = r#"unsafe extern "C" { static __start_routes: u8; static __stop_routes: u8; }
+        fn main() { assert_eq!((&raw const __stop_routes).addr() - (&raw const __start_routes).addr(), 1) }"#;
+        let library = r#"#[used] #[unsafe(link_section = "routes")] pub static ROUTE: u8 = 0;"#;
+        [library.into(), program.replace("{ assert", &format!("{{ std::hint::black_box(&{member}::ROUTE); assert"))]
+    });
+    let verdicts = project.run_campaign(&["--seeds=0"]).parse_verdicts();
+    assert!(verdicts[0]["kind"] != "panic", "KNOWN BUG sections-of-other-programs: it has both routes");
+    assert_eq!(verdicts[0]["status"], "passed");
+}
+
+#[test]
 fn function_that_two_binaries_define_equally_can_be_called() {
     const PROGRAM: &str = r#"#[unsafe(no_mangle)] extern "C" fn get_version() -> usize { "equal".as_ptr().addr() }
     fn main() { std::hint::black_box(get_version as extern "C" fn() -> usize)(); }"#;

@@ -1,7 +1,7 @@
 //! What the constructors leave is the initial value of each process, unless that process must run them again.
 
 use super::libraries::is_in_library;
-use super::page::{Page, PageState, Restriction};
+use super::page::{Page, PageState};
 use super::rules::{get_class, list_words};
 use super::{State, with_state};
 use crate::memory::address_space::{MAPPINGS, RUN_HEAP};
@@ -9,6 +9,7 @@ use crate::memory::heaps::with_side_heap;
 use crate::sys::entry_point::{Constructor, call_constructor};
 use crate::{entropy, state};
 use relaysim_format::{ProcessSlot, StaticClass};
+use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hasher};
 use std::rc::Rc;
 
@@ -28,6 +29,8 @@ pub(super) struct Constructors {
     unrepeated: Vec<(Constructor, bool)>,
     /// The index of each page that those have changed, and its earlier contents.
     original_pages: Vec<(usize, Rc<[u8]>)>,
+    /// What the constructors of programs have left in those pages. The pager reports a change of a copy that has another owner.
+    program_copies: BTreeSet<Rc<[u8]>>,
 }
 
 impl Constructors {
@@ -68,6 +71,9 @@ pub(super) fn repeat_constructors(entry_address: Option<usize>) {
         // SAFETY: the current process has not run it.
         unsafe { call_constructor(constructor) };
     }
+    if is_reverted {
+        with_side_heap(|| with_state(State::save_constructed_pages));
+    }
 }
 
 /// If an omitted constructor has changed the initial values, gives the current process those from before all
@@ -84,8 +90,6 @@ fn revert_constructors(is_omitted: impl Fn(Constructor) -> bool) -> bool {
     let prepare_page = |index| {
         with_state(|State { constructors, pager, .. }| {
             let (page_index, contents): &(usize, Rc<[u8]>) = constructors.original_pages.get(index)?;
-            // The test's copy has the results of the test's constructors, so a check may read it.
-            pager.pages[*page_index].restriction = Restriction::None;
             Some((pager.pages[*page_index].range.start as *mut u8, Rc::as_ptr(contents)))
         })?
     };
@@ -113,6 +117,19 @@ pub(super) fn run_program_constructors(entry_address: usize) {
 }
 
 impl State {
+    /// Makes the reverted pages the initial values of the current process, so that only a later write is a modification.
+    fn save_constructed_pages(&mut self) {
+        let Constructors { original_pages, program_copies, .. } = &mut self.constructors;
+        for &(index, _) in &*original_pages {
+            let page = &mut self.pager.pages[index];
+            if page.is_open() {
+                program_copies.insert(page.read_memory().into());
+                let copy = program_copies.get(page.read_memory()).expect("it was just inserted").clone();
+                page.set_copy(self.pager.current, copy);
+            }
+        }
+    }
+
     /// Returns `None` if no page that `is_selected` has changed.
     fn hash_changed_pages(&self, is_selected: fn(&Page) -> bool) -> Option<u64> {
         let (pages, mut hasher) = (self.pager.list_used_pages(), None);
