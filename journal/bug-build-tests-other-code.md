@@ -27,7 +27,15 @@ The rustc wrapper now replaces the build script of a mirrored package with a cop
 original directory, and then links the files that it generated into the mirror. rustc, and so every macro, gets the original
 `CARGO_MANIFEST_DIR` too. Its current directory stays in the mirror, which holds the edited root files.
 
-It costs one process and one listing of the mirror's directories per run of a script. The tests are the last three of
+An independent test of that fix found three regressions:
+
+| Symptom | Fix |
+| --- | --- |
+| A script regenerated a program's root file, and the campaign tested the earlier copy | The build is repeated once if the original of a copy has changed |
+| In a clone without `Cargo.lock`, a script that reads it failed | A script that fails in such a clone runs again in the mirror |
+| `include!` through `CARGO_MANIFEST_DIR` reached a file's original allocator | Such a path is rewritten to the mirror's |
+
+It costs one process and one listing of the mirror's directories per run of a script. The tests are in
 `cargo_equivalence/sources.rs`. These options were rejected by reasoning:
 
 | Option | Why not |

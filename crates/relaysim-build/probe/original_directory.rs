@@ -1,8 +1,9 @@
 //! Gives build scripts and macros the user's directory of a mirrored package, whose entries are not symlinks.
 
 use std::ffi::OsString;
+use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::process::{Command, ExitCode};
+use std::process::{Command, ExitCode, Output, Stdio};
 use std::{env, fs, io};
 
 use crate::{create_command, find_output_path, find_value};
@@ -47,9 +48,15 @@ pub fn run_build_script() -> Option<io::Result<ExitCode>> {
     let path = Some(env::current_exe().ok()?.with_file_name(SCRIPT_FILE_NAME)).filter(|path| path.exists())?;
     let (root, directory) = get_mirror_root().zip(find_original_directory())?;
     let run = || {
-        let mut command = Command::new(path);
-        set_manifest_variables(command.current_dir(directory));
-        let status = command.status()?;
+        let mut command = Command::new(&path);
+        set_manifest_variables(command.current_dir(&directory).stderr(Stdio::inherit()));
+        let Output { mut status, stdout, .. } = command.output()?;
+        if status.success() || directory.ancestors().any(|directory| directory.join("Cargo.lock").exists()) {
+            io::stdout().write_all(&stdout)?;
+        } else {
+            // The script may need the lock file, which the build has generated only in the mirror.
+            status = Command::new(&path).status()?;
+        }
         if !status.success() {
             eprintln!("the build script ended with {status}");
             return Ok(ExitCode::FAILURE);

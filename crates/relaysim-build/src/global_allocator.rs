@@ -15,6 +15,9 @@ use crate::workspace::list_source_files;
 const ATTRIBUTE: &str = "global_allocator";
 /// It has the length of [`ATTRIBUTE`], so source locations are unchanged.
 const REPLACEMENT: &str = "allow(dead_code)";
+/// The variable names the original directory, whose files keep their allocator.
+const INCLUSION: &str = r#"include!(concat!(env!("CARGO_MANIFEST_DIR")"#;
+const MIRRORED_INCLUSION: &str = r#"include!(concat!(env!("RELAYSIM_MIRROR_DIRECTORY"), env!("CARGO_MANIFEST_DIR")"#;
 
 /// Replaces each member's source files that declare an allocator with rewritten copies in `copy_directory`.
 ///
@@ -27,11 +30,12 @@ pub(crate) fn disable_global_allocators(
 ) -> Result<(), BuildError> {
     let paths = BTreeSet::from_iter(workspace.packages.iter().flat_map(list_source_files));
     let mut copies = Vec::new();
-    for path in &paths {
-        // The compiler reports a source file that is unreadable.
-        let Ok(source) = fs::read_to_string(path) else { continue };
+    // The compiler reports a source file that is unreadable.
+    let sources = Vec::from_iter(paths.iter().filter_map(|path| Some((path, fs::read_to_string(path).ok()?))));
+    let has_allocator = sources.iter().any(|(_, source)| source.contains(ATTRIBUTE));
+    for (path, source) in sources {
         let copy_path = copy_directory.join(filesystem::hash_to_file_name(path));
-        if source.contains(ATTRIBUTE) || copy_path.exists() {
+        if source.contains(ATTRIBUTE) || has_allocator && source.contains(INCLUSION) || copy_path.exists() {
             let rewritten_source = rewrite_source(&source);
             if rewritten_source != source {
                 let path = path.strip_prefix(&workspace.workspace_root).unwrap_or(path).display();
@@ -40,7 +44,7 @@ pub(crate) fn disable_global_allocators(
                     "note: runs use relaysim's allocator instead of the #[{ATTRIBUTE}] in {path}"
                 );
             }
-            filesystem::write_if_changed(&copy_path, &rewritten_source)?;
+            filesystem::write_if_changed(&copy_path, &rewritten_source.replace(INCLUSION, MIRRORED_INCLUSION))?;
             copies.push((path, copy_path));
         }
     }

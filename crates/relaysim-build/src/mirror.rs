@@ -17,6 +17,7 @@ use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Mutex;
 
 use cargo_metadata::Metadata;
 use toml::Table;
@@ -30,6 +31,8 @@ pub(crate) struct Mirror {
     root: PathBuf,
     /// Removes `root` after a line or the end of its standard input, and holds the build lock until then.
     cleanup_process: Child,
+    /// Each file that [`Self::replace_file`] has replaced, with its contents at that time.
+    replaced_files: Mutex<Vec<(PathBuf, String)>>,
 }
 
 impl Mirror {
@@ -48,7 +51,11 @@ impl Mirror {
         let directories: BTreeSet<&Path> = leaves.flat_map(Path::ancestors).collect();
 
         filesystem::remove_directory(&root)?;
-        let mirror = Self { cleanup_process: spawn_cleanup_process(&root, lock).with_path("run", "sh")?, root };
+        let mirror = Self {
+            cleanup_process: spawn_cleanup_process(&root, lock).with_path("run", "sh")?,
+            root,
+            replaced_files: Mutex::default(),
+        };
         let lock_file = workspace_root.join(LOCK_FILE);
         // Children come first, so that a parent does not link them.
         for &directory in directories.iter().rev() {
@@ -108,9 +115,17 @@ impl Mirror {
     /// Replaces the mirror of the file `original` with a hard link to `replacement`.
     pub fn replace_file(&self, original: &Path, replacement: &Path) -> Result<(), BuildError> {
         let (directory, link) = (original.parent().expect("a file has a parent"), self.map_path(original));
+        let entry = (original.to_owned(), filesystem::read_or_empty(original)?);
+        self.replaced_files.lock().expect("no holder panics").push(entry);
         self.expand_directory(directory)?;
         fs::remove_file(&link).and_then(|()| fs::hard_link(replacement, &link)).with_path("replace", &link)?;
         filesystem::copy_modification_time(directory, &self.map_path(directory))
+    }
+
+    /// Returns whether the original of a replaced file has changed since, as when a build script generates it.
+    pub fn has_stale_file(&self) -> bool {
+        let files = self.replaced_files.lock().expect("no holder panics");
+        files.iter().any(|(path, contents)| fs::read_to_string(path).is_ok_and(|current| current != *contents))
     }
 
     /// Makes the mirrors of `directory` and its ancestors real directories, so that no write reaches the user's files.

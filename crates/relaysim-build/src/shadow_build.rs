@@ -26,6 +26,21 @@ pub(crate) fn build_variant(
     optimization: Optimization,
     extra_rustflags: &[&str],
 ) -> Result<Build, BuildError> {
+    let (build, is_stale) = build_in_mirror(options, optimization, extra_rustflags)?;
+    if !is_stale {
+        return Ok(build);
+    }
+    // It holds the lock of the build directory.
+    drop(build);
+    Ok(build_in_mirror(options, optimization, extra_rustflags)?.0)
+}
+
+/// Also returns whether the build has compiled a copy of a file that has changed meanwhile.
+fn build_in_mirror(
+    options: &BuildOptions,
+    optimization: Optimization,
+    extra_rustflags: &[&str],
+) -> Result<(Build, bool), BuildError> {
     let workspace = workspace::read_workspace(options)?;
     workspace::check_package_names(&workspace, options)?;
     let workspace_root = workspace.workspace_root.as_std_path();
@@ -55,7 +70,9 @@ pub(crate) fn build_variant(
         facade_directory: &build_directory.join("facades"),
     };
     let executables = shadow_build.build_executables(optimization)?;
-    Ok(Build { workspace_root: workspace_root.to_owned(), executables, optimization, build_directory, _lock: lock })
+    let build =
+        Build { workspace_root: workspace_root.to_owned(), executables, optimization, build_directory, _lock: lock };
+    Ok((build, mirror.has_stale_file()))
 }
 
 struct ShadowBuild<'a> {

@@ -13,7 +13,7 @@ use crate::fixture::{Project, format_client_test, format_package, run_command};
 const ALLOCATOR_SOURCE: &str = "#[global_allocator]\nstatic ALLOCATOR: std::alloc::System = std::alloc::System;\n";
 
 #[test]
-fn file_that_is_saved_during_a_build_is_in_the_next_one() {
+fn file_that_is_saved_during_a_build_is_in_it_and_in_the_next_one() {
     let project = Project::new("saved-during-build");
     project.write_file("src/main.rs", format!("{ALLOCATOR_SOURCE}pub const HAS_BUG: bool = false;"));
     project.write_file("../next.rs", "pub const HAS_BUG: bool = true;");
@@ -29,7 +29,7 @@ fn file_that_is_saved_during_a_build_is_in_the_next_one() {
     project.write_file("tests/sim.rs", test + "#[path = \"../src/main.rs\"] mod program;");
     project
         .run_campaign(ONE_SEED)
-        .assert_passed(1)
+        .assert_exit_code(1)
         .assert_contains("instead of the #[global_allocator] in src/main.rs");
     project.run_campaign(ONE_SEED).assert_exit_code(1);
 }
@@ -146,4 +146,16 @@ fn module_that_a_build_script_generates_in_its_package_is_compiled() {
     project.write_file("input.txt", "pub const VALUE: u8 = 1;").run_campaign(ONE_SEED).assert_passed(1);
     project.run_campaign(&["--seeds=1"]).assert_passed(1);
     project.write_file("input.txt", "pub const VALUE: u8 = 2;").run_campaign(ONE_SEED).assert_exit_code(1);
+}
+
+#[test]
+fn generated_lock_file_and_edited_allocator_are_found_from_the_manifest_directory() {
+    let project = Project::new("manifest-directory");
+    let build_script =
+        r#"fn main() { std::fs::read(std::env::var("CARGO_MANIFEST_DIR").unwrap() + "/Cargo.lock").unwrap(); }"#;
+    project.write_file("build.rs", build_script).write_file("src/allocator.rs", ALLOCATOR_SOURCE);
+    let inclusion = r#"include!(concat!(env!("CARGO_MANIFEST_DIR"), "/src/allocator.rs"));"#;
+    project.write_file("tests/sim.rs", format_client_test("passes", "()") + inclusion);
+    std::fs::remove_file(project.root.join("Cargo.lock")).unwrap();
+    project.run_campaign(ONE_SEED).assert_passed(1);
 }
