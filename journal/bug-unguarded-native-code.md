@@ -25,7 +25,8 @@ Found by the independent tests of the guard and of dynamic builds. The gaps in s
 
 ## What remains
 
-- A resolver of a shared library that caches the features in a variable whose initial value is not 0.
+- An exported resolver whose symbol has several versions. An independent test found that binding those by name called the wrong version.
+- A resolver that caches the features in a variable whose initial value is not 0.
 - [Generated code](bug-generated-code.md) has its own entry.
 
 ## Cost

@@ -31,14 +31,18 @@ pub(crate) fn list_library_sites(executable: &Path) -> io::Result<BTreeMap<Strin
 
 /// Returns the indirect functions that each library of `executable` exports, with the offsets of their resolvers.
 pub(crate) fn list_library_resolvers(executable: &Path) -> io::Result<BTreeMap<String, BTreeMap<String, u32>>> {
-    let list_resolvers = |(name, contents): SharedLibrary| {
-        let file = ElfFile64::<Endianness>::parse(&*contents).map_err(io::Error::other)?;
-        let symbols = file.dynamic_symbols();
-        let resolvers =
-            symbols.filter(|symbol| symbol.elf_symbol().st_type() == STT_GNU_IFUNC && !symbol.is_undefined());
-        Ok((name, resolvers.filter_map(|symbol| Some((symbol.name().ok()?.into(), symbol.address() as u32))).collect()))
-    };
-    read_dependencies(executable)?.into_iter().filter(|(name, _)| name != LOADER_NAME).map(list_resolvers).collect()
+    let libraries = read_dependencies(executable)?.into_iter().filter(|(name, _)| name != LOADER_NAME);
+    libraries.map(|(name, contents)| Ok((name, list_exported_resolvers(&contents)?))).collect()
+}
+
+/// Omits a name that has several versions, because the guard binds references by name.
+fn list_exported_resolvers(library: &[u8]) -> io::Result<BTreeMap<String, u32>> {
+    let (file, mut offsets) = (ElfFile64::<Endianness>::parse(library).map_err(io::Error::other)?, BTreeMap::new());
+    for symbol in file.dynamic_symbols().filter(|symbol| !symbol.is_undefined()) {
+        let offset = (symbol.elf_symbol().st_type() == STT_GNU_IFUNC).then(|| symbol.address() as u32);
+        offsets.entry(symbol.name().map_err(io::Error::other)?).and_modify(|entry| *entry = None).or_insert(offset);
+    }
+    Ok(offsets.into_iter().filter_map(|(name, offset)| Some((name.to_owned(), offset?))).collect())
 }
 
 fn read_dependencies(executable: &Path) -> io::Result<Vec<SharedLibrary>> {
@@ -57,4 +61,26 @@ fn read_dependencies(executable: &Path) -> io::Result<Vec<SharedLibrary>> {
             false => Ok((name.to_owned(), fs::read(path)?)),
         })
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn indirect_function_with_two_versions_is_not_listed() {
+        let source = r#"static void *resolve(void) { return resolve; }
+            void single(void) __attribute__((ifunc("resolve")));
+            void second(void) __attribute__((ifunc("resolve")));
+            void first(void) {}
+            __asm__(".symver first, versioned@V1; .symver second, versioned@@V2");"#;
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("library.c"), source).unwrap();
+        let versions = "V1 { global: single; versioned; local: *; }; V2 { global: versioned; } V1;";
+        fs::write(directory.path().join("versions"), versions).unwrap();
+        let arguments = ["-shared", "-fPIC", "-Wl,--version-script=versions", "library.c", "-olibrary.so"];
+        assert!(Command::new("cc").args(arguments).current_dir(&directory).status().unwrap().success());
+        let resolvers = list_exported_resolvers(&fs::read(directory.path().join("library.so")).unwrap()).unwrap();
+        assert_eq!(Vec::from_iter(resolvers.keys()), ["single"]);
+    }
 }
