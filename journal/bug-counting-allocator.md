@@ -1,13 +1,21 @@
-# A counting allocator counts nothing (open)
+# A counting allocator counted nothing
 
-**Found by** a review of the build. A leak check that uses a `#[global_allocator]` passes, because the build disables that attribute.
+**Found by** a review of the build. A leak check that used a `#[global_allocator]` always passed, because the build disables that attribute.
 
-**Not fixed.** Three designs were considered, and none was built.
+**Fix.** For a wrapper of `System`, the build also adds a constructor that registers the static with the guard. The guard passes it each
+Rust allocation of a task, and `System` comes back to the guard's `malloc`, so addresses stay reproducible.
 
-| Option | Obstacle |
+| Obstacle | Solution |
 | --- | --- |
-| Call the program's allocator | The simulator's own queues and tables grow during a host's poll, and would count as its leaks. Blocks that cross processes are freed under another copy of the counter. A wrapper of jemalloc would leave the guard's heap |
-| Also call it for a second, unused block | The same counts, at twice the memory |
-| End the run at a use of the allocator's statics | A program that only exports the count as a metric passes rightly today, and would fail |
+| The simulator's queues grow during a host's poll, and would count as its leaks | No call is passed on while the simulator's state is borrowed |
+| Another process frees a block, under its own copy of the counter | A table has each block's process, and the block waits for that one's next call. If it is dead, the block is leaked |
+| A counter in the test's own code would need `isolate_statics` | A static that the allocator writes is isolated without a declaration |
 
-**Test.** `counting_allocator_counts` is expected to fail.
+Ending the run at a read of the counter was rejected: a program that only exports it as a metric would fail.
+
+**Cost.** Each allocation tests one more flag. With such an allocator, it also makes several lookups in B-trees. Neither time was measured.
+
+**Still open.** A wrapper of jemalloc or mimalloc stays disabled, with the build's note, because it would leave the guard's heap. The build
+tells the two apart by the source text.
+
+**Tests.** `sources/statics/allocator.rs` finds a leak, and has equal counts after each of 18 sessions without one.

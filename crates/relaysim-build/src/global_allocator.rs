@@ -1,4 +1,6 @@
 //! Disables a workspace's `#[global_allocator]` in the mirror, because a run needs the guard's allocator.
+//!
+//! A wrapper of `System`, such as one that counts, is registered with the guard instead, which calls it.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -6,6 +8,8 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use cargo_metadata::Metadata;
+use syn::spanned::Spanned;
+use syn::visit::Visit;
 
 use crate::error::BuildError;
 use crate::filesystem;
@@ -18,6 +22,7 @@ const REPLACEMENT: &str = "allow(dead_code)";
 /// The variable names the original directory, whose files keep their allocator.
 const INCLUSION: &str = r#"include!(concat!(env!("CARGO_MANIFEST_DIR")"#;
 const MIRRORED_INCLUSION: &str = r#"include!(concat!(env!("RELAYSIM_MIRROR_DIRECTORY"), env!("CARGO_MANIFEST_DIR")"#;
+const IMPL_PREFIX: &str = "GlobalAlloc for ";
 
 /// Replaces each member's source files that declare an allocator with rewritten copies in `copy_directory`.
 ///
@@ -29,15 +34,19 @@ pub(crate) fn disable_global_allocators(
     copy_directory: &Path,
 ) -> Result<(), BuildError> {
     let paths = BTreeSet::from_iter(workspace.packages.iter().flat_map(list_source_files));
-    let mut copies = Vec::new();
     // The compiler reports a source file that is unreadable.
     let sources = Vec::from_iter(paths.iter().filter_map(|path| Some((path, fs::read_to_string(path).ok()?))));
+    let wrapper_sources = sources.iter().map(|(_, source)| source.as_str());
+    let wrapper_sources =
+        Vec::from_iter(wrapper_sources.filter(|source| source.contains(IMPL_PREFIX) && source.contains("System")));
+    let mut copies = Vec::new();
     let has_allocator = sources.iter().any(|(_, source)| source.contains(ATTRIBUTE));
-    for (path, source) in sources {
+    for (path, source) in &sources {
         let copy_path = copy_directory.join(filesystem::hash_to_file_name(path));
         if source.contains(ATTRIBUTE) || has_allocator && source.contains(INCLUSION) || copy_path.exists() {
-            let rewritten_source = rewrite_source(&source);
-            if rewritten_source != source {
+            let registered_source = register_wrappers(source, &wrapper_sources);
+            let rewritten_source = rewrite_source(&registered_source);
+            if rewritten_source != *source && registered_source == *source {
                 let path = path.strip_prefix(&workspace.workspace_root).unwrap_or(path).display();
                 let _ = writeln!(
                     io::stderr(),
@@ -57,6 +66,47 @@ pub(crate) fn disable_global_allocators(
     copies.iter().try_for_each(|(original, copy_path)| mirror.replace_file(original, copy_path))
 }
 
+#[derive(Default)]
+struct StaticItems<'a>(Vec<&'a syn::ItemStatic>);
+
+impl<'a> Visit<'a> for StaticItems<'a> {
+    fn visit_item_static(&mut self, item: &'a syn::ItemStatic) {
+        self.0.extend(matches!(item.mutability, syn::StaticMutability::None).then_some(item));
+    }
+}
+
+/// Adds a registration to each allocator in `source` whose type has `System` as an argument, or is implemented in one of
+/// `wrapper_sources`. Any other could take memory from the kernel, or read the real machine.
+fn register_wrappers(source: &str, wrapper_sources: &[&str]) -> String {
+    let (mut items, mut output) = (StaticItems::default(), source.to_owned());
+    let Ok(file) = syn::parse_str(source) else { return output };
+    items.visit_file(&file);
+    for item in items.0.into_iter().rev() {
+        let mut attributes = item.attrs.iter().map(|attribute| &source[attribute.span().byte_range()]);
+        let type_text = &source[item.ty.span().byte_range()];
+        let is_wrapper = match type_text.split_once('<') {
+            Some((_, arguments)) => arguments.contains("System"),
+            None => {
+                let header = format!("{IMPL_PREFIX}{} ", type_text.rsplit("::").next().unwrap_or_default());
+                wrapper_sources.iter().any(|source| source.contains(&header) && !names_other_allocator(source))
+            }
+        };
+        if is_wrapper && attributes.any(|attribute| rewrite_source(attribute) != attribute) {
+            let range = item.expr.span().byte_range();
+            let registration = format!("#[cfg(relaysim)] ::std::__relaysim_register_allocator!({});", item.ident);
+            output.insert_str(range.end, " }");
+            output
+                .insert_str(range.start, &format!("{{ #[allow(unexpected_cfgs)] const _: () = {{ {registration} }}; "));
+        }
+    }
+    output
+}
+
+/// Whether a `cfg` in `source` may select jemalloc, mimalloc or the like instead of `System`.
+fn names_other_allocator(source: &str) -> bool {
+    source.lines().any(|line| !line.trim_start().starts_with("//") && line.to_lowercase().contains("malloc"))
+}
+
 fn rewrite_source(source: &str) -> String {
     let rewrite_line = |line: &str| match line.trim() {
         code if code.starts_with(&format!("#[{ATTRIBUTE}]")) => line.replacen(ATTRIBUTE, REPLACEMENT, 1),
@@ -71,6 +121,18 @@ fn rewrite_source(source: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_wrappers_of_system_are_registered() {
+        let wrapper_sources =
+            ["impl GlobalAlloc for Counter { System }", "impl GlobalAlloc for Selector { System; Jemalloc }"];
+        let is_registered = |type_text: &&str| {
+            let source = format!("#[global_allocator]\nstatic A: {type_text} = create();");
+            register_wrappers(&source, &wrapper_sources) != source
+        };
+        let types = ["memory::Counter", "Cap<System>", "Cap<Jemalloc>", "Selector", "System", "MiMalloc", "Count"];
+        assert_eq!(Vec::from_iter(types.into_iter().filter(is_registered)), types[..2]);
+    }
 
     #[test]
     fn only_attributes_are_rewritten() {

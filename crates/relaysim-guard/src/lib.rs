@@ -48,6 +48,7 @@ pub use memory::prefetching::{
 pub use options::{GuardOptions, Hooks, HostNameCallback, OutputStream};
 pub use policy::files::HostFileSystems;
 pub use policy::futex::can_suspend_stack;
+pub use policy::program_allocator::register_allocator;
 pub use policy::reclamation::MemoryReclaimer;
 pub use run::{enter, finish_run};
 pub use snapshot::{allow_debugger, restore_huge_pages, serve_forks, wait_for_debugger};

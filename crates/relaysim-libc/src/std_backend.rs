@@ -28,9 +28,9 @@ use std::time::Duration;
 const TCP_BACKLOG: c_int = 128;
 const UNIX_FAMILY: [u8; 2] = (AF_UNIX as sa_family_t).to_ne_bytes();
 
-/// Connects the facade of `std` to the simulator.
-pub fn install_std_backend() {
-    facade::install_backend(&Simulator);
+/// Connects the facade of `std` to the simulator. `allocator_hook` receives each allocator of the workspace.
+pub fn install_std_backend(allocator_hook: fn(&'static dyn std::alloc::GlobalAlloc)) {
+    facade::install_backend(&Simulator, allocator_hook);
 }
 
 /// A `sockaddr` of any family.

@@ -1,5 +1,6 @@
 //! The interface between this crate and the simulator.
 
+use std::alloc::GlobalAlloc;
 use std::any::Any;
 use std::io::{IoSlice, IoSliceMut, Result};
 use std::net::SocketAddr;
@@ -13,10 +14,17 @@ use std::time::Duration;
 pub use std::thread::current as get_real_thread;
 
 static BACKEND: OnceLock<&'static dyn Backend> = OnceLock::new();
+static ALLOCATOR_HOOK: OnceLock<fn(&'static dyn GlobalAlloc)> = OnceLock::new();
 
-/// Sets the backend of all processes. Later calls have no effect.
-pub fn install_backend(backend: &'static dyn Backend) {
+/// Sets the backend of all processes, and the function that [`register_allocator`] calls. Later calls have no effect.
+pub fn install_backend(backend: &'static dyn Backend, allocator_hook: fn(&'static dyn GlobalAlloc)) {
     BACKEND.get_or_init(|| backend);
+    ALLOCATOR_HOOK.get_or_init(|| allocator_hook);
+}
+
+/// Reports the static that a `#[global_allocator]` of the workspace declares.
+pub fn register_allocator(allocator: &'static dyn GlobalAlloc) {
+    ALLOCATOR_HOOK.get().inspect(|hook| hook(allocator));
 }
 
 pub(crate) fn get_installed_backend() -> Option<&'static dyn Backend> {

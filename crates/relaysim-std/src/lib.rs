@@ -10,6 +10,7 @@ pub use std::*;
 #[doc(hidden)]
 #[path = "backend.rs"]
 pub mod __relaysim;
+mod allocator;
 #[macro_use]
 mod socket;
 pub mod net;

@@ -79,12 +79,6 @@ fn check_known_bug(bug: &str, test: &str, symptom: &str) {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG disabled-allocator:")]
-fn counting_allocator_counts() {
-    check_known_bug("disabled-allocator", "counting_allocator_counts", "nothing was counted");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN BUG shared-parking-lot-lock:")]
 fn parking_lot_lock_is_shared_by_two_processes() {
     check_known_bug("shared-parking-lot-lock", "parking_lot_lock_is_shared_by_two_processes", "a lock of parking_lot");

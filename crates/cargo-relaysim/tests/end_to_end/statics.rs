@@ -26,9 +26,10 @@ uuid = { version = "1", features = ["v4", "v7"] }
 [build-dependencies]
 cc = "1"
 "#;
-const SOURCES: [(&str, &str); 8] = [
+const SOURCES: [(&str, &str); 9] = [
     ("build.rs", include_str!("sources/statics/build_script.rs")),
     ("src/lib.rs", include_str!("sources/statics/library.rs")),
+    ("tests/allocator.rs", include_str!("sources/statics/allocator.rs")),
     ("tests/checks/mod.rs", include_str!("sources/statics/checks.rs")),
     ("tests/crates/mod.rs", include_str!("sources/statics/crates.rs")),
     ("tests/native.rs", include_str!("sources/statics/native.rs")),
@@ -54,6 +55,7 @@ const EXPECTED_FAILURES: &[(&str, &str, &str)] = &[
     ("checks::client_reads_a_static", "shared_static", "a client read its own copy of statics::NEXT_ID"),
     ("checks::client_reads_a_reference_in_a_tuple", "shared_static", "a client read its own copy of statics::NEXT_ID"),
     ("checks::client_reads_a_reference_from_a_channel", "shared_static", "a client read its own copy"),
+    ("invariant_finds_a_leak", "invariant", "memory: leak"),
     ("shared_application_statics", "panic", "NEXT_ID is shared"),
     ("undeclared_test_static", "shared_static", "tokio::TEST_COUNT was modified"),
     ("undeclared_test_static_in_the_last_poll", "shared_static", "tokio::TEST_COUNT was modified"),

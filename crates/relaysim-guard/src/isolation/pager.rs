@@ -6,6 +6,7 @@
 use super::page::{Page, PageState, Restriction, protect_range};
 use super::use_guard::UseGuard;
 use crate::memory::heaps::{HeapKind, get_selected_heap, with_side_heap};
+use crate::state::IS_IN_PROGRAM_ALLOCATOR;
 use relaysim_format::{ProcessSlot, StaticSymbol, StaticTable};
 use std::ops::Range;
 
@@ -110,6 +111,10 @@ impl Pager {
     /// Permits the access that faulted at `address`. Returns false if no protection of this module caused the fault.
     pub fn handle_fault(&mut self, address: usize, registers: &mut libc::mcontext_t) -> bool {
         let Some(index) = self.find_page(address) else { return false };
+        // An allocator's counts belong to each process, also if the test defines them.
+        if IS_IN_PROGRAM_ALLOCATOR.get() && self.pages[index].restriction == Restriction::Modification {
+            self.pages[index].restriction = Restriction::UseByInvariant;
+        }
         match self.pages[index].state {
             PageState::Writable | PageState::Shared => return false,
             _ if get_selected_heap() == HeapKind::Side && self.pages[index].can_be_guarded() => {

@@ -9,6 +9,7 @@ pub mod files;
 pub mod futex;
 pub mod identity;
 mod mappings;
+pub mod program_allocator;
 pub mod reclamation;
 pub mod resource_limits;
 pub mod system_call;

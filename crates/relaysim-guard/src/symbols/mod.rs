@@ -17,10 +17,10 @@ mod math;
 mod threads;
 mod unwind_tables;
 
-use crate::policy::allocation::Allocator;
+use crate::policy::program_allocator::RustAllocator;
 
 #[global_allocator]
-static ALLOCATOR: Allocator = Allocator;
+static ALLOCATOR: RustAllocator = RustAllocator;
 
 /// Replaces the state of std and glibc that depends on the machine. Call it before any constructor.
 pub fn initialize_runtime() {

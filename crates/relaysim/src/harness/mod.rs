@@ -105,7 +105,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
         (test.set_up)(sim);
         panic_hook::share_current_hook();
     };
-    relaysim_libc::install_std_backend();
+    relaysim_libc::install_std_backend(guard::register_allocator);
     process::detect_vector_extensions();
     guard::enter(guard_options, move || {
         let run_options = guard::with_side_heap(|| create_run_options(&encoded_spec));

@@ -2,33 +2,6 @@
 
 use crate::{SECOND, add_awaited_server, add_checking_client};
 use relaysim::Sim;
-use std::alloc::{GlobalAlloc, Layout, System};
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-
-struct CountingAllocator(AtomicUsize);
-
-#[global_allocator]
-static ALLOCATOR: CountingAllocator = CountingAllocator(AtomicUsize::new(0));
-
-unsafe impl GlobalAlloc for CountingAllocator {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        self.0.fetch_add(1, SeqCst);
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe { System.dealloc(block, layout) }
-    }
-}
-
-#[relaysim::test]
-fn counting_allocator_counts(sim: &mut Sim) {
-    add_awaited_server(sim, || {
-        let initial_count = ALLOCATOR.0.load(SeqCst);
-        std::hint::black_box(Box::new(0));
-        assert!(ALLOCATOR.0.load(SeqCst) > initial_count, "nothing was counted");
-    });
-}
 
 #[relaysim::test]
 fn parking_lot_lock_is_shared_by_two_processes(sim: &mut Sim) {

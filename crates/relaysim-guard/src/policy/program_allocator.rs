@@ -1,0 +1,185 @@
+//! Passes the allocations of a process's tasks to its `#[global_allocator]`, which gets its memory from the guard's `malloc`.
+//!
+//! The allocator's statics belong to the process, so a block returns to it only in the process that allocated the block.
+
+use super::allocation::Allocator;
+use crate::memory::heaps::{HeapKind, get_selected_heap, with_side_heap};
+use crate::memory::owners::Owner;
+use crate::state::{self, IS_IN_PROGRAM_ALLOCATOR};
+use std::alloc::{GlobalAlloc, Layout};
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+struct Table {
+    /// By owner index. That of [`Owner::TEST`] serves each process that has none of its own.
+    allocators: BTreeMap<usize, &'static dyn GlobalAlloc>,
+    /// The blocks that the allocators have returned, by address.
+    blocks: BTreeMap<usize, Source>,
+    /// By owner index, the blocks that were freed while their allocator could not run.
+    freed_blocks: BTreeMap<usize, Vec<(*mut u8, Layout)>>,
+}
+
+#[derive(Clone, Copy)]
+struct Source {
+    owner: Owner,
+    allocator: &'static dyn GlobalAlloc,
+}
+
+static mut TABLE: Table = Table { allocators: BTreeMap::new(), blocks: BTreeMap::new(), freed_blocks: BTreeMap::new() };
+/// An allocator is registered, and the table is not borrowed.
+static IS_ACTIVE: AtomicBool = AtomicBool::new(false);
+
+fn with_table<T>(access: impl FnOnce(&mut Table) -> T) -> T {
+    let table = &raw mut TABLE;
+    IS_ACTIVE.store(false, Relaxed);
+    // SAFETY: one thread executes, and the allocations of `access` do not use the table.
+    let output = with_side_heap(|| access(unsafe { &mut *table }));
+    IS_ACTIVE.store(true, Relaxed);
+    output
+}
+
+/// Selects the allocator of the current process or, before the set-up function, of all processes.
+pub fn register_allocator(allocator: &'static dyn GlobalAlloc) {
+    with_table(|table| table.allocators.insert(Owner::get_current().get_index(), allocator));
+}
+
+impl Source {
+    /// Returns the source of a new block, unless the simulator, the test or an allocator requests it.
+    fn find_current() -> Option<Self> {
+        let owner = Owner::get_current();
+        state::get_active_hooks().filter(|hooks| can_call_allocator(owner) && (hooks.can_wait_on_futex)())?;
+        let find_allocator = |table: &mut Table| {
+            [owner, Owner::TEST].iter().find_map(|owner| table.allocators.get(&owner.get_index()).copied())
+        };
+        Some(Self { owner, allocator: with_table(find_allocator)? })
+    }
+
+    fn call_allocator<T>(self, call: impl FnOnce(&dyn GlobalAlloc) -> T) -> T {
+        IS_IN_PROGRAM_ALLOCATOR.replace(true);
+        let output = call(self.allocator);
+        IS_IN_PROGRAM_ALLOCATOR.replace(false);
+        output
+    }
+
+    fn allocate_block(self, allocate: impl FnOnce(&dyn GlobalAlloc) -> *mut u8) -> *mut u8 {
+        release_freed_blocks();
+        let block = self.call_allocator(allocate);
+        if !block.is_null() {
+            with_table(|table| table.blocks.insert(block.addr(), self));
+        }
+        block
+    }
+}
+
+fn can_call_allocator(owner: Owner) -> bool {
+    owner == Owner::get_current()
+        && get_selected_heap() == HeapKind::Run
+        && !IS_IN_PROGRAM_ALLOCATOR.get()
+        && state::get_active_hooks().is_some_and(|hooks| !(hooks.is_simulator_busy)())
+}
+
+/// Returns the blocks that others have freed to the allocator of the current process.
+fn release_freed_blocks() {
+    let blocks = with_table(|table| table.freed_blocks.remove(&Owner::get_current().get_index()));
+    // SAFETY: each block was passed to `dealloc` with its layout, and is still allocated.
+    blocks.into_iter().flatten().for_each(|(block, layout)| unsafe { free_block(block, layout) });
+}
+
+#[cold]
+#[inline(never)]
+fn allocate_block(allocate: impl FnOnce(&dyn GlobalAlloc) -> *mut u8) -> *mut u8 {
+    match Source::find_current() {
+        Some(source) => source.allocate_block(allocate),
+        None => allocate(&Allocator),
+    }
+}
+
+#[cold]
+#[inline(never)]
+unsafe fn free_block(block: *mut u8, layout: Layout) {
+    match with_table(|table| table.blocks.remove(&block.addr())) {
+        // SAFETY: the caller guarantees that `block` is live with `layout`, and the table names its allocator.
+        None => unsafe { Allocator.dealloc(block, layout) },
+        Some(source) if can_call_allocator(source.owner) => {
+            // SAFETY: as above.
+            source.call_allocator(|allocator| unsafe { allocator.dealloc(block, layout) });
+            release_freed_blocks();
+        }
+        Some(source) => with_table(|table| {
+            table.blocks.insert(block.addr(), source);
+            table.freed_blocks.entry(source.owner.get_index()).or_default().push((block, layout));
+        }),
+    }
+}
+
+#[cold]
+#[inline(never)]
+unsafe fn reallocate_block(block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+    // SAFETY: the caller guarantees `new_size`, and that `block` is live with `layout`. The table names its allocator.
+    unsafe {
+        match with_table(|table| table.blocks.get(&block.addr()).copied()) {
+            None => Allocator.realloc(block, layout, new_size),
+            Some(source) if can_call_allocator(source.owner) => {
+                let new_block = source.allocate_block(|allocator| allocator.realloc(block, layout, new_size));
+                if !new_block.is_null() && new_block != block {
+                    with_table(|table| table.blocks.remove(&block.addr()));
+                }
+                new_block
+            }
+            Some(_) => {
+                let new_block = Allocator.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+                new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
+                free_block(block, layout);
+                new_block
+            }
+        }
+    }
+}
+
+/// The allocator of Rust code. Until a program registers its own, it is [`Allocator`].
+pub struct RustAllocator;
+
+// SAFETY: each block returns to the allocator that it came from.
+unsafe impl GlobalAlloc for RustAllocator {
+    #[inline(always)]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller guarantees `layout`.
+        unsafe {
+            if IS_ACTIVE.load(Relaxed) {
+                allocate_block(move |allocator| allocator.alloc(layout))
+            } else {
+                Allocator.alloc(layout)
+            }
+        }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller guarantees `layout`.
+        unsafe {
+            if IS_ACTIVE.load(Relaxed) {
+                allocate_block(move |allocator| allocator.alloc_zeroed(layout))
+            } else {
+                Allocator.alloc_zeroed(layout)
+            }
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: the caller guarantees that `block` is live with `layout`.
+        unsafe { if IS_ACTIVE.load(Relaxed) { free_block(block, layout) } else { Allocator.dealloc(block, layout) } }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        // SAFETY: the caller guarantees `new_size`, and that `block` is live with `layout`.
+        unsafe {
+            if IS_ACTIVE.load(Relaxed) {
+                reallocate_block(block, layout, new_size)
+            } else {
+                Allocator.realloc(block, layout, new_size)
+            }
+        }
+    }
+}
