@@ -3,11 +3,27 @@
 Known from [the design of the teardown](dead-destructors.md), and reproduced by the review of known bugs: a relay that releases a lease of
 a mock service only in `Drop` passes 8 of 8 seeds with a restart, although `SIGKILL` runs no destructor.
 
-No fix was built. These were rejected by analysis:
+## Escapes: fixed
+
+A destructor that read the real clock, removed a file, opened a socket or started a thread failed the run, although a killed process never
+runs it. Its task is now abandoned at that call, as it already was at an abort. After an exit, production does drop the tasks, so the escape
+still fails. One that a signal handler traps cannot be abandoned, and neither can an endless loop, which only CPU time reveals.
+`teardown::fatal_destructors` has the four cases. The rest of such a task is leaked.
+
+## Running no destructor: failed
+
+A kill that leaks its futures was built, now that [leaked pages leave real memory](bug-dead-memory-scan.md#swap-files). The lease test then
+failed as it should. But each of three correct tests with one restart, which pass with destructors, became a `deadlock`:
+
+- Every incarnation reads commands from one `Arc<tokio::sync::Mutex<Receiver>>`. The dead one keeps the lock.
+- The test calls `notify_one` after the restart. The dead waiter takes the permit.
+- A client waits for a reply channel of the host to close.
+
+Skipping only handwritten `Drop` code does not separate the cases either. A guard that releases a lease and one with which the test counts
+live tasks are the same code, and the manual has promised that the latter runs. These were rejected by analysis:
 
 | Option | Drawback |
 | --- | --- |
-| Run no destructor at a kill | It relied on the [scan of dead memory](bug-dead-memory-scan.md), which is deleted. Each restart would keep the process's whole heap, and the test's channels would never close |
 | Report a teardown that changes a block of the test | Dropping any clone of the test's `Rc` changes one |
 | Undo such changes | A waiter in a list of the test would be linked again after its memory was freed |
 

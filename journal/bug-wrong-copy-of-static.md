@@ -80,9 +80,11 @@ had a false minimum of 0. They are now ignored, as are the values that a dead pr
 ## What remains
 
 - A client's read of a `LazyLock` initializes its copy. That looks like any client's use of a lazy constant, such as a regex.
-- A client's read of a thread-local or of a dependency's static, and a filter's read of a thread-local.
+- A client's read of a thread-local or of a dependency's static, and a filter's read of a thread-local without a destructor. Applying the
+  clients' rule to dependencies was tried: a client's `prometheus::gather()` still passed, because it initializes a lazy static.
 - A reference that reaches a host, which may rightly read and modify its own copy.
-- Reads beyond the budget.
+- Reads beyond the budget. Without it, 800,000 polls of 20 clients and of 20 hosts with one counter took 5.7 and 7.7 s instead of 0.8 s,
+  on a loaded machine. Any global counter would cost that, so the budget stays. Protection keys were not tried.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 pub use crate::outcome::record_panic;
 pub use crate::sim::{exit_program, has_log_watchers, observe_log_message};
-pub use crate::task::blocking::{abandon_dead_destructor, can_suspend, wake_futex};
+pub use crate::task::blocking::{abandon_dead_destructor, can_suspend, is_killed, wake_futex};
 pub use crate::task::blocking::{report_thread_panic, spawn_thread, yield_thread};
 pub use crate::task::exit_handlers::{add_exit_handler, run_exit_handlers};
 pub use crate::task::unwinding::{PanicRecorder, call_panic_hook, change_catch_depth, set_panic_recorder};

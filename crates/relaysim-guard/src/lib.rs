@@ -40,14 +40,13 @@ mod traps;
 pub use entropy::select_side_stream;
 pub use failure::capture_backtrace;
 pub use isolation::{ProcessIsolation, add_library_statics, describe_foreign_reference, exit_print_scope};
-pub use memory::heaps::{enter_print_scope, restart_side_heap, with_side_heap};
+pub use memory::heaps::{can_suspend_stack, enter_print_scope, restart_side_heap, with_side_heap};
 pub use memory::prefetching::{
     count_moved_entries, find_first_pointer, find_working_sets, get_heap_range, logs_blocks, prefetch_objects,
     refresh_table_entries,
 };
 pub use options::{GuardOptions, Hooks, HostNameCallback, OutputStream};
 pub use policy::files::HostFileSystems;
-pub use policy::futex::can_suspend_stack;
 pub use policy::program_allocator::register_allocator;
 pub use policy::reclamation::MemoryReclaimer;
 pub use run::{enter, finish_run};

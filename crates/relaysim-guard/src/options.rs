@@ -62,7 +62,9 @@ pub struct Hooks {
     pub wait_on_futex: fn(address: usize, lock_address: usize, is_mutex: bool, timeout: Option<Duration>) -> bool,
     /// Wakes waiters of the futex, and returns their number.
     pub wake_futex: fn(address: usize, max_count: usize) -> usize,
-    /// Precedes an abort, an exit or a deadlock. It does not return if the calling process is already dead.
+    /// Whether the caller is a destructor of a process that a fault or a signal has ended.
+    pub is_killed: fn() -> bool,
+    /// Precedes an escape, an abort or a deadlock. It does not return if the calling process is already dead.
     pub abandon_dead_destructor: fn(),
     /// Ends the current program, after an exit with `code` or an abort. It returns if the run
     /// must fail instead, with whether the caller is a program.

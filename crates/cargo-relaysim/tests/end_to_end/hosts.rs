@@ -60,6 +60,7 @@ fn process_state_follows_the_seed_and_the_incarnation() {
         ("blocking::restart_during_a_wait_inside_with_host", "unsupported", "while with_host waited"),
         ("teardown::panic_after_abandoned_destructors", "panic", "poisoned: true, panicking: false"),
         ("teardown::crash_in_a_dead_destructor", "unsupported", "dead process: stack overflow"),
+        ("teardown::escape_in_a_destructor_after_an_exit", "real_clock", "real clock"),
         ("teardown::abort_in_a_live_destructor", "crash", "abort()"),
         ("random_draws", "error", ";"),
     ] {

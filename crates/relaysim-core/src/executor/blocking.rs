@@ -80,6 +80,8 @@ pub(crate) struct BlockingState {
     pub(crate) started_file_operation_count: u64,
     /// Destructors of a dead process are running.
     pub(crate) is_in_teardown: bool,
+    /// The process that is being torn down has ended by itself.
+    pub(crate) is_exiting: bool,
     /// A dead process had frames that were never unwound, and that may hold a lock.
     pub(crate) has_leaked_frames: bool,
 }

@@ -64,7 +64,9 @@ pub(super) fn postpone_kill(host: HostId, change: ProcessChange) -> bool {
 
 fn exit_process(host: HostId) {
     with_world(|world| world.hosts.schedule_restart(&mut world.timeline, host));
+    with_world(|world| world.executor.blocking.is_exiting = true);
     kill_process(host);
+    with_world(|world| world.executor.blocking.is_exiting = false);
 }
 
 /// Ends the process of `host`, if it has one.

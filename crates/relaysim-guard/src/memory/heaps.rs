@@ -3,7 +3,7 @@
 //! The run heap serves the simulation. The side heap serves everything that may differ between two executions of one
 //! seed, such as start-up and trace capture. A block returns to, and grows in, the heap that contains its address.
 
-use super::address_space::{RUN_HEAP, SIDE_HEAP, SIDE_HEAP_RESTART_ADDRESS};
+use super::address_space::{RUN_HEAP, SIDE_HEAP, SIDE_HEAP_RESTART_ADDRESS, is_on_signal_stack};
 use super::heap::Heap;
 use super::side_stack::with_side_stack;
 use crate::sys::signal_flag::clobber_memory;
@@ -151,4 +151,9 @@ fn borrow_side_heap<T>(access: impl FnOnce(&mut Heap) -> T) -> T {
 /// Returns the mapped ranges of the side heap and the run heap.
 pub fn list_mapped_ranges() -> [std::ops::Range<usize>; 2] {
     [borrow_side_heap(|heap| heap.get_mapped_range()), borrow_run_heap(|heap| heap.get_mapped_range())]
+}
+
+/// The next signal would overwrite suspended frames on its stack, and other tasks must not allocate on the side heap.
+pub fn can_suspend_stack() -> bool {
+    !is_on_signal_stack() && get_selected_heap() != HeapKind::Side
 }

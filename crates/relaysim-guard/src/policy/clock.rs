@@ -1,7 +1,7 @@
 //! Clock reads.
 
 use super::escape::Escape;
-use super::futex::can_suspend_stack;
+use crate::memory::heaps::can_suspend_stack;
 use crate::state;
 use std::time::Duration;
 

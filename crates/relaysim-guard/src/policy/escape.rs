@@ -1,6 +1,7 @@
 //! The kind, message and remedy of each denied operation.
 
 use crate::failure::fail_run;
+use crate::memory::heaps::can_suspend_stack;
 use relaysim_format::{Failure, FailureKind};
 use std::fmt::Display;
 
@@ -37,7 +38,11 @@ impl Escape {
     #[cold]
     #[inline(never)]
     pub fn report(self, operation: impl Display) -> ! {
-        if let (Self::Abort | Self::Exit | Self::BlockingWait, Some(hooks)) = (self, crate::state::get_active_hooks()) {
+        // After an exit, production does drop the tasks, so their escapes are real.
+        if let Some(hooks) = crate::state::get_active_hooks()
+            && (matches!(self, Self::Abort | Self::Exit | Self::BlockingWait)
+                || can_suspend_stack() && (hooks.is_killed)())
+        {
             (hooks.abandon_dead_destructor)();
         }
         let (kind, effect, help) = self.get_description();

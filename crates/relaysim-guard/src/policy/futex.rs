@@ -4,8 +4,7 @@ use super::CallResult;
 use super::clock::{convert_timespec, read_clock};
 use super::escape::Escape;
 use crate::isolation::{find_parking_key, get_futex_key};
-use crate::memory::address_space::is_on_signal_stack;
-use crate::memory::heaps::{HeapKind, get_selected_heap};
+use crate::memory::heaps::can_suspend_stack;
 use crate::state;
 use libc::{FUTEX_CMD_MASK, FUTEX_WAIT, FUTEX_WAIT_BITSET, FUTEX_WAKE, FUTEX_WAKE_BITSET};
 use std::ffi::c_int;
@@ -58,9 +57,4 @@ fn wait_until_woken(word: &AtomicU32, timeout: Option<Duration>) -> CallResult {
     let [futex_key, lock_key] = [address, find_parking_key(address).unwrap_or(address)].map(get_futex_key);
     let is_woken = (hooks.wait_on_futex)(futex_key, lock_key, word.load(Relaxed) == CONTENDED_MUTEX, timeout);
     if is_woken { Ok(0) } else { Err(libc::ETIMEDOUT) }
-}
-
-/// The next signal would overwrite suspended frames on its stack, and other tasks must not allocate on the side heap.
-pub fn can_suspend_stack() -> bool {
-    !is_on_signal_stack() && get_selected_heap() != HeapKind::Side
 }

@@ -91,6 +91,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
                 process::wait_on_futex(address, lock_address, is_mutex, timeout, guard::capture_backtrace)
             },
             wake_futex: process::wake_futex,
+            is_killed: process::is_killed,
             abandon_dead_destructor: process::abandon_dead_destructor,
             exit_program: process::exit_program,
             get_process_index: process::get_process_index,

@@ -40,6 +40,10 @@ fn fatal_destructors(sim: &mut Sim) {
     });
     add_server(sim, "abort", || std::process::abort());
     add_server(sim, "exit", || std::process::exit(0));
+    add_server(sim, "clock", || _ = std::time::SystemTime::now());
+    add_server(sim, "file", || _ = std::fs::remove_file("relay.pid"));
+    add_server(sim, "socket", || _ = std::net::UdpSocket::bind("127.0.0.1:0"));
+    add_server(sim, "thread", || _ = std::thread::spawn(|| {}));
     add_server(sim, "wait", || drop(Condvar::new().wait(Mutex::new(()).lock().unwrap())));
     add_restarts(sim, move || {
         assert!(!std::thread::panicking());
@@ -71,5 +75,13 @@ fn abort_in_a_live_destructor(sim: &mut Sim) {
         let _guard = DropGuard(|| std::process::abort());
         tokio::time::sleep(2 * DELAY).await;
         Ok::<(), ()>(())
+    });
+}
+
+#[relaysim::test]
+fn escape_in_a_destructor_after_an_exit(sim: &mut Sim) {
+    sim.add_client("client", async {
+        let guard = DropGuard(|| _ = std::time::SystemTime::now());
+        Ok::<(), ()>(drop(tokio::spawn(async { drop((guard, pending::<()>().await)) })))
     });
 }

@@ -13,7 +13,7 @@ pub use futex::wake_futex;
 pub(crate) use futex::with_futex_wait;
 pub(crate) use managed_thread::{block_until_ready, can_wait};
 pub use managed_thread::{report_thread_panic, spawn_thread, yield_thread};
-pub use teardown::abandon_dead_destructor;
+pub use teardown::{abandon_dead_destructor, is_killed};
 pub(crate) use teardown::{drop_dead_futures, release_std_locks};
 pub(crate) use worker::run_workers;
 

@@ -49,3 +49,8 @@ pub fn abandon_dead_destructor() {
         unreachable!("an abandoned destructor was resumed");
     }
 }
+
+/// Whether the caller is a destructor of a process that a fault or a signal has ended.
+pub fn is_killed() -> bool {
+    with_idle_world(|world| world.executor.blocking.is_in_teardown && !world.executor.blocking.is_exiting) == Some(true)
+}

@@ -47,6 +47,7 @@ const HOOKS: Hooks = Hooks {
     can_wait_on_futex: || false,
     wait_on_futex: |_, _, _, _| unreachable!("a probe has one thread"),
     wake_futex: |_, _| 0,
+    is_killed: || false,
     abandon_dead_destructor: || {},
     exit_program: |_| false,
     get_file_context: || None,
