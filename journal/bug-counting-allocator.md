@@ -14,6 +14,7 @@ Rust allocation of a task, and `System` comes back to the guard's `malloc`, so a
 Ending the run at a read of the counter was rejected: a program that only exports it as a metric would fail.
 
 **Cost.** Each allocation tests one more flag. With such an allocator, it also makes several lookups in B-trees. Neither time was measured.
+The table counts towards the memory limit.
 
 **Still open.** A wrapper of jemalloc or mimalloc stays disabled, with the build's note, because it would leave the guard's heap. The build
 tells the two apart by the source text.

@@ -3,13 +3,15 @@
 //! The allocator's statics belong to the process, so a block returns to it only in the process that allocated the block.
 
 use super::allocation::Allocator;
-use crate::memory::heaps::{HeapKind, get_selected_heap, with_side_heap};
+use crate::memory::heaps::{HeapKind, get_selected_heap};
 use crate::memory::owners::Owner;
 use crate::state::{self, IS_IN_PROGRAM_ALLOCATOR};
+use crate::sys::signal_flag::clobber_memory;
 use std::alloc::{GlobalAlloc, Layout};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+/// It is on the run heap, because its addresses reach the stack of the code under test.
 struct Table {
     /// By owner index. That of [`Owner::TEST`] serves each process that has none of its own.
     allocators: BTreeMap<usize, &'static dyn GlobalAlloc>,
@@ -32,8 +34,11 @@ static IS_ACTIVE: AtomicBool = AtomicBool::new(false);
 fn with_table<T>(access: impl FnOnce(&mut Table) -> T) -> T {
     let table = &raw mut TABLE;
     IS_ACTIVE.store(false, Relaxed);
+    // The compiler assumes that an allocation reads no visible memory.
+    clobber_memory();
     // SAFETY: one thread executes, and the allocations of `access` do not use the table.
-    let output = with_side_heap(|| access(unsafe { &mut *table }));
+    let output = access(unsafe { &mut *table });
+    clobber_memory();
     IS_ACTIVE.store(true, Relaxed);
     output
 }
