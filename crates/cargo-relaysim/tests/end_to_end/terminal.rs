@@ -36,13 +36,13 @@ fn unwritable_streams_give_documented_exit_codes() {
     project.write_file("tests/sim.rs", format_client_test("fails", "assert_eq!(1, 2)"));
     let output = project.run_campaign(&["--seeds=0"]).parse_verdicts();
     let bundle_path = output[0]["bundle"].as_str().unwrap();
-    for open_stream in [open_closed_pipe, open_full_device] {
+    for (open_stream, replay_code) in [open_closed_pipe, open_full_device].into_iter().zip([0, 4]) {
         for (arguments, code_without_stderr, code_without_stdout) in [
             (&["run", "--seeds=0..2", "--fresh"][..], 1, 4),
             (&["run", "--seeds=0..2", "--message-format=json"], 1, 4),
             (&["run", "--unknown-option"], 2, 2),
             (&["replay", "missing.bundle"], 2, 2),
-            (&["replay", bundle_path], 0, 0),
+            (&["replay", bundle_path], 0, replay_code),
             (&["shrink", bundle_path, "--output=shrunk.toml"], 0, 0),
             (&["completions", "bash"], 0, 4),
         ] {

@@ -45,11 +45,19 @@ fn endless_and_invalid_seeds_are_named_with_commands_that_reproduce_them() {
 }
 
 #[test]
-fn waiting_run_is_named_and_neither_times_out_nor_delays_prefetched_seeds() {
+fn wait_of_a_run_does_not_count_as_cpu_time() {
+    let farm = Farm::new(1);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let _worker = farm.start_worker("a", "[ $seed != 20 ] || sleep 15");
+    farm.run_campaign(&["--seeds=1..40", "--run-timeout=2s"]).assert_passed(39);
+}
+
+#[test]
+fn waiting_run_is_named_and_does_not_delay_prefetched_seeds() {
     let farm = Farm::new(1);
     let _coordinator = farm.start_server(0, &["coordinator"]);
     let _worker = farm.start_worker("a", "while [ $seed = 20 ] && [ ! -e is-released ]; do sleep 0.5; done");
-    let client = farm.start_campaign(&["--seeds=1..40", "--run-timeout=2s"]);
+    let client = farm.start_campaign(&["--seeds=1..40"]);
     client.wait_for_text("Oldest running seeds: seed 20 on worker a for");
     let id = &farm.list_campaigns()[0]["id"];
     assert!(farm.send_request(TOKEN, &format!("GET /campaigns/{id}"), &[]).1.contains("<td>20</td><td>a</td>"));
