@@ -8,5 +8,5 @@ and the runner is killed. A ratio of CPU time to wall time was rejected, because
 
 The cost is that time in a runner's queue now counts, and that the remote process can remain. `run_outside_the_process_tree_of_its_runner_is_limited_by_wall_time` shows it.
 
-A test kept one run waiting until 38 other seeds had finished, and required that it not time out. At a load of 150 those seeds took over
-40 s, so this limit ended the run, as it should. It is now two tests: one has a wait of fixed length, and the other no run timeout.
+A test kept one run waiting until 38 other seeds had finished, and required that it not time out. At a load of 150 the campaign took
+46 s, so this limit ended the run, as it should. It is now two tests: one has a wait of fixed length, and the other no run timeout.

@@ -48,7 +48,7 @@ fn endless_and_invalid_seeds_are_named_with_commands_that_reproduce_them() {
 fn wait_of_a_run_does_not_count_as_cpu_time() {
     let farm = Farm::new(1);
     let _coordinator = farm.start_server(0, &["coordinator"]);
-    let _worker = farm.start_worker("a", "[ $seed != 20 ] || sleep 15");
+    let _worker = farm.start_worker("a", "[ $seed != 20 ] || sleep 9");
     farm.run_campaign(&["--seeds=1..40", "--run-timeout=2s"]).assert_passed(39);
 }
 
