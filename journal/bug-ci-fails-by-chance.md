@@ -13,3 +13,11 @@
 | A snapshot's process was started without the retry for `ETXTBSY` | The same retry as for other runs |
 
 Nothing checks that a new fixture's crates are in the lock file. Patroni's own dependencies and Debian's packages are not fixed.
+
+## Later causes
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| The test of uninitialized stack bytes failed after an unrelated edit | The unused word of a `None` in the request carried an address of the main thread's stack | The request's padding stays off the run's stack |
+| Under load, the ledger's PostgreSQL tests timed out while they migrated | All of them waited for one migration lock | The fixture migrates one at a time, so no such test contends for that lock |
+| At a load of 175, a coordinator of a stack test could not connect within 5 s | Unoptimized SCRAM and certificate parsing took a second of CPU time | Tests optimize those two crates |

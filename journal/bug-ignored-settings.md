@@ -35,8 +35,7 @@ count as that of a fault. And exit handlers ran as async code, where `block_on` 
 
 **Cost.** A table entry per blocking call. A process that lowers `RLIMIT_AS` below the memory limit makes the run count every allocation.
 
-**Still open.** Exit handlers, signal handlers and masks of C code, `RLIMIT_CPU` and `RLIMIT_STACK` have no effect, and `panic = "abort"` in a
-configuration file of cargo is not read.
+**Still open.** Exit handlers, signal handlers and masks of C code, `RLIMIT_CPU` and `RLIMIT_STACK` have no effect.
 
 **Tests.** `end_to_end/sources/panic_abort.rs`, and `signals.rs`, `limits.rs`, `timers.rs` and `files.rs` in `end_to_end/sources/processes`.
 `exit_handler_of_c_runs` is expected to fail.

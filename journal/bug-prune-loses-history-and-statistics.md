@@ -9,7 +9,7 @@
 | A command ended with 404 for an unrelated campaign | Its history was being computed while that campaign was deleted | The prune has saved that record by then, so it is read instead. A later, partial result cannot replace it |
 | A command that had just resumed a finished campaign lost it, and wrote no report for any test | The age was counted from the stop, and any error skipped the reports | A request resets the age. An error ends only its own campaign's part of the command |
 | A failed `farm attach` left an earlier report in place | Only `run` removed it | Both do |
-| "Deleted campaigns: 0" after an outage of the store | The store's error discarded the committed step's counts | Objects are deleted in a step of their own. This has no test |
+| "Deleted campaigns: 0" after an outage of the store | The store's error discarded the committed step's counts | Objects are deleted in a step of their own |
 
 Omitting the statistics, with a note, would have been less code, but loses them. A summary stored before the deletion would need a
 second mechanism for large campaigns; adding each page to it is atomic and bounded. Passes that an earlier release dropped are gone.

@@ -23,7 +23,7 @@ review and an independent test of the change both found. `backups_of_one_stopped
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| No failover if the primary was lost just after it had dropped both standbys | Only the primary was electable, and the comparison waited for it | Strict mode puts each confirmed commit on two members. If all others have run since they last caught up, they compare their logs without it (`running_standbys_replace_a_primary_that_had_excluded_them`). |
+| No failover if the primary was lost just after it had dropped both standbys | Only the primary was electable, and the comparison waited for it | A synchronous standby is always required, which puts each confirmed commit on two members. If all others have run since they last caught up, they compare their logs without it (`running_standbys_replace_a_primary_that_had_excluded_them`). |
 | `run` did not exit after SIGTERM once a peer had lost power | With TLS, etcd's shutdown waits for that peer's connection | SIGKILL after 2 s (the same test) |
 | A power loss during the copy's sync left an empty `pg_control` | Its existence counted as a complete copy | A directory with `backup_label` has never been started, and is copied again (`rejoining.rs`) |
 | A member that was cut off during an upgrade never rejoined etcd | Its new cluster looked only for a quorum with TLS | It looks for both. Checked once with a partition of 60 s |

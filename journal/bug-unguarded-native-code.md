@@ -19,7 +19,7 @@ Found by the independent tests of the guard and of dynamic builds. The gaps in s
 - Once `cpuid` is trapped, the guard clears libgcc's `__cpu_model` and glibc's FMA bits, and repeats the resolvers of the executable and of libm.
 - Other shared libraries were first left out, because each has a private `__cpu_model` without a symbol. But no constructor has run by then, so the
   guard clears all of such a library's `.bss`. It repeats its resolvers, and binds the references to its exported ones again.
- a type is a function. A label is decoded if decoded code continues at it or branches to it. Decoding every
+- A global symbol without a type is a function. A label is decoded if decoded code continues at it or branches to it. Decoding every
   label was rejected: a trap inside a table of constants would corrupt the table.
 - The runner inhibits the search path of every archived library.
 

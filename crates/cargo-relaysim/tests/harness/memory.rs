@@ -109,6 +109,7 @@ fn volatile_state_that_an_invariant_has_created_stops_counting() {
 
 /// Returns the peak resident memory of a run. `ru_maxrss` would include that of the test's process before `exec`.
 fn measure_peak_mib(request: &RunRequest) -> u64 {
+    assert_eq!(execute_request(request).summary.result, RunResult::Passed);
     let mut command = Command::new("time");
     command.arg("--format=%M").arg(EXECUTABLE.path()).arg(protocol::RUN_ARGUMENT);
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
