@@ -58,6 +58,10 @@ not a lock. Recognizing locks by `cmpxchg` failed, because the build lowers atom
 only clients use, in a static of which hosts change another, still looks like a lock. Single-stepping was rejected by analysis: debuggers intercept it. Each lock operation of a client that has
 not yet written costs a fault and two `mprotect` calls. AArch64 has no such emulation, so there a lock counts as a write.
 
+An independent test showed that one word is too few: a read under a tokio lock, which has two, or under two mutexes of one static, passed
+again. A page can now have eight. The price is a `shared_static` for a gauge behind a lock that hosts have left unchanged so far
+(`client_reads_under_a_mutex_of_tokio`, `client_reads_under_two_mutexes`).
+
 **An invariant that read a constant thread-local `Vec`** followed a displaced pointer. The displacement was a heuristic too: it
 changed a constant of 60e9 ns, or the pair `[1, 10]`. It is deleted. A variable with a destructor needs no substitution to show a
 use, because its first use registers that destructor. Such a use is named if a host changes the variable after initializing it, which

@@ -48,6 +48,8 @@ const EXPECTED_FAILURES: &[(&str, &str, &str)] = &[
     ("checks::invariant_reads_a_thread_local_buffer_of_a_dead_process", "shared_static", "statics::BUFFER"),
     ("checks::busy_client_reads_a_static_that_hosts_log", "shared_static", "own copy of statics::HISTOGRAM"),
     ("checks::client_reads_under_a_mutex", "shared_static", "own copy of statics::LOCKED_COUNT"),
+    ("checks::client_reads_under_two_mutexes", "shared_static", "own copy of statics::LOCKED_COUNTS"),
+    ("checks::client_reads_under_a_mutex_of_tokio", "shared_static", "own copy of statics::ASYNC_COUNT"),
     ("checks::client_reads_under_a_read_lock", "shared_static", "own copy of statics::ERROR_CODES"),
     ("checks::invariant_reads_after_with_host", "shared_static", "own copy of statics::NEXT_ID"),
     ("checks::invariant_fails_once", "invariant", "history: once"),

@@ -114,7 +114,7 @@ impl UseGuard {
 
     /// Permits the write of the client `process` to the watched `page`, if it acquires or releases a lock, as a read must.
     ///
-    /// The lock of a page is the first word that the client writes, unless other processes keep data in it.
+    /// The locks of a page are the first words that the client writes, unless other processes keep data in them.
     #[cfg(target_arch = "x86_64")]
     pub fn permit_lock_operation(
         &mut self,
@@ -124,12 +124,13 @@ impl UseGuard {
         registers: &mut mcontext_t,
     ) -> bool {
         use super::page::PageState;
+        /// A lock of tokio has two.
+        const MAX_LOCK_WORD_COUNT: usize = 8;
         let Some(Some(client)) = self.clients.get_mut(process.0 as usize) else { return false };
         let store = crate::sys::store::Store::decode_instruction(registers);
-        let is_lock = match client.lock_addresses.range(page.range.clone()).next() {
-            Some(&lock_address) => address == lock_address,
-            None => store.as_ref().is_some_and(|store| !page.has_changed_bytes(&store.range)),
-        };
+        let is_lock = client.lock_addresses.contains(&address)
+            || client.lock_addresses.range(page.range.clone()).count() < MAX_LOCK_WORD_COUNT
+                && store.as_ref().is_some_and(|store| !page.has_changed_bytes(&store.range));
         if is_lock {
             with_side_heap(|| client.lock_addresses.insert(address));
             page.set_state(PageState::Writable);

@@ -230,6 +230,27 @@ fn client_reads_under_a_mutex(sim: &mut Sim) {
 }
 
 #[relaysim::test]
+fn client_reads_under_two_mutexes(sim: &mut Sim) {
+    add_servers(sim, |_| *statics::LOCKED_COUNTS[1].lock().unwrap() += 1);
+    add_checker(sim, || statics::LOCKED_COUNTS.iter().for_each(|count| assert_eq!(*count.lock().unwrap(), 0)));
+}
+
+#[relaysim::test]
+fn client_modifies_another_field_than_hosts(sim: &mut Sim) {
+    add_servers(sim, |_| *statics::LOCKED_COUNTS[1].lock().unwrap() += 1);
+    add_checker(sim, || *statics::LOCKED_COUNTS[0].lock().unwrap() += 1);
+}
+
+#[relaysim::test]
+fn client_reads_under_a_mutex_of_tokio(sim: &mut Sim) {
+    add_hosts(sim, |_| async { *statics::ASYNC_COUNT.lock().await += 1 });
+    add_client(sim, "checker", async {
+        sleep(DELAY / 2).await;
+        assert_eq!(*statics::ASYNC_COUNT.lock().await, 0);
+    });
+}
+
+#[relaysim::test]
 fn client_reads_under_a_read_lock(sim: &mut Sim) {
     add_servers(sim, |number| ERROR_CODES.write().unwrap().push(number));
     add_checker(sim, || {
