@@ -1,7 +1,7 @@
 //! The attribution of differing executions to a worker.
 //!
 //! A mismatch does not show which of its two workers is wrong, so it counts against both. Only a worker that two others
-//! contradict is quarantined. A worker and its restart count as one.
+//! contradict is quarantined. A restart can change any part of a name, so those two must have run concurrently.
 
 use super::WriteTransaction;
 use super::heartbeat::WorkerRecords;
@@ -48,7 +48,7 @@ impl WriteTransaction {
         }
         let names = Vec::from_iter(rows.iter().map(|(name, _)| name));
         let others = WorkerRecords::load_rows(&mut self.connection, self.dialect, names.clone()).await?;
-        if names.iter().tuple_combinations().all(|(first, second)| others.can_be_restart(first, second)) {
+        if !names.iter().tuple_combinations().any(|(first, second)| others.have_run_concurrently(first, second)) {
             return Ok(false);
         }
         // A nondeterministic test makes all workers contradict each other, and must keep half of them.
