@@ -20,9 +20,12 @@ Other errors do not count, so that a bad request cannot take a coordinator out o
 
 **Test:** `health_check_fails_after_a_submission_that_finds_the_disk_full`.
 
-## Not fixed: PgBouncer's defaults
+## PgBouncer's defaults refused the coordinator
 
-sqlx 0.9 always sends `extra_float_digits` through its `Any` driver, and has no URL parameter to omit it. That still holds in 0.9.1, the newest release.
-`PgConnectOptions` can omit it, but no public function turns a `PgConnection` into an `AnyConnection`. A driver of our own would need a second `Database` with all its associated
-types, on traits that sqlx exempts from semantic versioning. A patched copy of sqlx works, but an installed CLI would not get the patch.
-`coordinator_starts_with_the_default_settings_of_pgbouncer` is an expected failure.
+A review of deployments found it. sqlx 0.9 always sends `extra_float_digits` through its `Any` driver, and has no URL parameter to omit it. That still holds in 0.9.1, the newest release.
+`PgConnectOptions` can omit it, but no public function turns a `PgConnection` into an `AnyConnection`. A patched copy of sqlx works, but an installed CLI would not get the patch.
+
+The ledger now installs its own driver, which wraps a `PgConnection`. `four_coordinators_work_with_the_default_settings_of_pgbouncer` shows it.
+
+**Cost.** sqlx requires a second `Database` with all its associated types, which are never called. Their traits are exempt from semantic versioning, so `sqlx-core` is pinned to 0.9.1.
+Delete the driver once sqlx can omit the parameter through a URL.

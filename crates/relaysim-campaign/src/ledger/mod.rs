@@ -12,6 +12,7 @@ mod canary;
 mod commit;
 mod conflict;
 mod demand;
+mod driver;
 mod exchange;
 mod executions;
 mod expiry;
@@ -201,7 +202,7 @@ impl Ledger {
         max_connection_count: u32,
         high_water_mark: HighWaterMark,
     ) -> Result<Self, CampaignError> {
-        sqlx::any::install_default_drivers();
+        driver::install_drivers();
         // The pool retries a failed connection and then reports only its own timeout, without the cause.
         let mut connection = AnyConnection::connect(url).await?;
         prepare_connection(&mut connection, dialect, high_water_mark.clone()).await?;

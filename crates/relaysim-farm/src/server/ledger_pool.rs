@@ -249,9 +249,5 @@ async fn connect_primary(cluster: &Cluster) -> Result<(usize, Ledger), CampaignE
         }
     }
     errors.sort();
-    // sqlx's driver for both databases has no option to omit this parameter.
-    if errors.iter().any(|error| error.contains("extra_float_digits")) {
-        errors.push("set `ignore_startup_parameters = extra_float_digits` in pgbouncer.ini".into());
-    }
     Err(CampaignError::Unavailable(format!("no PostgreSQL primary is available: {}", errors.join("; "))))
 }

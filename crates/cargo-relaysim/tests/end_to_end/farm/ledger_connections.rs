@@ -43,10 +43,10 @@ fn unusable_database_is_refused_with_the_cause() {
     assert_url_is_refused(&farm, &format!("postgres://reader@{address}/postgres"), 4, "permission denied for schema");
 }
 
-fn start_pgbouncer(postgresql: &PostgresqlServer, port: u16, setting: &str) -> Process {
+fn start_pgbouncer(postgresql: &PostgresqlServer, port: u16) -> Process {
     let configuration = format!(
         "[databases]\npostgres = host=127.0.0.1 port={} user=test\n[pgbouncer]\nlisten_addr = 127.0.0.1\n\
-             listen_port = {port}\nunix_socket_dir =\nauth_type = any\n{setting}",
+             listen_port = {port}\nunix_socket_dir =\nauth_type = any\n",
         postgresql.port
     );
     let path = postgresql.directory.path().join("pgbouncer.ini");
@@ -59,35 +59,10 @@ fn start_pgbouncer(postgresql: &PostgresqlServer, port: u16, setting: &str) -> P
 
 #[test]
 #[ignore = "needs PgBouncer, PostgreSQL"]
-#[should_panic(expected = "KNOWN BUG pgbouncer-defaults:")]
-fn coordinator_starts_with_the_default_settings_of_pgbouncer() {
-    let (farm, postgresql, port) = (Farm::new(1), PostgresqlServer::new(), find_free_port());
-    let _pgbouncer = start_pgbouncer(&postgresql, port, "");
-    let url = format!("postgres://test@127.0.0.1:{port}/postgres");
-    let process = Process::spawn(&mut farm.create_command(&[
-        "farm",
-        "coordinator",
-        "--listen=127.0.0.1:0",
-        "--ledger-url",
-        &url,
-    ]));
-    wait_until(|| {
-        let output = process.read_output().concat();
-        assert!(!output.contains("extra_float_digits"), "KNOWN BUG pgbouncer-defaults: {output}");
-        output.contains("Listening on")
-    });
-}
-
-#[test]
-#[ignore = "needs PgBouncer, PostgreSQL"]
-fn four_coordinators_fit_in_the_default_pool_of_pgbouncer() {
+fn four_coordinators_work_with_the_default_settings_of_pgbouncer() {
     let (mut farm, postgresql, port) = (Farm::new(4), PostgresqlServer::new(), find_free_port());
     let url = format!("postgres://test@127.0.0.1:{port}/postgres");
-    let pgbouncer = start_pgbouncer(&postgresql, port, "");
-    assert_url_is_refused(&farm, &url, 4, "set `ignore_startup_parameters = extra_float_digits`");
-    drop(pgbouncer);
-
-    let _pgbouncer = start_pgbouncer(&postgresql, port, "ignore_startup_parameters = extra_float_digits");
+    let _pgbouncer = start_pgbouncer(&postgresql, port);
     farm.variables.push(("RELAYSIM_LEDGER_URL", url));
     let _coordinators = [0, 1, 2, 3].map(|index| farm.start_server(index, &["coordinator"]));
     for _ in 0..farm.addresses.len() {
