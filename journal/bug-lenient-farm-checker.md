@@ -12,8 +12,18 @@ A review of the changes for [the record of executions](bug-discarded-executions.
 Each row has a corruption in `end_to_end/farm/history/corruptions.rs`, with a control that must pass. The rule on audits got its first one too.
 The recorded histories passed the stricter rules without a change to the product.
 
-A later fix records [a failure at its upload](bug-failures-of-lost-workers.md). The checker decodes no bundle, so it accepts such a mismatch only if it
-names the bundle of a granted lease that reported no outcome, and the test or a worker of the seed was declared unreliable.
+An independent review of these rules led to another change: a client that goes on to follow another campaign must read the earlier one again.
 
-An independent review of these rules led to two more changes. A client that goes on to follow another campaign must read the earlier one again. And an
-unanswered exchange disables the rule on overlapping seeds only if it can have followed the submission. The checker still cannot notice an uploaded failure that the ledger drops.
+## What an audit found after that
+
+| Rule | What it accepted | Now |
+| --- | --- | --- |
+| `Mismatch` | A ledger that drops [a failure that only an upload reported](bug-failures-of-lost-workers.md) | The proxy decodes the summary of each such bundle, and the upload counts as a report. The exemption for conflicts without a known cause is deleted |
+| `Quarantine` | With a nondeterministic test, a quarantine by one restarted worker, or of every worker | The two others must be able to have run concurrently, and at most half of the workers seen so far are quarantined for mismatches |
+| `Quarantine` | No quarantine after ten failed attempts, if another worker had ever leased those seeds | Only a lease that can have failed or expired by then exempts its seed |
+| `Fairness` | Any wait for an overlapping campaign, after one unanswered exchange | That exchange restarts the wait for as long as it can take effect, and doubles the limit |
+
+Each has a corruption that the previous rules accepted. No recorded history had been certain to contain a mismatch; the nondeterministic test now causes one, and requires it.
+The ledger's tests serialize their migrations, so `concurrent_coordinators_migrate_one_database` and `concurrent_commands_migrate_one_output_directory` now cover concurrent ones.
+
+The history does not show which workers the ledger counts as live, so the limit of one half uses an upper bound.

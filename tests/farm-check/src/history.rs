@@ -19,6 +19,9 @@ pub struct Request {
     pub client: Option<String>,
     /// The `Idempotency-Key` header.
     pub idempotency_key: Option<String>,
+    /// For an upload with `Relaysim-Failure-Origin`: its `lease_id`, and the `result` that an exchange would have.
+    #[serde(default, skip_serializing_if = "Value::is_null")]
+    pub uploaded_failure: Value,
     /// A JSON body, or the BLAKE3 digest of any other.
     pub body: Value,
 }

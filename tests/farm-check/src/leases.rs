@@ -21,6 +21,9 @@ pub(crate) struct Grant<'a> {
     pub lease: &'a Value,
     pub request_index: usize,
     pub response_index: usize,
+    /// The index of the last request that found the lease current, or else `request_index`.
+    pub renewal_index: usize,
+    pub duration: Duration,
 }
 
 /// A result that a worker sent.
@@ -59,14 +62,23 @@ impl Report<'_> {
     }
 }
 
-/// Both lists are in request order.
+/// All lists are in request order.
 #[derive(Default)]
 pub(crate) struct SeedHistory<'a> {
     pub grants: Vec<Grant<'a>>,
     pub reports: Vec<Report<'a>>,
+    /// The failures that uploads of bundles reported. They end no lease.
+    pub uploads: Vec<Report<'a>>,
 }
 
 impl<'a> SeedHistory<'a> {
+    /// Returns the reports and the uploads, except those whose lease also reported its execution without a bundle.
+    pub fn list_executions(&self) -> impl Iterator<Item = &Report<'a>> {
+        let is_unsaved =
+            |token| self.reports.iter().any(|report| report.token == token && report.result["unsaved"].is_object());
+        self.reports.iter().chain(self.uploads.iter().filter(move |upload| !is_unsaved(upload.token)))
+    }
+
     /// Returns the grants that precede `request` and whose result was sent and accepted after `response`.
     pub fn list_held_grants(&self, request: &Request, response: &Response) -> impl Iterator<Item = &Grant<'a>> {
         self.grants.iter().filter(|grant| {
@@ -104,7 +116,26 @@ pub(crate) fn index_exchanges(calls: &[Call]) -> Result<SeedHistories<'_>> {
         index_exchange(call, &mut histories)
             .with_context(|| format!("exchange {} is malformed", call.request.index))?;
     }
+    for call in calls.iter().filter(|call| !call.request.uploaded_failure.is_null()) {
+        index_upload(call, &mut histories).with_context(|| format!("upload {} is malformed", call.request.index))?;
+    }
     Ok(histories)
+}
+
+fn index_upload<'a>(call: &'a Call, histories: &mut SeedHistories<'a>) -> Result<()> {
+    let [lease_id, result] = ["lease_id", "result"].map(|field| &call.request.uploaded_failure[field]);
+    let LeaseId { submission_id, seed, fencing_token: token } = LeaseId::deserialize(lease_id)?;
+    histories.entry((submission_id, seed)).or_default().uploads.push(Report {
+        token,
+        worker: &result["provisional"]["outcome"]["worker"],
+        lease_id,
+        result,
+        request_index: call.request.index,
+        acceptance_index: None,
+        response_index: call.match_success("PUT", &call.request.target).map(|(_, response)| response.index),
+        is_rejected: false,
+    });
+    Ok(())
 }
 
 fn index_exchange<'a>(call: &'a Call, histories: &mut SeedHistories<'a>) -> Result<()> {
@@ -113,9 +144,25 @@ fn index_exchange<'a>(call: &'a Call, histories: &mut SeedHistories<'a>) -> Resu
     let mut stale_leases: &[Value] = &[];
     if let Some(response) = response {
         stale_leases = get_array(&response.body, "stale_leases")?;
+        let held_ids = call.request.body["held_leases"].as_array().into_iter().flatten();
+        let ended_ids = get_array(&call.request.body, "results")?.iter().map(|pair| &pair[0]);
+        for id in held_ids.chain(ended_ids).filter(|id| !stale_leases.contains(id)) {
+            let LeaseId { submission_id, seed, fencing_token } = LeaseId::deserialize(id)?;
+            let grants = histories.get_mut(&(submission_id, seed)).into_iter().flat_map(|history| &mut history.grants);
+            grants.filter(|grant| grant.token == fencing_token).for_each(|grant| grant.renewal_index = request_index);
+        }
+        let duration = parse_duration(&response.body["lease_duration"]).unwrap_or_default();
         for lease in get_array(&response.body, "leases")? {
             let LeaseId { submission_id, seed, fencing_token: token } = LeaseId::deserialize(&lease["id"])?;
-            let grant = Grant { token, worker, lease, request_index, response_index: response.index };
+            let grant = Grant {
+                token,
+                worker,
+                lease,
+                request_index,
+                response_index: response.index,
+                renewal_index: request_index,
+                duration,
+            };
             histories.entry((submission_id, seed)).or_default().grants.push(grant);
         }
     }

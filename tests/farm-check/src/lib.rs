@@ -15,6 +15,7 @@ mod proxy;
 mod statistics;
 mod timeline;
 pub mod trace;
+mod upload;
 
 pub use evidence::{Campaign, Evidence, EvidenceSources, collect_evidence};
 pub use history::{Call, Request, Response, read_history, read_json_lines};

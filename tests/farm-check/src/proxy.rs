@@ -1,6 +1,7 @@
 //! The recording HTTP proxy. It never records the token.
 
 use crate::history::{Entry, Request, Response};
+use crate::upload::describe_uploaded_failure;
 use anyhow::{Context, Result};
 use axum::Router;
 use axum::body::Bytes;
@@ -91,8 +92,9 @@ impl Proxy {
         let (method, url) = (parts.method.to_string(), format!("{url}{target}"));
         let idempotency_key = parts.headers.get("idempotency-key").and_then(|key| key.to_str().ok()).map(String::from);
         let summary = summarize_body(&parts.headers, &body);
+        let uploaded_failure = describe_uploaded_failure(&target, &parts.headers, &body).unwrap_or_default();
         let request_index = self.append_entry(|index| {
-            Entry::Request(Request { index, method, target, client, idempotency_key, body: summary })
+            Entry::Request(Request { index, method, target, client, idempotency_key, uploaded_failure, body: summary })
         });
 
         let request = self.http.request(parts.method, url).headers(parts.headers);

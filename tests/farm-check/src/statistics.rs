@@ -31,6 +31,7 @@ pub fn compute_statistics(evidence: &Evidence) -> anyhow::Result<BTreeMap<&'stat
         ("campaigns_sharing", evidence.campaigns.iter().filter(|campaign| campaign.shared_id != campaign.id).count()),
         ("campaign_choices_compared", list_choices(evidence, &histories).len()),
         ("conflicts", evidence.campaigns.iter().flat_map(Campaign::list_conflicts).count()),
+        ("failures_uploaded", histories.values().map(|history| history.uploads.len()).sum()),
         ("exit_codes", evidence.exit_codes.len()),
         ("seeds_abandoned", evidence.campaigns.iter().flat_map(Campaign::list_abandoned_seeds).count()),
         ("names_taken", responses().filter(|response| response.body["is_name_taken"] == true).count()),

@@ -412,3 +412,22 @@ async fn stopped_writer_does_not_block_another() {
     transaction.rollback().await.unwrap();
     result.expect("KNOWN BUG stopped-writer: the submission waits for the lock").unwrap();
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL"]
+async fn concurrent_coordinators_migrate_one_database() {
+    let server = postgresql::PostgresqlServer::new();
+    let url = server.format_url();
+    let ledgers = futures_util::future::try_join_all([(); 4].map(|()| Ledger::connect_postgresql(&url))).await.unwrap();
+    let submission = ledgers[0].submit_campaign(&create_request("7")).await.unwrap();
+    for ledger in &ledgers {
+        assert_eq!(ledger.submit_campaign(&create_request("7")).await.unwrap(), submission);
+    }
+}
+
+#[tokio::test]
+async fn concurrent_commands_migrate_one_output_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let commands = [(); 4].map(|()| relaysim_campaign::OutputDirectory::open(directory.path()));
+    futures_util::future::try_join_all(commands).await.unwrap();
+}

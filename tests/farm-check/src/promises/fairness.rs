@@ -54,17 +54,21 @@ fn check_overlap_waits(evidence: &Evidence, histories: &SeedHistories, violation
         let mut max_seed = 0;
         for (index, &(seed, grant)) in grants.iter().enumerate() {
             max_seed = max_seed.max(seed);
-            // An unanswered exchange can have leased the seed.
-            if seed == max_seed
-                || timeline.has_unanswered_exchange(submission_ms, timeline.get_time_ms(grant.response_index))
-            {
+            if seed == max_seed {
                 continue;
             }
-            // The ledger counts at most half a lease duration between two exchanges.
-            let compute_gap_ms = |(first, second): (&Grant, &Grant)| {
+            // An unanswered exchange can have leased the seed, which then waits for that lease and for another worker.
+            let end_ms = timeline.get_time_ms(grant.response_index);
+            let max_wait_ms = max_wait_ms * if timeline.has_unanswered_exchange(submission_ms, end_ms) { 2 } else { 1 };
+            let add_gap = |wait_ms: &mut u64, (first, second): (&Grant, &Grant)| {
                 let [start_ms, end_ms] =
                     [first.response_index, second.request_index].map(|index| timeline.get_time_ms(index));
-                end_ms.saturating_sub(start_ms).min(lease_ms / 2)
+                // The ledger counts at most half a lease duration between two exchanges.
+                *wait_ms += end_ms.saturating_sub(start_ms).min(lease_ms / 2);
+                if timeline.has_unanswered_exchange(start_ms, end_ms) {
+                    *wait_ms = 0;
+                }
+                Some(*wait_ms)
             };
             // A seed that no overlapping campaign has leased cannot have waited too.
             let is_new = |seed| {
@@ -77,7 +81,7 @@ fn check_overlap_waits(evidence: &Evidence, histories: &SeedHistories, violation
             let overtaking = grants[..index].iter().filter(|(other_seed, other)| {
                 *other_seed > seed && other.request_index < grant.response_index && is_new(*other_seed)
             });
-            let wait_ms: u64 = overtaking.map(|(_, grant)| *grant).tuple_windows().map(compute_gap_ms).sum();
+            let wait_ms = overtaking.map(|(_, grant)| *grant).tuple_windows().scan(0, add_gap).max().unwrap_or(0);
             violations.check_promise(Promise::Fairness, wait_ms <= max_wait_ms, || {
                 format!("campaign {id} seed {seed} waited for at least {wait_ms} ms, expected at most {max_wait_ms} ms")
             });

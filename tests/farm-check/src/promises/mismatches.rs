@@ -2,8 +2,9 @@
 
 use super::executions::summarize_outcome;
 use super::hangs::is_hang;
+use super::quarantine::list_contradicted_workers;
 use super::{Promise, Violations};
-use crate::leases::{Report, SeedHistories};
+use crate::leases::{Report, SeedHistories, SeedHistory};
 use crate::{Campaign, Evidence};
 use serde_json::Value;
 
@@ -26,10 +27,11 @@ pub(super) fn check_mismatches(
             continue;
         };
         let campaigns = evidence.campaigns.iter().filter(|other| other.spec == campaign.spec);
-        let reports = campaigns.filter_map(|other| histories.get(&(other.id, seed))).flat_map(|seed| &seed.reports);
+        let reports =
+            campaigns.filter_map(|other| histories.get(&(other.id, seed))).flat_map(SeedHistory::list_executions);
         let causes =
             Vec::from_iter(reports.filter_map(Report::get_execution).filter(|other| is_different(outcome, other)));
-        let has_cause = !causes.is_empty() || names_unreported_execution(evidence, campaign, histories, conflict);
+        let has_cause = !causes.is_empty();
         // A failure without a bundle is named in preference to a pass with one.
         let can_be_named = |report: &&&Report| {
             report.get_execution().is_some_and(|other| !other["failure"].is_null())
@@ -47,24 +49,6 @@ pub(super) fn check_mismatches(
     }
 }
 
-/// Returns whether `conflict` names the uploaded bundle of a lease that sent no outcome, and whose execution may differ.
-fn names_unreported_execution(
-    evidence: &Evidence,
-    campaign: &Campaign,
-    histories: &SeedHistories,
-    conflict: &Value,
-) -> bool {
-    let is_nondeterministic = campaign.spec["test"].as_str() == evidence.nondeterministic_test.as_deref();
-    histories.iter().filter(|((_, seed), _)| conflict["seed"] == *seed).any(|((id, seed), history)| {
-        history.grants.iter().any(|grant| {
-            conflict["bundle_key"]
-                == format!("provisional/{id}/{seed}-{}-{}.bundle", grant.token, grant.lease["id"]["nonce"])
-                && (is_nondeterministic || history.grants.iter().any(|other| evidence.is_faulty(other.worker)))
-                && !history.reports.iter().any(|report| report.token == grant.token && report.get_execution().is_some())
-        })
-    })
-}
-
 /// Returns the acknowledged reports for which `campaign` must show a mismatch with `verdict`.
 pub(super) fn list_contradictions<'a>(
     evidence: &Evidence,
@@ -75,7 +59,7 @@ pub(super) fn list_contradictions<'a>(
     let (seed, outcome) = (verdict["seed"].as_u64().unwrap_or_default(), &verdict["outcome"]);
     let mut contradictions = Vec::new();
     for other in evidence.campaigns.iter().filter(|other| other.shared_id == campaign.shared_id) {
-        let reports = histories.get(&(other.id, seed)).into_iter().flat_map(|history| &history.reports);
+        let reports = histories.get(&(other.id, seed)).into_iter().flat_map(SeedHistory::list_executions);
         contradictions.extend(reports.filter(|report| {
             outcome["failure"]["kind"] != "nondeterminism"
                 && report.response_index.is_some()
@@ -95,10 +79,7 @@ fn is_discounted(campaign: &Campaign, report: &Report) -> bool {
         &verdict["compared_worker"],
         &provisional["contradicted_worker"],
     ];
-    campaign.status["quarantined_workers"].as_array().into_iter().flatten().any(|entry| {
-        workers.contains(&&entry["worker"])
-            && entry["last_error"].as_str().is_some_and(|error| error.starts_with("two executions of the seed differ"))
-    })
+    list_contradicted_workers(campaign).any(|worker| workers.contains(&worker))
 }
 
 /// The history has no traces, so a hang that is shorter than the other execution counts as its prefix. Only a

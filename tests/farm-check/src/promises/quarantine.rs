@@ -1,8 +1,10 @@
 //! Workers whose attempts fail, or whose outcomes are wrong.
 
+use super::hangs::is_hang;
 use super::{Promise, Violations};
-use crate::leases::{Report, SeedHistories, SeedHistory, list_seed_histories};
-use crate::{Campaign, Evidence};
+use crate::leases::{Grant, Report, SeedHistories, SeedHistory, list_seed_histories};
+use crate::timeline::Timeline;
+use crate::{Call, Campaign, Evidence};
 use itertools::Itertools;
 use serde_json::Value;
 
@@ -14,7 +16,7 @@ pub(super) fn check_quarantines(
     histories: &SeedHistories,
     violations: &mut Violations,
 ) {
-    let id = campaign.id;
+    let (id, timeline) = (campaign.id, Timeline::new(evidence));
     let farm_reports = histories.values().flat_map(|history| &history.reports);
     let executions = farm_reports.filter(|report| !report.is_rejected && report.get_outcome().is_some());
     let first_execution_indexes =
@@ -26,16 +28,23 @@ pub(super) fn check_quarantines(
         let seed_count = histories.iter().filter(|history| history.reports.iter().any(is_failure)).count();
         // A nondeterministic test makes healthy workers contradict each other.
         let is_contradicted = campaign.spec["test"].as_str() == evidence.nondeterministic_test.as_deref()
-            && can_have_mismatch_streak(&histories, worker);
+            && can_have_mismatch_streak(evidence, &histories, worker);
         let has_cause = evidence.is_faulty(worker) || seed_count >= QUARANTINE_SEED_COUNT || is_contradicted;
         violations.check_promise(Promise::Quarantine, has_cause, || {
             format!("campaign {id} quarantined {worker}, which is not faulty and failed on {seed_count} seeds")
         });
     }
+    let max_count = (count_workers_before_last_verdict(evidence, &histories) / 2).max(1);
+    let contradicted_count = list_contradicted_workers(campaign).count();
+    violations.check_promise(Promise::Quarantine, contradicted_count <= max_count, || {
+        format!("campaign {id} quarantined {contradicted_count} workers for mismatches, expected at most {max_count}")
+    });
     // Submitting a campaign again ends its quarantines.
     for worker in grants.clone().map(|grant| grant.worker).unique().filter(|_| !evidence.is_resubmitted(id)) {
         let first_execution_index = first_execution_indexes.get(worker).copied().unwrap_or(usize::MAX);
-        let Some(index) = find_quarantine_index(evidence, &histories, worker, first_execution_index) else { continue };
+        let Some(index) = find_quarantine_index(evidence, &timeline, &histories, worker, first_execution_index) else {
+            continue;
+        };
         let lease_count = grants.clone().filter(|grant| grant.worker == worker && grant.request_index > index).count();
         let is_late_outcome = |report: &&Report| {
             let is_accepted = report.acceptance_index.is_some() && report.get_outcome().is_some();
@@ -50,6 +59,26 @@ pub(super) fn check_quarantines(
             )
         });
     }
+}
+
+/// Returns the workers that `campaign` has quarantined for mismatches.
+pub(super) fn list_contradicted_workers(campaign: &Campaign) -> impl Iterator<Item = &Value> {
+    let entries = campaign.status["quarantined_workers"].as_array().into_iter().flatten();
+    let is_mismatch = |error: &str| error.starts_with("two executions of the seed differ");
+    entries.filter(move |entry| entry["last_error"].as_str().is_some_and(is_mismatch)).map(|entry| &entry["worker"])
+}
+
+fn list_exchanges(evidence: &Evidence) -> impl Iterator<Item = &Call> {
+    evidence.calls.iter().filter(|call| call.request.target == "/api/exchange")
+}
+
+/// Returns an upper bound on the number of live workers at each verdict in `histories`.
+fn count_workers_before_last_verdict(evidence: &Evidence, histories: &[&SeedHistory]) -> usize {
+    let verdicts =
+        histories.iter().flat_map(|history| &history.reports).filter(|report| report.result["verdict"].is_object());
+    let end_index = verdicts.map(|report| report.response_index.unwrap_or(usize::MAX)).max();
+    let exchanges = list_exchanges(evidence).filter(|call| Some(call.request.index) < end_index);
+    exchanges.map(|call| &call.request.body["worker"]).unique().count()
 }
 
 fn is_failed_attempt(report: &Report) -> bool {
@@ -72,8 +101,8 @@ fn partition_comparisons<'a>(
     list_verdicts(histories, worker).into_iter().filter(is_comparison).partition(is_mismatch)
 }
 
-/// Returns whether two others can have contradicted `worker` on enough seeds, without a confirmation in between.
-fn can_have_mismatch_streak(histories: &[&SeedHistory], worker: &Value) -> bool {
+/// Returns whether two concurrent others can have contradicted `worker` on enough seeds, with no confirmation in between.
+fn can_have_mismatch_streak(evidence: &Evidence, histories: &[&SeedHistory], worker: &Value) -> bool {
     let (mismatches, confirmations) = partition_comparisons(histories, worker);
     let is_before = |earlier: &Report, later: &Report| earlier.is_accepted_before(later.request_index);
     mismatches.iter().any(|first| {
@@ -82,7 +111,7 @@ fn can_have_mismatch_streak(histories: &[&SeedHistory], worker: &Value) -> bool 
                 && !confirmations.iter().any(|reset| is_before(first, reset) && is_before(reset, report))
         });
         streak.clone().map(|report| &report.lease_id["seed"]).unique().count() >= QUARANTINE_SEED_COUNT
-            && streak.flat_map(|report| list_workers(report)).unique().count() > 2
+            && has_concurrent_pair(streak.copied(), worker, |other| find_widest_lifetime(evidence, other))
     })
 }
 
@@ -90,6 +119,7 @@ fn can_have_mismatch_streak(histories: &[&SeedHistory], worker: &Value) -> bool 
 /// `first_execution_index` is that of the first request in which it completed an execution of any campaign.
 fn find_quarantine_index(
     evidence: &Evidence,
+    timeline: &Timeline,
     histories: &[&SeedHistory],
     worker: &Value,
     first_execution_index: usize,
@@ -99,34 +129,67 @@ fn find_quarantine_index(
         let first_token = history.grants.iter().find(|grant| grant.worker == worker)?.token;
         let report = history.reports.iter().find(|report| report.token == first_token && is_failed_attempt(report))?;
         // For a worker that has completed an execution, it does not count after another's failed or expired lease.
-        let has_completed = |token| {
-            let mut reports = history.reports.iter().filter(|other| other.token == token);
-            reports.any(|other| other.acceptance_index.is_some() && !is_failed_attempt(other))
-        };
         let mut other_grants = history.grants.iter().filter(|grant| grant.worker != worker);
         (report.is_accepted_before(first_execution_index)
-            || other_grants.all(|grant| report.is_accepted_before(grant.request_index) || has_completed(grant.token)))
+            || !other_grants.any(|grant| can_have_failed_before(timeline, history, grant, report)))
         .then_some(report)
     });
     let failure_index = find_streak_end(failures.collect(), &list_verdicts(histories, worker), |_| true);
 
     let (mismatches, confirmations) = partition_comparisons(histories, worker);
     let mismatch_index = find_streak_end(mismatches, &confirmations, |streak| {
-        let others = streak.iter().flat_map(|report| list_workers(report)).filter(|name| *name != worker).unique();
-        evidence.is_faulty(worker)
-            && !others.tuple_combinations().all(|(first, second)| is_restart(evidence, [first, second]))
+        let end_index = streak.iter().map(|report| report.request_index).max().unwrap_or_default();
+        let find_lifetime = |other: &Value| find_narrowest_lifetime(evidence, other, end_index);
+        evidence.is_faulty(worker) && has_concurrent_pair(streak.iter().copied(), worker, find_lifetime)
     });
     failure_index.into_iter().chain(mismatch_index).min()
 }
 
-/// Returns whether the names of `workers` differ only in random parts, and no answered requests of theirs interleave.
-fn is_restart(evidence: &Evidence, workers: [&Value; 2]) -> bool {
-    let is_random = |part: &str| part.len() == 8 && u32::from_str_radix(part, 16).is_ok();
-    let base_names =
-        workers.map(|name| name.as_str().unwrap_or_default().split('-').filter(|part| !is_random(part)).join("-"));
-    let exchanges = evidence.calls.iter().filter_map(|call| call.match_success("POST", "/api/exchange"));
-    let senders = exchanges.map(|(request, _)| &request.body["worker"]).filter(|name| workers.contains(name));
-    base_names[0] == base_names[1] && senders.dedup().count() <= 2
+/// Returns whether the attempt of `grant` can have failed, or its lease expired, before the ledger accepted `report`.
+fn can_have_failed_before(timeline: &Timeline, history: &SeedHistory, grant: &Grant, report: &Report) -> bool {
+    let end_index = report.acceptance_index.unwrap_or(usize::MAX);
+    let mut results = history.reports.iter().filter(|other| other.token == grant.token);
+    // A step of the ledger's clock can use up half of the lease duration.
+    let min_expiry_ms = timeline.get_time_ms(grant.renewal_index) + grant.duration.as_millis() as u64 / 2;
+    grant.request_index < end_index
+        && !results.clone().any(|other| other.acceptance_index.is_some() && !is_failed_attempt(other))
+        && (timeline.get_time_ms(end_index) >= min_expiry_ms
+            || results.any(|other| {
+                other.request_index < end_index
+                    && (is_failed_attempt(other) || other.get_outcome().is_some_and(is_hang))
+            }))
+}
+
+/// Returns whether two workers other than `worker` in `verdicts` have overlapping ranges of history indexes.
+fn has_concurrent_pair<'a>(
+    verdicts: impl Iterator<Item = &'a Report<'a>>,
+    worker: &Value,
+    find_lifetime: impl Fn(&Value) -> Option<(usize, usize)>,
+) -> bool {
+    let others = verdicts.flat_map(list_workers).filter(|name| *name != worker).unique();
+    let lifetimes = others.filter_map(find_lifetime).collect_vec();
+    lifetimes.iter().tuple_combinations().any(|(first, second)| first.0 < second.1 && second.0 < first.1)
+}
+
+/// Returns the indexes between which the ledger can have executed the requests of `worker`.
+fn find_widest_lifetime(evidence: &Evidence, worker: &Value) -> Option<(usize, usize)> {
+    let calls = list_exchanges(evidence).filter(|call| call.request.body["worker"] == *worker).collect_vec();
+    let get_end_index =
+        |call: &&Call| call.match_success("POST", "/api/exchange").map_or(usize::MAX, |pair| pair.1.index);
+    Some((calls.first()?.request.index, calls.iter().map(get_end_index).max()?))
+}
+
+/// Returns the first response and the last request with results of the process that has the name `worker` at `end_index`.
+fn find_narrowest_lifetime(evidence: &Evidence, worker: &Value, end_index: usize) -> Option<(usize, usize)> {
+    let exchanges = list_exchanges(evidence).filter_map(|call| call.match_success("POST", "/api/exchange"));
+    let exchanges = Vec::from_iter(exchanges.filter(|(request, response)| {
+        request.body["worker"] == *worker && response.index < end_index && response.body["is_name_taken"] != true
+    }));
+    let exchanges =
+        exchanges.chunk_by(|first, second| first.0.body["instance_id"] == second.0.body["instance_id"]).last()?;
+    // The ledger does not write each heartbeat of an idle worker.
+    let (last_request, _) = exchanges.iter().rfind(|(request, _)| !request.body["results"][0].is_null())?;
+    Some((exchanges[0].1.index, last_request.index))
 }
 
 /// Returns the workers of a verdict's two executions.

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 type Corruption = (Promise, fn(&mut Evidence));
 
 const FAILING_SEED: u64 = 50;
+const PASSING_SEED: u64 = 51;
 
 const CORRUPTIONS: &[Corruption] = &[
     (Determinism, |evidence| get_failure(evidence)["outcome"]["failure"] = Value::Null),
@@ -182,23 +183,41 @@ const CORRUPTIONS: &[Corruption] = &[
         leases.find(|lease| lease["id"]["submission_id"] == id).unwrap()["is_audit"] = true.into();
     }),
     (Quarantine, |evidence| append_retries(evidence, "new")),
-    (Quarantine, |evidence| append_contradicted_worker(evidence, 5)),
+    (Quarantine, |evidence| append_contradicted_worker(evidence, 5, true)),
+    (Quarantine, |evidence| append_contradicted_worker(evidence, 0, false)),
+    (Quarantine, |evidence| {
+        evidence.faulty_workers = Vec::from_iter((0..10).map(|index| format!("faulty-{index}")));
+        let entries = evidence.faulty_workers.iter().map(|worker| create_quarantine(worker)[0].clone());
+        evidence.campaigns[0].status["quarantined_workers"] = entries.collect();
+    }),
+    (Quarantine, |evidence| {
+        // A lease of another worker that has neither failed nor expired does not make the seed a suspect.
+        append_rerun(evidence, |_| {});
+        for seed in 1000..1010 {
+            append_lease(evidence, "running", seed);
+            append_attempt(evidence, "appended", seed, json!({ "failed": "disk error" }));
+        }
+    }),
+    (Mismatch, append_uploaded_failure),
     (Replay, |evidence| {
         for Campaign { status, .. } in &mut evidence.campaigns {
             (status["state"], status["canary_bundle_key"]) = ("stopped".into(), Value::Null);
         }
     }),
     (Fairness, |evidence| {
-        // Seed 999 waits for 100 s, while higher seeds run.
+        // Seed 999 waits for 100 s, while higher seeds run. An unanswered exchange is too old to explain that.
         let id = evidence.campaigns[0].id;
+        let start_ms = evidence.calls.iter().filter_map(|call| Some(call.response.as_ref()?.time_ms)).max().unwrap();
+        append_exchange(evidence, json!([]), json!([]));
+        evidence.calls.last_mut().unwrap().response = None;
         for (index, seed) in (0..).zip((1000..1020).chain([999])) {
             for leases in [json!([]), json!([{ "id": { "submission_id": id, "seed": seed, "fencing_token": index } }])]
             {
                 append_exchange(evidence, json!([]), leases);
-                evidence.calls.last_mut().unwrap().response.as_mut().unwrap().time_ms = 10_000_000 + 5000 * index;
+                evidence.calls.last_mut().unwrap().response.as_mut().unwrap().time_ms =
+                    start_ms + 61_000 + 5000 * index;
             }
         }
-        evidence.calls.retain(|call| call.response.as_ref().is_some_and(|response| response.status == 200));
     }),
     (WorkerName, |evidence| {
         (0..3).for_each(|_| append_exchange(evidence, json!([]), json!([])));
@@ -220,17 +239,23 @@ const VALID_EDITS: &[Corruption] = &[
         append_rerun(evidence, |_| {});
         append_retries(evidence, "appended");
     }),
-    (Quarantine, |evidence| append_contradicted_worker(evidence, 0)),
+    (Quarantine, |evidence| append_contradicted_worker(evidence, 0, true)),
+    (Mismatch, |evidence| {
+        append_uploaded_failure(evidence);
+        show_conflict(evidence, PASSING_SEED);
+    }),
 ];
 
 pub fn assert_corruptions_are_detected(original: &Evidence) {
-    for (index, (expected, corrupt_evidence)) in CORRUPTIONS.iter().enumerate() {
-        let mut evidence = original.clone();
-        corrupt_evidence(&mut evidence);
-        let violations = find_violations(&evidence).unwrap();
-        let is_detected = violations.iter().any(|violation| violation.promise == *expected);
-        assert!(is_detected, "corruption {index} must violate {expected:?}: {violations:#?}");
-    }
+    let undetected =
+        Vec::from_iter(CORRUPTIONS.iter().enumerate().filter_map(|(index, (expected, corrupt_evidence))| {
+            let mut evidence = original.clone();
+            corrupt_evidence(&mut evidence);
+            let violations = find_violations(&evidence).unwrap();
+            let is_detected = violations.iter().any(|violation| violation.promise == *expected);
+            (!is_detected).then_some((index, expected, violations))
+        }));
+    assert!(undetected.is_empty(), "the corruptions with these indexes must violate their promises: {undetected:#?}");
     // The first lease of a straggler stays current beside its duplicate, and 9 failed attempts need no quarantine.
     let mut evidence = original.clone();
     append_leases(&mut evidence, &[1, 2], &[1]);
@@ -311,7 +336,24 @@ fn append_late_pass(evidence: &mut Evidence) {
 /// Appends a late pass after all clients have exited, and shows its mismatch.
 fn append_conflict(evidence: &mut Evidence) {
     append_late_pass(evidence);
-    let conflicts = json!([{ "seed": FAILING_SEED, "bundle_key": get_failure(evidence)["bundle_key"] }]);
+    show_conflict(evidence, FAILING_SEED);
+}
+
+/// Appends the acknowledged upload of a failure of a seed that has passed, without a result.
+fn append_uploaded_failure(evidence: &mut Evidence) {
+    let lease_id = get_sent_failure(evidence)[0].clone();
+    let is_upload = |call: &&Call| call.request.uploaded_failure["lease_id"]["seed"] == FAILING_SEED;
+    let target =
+        evidence.calls.iter().filter(is_upload).find(|call| call.match_success("PUT", &call.request.target).is_some());
+    let request_line = format!("PUT {}", target.unwrap().request.target);
+    append_call(evidence, &request_line, Value::Null, Value::Null);
+    let failure = &mut evidence.calls.last_mut().unwrap().request.uploaded_failure;
+    failure["lease_id"] = lease_id;
+    failure["lease_id"]["seed"] = PASSING_SEED.into();
+}
+
+fn show_conflict(evidence: &mut Evidence, seed: u64) {
+    let conflicts = json!([{ "seed": seed, "bundle_key": get_failure(evidence)["bundle_key"] }]);
     let shared_id = evidence.campaigns[0].shared_id;
     for campaign in evidence.campaigns.iter_mut().filter(|campaign| campaign.shared_id == shared_id) {
         campaign.status["verdict_conflicts"] = conflicts.clone();
@@ -327,13 +369,22 @@ fn create_quarantine(worker: &str) -> Value {
     json!([{ "worker": worker, "last_error": "two executions of the seed differ: ..." }])
 }
 
+fn append_worker_exchange(evidence: &mut Evidence, worker: &str, results: Value, leases: Value) {
+    append_exchange(evidence, results, leases);
+    evidence.calls.last_mut().unwrap().request.body["worker"] = worker.into();
+}
+
+/// Leases `seed` of the first campaign to `worker`, and returns the lease's ID.
+fn append_lease(evidence: &mut Evidence, worker: &str, seed: u64) -> Value {
+    let id = json!({ "submission_id": evidence.campaigns[0].id, "seed": seed, "fencing_token": evidence.calls.len() });
+    append_worker_exchange(evidence, worker, json!([]), json!([{ "id": id }]));
+    id
+}
+
 /// Leases `seed` of the first campaign to `worker`, and ends that lease with `result`.
 fn append_attempt(evidence: &mut Evidence, worker: &str, seed: u64, result: Value) {
-    let id = json!({ "submission_id": evidence.campaigns[0].id, "seed": seed, "fencing_token": evidence.calls.len() });
-    for (results, leases) in [(json!([]), json!([{ "id": id }])), (json!([[id, result]]), json!([]))] {
-        append_exchange(evidence, results, leases);
-        evidence.calls.last_mut().unwrap().request.body["worker"] = worker.into();
-    }
+    let id = append_lease(evidence, worker, seed);
+    append_worker_exchange(evidence, worker, json!([[id, result]]), json!([]));
 }
 
 /// Lets `worker` fail on ten seeds, each of which has failed on another worker first.
@@ -346,9 +397,12 @@ fn append_retries(evidence: &mut Evidence, worker: &str) {
 }
 
 /// Quarantines a worker after eleven comparisons, of which only that with `confirmation_index` is no mismatch.
-fn append_contradicted_worker(evidence: &mut Evidence, confirmation_index: u64) {
+/// The two other workers either alternate, if they `are_concurrent`, or one follows the other.
+fn append_contradicted_worker(evidence: &mut Evidence, confirmation_index: u64, are_concurrent: bool) {
     for index in 0..11 {
-        let mut verdict = json!({ "outcome": { "worker": format!("other-{index}") }, "compared_worker": "appended" });
+        let other_worker = format!("other-{}", if are_concurrent { index % 2 } else { index / 6 });
+        append_worker_exchange(evidence, &other_worker, json!([]), json!([]));
+        let mut verdict = json!({ "outcome": { "worker": other_worker }, "compared_worker": "appended" });
         if index != confirmation_index {
             set_mismatch(&mut verdict, "appended");
         }

@@ -179,11 +179,23 @@ fn nondeterministic_test_with_hangs_passes_the_check() {
     let farm = Farm::new(1);
     // Seed 30 always hangs. The executions of the others vary with their index.
     let statement = "index=0; until mkdir $seed-$index 2> /dev/null || [ ! -e $0 ]; do index=$((index + 1)); done
-        case $seed:$((index % 2)) in 30:*|?1:0) mode=hang ;; ?2:0) mode=both ;; ?[345]:0|?6:1) mode=fail ;; ?7:1) mode=leak ;; esac";
+        case $seed:$((index % 2)) in 30:*|?1:0) mode=hang ;; ?2:0) mode=both ;; ?[345]:0|?6:1) mode=fail ;; ?7:1) mode=leak ;; esac
+        [ $seed != 108 ] || [ -e is-fixed ] || mode=fail";
     let mut recorded_farm = RecordedFarm::with_runner(&farm, Some(farm.create_runner("worker", statement)));
     recorded_farm.inject_process_faults();
+    // The higher rate starts another campaign of the spec, whose pass contradicts the failure of the first.
+    recorded_farm.start_client(&["--seeds=108", "--parameter=mode=pass", "--verify=0%"], 1, 1);
+    fs::write(farm.get_path("is-fixed"), "").unwrap();
+    recorded_farm.start_client(&["--seeds=108", "--parameter=mode=pass", "--verify=all"], 1, 3);
     let statistics = compute_statistics(&recorded_farm.assert_promises()).unwrap();
-    for name in ["verdicts_nondeterminism", "verdicts_hang", "results_provisional_hang", "leases_for_comparison"] {
+    for name in [
+        "verdicts_nondeterminism",
+        "verdicts_hang",
+        "results_provisional_hang",
+        "leases_for_comparison",
+        "conflicts",
+        "failures_uploaded",
+    ] {
         assert!(statistics[name] > 0, "{statistics:?}");
     }
 }
