@@ -6,7 +6,7 @@ use relaysim_report::{CampaignReport, NotRunSeed};
 use std::path::PathBuf;
 use std::time::Duration;
 
-/// The local files with which a campaign was submitted, where they are known.
+/// The paths or URLs of the files with which a campaign was submitted, where they are known.
 #[derive(Clone, Debug, Default)]
 pub struct CampaignFiles {
     /// The archived build.

@@ -1,12 +1,14 @@
 //! The parts of the HTTP interface that the client and the server share. docs/farm.md lists the endpoints.
 
-use relaysim_campaign::{SubmissionProgress, VerdictCursor};
-use relaysim_format::Verdict;
+use relaysim_campaign::{CampaignFiles, CampaignId, SubmissionProgress, VerdictCursor};
+use relaysim_format::{BuildId, Verdict};
 use serde::{Deserialize, Serialize};
 
 pub(crate) const IDEMPOTENCY_HEADER: &str = "idempotency-key";
 /// Distinguishes the responses of a coordinator from those of a proxy.
 pub(crate) const COORDINATOR_HEADER: &str = "relaysim-coordinator";
+/// The version of the relaysim program that sent a request.
+pub(crate) const CLIENT_HEADER: &str = "relaysim-client";
 /// The percent-encoded JSON of an uploaded bundle's `FailureOrigin`.
 pub(crate) const FAILURE_ORIGIN_HEADER: &str = "relaysim-failure-origin";
 /// The path below which a coordinator serves bundles by key.
@@ -28,6 +30,18 @@ pub struct VerdictPage {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct BuildStatus {
     pub is_stored: bool,
+}
+
+/// Returns the URLs of a campaign's build and schedule. `format_url` maps an absolute path to a coordinator's URL.
+pub fn locate_campaign_files(
+    campaign_id: CampaignId,
+    build_id: BuildId,
+    format_url: impl Fn(&str) -> String,
+) -> CampaignFiles {
+    CampaignFiles {
+        executable: Some(format_url(&format!("/api/builds/{build_id}")).into()),
+        schedule: Some(format_url(&format!("/api/specs/{}", campaign_id.0)).into()),
+    }
 }
 
 /// Returns the absolute path at which a coordinator serves the bundle under `key`.

@@ -1,13 +1,14 @@
-//! Bundles and builds that are named by a URL. Downloads go to the user's cache directory, which has an output directory's layout.
+//! Bundles, builds and schedules that are named by a URL. Downloads go to the user's cache directory, which has an output directory's layout.
 
 use super::connection::create_client;
 use crate::exit::{CommandError, CommandResult};
 use anyhow::Context;
-use relaysim_campaign::CampaignError;
+use relaysim_campaign::{CampaignError, CampaignId};
 use relaysim_farm::api::BUNDLE_PATH_PREFIX;
 use relaysim_farm::{FarmClient, Url};
-use relaysim_format::Bundle;
+use relaysim_format::{Bundle, FaultSchedule};
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::time::Duration;
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -31,6 +32,14 @@ impl RemoteObject {
             .context("the URL names no bundle; expected COORDINATOR_URL/bundles/failures/CAMPAIGN/NAME.bundle")
             .map_err(CommandError::from_usage)?;
         Ok(Some(Self::new(&url, base_path, key)))
+    }
+
+    /// Parses the `url` of a build or a spec, according to `kind`, and returns its ID too.
+    fn from_api_url<Id: FromStr>(url: &Url, kind: &str) -> CommandResult<(Self, Id)> {
+        let parts = url.path().rsplit_once(&format!("/api/{kind}s/"));
+        (parts.and_then(|(base_path, key)| Some((Self::new(url, base_path, key), key.parse().ok()?))))
+            .with_context(|| format!("the URL names no {kind}; expected COORDINATOR_URL/api/{kind}s/ID"))
+            .map_err(CommandError::from_usage)
     }
 
     fn new(url: &Url, base_path: &str, key: &str) -> Self {
@@ -91,13 +100,20 @@ fn find_cache_directory() -> CommandResult<PathBuf> {
 /// Returns a path unchanged. For a URL, caches the build and returns its path.
 pub fn resolve_build_path(location: &Path) -> CommandResult<PathBuf> {
     let Some(url) = parse_http_url(location) else { return Ok(location.to_owned()) };
-    let parts = url.path().rsplit_once("/api/builds/");
-    let (remote, id) = (parts
-        .and_then(|(base_path, key)| Some((RemoteObject::new(&url, base_path, key), key.parse().ok()?))))
-    .context("the URL names no build; expected COORDINATOR_URL/api/builds/BUILD_ID")
-    .map_err(CommandError::from_usage)?;
+    let (remote, id) = RemoteObject::from_api_url(&url, "build")?;
     let directory = find_cache_directory()?;
     remote.run_request(async |client| client.download_build(id, &directory).await)
+}
+
+/// Reads the schedule at a path, or that of the spec at a URL. Also returns the `path:line` of each fault of a file.
+pub fn load_schedule(location: &Path) -> CommandResult<(FaultSchedule, Vec<String>)> {
+    let Some(url) = parse_http_url(location) else {
+        return relaysim_runner::read_schedule(location).map_err(CommandError::from_usage);
+    };
+    let (remote, id) = RemoteObject::from_api_url(&url, "spec")?;
+    let spec = remote.run_request(async |client| client.read_spec(CampaignId(id)).await)?;
+    let schedule = spec.schedule.with_context(|| format!("the campaign at {url} has no --schedule"));
+    Ok((schedule.map_err(CommandError::from_usage)?, Vec::new()))
 }
 
 /// Reads the bundle at a path or URL.

@@ -18,7 +18,7 @@ pub use remote::{AttachArguments, attach_campaign};
 use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult};
 use crate::farm::connection::create_client;
-use crate::farm::download::resolve_build_path;
+use crate::farm::download::{load_schedule, resolve_build_path};
 use crate::shutdown::{defer_suspension, listen_for_shutdown};
 use anyhow::anyhow;
 use coverage::CoverageFile;
@@ -40,8 +40,8 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     });
     let known_failures = known_failures.transpose().map_err(CommandError::from_usage)?.unwrap_or_default();
     let parameters = arguments.parse_parameters().map_err(CommandError::from_usage)?;
-    let schedule = arguments.schedule.as_deref().map(relaysim_runner::read_schedule);
-    let (schedule, fault_locations) = schedule.transpose().map_err(CommandError::from_usage)?.unzip();
+    let schedule = arguments.schedule.as_deref().map(load_schedule);
+    let (schedule, fault_locations) = schedule.transpose()?.unzip();
     if schedule.as_ref().is_some_and(|schedule| schedule.faults.is_empty()) {
         print_diagnostic!("note: the --schedule file has no [[fault]] table, so the seeds run without faults");
     }

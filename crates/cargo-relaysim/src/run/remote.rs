@@ -13,7 +13,7 @@ use relaysim_campaign::{
     VerdictCursor,
 };
 use relaysim_farm::FarmClient;
-use relaysim_farm::api::format_bundle_path;
+use relaysim_farm::api::{format_bundle_path, locate_campaign_files};
 use relaysim_format::{BuildId, Bundle, FailureKind};
 use std::path::Path;
 use std::time::Duration;
@@ -48,7 +48,8 @@ pub async fn attach_campaign(arguments: AttachArguments) -> CommandResult {
     let shutdown = crate::shutdown::listen_for_shutdown().map_err(CommandError::from_infrastructure)?;
     let store = BundleStore::Farm(&client);
     let mut reporter = Reporter::new(&spec, progress.submission.seeds, store, &arguments.output);
-    reporter.files.executable = Some(client.format_url(&format!("/api/builds/{}", spec.build_id)).into());
+    reporter.files =
+        locate_campaign_files(progress.submission.campaign_id, spec.build_id, |path| client.format_url(path));
     let result =
         follow_campaign(&client, receipt, &spec, &mut reporter, &mut VerdictCursor::default(), &shutdown).await;
     let mut results = CampaignResults::default();

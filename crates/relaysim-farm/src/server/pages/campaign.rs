@@ -1,7 +1,7 @@
 //! The pages of one campaign.
 
 use super::{MAX_ROW_COUNT, PageQuery, State, format_number, format_origin};
-use crate::api::format_bundle_path;
+use crate::api::{format_bundle_path, locate_campaign_files};
 use crate::server::HttpError;
 use askama::Template;
 use axum::extract::{Path, Query};
@@ -141,13 +141,8 @@ pub(in crate::server) async fn render_campaign(
     let locate_bundle = |key: &str| origin.clone() + &format_bundle_path(key);
     let seed_count = progress.submission.seeds.count_seeds();
     let mut report = cached.summary.create_report(&spec.test, spec.build_id, seed_count, locate_bundle);
-    let executable = Some(format!("{origin}/api/builds/{}", spec.build_id).into());
-    status.complete_report(
-        &mut report,
-        &spec,
-        &relaysim_campaign::CampaignFiles { executable, schedule: None },
-        locate_bundle,
-    );
+    let files = locate_campaign_files(progress.submission.campaign_id, spec.build_id, |path| origin.clone() + path);
+    status.complete_report(&mut report, &spec, &files, locate_bundle);
     report.context = history.context;
     report.apply_history(history.earlier_campaigns);
     let activity = workers.map(|workers| Activity {
