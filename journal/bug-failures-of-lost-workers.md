@@ -9,7 +9,9 @@ Reviews and an independent test of [the record of executions](bug-discarded-exec
 | An execution that completed after the verdict `hang` was dropped, even a panic | The hang could be its prefix | It is a mismatch. Either it diverged, or load decided the verdict, and the message names both | `pass_after_a_hang_verdict_is_compared_with_it` |
 | No execution of a worker of release 0.1.0 was recorded | It drops the checksum of a lease, and nothing compared versions | An exchange has the worker's version. Before a write, workers and clients check the coordinator's | `worker_of_an_earlier_release_is_refused`, `coordinator_of_another_release_gets_no_exchange` |
 
-A client of release 0.1.0 is not refused, because its requests are those of any user of the HTTP interface.
+An independent test of that fix found that a client of release 0.1.0 could still submit and prune, because only the new client compared versions. A client now sends its version, and the
+coordinator refuses the changes of another (`client_of_another_release_can_only_read`). Release 0.1.0 sends none, and is recognized by reqwest's default headers: `Accept: */*` and no `User-Agent`.
+Requiring the version of every request would break each script that uses the HTTP interface. The cost is that a program with those same headers must add a `User-Agent`.
 
 Waiting a bounded time for the result of an upload was rejected: the bundle has the whole outcome, and a dead worker never sends the result.
 
@@ -17,7 +19,9 @@ Waiting a bounded time for the result of an upload was rejected: the bundle has 
 
 A worker can be cut off before any request with its failure arrives. Until it returns, the coordinators receive exactly what they would
 if it had been destroyed during a run that was going to pass. That campaign must finish, and with 0. So this one does too, at the same time.
-A longer wait only moves that time, which `--lease-duration` already does. The late failure is recorded, and `farm list`, `farm attach` and a
+A longer wait only moves that time, which `--lease-duration` already does. An attempt kept a submission active for 20 lease durations after a lease had expired.
+Each dead worker then delayed its campaigns by 10 minutes, and `submission_does_not_finish_before_the_failure_of_a_partitioned_worker`, whose worker returns after 27, still failed.
+It was undone, and that test is an expected failure. The late failure is recorded, and `farm list`, `farm attach` and a
 repetition of the command show it.
 
 ## Cost

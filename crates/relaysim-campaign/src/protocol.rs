@@ -171,8 +171,8 @@ impl Default for ReleaseVersion {
 }
 
 impl ReleaseVersion {
-    /// Returns the version of the workers that send none.
-    fn create_initial() -> Self {
+    /// Returns the version of the workers and clients that send none.
+    pub fn create_initial() -> Self {
         Self("0.1.0".into())
     }
 

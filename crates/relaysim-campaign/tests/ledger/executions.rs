@@ -238,3 +238,18 @@ async fn repetition_does_not_run_a_hang_again_that_another_submission_has_audite
     fixture.submit_seeds("7").await;
     assert_eq!(fixture.acquire_leases("a", 1).await, []);
 }
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG failure-after-the-end:")]
+async fn submission_does_not_finish_before_the_failure_of_a_partitioned_worker() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let submission = fixture.submit_seeds("7").await;
+    let partitioned_id = fixture.acquire_leases("partitioned", 1).await[0].id;
+    fixture.advance_time(2, "b").await;
+    assert_eq!(fixture.pass_available_seeds("b").await, [7]);
+    fixture.advance_time(25, "b").await;
+    let earlier_state = fixture.read_state(&submission).await;
+    fixture.send_result("partitioned", partitioned_id, create_saved_failure("partitioned", FailureKind::Panic)).await;
+    assert_eq!(fixture.list_conflict_bundles(&submission).await, ["partitioned"]);
+    assert!(earlier_state != "finished", "KNOWN BUG failure-after-the-end: a client has exited with 0");
+}

@@ -1,7 +1,7 @@
 //! Single requests to one coordinator, which can be behind a proxy.
 
 use crate::Token;
-use crate::api::COORDINATOR_HEADER;
+use crate::api::{CLIENT_HEADER, COORDINATOR_HEADER};
 use crate::build_archive::MAX_COMPRESSED_BUILD_BYTES;
 use hyper_util::client::proxy::matcher::Matcher;
 use relaysim_campaign::CampaignError;
@@ -65,7 +65,7 @@ impl Transport {
     }
 
     pub fn create_request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, self.format_url(path))
+        self.http.request(method, self.format_url(path)).header(CLIENT_HEADER, ReleaseVersion::default().0)
     }
 
     /// Sends `request` once, and writes the response's body to `output`. A transient error is [`CampaignError::Unavailable`].

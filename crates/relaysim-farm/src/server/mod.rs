@@ -2,6 +2,7 @@
 
 mod authorization;
 mod campaigns;
+mod client_version;
 mod exchange;
 mod failure_queue;
 mod ledger_pool;
@@ -22,7 +23,7 @@ use crate::{Token, Url};
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
-use axum::middleware::{from_fn, from_fn_with_state, map_response};
+use axum::middleware::{from_fn, from_fn_with_state, map_request, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum_server::accept::NoDelayAcceptor;
@@ -165,6 +166,7 @@ fn create_router(grants: &[(Token, Permission)]) -> Router<Arc<ServerState>> {
         .route("/api/campaigns", post(campaigns::submit_campaign))
         .route("/api/campaigns/{id}/cancel", post(campaigns::cancel_submission))
         .route("/api/prune", post(campaigns::prune_campaigns))
+        .route_layer(map_request(client_version::check_client_version))
         .route_layer(require_any(&[Permission::Submit]));
     shared_routes
         .merge(read_routes)

@@ -101,3 +101,31 @@ fn worker_of_an_earlier_release_is_refused() {
     let (status, body) = farm.send_request(super::fixture::TOKEN, "POST /api/exchange", &["--json", request]);
     assert!(status == 400 && body.contains(r#"this worker has relaysim "0.1.0""#), "{status}: {body}");
 }
+
+#[test]
+fn client_of_another_release_can_only_read() {
+    let farm = Farm::new(1);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let build_request = format!("PUT /api/builds/{:064}", 0);
+    // Release 0.1.0 sends no `User-Agent` and, like curl, `Accept: */*`.
+    for (header, version) in [("User-Agent:", "0.1.0"), ("Relaysim-Client: 9.0.0", "9.0.0")] {
+        for request_line in [&build_request, "POST /api/campaigns", "POST /api/campaigns/1/cancel", "POST /api/prune"] {
+            let (status, body) = farm.send_request(TOKEN, request_line, &["--header", header]);
+            assert!(status == 400 && body.contains(&format!("has relaysim {version:?}")), "{status}: {body}");
+        }
+        assert_eq!(farm.send_request(TOKEN, "GET /api/campaigns", &["--header", header]).0, 200);
+    }
+    for options in [&[][..], &["--header", "User-Agent:", "--header", "Accept:"]] {
+        assert_eq!(farm.send_request(TOKEN, "POST /api/campaigns/1/cancel", options).0, 404);
+    }
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG lone-faulty-worker:")]
+fn lone_faulty_worker_does_not_verify_its_wrong_pass() {
+    let farm = Farm::new(1);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let _worker = farm.start_worker("a", r#"sed -i 's/"mode":"fail"/"mode":"pass"/' request-$$"#);
+    let verdict = &farm.run_campaign(&["--seeds=7", "--verify=all", "--parameter=mode=fail"]).parse_verdicts()[0];
+    assert!(verdict["status"] != "passed", "KNOWN BUG lone-faulty-worker: {verdict}");
+}
