@@ -17,6 +17,8 @@ const MAX_STOPPED_POLL_COUNT: u32 = 200;
 const CPU_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// The CPU time after the first interruption at which a run is killed, because it does not handle the signal.
 const INTERRUPTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time beyond the run timeout for which a wrapper can sleep before its first output, as in a queue.
+const START_TIMEOUT: Duration = Duration::from_mins(10);
 /// A wrapper that mostly sleeps for this many checks, which is 10 s, has started the run outside its process tree.
 const MAX_SLEEPING_CHECK_COUNT: u32 = 200;
 const STDERR_TAIL_BYTES: usize = 4096;
@@ -59,6 +61,8 @@ pub(crate) struct SupervisedChild<'a> {
     cancellation: &'a Cancellation,
     run_timeout: &'a RunTimeout,
     start_time: Instant,
+    /// A run writes the protocol's preamble as soon as it starts.
+    first_output_time: Option<Instant>,
     next_cpu_check_time: Instant,
     /// The CPU time at which the run was first interrupted.
     interruption_cpu_time: Option<Duration>,
@@ -86,6 +90,7 @@ impl<'a> SupervisedChild<'a> {
             cancellation,
             run_timeout,
             start_time,
+            first_output_time: None,
             next_cpu_check_time: start_time,
             interruption_cpu_time: None,
             sleeping_check_count: 0,
@@ -130,8 +135,9 @@ impl<'a> SupervisedChild<'a> {
             }
             let _ = kill_process_group(child, Signal::URG);
         }
-        self.sleeping_check_count =
-            self.sleeping_check_count.saturating_add_signed(if is_tree_sleeping(child) { 1 } else { -1 });
+        let wall_time = now - self.first_output_time.unwrap_or(self.start_time + START_TIMEOUT);
+        let is_overdue = wall_time >= timeout && is_tree_sleeping(child);
+        self.sleeping_check_count = self.sleeping_check_count.saturating_add_signed(if is_overdue { 1 } else { -1 });
         if self.sleeping_check_count > MAX_SLEEPING_CHECK_COUNT {
             self.interruption_cpu_time = Some(cpu_time);
             return Err(io::ErrorKind::TimedOut.into());
@@ -198,7 +204,10 @@ impl Read for SupervisedChild<'_> {
             match self.poll_pipes()? {
                 [true, _, _] => self.write_input()?,
                 [_, _, true] => self.read_stderr()?,
-                [_, true, _] => return self.stdout.read(buffer),
+                [_, true, _] => {
+                    self.first_output_time.get_or_insert_with(Instant::now);
+                    return self.stdout.read(buffer);
+                }
                 _ => stopped_poll_count = if self.is_stopped()? { stopped_poll_count + 1 } else { 0 },
             }
         }

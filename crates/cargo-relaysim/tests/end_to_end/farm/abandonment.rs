@@ -45,19 +45,35 @@ fn endless_and_invalid_seeds_are_named_with_commands_that_reproduce_them() {
 }
 
 #[test]
-fn wait_of_a_run_does_not_count_as_cpu_time() {
+fn command_that_reproduces_a_seed_has_the_schedule_of_its_campaign() {
     let farm = Farm::new(1);
-    let _coordinator = farm.start_server(0, &["coordinator"]);
-    let _worker = farm.start_worker("a", "[ $seed != 20 ] || sleep 9");
-    farm.run_campaign(&["--seeds=1..40", "--run-timeout=2s"]).assert_passed(39);
+    let _supervisor = farm.start_server(0, &["up", "--workers=1"]);
+    let schedule = "[[fault]]\nat = '1ms'\nkind = 'restart'\nhost = 'server'\nduration = '1ms'";
+    std::fs::write(farm.get_path("faults.toml"), schedule).unwrap();
+    let options = ["--seeds=7..9", "--parameter=invalid_seed=7", "--parameter=has_faults=true"];
+    let output = farm.run_campaign(&[&options[..], &["--schedule=faults.toml"]].concat()).assert_exit_code(4);
+    let expected = output.parse_verdicts().remove(0);
+
+    let id = farm.list_campaigns()[0]["id"].to_string();
+    let page = farm.send_request(TOKEN, &format!("GET /campaigns/{id}"), &[]).1.replace("&#39;", "'");
+    let [attached] = parse_not_run_lines(&farm.run_relaysim(&["farm", "attach", &id, "--message-format=json"]));
+    let page_command = page.split_once("reproduce: ").unwrap().1.split(['<', '\n']).next().unwrap();
+    for command in [page_command, attached["command"].as_str().unwrap()] {
+        let command = command.replace("--seeds 7", "--seeds 8 --message-format json");
+        let command: relaysim_runner::RunnerCommand = command.parse().unwrap();
+        let output = farm.run_relaysim(&Vec::from_iter(command.arguments.iter().map(String::as_str)));
+        assert_eq!(output.assert_passed(1).parse_verdicts()[0]["trace_hash"], expected["trace_hash"]);
+    }
 }
 
 #[test]
-fn waiting_run_is_named_and_does_not_delay_prefetched_seeds() {
+fn waiting_run_is_named_and_neither_times_out_nor_delays_prefetched_seeds() {
     let farm = Farm::new(1);
     let _coordinator = farm.start_server(0, &["coordinator"]);
-    let _worker = farm.start_worker("a", "while [ $seed = 20 ] && [ ! -e is-released ]; do sleep 0.5; done");
-    let client = farm.start_campaign(&["--seeds=1..40"]);
+    // The wait outlasts the limit for a run behind a daemon, which is 12 s.
+    let statement = "[ $seed != 20 ] || { sleep 16; until [ -e is-released ]; do sleep 0.5; done; }";
+    let _worker = farm.start_worker("a", statement);
+    let client = farm.start_campaign(&["--seeds=1..40", "--run-timeout=2s"]);
     client.wait_for_text("Oldest running seeds: seed 20 on worker a for");
     let id = &farm.list_campaigns()[0]["id"];
     assert!(farm.send_request(TOKEN, &format!("GET /campaigns/{id}"), &[]).1.contains("<td>20</td><td>a</td>"));
@@ -88,8 +104,8 @@ fn failure_without_a_second_execution_is_reported_as_unconfirmed() {
 fn run_outside_the_process_tree_of_its_runner_is_limited_by_wall_time() {
     let farm = Farm::new(1);
     let _coordinator = farm.start_server(0, &["coordinator"]);
-    // Like the client of a daemon, this waits without using CPU time.
-    let _worker = farm.start_worker("a", "[ $seed != 7 ] || exec sleep 400");
+    // Like the client of a daemon, this relays the run's first output and then waits without using CPU time.
+    let _worker = farm.start_worker("a", "[ $seed != 7 ] || { echo relaysim-protocol 1; exec sleep 400; }");
     farm.run_campaign(&["--seeds=7", "--run-timeout=1s"]).assert_exit_code(4).assert_contains("exceeded --run-timeout");
 }
 
