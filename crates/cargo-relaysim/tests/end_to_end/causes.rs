@@ -76,6 +76,20 @@ fn hang_in_a_deep_recursion_has_one_cause() {
     assert_eq!(group_ids(&list_cause_ids(&["deep_recursion", "--seeds=0..4", "--hang-timeout=200ms"])), [0; 4]);
 }
 
+#[test]
+#[should_panic(expected = "KNOWN BUG timeouts-of-one-client:")]
+fn timeouts_at_different_lines_of_one_client_have_different_causes() {
+    let groups = group_ids(&list_cause_ids(&["two_bugs", "--seeds=0..2"]));
+    assert!(groups != [0, 0], "KNOWN BUG timeouts-of-one-client: they have one ID");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG hangs-below-one-function:")]
+fn hangs_in_different_callees_of_one_task_have_different_causes() {
+    let groups = group_ids(&list_cause_ids(&["two_bugs", "--seeds=2..4", "--hang-timeout=200ms"]));
+    assert!(groups != [0, 0], "KNOWN BUG hangs-below-one-function: they have one ID");
+}
+
 /// Runs a job in a new output directory. Returns the status and the number of rates of the first cause of `playback`.
 fn run_nightly_job(directory: &Path, arguments: &[&str], expected_exit_code: i32) -> Option<(String, usize)> {
     let path = directory.join("last.json");
@@ -88,6 +102,7 @@ fn run_nightly_job(directory: &Path, arguments: &[&str], expected_exit_code: i32
                 "--skip=other_loops",
                 "--skip=deep_recursion",
                 "--skip=lock_deadlock",
+                "--skip=two_bugs",
                 "--report=last.json",
             ],
             arguments,

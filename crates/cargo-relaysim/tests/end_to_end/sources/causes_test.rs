@@ -94,3 +94,28 @@ fn deep_recursion(sim: &mut Sim) {
     let depth = 300 + sim.seed();
     sim.add_client("client", async move { Ok::<(), ()>(parse_list(depth)) });
 }
+
+/// The seed selects one of two bugs of one client, each on its own line.
+#[relaysim::test]
+fn two_bugs(sim: &mut Sim) {
+    #[inline(never)]
+    fn parse_header(is_endless: bool) {
+        while black_box(is_endless) {}
+    }
+    #[inline(never)]
+    fn parse_body(is_endless: bool) {
+        while !black_box(!is_endless) {}
+    }
+    let seed = sim.seed();
+    sim.add_client("client", async move {
+        if seed == 0 {
+            tokio::time::sleep(Duration::from_secs(86_400)).await;
+        }
+        if seed == 1 {
+            tokio::time::sleep(Duration::from_secs(86_400)).await;
+        }
+        parse_header(seed == 2);
+        parse_body(seed == 3);
+        Ok::<(), ()>(())
+    });
+}
