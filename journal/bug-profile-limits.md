@@ -20,3 +20,7 @@ Tests: `profile_limits.rs` in relaysim-tokio's `deployments` tests.
 periods of 20 s, as on Linux. Quiet periods long enough for it would leave a run of 10 minutes almost without faults. The manual
 now says that this backoff counts, and how to bound it. With a timeout of 2 s per attempt, the finder's 5,000 seeds passed.
 So did 1,000 seeds with a `TCP_USER_TIMEOUT` of 5 s. `recovery.rs` checks both remedies on a seed that fails without them.
+
+A second check derived the TCP result from Linux's rules. From 200 ms, retransmissions leave after about 25, 51 and 102 s, so from the
+first of those on, each gap exceeds a quiet period of 20 s, and two losses exceed 80 s. Of 1,000 seeds, 9 exceed the bound without a timeout, and none
+with an attempt timeout of 2, 10 or 19 s, or a `TCP_USER_TIMEOUT` of 5, 10 or 19 s. `recovery.rs` runs four of those on 101 seeds.

@@ -118,8 +118,13 @@ fn request_over_tcp_meets_the_bound_only_with_a_timeout() {
     };
     let slow_seed =
         (0..1000).find(|&seed| format!("{:?}", run_requests(seed, Duration::MAX, 0)).contains("exceeded 8 D"));
-    for seed in SEEDS.chain([slow_seed.expect("TCP's backoff never exceeded the bound")]) {
-        assert_eq!(run_requests(seed, secs(2), 0), RunResult::Passed);
-        assert_eq!(run_requests(seed, Duration::MAX, 5000), RunResult::Passed);
+    // The longer timeouts are just below 2 D.
+    for seed in (0..100).chain([slow_seed.expect("TCP's backoff never exceeded the bound")]) {
+        for (attempt_timeout, user_timeout_ms) in
+            [(secs(2), 0), (secs(19), 0), (Duration::MAX, 5000), (Duration::MAX, 19_000)]
+        {
+            let result = run_requests(seed, attempt_timeout, user_timeout_ms);
+            assert_eq!(result, RunResult::Passed, "seed {seed}, {attempt_timeout:?}, {user_timeout_ms} ms");
+        }
     }
 }
