@@ -41,3 +41,16 @@ store the other entries of the parent.
 accepted the last two versions of a byte, and now accepts each one since the last sync.
 
 **Tests.** `end_to_end/sources/processes/files.rs`, and those of `filesystem/tree.rs` and `contents.rs`.
+
+## Many directories, and the limit on earlier versions
+
+An audit of the manual found that these two limits had weakened its promise.
+
+| Never lost | Cause | Fix |
+| --- | --- | --- |
+| 172 of 299 renames, after a sync of one of 300 directories | The syncs shared the 128 bits of a mask | The syncs that depend on each change are counted exactly, 128 per pass over an array. Changes with one dependent need no count |
+| The latest version of the largest file, beyond 256 MiB of earlier versions | The largest were always discarded | The seed orders the files, so each keeps its version in some seeds |
+
+**Cost.** A merge takes the number of changes times that of connected directories, divided by 128.
+
+**Tests.** `sync_stores_no_old_change_of_another_directory` and `earlier_version_of_each_file_can_survive_the_size_limit`.

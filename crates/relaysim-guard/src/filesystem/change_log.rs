@@ -130,36 +130,67 @@ impl ChangeLog {
         self.changes.insert(id, change);
     }
 
+    /// Counts how many of `indexed_ids`, at which syncs start, depend on each change.
+    ///
+    /// The result has only the changes with several dependents that are not indexed, and all that depend on those.
+    fn count_dependent_syncs(&self, indexed_ids: &BTreeSet<ChangeId>) -> BTreeMap<ChangeId, u32> {
+        let mut dependent_counts = BTreeMap::<ChangeId, usize>::new();
+        for change in self.changes.values() {
+            BTreeSet::from_iter(&change.dependencies)
+                .iter()
+                .for_each(|&&id| *dependent_counts.entry(id).or_default() += 1);
+        }
+        let (mut indices, mut dependencies, mut starts) = (BTreeMap::new(), Vec::new(), Vec::new());
+        for (&id, change) in &self.changes {
+            let dependency_indices =
+                Vec::from_iter(change.dependencies.iter().filter_map(|id| indices.get(id).copied()));
+            let is_indexed = indexed_ids.contains(&id);
+            if !dependency_indices.is_empty() || !is_indexed && dependent_counts.get(&id) > Some(&1) {
+                starts.extend(is_indexed.then_some(dependencies.len()));
+                indices.insert(id, dependencies.len());
+                dependencies.push(dependency_indices);
+            }
+        }
+        // One pass per 128 syncs needs only a mask per change.
+        let (mut masks, mut counts) = (vec![0_u128; dependencies.len()], vec![0; dependencies.len()]);
+        for batch in starts.chunks(u128::BITS as usize) {
+            batch.iter().enumerate().for_each(|(bit, &index)| masks[index] = 1 << bit);
+            for index in (0..=batch[batch.len() - 1]).rev() {
+                if let mask @ 1.. = std::mem::take(&mut masks[index]) {
+                    counts[index] += mask.count_ones();
+                    dependencies[index].iter().for_each(|&index: &usize| masks[index] |= mask);
+                }
+            }
+        }
+        indices.into_keys().zip(counts).collect()
+    }
+
     /// Merges changes that no sync can separate, apart from the latest `separate_count`.
     pub fn merge_old_changes(&mut self, separate_count: usize) {
         let end_id = self.next_id.saturating_sub(separate_count);
         let indexes = self.get_directory_indexes();
         let indexed_ids = BTreeSet::from_iter(indexes.iter().flat_map(|index| index.values().copied()));
         let mut dependents = BTreeMap::<ChangeId, BTreeSet<ChangeId>>::new();
-        // A sync starts at an indexed change. Each change has a mask of those that depend on it. They share its bits,
-        // because exact sets take quadratic time with many directories.
-        let mut merged_changes = BTreeMap::<ChangeId, (Change, u128)>::new();
-        let (mut target_ids, mut next_bit) = (BTreeMap::new(), 1_u128);
+        let sync_counts = self.count_dependent_syncs(&indexed_ids);
+        let (mut merged_changes, mut target_ids) = (BTreeMap::<ChangeId, Change>::new(), BTreeMap::new());
         for (id, change) in std::mem::take(&mut self.changes).into_iter().rev() {
             let dependent_ids = dependents.remove(&id).unwrap_or_default();
-            let mut mask = dependent_ids.iter().fold(0, |mask, id| mask | merged_changes[id].1);
-            let target_id = match dependent_ids.first() {
-                _ if indexed_ids.contains(&id) => {
-                    (mask, next_bit) = (mask | next_bit, next_bit.rotate_left(1));
-                    id
-                }
-                Some(&first_id) if first_id < end_id && merged_changes[&first_id].1 == mask => first_id,
-                _ => id,
+            // Each sync that stores a dependent also stores this change, so equal counts mean the same syncs.
+            let is_inseparable = |&&first_id: &&ChangeId| {
+                first_id < end_id
+                    && !indexed_ids.contains(&id)
+                    && (dependent_ids.len() == 1 || sync_counts.get(&first_id) == sync_counts.get(&id))
             };
+            let target_id = dependent_ids.first().filter(is_inseparable).copied().unwrap_or(id);
             target_ids.insert(id, target_id);
             change.dependencies.iter().for_each(|&id| _ = dependents.entry(id).or_default().insert(target_id));
-            let (target, _) = merged_changes.entry(target_id).or_insert((Change::default(), mask));
+            let target = merged_changes.entry(target_id).or_default();
             target.updates.extend(change.updates);
             target.dependencies.extend(change.dependencies);
         }
         let mut update_count = 0_usize;
         self.removals.clear();
-        for (id, (mut change, _)) in merged_changes {
+        for (id, mut change) in merged_changes {
             change.combine_updates();
             let dependencies = change.dependencies.iter().filter_map(|id| target_ids.get(id).copied());
             change.dependencies = BTreeSet::from_iter(dependencies).range(..id).copied().collect();

@@ -2,7 +2,7 @@
 
 use super::draw_surviving_count;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{DerefMut, Range};
 use std::rc::Rc;
 
 pub const BLOCK_SIZE: usize = 4096;
@@ -218,12 +218,23 @@ impl Contents {
     }
 
     /// Returns the number of blocks that only an earlier unsynced version has.
-    pub fn count_snapshot_blocks(&self) -> usize {
+    fn count_snapshot_blocks(&self) -> usize {
         let blocks = self.snapshot.iter().flat_map(|snapshot| snapshot.blocks.values());
         blocks.filter(|block| Rc::strong_count(block) == 1).count()
     }
 
-    pub fn discard_snapshot(&mut self) {
+    /// Keeps at most `max_block_count` blocks of earlier versions. The seed selects them, so that each can survive.
+    pub fn discard_excess_snapshots(mut files: Vec<impl DerefMut<Target = Self>>, mut max_block_count: usize) {
+        files.sort_by_key(|file| file.sampling_seed);
+        for mut file in files {
+            match max_block_count.checked_sub(file.count_snapshot_blocks()) {
+                Some(remaining_count) => max_block_count = remaining_count,
+                None => file.discard_snapshot(),
+            }
+        }
+    }
+
+    fn discard_snapshot(&mut self) {
         (self.snapshot, self.replaced_count) = (None, 0);
     }
 
@@ -329,6 +340,22 @@ mod tests {
         };
         assert_eq!(list_versions(true), ["", "old", "one", "two", "six", "ten"].map(Vec::from).into());
         assert_eq!(list_versions(false), ["old", "one", "two", "six", "ten"].map(Vec::from).into());
+    }
+
+    #[test]
+    fn earlier_version_of_each_file_can_survive_the_size_limit() {
+        let list_kept_versions = |seed| {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let mut files = [2, 3].map(|block_count| {
+                let mut contents = Contents { sampling_seed: rng.u64(..), ..Contents::default() };
+                contents.write_at(0, &vec![1; block_count * BLOCK_SIZE]);
+                contents.set_length(0);
+                contents
+            });
+            Contents::discard_excess_snapshots(files.iter_mut().collect(), 4);
+            files.map(|contents| contents.snapshot.is_some())
+        };
+        assert_eq!(BTreeSet::from_iter((0..20).map(list_kept_versions)), [[false, true], [true, false]].into());
     }
 
     #[test]

@@ -343,6 +343,29 @@ mod tests {
         assert!(tree.list_inodes().len() < 2 * MAX_SEPARATE_CHANGE_COUNT);
     }
 
+    /// `source` moves a file into each of many directories. A sync of the first must not store the later renames.
+    #[test]
+    fn sync_stores_no_old_change_of_another_directory() {
+        const DIRECTORY_COUNT: usize = 300;
+        let count_survivors = |seed| {
+            let mut tree = Tree::new();
+            let paths =
+                Vec::from_iter((0..DIRECTORY_COUNT).map(|index| [format!("source/{index}"), format!("{index}/file")]));
+            for [source, destination] in &paths {
+                tree.install_file(source.as_bytes(), b"").and(tree.install_file(destination.as_bytes(), b"")).unwrap();
+            }
+            for [source, destination] in &paths {
+                tree.rename_link(find_entry(&tree, source), find_entry(&tree, destination)).unwrap();
+            }
+            paths.iter().for_each(|[_, destination]| tree.remove_link(find_entry(&tree, destination), false).unwrap());
+            tree.change_log.merge_old_changes(0);
+            tree.sync_inode(&find_entry(&tree, "0").inode.unwrap());
+            tree.lose_power(&mut fastrand::Rng::with_seed(seed));
+            paths.iter().filter(|[source, _]| find_entry(&tree, source).inode.is_none()).count()
+        };
+        assert_eq!((0..30).map(count_survivors).min(), Some(1));
+    }
+
     #[test]
     fn replacement_needs_a_sync_of_the_file_and_of_its_directory() {
         assert_eq!(list_outcomes(true, "state"), [2]);

@@ -195,29 +195,28 @@ impl FileTable {
 
     /// Returns the inode count.
     fn discard_excess_blocks(&mut self) -> usize {
-        let has_excess = !select_excess_files(&self.partition_inodes().1, Contents::count_blocks).is_empty();
+        let has_excess = !select_excess_files(&self.partition_inodes().1).is_empty();
         if has_excess {
             // This frees the files that were created and deleted without a sync.
             self.trees.values_mut().for_each(|tree| tree.change_log.merge_old_changes(0));
         }
         let (reachable_inodes, deleted_inodes) = self.partition_inodes();
         for inodes in [&reachable_inodes, &deleted_inodes] {
-            select_excess_files(inodes, Contents::count_blocks).iter_mut().for_each(|file| file.discard_blocks());
+            select_excess_files(inodes).iter_mut().for_each(|file| file.discard_blocks());
         }
         let inodes = [reachable_inodes, deleted_inodes].concat();
-        select_excess_files(&inodes, Contents::count_snapshot_blocks)
-            .iter_mut()
-            .for_each(|file| file.discard_snapshot());
+        let files = inodes.iter().filter_map(|inode| inode.borrow_contents().ok());
+        Contents::discard_excess_snapshots(files.collect(), MAX_BLOCK_COUNT);
         self.unmeasured_count = 0;
         inodes.len()
     }
 }
 
 /// Returns the files without which `inodes` fit the limit: the largest first, but those that have had a reader last.
-fn select_excess_files(inodes: &[Rc<Inode>], count_blocks: fn(&Contents) -> usize) -> Vec<RefMut<'_, Contents>> {
+fn select_excess_files(inodes: &[Rc<Inode>]) -> Vec<RefMut<'_, Contents>> {
     let files = inodes.iter().filter_map(|inode| Some((inode.has_reader.get(), inode.borrow_contents().ok()?)));
     let mut files =
-        Vec::from_iter(files.map(|(has_reader, contents)| (!has_reader, count_blocks(&contents), contents)));
+        Vec::from_iter(files.map(|(has_reader, contents)| (!has_reader, contents.count_blocks(), contents)));
     // Among equal files, the oldest is discarded first.
     files.reverse();
     files.sort_by_key(|&(is_unread, count, _)| (is_unread, count));
