@@ -20,3 +20,11 @@ Each of those hosts now gets a copy over its own link, which takes no bandwidth,
 host. The first version held the packet until its host was known. An independent test showed that later packets overtook it, and that
 it crossed a partition that had ended meanwhile (`datagrams_that_precede_their_mapping_keep_their_order_and_faults`).
 Test: `nat::datagram_in_flight_has_the_loss_of_the_host_that_gets_its_mapping`.
+
+**With several hosts and random ports, a packet still needed its mapping when it was sent.** An audit of the manual found that limit. A
+simultaneous hole punch by port guessing succeeded in 0 of 8 seeds, and in 8 of 8 with one host. Each host now gets a copy of a packet to a
+port that was never mapped. Ports of deleted mappings are excluded, because every `nat_rebind` leaves a stream to one, which the filters of
+other hosts would see. Test: `nat::random_port_admits_a_datagram_that_was_already_in_flight`.
+
+That costs one copy and one `drop` event per host, so it ends at 32 hosts, and the bug is open beyond that.
+Giving each host its own range of ports needs one copy. It was not built: among 1,000 hosts, a rebind would keep its port once in 64 times.

@@ -156,6 +156,7 @@ impl Hosts {
         network.set_interface_down(host, true);
         network.discard_host_queues(timeline, executor, host);
         network.discard_tcp_sockets(timeline, executor, host);
+        network.discard_learned_mtus(host);
         self.drop_unsynced_files(timeline, executor, host);
     }
 

@@ -16,6 +16,8 @@ use std::time::Duration;
 
 const FIRST_PUBLIC_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
 const MIN_PUBLIC_PORT: u16 = 1024;
+/// Bounds the copies of a packet to a port that any host of a gateway can get.
+const MAX_CANDIDATE_COUNT: usize = 32;
 
 /// Which flows share a mapping, and which peers can send through it.
 ///
@@ -136,6 +138,8 @@ pub(super) struct Gateway {
     /// By public endpoint, which for IPv6 is the private one. An expired mapping stays until its key or its public
     /// endpoint is used again.
     mappings: FxHashMap<(Protocol, Endpoint), Mapping>,
+    /// The keys that `mappings` has ever had.
+    used_endpoints: FxHashSet<(Protocol, Endpoint)>,
     rebound_hosts: FxHashSet<HostId>,
     /// The expiry of each TCP flow whose mapping a `nat_rebind` fault deleted. It continues from a new port.
     rebound_flows: FxHashMap<(MappingKey, Endpoint), u64>,
@@ -212,6 +216,13 @@ impl Gateway {
         (mapping.flows.expiry_ns > time_ns).then_some(mapping.key.host)
     }
 
+    /// Returns the hosts that can draw the destination port of a packet, if its sender can only have guessed that port.
+    fn list_hosts_of_unused_port(&self, header: &PacketHeader) -> &[HostId] {
+        let is_unused = header.destination_port >= MIN_PUBLIC_PORT
+            && !self.used_endpoints.contains(&(header.get_flow_protocol(), header.destination()));
+        if is_unused && self.hosts.len() <= MAX_CANDIDATE_COUNT { &self.hosts } else { &[] }
+    }
+
     pub(super) fn delete_mappings(&mut self, host: HostId) {
         self.rebound_hosts.insert(host);
         for (_, mapping) in self.mappings.extract_if(|_, mapping| mapping.key.host == host) {
@@ -241,6 +252,7 @@ impl Gateway {
     #[cold]
     fn insert_mapping(&mut self, public: Endpoint, mapping: Mapping) {
         let key = mapping.key;
+        self.used_endpoints.insert((key.protocol, public));
         if let Some(previous) = self.public_endpoints.insert(key, public) {
             self.mappings.remove(&(key.protocol, previous));
         }
@@ -260,7 +272,7 @@ impl NatTable {
     }
 
     pub(super) fn add_gateway(&mut self, settings: Nat, public_address: AddressId, rng: Rng) -> GatewayId {
-        let (id, (public_endpoints, mappings, rebound_hosts, rebound_flows)) =
+        let (id, (public_endpoints, mappings, used_endpoints, rebound_hosts, rebound_flows)) =
             (GatewayId(self.gateways.len() as u32), Default::default());
         self.gateways.push(Gateway {
             settings,
@@ -269,6 +281,7 @@ impl NatTable {
             hosts: Vec::new(),
             public_endpoints,
             mappings,
+            used_endpoints,
             rebound_hosts,
             rebound_flows,
         });
@@ -307,6 +320,7 @@ impl Network {
             .find_mapped_host(header, header.scheduled_ns)
             .or_else(find_likely_host)
             .or_else(|| gateway.find_mapped_host(header, 0))
+            .or_else(|| gateway.list_hosts_of_unused_port(header).first().copied())
     }
 
     /// Lists the hosts of `gateway` that have bound the destination port of a packet.
@@ -321,11 +335,16 @@ impl Network {
     #[inline]
     pub(super) fn list_candidate_hosts(&self, header: &PacketHeader) -> Option<Vec<HostId>> {
         let gateway = self.nat.find_gateway(header.destination_address).filter(|gateway| {
-            gateway.settings.preserves_ports
-                && gateway.hosts.len() > 1
-                && gateway.find_mapped_host(header, header.scheduled_ns).is_none()
+            gateway.hosts.len() > 1 && gateway.find_mapped_host(header, header.scheduled_ns).is_none()
         })?;
-        Some(Vec::from_iter(self.list_hosts_with_port(gateway, header))).filter(|hosts| hosts.len() > 1)
+        let mut hosts = Vec::new();
+        if gateway.settings.preserves_ports {
+            hosts.extend(self.list_hosts_with_port(gateway, header));
+        }
+        if hosts.is_empty() {
+            hosts.extend(gateway.list_hosts_of_unused_port(header));
+        }
+        (hosts.len() > 1).then_some(hosts)
     }
 
     pub(crate) fn is_behind_nat(&self, host: HostId) -> bool {

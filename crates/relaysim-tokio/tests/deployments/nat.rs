@@ -188,3 +188,60 @@ fn datagrams_that_precede_their_mapping_keep_their_order_and_faults() {
         });
     }
 }
+
+/// A peer sends to 2,000 ports of a symmetric gateway, while a host behind it opens 500 mappings to that peer.
+/// Returns the number of seeds in which a datagram hits one of them, as 15 do on average.
+fn count_port_guesses(host_count: usize, link: Link) -> usize {
+    let set_up = |sim: &mut Sim| {
+        sim.set_link("*", "*", create_link().loss(1.0));
+        sim.set_link("peer", "viewer-last", link);
+        (1..host_count).for_each(|index| sim.add_host(format!("viewer-{index}"), pending::<io::Result<()>>));
+        let public_ip = sim.add_nat("viewer-*", Nat::new(NatType::Symmetric));
+        sim.add_client("peer", async move {
+            let socket = UdpSocket::bind("0.0.0.0:7000").await?;
+            (30_000..32_000).try_for_each(|port| socket.try_send_to(&[0], (public_ip, port).into()).map(drop))
+        });
+        sim.add_client("viewer-last", async {
+            let mut receives = tokio::task::JoinSet::new();
+            sleep(ms(2)).await;
+            for _ in 0..500 {
+                let socket = connect_udp("peer:7000").await?;
+                socket.send(&[0]).await?;
+                receives.spawn(async move { while socket.recv(&mut [0]).await.is_err() {} });
+            }
+            timeout(secs(1), receives.join_next()).await.map(drop).map_err(io::Error::from)
+        });
+    };
+    SEEDS.filter(|&seed| run_seed(seed, set_up).result == RunResult::Passed).count()
+}
+
+#[test]
+fn random_port_admits_a_datagram_that_was_already_in_flight() {
+    assert_eq!([1, 2, 32].map(|host_count| count_port_guesses(host_count, create_link())), [SEEDS.count(); 3]);
+    assert_eq!(count_port_guesses(2, create_link().loss(1.0)), 0);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG guessed-port-of-a-large-gateway:")]
+fn random_port_of_a_large_gateway_admits_a_datagram_that_was_already_in_flight() {
+    assert!(count_port_guesses(33, create_link()) > 0, "KNOWN BUG guessed-port-of-a-large-gateway: all were dropped");
+}
+
+#[test]
+fn datagram_to_a_deleted_mapping_crosses_no_link_of_another_host() {
+    assert_passes_on_default_link(|sim| {
+        add_reflector(sim, "viewer-0");
+        sim.add_nat("viewer-*", Nat::new(NatType::Symmetric));
+        sim.schedule_fault(ms(100), Fault::nat_rebind("viewer-1", ms(0)));
+        sim.add_packet_filter("server", "viewer-0", |_| panic!("viewer-0 has no flow with the server"));
+        sim.add_client("viewer-1", async { connect_udp("server:7000").await?.send(&[0]).await.map(drop) });
+        sim.add_client("server", async {
+            let socket = UdpSocket::bind("0.0.0.0:7000").await?;
+            let (_, peer) = socket.recv_from(&mut [0]).await?;
+            sleep(ms(200)).await;
+            socket.send_to(&[0], peer).await?;
+            sleep(ms(200)).await;
+            OK
+        });
+    });
+}

@@ -214,3 +214,26 @@ fn hairpin_is_one_hop() {
         });
     });
 }
+
+#[test]
+fn power_loss_clears_the_learned_mtu() {
+    assert_seeds_pass(|sim| {
+        sim.set_link("*", "*", create_link().mtu(1280));
+        let (address, results) =
+            (SocketAddr::new(sim.get_host_address("client"), 7000), Rc::new(RefCell::new(Vec::new())));
+        let sender_results = results.clone();
+        sim.add_host("sender", move || {
+            let socket = relaysim_core::net::UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0).into()).unwrap();
+            socket.set_option(SocketOption::DontFragment, 1).and(socket.connect(address)).unwrap();
+            sender_results.borrow_mut().push(socket.try_send(&[0; 1400], None).is_ok());
+            pending::<io::Result<()>>()
+        });
+        sim.schedule_fault(secs(1), Fault::restart("sender", secs(1)));
+        sim.schedule_fault(secs(3), Fault::power_loss("sender", secs(1)));
+        sim.add_client("client", async move {
+            sleep(secs(5)).await;
+            assert_eq!(results.take(), [true, false, true]);
+            OK
+        });
+    });
+}

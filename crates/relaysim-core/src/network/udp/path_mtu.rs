@@ -64,6 +64,11 @@ impl Network {
         (arrival_ns..arrival_ns + DISCOVERY_LIFETIME_NS).contains(&now_ns).then_some(mtu)
     }
 
+    /// Forgets the MTUs that `host`, which has lost power, has learned.
+    pub(crate) fn discard_learned_mtus(&mut self, host: HostId) {
+        self.udp.mtu_discoveries.retain(|&(source, _), _| source != host);
+    }
+
     /// `IP_MTU`.
     pub(crate) fn get_known_mtu(&mut self, now_ns: u64, socket: SocketId) -> Result<u16, Errno> {
         let route = self.udp.socket(socket).connection.ok_or(Errno::NotConnected)?;
