@@ -189,7 +189,7 @@ pub(crate) unsafe fn receive_message(target: &Target, header: &mut msghdr, flags
     let capacity: usize =
         unsafe { borrow_input(header.msg_iov, header.msg_iovlen) }.iter().map(|buffer| buffer.iov_len).sum();
     let fills_buffers = flags & (MSG_WAITALL | MSG_PEEK) == MSG_WAITALL && target.is_stream();
-    target.transfer_parts(Direction::Read, flags, if fills_buffers { capacity } else { 0 }, |offset| {
+    let result = target.transfer_parts(Direction::Read, flags, if fills_buffers { capacity } else { 0 }, |offset| {
         // SAFETY: as above.
         match unsafe { try_receive_message(target, header, offset..capacity, flags) } {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock && target.is_receive_cancelled(flags) => {
@@ -198,7 +198,13 @@ pub(crate) unsafe fn receive_message(target: &Target, header: &mut msghdr, flags
             }
             result => result,
         }
-    })
+    });
+    let is_empty_wait = capacity == 0 && matches!(target, Target::Network(Socket::Tcp(_))) && target.may_wait(flags);
+    match result {
+        // Linux ends that wait without an error.
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock && is_empty_wait => Ok(0),
+        result => result,
+    }
 }
 
 /// Receives into the bytes `range` of the header's buffers.

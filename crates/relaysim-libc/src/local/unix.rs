@@ -17,6 +17,8 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 const FAMILY: [u8; 2] = (AF_UNIX as sa_family_t).to_ne_bytes();
+/// The kernel's default of `net.unix.max_dgram_qlen`. A queue holds one more.
+const MAX_QUEUE_LENGTH: usize = 10;
 const PIPE_SIZE: usize = 64 << 10;
 /// The length of the parts in which Linux queues a write to a stream.
 const MAX_PART_LENGTH: usize = 36_544;
@@ -132,11 +134,15 @@ impl UnixSocket {
         self.send_buffer_size.get().unwrap_or(BUFFER_SIZE)
     }
 
-    /// Returns how many bytes of a stream this socket can send to `receiver` now.
+    /// Returns how many bytes of a stream this socket can send to `receiver` now, or 0 if no datagram fits.
     fn get_free_size(&self, receiver: &Self) -> usize {
         // A short write to a pipe is atomic, and so is each part of a write to a stream.
         if self.is_pipe.get() {
             return PIPE_SIZE.saturating_sub(receiver.received_bytes.borrow().len()).next_multiple_of(PIPE_BUF);
+        }
+        // The limit on the length does not apply to the peer of a connected receiver.
+        if receiver.datagrams.borrow().len() > MAX_QUEUE_LENGTH && receiver.connection.borrow().is_none() {
+            return 0;
         }
         let size = self.get_send_buffer_size();
         size.saturating_sub(receiver.charges.borrow().total_size).next_multiple_of(MAX_PART_LENGTH.min(size / 2))
@@ -186,6 +192,10 @@ impl LocalFile for UnixSocket {
     }
 
     fn get_writers(&self) -> &Waiters {
+        // A connected sender can find the queue full without a send of its own.
+        if let Some(peer) = self.find_peer().filter(|_| self.socket_type == SOCK_DGRAM) {
+            peer.blocked_senders.add_waker(&self.writers.clone().into());
+        }
         &self.writers
     }
 

@@ -45,6 +45,31 @@ test_main_in_shadow_build! {
         }
     }
 
+    fn blocked_sender_of_unix_datagrams_continues_after_a_read() {
+        use std::os::linux::net::SocketAddrExt;
+        let address = std::os::unix::net::SocketAddr::from_abstract_name(format!("queue-{}", std::process::id())).unwrap();
+        let receiver = UnixDatagram::bind_addr(&address).unwrap();
+        let [sender, connected_sender] = [(); 2].map(|()| UnixDatagram::unbound().unwrap());
+        sender.set_nonblocking(true).and(connected_sender.connect_addr(&address)).unwrap();
+        let count = std::iter::from_fn(|| sender.send_to_addr(&[0], &address).ok()).count();
+        // A real machine can have a higher `max_dgram_qlen`.
+        assert!(count == 11 || count > 11 && std::fs::exists("/proc/sys/net/unix").unwrap(), "{count} datagrams");
+        let reader = std::thread::spawn(move || {
+            std::thread::sleep(Duration::from_millis(10));
+            (0..count + 1000).for_each(|_| _ = receiver.recv(&mut [0]).unwrap());
+        });
+        assert!(is_ready(&connected_sender, libc::POLLOUT, -1));
+        (0..1000).for_each(|_| _ = connected_sender.send(&[0]).unwrap());
+        reader.join().unwrap();
+    }
+
+    fn empty_read_returns_0_after_its_timeout() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut stream = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        stream.set_read_timeout(Some(Duration::from_millis(1))).unwrap();
+        assert_eq!(stream.read(&mut []).unwrap(), 0);
+    }
+
     fn pipe_holds_64_kib() {
         let (writer, _reader) = mio::unix::pipe::new().unwrap();
         assert_eq!(count_writes(writer, 1024), 64);
