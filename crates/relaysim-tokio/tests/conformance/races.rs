@@ -211,6 +211,30 @@ fn preempted_poll_does_not_resume_before_a_fault_without_delay() {
 }
 
 #[test]
+#[should_panic(expected = "KNOWN BUG branch-of-a-cancelled-poll:")]
+fn other_branch_of_a_preempted_poll_does_not_run_before_a_kill_without_delay() {
+    let has_late_branch = |seed| {
+        let summary = relaysim_core::run(RunOptions { seed, ..RunOptions::default() }, |sim| {
+            let crash_point = Arc::new(std::sync::OnceLock::new());
+            sim.add_host("server", move || {
+                for crash_point in vec![crash_point.clone(); if crash_point.get().is_none() { 8 } else { 0 }] {
+                    tokio::spawn(futures_util::future::join(take_locks(1), async move {
+                        reach_marker(if crash_point.set(()).is_ok() { "crash point" } else { "late branch" });
+                    }));
+                }
+                pending::<Result<(), ()>>()
+            });
+            let fault = Fault::restart("server", MILLISECOND);
+            sim.schedule_fault_after(Trigger::marker("crash point"), Duration::ZERO, fault);
+            crate::add_infallible_client(sim, "client", async { sleep(5 * MILLISECOND).await });
+        });
+        assert_eq!(summary.result, RunResult::Passed);
+        summary.markers.contains_key("late branch")
+    };
+    assert!(!(0..100).any(has_late_branch), "KNOWN BUG branch-of-a-cancelled-poll: it ran after the crash point");
+}
+
+#[test]
 fn host_restarts_while_its_closure_blocks() {
     crate::assert_seeds_pass(|sim| {
         let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();

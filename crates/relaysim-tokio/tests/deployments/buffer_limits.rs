@@ -178,3 +178,10 @@ fn hold_delivers_any_number_of_packets_and_bytes() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "KNOWN BUG unlimited-read-rate:")]
+fn burst_of_ten_buffers_can_overflow_a_busy_reader() {
+    let has_loss = |seed| run_seed(seed, |sim| set_up_bursts(sim, 1, (1090, 1200), 1090)).result != RunResult::Passed;
+    assert!(SEEDS.into_iter().any(has_loss), "KNOWN BUG unlimited-read-rate: every seed received all datagrams");
+}
