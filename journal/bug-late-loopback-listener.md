@@ -1,12 +1,18 @@
-# A loopback `connect` reaches a listener that is bound later (open)
+# A loopback `connect` reached a listener that was bound later
 
-Found by an independent comparison with Linux: after `spawn(server)`, an immediate `connect` succeeds in every seed. On a
+Found by an independent comparison with Linux: after `spawn(server)`, an immediate `connect` succeeded in every seed. On a
 current-thread runtime, Linux refuses it.
 
-**Cause.** The port is looked up when the SYN arrives, one tick later.
+**Cause.** The port was looked up only when the SYN arrived, one tick later.
 
-**Failed attempt.** Refusing inside `connect` gave the missing failure. It also failed 7 of 8 seeds of a program that calls `yield_now`
-between the two, which works on a current-thread runtime of tokio: the simulator does not run tasks first in, first out. The late lookup
-hides that difference, so the attempt was reverted. A fix needs that order first.
+**Failed attempt.** Refusing inside every `connect` also failed 7 of 8 seeds of a program that calls `yield_now` between the two. That works on a
+current-thread runtime of tokio, which runs tasks first in, first out. The simulator does not, and the late lookup hides that difference.
 
-**Tests.** Both programs are in `tcp_under_faults.rs`, in relaysim-tokio's `deployments` tests.
+**Fix.** A `connect` to a closed loopback port is refused unless tokio could have run the listener's task first. That needs a task that was
+runnable before the connecting poll, or a call in that poll which yields only in tokio: a name lookup, or a socket's first wait for its driver.
+The run queue already has the cause of each wake.
+
+**Cost.** A program with that race now fails in every seed, also on a multi-thread runtime. A store per socket call in a runtime that the
+program has built. An unrelated runnable task still hides the race in its seed.
+
+**Tests.** The three `loopback_connect_*` tests in relaysim-tokio's `deployments/tcp_under_faults.rs`.

@@ -16,8 +16,25 @@ call fails. And a `LocalSet` recorded only the start of its poll, so its tasks s
 
 **Cost.** A load per socket call. A shutdown scans all sockets if the runtime has had a foreign waker. A later runtime pays a thread switch per poll.
 
-**Still open,** and not attempted: tokio's LIFO slot and its deferred wake of `yield_now`, which both hang a poll that blocks; `fs` and
-`lookup_host` behind a full blocking pool; and the destructors of the first runtime's thread-locals. Each has a test in `known_bugs.rs`.
-A driver that blocks only after another runtime's task has started to wait does not delay that task.
-
 **Tests.** `conformance/std_wakes.rs` and `std_runtimes.rs`.
+
+## What a blocked worker or a full pool delays
+
+The same comparison found three programs that hang on tokio and completed here.
+
+| The program | Fix |
+| --- | --- |
+| A poll spawns a task and blocks on it | The latest spawn is in the LIFO slot of its worker, and waits while that poll is suspended |
+| A poll blocks on `yield_now` | tokio's `context::defer` now keeps the waker until the poll returns |
+| `fs` or `lookup_host` behind a full blocking pool | It first queues an empty blocking call |
+
+Only a spawn fills the slot, and any wake empties it. Here a write to a Unix socket wakes its reader directly, whereas in tokio the driver does that
+on another worker, so holding woken tasks would hang a correct request. A preemption empties it too, so no race is lost.
+
+**Cost.** One more edit of tokio's source, a store per wake, and a few per poll in a runtime that the program has built.
+
+**Tests.** `conformance/std_workers.rs`, which also runs on tokio.
+
+**Still open,** each with a test in `known_bugs.rs`, and none attempted: a woken task in the LIFO slot; `try_recv` without a turn of the driver;
+a driver that blocks only after another runtime's task has started to wait; the names of workers; a non-blocking `accept` just after a loopback
+`connect`; and the number of a closed duplicate, which stays valid.

@@ -25,6 +25,7 @@ pub(crate) const EDITS: &[Edit] = &[
     Edit::Replace("io/async_fd.rs", SCHEDULER_IMPORT),
     Edit::Replace("io/poll_evented.rs", SCHEDULER_IMPORT),
     Edit::Replace("sync/batch_semaphore.rs", PREEMPTION),
+    Edit::Replace("runtime/context.rs", &[("waker.wake_by_ref();", "relaysim_core::task::defer_wake(waker);")]),
 ];
 
 /// A later version gets a warning. If it adds a path to its real scheduler or clock, the guard still applies.

@@ -91,21 +91,47 @@ fn exit_handler_of_c_runs() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG no-lifo-slot:")]
-fn task_in_the_lifo_slot_waits_for_its_worker() {
-    check_known_bug("no-lifo-slot", "task_in_the_lifo_slot_waits_for_its_worker", "the task has finished");
+#[should_panic(expected = "KNOWN BUG woken-task-outside-the-lifo-slot:")]
+fn woken_task_waits_for_the_worker_that_woke_it() {
+    check_known_bug(
+        "woken-task-outside-the-lifo-slot",
+        "woken_task_waits_for_the_worker_that_woke_it",
+        "the task has finished",
+    );
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG immediate-wake-of-yield:")]
-fn yield_wakes_only_after_the_poll_of_its_task() {
-    check_known_bug("immediate-wake-of-yield", "yield_wakes_only_after_the_poll_of_its_task", "the task has finished");
+#[should_panic(expected = "KNOWN BUG readiness-without-a-driver:")]
+fn try_read_needs_a_turn_of_the_driver() {
+    check_known_bug("readiness-without-a-driver", "try_read_needs_a_turn_of_the_driver", "the data was read");
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG files-outside-the-pool:")]
-fn file_operation_waits_for_the_blocking_pool() {
-    check_known_bug("files-outside-the-pool", "file_operation_waits_for_the_blocking_pool", "the task has finished");
+#[should_panic(expected = "KNOWN BUG driver-that-blocks-later:")]
+fn waiting_task_of_another_runtime_needs_the_driver() {
+    check_known_bug(
+        "driver-that-blocks-later",
+        "waiting_task_of_another_runtime_needs_the_driver",
+        "the data was read",
+    );
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG loopback-takes-a-tick:")]
+fn connection_can_be_accepted_when_connect_returns() {
+    check_known_bug("loopback-takes-a-tick", "connection_can_be_accepted_when_connect_returns", "WouldBlock");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG closed-duplicate:")]
+fn closed_duplicate_of_a_socket_is_invalid() {
+    check_known_bug("closed-duplicate", "closed_duplicate_of_a_socket_is_invalid", "the descriptor is open");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG unnamed-workers:")]
+fn thread_of_a_runtime_has_its_name() {
+    check_known_bug("unnamed-workers", "thread_of_a_runtime_has_its_name", "the name differs");
 }
 
 #[test]

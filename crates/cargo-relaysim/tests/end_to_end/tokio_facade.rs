@@ -5,8 +5,8 @@ use std::fs;
 use crate::fixture::{Project, RUSTFLAGS, format_client_test, get_repository_root};
 
 const SEED_COUNT: usize = 4;
-const TOKIO_MODULES: [&str; 7] =
-    ["overlay", "preemption", "threads", "std_async_fd", "std_files", "std_runtimes", "std_threads"];
+const TOKIO_MODULES: [&str; 8] =
+    ["overlay", "preemption", "threads", "std_async_fd", "std_files", "std_runtimes", "std_threads", "std_workers"];
 
 /// Runs every test in `module_names`, which are modules of the facade's conformance suite, and in `extra_source`.
 fn assert_conformance_tests_pass(project: &Project, module_names: &[&str], extra_source: &str) {

@@ -5,6 +5,7 @@ use super::context::{BlockedGroups, DriverTable, TaskContext};
 use super::futex::FutexTable;
 use super::group::TaskGroup;
 use super::incarnation::IncarnationId;
+use super::local_queue::LocalQueue;
 use super::table::{Affinity, BoxedFuture};
 use corosensei::stack::DefaultStack;
 use relaysim_model::{Failure, FailureKind, HostId, TaskId};
@@ -39,6 +40,7 @@ pub(crate) struct ThreadState {
     pub(crate) context: CallContext,
     pub(crate) task_context: TaskContext,
     pub(crate) local_set: Option<Rc<dyn Any>>,
+    pub(crate) local_queue: LocalQueue,
     /// The number of `catch_unwind` calls of the code under test.
     pub(crate) catch_depth: i32,
     pub(crate) is_in_panic_hook: bool,
@@ -71,6 +73,8 @@ pub(crate) struct BlockingState {
     pub(crate) tasks: FxHashSet<TaskId>,
     pub(crate) drivers: DriverTable,
     pub(crate) blocked_groups: BlockedGroups,
+    /// The tasks in the LIFO slots of the workers that are blocked.
+    pub(super) held_tasks: FxHashSet<TaskId>,
     pub(crate) workers: WorkerTable,
     pub(crate) futexes: FutexTable,
     /// The tasks that are in the hook of a panic that fails the run, oldest first.

@@ -6,6 +6,7 @@ use super::Executor;
 use super::context::Selection;
 use super::incarnation::IncarnationId;
 use super::reactor::Reactor;
+use super::table::BoxedFuture;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::any::Any;
 use std::fmt::Debug;
@@ -36,11 +37,15 @@ pub(crate) struct TaskGroupTable {
     only_io_groups: FxHashMap<usize, Option<TaskGroup>>,
 }
 
+/// Returns a future that waits for a thread of the blocking pool of a group, unless one is free.
+pub type PoolCallback = fn(TaskGroup) -> Option<BoxedFuture>;
+
 struct CreatedGroup {
     owner: IncarnationId,
     options: GroupOptions,
     is_closed: bool,
     reactor: Reactor,
+    pool_callback: PoolCallback,
     state: Rc<dyn Any>,
 }
 
@@ -91,6 +96,11 @@ impl TaskGroupTable {
     #[inline]
     pub(crate) fn get_reactor(&mut self, group: TaskGroup) -> &mut Reactor {
         &mut self.created_groups[group.get_created_index().expect("a default group needs no driver")].reactor
+    }
+
+    /// Returns `None` for a default group, whose pool has no limit.
+    pub(crate) fn get_pool_callback(&mut self, group: TaskGroup) -> Option<&mut PoolCallback> {
+        group.get_created_index().map(|index| &mut self.created_groups[index].pool_callback)
     }
 
     pub(crate) fn find_state(&self, group: TaskGroup) -> Option<Rc<dyn Any>> {
@@ -149,7 +159,14 @@ impl Executor {
     pub(crate) fn create_group(&mut self, options: GroupOptions, state: Rc<dyn Any>, now_ns: u64) -> TaskGroup {
         let reactor = Reactor::new(if options.uses_main_thread { 0 } else { options.max_parallel_polls }, now_ns);
         let groups = &mut self.task_groups.created_groups;
-        groups.push(CreatedGroup { owner: self.current_incarnation, options, is_closed: false, reactor, state });
+        groups.push(CreatedGroup {
+            owner: self.current_incarnation,
+            options,
+            is_closed: false,
+            reactor,
+            pool_callback: |_| None,
+            state,
+        });
         let group = TaskGroup(TaskGroup::CREATED_BIT | (groups.len() as u32 - 1));
         let (only_io_groups, owner) = (&mut self.task_groups.only_io_groups, self.current_incarnation.index());
         match options.has_io.then(|| only_io_groups.remove(&owner)).flatten() {

@@ -9,6 +9,7 @@ mod futex;
 mod group;
 mod incarnation;
 mod join;
+mod local_queue;
 mod preemption;
 mod prefetch;
 mod reactor;
@@ -24,7 +25,7 @@ mod waker;
 pub(crate) use blocking::{CallContext, SuspendedWorker};
 pub(crate) use context::{DriverId, Driving, Scope, Selection, TaskContext};
 pub(crate) use futex::WaiterKey;
-pub use group::{GroupOptions, TaskGroup};
+pub use group::{GroupOptions, PoolCallback, TaskGroup};
 pub(crate) use incarnation::{Incarnation, IncarnationId};
 pub(crate) use scheduler::{Interruption, POLL_BUDGET, StartedPoll};
 pub use table::{Affinity, BoxedFuture};
@@ -98,6 +99,8 @@ pub(crate) struct Executor {
     pub(crate) panicked_task: Option<TaskId>,
     /// The event that is being handled, and so the cause of any wake.
     pub(crate) cause_index: u64,
+    /// The `cause_index` at the latest call of `record_omitted_yield`.
+    omitted_yield_index: u64,
     pub(crate) site_names: Vec<String>,
     /// Keys compare by value, because the number of copies of a constant depends on the kind of build.
     site_ids: FxHashMap<&'static Location<'static>, SiteId>,
@@ -138,6 +141,7 @@ impl Executor {
             is_interrupted: false,
             current_task: None,
             cause_index: 0,
+            omitted_yield_index: 0,
             site_names: Vec::new(),
             site_ids: FxHashMap::default(),
             latest_site: (std::ptr::null(), SiteId(0)),

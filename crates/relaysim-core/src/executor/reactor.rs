@@ -98,6 +98,7 @@ impl Executor {
             return Poll::Pending;
         }
         self.reactor_group = Some(group);
+        self.record_omitted_yield();
         Poll::Ready(Some(()))
     }
 

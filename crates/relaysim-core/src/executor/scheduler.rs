@@ -158,6 +158,21 @@ impl Executor {
         self.run_queue.get_next_entries().iter().map(|entry| entry.get_task())
     }
 
+    /// Whether tokio could have polled another task of the current process, which is still runnable, before this point.
+    ///
+    /// It polls in the order of the wakes, so that excludes the tasks that the current poll has spawned or woken.
+    pub(crate) fn has_overtaken_task(&self) -> bool {
+        self.omitted_yield_index == self.cause_index
+            || !self.deferred_tasks.is_empty()
+            || self.run_queue.get_next_entries().iter().any(|entry| entry.cause_bits != self.cause_index as u32)
+    }
+
+    /// Records that the current poll makes a call that can complete at once, but is first `Pending` in tokio.
+    #[inline]
+    pub(crate) fn record_omitted_yield(&mut self) {
+        self.omitted_yield_index = self.cause_index;
+    }
+
     pub(super) fn get_current_owner(&self) -> IncarnationId {
         self.current_task.map_or(IncarnationId::NONE, |task| self.slots[task.index()].owner)
     }

@@ -46,8 +46,13 @@ pub fn start_file_operation<T: 'static>(is_inline: bool, operation: impl FnOnce(
         let output = operation();
         spawn_operation(async { output })
     } else {
-        let guard = count_operation(group);
-        spawn_operation(async { (operation(), drop(guard)).0 })
+        let (guard, thread_wait) = (count_operation(group), group.wait_for_blocking_thread());
+        spawn_operation(async {
+            if let Some(thread_wait) = thread_wait {
+                thread_wait.await;
+            }
+            (operation(), drop(guard)).0
+        })
     }
 }
 
@@ -69,7 +74,7 @@ fn count_operation(group: TaskGroup) -> impl Drop {
     })
 }
 
-/// Completes when `group` has no unfinished operation. Each of those is runnable, so no virtual time passes.
+/// Completes when `group` has no unfinished operation. Its blocking pool must be idle, so that each is runnable.
 pub async fn wait_for_file_operations(group: TaskGroup) {
     while with_world(|world| world.executor.blocking.file_operation_counts.get(&group).is_some_and(|&count| count > 0))
     {

@@ -1,6 +1,6 @@
 //! The operations of a [`TaskGroup`] that a tokio runtime calls.
 
-use crate::executor::{GroupOptions, Scope, Selection, TaskGroup};
+use crate::executor::{BoxedFuture, GroupOptions, PoolCallback, Scope, Selection, TaskGroup};
 use crate::host::ThreadKey;
 use crate::ownership::with_owner;
 use crate::world::{World, try_with_world, update_world, with_world};
@@ -195,6 +195,16 @@ impl TaskGroup {
         if !self.is_default() {
             with_world(|world| world.executor.task_groups.get_reactor(self).on_close = Some(callback));
         }
+    }
+
+    /// Makes each file operation of a created group wait for the result of `callback`.
+    pub fn set_pool_callback(self, callback: PoolCallback) {
+        with_world(|world| world.executor.task_groups.get_pool_callback(self).map(|entry| *entry = callback));
+    }
+
+    /// Calls the argument of [`Self::set_pool_callback`].
+    pub(super) fn wait_for_blocking_thread(self) -> Option<BoxedFuture> {
+        with_world(|world| world.executor.task_groups.get_pool_callback(self).copied())?(self)
     }
 
     /// Returns the argument of [`Self::new`]. The state of a default group starts as `T::default()`.

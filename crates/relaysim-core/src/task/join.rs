@@ -199,6 +199,7 @@ impl AbortHandle {
         let task = self.0;
         update_world(move |world| {
             if !world.executor.blocking.tasks.contains(&task) {
+                world.executor.clear_lifo_slot();
                 world.executor.abort_task(task);
             }
         });

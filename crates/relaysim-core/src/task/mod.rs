@@ -6,6 +6,7 @@ pub(crate) mod exit_handlers;
 mod file_operation;
 mod group;
 mod join;
+mod local_queue;
 mod panics;
 mod polling;
 mod preemption;
@@ -13,7 +14,7 @@ mod thread;
 mod thread_limit;
 pub(crate) mod unwinding;
 
-pub use crate::executor::{Affinity, BoxedFuture, GroupOptions, TaskGroup};
+pub use crate::executor::{Affinity, BoxedFuture, GroupOptions, PoolCallback, TaskGroup};
 pub use blocking::{
     block_in_place, block_on, call_blocking, can_block, is_in_async_code, is_on_worker_thread, replace_local_set,
     yield_as_driver,
@@ -27,6 +28,7 @@ pub use join::{
     AbortHandle, Cancelled, JoinHandle, find_running_waker, postpone_abort, spawn, spawn_boxed, spawn_parallel,
     spawn_with,
 };
+pub use local_queue::{close_local_queue, defer_wake, fill_lifo_slot, with_local_queue};
 pub use panics::{PanicPayload, has_task_panicked};
 pub(crate) use polling::poll_runnable_tasks;
 pub(crate) use preemption::abandon_cancelled_poll;

@@ -22,6 +22,8 @@ fn preempt_poll() -> Poll<()> {
         return Poll::Ready(());
     }
     let lock_count = with_world(|world| world.executor.preemption.get_lock_count());
+    // The races of a new task must not depend on the LIFO slot, which tokio does not always use.
+    with_world(|world| world.executor.clear_lifo_slot());
     track_suspension(Suspension::Preempted, || wait_for_future(yield_once()));
     with_world(|world| {
         world.executor.preemption.restore_lock_count(world.timeline.counters.poll_count, lock_count);

@@ -12,7 +12,10 @@ pub(super) static TASK_WAKER_VTABLE: RawWakerVTable =
     RawWakerVTable::new(|data| RawWaker::new(data, &TASK_WAKER_VTABLE), wake, wake, |_| {});
 
 fn wake(data: *const ()) {
-    update_world(move |world| world.executor.wake_task(TaskId(data.addr() as u64)));
+    update_world(move |world| {
+        world.executor.clear_lifo_slot();
+        world.executor.wake_task(TaskId(data.addr() as u64));
+    });
 }
 
 #[inline]

@@ -1,5 +1,7 @@
 //! Conversion of address arguments to socket addresses, through the simulated resolver.
 
+use crate::runtime::wait_for_blocking_thread;
+use relaysim_core::task::TaskGroup;
 use sealed::{Target, ToTarget};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, SocketAddrV6};
@@ -31,7 +33,12 @@ pub(super) async fn resolve_target(target: Target<'_>) -> io::Result<Vec<SocketA
     Ok(match target {
         Target::Address(address) => vec![address],
         Target::List(addresses) => addresses.to_vec(),
-        Target::Name(name, port) => relaysim_core::net::lookup_socket_addresses(name, port).await?,
+        Target::Name(name, port) => {
+            if let Some(call) = TaskGroup::get_current().and_then(wait_for_blocking_thread) {
+                _ = call.await;
+            }
+            relaysim_core::net::lookup_socket_addresses(name, port).await?
+        }
     })
 }
 

@@ -92,3 +92,10 @@ pub(crate) fn spawn_blocking_call<R: 'static>(
     }
     handle
 }
+
+/// Queues an empty call if the pool of `group` is full. It stands for an operation that needs no thread in a simulation.
+pub(crate) fn wait_for_blocking_thread(group: TaskGroup) -> Option<core_task::JoinHandle<()>> {
+    let is_full = |pool: &BlockingPool| pool.thread_count.get() >= pool.max_thread_count;
+    (!group.is_default() && is_full(&group.get_state::<RuntimeState>().blocking_pool))
+        .then(|| spawn_blocking_call(group, || ()))
+}

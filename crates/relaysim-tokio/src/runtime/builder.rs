@@ -1,6 +1,6 @@
 //! Runtime configuration.
 
-use super::blocking_pool::BlockingPool;
+use super::blocking_pool::{BlockingPool, wait_for_blocking_thread};
 use super::state::{Hooks, Identity, RuntimeState};
 use super::{Handle, Id, LocalOptions, LocalRuntime, Runtime};
 use relaysim_core::task::{GroupOptions, TaskGroup};
@@ -23,6 +23,7 @@ pub struct Builder {
     has_io: bool,
     has_paused_clock: bool,
     closes_on_panic: bool,
+    has_lifo_slot: bool,
     worker_count: Option<usize>,
     max_blocking_threads: usize,
     hooks: Hooks,
@@ -68,6 +69,8 @@ impl Builder {
             has_io: false,
             has_paused_clock: false,
             closes_on_panic: false,
+            // In some releases of these two versions, other workers can steal from the slot.
+            has_lifo_slot: !cfg!(all(tokio_since_1_51, not(tokio_since_1_53))),
             worker_count: None,
             max_blocking_threads: DEFAULT_MAX_BLOCKING_THREADS,
             hooks: Hooks::default(),
@@ -148,6 +151,7 @@ impl Builder {
             identity: identity.clone(),
             is_local,
             worker_count: worker_count.unwrap_or(default_state.worker_count),
+            has_lifo_slot: is_multi_thread && self.has_lifo_slot,
             hooks: self.hooks.clone(),
             blocking_pool: BlockingPool::new(self.max_blocking_threads),
             ..default_state
@@ -161,6 +165,9 @@ impl Builder {
             max_parallel_polls: worker_count.unwrap_or(usize::MAX),
         };
         let group = TaskGroup::new(options, state.clone());
+        group.set_pool_callback(|group| {
+            wait_for_blocking_thread(group).map(|call| Box::pin(async { _ = call.await }) as _)
+        });
         if is_multi_thread {
             state.workers.start_all(&state, group);
             state.schedule_park_hook();
@@ -201,6 +208,12 @@ impl Builder {
         self
     }
 
+    /// Lets other workers poll a task while the poll that has spawned it blocks.
+    pub fn disable_lifo_slot(&mut self) -> &mut Self {
+        self.has_lifo_slot = false;
+        self
+    }
+
     define_hooks! {
         fn on_after_task_poll(&super::TaskMeta<'_>);
         fn on_before_task_poll(&super::TaskMeta<'_>);
@@ -210,7 +223,6 @@ impl Builder {
 
     // `impl Sized` stands for a type that older versions of tokio lack.
     define_ignored_settings! {
-        fn disable_lifo_slot();
         fn enable_alt_timer();
         fn enable_eager_driver_handoff();
         fn enable_io_uring();

@@ -9,7 +9,7 @@ mod shutdown;
 mod state;
 mod workers;
 
-pub(crate) use blocking_pool::spawn_blocking_call;
+pub(crate) use blocking_pool::{spawn_blocking_call, wait_for_blocking_thread};
 pub use builder::Builder;
 pub use handle::{EnterGuard, Handle, Id, TryCurrentError};
 pub use metrics::RuntimeMetrics;

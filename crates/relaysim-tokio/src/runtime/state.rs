@@ -6,7 +6,7 @@ use super::shutdown::Shutdown;
 use super::workers::Workers;
 use super::{Id, RuntimeFlavor};
 use crate::task::{self, Scheduler, TaskMeta, TaskSet};
-use relaysim_core::task::{AbortHandle, Affinity, BoxedFuture, TaskGroup};
+use relaysim_core::task::{self as core_task, AbortHandle, Affinity, BoxedFuture, TaskGroup};
 use std::cell::Cell;
 use std::panic::Location;
 use std::rc::Rc;
@@ -59,6 +59,7 @@ pub(crate) struct RuntimeState {
     /// The group of a current-thread runtime.
     pub(super) current_thread_group: Cell<Option<TaskGroup>>,
     pub(super) worker_count: usize,
+    pub(super) has_lifo_slot: bool,
     pub(super) hooks: Hooks,
     /// Empty in a host's own runtime, whose tasks need no wrapper.
     pub(super) tasks: TaskSet,
@@ -79,6 +80,7 @@ impl Default for RuntimeState {
             current_thread_group: Cell::new(None),
             // A simulated machine has one CPU.
             worker_count: 1,
+            has_lifo_slot: false,
             hooks: Hooks::default(),
             tasks: TaskSet::default(),
             blocking_pool: BlockingPool::new(usize::MAX),
@@ -99,6 +101,9 @@ impl RuntimeState {
     ) -> AbortHandle {
         let affinity = if self.identity.is_multi_thread { Affinity::Parallel } else { Affinity::Pinned };
         let handle = self.spawn_member(future, location, affinity);
+        if self.has_lifo_slot && TaskGroup::get_polling().is_some_and(|group| Rc::ptr_eq(self, &group.get_state())) {
+            core_task::fill_lifo_slot(handle.id());
+        }
         self.spawn_count.update(|count| count + 1);
         call_task_hook(&self.hooks.on_task_spawn, &TaskMeta::new(task::Id(handle.id()), location));
         handle
@@ -115,7 +120,7 @@ impl Scheduler for RuntimeState {
         self.unpark_worker();
         self.poll_count.update(|count| count + 1);
         call_task_hook(&self.hooks.on_before_task_poll, task);
-        let result = poll();
+        let result = core_task::with_local_queue(poll);
         call_task_hook(&self.hooks.on_after_task_poll, task);
         result
     }

@@ -67,6 +67,7 @@ pub fn block_in_place<F: FnOnce() -> R, R>(function: F) -> R {
         "cannot call `block_in_place` from a `current_thread` runtime or from within a `LocalSet`"
     );
     let _guard = TaskGroup::get_polling().map(|group| group.get_state::<RuntimeState>().release_worker());
+    core_task::close_local_queue();
     core_task::block_in_place(function)
 }
 

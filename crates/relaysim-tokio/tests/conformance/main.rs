@@ -101,6 +101,7 @@ mod std_runtimes;
 mod std_sockets;
 mod std_threads;
 mod std_wakes;
+mod std_workers;
 mod system;
 mod task;
 mod tcp;

@@ -179,7 +179,25 @@ fn loopback_connect_finds_a_listener_that_was_spawned_before_a_yield() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG late-loopback-listener:")]
-fn loopback_connect_can_be_refused_before_the_listener_is_bound() {
-    assert!(count_early_connections(0) < SEEDS.count(), "KNOWN BUG late-loopback-listener: every seed connected");
+fn loopback_connect_is_refused_before_the_listener_is_bound() {
+    assert_eq!(count_early_connections(0), 0);
+}
+
+#[test]
+fn loopback_connect_finds_a_listener_whose_task_tokio_polls_first() {
+    assert_seeds_pass(|sim| {
+        sim.add_client("spawned", async {
+            tokio::spawn(run_echo_server());
+            tokio::spawn(TcpStream::connect((Ipv4Addr::LOCALHOST, 7000))).await?.map(drop)
+        });
+        sim.add_client("named", async {
+            tokio::spawn(run_echo_server());
+            TcpStream::connect("localhost:7000").await.map(drop)
+        });
+        sim.add_client("retrying", async {
+            tokio::spawn(run_echo_server());
+            assert!(TcpStream::connect("127.0.0.1:7000").await.is_err());
+            TcpStream::connect("127.0.0.1:7000").await.map(drop)
+        });
+    });
 }

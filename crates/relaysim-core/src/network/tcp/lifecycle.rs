@@ -45,6 +45,10 @@ impl Network {
             self.find_route(timeline, socket.route.source_host, socket.local, socket.route.source.port, peer)?;
         self.check_send(Protocol::Tcp, route).map_err(|_| Errno::NetworkUnreachable)?;
         let route = self.reserve_four_tuple(timeline, executor, id, route)?;
+        // Linux looks for a loopback listener inside the call. A task that the seed has delayed may bind until the SYN arrives.
+        self.tcp.socket_mut(id).is_refused = route.source_host == route.destination_host
+            && self.find_listener(super::reverse_route(route)).is_none()
+            && !executor.has_overtaken_task();
         self.open_connection(timeline, executor, id, route, None);
         Ok(())
     }

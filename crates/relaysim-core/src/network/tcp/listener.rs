@@ -63,7 +63,9 @@ impl Network {
         packet: &Packet,
     ) {
         let (header, route) = (packet.decode_segment_header(), packet.reverse_route());
-        let Some(listener) = self.find_listener(route).filter(|_| header.flags == SegmentHeader::SYN) else {
+        let is_refused = self.tcp.find_peer(route).is_some_and(|peer| self.tcp.socket(peer).is_refused);
+        let Some(listener) = self.find_listener(route).filter(|_| header.flags == SegmentHeader::SYN && !is_refused)
+        else {
             record_drop(timeline, packet, DropReason::PortClosed);
             if let Some(reset) = create_reset(&header) {
                 // The reset is addressed to the segment's sender, so that a later incarnation never receives it.

@@ -65,6 +65,8 @@ struct SocketState {
     /// The listener that waits for this socket's handshake.
     parent: Option<TcpSocketId>,
     listener: Option<Box<listener::Listener>>,
+    /// Its SYN is for a port of its own host that was closed when `connect` was called.
+    is_refused: bool,
 }
 
 /// The cache lines of a socket that a transfer uses.
@@ -164,6 +166,11 @@ impl TcpTable {
         self.connections.get(&key).copied()
     }
 
+    /// Returns the socket at the other end of `route`, unless an address is translated.
+    fn find_peer(&self, route: Route) -> Option<TcpSocketId> {
+        self.connections.get(&ConnectionKey::new(reverse_route(route))).copied()
+    }
+
     fn list_sockets(&self, host: HostId) -> impl Iterator<Item = TcpSocketId> {
         self.host_sockets.range((host, TcpSocketId(0))..=(host, TcpSocketId(u32::MAX))).map(|&(_, id)| id)
     }
@@ -175,17 +182,14 @@ impl TcpTable {
 
     /// Makes a new socket and its peer each other's hint. Address translation hides the peer.
     fn exchange_peer_hints(&mut self, id: TcpSocketId) {
-        let route = self.socket(id).route;
-        let peer_route = Route {
-            source: route.destination,
-            destination: route.source,
-            source_host: route.destination_host,
-            ..route
-        };
-        if let Some(&peer) = self.connections.get(&ConnectionKey::new(peer_route)) {
+        if let Some(peer) = self.find_peer(self.socket(id).route) {
             (self.socket_mut(id).peer_hint, self.socket_mut(peer).peer_hint) = (peer, id);
         }
     }
+}
+
+fn reverse_route(Route { source, destination, source_host, destination_host }: Route) -> Route {
+    Route { source: destination, destination: source, source_host: destination_host, destination_host: source_host }
 }
 
 impl Network {
@@ -212,6 +216,7 @@ impl Network {
             binding: None,
             parent: None,
             listener: None,
+            is_refused: false,
         }) as u32);
         self.tcp.host_sockets.insert((host, id));
         self.tcp.record_table_address(id);

@@ -230,8 +230,10 @@ fn block_driver(driver: DriverId) -> impl Drop {
 fn suspend_task() -> ResumeReason {
     report_waiting_destructor();
     let thread = with_world(|world| world.executor.occupy_thread());
+    with_world(|world| world.executor.hold_lifo_task());
     let reason = suspend_coroutine();
     if reason == ResumeReason::Wake {
+        with_world(|world| world.executor.release_lifo_task());
         with_world(|world| world.executor.release_thread(thread));
     }
     reason

@@ -24,46 +24,79 @@ fn exit_handler_of_c_runs(sim: &mut Sim) {
     add_checking_client(sim, || assert!(relaysim::with_host("server", || std::fs::exists("exited")).unwrap(), "no handler ran"));
 }
 
-/// Asserts that `task` does not finish on a runtime with four workers and one blocking thread.
-fn assert_task_hangs<F: Future<Output: Send> + Send + 'static>(sim: &mut Sim, create_task: fn() -> F) {
-    add_awaited_server(sim, move || {
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).max_blocking_threads(1).build().unwrap();
-        let task = Box::leak(Box::new(runtime)).spawn(create_task());
+#[relaysim::test]
+fn woken_task_waits_for_the_worker_that_woke_it(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        let runtime = Box::leak(Box::new(tokio::runtime::Builder::new_multi_thread().worker_threads(4).build().unwrap()));
+        let ((request, requests), (reply, replies)) = (tokio::sync::oneshot::channel(), std::sync::mpsc::channel());
+        runtime.spawn(async move { reply.send(requests.await) });
+        std::thread::sleep(SECOND);
+        let task = runtime.spawn(async move { (request.send(()), replies.recv()) });
         std::thread::sleep(SECOND);
         assert!(!task.is_finished(), "the task has finished");
     });
 }
 
+fn create_runtime() -> tokio::runtime::Runtime {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap()
+}
+
+/// Returns a socket whose driver has found it empty, and which gets a datagram after two seconds.
+async fn bind_receiver() -> tokio::net::UdpSocket {
+    let socket = tokio::net::UdpSocket::bind("127.0.0.1:7000").await.unwrap();
+    socket.writable().await.and(socket.try_recv(&mut [0])).unwrap_err();
+    let sender = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    std::thread::spawn(move || (std::thread::sleep(2 * SECOND), sender.send_to(b"x", "127.0.0.1:7000")));
+    socket
+}
+
 #[relaysim::test]
-fn task_in_the_lifo_slot_waits_for_its_worker(sim: &mut Sim) {
-    assert_task_hangs(sim, || async {
-        let (sender, receiver) = std::sync::mpsc::channel();
-        tokio::spawn(async move { sender.send(()) });
-        receiver.recv()
+fn try_read_needs_a_turn_of_the_driver(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        let runtime = create_runtime();
+        let socket = runtime.block_on(bind_receiver());
+        std::thread::sleep(3 * SECOND);
+        assert!(socket.try_recv(&mut [0]).is_err(), "the data was read");
     });
 }
 
 #[relaysim::test]
-fn yield_wakes_only_after_the_poll_of_its_task(sim: &mut Sim) {
-    struct ChannelWaker(std::sync::mpsc::Sender<()>);
-    impl std::task::Wake for ChannelWaker {
-        fn wake(self: std::sync::Arc<Self>) {
-            _ = self.0.send(());
-        }
-    }
-    assert_task_hangs(sim, || async {
-        let (sender, receiver) = std::sync::mpsc::channel();
-        let waker = std::sync::Arc::new(ChannelWaker(sender)).into();
-        _ = std::pin::pin!(tokio::task::yield_now()).poll(&mut std::task::Context::from_waker(&waker));
-        receiver.recv()
+fn waiting_task_of_another_runtime_needs_the_driver(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        create_runtime().block_on(async {
+            let socket = bind_receiver().await;
+            let reader = std::thread::spawn(move || create_runtime().block_on(socket.recv(&mut [0])));
+            tokio::time::sleep(SECOND).await;
+            std::thread::sleep(2 * SECOND);
+            assert!(!reader.is_finished(), "the data was read");
+        })
     });
 }
 
 #[relaysim::test]
-fn file_operation_waits_for_the_blocking_pool(sim: &mut Sim) {
-    assert_task_hangs(sim, || async {
-        tokio::task::spawn_blocking(|| std::thread::sleep(2 * SECOND));
-        tokio::fs::write("state", "").await
+fn connection_can_be_accepted_when_connect_returns(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        let listener = std::net::TcpListener::bind("127.0.0.1:7000").unwrap();
+        let _stream = listener.set_nonblocking(true).and(std::net::TcpStream::connect("127.0.0.1:7000")).unwrap();
+        listener.accept().unwrap();
+    });
+}
+
+#[relaysim::test]
+fn closed_duplicate_of_a_socket_is_invalid(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        let socket = std::net::UdpSocket::bind("127.0.0.1:7000").unwrap();
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&socket.try_clone().unwrap());
+        assert!(unsafe { libc::fcntl(descriptor, libc::F_GETFL) } < 0, "the descriptor is open");
+    });
+}
+
+#[relaysim::test]
+fn thread_of_a_runtime_has_its_name(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        let runtime = tokio::runtime::Builder::new_multi_thread().thread_name("worker").build().unwrap();
+        let is_named = runtime.block_on(runtime.spawn(async { std::thread::current().name() == Some("worker") }));
+        assert!(is_named.unwrap(), "the name differs");
     });
 }
 

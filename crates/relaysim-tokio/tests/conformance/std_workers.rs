@@ -1,0 +1,95 @@
+//! What a blocked worker or a full blocking pool delays, after `Sim::virtualize_std`.
+
+use std::sync::{Arc, mpsc};
+use std::task::{Context, Wake};
+use std::time::Duration;
+
+const DELAY: Duration = Duration::from_millis(30);
+
+struct ChannelWaker(mpsc::Sender<()>);
+
+#[rustfmt::skip]
+impl Wake for ChannelWaker { fn wake(self: Arc<Self>) { _ = self.0.send(()) } }
+
+/// Runs `$task` on a new runtime with four workers and one blocking thread.
+macro_rules! run_task {
+    ($task:expr) => {{
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(4).max_blocking_threads(1).enable_all().build().unwrap();
+        runtime.block_on(runtime.spawn($task)).unwrap()
+    }};
+}
+
+test_main_in_shadow_build! {
+    fn latest_spawned_task_waits_for_its_blocked_worker() {
+        run_task!(async {
+            let (sender, receiver) = mpsc::channel();
+            let tasks = [0, 1, 2].map(|index| (index, sender.clone())).map(|(index, sender)| tokio::spawn(async move { sender.send(index) }));
+            assert_eq!(receiver.iter().take(2).sum::<u8>(), 1);
+            (0..2).for_each(|_| assert!(receiver.recv_timeout(DELAY).is_err()));
+            for task in tasks {
+                task.await.unwrap().unwrap();
+            }
+        });
+    }
+
+    fn spawned_task_leaves_its_worker_after_a_wake() {
+        run_task!(async {
+            let ((sender, receiver), (wake, wakes)) = (mpsc::channel(), tokio::sync::oneshot::channel());
+            let (start, starts) = tokio::sync::oneshot::channel();
+            tokio::spawn(async move { (start.send(()), wakes.await) });
+            // The LIFO slot makes this task resume only when the other one is idle.
+            starts.await.unwrap();
+            tokio::spawn(async move { sender.send(()) });
+            wake.send(()).unwrap();
+            receiver.recv().unwrap();
+        });
+    }
+
+    fn spawned_task_leaves_its_worker_in_block_in_place() {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).build().unwrap();
+        let task = runtime.spawn(async {
+            let (sender, receiver) = mpsc::channel();
+            tokio::spawn(async move { sender.send(()) });
+            tokio::task::block_in_place(|| receiver.recv())
+        });
+        runtime.block_on(task).unwrap().unwrap();
+    }
+
+    fn yield_wakes_only_after_the_poll_of_its_task() {
+        run_task!(async {
+            let (sender, receiver) = mpsc::channel();
+            let waker = Arc::new(ChannelWaker(sender)).into();
+            assert!(Box::pin(tokio::task::yield_now()).as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
+            assert!(receiver.recv_timeout(DELAY).is_err());
+            while receiver.try_recv().is_err() {
+                tokio::time::sleep(DELAY).await;
+            }
+        });
+    }
+
+    fn file_operation_and_lookup_wait_for_the_blocking_pool() {
+        run_task!(async {
+            let (sender, receiver) = mpsc::channel::<()>();
+            tokio::task::spawn_blocking(move || receiver.recv());
+            let mut read = Box::pin(tokio::fs::metadata("/"));
+            let mut lookup = Box::pin(tokio::net::lookup_host("localhost:7000"));
+            assert!(tokio::time::timeout(DELAY, &mut read).await.is_err());
+            assert!(tokio::time::timeout(DELAY, &mut lookup).await.is_err());
+            drop(sender);
+            assert!(read.await.unwrap().is_dir() && lookup.await.unwrap().count() > 0);
+        });
+    }
+
+    fn dropped_runtime_completes_a_write_behind_a_full_pool() {
+        use tokio::io::AsyncWriteExt;
+        let path = std::env::temp_dir().join(format!("relaysim-conformance-{}-queued", std::process::id()));
+        let mut file = tokio::fs::File::from_std(std::fs::File::create(&path).unwrap());
+        run_task!(async move {
+            tokio::task::spawn_blocking(|| std::thread::sleep(DELAY));
+            file.write_all(b"data").await.unwrap();
+        });
+        assert_eq!(std::fs::read(&path).unwrap(), b"data");
+        std::fs::remove_file(path).unwrap();
+    }
+}
