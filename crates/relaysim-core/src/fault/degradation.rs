@@ -26,7 +26,14 @@ pub(super) fn merge_links(first: Link, second: Link) -> Link {
     let mut link = if get_burst_loss(&second) > get_burst_loss(&first) { second } else { first };
     let [first_latency, second_latency] = [first, second].map(|link| link.get_latency_range().into_inner());
     if first_latency != second_latency {
-        link = link.latency(first_latency.0.max(second_latency.0)..=first_latency.1.max(second_latency.1));
+        let mut min_latency = first_latency.0.max(second_latency.0);
+        // For a range from zero, the resolution was derived from its end. A short minimum would need a finer one.
+        for (_, max_latency) in [first_latency, second_latency].into_iter().filter(|range| range.0.is_zero()) {
+            if !min_latency.is_zero() {
+                min_latency = min_latency.max(max_latency.min(MIN_DELAY));
+            }
+        }
+        link = link.latency(min_latency..=first_latency.1.max(second_latency.1));
     }
     let bandwidth = [first, second].iter().filter_map(|link| link.bits_per_second.zip(link.queue_size)).min();
     (link.bits_per_second, link.queue_size) = bandwidth.unzip();

@@ -107,3 +107,32 @@ fn host_name_with_pattern_syntax_is_refused_only_if_it_is_ambiguous() {
     let result = run_seed(0, |sim| set_up(sim, "wedge")).result;
     assert!(matches!(&result, RunResult::UsageError(message) if message.contains("!edge")), "{result:?}");
 }
+
+#[test]
+fn generated_link_needs_no_finer_resolution_than_its_run() {
+    let links = [ms(0)..=ms(0), ms(0)..=ms(2), ms(0)..=ms(40), ms(1)..=ms(1), ms(3)..=ms(9)].map(|latency| {
+        let link = Link::new().latency(latency);
+        [link, link.bandwidth(3_000_000, 64_000), link.bandwidth(11_000_000, 64_000)]
+    });
+    for (&first, &second) in
+        links.iter().flatten().flat_map(|first| links.iter().flatten().map(move |second| (first, second)))
+    {
+        let set_up = |sim: &mut Sim| {
+            sim.set_link_one_way("client", "server", first);
+            sim.set_link_one_way("server", "client", second);
+            add_reflector(sim, "server");
+            sim.generate_faults(FaultProfile::new("*").window(ms(0)..=ms(300)).only([FaultType::Link]));
+            sim.add_client("client", async {
+                for _ in 0..10 {
+                    _ = (query_address("server:7000").await, sleep(ms(30)).await);
+                }
+                OK
+            });
+        };
+        for seed in 0..4 {
+            let original = run_seed(seed, set_up);
+            let options = RunOptions { seed, schedule: Some(original.schedule), ..RunOptions::default() };
+            assert_eq!(relaysim_core::run(options, set_up).trace_hash, original.trace_hash, "{first:?} {second:?}");
+        }
+    }
+}
