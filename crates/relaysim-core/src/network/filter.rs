@@ -1,7 +1,7 @@
 //! Packet filters: functions of the test that decide what happens to individual packets.
 //!
-//! A filter cannot run while the world is borrowed. So a sent packet waits in a queue until every task is idle, and
-//! is filtered then, at the same virtual time.
+//! A filter cannot run while the world is borrowed. So a sent packet waits in a queue until every task is idle or a
+//! fault starts or ends, and is filtered then, at the same virtual time.
 
 use super::Network;
 use super::packet::{Packet, PacketHeader};

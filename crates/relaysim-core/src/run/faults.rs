@@ -1,5 +1,6 @@
 //! Applies the starts and ends of faults to the network and the hosts.
 
+use super::filters::apply_packet_filters;
 use super::processes::{apply_process_changes, kill_process, postpone_kill, start_process};
 use crate::fault::Transition;
 use crate::host::ProcessChange;
@@ -24,6 +25,8 @@ pub(super) fn apply_due_faults(tick: u64) {
 
 #[cold]
 fn apply_transition(&Transition { is_end, ref fault }: &Transition, host: HostId) {
+    // A packet that waits for its filters was sent before the transition.
+    apply_packet_filters();
     let (fault_index, kind) = (fault.index, &fault.fault.kind);
     let is_killed = with_world(|World { timeline, executor, network, hosts, .. }| {
         let event = if is_end { EventKind::FaultEnd { fault_index } } else { EventKind::FaultStart { fault_index } };

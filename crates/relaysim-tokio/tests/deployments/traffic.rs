@@ -144,3 +144,19 @@ fn retransmitted_handshake_stays_an_existing_flow() {
         });
     });
 }
+
+#[test]
+fn fault_without_delay_spares_an_earlier_packet_that_has_a_filter() {
+    assert_seeds_pass(|sim| {
+        sim.add_packet_filter("*", "*", |_| relaysim_core::net::FilterAction::Pass);
+        sim.add_client("sender", async {
+            connect_udp("receiver:7000").await?.send(&[0]).await.map(|_| relaysim_core::reach_marker("sent"))?;
+            sleep(secs(1)).await;
+            OK
+        });
+        sim.add_client("receiver", async {
+            timeout(secs(1), UdpSocket::bind("0.0.0.0:7000").await?.recv(&mut [0])).await?.map(drop)
+        });
+        sim.schedule_fault_after(relaysim_model::Trigger::marker("sent"), ms(0), Fault::loss("sender", 1.0, secs(1)));
+    });
+}
