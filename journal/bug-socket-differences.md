@@ -45,9 +45,10 @@ The same tests had listed these without a script.
 **Tests.** `conformance/std_descriptors.rs`, `std_files.rs` and `std_runtimes.rs`, which also run on Linux. The creation time, the name and
 the timerfd are in `end_to_end/sources/processes`.
 
-## Two leads of later tests
+## Three leads of later tests
 
 | Symptom | Fix | Test |
 | --- | --- | --- |
 | A blocking TCP read of 0 bytes failed at its timeout. Linux waits too, and then returns 0 | It returns 0 | `empty_read_returns_0_after_its_timeout` |
 | A host knew a path's MTU after a power loss | The loss clears it | `power_loss_clears_the_learned_mtu` |
+| On a dual-stack socket, `IPV6_DONTFRAG` and `IP_MTU_DISCOVER` each applied to both families | A flag per family | `dont_fragment_of_a_dual_stack_socket_applies_to_one_family` |

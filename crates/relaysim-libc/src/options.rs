@@ -28,7 +28,7 @@ const SIMULATED_OPTIONS: &[(OptionKey, Option<SocketOption>, Option<TcpOption>)]
     ((IPPROTO_IP, IP_MULTICAST_LOOP), Some(SocketOption::MulticastLoopV4), None),
     ((IPPROTO_IPV6, IPV6_V6ONLY), Some(SocketOption::OnlyV6), Some(TcpOption::OnlyV6)),
     ((IPPROTO_IPV6, IPV6_TCLASS), Some(SocketOption::TrafficClass), Some(TcpOption::TrafficClass)),
-    ((IPPROTO_IPV6, IPV6_DONTFRAG), Some(SocketOption::DontFragment), None),
+    ((IPPROTO_IPV6, IPV6_DONTFRAG), Some(SocketOption::DontFragmentV6), None),
     ((IPPROTO_IPV6, IPV6_UNICAST_HOPS), Some(SocketOption::UnicastHops), Some(TcpOption::UnicastHops)),
     ((IPPROTO_IPV6, IPV6_MULTICAST_HOPS), Some(SocketOption::MulticastHops), None),
     ((IPPROTO_IPV6, IPV6_MULTICAST_LOOP), Some(SocketOption::MulticastLoopV6), None),
@@ -174,7 +174,9 @@ fn set_network_option(socket: &Socket, key: OptionKey, value: &[u8]) -> io::Resu
                 let mode = integer?.cast_signed();
                 socket.set_option(SocketOption::IgnorePathMtu, (mode == IP_PMTUDISC_PROBE).into())?;
                 let forbids_fragments = matches!(mode, IP_PMTUDISC_DO | IP_PMTUDISC_PROBE);
-                socket.set_option(SocketOption::DontFragment, forbids_fragments.into())?;
+                let option =
+                    if key.0 == IPPROTO_IP { SocketOption::DontFragmentV4 } else { SocketOption::DontFragmentV6 };
+                socket.set_option(option, forbids_fragments.into())?;
             }
             let is_enabled = value.iter().any(|&byte| byte != 0);
             socket.with_settings(|settings| {

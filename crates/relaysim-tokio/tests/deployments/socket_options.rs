@@ -237,3 +237,27 @@ fn power_loss_clears_the_learned_mtu() {
         });
     });
 }
+
+#[test]
+fn dont_fragment_of_a_dual_stack_socket_applies_to_one_family() {
+    let options =
+        [(libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_DO), (libc::IPPROTO_IPV6, libc::IPV6_DONTFRAG, 1)];
+    for ((level, name, value), expected) in options.into_iter().zip([[false, true], [true, false]]) {
+        assert_seeds_pass(|sim| {
+            add_reflector(sim, "server");
+            sim.set_link("*", "*", create_link().mtu(1500));
+            let ips = [sim.get_host_address("server"), sim.get_host_ipv6_address("server")];
+            sim.add_client("client", async move {
+                let socket = UdpSocket::bind("[::]:0").await?;
+                let descriptor = std::os::fd::AsRawFd::as_raw_fd(&socket);
+                // SAFETY: the pointer and the length are those of `value`.
+                assert_eq!(
+                    unsafe { relaysim_libc::setsockopt(descriptor, level, name, (&raw const value).cast(), 4) },
+                    0
+                );
+                assert_eq!(ips.map(|ip| socket.try_send_to(&[0; 2000], (ip, 7000).into()).is_ok()), expected);
+                OK
+            });
+        });
+    }
+}

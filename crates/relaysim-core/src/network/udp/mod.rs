@@ -58,7 +58,8 @@ struct SocketState {
     has_error_readiness: bool,
     /// Why no send can succeed: the buffer is full, or the socket is shut down.
     send_error: Option<Errno>,
-    send_mode: PacketMode,
+    /// For IPv4 and IPv6.
+    send_modes: [PacketMode; 2],
     /// `IP_PMTUDISC_PROBE`.
     ignores_path_mtu: bool,
     /// `IP_TOS` and `IPV6_TCLASS`.
@@ -223,7 +224,7 @@ impl Network {
             pending_error: None,
             has_error_readiness: false,
             send_error: None,
-            send_mode: PacketMode::Unicast,
+            send_modes: [PacketMode::Unicast; 2],
             ignores_path_mtu: false,
             traffic_classes: [0; 2],
             segment_size: 0,

@@ -33,6 +33,10 @@ pub enum SocketOption {
     /// `IP_PMTUDISC_DO` and `IPV6_DONTFRAG`: a datagram that exceeds the link's MTU is lost, or fails with `EMSGSIZE`
     /// once the host knows that MTU.
     DontFragment,
+    /// As `DontFragment`, for the datagrams to IPv4 addresses only.
+    DontFragmentV4,
+    /// As `DontFragment`, for the datagrams to IPv6 addresses only.
+    DontFragmentV6,
     /// With `DontFragment`, `IP_PMTUDISC_PROBE`: only the MTU of the interface causes `EMSGSIZE`.
     IgnorePathMtu,
     /// `SO_RCVBUF`. The value that is set is doubled.
@@ -134,11 +138,13 @@ impl UdpTable {
             return Err(Errno::OptionNotAvailable);
         }
         let value = option.convert_value(value)?;
+        let send_mode = if value == 0 { PacketMode::Unicast } else { PacketMode::DontFragment };
         match option {
             SocketOption::OnlyV6 if state.local_port != 0 => return Err(Errno::InvalidArgument),
             SocketOption::OnlyV6 => state.local = LocalAddress::wildcard(true, value != 0).with_device_of(state.local),
-            SocketOption::DontFragment if value == 0 => state.send_mode = PacketMode::Unicast,
-            SocketOption::DontFragment => state.send_mode = PacketMode::DontFragment,
+            SocketOption::DontFragment => state.send_modes = [send_mode; 2],
+            SocketOption::DontFragmentV4 => state.send_modes[0] = send_mode,
+            SocketOption::DontFragmentV6 => state.send_modes[1] = send_mode,
             SocketOption::IgnorePathMtu => state.ignores_path_mtu = value != 0,
             SocketOption::ReceiveBufferSize => state.receive_buffer_size = value,
             SocketOption::Tos => state.traffic_classes[0] = value as u8,

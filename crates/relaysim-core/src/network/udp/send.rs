@@ -71,10 +71,10 @@ impl Network {
         }
         let family_index = usize::from(!is_ipv4);
         let traffic_class = options.traffic_classes[family_index].unwrap_or(state.traffic_classes[family_index]);
-        let ip_fields = (state.send_mode, traffic_class);
+        let ip_fields = (state.send_modes[family_index], traffic_class);
         let segment_size = options.segment_size.unwrap_or(state.segment_size).into();
         let is_segmented = (1..payload.len()).contains(&segment_size);
-        if state.send_mode == PacketMode::DontFragment {
+        if ip_fields.0 == PacketMode::DontFragment {
             let length = if is_segmented { segment_size } else { payload.len() };
             self.check_datagram_size(timeline.clock.now_ns(), socket, route, length)?;
         }
@@ -201,12 +201,12 @@ impl Network {
             || state.pending_error.is_some()
             || state.send_error.is_some()
             || state.segment_size != 0
-            || state.send_mode == PacketMode::DontFragment
+            || state.send_modes[0] == PacketMode::DontFragment
         {
             cold_path();
             return false;
         }
-        let ip_fields = (state.send_mode, state.traffic_classes[0]);
+        let ip_fields = (state.send_modes[0], state.traffic_classes[0]);
         self.transmit_datagram(timeline, executor, socket, route, ip_fields, datagram);
         true
     }
