@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 pub(crate) struct ProcessState {
     /// Active faults that end the process. The next incarnation starts when the last of them ends.
     pub(super) outage_count: u32,
-    power_loss_count: u32,
+    pub(super) power_loss_count: u32,
     pause_count: u32,
     suspend_count: u32,
     /// Tasks that were woken while the process was paused or the host was suspended, and whether each was aborted.
@@ -155,7 +155,10 @@ impl Hosts {
         executor.record_lifecycle_event(timeline, host, EventKind::PowerOff {}, &[]);
         network.set_interface_down(host, true);
         network.discard_host_queues(timeline, executor, host);
-        network.discard_tcp_sockets(timeline, executor, host);
+        // A process keeps its sockets until the kill, because its cancelled polls can still use them.
+        if self.get_host(host).incarnation == IncarnationId::NONE {
+            network.discard_tcp_sockets(timeline, executor, host);
+        }
         network.discard_learned_mtus(host);
         self.drop_unsynced_files(timeline, executor, host);
     }

@@ -154,6 +154,9 @@ impl Hosts {
         if id == IncarnationId::NONE {
             return None;
         }
+        if self.get_host(host).process.power_loss_count > 0 {
+            network.discard_tcp_sockets(timeline, executor, host);
+        }
         executor.enter_code_under_test(timeline, id);
         executor.mark_current_dead();
         self.get_host_mut(host).exit_ns = Some(timeline.clock.now_ns());

@@ -146,6 +146,18 @@ pub(super) struct Gateway {
 }
 
 impl Gateway {
+    /// Returns the key of the mapping of an outbound packet.
+    #[inline]
+    fn get_key(&self, header: &PacketHeader, is_ipv4: bool) -> MappingKey {
+        let destination = (is_ipv4 && self.settings.nat_type == NatType::Symmetric).then_some(header.destination());
+        MappingKey {
+            host: header.source_host,
+            protocol: header.get_flow_protocol(),
+            private: header.source(),
+            destination,
+        }
+    }
+
     /// Translates an outbound packet. Returns the trace event of a new mapping.
     pub(super) fn translate_source(
         &mut self,
@@ -154,9 +166,7 @@ impl Gateway {
         tcp_flags: u8,
         now_ns: u64,
     ) -> Result<Option<EventKind>, DropReason> {
-        let (protocol, private, peer) = (header.get_flow_protocol(), header.source(), header.destination());
-        let destination = (is_ipv4 && self.settings.nat_type == NatType::Symmetric).then_some(peer);
-        let key = MappingKey { host: header.source_host, protocol, private, destination };
+        let (key @ MappingKey { protocol, private, .. }, peer) = (self.get_key(header, is_ipv4), header.destination());
         let can_open_flow = header.protocol == Protocol::Udp
             || tcp_flags & SegmentHeader::SYN != 0
             || self.rebound_flows.get(&(key, peer)).is_some_and(|&expiry_ns| expiry_ns > now_ns);
@@ -292,6 +302,12 @@ impl NatTable {
     #[inline]
     pub(super) fn find_gateway(&self, public_address: AddressId) -> Option<&Gateway> {
         self.gateway_ids.get(&public_address).map(|id| &self.gateways[id.0 as usize])
+    }
+
+    /// Returns the endpoint of the latest mapping that the gateway `id` has for an outbound packet.
+    pub(super) fn find_public_endpoint(&self, id: GatewayId, header: &PacketHeader, is_ipv4: bool) -> Option<Endpoint> {
+        let gateway = &self.gateways[id.0 as usize];
+        gateway.public_endpoints.get(&gateway.get_key(header, is_ipv4)).copied()
     }
 
     #[inline]

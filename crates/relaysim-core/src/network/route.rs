@@ -90,6 +90,7 @@ impl Network {
         (header.source_address, header.source_port) = (route.source.address, route.source.port);
         (header.destination_address, header.destination_port) = (route.destination.address, route.destination.port);
         header.source_host = route.source_host;
+        self.predict_public_source(&mut header);
         header.destination_host = self.find_destination_host(&header).ok().filter(|_| !self.is_local_route(route))?;
         Some(header)
     }

@@ -8,6 +8,7 @@ use super::Network;
 use super::faults::Effect;
 use super::link::{LinkContext, LinkModel};
 use super::link_table::get_direction_key;
+use super::nat::GatewayId;
 use super::packet::{Packet, PacketHeader};
 use super::queues::{QueueKey, QueuedPacket};
 use super::transit::record_drop;
@@ -69,6 +70,27 @@ impl Network {
         Ok(())
     }
 
+    /// Gives `header` the source with which it would leave its host and gateway, if that is already decided.
+    pub(super) fn predict_public_source(&self, header: &mut PacketHeader) {
+        let services = &self.get_extensions(header.source_host).services;
+        if let Some(address) = self.services.find_public_address(services, header.source_address, &self.addresses) {
+            header.source_address = address;
+        } else if let Some(gateway) = self.find_crossed_gateway(header)
+            && let Some(public) =
+                self.nat.find_public_endpoint(gateway, header, self.addresses.is_ipv4(header.source_address))
+        {
+            (header.source_address, header.source_port) = (public.address, public.port);
+        }
+    }
+
+    /// Returns the gateway of the source of a packet, if that leaves the gateway's private network.
+    #[inline]
+    fn find_crossed_gateway(&self, header: &PacketHeader) -> Option<GatewayId> {
+        let gateway = self.find_host_gateway(header.source_host)?;
+        (self.find_host_gateway(self.addresses.get_owner(header.destination_address)) != Some(gateway))
+            .then_some(gateway)
+    }
+
     /// Passes a packet through the gateway of its source, if it leaves that gateway's private network.
     #[inline]
     fn pass_source_gateway(
@@ -77,10 +99,7 @@ impl Network {
         tcp_flags: u8,
         now_ns: u64,
     ) -> Result<Option<EventKind>, DropReason> {
-        let Some(gateway) = self.find_host_gateway(header.source_host) else { return Ok(None) };
-        if self.find_host_gateway(self.addresses.get_owner(header.destination_address)) == Some(gateway) {
-            return Ok(None);
-        }
+        let Some(gateway) = self.find_crossed_gateway(header) else { return Ok(None) };
         if self.list_host_effects(header.source_host).any(|effect| matches!(effect, Effect::NatOutage)) {
             return Err(DropReason::NoNatMapping);
         }

@@ -201,3 +201,59 @@ fn loopback_connect_finds_a_listener_whose_task_tokio_polls_first() {
         });
     });
 }
+
+#[test]
+fn cancelled_poll_can_drop_its_stream_after_a_power_loss() {
+    for seed in 0..50 {
+        let summary = run_seed(seed, |sim| {
+            sim.add_host::<_, io::Error>("server", || async {
+                let listener = TcpListener::bind("0.0.0.0:7000").await?;
+                loop {
+                    let (mut stream, _) = listener.accept().await?;
+                    tokio::spawn(async move {
+                        stream.read_u8().await.inspect(|_| relaysim_core::reach_marker("request")).ok()?;
+                        let lock = std::future::poll_fn(|_| relaysim_core::task::offer_preemption());
+                        Some(futures_util::future::join(lock, async move { drop(stream) }).await)
+                    });
+                }
+            });
+            let trigger = relaysim_model::Trigger::marker("request").occurrence(8);
+            sim.schedule_fault_after(trigger, ms(0), Fault::power_loss("server", ms(100)));
+            sim.add_client("client", async {
+                let mut streams = Vec::new();
+                for _ in 0..16 {
+                    streams.push(TcpStream::connect("server:7000").await?);
+                }
+                sleep(ms(10)).await;
+                streams.iter().try_for_each(|stream| stream.try_write(&[0]).map(drop))?;
+                sleep(secs(1)).await;
+                TcpStream::connect("server:7000").await.map(drop)
+            });
+        });
+        assert_eq!(summary.result, RunResult::Passed, "seed {seed}");
+    }
+}
+
+#[test]
+fn segments_from_behind_a_translation_fit_the_link_of_their_member() {
+    for has_gateway in [false, true] {
+        assert_seeds_pass(|sim| {
+            sim.set_link_one_way("client", "edge-1", Link::new().mtu(1400).drop_fragments());
+            sim.add_service_address(SERVICE_IP, "edge-*", Routing::Ecmp);
+            if has_gateway {
+                sim.add_nat("client", Nat::new(NatType::Symmetric));
+            } else {
+                sim.add_service_address([192, 0, 2, 2], "client", Routing::Translated);
+            }
+            ["edge-0", "edge-1"].into_iter().for_each(|name| sim.add_host(name, run_echo_server));
+            sim.add_client("client", async {
+                for _ in 0..8 {
+                    let mut stream = TcpStream::connect(SERVICE).await?;
+                    stream.write_all(&[0; 5000]).await?;
+                    timeout(secs(1), stream.read_exact(&mut [0; 5000])).await??;
+                }
+                OK
+            });
+        });
+    }
+}
