@@ -251,10 +251,8 @@ fn dont_fragment_of_a_dual_stack_socket_applies_to_one_family() {
                 let socket = UdpSocket::bind("[::]:0").await?;
                 let descriptor = std::os::fd::AsRawFd::as_raw_fd(&socket);
                 // SAFETY: the pointer and the length are those of `value`.
-                assert_eq!(
-                    unsafe { relaysim_libc::setsockopt(descriptor, level, name, (&raw const value).cast(), 4) },
-                    0
-                );
+                let code = unsafe { relaysim_libc::setsockopt(descriptor, level, name, (&raw const value).cast(), 4) };
+                assert_eq!(code, 0);
                 assert_eq!(ips.map(|ip| socket.try_send_to(&[0; 2000], (ip, 7000).into()).is_ok()), expected);
                 OK
             });
