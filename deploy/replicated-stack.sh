@@ -5,7 +5,8 @@
 # - Any disk may be an old copy. A member that starts is therefore elected only after it has caught up with a primary, or
 #   if it has the latest log of all members that are not declared lost. Two members have each confirmed commit, so one may
 #   be missing if all others have run since they last caught up.
-# - Each log comparison starts a new term, which takes precedence over the timelines of disks that had no part in it.
+# - Each log comparison starts a term with a unique ID, which supersedes the logs that end before it and those of the members
+#   that it excluded. Other logs have diverged from it, and only the operator can choose between them.
 # - Patroni and etcd are killed after PROBE_TIMEOUT_SECONDS without a quorum, and an etcd that has lost its state waits
 #   longer than that before it starts a new cluster. No process carries the state of one cluster into the next.
 set -euo pipefail
@@ -57,6 +58,7 @@ readonly MIN_FREE_MIB=32
 readonly MIN_PATRONI_VERSION='patroni 3.0.3'
 readonly PROBE_TIMEOUT_SECONDS=20 COLD_START_DELAY_SECONDS=23
 readonly LEADER_KEY=/service/relaysim/leader SYNC_KEY=/service/relaysim/sync SETTINGS_KEY=/service/relaysim/config
+readonly SYSTEM_ID_KEY=/service/relaysim/initialize
 readonly POSITION_PREFIX=/relaysim/commit-lsn UPGRADE_PREFIX=/relaysim/upgraded NO_MEMBER=none
 # Exists for PROBE_TIMEOUT_SECONDS after a log comparison, while the winner starts Patroni.
 readonly ELECTION_KEY=/relaysim/election
@@ -76,6 +78,9 @@ readonly PATRONI_SETTINGS='{
 # Without a standby, Patroni's strict mode sets synchronous_standby_names to *, which any replication client satisfies.
 # Outside that mode it removes the setting, so commits wait for this name.
 readonly POSTGRESQL_DEFAULTS="synchronous_standby_names = 'no_synchronous_standby'"
+# A member that has caught up writes a random ID to both files, and extends them once a second. The second is only in memory,
+# so a restored marker has another ID or is shorter. pg_basebackup and pg_rewind copy no file with the prefix pgsql_tmp.
+readonly MARKER_PATH=pg_wal/pgsql_tmp.caught-up EXPECTED_MARKER_PATH=/dev/fd/8
 
 # Prints HOST:PORT for member index $1 and port offset $2.
 format_address() {
@@ -411,33 +416,51 @@ find_latest_history() {
     echo "${paths[-1]/\*/00000001}"
 }
 
-# Prints the last term of the history on the standard input. The first term is the time in the system identifier.
-find_last_term() {
-    local system_id
-    system_id=$(read_control_field 'Database system identifier') &&
-        awk -F - -v term="$(printf %016X $((system_id >> 32 & 0xFFFFFFFF)))" '/^# term-/ { term = $2 } END { print term "" }'
+# Prints ,TIMELINE.LSN.TERM for each term of the history on the standard input, with the position at which it started.
+format_terms() {
+    local first_field second_field terms=() term
+    while read -r first_field second_field _; do
+        if [[ $second_field == term-* ]]; then
+            terms+=("${second_field#term-}")
+        elif [[ $first_field == [0-9]* ]]; then
+            for term in "${terms[@]}"; do printf ',%08X.%016X.%s' "$first_field" "$(parse_lsn "$second_field")" "$term"; done
+            terms=()
+        fi
+    done
 }
 
-# Prints TERM:TIMELINE:LSN of this disk's last record, or 0 without a database. Fails if that is unknown.
+# Prints SYSTEM_ID[,TERM]...:TIMELINE:LSN of this disk's last record, or 0 without a database. Fails if that is unknown.
 read_log_position() {
-    local position term
+    local position system_id terms
     if is_database_missing; then
         echo 0
         return
     fi
-    position=$(find_log_end) &&
-        term=$(read_history "$database_directory/pg_wal/${position%:*}.history" | find_last_term) &&
-        echo "$term:$position"
+    position=$(find_log_end) && system_id=$(read_control_field 'Database system identifier') &&
+        terms=$(read_history "$database_directory/pg_wal/${position%:*}.history" | format_terms) &&
+        echo "$system_id$terms:$position"
+}
+
+# Succeeds if the log at position $1 contains or supersedes the one at position $2, which is that of member index $3.
+is_log_covered() {
+    local terms=${2%%:*} later_terms timeline lsn excluded_indexes
+    if [[ $1 == "$terms",* ]]; then
+        later_terms=${1#"$terms",}
+        IFS=. read -r timeline lsn _ _ excluded_indexes <<<"${later_terms%%[,:]*}"
+        [[ $2 < $terms:$timeline:$lsn || .$excluded_indexes. == *.$3.* ]]
+    else
+        [[ $2 == 0 || ($1 == "$terms":* && ! $2 > $1) ]]
+    fi
 }
 
 # Appends a term to the history file, as a comment. The promotion copies it to the new timeline's file, which a standby
-# receives before any record of that timeline. The system time orders only terms of which neither continues the other.
+# receives before any record of that timeline. A term is DATE.RANDOM[.EXCLUDED_INDEX]..., whose date is only for the operator.
 start_term() {
     local path term
     path=$(find_latest_history)
     [[ -e $path ]] || touch "$path"
-    term=$(find_last_term <"$path")
-    { cat "$path" && printf '# term-%016X\n' $((0x$term < EPOCHSECONDS ? EPOCHSECONDS : 0x$term + 1)); } >"$path.new"
+    term=$(date --utc +%Y%m%dT%H%M%SZ).$(openssl rand -hex 8)$excluded_indexes
+    { cat "$path" && echo "# term-$term"; } >"$path.new"
     chown --reference "$database_directory/PG_VERSION" "$path" "$path.new"
     sync "$path.new"
     mv "$path.new" "$path"
@@ -463,31 +486,71 @@ compare_history_with_primary() {
     touch "$directory/needs-copy"
 }
 
-# Prints + if the member has run on this disk since it last caught up. Another run's copy has another run_id.
-get_position_suffix() {
-    if [[ $directory -ef /dev/fd/9 && ! -e $database_directory/backup_label ]] && grep -qsx "$run_id" "$directory/caught-up"; then
-        echo +
+# Succeeds if the member has caught up with a primary since its start, and its database was not restored since.
+is_disk_current() {
+    local id expected_id
+    [[ -e $database_directory/$MARKER_PATH && ! -e $database_directory/backup_label ]] &&
+        read -r expected_id <$EXPECTED_MARKER_PATH && read -r id <"$database_directory/$MARKER_PATH" && [[ $id == "$expected_id" &&
+        $(stat --dereference --format %s $EXPECTED_MARKER_PATH) -le $(stat --format %s "$database_directory/$MARKER_PATH") ]]
+}
+
+create_marker() {
+    local id
+    ! is_database_missing && id=$(openssl rand -hex 16) &&
+        echo "$id" >"$database_directory/$MARKER_PATH" && echo "$id" >$EXPECTED_MARKER_PATH
+}
+
+# A relative size keeps a restored marker shorter than the expected one.
+extend_marker() {
+    if [[ -s $EXPECTED_MARKER_PATH ]] && truncate --no-create --size +1 "$database_directory/$MARKER_PATH"; then
+        truncate --size +1 $EXPECTED_MARKER_PATH
     fi
 }
 
-# Succeeds if no position is later than $1. One member can be ignored if the others' positions end in +, which marks a current
-# disk: at once if it has none, and otherwise from the uptime $2, since it may be unable to start.
+# Kills Patroni, with process ID $1, if it could promote a restored database. pg_rewind removes the marker too.
+watch_marker() {
+    while extend_marker && sleep 1; do
+        if [[ ! -s $EXPECTED_MARKER_PATH ]] || is_disk_current; then
+            continue
+        elif read_cluster_state && ! is_member_electable "$index"; then
+            : >$EXPECTED_MARKER_PATH
+        else
+            break
+        fi
+    done
+    kill -KILL "$1"
+    log_message "$database_directory was replaced or cannot be read, so $name must catch up again"
+}
+
+# Prints + for a current disk.
+get_position_suffix() {
+    ! is_disk_current || echo +
+}
+
+# Succeeds if own_position covers those of all members, and sets excluded_indexes. One member can be ignored if the others'
+# positions end in +: at once if it has none, and otherwise from the uptime $1, since it may be unable to start.
 has_latest_log() {
     local member_index position blocking_members='' blocking_index current_count=0
+    excluded_indexes=''
     for member_index in "${!hosts[@]}"; do
         position=${log_positions[member_index]}
-        if [[ ! $position =~ ^(0|[0-9A-F]{16}:[0-9A-F]{8}:[0-9A-F]{16})\+?$ || ${position%+} > $1 ]]; then
-            blocking_members+=", member-$member_index: $position" blocking_index=$member_index
-        elif [[ $position == *:*+ ]]; then
-            current_count=$((current_count + 1))
+        if [[ $position =~ ^(0|[0-9]+(,[[:alnum:].]+)*:[0-9A-F]{8}:[0-9A-F]{16})\+?$ ]]; then
+            if is_log_covered "$own_position" "${position%+}" "$member_index"; then
+                [[ $position != *:*+ ]] || current_count=$((current_count + 1))
+                continue
+            fi
+            is_log_covered "${position%+}" "$own_position" "$index" ||
+                log_message "the logs of $name and member-$member_index have diverged; run declare-lost for the one to discard"
         fi
+        excluded_indexes+=.$member_index
+        [[ $position == lost ]] || blocking_members+=", member-$member_index: ${position/,*,/,...,}" blocking_index=$member_index
     done
     [[ -n $blocking_members ]] || return 0
     # A member that has just been elected has no position either.
     [[ $current_count -eq $((${#hosts[@]} - 1)) && -z $elected_member ]] &&
-        [[ ${log_positions[blocking_index]} == unknown || $(get_uptime) -ge $2 ]] &&
+        [[ ${log_positions[blocking_index]} == unknown || $(get_uptime) -ge $1 ]] &&
         ! call_patroni "$blocking_index" patroni >/dev/null && return
-    log_message "PostgreSQL waits for a primary, or for every member's log position; $name: $1$blocking_members"
+    log_message "PostgreSQL waits for a primary, or for every member's log position; $name: ${own_position/,*,/,...,}$blocking_members"
     return 1
 }
 
@@ -506,7 +569,7 @@ publish_upgrade() {
 # Returns once PostgreSQL can start although its disk may be old: either it cannot be elected before it has caught up with
 # a primary, or it has the latest log of all members. A position stays published only while its PostgreSQL is stopped.
 wait_for_role() {
-    local position='' lease_id deadline=0
+    local own_position is_published='' system_id_request lease_id deadline=0
     while true; do
         if ! find_quorum || ! publish_upgrade || ! read_cluster_state; then
             log_message 'PostgreSQL waits for a quorum of etcd'
@@ -519,15 +582,20 @@ wait_for_role() {
             check_free_space && compare_history_with_primary && call_etcd del "$POSITION_PREFIX/$name" >/dev/null && return
         elif [[ $leader == member-* ]]; then
             log_message "PostgreSQL waits until $leader is the primary, and $name cannot be elected"
-        elif [[ -z $position ]] && ! position=$(read_log_position); then
+        elif [[ ${log_positions[index]} == lost && -n $is_published ]]; then
+            log_message "$name is declared lost, so PostgreSQL waits for a primary"
+        elif ! own_position=$(read_log_position); then
             log_message "cannot read the log position of $database_directory; PostgreSQL waits for a primary"
-        elif [[ ${log_positions[index]} != "$position$(get_position_suffix)" ]]; then
+        elif [[ -z $is_published || ${log_positions[index]} != "$own_position$(get_position_suffix)" ]]; then
             deadline=$(($(get_uptime) + PROBE_TIMEOUT_SECONDS / 2))
-            call_etcd put "$POSITION_PREFIX/$name" "$position$(get_position_suffix)" >/dev/null && continue
-        elif has_latest_log "$position" "$deadline" && check_free_space && settle_etcd_version; then
+            call_etcd put "$POSITION_PREFIX/$name" "$own_position$(get_position_suffix)" >/dev/null && is_published=true && continue
+        elif has_latest_log "$deadline" && check_free_space && settle_etcd_version; then
+            # Patroni refuses a database with another identifier than this key's, and creates one only without the key.
+            system_id_request="put $SYSTEM_ID_KEY ${own_position%%[,:]*}"
+            [[ $own_position != 0 ]] || system_id_request="del $SYSTEM_ID_KEY"
             lease_id=$(call_etcd lease grant $PROBE_TIMEOUT_SECONDS | cut --delimiter ' ' --fields 2) &&
                 update_etcd $SYNC_KEY "$sync_revision" "put $SYNC_KEY {\"leader\":\"$name\"}" "del $LEADER_KEY" \
-                    "del $POSITION_PREFIX/$name" "put --lease $lease_id $ELECTION_KEY $name" && return
+                    "del $POSITION_PREFIX/$name" "put --lease $lease_id $ELECTION_KEY $name" "$system_id_request" && return
         fi
         sleep 2
     done
@@ -570,21 +638,24 @@ get_stalled_position() {
 # Succeeds if this standby has the log up to target_lsn, and advances that to the primary's position. With more than three
 # members, some standbys never become electable.
 has_reached_target() {
-    local response
-    [[ $leader == member-* ]] && response=$(run_query "$(format_address "${leader#member-}" $POSTGRESQL_OFFSET)" "
-        SELECT pg_current_wal_flush_lsn(), EXISTS (SELECT FROM pg_stat_replication
-            WHERE application_name = '$name' AND state = 'streaming' AND flush_lsn >= '$target_lsn')") || return
-    target_lsn=${response%|*}
-    [[ $response == *t ]]
+    [[ $leader == member-* ]] || return
+    # The primary's pg_stat_replication can still list the connection of this member's previous disk.
+    [[ -n $target_lsn && $(run_query "$(format_bind_address $POSTGRESQL_OFFSET)" \
+        "SELECT flushed_lsn >= '$target_lsn' FROM pg_stat_wal_receiver WHERE status = 'streaming'" 2>/dev/null) == t ]] && return
+    target_lsn=$(run_query "$(format_address "${leader#member-}" $POSTGRESQL_OFFSET)" 'SELECT pg_current_wal_flush_lsn()')
+    return 1
 }
 
 # Handles the states that Patroni, with process ID $1, does not leave by itself.
 monitor_patroni() {
-    local stale_names_count=0 stall_count=0 position last_position='' initial_scheme=$patroni_scheme target_lsn=FFFFFFFF/0
+    local stale_names_count=0 stall_count=0 position last_position='' initial_scheme=$patroni_scheme target_lsn=''
     while sleep 2 && check_free_space; do
         read_cluster_state || continue
-        if ! grep -qsx "$run_id" "$directory/caught-up" && { is_member_electable "$index" || has_reached_target; }; then
-            ! echo "$run_id" >"$directory/caught-up" || log_message "$name has caught up"
+        if [[ -s $EXPECTED_MARKER_PATH ]]; then
+            [[ ! -e $database_directory.old ]] || ! is_disk_current || remove_previous_database
+        elif { is_member_electable "$index" || has_reached_target; } && create_marker; then
+            target_lsn=''
+            log_message "$name has caught up"
         fi
         if [[ -z $leader && $electable_members != *,* ]] && ! is_member_electable "$index"; then
             # The primary was lost while it had no synchronous standby.
@@ -606,27 +677,40 @@ monitor_patroni() {
         else
             stall_count=0 last_position=$position
         fi
-        if [[ -e $database_directory.old ]] && call_local_patroni 'replica?lag=1MB' --fail >/dev/null; then
-            rm --recursive --force "$database_directory.old"
-        fi
     done
     kill "$1"
+}
+
+# Without pg_control, a partly deleted database is never restored.
+remove_previous_database() {
+    rm --recursive --force "$database_directory.old/global/pg_control" "$database_directory.old"
+}
+
+# Reverts a copy that PostgreSQL has never started, since the previous database may have the only copy of a confirmed commit.
+restore_previous_database() {
+    if [[ -s $database_directory.old/global/pg_control ]] && { [[ -e $database_directory/backup_label ]] || is_database_missing; }; then
+        touch "$directory/needs-copy"
+        # An interrupted deletion must leave a database that counts as missing.
+        rm --recursive --force "$database_directory"/{base,global/pg_control} "$database_directory"
+        mv "$database_directory.old" "$database_directory"
+    fi
 }
 
 # Patroni copies the primary's database only into an empty directory.
 prepare_database_directory() {
     local base_settings='shared_buffers = 128MB'
     if is_database_missing; then
-        rm --recursive --force "$directory/caught-up" "$database_directory"
+        rm --recursive --force "$database_directory"
     elif [[ $leader == member-* && (-e $directory/needs-copy || -e $database_directory/backup_label) ]]; then
         # PostgreSQL renames backup_label at its first start. Before that, a power loss can truncate any file.
         log_message "$database_directory cannot catch up, so the primary's database is copied"
-        rm --recursive --force "$directory/caught-up" "$database_directory.old"
+        remove_previous_database
         mv "$database_directory" "$database_directory.old"
     elif [[ $leader != member-* ]]; then
         start_term
     fi
     rm --force "$directory/needs-copy"
+    is_disk_current || : >$EXPECTED_MARKER_PATH
     # Patroni includes this file instead of the one that an earlier release kept from initdb.
     [[ ! -e $database_directory/postgresql.base.conf ]] || base_settings=$(<"$database_directory/postgresql.base.conf")
     printf '%s\n' "$base_settings" "$POSTGRESQL_DEFAULTS" |
@@ -661,7 +745,8 @@ kill_postgresql() {
 }
 
 run_patroni() {
-    local user_command=() process_id monitor_id exit_status=0 connection_type=host server_tls='' client_tls=''
+    local user_command=() process_id monitor_id monitor_ids=() exit_status=0 connection_type=host server_tls='' client_tls=''
+    local excluded_indexes
     kill_postgresql
     install --directory --mode 700 "$directory/postgresql"
     if ((EUID == 0)); then
@@ -669,6 +754,8 @@ run_patroni() {
         chown --recursive "$user" "$directory/postgresql/." "$tls_directory"
         user_command=(setpriv --reuid "$user" --regid "$(id --group "$user")" --init-groups)
     fi
+    extend_marker
+    restore_previous_database
     wait_for_role
     prepare_database_directory
     publish_settings
@@ -717,9 +804,13 @@ postgresql:
 " HOME=$directory/postgresql env --chdir "$directory/postgresql" "${user_command[@]}" patroni &
     process_id=$!
     monitor_patroni $process_id &
-    monitor_id=$!
+    monitor_ids+=($!)
+    watch_marker $process_id &
+    monitor_ids+=($!)
     watch_process $process_id probe_quorum_and_disk || exit_status=$?
-    ! is_process_running $monitor_id || kill $monitor_id
+    for monitor_id in "${monitor_ids[@]}"; do
+        kill "$monitor_id" 2>/dev/null || ! is_process_running "$monitor_id"
+    done
     kill_postgresql
     delete_own_leader_key
     return $exit_status
@@ -756,7 +847,7 @@ check_index() {
 }
 
 run_member() {
-    local host etcd_supervisor_id patroni_supervisor_id
+    local host path etcd_supervisor_id patroni_supervisor_id
     check_index
     [[ $data_directory =~ ^/[[:alnum:]/._-]+$ ]] ||
         exit_with_error "--data-directory must be an absolute path of letters, digits and /._-"
@@ -782,7 +873,9 @@ run_member() {
     mkdir --mode 700 "$tls_directory"
     create_credentials
     create_server_credentials
-    run_id=$(openssl rand -hex 16)
+    path=$(mktemp --tmpdir=/dev/shm)
+    exec 8<"$path"
+    rm "$path"
     trap stop_jobs TERM INT
     supervise_program etcd &
     etcd_supervisor_id=$!
@@ -803,7 +896,7 @@ declare_member_lost() {
         exit_with_error 'no quorum of etcd accepts the password; start a majority of the members, with empty disks if necessary'
     ! call_patroni "$index" patroni >/dev/null || exit_with_error "member-$index is running"
     [[ $etcd_scheme == http ]] || call_etcd put "$UPGRADE_PREFIX/member-$index" '' >/dev/null
-    call_etcd put "$POSITION_PREFIX/member-$index" 0
+    call_etcd put "$POSITION_PREFIX/member-$index" lost
 }
 
 # During its promotion a member passes the checks of both roles, so each member counts only once.
@@ -823,9 +916,10 @@ is_ledger_redundant() {
 }
 
 wait_until_ready() {
+    local deadline=$(($(get_uptime) + 300))
     create_temporary_credentials etcdctl jq
     until is_ledger_redundant; do
-        ((SECONDS < 300)) || exit_with_error 'after 300 s, etcd or PostgreSQL is not replicated on every member'
+        (($(get_uptime) < deadline)) || exit_with_error 'after 300 s, etcd or PostgreSQL is not replicated on every member'
         sleep 1
     done
 }

@@ -69,4 +69,6 @@ neither replication nor `pg_rewind` distinguishes two timelines of one number. O
 A term is the system time, or the previous term plus one if that is more. The first is the time of `initdb`. A counter alone cannot work: a restore from
 backups leaves no trace of the terms that it discards. A file beside the database would be written before or after the first commit.
 
+[Terms no longer have an order by time](bug-stack-orders-logs-by-time.md).
+
 **Cost.** Such a member copies the whole database. **Test:** `member_that_was_promoted_alone_and_declared_lost_is_not_elected`.

@@ -41,7 +41,7 @@ counted as the primary and as a synchronous standby. Each member now counts once
 
 Found by checking the rule that the loss of one member needs no operator. With one member down, a partition of 40 s between the
 other two stopped the farm until `declare-lost`. That a member had run since it last caught up was an exit status, which the
-watchdog's kill discarded. It is now a file with a random ID of the script's process, which no old disk can have. The winner of a
+watchdog's kill discarded. It is now a [marker file](bug-stack-restored-database-counts-as-current.md), which no old disk can have. The winner of a
 comparison has no position either, so that rule now waits 20 s after an election, and while the missing member's Patroni answers.
 Test: `running_members_resume_without_the_third_after_they_lost_their_quorum`.
 

@@ -5,6 +5,7 @@
 mod failover;
 mod old_disks;
 mod rejoining;
+mod replaced_databases;
 mod setup;
 
 use super::fixture::{
@@ -52,7 +53,7 @@ impl Drop for StackPermit {
 }
 
 /// Restarts the current test in new namespaces, and calls `run_test` there. When it ends, the kernel kills every process
-/// of its PID namespace.
+/// of its PID namespace, and frees the shared memory of killed PostgreSQL servers.
 pub(super) fn run_in_namespaces(run_test: impl FnOnce(Farm)) {
     if std::env::var_os(REFERENCE_PATH_VARIABLE).is_some() {
         return run_test(Farm::new(1));
@@ -66,8 +67,10 @@ pub(super) fn run_in_namespaces(run_test: impl FnOnce(Farm)) {
         command.args(["--map-current-user", "--keep-caps"]);
     }
     // The shell remains process 1, which must reap orphans.
-    let script = format!("ip link set lo up && ip address add {MEMBER_ADDRESS} dev lo && \"$@\"; exit");
-    command.args(["--net", "--pid", "--mount-proc", "--kill-child", "bash", "-c", &script, "bash"]);
+    let script = format!(
+        "mount --types=tmpfs shm /dev/shm && ip link set lo up && ip address add {MEMBER_ADDRESS} dev lo && \"$@\"; exit"
+    );
+    command.args(["--ipc", "--net", "--pid", "--mount-proc", "--kill-child", "bash", "-c", &script, "bash"]);
     command.arg(std::env::current_exe().unwrap()).args([
         "--ignored",
         "--exact",
@@ -176,6 +179,13 @@ impl Stack {
     #[track_caller]
     fn wait_until_redundant(&self) {
         run_command(&mut self.create_command("wait")).assert_exit_code(0);
+    }
+
+    /// Waits until each member that runs for the first time counts as current in a log comparison.
+    #[track_caller]
+    fn wait_until_current(&self) {
+        let has_marker = |index| self.get_database_directory(index).join("pg_wal/pgsql_tmp.caught-up").exists();
+        wait_until(|| MEMBER_INDEXES.into_iter().all(has_marker));
     }
 
     fn signal_member(&self, index: u16, signal: Signal) -> usize {
@@ -294,11 +304,15 @@ fn assert_scenario_loses_no_verdict(run_scenario: impl FnOnce(&Farm, &mut Stack)
     run_in_namespaces(|mut farm| {
         let mut stack = Stack::start(&mut farm);
         let campaign_id = run_scenario(&farm, &mut stack);
-        stack.wait_until_redundant();
-        // Without a worker, no lost verdict is computed again.
-        let _coordinator = farm.start_server(0, &["coordinator"]);
-        assert_reference_verdicts(farm.run_relaysim(&["farm", "attach", &campaign_id, "--message-format=json"]));
+        assert_no_verdict_is_lost(&farm, &stack, &campaign_id);
     });
+}
+
+fn assert_no_verdict_is_lost(farm: &Farm, stack: &Stack, campaign_id: &str) {
+    stack.wait_until_redundant();
+    // Without a worker, no lost verdict is computed again.
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    assert_reference_verdicts(farm.run_relaysim(&["farm", "attach", campaign_id, "--message-format=json"]));
 }
 
 #[test]
@@ -363,15 +377,19 @@ fn primary_with_a_full_disk_stops_until_space_is_freed() {
         set_free_space(full_index, 8 << 30);
         stack.wait_until_redundant();
 
-        // Now the full disk has the latest log in a comparison.
-        stack.processes.values().for_each(|process| process.wait_for_text("has caught up"));
-        let indexes @ [full_index, standby_indexes @ ..] = stack.find_members();
+        // Now the full disk has the latest log in a comparison, and only one standby has the verdicts.
+        stack.wait_until_current();
+        let indexes @ [full_index, current_index, lagging_index] = stack.find_members();
+        stack.pause_postgresql(lagging_index);
+        let campaign_id = run_reference_campaign(&farm);
         old_disks::exclude_standbys(&stack, indexes);
         write_unconfirmed_log(full_index);
         set_free_space(full_index, 20 << 20);
         wait_until(|| !stack.has_role(full_index, "primary"));
         stack.assert_member_waits(full_index, LOG_COMPARISON_MESSAGE);
-        standby_indexes.into_iter().for_each(|index| _ = stack.signal_member(index, Signal::CONT));
-        assert_ne!(stack.find_members()[0], full_index);
+        [lagging_index, current_index].into_iter().for_each(|index| _ = stack.signal_member(index, Signal::CONT));
+        assert_eq!(stack.find_members()[0], current_index);
+        set_free_space(full_index, 8 << 30);
+        assert_no_verdict_is_lost(&farm, &stack, &campaign_id);
     });
 }

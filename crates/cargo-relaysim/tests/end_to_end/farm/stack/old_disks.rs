@@ -318,9 +318,20 @@ fn disk_from_before_a_rebuild_rejoins_and_keeps_its_database() {
             format!("rm -r member-{restored_index} && cp -r snapshot-{restored_index} member-{restored_index}");
         run_command(Command::new("sh").args(["-c", &script]).current_dir(&stack.directory)).assert_exit_code(0);
         MEMBER_INDEXES.into_iter().for_each(|index| stack.start_member(index));
-        assert_ne!(stack.find_members()[0], restored_index);
+        discard_diverged_log(stack, restored_index);
         stack.wait_until_redundant();
         assert!(stack.get_database_directory(restored_index).with_extension(system_id).exists());
         campaign_id
     });
+}
+
+/// Asserts that both other members wait until the running member `lost_index` is declared lost.
+#[track_caller]
+pub(super) fn discard_diverged_log(stack: &Stack, lost_index: u16) {
+    let expected_message = format!("and member-{lost_index} have diverged");
+    for index in MEMBER_INDEXES {
+        stack.assert_member_waits(index, if index == lost_index { "have diverged" } else { &expected_message });
+    }
+    stack.declare_lost(lost_index).assert_exit_code(0);
+    assert_ne!(stack.find_members()[0], lost_index);
 }

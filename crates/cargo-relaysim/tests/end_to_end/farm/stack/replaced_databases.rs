@@ -1,0 +1,116 @@
+//! Databases are deleted or restored while their scripts and etcd keep running.
+
+use super::old_disks::discard_diverged_log;
+use super::{
+    MEMBER_INDEXES, Stack, assert_scenario_loses_no_verdict, execute_sql, run_reference_campaign, signal_processes,
+};
+use crate::farm::fixture::wait_until;
+use rustix::process::Signal;
+use std::fs;
+
+/// Kills the Patroni and PostgreSQL of each member, and calls `change_databases` before their scripts notice that.
+fn restart_databases(stack: &Stack, indexes: &[u16], change_databases: impl FnOnce()) {
+    indexes.iter().for_each(|&index| _ = stack.signal_member(index, Signal::STOP));
+    for &index in indexes {
+        wait_until(|| signal_processes(&stack.get_member_directory(index).join("postgresql"), Signal::KILL) == 0);
+    }
+    change_databases();
+    indexes.iter().for_each(|&index| _ = stack.signal_member(index, Signal::CONT));
+}
+
+fn delete_database(stack: &Stack, index: u16) {
+    // The member's script must not see a partly deleted database.
+    let path = stack.directory.join("deleted-database");
+    fs::rename(stack.get_database_directory(index), &path).unwrap();
+    fs::remove_dir_all(path).unwrap();
+}
+
+fn restore_database(stack: &Stack, index: u16) {
+    delete_database(stack, index);
+    fs::rename(stack.get_snapshot_directory(index).join("postgresql/data"), stack.get_database_directory(index))
+        .unwrap();
+}
+
+#[test]
+#[ignore = "needs the replicated stack"]
+fn database_that_is_restored_under_a_running_script_is_not_current() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
+        stack.wait_until_current();
+        let [primary_index, restored_index, lagging_index] = stack.find_members();
+        [primary_index, restored_index].into_iter().for_each(|index| stack.save_snapshot(index));
+        stack.pause_postgresql(lagging_index);
+        let campaign_id = run_reference_campaign(farm);
+        stack.kill_members(&[primary_index]);
+        restart_databases(stack, &[restored_index, lagging_index], || restore_database(stack, restored_index));
+        for index in [restored_index, lagging_index] {
+            stack.assert_member_waits(index, &format!("member-{primary_index}: unknown"));
+        }
+        stack.start_member(primary_index);
+        stack.wait_until_redundant();
+
+        // Patroni keeps the leader key, and would restart the restored database as the primary.
+        assert_eq!(stack.find_members()[0], primary_index);
+        stack.processes[&primary_index].wait_for_text("has caught up");
+        stack.signal_member(primary_index, Signal::STOP);
+        wait_until(|| signal_processes(&stack.get_database_directory(primary_index), Signal::KILL) == 0);
+        restore_database(stack, primary_index);
+        stack.signal_member(primary_index, Signal::CONT);
+        wait_until(|| stack.find_members()[0] != primary_index);
+        campaign_id
+    });
+}
+
+#[test]
+#[ignore = "needs the replicated stack"]
+fn logs_that_diverged_at_a_restore_are_not_ordered() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
+        stack.save_snapshot(0);
+        let campaign_id = run_reference_campaign(farm);
+        // One copy with the verdicts precedes a log comparison, and one follows it.
+        stack.save_snapshot(1);
+        restart_databases(stack, &MEMBER_INDEXES, || {});
+        stack.wait_until_redundant();
+        stack.save_snapshot(2);
+        restart_databases(stack, &MEMBER_INDEXES, || {
+            restore_database(stack, 0);
+            [1, 2].into_iter().for_each(|index| delete_database(stack, index));
+        });
+        stack.wait_until_redundant();
+
+        // The operator reverts the restore, although member 0 has the comparison with the latest system time.
+        stack.kill_members(&MEMBER_INDEXES);
+        [1, 2].into_iter().for_each(|index| stack.start_from_snapshot(index));
+        stack.start_member(0);
+        discard_diverged_log(stack, 0);
+        campaign_id
+    });
+}
+
+#[test]
+#[ignore = "needs the replicated stack"]
+fn stack_is_rebuilt_under_a_running_etcd_and_recovers_from_an_interrupted_copy() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
+        let system_id = execute_sql(0, &["SELECT system_identifier FROM pg_control_system()"]);
+        stack.save_snapshot(0);
+        let delete_databases = |indexes: &[u16]| indexes.iter().for_each(|&index| delete_database(stack, index));
+        restart_databases(stack, &MEMBER_INDEXES, || delete_databases(&MEMBER_INDEXES));
+        stack.wait_until_redundant();
+        let campaign_id = run_reference_campaign(farm);
+
+        // The two current members need no declare-lost.
+        stack.wait_until_current();
+        restart_databases(stack, &MEMBER_INDEXES, || restore_database(stack, 0));
+        stack.wait_until_redundant();
+        assert!(stack.get_database_directory(0).with_extension(system_id).exists());
+
+        // Member 1 has just started a copy when the other databases are lost.
+        restart_databases(stack, &MEMBER_INDEXES, || {
+            let directory = stack.get_database_directory(1);
+            fs::rename(&directory, directory.with_extension("old")).unwrap();
+            fs::create_dir_all(directory.join("base")).unwrap();
+            fs::write(directory.join("backup_label"), "").unwrap();
+            delete_databases(&[0, 2]);
+        });
+        campaign_id
+    });
+}
