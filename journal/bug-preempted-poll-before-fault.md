@@ -33,3 +33,8 @@ calls now fail, as those of a dead process do (`preempted_poll_cannot_sync_after
 
 **Tests.** `races::preempted_poll_does_not_resume_before_a_fault_without_delay`, and with tokio's own locks
 `restart_without_delay_precedes_other_tasks_and_frees_their_lock`.
+
+**Still open:** a branch of a `join!` that does not wait in tokio runs after the crash point. A second attempt unwound the cancelled poll
+instead of returning `Pending`. No branch ran then, but the poll's destructors did, as a live process: in 29 of 100 seeds, a killed host sent the
+goodbye of a `Drop`. That hides the lost close which a kill is meant to test, so it was undone. Expected failure:
+`races::other_branch_of_a_preempted_poll_does_not_run_before_a_kill_without_delay`.

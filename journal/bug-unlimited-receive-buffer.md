@@ -21,6 +21,10 @@ tick. So the limit is per sender: 2,048 datagrams beyond the buffer in one tick.
 at about a microsecond per system call, a larger burst arrives whole only if the reader is never descheduled for milliseconds.
 A `hold` is exempt, because it promises delivery. Smaller bursts overflow only with a packet cost.
 
+That is still open (`burst_of_ten_buffers_can_overflow_a_busy_reader`). An attempt allowed no datagram beyond the buffer. Such a burst then
+overflowed, but so did 300 datagrams that a bandwidth of 10 Gbit/s paces, and the traffic of 50 senders with less than one buffer each. Sending takes no time either, so
+the simulator cannot tell a burst that outruns its reader from one that only rounding has made simultaneous.
+
 **Cost.** A lookup per loopback datagram, and further polls of a reader whose tick exceeds its buffer. Not measured.
 
 **Tests.** `buffer_limits.rs` in relaysim-tokio's `deployments` tests.
