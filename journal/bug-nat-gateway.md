@@ -26,5 +26,6 @@ simultaneous hole punch by port guessing succeeded in 0 of 8 seeds, and in 8 of 
 port that was never mapped. Ports of deleted mappings are excluded, because every `nat_rebind` leaves a stream to one, which the filters of
 other hosts would see. Test: `nat::random_port_admits_a_datagram_that_was_already_in_flight`.
 
-That costs one copy and one `drop` event per host, so it ends at 32 hosts, and the bug is open beyond that.
+That costs one copy and one `drop` event per host, so it ends at 32 hosts, and the bug is open beyond that. An attempt
+without that limit took 9.5 s instead of 26 ms for one second of 400 streams to unmapped ports.
 Giving each host its own range of ports needs one copy. It was not built: among 1,000 hosts, a rebind would keep its port once in 64 times.
