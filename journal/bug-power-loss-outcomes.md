@@ -51,6 +51,7 @@ An audit of the manual found that these two limits had weakened its promise.
 | 172 of 299 renames, after a sync of one of 300 directories | The syncs shared the 128 bits of a mask | The syncs that depend on each change are counted exactly, 128 per pass over an array. Changes with one dependent need no count |
 | The latest version of the largest file, beyond 256 MiB of earlier versions | The largest were always discarded | The seed orders the files, so each keeps its version in some seeds |
 
-**Cost.** A merge takes the number of changes times that of connected directories, divided by 128.
+**Cost.** A merge takes the number of changes times that of connected directories, divided by 128. 400,000 renames into 4,096 directories
+took 15.5 s on a loaded machine, where the mask had taken 14 s in another measurement.
 
 **Tests.** `sync_stores_no_old_change_of_another_directory` and `earlier_version_of_each_file_can_survive_the_size_limit`.
