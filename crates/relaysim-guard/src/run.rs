@@ -36,6 +36,8 @@ pub fn enter(options: GuardOptions, body: impl FnOnce() + Send) -> ! {
         // What arming has left on the side stack depends on the machine, and would reach the run as padding.
         heaps::with_side_heap(stack::clear_stack_below);
         heaps::with_side_heap(|| options.static_table.map(isolation::start_isolation));
+        // So do some words of glibc's thread control block, which that call has copied.
+        heaps::with_side_heap(stack::clear_stack_below);
         heaps::select_heap(HeapKind::Run);
         entropy::seed_process(options.seed);
         state::set_running(true);
