@@ -62,6 +62,10 @@ other's writes, and compression does nothing for media. A full disk only leaves 
 The 40 relays now peak at 688 MiB, with random or constant bytes. It costs disk space and the time to write it, and the prefetcher no longer scans such a heap. The owner table and the frames of dead
 threads stay resident.
 
+A review found that each file had a name between its creation and its removal, so a kill could leave an empty one. It is now created with
+`O_TMPFILE`, where the file system has that. A run that leaked 410 MiB replayed with a read-only, full or missing directory, under QEMU, from the
+snapshots of `open`, and after `shrink`. `swap_directory_gets_no_entry_and_changes_no_result` keeps the cases of the directory.
+
 ## Tests
 
 `leaks_of_dead_incarnations_leave_real_memory` took 797 to 908 MiB without swap files, and must stay below 390.

@@ -12,6 +12,10 @@ A block counts towards the limit until the process that allocated it ends.
 Each fix adds an indirect call or two; that time was not measured.
 
 **Still open.** A block that one process passes to another through the test stays with the sender. The receiver's leak then stops
-counting when the sender ends, and what a dead receiver holds keeps counting. A move leaves no trace that the allocator could see, so
-only a scan could find the holder, and [that decided verdicts by chance](bug-dead-memory-scan.md). Nothing was built.
-`blocks_that_a_live_process_has_received_keep_counting` shows the bug.
+counting when the sender ends, and what a dead receiver holds keeps counting. `blocks_that_a_live_process_has_received_keep_counting`
+and `blocks_that_a_dead_process_has_received_stop_counting` show both.
+
+Counting a block until it is freed was built. It found the receiver's leak, but a host with a static cache of 1 MiB then exceeded 32 MiB
+within 49 restarts. No exact rule exists. A move calls no allocator, and a leaked block has no pointer, so a block that its receiver has
+leaked looks like one that its sender has leaked. A scan finds only holders that keep a pointer, and
+[it decided verdicts by chance](bug-dead-memory-scan.md).

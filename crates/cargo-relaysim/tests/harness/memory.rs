@@ -3,6 +3,8 @@
 use crate::fixture::{EXECUTABLE, create_request_with, execute_request};
 use relaysim_format::{EventWindow, FailureKind, RunRequest, RunResult, protocol};
 use relaysim_runner::Cancellation;
+use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
 use std::process::{Command, Stdio};
 
 const HOLDERS: [&str; 9] =
@@ -109,12 +111,19 @@ fn volatile_state_that_an_invariant_has_created_stops_counting() {
 
 /// Returns the peak resident memory of a run. `ru_maxrss` would include that of the test's process before `exec`.
 fn measure_peak_mib(request: &RunRequest) -> u64 {
-    assert_eq!(execute_request(request).summary.result, RunResult::Passed);
     let mut command = Command::new("time");
     command.arg("--format=%M").arg(EXECUTABLE.path()).arg(protocol::RUN_ARGUMENT);
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     protocol::write_request(&mut child.stdin.take().unwrap(), request).unwrap();
-    String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap().trim().parse::<u64>().unwrap() >> 10
+    let output = child.wait_with_output().unwrap();
+    let (mut frames, mut buffer) = (&output.stdout[..], Vec::new());
+    protocol::read_preamble(&mut frames).unwrap();
+    loop {
+        if let protocol::Frame::Summary(summary) = protocol::Frame::read_from(&mut frames, &mut buffer).unwrap() {
+            assert_eq!(summary.result, RunResult::Passed);
+            return String::from_utf8(output.stderr).unwrap().trim().parse::<u64>().unwrap() >> 10;
+        }
+    }
 }
 
 /// The dead incarnations leak 780 MiB.
@@ -139,6 +148,29 @@ fn swapped_pages_keep_their_contents_and_addresses() {
     assert_eq!((actual.summary, actual.log_tail), (expected.summary, expected.log_tail));
 }
 
+/// A name in the directory would change its modification time, and a kill could leave it there.
+#[test]
+#[ignore = "needs namespaces"]
+fn swap_directory_gets_no_entry_and_changes_no_result() {
+    let request = create_request_with("scenarios::memory::modified_dead_memory", &[("restart_count", "60")]);
+    let (expected, directory) = (execute_request(&request), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+    let read_modification_time = || directory.path().metadata().unwrap().modified().unwrap();
+    File::open(&directory).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    let binding = format!("--bind {:?} /var/tmp", directory.path());
+    for mount in
+        [&binding, "-t tmpfs -o ro tmpfs /var/tmp", "-t tmpfs -o size=1m tmpfs /var/tmp", "-t tmpfs tmpfs /var"]
+    {
+        // The executable is opened first, because the mount can hide it.
+        let script = format!(r#"exec 3< "$0" && mount {mount} && exec /proc/self/fd/3 "$@""#);
+        let runner = format!("unshare --map-root-user --mount sh -c '{script}'");
+        let executable = EXECUTABLE.clone().with_runner(Some(runner.parse().unwrap()));
+        let actual = executable.execute(&request, &Cancellation::new()).unwrap();
+        assert_eq!((&actual.summary, &actual.log_tail), (&expected.summary, &expected.log_tail), "{mount}");
+    }
+    let supports_unnamed_files = File::options().write(true).custom_flags(libc::O_TMPFILE).open(&directory).is_ok();
+    assert_eq!(read_modification_time() == std::time::UNIX_EPOCH, supports_unnamed_files);
+}
+
 #[test]
 fn dead_memory_that_fills_the_address_space_is_a_named_limit() {
     for (is_mapping, expected_text) in [("false", "heap blocks of dead"), ("true", "stacks and mappings of dead")] {
@@ -156,4 +188,14 @@ fn blocks_that_a_live_process_has_received_keep_counting() {
     let summary = execute_request(&request).summary;
     let failure = summary.get_failure().expect("KNOWN BUG memory-of-the-sender: 40 MiB passed a limit of 32");
     assert_eq!(failure.kind, FailureKind::MemoryLimit);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG memory-of-the-sender:")]
+fn blocks_that_a_dead_process_has_received_stop_counting() {
+    let request = create_request_with("scenarios::memory::dead_receivers_of_blocks", &[("restart_count", "50")]);
+    let summary = execute_request(&request).summary;
+    let kind = summary.get_failure().map(|failure| failure.kind);
+    assert!(kind != Some(FailureKind::MemoryLimit), "KNOWN BUG memory-of-the-sender: dead processes hold the blocks");
+    assert_eq!(summary.result, RunResult::Passed);
 }

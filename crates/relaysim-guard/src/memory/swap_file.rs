@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// Unlike `/tmp`, it is usually on a disk.
-const DIRECTORY: &str = "/var/tmp";
+const DIRECTORY: &CStr = c"/var/tmp";
 const MIN_FREE_DISK_BYTES: u64 = 2 << 30;
 /// Each can add two mappings, of which Linux allows 65,530 by default.
 const MAX_FILE_COUNT: usize = 8192;
@@ -63,15 +63,24 @@ impl PageMap {
     }
 }
 
-/// Returns an unlinked file of `size` zeros, if the disk and the resource limit have room for it.
-fn create_file(size: usize) -> io::Result<RealFile> {
+/// Replaces `O_TMPFILE` on a file system that lacks it. A kill between the two calls leaves an empty file.
+fn create_and_unlink_file() -> io::Result<RealFile> {
     let mut path = [0; 64];
-    // SAFETY: zeros are valid for both structures, and each pointer outlives its call.
+    let directory = DIRECTORY.to_str().expect("the path is ASCII");
+    // SAFETY: `getpid` takes no argument, and `path` is a C string.
     unsafe {
-        write!(&mut path[..], "{DIRECTORY}/relaysim-{}.swap", call_kernel(libc::SYS_getpid, [])?)?;
+        write!(&mut path[..], "{directory}/relaysim-{}.swap", call_kernel(libc::SYS_getpid, [])?)?;
         let path = CStr::from_bytes_until_nul(&path).expect("the path is shorter than the buffer");
         let file = RealFile::open(path, libc::O_RDWR | libc::O_CREAT | libc::O_EXCL)?;
-        call_kernel(libc::SYS_unlinkat, [libc::AT_FDCWD as usize, path.as_ptr() as usize])?;
+        call_kernel(libc::SYS_unlinkat, [libc::AT_FDCWD as usize, path.as_ptr() as usize]).map(|_| file)
+    }
+}
+
+/// Returns an unlinked file of `size` zeros, if the disk and the resource limit have room for it.
+fn create_file(size: usize) -> io::Result<RealFile> {
+    let file = RealFile::open(DIRECTORY, libc::O_RDWR | libc::O_TMPFILE).or_else(|_| create_and_unlink_file())?;
+    // SAFETY: zeros are valid for both structures, and each pointer outlives its call.
+    unsafe {
         let (mut disk, mut limit): (libc::statfs, libc::rlimit) = std::mem::zeroed();
         call_kernel(libc::SYS_fstatfs, [file.0, &raw mut disk as usize])?;
         call_kernel(libc::SYS_prlimit64, [0, libc::RLIMIT_FSIZE as usize, 0, &raw mut limit as usize])?;
