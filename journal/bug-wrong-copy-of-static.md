@@ -81,12 +81,37 @@ Found by the same test. The calls that only compare an invariant's results also 
 had a false minimum of 0. They are now ignored, as are the values that a dead process's destructor records. The test is
 `invariant_reports_repeated_checks`.
 
+## Filters that read a `Cell`
+
+A filter that asserted on a host's thread-local counter, or dropped packets by it, got the initial value and passed. A filter usually
+has state, so its real calls can be neither repeated nor given other values. After a run has passed, each filter is called again
+with its first packet, with and without the workspace's thread-locals of each thread. If its action or panic follows them through 64
+calls in an irregular order, the run is `shared_static`. Calls that modify a variable are ignored, because a thread-local generator would
+repeat one draw. That costs one stored packet per filter, and two calls per thread that has such a variable. A read that matters
+only for a later packet, or only records the value, is still missed. `filter_asserts_on_a_thread_local` and
+`filter_drops_packets_by_a_thread_local` passed before.
+
+## Rules that were built and failed
+
+Each named the wrong check, and also failed a correct program.
+
+| Wrong read | Prototype | Correct program that it failed |
+| --- | --- | --- |
+| A client reads a `LazyLock` that hosts modify | The fault handler marks the `Once` as having a waiter, so that its futex wake shows the end of the initialization. The clients' rule applies from there, if hosts change the static in a later poll | A client reads a `LazyLock<RwLock<Config>>` that hosts reload; or the port in a lazy struct in which hosts count requests |
+| A client reads a thread-local | A client that has modified none gets a host's values | A client that uses the hosts' library counts its requests from a host's count |
+| A host reads a reference into another's static | The clients' rule applies to hosts | A host polls a flag that only a draining host sets |
+
+No other rule can separate these pairs. The wrong and the correct program execute the same loads and stores at the same addresses:
+an `RwLock` with errors looks like one with a configuration, and a received reference equals the receiver's own. They differ only in which copy
+the author meant. Lazy configuration and flags are common, so here the silent pass is the smaller harm. References alone could be
+made exact, by loading the executable once per process at distinct addresses.
+
 ## What remains
 
-- A client's read of a `LazyLock` initializes its copy. That looks like any client's use of a lazy constant, such as a regex.
-- A client's read of a thread-local or of a dependency's static, and a filter's read of a thread-local without a destructor. Applying the
+- The three reads above, and a client's read of a dependency's static. Applying the
   clients' rule to dependencies was tried: a client's `prometheus::gather()` still passed, because it initializes a lazy static.
-- A reference that reaches a host, which may rightly read and modify its own copy.
+- A restored field that is taken for a lock, and a read under more than eight locks. An addition and a subtraction are the stores of both a
+  gauge and a read lock, so each of the limits that were tried, of zero, one and eight words, failed one of the two.
 - Reads beyond the budget. Without it, 800,000 polls of 20 clients and of 20 hosts with one counter took 5.7 and 7.7 s instead of 0.8 s,
   on a loaded machine. Any global counter would cost that, so the budget stays. Protection keys were not tried.
 
@@ -97,4 +122,5 @@ dependency outside the list needs it too.
 
 ## Tests
 
-`sources/statics/checks.rs` has ten wrong checks, all of which passed before, and correct ones that must still pass.
+`sources/statics/checks.rs` has ten wrong checks, all of which passed before, and correct ones that must still pass. `statics.rs` has an
+expected failure for each read of a `LazyLock`, thread-local, reference or lock that remains.

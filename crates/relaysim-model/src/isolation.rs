@@ -29,6 +29,17 @@ pub enum Sharing {
     Isolated,
 }
 
+/// The caller for which [`Isolation::substitute_thread_locals`] selects variables.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Substitution {
+    /// An invariant. It gets no variable with a destructor, because it could modify the memory that one owns.
+    Check,
+    /// An invariant after which no host runs. It gets all variables.
+    FinalCheck,
+    /// A packet filter after which no host runs. It gets the workspace's variables that have no destructor.
+    Filter,
+}
+
 /// Separate statics per simulated process, and separate thread-locals per simulated thread.
 ///
 /// The compiler assumes that a function stays on one thread. Code that can use thread-locals must therefore not be
@@ -59,7 +70,7 @@ pub trait Isolation: Sync {
     fn switch_thread(&self, thread: ThreadSlot);
     /// Runs the destructors of the current thread's thread-locals. They are code under test.
     fn run_thread_destructors(&self);
-    /// Frees `thread`, which must not be the current one.
+    /// Frees `thread`, which must not be the current one. The next call of [`Self::start_thread`] returns it.
     fn free_thread(&self, thread: ThreadSlot);
     /// Calls `check`, an invariant or packet filters. The run ends if it uses the test's copy of a static that a host has
     /// modified.
@@ -73,13 +84,12 @@ pub trait Isolation: Sync {
     fn find_stateful_thread(&self) -> Option<ThreadSlot>;
     /// Returns a number above that of every [`ThreadSlot`].
     fn count_thread_slots(&self) -> u32;
-    /// Calls `check`, an invariant, with the values of the thread-locals that a host has modified in `thread`, and names
-    /// one of them. If there is none, `check` is not called. The run ends if `check` modifies one. Those with a destructor
-    /// are included only if `is_final`, after which no host may run.
+    /// Calls `check` with the values of the thread-locals that a host has modified in `thread`, and names one of them.
+    /// If there is none, `check` is not called. If it modifies one, the run ends or, for a filter, the result is `None`.
     fn substitute_thread_locals(
         &self,
         thread: ThreadSlot,
-        is_final: bool,
+        substitution: Substitution,
         check: &mut dyn FnMut(),
     ) -> Option<&'static str>;
 }

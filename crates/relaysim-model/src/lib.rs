@@ -48,7 +48,7 @@ pub use host_fault::{ClockDirection, Signal};
 pub use host_pattern::{match_host_pattern, normalize_name};
 pub use identifier::{AddressId, Endpoint, HostId, SiteId, TaskId, TraceHash};
 pub use interface::Interface;
-pub use isolation::{Isolation, ProcessSlot, Sharing, ThreadSlot};
+pub use isolation::{Isolation, ProcessSlot, Sharing, Substitution, ThreadSlot};
 pub use link::{Link, check_bandwidth, check_probability};
 pub use process_memory::ProcessMemory;
 pub use record::TraceRecord;

@@ -135,16 +135,6 @@ fn thread_of_a_runtime_has_its_name() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG worker-thread-locals:")]
-fn dropped_runtime_drops_the_thread_locals_of_its_workers() {
-    check_known_bug(
-        "worker-thread-locals",
-        "dropped_runtime_drops_the_thread_locals_of_its_workers",
-        "the value is alive",
-    );
-}
-
-#[test]
 #[should_panic(expected = "KNOWN BUG killed-receiver:")]
 fn killed_receiver_takes_no_message() {
     check_known_bug("killed-receiver", "killed_receiver_takes_no_message", "no reply");

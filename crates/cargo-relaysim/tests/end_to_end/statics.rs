@@ -54,6 +54,8 @@ const EXPECTED_FAILURES: &[(&str, &str, &str)] = &[
     ("checks::invariant_reads_after_with_host", "shared_static", "own copy of statics::NEXT_ID"),
     ("checks::invariant_fails_once", "invariant", "history: once"),
     ("checks::filter_reads_a_static", "shared_static", "own copy of statics::NEXT_ID"),
+    ("checks::filter_asserts_on_a_thread_local", "shared_static", "such as statics::REQUEST_COUNT"),
+    ("checks::filter_drops_packets_by_a_thread_local", "shared_static", "such as statics::REQUEST_COUNT"),
     ("checks::client_reads_a_static", "shared_static", "a client read its own copy of statics::NEXT_ID"),
     ("checks::client_reads_a_reference_in_a_tuple", "shared_static", "a client read its own copy of statics::NEXT_ID"),
     ("checks::client_reads_a_reference_from_a_channel", "shared_static", "a client read its own copy"),
@@ -136,26 +138,59 @@ fn quick_dynamic_build_without_debug_information() {
     check_verdicts(run_quick_dynamic_build(&[]));
 }
 
+/// Panics with the name `bug` if the outcome of `test` is `symptom`. An outcome is `passed` or the kind of a failure.
+fn check_known_bug(bug: &str, test: &str, symptom: &str, expected: &str) {
+    let directory_argument = format!("--output-directory=../{test}");
+    let mut arguments = vec![test, &directory_argument];
+    // Without the parameter, a test whose symptom is a failure passes.
+    arguments.extend((symptom != "passed").then_some("--parameter=shows_bug=true"));
+    let verdict = run_quick_dynamic_build(&arguments).parse_verdicts().remove(0);
+    let outcome = verdict["kind"].as_str().or(verdict["status"].as_str()).unwrap();
+    assert!(outcome != symptom, "KNOWN BUG {bug}: {verdict}");
+    assert_eq!(outcome, expected);
+}
+
 #[test]
 #[should_panic(expected = "KNOWN BUG wrong-copy-of-static:")]
 fn client_that_reads_a_lazy_static_of_the_hosts_is_named() {
-    let verdicts =
-        run_quick_dynamic_build(&["client_reads_a_lazy_static", "--output-directory=../lazy"]).parse_verdicts();
-    assert!(verdicts[0]["status"] != "passed", "KNOWN BUG wrong-copy-of-static: the client read its own copy");
-    assert_eq!(verdicts[0]["kind"], "shared_static");
+    check_known_bug("wrong-copy-of-static", "client_reads_a_lazy_static", "passed", "shared_static");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG wrong-copy-of-thread-local:")]
+fn client_that_reads_a_thread_local_of_the_hosts_is_named() {
+    check_known_bug("wrong-copy-of-thread-local", "client_reads_a_thread_local", "passed", "shared_static");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG reference-between-hosts:")]
+fn host_that_reads_a_reference_of_another_is_named() {
+    check_known_bug("reference-between-hosts", "host_reads_a_reference_from_a_channel", "passed", "shared_static");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG read-under-many-locks:")]
+fn client_that_reads_under_nine_locks_is_named() {
+    check_known_bug("read-under-many-locks", "client_reads_under_nine_mutexes", "passed", "shared_static");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG heap-of-a-thread-local:")]
+fn invariant_that_reads_the_heap_of_a_thread_local_is_named() {
+    let test = "invariant_reads_an_element_that_hosts_restore";
+    check_known_bug("heap-of-a-thread-local", test, "passed", "shared_static");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG restored-field:")]
+fn client_that_restores_a_field_of_its_own_passes() {
+    check_known_bug("restored-field", "client_restores_another_field_than_hosts_modify", "shared_static", "passed");
 }
 
 #[test]
 #[should_panic(expected = "KNOWN BUG destructors-after-kill:")]
 fn killed_process_runs_no_destructor() {
-    let arguments = [
-        "destructor_of_a_killed_process_releases_a_lease",
-        "--parameter=checks_count=true",
-        "--output-directory=../lease",
-    ];
-    let verdicts = run_quick_dynamic_build(&arguments).parse_verdicts();
-    assert!(verdicts[0]["kind"] != "panic", "KNOWN BUG destructors-after-kill: a destructor changed the test's state");
-    assert_eq!(verdicts[0]["status"], "passed");
+    check_known_bug("destructors-after-kill", "destructor_of_a_killed_process_releases_a_lease", "panic", "passed");
 }
 
 #[test]

@@ -164,6 +164,14 @@ impl Executor {
         }
     }
 
+    /// Lists the other workers of the current incarnation that have no suspended poll and no pin.
+    pub(crate) fn list_idle_workers(&mut self) -> Vec<ThreadSlot> {
+        let current_thread = self.statics.thread;
+        let workers = self.statics.get_process(self.current_incarnation).workers.iter();
+        let idle_workers = workers.filter(|worker| worker.suspended_poll_count + worker.pin_count == 0);
+        idle_workers.map(|worker| worker.slot).filter(|&slot| slot != current_thread).collect()
+    }
+
     /// Returns whether a task of another process waits inside `with_host`, on a thread of `incarnation`.
     pub(crate) fn has_waiting_inspector(&self, incarnation: IncarnationId) -> bool {
         self.statics.waiting_inspectors.iter().any(|(&task, &(inspected, _))| {

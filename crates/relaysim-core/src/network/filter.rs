@@ -13,6 +13,7 @@ use relaysim_model::{DropReason, HostId, Protocol};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -68,6 +69,8 @@ pub(crate) struct FilterTable {
     source_patterns: FxHashSet<PatternId>,
     /// The packets that wait for their filters.
     pub(crate) queue: Vec<Packet>,
+    /// The first packet on the path of each filter, by its index in `functions`.
+    first_packets: BTreeMap<usize, Packet>,
 }
 
 impl FilterTable {
@@ -82,7 +85,17 @@ impl FilterTable {
     }
 
     pub(super) fn enqueue_packet(&mut self, packet: Packet) {
+        if self.first_packets.len() < self.functions.len() {
+            for index in SmallVec::<[usize; 4]>::from_iter(self.list_indices(&packet)) {
+                self.first_packets.entry(index).or_insert_with(|| packet.clone());
+            }
+        }
         self.queue.push(packet);
+    }
+
+    /// Lists each filter whose path has had a packet, with the first one.
+    pub(crate) fn list_first_packets(&self) -> Vec<(FilterFunction, Packet)> {
+        self.first_packets.iter().map(|(&index, packet)| (self.functions[index].clone(), packet.clone())).collect()
     }
 
     fn list_indices(&self, header: &PacketHeader) -> impl Iterator<Item = usize> {

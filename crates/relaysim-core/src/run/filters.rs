@@ -2,8 +2,11 @@
 
 use crate::executor::IncarnationId;
 use crate::network::{FilterAction, Packet};
+use crate::sim::{describe_wrong_copy, list_repetitions, start_repetition};
 use crate::task::call_outlined;
 use crate::world::with_world;
+use relaysim_model::{Failure, Isolation, Substitution, ThreadSlot};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// Filters the queued packets. Returns whether there were any, in which case a filter may have woken a task.
 #[inline]
@@ -22,13 +25,60 @@ pub(super) fn apply_packet_filters() -> bool {
 
 #[cold]
 fn filter_packet(packet: &Packet) {
-    let (filters, view) = with_world(|world| {
-        // A filter belongs to the test, not to a host or a task.
-        world.executor.current_task = None;
-        world.executor.enter_code_under_test(&mut world.timeline, IncarnationId::NONE);
-        world.network.prepare_filters(&world.timeline, packet)
-    });
+    enter_test_process();
+    let (filters, view) = with_world(|world| world.network.prepare_filters(&world.timeline, packet));
     let mut actions = filters.iter().map(|filter| call_outlined(|| filter.borrow_mut()(&view)));
     let action = actions.find(|&action| action != FilterAction::Pass).unwrap_or(FilterAction::Pass);
     with_world(|world| world.network.apply_filter_action(&mut world.timeline, packet, action));
+}
+
+/// A filter belongs to the test, not to a host or a task.
+fn enter_test_process() {
+    with_world(|world| {
+        world.executor.current_task = None;
+        world.executor.enter_code_under_test(&mut world.timeline, IncarnationId::NONE);
+    });
+}
+
+/// Returns a failure if the result of a filter for its first packet depends on whether it has a host's thread-locals.
+///
+/// A read of a thread-local cannot be trapped. The calls can change the filter's state, so the run must have ended.
+#[cold]
+pub(super) fn find_thread_local_use() -> Option<Failure> {
+    let isolation = with_world(|world| world.hooks.isolation)?;
+    let with_hidden_panics = with_world(|world| world.hooks.with_hidden_panics)?;
+    let _repetition = start_repetition();
+    with_world(|world| world.network.filters.list_first_packets()).iter().find_map(|(filter, packet)| {
+        enter_test_process();
+        let (_, view) = with_world(|world| world.network.prepare_filters(&world.timeline, packet));
+        let call_filter = || {
+            let mut action = None;
+            with_hidden_panics(&mut || action = catch_unwind(AssertUnwindSafe(|| filter.borrow_mut()(&view))).ok());
+            action
+        };
+        let mut threads = (0..isolation.count_thread_slots()).map(ThreadSlot);
+        let name = threads.find_map(|thread| find_deciding_variable(isolation, thread, call_filter))?;
+        Some(describe_wrong_copy(format!(
+            "a packet filter has another result with a host's thread-locals, such as {name}, than with the test's own"
+        )))
+    })
+}
+
+/// Names a thread-local of `thread`, if `call_filter` always has one result with those, and always another without them.
+fn find_deciding_variable(
+    isolation: &dyn Isolation,
+    thread: ThreadSlot,
+    call_filter: impl Fn() -> Option<FilterAction>,
+) -> Option<&'static str> {
+    let call_with_thread = || {
+        let mut action = None;
+        let name = isolation.substitute_thread_locals(thread, Substitution::Filter, &mut || action = call_filter())?;
+        Some((name, action))
+    };
+    let ((name, host_action), own_action) = (call_with_thread()?, call_filter());
+    let has_same_result = |is_substituted| match is_substituted {
+        false => call_filter() == own_action,
+        true => call_with_thread() == Some((name, host_action)),
+    };
+    (host_action != own_action && list_repetitions().all(has_same_result)).then_some(name)
 }

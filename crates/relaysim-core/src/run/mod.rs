@@ -117,8 +117,10 @@ fn run_event_loop(timeout: Duration, timeout_tick: u64) -> RunResult {
                 None
             }
         });
-        if let Some(result) = result {
-            return result;
+        match result {
+            Some(RunResult::Passed) => return filters::find_thread_local_use().map_or(RunResult::Passed, Into::into),
+            Some(result) => return result,
+            None => {}
         }
     }
 }

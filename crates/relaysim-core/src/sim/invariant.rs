@@ -6,7 +6,7 @@ use crate::executor::IncarnationId;
 use crate::outcome::{describe_panic, fail_run};
 use crate::task::call_outlined;
 use crate::world::{Invariant, with_world};
-use relaysim_model::{Failure, FailureKind, Isolation, ThreadSlot};
+use relaysim_model::{Failure, FailureKind, Isolation, Substitution, ThreadSlot};
 use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, Location, catch_unwind};
 use std::time::Duration;
@@ -92,7 +92,7 @@ fn check_if_due(invariant: &mut Invariant, is_final: bool) -> bool {
     // wrong invariant notices that.
     let result = with_world(|world| world.hooks.isolation).and_then(|isolation| {
         invariant.thread_index = (invariant.thread_index + 1) % isolation.count_thread_slots();
-        check_with_thread_locals(invariant, isolation, ThreadSlot(invariant.thread_index), false)
+        check_with_thread_locals(invariant, isolation, ThreadSlot(invariant.thread_index), Substitution::Check)
     });
     if let Err(failure) = result.unwrap_or_else(|| call_check(invariant)) {
         fail_run(failure.with_location(invariant.location));
@@ -116,21 +116,19 @@ fn check_with_thread_locals(
     invariant: &mut Invariant,
     isolation: &dyn Isolation,
     thread: ThreadSlot,
-    is_final: bool,
+    substitution: Substitution,
 ) -> Option<CheckResult> {
-    /// Each bit selects the thread-locals of one repetition. The order is irregular, so an invariant's state cannot imitate it.
-    const REPETITION_PATTERN: u16 = 0b0100_1111_0001_0110;
     let check_thread = |invariant: &mut Invariant| {
         let mut result = Ok(());
-        let name = isolation.substitute_thread_locals(thread, is_final, &mut || result = call_check(invariant));
+        let name = isolation.substitute_thread_locals(thread, substitution, &mut || result = call_check(invariant));
         Some((name?, result))
     };
     let (name, result) = check_thread(invariant)?;
     let Err(failure) = result else { return Some(Ok(())) };
     let _repetition = start_repetition();
-    let depends_on_thread = (0..u16::BITS).all(|bit| match REPETITION_PATTERN >> bit & 1 {
-        0 => call_check(invariant).is_ok(),
-        _ => matches!(check_thread(invariant), Some((_, Err(_)))),
+    let depends_on_thread = list_repetitions().take(16).all(|is_substituted| match is_substituted {
+        false => call_check(invariant).is_ok(),
+        true => matches!(check_thread(invariant), Some((_, Err(_)))),
     });
     if !depends_on_thread {
         return Some(Err(failure));
@@ -139,12 +137,23 @@ fn check_with_thread_locals(
         "an invariant passes with the test's own thread-locals, but not with a host's, such as {name}: {}",
         failure.message
     );
-    let help = "read a host's copy inside relaysim::with_host, or call sim.share_statics";
-    Some(Err(Failure::new(FailureKind::SharedStatic, message).with_help(help).into()))
+    Some(Err(describe_wrong_copy(message).into()))
+}
+
+pub(crate) fn describe_wrong_copy(message: String) -> Failure {
+    Failure::new(FailureKind::SharedStatic, message)
+        .with_help("read a host's copy inside relaysim::with_host, or call sim.share_statics")
+}
+
+/// Lists whether each repetition of a call gets a host's thread-locals. The order is irregular, so that the state of an
+/// invariant or a filter cannot imitate it.
+pub(crate) fn list_repetitions() -> impl Iterator<Item = bool> {
+    const PATTERN: u64 = 0x9d2c_e385_6b1a_4f16;
+    (0..u64::BITS).map(|bit| PATTERN >> bit & 1 == 1)
 }
 
 /// Ignores markers and recorded values until the result is dropped.
-fn start_repetition() -> impl Drop {
+pub(crate) fn start_repetition() -> impl Drop {
     let replace_flag = |value| with_world(|world| std::mem::replace(&mut world.markers.is_repeating_check, value));
     scopeguard::guard(replace_flag(true), move |outer_value| _ = replace_flag(outer_value))
 }
@@ -157,7 +166,7 @@ pub(crate) fn repeat_final_checks() {
     let _repetition = start_repetition();
     for invariant in &mut invariants {
         for thread in (0..isolation.count_thread_slots()).map(ThreadSlot) {
-            if let Some(Err(failure)) = check_with_thread_locals(invariant, isolation, thread, true)
+            if let Some(Err(failure)) = check_with_thread_locals(invariant, isolation, thread, Substitution::FinalCheck)
                 && failure.kind == FailureKind::SharedStatic
             {
                 fail_run(failure.with_location(invariant.location));

@@ -35,6 +35,7 @@ pub(crate) use preemption::abandon_cancelled_poll;
 pub use preemption::offer_preemption;
 pub use relaysim_prefetch::HeapScanner;
 pub(crate) use thread::call_outlined;
+pub use thread::restart_idle_workers;
 pub use thread_limit::spawn_local;
 pub use unwinding::has_fatal_panic;
 

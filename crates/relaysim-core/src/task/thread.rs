@@ -1,7 +1,8 @@
 //! Calls of code under test on a simulated thread.
 
+use crate::executor::Executor;
 use crate::task::unwinding::{catch_unwind, is_panic_tolerated};
-use crate::world::with_world;
+use crate::world::{World, with_world};
 use relaysim_model::{Isolation, ThreadSlot};
 
 /// Calls code under test after a change of the thread.
@@ -19,6 +20,32 @@ pub(crate) fn create_thread<R>(initialize: fn() -> R) -> (Option<ThreadSlot>, R)
     let output = call_outlined(initialize);
     with_world(|world| world.executor.select_thread(outer_thread));
     (thread, output)
+}
+
+/// Runs the destructors of the thread-locals of the idle workers of the current process, and replaces those threads.
+///
+/// It has no effect if the process has a default group, whose tasks use the same workers.
+pub fn restart_idle_workers() {
+    let has_default_group =
+        |executor: &Executor| executor.task_groups.find_default_group(executor.get_current_incarnation()).is_some();
+    let Some(isolation) = with_world(|world| world.hooks.isolation.filter(|_| !has_default_group(&world.executor)))
+    else {
+        return;
+    };
+    let list_idle_workers = || with_world(|world| world.executor.list_idle_workers());
+    let outer_thread = with_world(|world| world.executor.statics.get_thread());
+    // While a destructor waits, a poll can occupy a later worker.
+    for thread in list_idle_workers().into_iter().filter(|thread| list_idle_workers().contains(thread)) {
+        with_world(|world| world.executor.select_thread(thread));
+        isolation.run_thread_destructors();
+        with_world(|World { executor, .. }| {
+            executor.select_thread(outer_thread);
+            isolation.free_thread(thread);
+            // A blocking call that the old thread has started selects its slot again when it returns.
+            assert_eq!(executor.start_thread(isolation), thread, "the latest free slot is reused");
+            executor.select_thread(outer_thread);
+        });
+    }
 }
 
 /// Calls `function` on `thread` or a new one, and then the destructors of its thread-locals.

@@ -25,7 +25,9 @@ use crate::{entropy, state};
 use constructors::Constructors;
 use page::{PageState, Restriction};
 use pager::{Pager, Violation};
-use relaysim_format::{Failure, Isolation, ProcessSlot, Sharing, StaticClass, StaticSymbol, StaticTable, ThreadSlot};
+use relaysim_format::{
+    Failure, Isolation, ProcessSlot, Sharing, StaticClass, StaticSymbol, StaticTable, Substitution, ThreadSlot,
+};
 use std::io::Write;
 use thread_local_guard::ThreadLocalGuard;
 use threads::Threads;
@@ -239,19 +241,22 @@ impl Isolation for ProcessIsolation {
     fn substitute_thread_locals(
         &self,
         thread: ThreadSlot,
-        is_final: bool,
+        substitution: Substitution,
         check: &mut dyn FnMut(),
     ) -> Option<&'static str> {
-        let symbol =
-            with_state(|state| state.thread_local_guard.substitute_variables(&mut state.threads, thread, is_final))??;
+        let symbol = with_state(|state| {
+            state.thread_local_guard.substitute_variables(&mut state.threads, thread, substitution)
+        })??;
         // The final check is repeated for each thread within one step.
         state::report_progress();
         check();
-        with_state(|state| {
-            let symbol = state.thread_local_guard.restore_variables(&mut state.threads);
-            state.pager.violation = symbol.map(|symbol| Violation { restriction: Restriction::UseByInvariant, symbol });
-        });
-        Some(&symbol.name)
+        let modified_symbol = with_state(|state| state.thread_local_guard.restore_variables(&mut state.threads))?;
+        if substitution != Substitution::Filter {
+            report_violation(
+                modified_symbol.map(|symbol| Violation { restriction: Restriction::UseByInvariant, symbol }),
+            );
+        }
+        modified_symbol.is_none().then_some(&symbol.name)
     }
 }
 
@@ -291,6 +296,7 @@ impl State {
         {
             self.pager.violation = Some(Violation { restriction: Restriction::UseByInvariant, symbol });
         }
+        self.thread_local_guard.record_modification(&mut self.threads);
         let (outgoing, incoming) = (self.pager.current, self.threads.switch_thread(thread));
         if incoming != outgoing {
             self.pager.switch_process(incoming);

@@ -5,7 +5,7 @@
 
 use super::threads::Threads;
 use crate::memory::heaps::{HeapKind, get_selected_heap, with_side_heap};
-use relaysim_format::{StaticClass, StaticSymbol, ThreadSlot};
+use relaysim_format::{StaticClass, StaticSymbol, Substitution, ThreadSlot};
 use std::collections::BTreeMap;
 
 /// The bytes of one variable, by thread slot.
@@ -16,8 +16,16 @@ struct Variable {
     has_destructor: bool,
 }
 
+impl Variable {
+    #[inline]
+    fn is_in_workspace(&self) -> bool {
+        self.symbol.class != StaticClass::Dependency
+    }
+}
+
 #[derive(Default)]
 pub(super) struct ThreadLocalGuard {
+    /// Those of the workspace come first.
     variables: Vec<Variable>,
     /// The variables with a destructor that the test has used, each with its first value in each thread of the hosts.
     used_variables: Vec<(&'static StaticSymbol, ThreadValues)>,
@@ -28,8 +36,33 @@ pub(super) struct ThreadLocalGuard {
 impl ThreadLocalGuard {
     pub fn add_variable(&mut self, symbol: &'static StaticSymbol) {
         self.variables.push(Variable { symbol, has_destructor: false });
-        // A message names the first.
-        self.variables.sort_by_key(|variable| variable.symbol.class == StaticClass::Dependency);
+        self.variables.sort_by_key(|variable| !variable.is_in_workspace());
+    }
+
+    /// Records whether the current thread has modified a variable of the workspace, which can get its initial value again.
+    #[inline]
+    pub fn record_modification(&self, threads: &mut Threads) {
+        // Only a replay switches threads inside a log statement.
+        if self.variables.first().is_some_and(Variable::is_in_workspace)
+            && threads.is_in_host(threads.current)
+            && !threads.is_stateful(threads.current)
+            && get_selected_heap() == HeapKind::Run
+            && self.find_modified_variable(threads, threads.current, true).is_some()
+        {
+            threads.mark_stateful();
+        }
+    }
+
+    #[inline(never)]
+    fn find_modified_variable(
+        &self,
+        threads: &Threads,
+        thread: ThreadSlot,
+        is_workspace_only: bool,
+    ) -> Option<&Variable> {
+        let mut variables =
+            self.variables.iter().take_while(|variable| !is_workspace_only || variable.is_in_workspace());
+        variables.find(|variable| threads.is_modified_in_thread(thread, variable.symbol))
     }
 
     /// Records that the current thread has registered a destructor for `address`.
@@ -66,9 +99,9 @@ impl ThreadLocalGuard {
         candidates: impl Iterator<Item = ThreadSlot>,
     ) -> Option<ThreadSlot> {
         let rank_thread = |thread| {
-            let variable =
-                self.variables.iter().find(|variable| threads.is_modified_in_thread(thread, variable.symbol))?;
-            Some((thread, variable.symbol.class == StaticClass::Dependency))
+            let has_workspace_state =
+                threads.is_stateful(thread) || self.find_modified_variable(threads, thread, false)?.is_in_workspace();
+            Some((thread, !has_workspace_state))
         };
         candidates.filter_map(rank_thread).min_by_key(|&(_, rank)| rank).map(|(thread, _)| thread)
     }
@@ -79,23 +112,26 @@ impl ThreadLocalGuard {
     }
 
     /// Copies the variables that a host has modified in `thread` to the current thread. Returns the first.
-    ///
-    /// A check can modify the memory that a variable with a destructor owns, so it gets one only if it `is_final`.
     pub fn substitute_variables(
         &mut self,
         threads: &mut Threads,
         thread: ThreadSlot,
-        is_final: bool,
+        substitution: Substitution,
     ) -> Option<&'static StaticSymbol> {
         if !threads.is_in_host(thread) {
             return None;
         }
-        for &Variable { symbol, has_destructor } in &self.variables {
-            if (is_final || !has_destructor) && threads.is_modified_in_thread(thread, symbol) {
+        for variable @ &Variable { symbol, has_destructor } in &self.variables {
+            let is_selected = match substitution {
+                Substitution::Check => !has_destructor,
+                Substitution::FinalCheck => true,
+                Substitution::Filter => !has_destructor && variable.is_in_workspace(),
+            };
+            if is_selected && threads.is_modified_in_thread(thread, symbol) {
                 with_side_heap(|| {
                     let values: [Box<[u8]>; 2] =
                         [threads.current, thread].map(|thread| threads.read_thread_variable(thread, symbol).into());
-                    // SAFETY: the value is one of this variable. The run ends if the duplicate is modified.
+                    // SAFETY: the value is one of this variable. No host runs after a duplicate is modified.
                     unsafe { threads.write_variable(symbol, &values[1]) };
                     self.substitutions.push((symbol, values));
                 });

@@ -36,6 +36,8 @@ struct Thread {
     block_address: usize,
     process: ProcessSlot,
     float_mode: FloatMode,
+    /// A guarded variable of the workspace has differed from its initial value at a switch.
+    is_stateful: bool,
 }
 
 /// Its vectors and blocks are on the run heap, because code under test sees the address of a thread-local.
@@ -128,6 +130,7 @@ impl Threads {
             block_address: self.real_block_address,
             process: ProcessSlot::TEST,
             float_mode: FloatMode::DEFAULT,
+            is_stateful: false,
         };
         self.threads.get(thread.0 as usize).copied().unwrap_or_else(real_thread)
     }
@@ -157,6 +160,16 @@ impl Threads {
     /// Whether `thread` is in use, and not the test's.
     pub fn is_in_host(&self, thread: ThreadSlot) -> bool {
         self.get_thread(thread).process != ProcessSlot::TEST
+    }
+
+    #[inline]
+    pub fn is_stateful(&self, thread: ThreadSlot) -> bool {
+        self.get_thread(thread).is_stateful
+    }
+
+    /// The current thread must be in a host.
+    pub fn mark_stateful(&mut self) {
+        self.threads[self.current.0 as usize].is_stateful = true;
     }
 
     /// Sets the current thread's `symbol`.
@@ -209,11 +222,11 @@ impl Threads {
             let layout = Layout::from_size_align(self.template.len(), self.alignment).expect("glibc's layout is valid");
             // SAFETY: the size is not zero. The guard's allocator never returns null.
             let block_address = unsafe { alloc(layout) }.expose_provenance();
-            self.threads.push(Thread { block_address, process, float_mode });
+            self.threads.push(Thread { block_address, process, float_mode, is_stateful: false });
             ThreadSlot(self.threads.len() as u32 - 1)
         });
         let block_address = self.get_thread(slot).block_address;
-        self.threads[slot.0 as usize] = Thread { block_address, process, float_mode };
+        self.threads[slot.0 as usize] = Thread { block_address, process, float_mode, is_stateful: false };
         let distance = block_address.wrapping_sub(self.get_thread(ThreadSlot::TEST).block_address);
         // SAFETY: the block is unused, and has the size and alignment of the template's.
         unsafe {
@@ -252,7 +265,7 @@ impl Threads {
             outgoing.float_mode = outgoing_mode;
         }
         self.current = incoming;
-        let Thread { block_address, process, float_mode } = self.get_thread(incoming);
+        let Thread { block_address, process, float_mode, .. } = self.get_thread(incoming);
         if float_mode != outgoing_mode {
             float_mode.make_current();
         }

@@ -73,6 +73,9 @@ pub(super) fn shut_down_runtime(group: TaskGroup, timeout: Duration) {
     );
     if core_task::can_block() {
         wait_for_threads(group, &state, timeout);
+        if state.identity.is_multi_thread && state.workers.are_borrowed() && state.tasks.count_members() == 0 {
+            core_task::restart_idle_workers();
+        }
     }
 }
 

@@ -50,6 +50,11 @@ impl Workers {
         self.handles.borrow_mut().push(core_task::spawn_parallel(worker));
     }
 
+    /// Whether the tasks of the runtime use the threads of their process.
+    pub(super) fn are_borrowed(&self) -> bool {
+        self.group.get().is_none()
+    }
+
     pub(super) async fn join_all(&self) {
         for handle in self.handles.take() {
             _ = handle.await;

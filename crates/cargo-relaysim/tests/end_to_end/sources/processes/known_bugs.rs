@@ -101,19 +101,6 @@ fn thread_of_a_runtime_has_its_name(sim: &mut Sim) {
 }
 
 #[relaysim::test]
-fn dropped_runtime_drops_the_thread_locals_of_its_workers(sim: &mut Sim) {
-    thread_local!(static VALUE: std::cell::Cell<std::sync::Arc<()>> = Default::default());
-    sim.isolate_statics("sim::known_bugs::dropped_*");
-    add_awaited_server(sim, || {
-        let (runtime, value) = (tokio::runtime::Runtime::new().unwrap(), std::sync::Arc::new(()));
-        let reference = std::sync::Arc::downgrade(&value);
-        runtime.block_on(runtime.spawn(async { VALUE.set(value) })).unwrap();
-        drop(runtime);
-        assert!(reference.upgrade().is_none(), "the value is alive");
-    });
-}
-
-#[relaysim::test]
 fn killed_receiver_takes_no_message(sim: &mut Sim) {
     let (sender, receiver) = std::sync::mpsc::channel::<std::sync::mpsc::Sender<()>>();
     sim.add_process("server", move || receiver.recv().map(|reply| _ = reply.send(())));

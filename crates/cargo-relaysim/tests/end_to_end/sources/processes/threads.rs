@@ -171,3 +171,82 @@ fn only_the_main_thread_has_the_name_main(sim: &mut Sim) {
     let is_main = || std::thread::current().name() == Some("main");
     add_awaited_server(sim, move || assert!(is_main() && !std::thread::spawn(is_main).join().unwrap()));
 }
+
+#[relaysim::test]
+fn with_host_keeps_a_thread_whose_thread_local_has_its_initial_value_again(sim: &mut Sim) {
+    sim.isolate_statics("sim::threads::*");
+    sim.add_host("server", || async {
+        thread::spawn(|| (THREAD_VALUE.set(7), thread::sleep(60 * SECOND)));
+        for value in [1, 0] {
+            THREAD_VALUE.set(value);
+            sleep(SECOND).await;
+        }
+        std::future::pending::<Result<(), ()>>().await
+    });
+    add_checking_client(sim, || assert_eq!(with_host("server", || THREAD_VALUE.get()), 0));
+}
+
+#[relaysim::test]
+fn dropped_runtime_drops_the_thread_locals_of_its_workers(sim: &mut Sim) {
+    thread_local!(static FLUSH_GUARD: Cell<Option<Box<dyn Send>>> = const { Cell::new(None) });
+    thread_local!(static SHARED_COUNT: Cell<u32> = const { Cell::new(0) });
+    sim.isolate_statics("sim::threads::*");
+    sim.share_statics("*::SHARED_COUNT");
+    let is_dropped_by_main = sim.seed() % 2 == 0;
+    add_awaited_server(sim, move || {
+        let (runtime, token) = (Runtime::new().unwrap(), Arc::new(()));
+        let store_token = |token: Arc<()>| {
+            THREAD_VALUE.set(7);
+            SHARED_COUNT.set(SHARED_COUNT.get() + 1);
+            FLUSH_GUARD.set(Some(Box::new((DropGuard(|| thread::sleep(SECOND)), token))));
+        };
+        THREAD_VALUE.set(1);
+        let (worker_token, other_thread) = (token.clone(), thread::spawn(|| thread::sleep(10 * SECOND)));
+        runtime.block_on(runtime.spawn(async move { store_token(worker_token) })).unwrap();
+        if is_dropped_by_main { drop(runtime) } else { thread::spawn(|| drop(runtime)).join().unwrap() }
+        assert_eq!((Arc::strong_count(&token), THREAD_VALUE.get(), SHARED_COUNT.get()), (1, 1, 1));
+        other_thread.join().unwrap();
+        let runtime = Runtime::new().unwrap();
+        assert_eq!(runtime.block_on(runtime.spawn(async { THREAD_VALUE.get() })).unwrap(), 0);
+    });
+}
+
+#[relaysim::test]
+fn dropped_runtime_keeps_the_thread_locals_of_the_tasks_of_its_host(sim: &mut Sim) {
+    sim.isolate_statics("sim::threads::*");
+    sim.add_client("client", async {
+        sleep(SECOND).await;
+        THREAD_VALUE.set(7);
+        tokio::task::spawn_blocking(|| drop(Runtime::new())).await.map(|()| assert_eq!(THREAD_VALUE.get(), 7))
+    });
+}
+
+#[relaysim::test]
+fn process_is_refused_the_calls_that_tokio_forbids(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        let is_refused = |call: fn()| std::panic::catch_unwind(call).is_err();
+        let check_calls = move || async move {
+            assert!(is_refused(|| drop(spawn_local(async {}))));
+            assert!(is_refused(|| drop(tokio::sync::Mutex::new(()).blocking_lock())));
+            assert!(is_refused(|| _ = tokio::sync::oneshot::channel::<()>().1.blocking_recv()));
+            assert!(is_refused(|| Handle::current().block_on(async {})));
+        };
+        assert!(is_refused(|| drop(spawn_local(async {}))));
+        for mut builder in [Builder::new_multi_thread(), Builder::new_current_thread()] {
+            let runtime = builder.build().unwrap();
+            runtime.block_on(check_calls());
+            runtime.block_on(runtime.spawn(check_calls())).unwrap();
+        }
+    });
+}
+
+#[relaysim::test]
+fn current_thread_runtime_has_both_orders_after_a_yield_and_fails_by_seed(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        Builder::new_current_thread().build().unwrap().block_on(async {
+            let task = tokio::spawn(async {});
+            tokio::task::yield_now().await;
+            assert!(task.is_finished(), "planted bug");
+        })
+    });
+}

@@ -84,14 +84,44 @@ fn invariant_fails_once(sim: &mut Sim) {
     sim.add_invariant("history", move || results.next().unwrap_or(Ok(())));
 }
 
-#[relaysim::test]
-fn filter_reads_a_static(sim: &mut Sim) {
+/// Adds servers, and a packet for `filter`.
+fn add_filter(sim: &mut Sim, mut filter: impl FnMut() -> FilterAction + 'static) {
     add_servers(sim, handle_request);
-    sim.add_packet_filter("sender", "stable", |_| (assert_eq!(NEXT_ID.load(Relaxed), 1), FilterAction::Pass).1);
+    sim.add_packet_filter("sender", "stable", move |_| filter());
     add_client(sim, "sender", async {
         sleep(4 * DELAY).await;
         tokio::net::UdpSocket::bind("0.0.0.0:0").await.unwrap().send_to(b"frame", "stable:7000").await.unwrap();
     });
+}
+
+#[relaysim::test]
+fn filter_reads_a_static(sim: &mut Sim) {
+    add_filter(sim, || (assert_eq!(NEXT_ID.load(Relaxed), 1), FilterAction::Pass).1);
+}
+
+#[relaysim::test]
+fn filter_asserts_on_a_thread_local(sim: &mut Sim) {
+    add_filter(sim, || (assert_eq!(REQUEST_COUNT.get(), 1), FilterAction::Pass).1);
+}
+
+#[relaysim::test]
+fn filter_drops_packets_by_a_thread_local(sim: &mut Sim) {
+    add_filter(sim, || if REQUEST_COUNT.get() > 1 { FilterAction::Drop } else { FilterAction::Pass });
+}
+
+#[relaysim::test]
+fn filter_counts_packets_in_a_thread_local(sim: &mut Sim) {
+    let count_packet = || REQUEST_COUNT.replace(REQUEST_COUNT.get() + 1);
+    add_filter(sim, move || FilterAction::Delay(DELAY * (count_packet() / 1000 + u32::from(count_packet() > 20))));
+}
+
+#[relaysim::test]
+fn filters_with_state_are_independent_of_thread_locals(sim: &mut Sim) {
+    let (mut rng, mut actions) = (sim.create_rng("loss"), [FilterAction::Pass, FilterAction::Drop].into_iter().cycle());
+    let mut only_action = Some(FilterAction::Pass);
+    sim.add_packet_filter("sender", "*", move |_| only_action.take().expect("one packet is sent"));
+    sim.add_packet_filter("sender", "*", move |_| actions.next().unwrap());
+    add_filter(sim, move || if rng.draw_below(2) == 0 { FilterAction::Drop } else { FilterAction::Pass });
 }
 
 #[relaysim::test]
@@ -142,6 +172,53 @@ fn client_reads_a_lazy_static(sim: &mut Sim) {
 }
 
 #[relaysim::test]
+fn client_reads_a_thread_local(sim: &mut Sim) {
+    add_servers(sim, handle_request);
+    add_checker(sim, || assert_eq!(REQUEST_COUNT.get(), 1));
+}
+
+#[relaysim::test]
+fn host_reads_a_reference_from_a_channel(sim: &mut Sim) {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    add_hosts(sim, move |_| std::future::ready((handle_request(1), _ = sender.send(&NEXT_ID)).1));
+    let receiver = Rc::new(receiver);
+    sim.add_host("monitor", move || {
+        let receiver = receiver.clone();
+        async move { (sleep(DELAY).await, receiver.recv().map(|next_id| assert_eq!(next_id.load(Relaxed), 1))).1 }
+    });
+}
+
+#[relaysim::test]
+fn client_restores_another_field_than_hosts_modify(sim: &mut Sim) {
+    add_servers(sim, |_| _ = HISTOGRAM[black_box(0)].fetch_add(1, Relaxed));
+    if sim.get_parameter("shows_bug").unwrap_or(false) {
+        add_checker(sim, || _ = [1, u64::MAX].map(|change| black_box(&HISTOGRAM[1]).fetch_add(change, Relaxed)));
+    }
+}
+
+#[relaysim::test]
+fn client_reads_a_lazy_configuration_that_hosts_reload(sim: &mut Sim) {
+    add_servers(sim, |number| *CONFIGURED_PORT.write().unwrap() += number);
+    add_checker(sim, || assert_eq!(*CONFIGURED_PORT.read().unwrap(), 7000));
+}
+
+#[relaysim::test]
+fn client_reads_under_nine_mutexes(sim: &mut Sim) {
+    add_servers(sim, |_| *SHARDS[1].lock().unwrap() += 1);
+    add_checker(sim, || SHARDS.iter().for_each(|count| assert_eq!(*count.lock().unwrap(), 0)));
+}
+
+#[relaysim::test]
+fn invariant_reads_an_element_that_hosts_restore(sim: &mut Sim) {
+    add_hosts(sim, |_| async {
+        BUFFER.set(vec![10]);
+        sleep(DELAY / 2).await;
+        BUFFER.with_borrow_mut(|buffer| buffer[0] = 0);
+    });
+    add_limit(sim, || BUFFER.with_borrow(|buffer| buffer.iter().sum::<u8>().into()));
+}
+
+#[relaysim::test]
 fn invariant_resets_its_count_of_stalls(sim: &mut Sim) {
     add_servers(sim, handle_request);
     let (mut previous_count, mut stall_count) = (0, 0);
@@ -182,7 +259,7 @@ fn destructor_of_a_killed_process_releases_a_lease(sim: &mut Sim) {
         let lease = Lease(host_release_count.clone());
         async { drop((lease, std::future::pending::<()>().await)) }
     });
-    let checks_count = sim.get_parameter("checks_count").unwrap_or(false);
+    let checks_count = sim.get_parameter("shows_bug").unwrap_or(false);
     add_checker(sim, move || assert!(!checks_count || release_count.get() == 0));
 }
 

@@ -7,10 +7,12 @@ use std::sync::{LazyLock, Mutex, OnceLock, RwLock};
 
 pub static NEXT_ID: AtomicU32 = AtomicU32::new(1);
 pub static SESSIONS: LazyLock<Mutex<HashMap<u32, String>>> = LazyLock::new(Mutex::default);
+pub static CONFIGURED_PORT: LazyLock<RwLock<u32>> = LazyLock::new(|| RwLock::new(7000));
 pub static NAME: OnceLock<Box<u64>> = OnceLock::new();
 pub static LOCK: Mutex<()> = Mutex::new(());
 pub static LOCKED_COUNT: Mutex<u32> = Mutex::new(0);
 pub static LOCKED_COUNTS: [Mutex<u32>; 2] = [const { Mutex::new(0) }; 2];
+pub static SHARDS: [Mutex<u32>; 9] = [const { Mutex::new(0) }; 9];
 pub static ASYNC_COUNT: tokio::sync::Mutex<u32> = tokio::sync::Mutex::const_new(0);
 pub static ERROR_CODES: RwLock<Vec<u32>> = RwLock::new(Vec::new());
 pub static HISTOGRAM: [AtomicU64; 8192] = [const { AtomicU64::new(0) }; 8192];

@@ -1,0 +1,16 @@
+# A dropped runtime kept the thread-locals of its workers
+
+**Found by** an independent test of the facades.
+
+**Symptom.** After `drop(runtime)`, a value in a worker's thread-local was still alive. A buffer that its destructor flushes was never flushed.
+
+**Cause.** The first multi-thread runtime of a process has no threads of its own. Its tasks use the workers of the process, which never end.
+
+**Fix.** In `add_process` and `add_program` only that runtime uses those workers. Its shutdown runs their destructors, and gives them
+initial values. They keep their slots, because a blocking call returns to the worker that started it. Threads of its own would have cost
+every `#[tokio::main]` a switch per poll.
+
+**Limit.** Inside `add_host` the workers also serve the host's own tasks, so they stay. They also stay after `shutdown_background`.
+
+**Tests.** `dropped_runtime_drops_the_thread_locals_of_its_workers` failed before.
+`dropped_runtime_keeps_the_thread_locals_of_the_tasks_of_its_host` checks the limit.
