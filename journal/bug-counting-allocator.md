@@ -20,3 +20,5 @@ The table counts towards the memory limit.
 tells the two apart by the source text.
 
 **Tests.** `sources/statics/allocator.rs` finds a leak, and has equal counts after each of 18 sessions without one.
+A later check ran five programs in one test, with and without `--release`: `cap`, `stats_alloc`, two allocators of their own and none. Each count was
+constant over 55 sessions, before and after a restart, and rose by exactly the planted leak.

@@ -9,8 +9,13 @@ is a `deadlock`, where a lock of std gives `unsupported`.
 **Cause.** A kill abandons synchronous frames, as `SIGKILL` does, so the waiter's entry and the lock's guard remain. Real processes
 cannot share such a value.
 
-**No fix was built.** Unwinding the frames would remove both, but a channel waits inside an `extern "C"` call whose callers have no
-landing pads. Passing the wake to a live waiter has no effect, because the sender has already selected the dead one. Resuming the dead
-thread would let it take the message.
+**Two fixes were built, and failed.**
+
+| Attempt | Result |
+| --- | --- |
+| A kill unwinds the waiting frames | The lock stayed held and the message was lost, as before: these waits are inside `extern "C"` functions, through which nothing unwinds. `preempted_poll_cannot_sync_after_a_power_loss` became a `deadlock` in 1 of 2 seeds |
+| A wake that finds no live waiter wakes all of them | The message was still lost. The sender has already selected the dead waiter, so the live one parks again |
+
+Resuming the dead thread would let it take the message.
 
 **Tests.** `killed_receiver_takes_no_message` and `killed_thread_releases_a_lock_of_tokio` are expected to fail.
