@@ -12,3 +12,7 @@ an entry per version series, and would compile the crates of build scripts again
 A release whose source lacks a pattern is compiled unchanged, and then has the old fault.
 
 `end_to_end/native_code.rs` compares the hash of `hashers_are_sent` between a static and a dynamic build, and has `fastrand_1_differs_between_processes`.
+
+**Remaining.** Code that sends an address, or orders values by their addresses, can still give another hash in another kind of build. No fix
+exists: two builds have other code and other stack frames, so their addresses differ. The manual's promise now names that condition. A bundle
+stores its build, so `replay` is not affected.

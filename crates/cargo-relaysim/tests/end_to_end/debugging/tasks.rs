@@ -33,6 +33,14 @@ fn tasks_name_what_they_wait_for() {
 }
 
 #[test]
+#[should_panic(expected = "KNOWN BUG dropped-wait:")]
+fn task_does_not_wait_for_the_socket_of_a_dropped_future() {
+    let output = run_subcommand("tasks", &RECORDING.waiting_bundle, &["--host=dropped"]);
+    let text = output.assert_exit_code(0).assert_contains("a timer at 21.").stdout;
+    assert!(!text.contains("UDP port 7002"), "KNOWN BUG dropped-wait: {text}");
+}
+
+#[test]
 fn timeout_shows_waits_and_the_command_for_all_tasks() {
     let bundle = relaysim_runner::read_bundle(RECORDING.waiting_bundle.as_ref()).unwrap();
     let text = relaysim_runner::render_failure(&bundle.spec, &bundle.summary, Some("stall.bundle"));

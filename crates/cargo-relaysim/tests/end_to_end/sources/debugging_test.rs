@@ -211,6 +211,12 @@ fn waiting_tasks(sim: &mut Sim) {
         })
         .await?
     });
+    sim.add_host("dropped", move || async move {
+        let socket = UdpSocket::bind("0.0.0.0:7002").await?;
+        timeout(seconds(1), socket.recv(&mut [0])).await.unwrap_err();
+        sleep(seconds(20)).await;
+        io::Result::Ok(())
+    });
     sim.add_client("read", async move {
         sleep(seconds(5)).await;
         timeout(seconds(60), TcpStream::connect("accept:7100").await?.read_u8()).await?.map(drop)
