@@ -8,6 +8,10 @@
 and then the bundle's faults. Equal faults alone would not do, because the bundle of `run --schedule incident.toml` has them too.
 The build is now archived before the bundle is written, so a full disk leaves no bundle without its build.
 
+**A regression.** An independent test of the tutorial found a 46 MB copy of the build beside each result. In the new order, the search for an
+existing build resolved the path of a bundle that did not exist yet. It now starts at the nearest ancestor that does
+(`a_bundle_finds_its_build_after_the_output_directory_moves`).
+
 **Cost.** After the schedule was edited by hand, the old bundle must be deleted first.
 
 **Test.** `debugging::shrink::only_the_result_of_an_earlier_shrink_is_replaced`.

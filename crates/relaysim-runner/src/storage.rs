@@ -80,10 +80,13 @@ pub fn archive_build(executable: &Path, output_directory: &Path) -> Result<(Buil
 }
 
 /// Returns the path of the build in the nearest ancestor of `bundle_path` that has it. See also [`verify_build`].
+///
+/// `bundle_path` need not exist yet.
 pub fn find_build(bundle_path: &Path, build_id: BuildId) -> Result<PathBuf, StorageError> {
-    let resolved_path =
-        bundle_path.canonicalize().map_err(|error| StorageError::Read { path: bundle_path.into(), error })?;
-    let directories = resolved_path.ancestors().skip(1).flat_map(|path| [path.into(), path.join(".relaysim")]);
+    let absolute_path =
+        std::path::absolute(bundle_path).map_err(|error| StorageError::Read { path: bundle_path.into(), error })?;
+    let resolved_path = absolute_path.ancestors().find_map(|path| path.canonicalize().ok()).unwrap_or_default();
+    let directories = resolved_path.ancestors().flat_map(|path| [path.into(), path.join(".relaysim")]);
     let mut candidates = directories.map(|directory| get_build_path(&directory, build_id));
     candidates
         .find(|path| path.is_file())

@@ -17,6 +17,9 @@ fn a_bundle_finds_its_build_after_the_output_directory_moves() {
     let bundle_path = moved.join("failures/1.bundle");
     let build_id = read_bundle(&bundle_path).unwrap().build_id;
     let build_path = find_build(&bundle_path, build_id).unwrap();
+    for new_bundle_path in ["small.bundle", "new/directory/small.bundle"] {
+        assert_eq!(find_build(&moved.join(new_bundle_path), build_id).unwrap(), build_path);
+    }
     fs::set_permissions(&build_path, fs::Permissions::from_mode(0o644)).unwrap();
     verify_build(&build_path, build_id).unwrap();
     assert_eq!(fs::metadata(&build_path).unwrap().permissions().mode() & 0o777, 0o744);
