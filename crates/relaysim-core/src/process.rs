@@ -171,6 +171,11 @@ pub fn is_main_thread() -> bool {
         == Some(true)
 }
 
+/// Returns the index of the caller's thread-locals. It is reused after the thread has ended.
+pub fn get_thread_index() -> u32 {
+    with_idle_world(|world| world.executor.statics.get_thread().0).unwrap_or(0)
+}
+
 /// Returns the number of threads of the current process. The workers of a runtime count as one.
 pub fn count_threads() -> usize {
     with_idle_world(|world| Some(world.find_signal_masks()?.0.count_threads())).flatten().unwrap_or(0)

@@ -39,8 +39,8 @@ pub trait Observer: Sync {
     fn select_site(&self, site: &Site<'_>) -> bool;
     /// Prints `line`, which ends with a newline. It is called in the print scope.
     fn print_line(&self, line: &str);
-    /// Returns a number that identifies the running process.
-    fn get_process_key(&self) -> u64;
+    /// Returns a number that identifies the running thread of the running process.
+    fn get_thread_key(&self) -> u128;
 }
 
 /// Sets the observer, which can select statements up to `printed_verbosity`. Only the first call sets the observer.

@@ -11,8 +11,8 @@ use tracing_core::field::ValueSet;
 /// Bounds the text of a chain of spans, such as that of a task which spawns its successor.
 const MAX_ANCESTOR_BYTES: usize = 1024;
 
-/// Each entered span with the key of its process, innermost last. Never locked while code under test runs.
-static ENTERED_SPANS: Mutex<Vec<(u64, Arc<SpanText>)>> = Mutex::new(Vec::new());
+/// Each entered span with the key of its thread, innermost last. Never locked while code under test runs.
+static ENTERED_SPANS: Mutex<Vec<(u128, Arc<SpanText>)>> = Mutex::new(Vec::new());
 /// Only the spans of this generation are printed.
 static GENERATION: AtomicU32 = AtomicU32::new(0);
 
@@ -57,14 +57,14 @@ impl PrintedSpan {
         span
     }
 
-    /// Returns the innermost span that the running process has entered.
+    /// Returns the innermost span that the running thread has entered.
     #[inline]
     pub fn get_current() -> Self {
         if !is_printed(1) {
             return Self::NONE;
         }
-        let process_key = get_observer().get_process_key();
-        Self(lock_mutex(&ENTERED_SPANS).iter().rfind(|(key, _)| *key == process_key).map(|(_, text)| text.clone()))
+        let thread_key = get_observer().get_thread_key();
+        Self(lock_mutex(&ENTERED_SPANS).iter().rfind(|(key, _)| *key == thread_key).map(|(_, text)| text.clone()))
     }
 
     #[inline(always)]
@@ -142,13 +142,16 @@ impl PrintedSpan {
 #[cold]
 fn push_entered_span(text: &Arc<SpanText>) {
     let _print_scope = PrintScope::new();
-    lock_mutex(&ENTERED_SPANS).push((get_observer().get_process_key(), text.clone()));
+    lock_mutex(&ENTERED_SPANS).push((get_observer().get_thread_key(), text.clone()));
 }
 
 #[cold]
 fn remove_entered_span(text: &Arc<SpanText>) {
+    let thread_key = get_observer().get_thread_key();
     let mut spans = lock_mutex(&ENTERED_SPANS);
-    if let Some(index) = spans.iter().rposition(|(_, entered)| Arc::ptr_eq(entered, text)) {
+    let entries = spans.iter().enumerate().filter(|(_, (_, entered))| Arc::ptr_eq(entered, text));
+    // A task that holds the span's guard across an `await` can exit on another thread.
+    if let Some((index, _)) = entries.max_by_key(|(_, (key, _))| *key == thread_key) {
         spans.remove(index);
     }
 }

@@ -176,6 +176,15 @@ fn a_statement_in_a_printed_argument_does_not_reach_the_host() {
 }
 
 #[test]
+fn a_line_has_only_the_spans_of_its_thread() {
+    let execution = execute_with_logs("spans_of_waiting_threads", "info");
+    let mut expected = Vec::from_iter((1..=3).map(|i| format!(" INFO session{{index={i}}}: thread: in session {i}")));
+    expected.push(" INFO task: in no span".into());
+    expected.extend((1..=3).map(|index| format!(" INFO thread: after session {index}")));
+    assert_eq!(list_lines(&execution, "client"), expected);
+}
+
+#[test]
 #[should_panic(expected = "KNOWN BUG single-use-arguments:")]
 fn printing_does_not_format_the_arguments_of_a_field_a_second_time() {
     let mut request = create_request("scenarios::logging::single_use_arguments");

@@ -67,7 +67,7 @@ impl ObserverState {
     /// Gives this use of `site` an entropy stream that does not depend on which other statements are printed.
     fn seed_arguments(&mut self, site: &Site<'_>) {
         let hasher = BuildHasherDefault::<DefaultHasher>::new();
-        let site_hash = hasher.hash_one((site.file, site.line, site.verbosity, LogObserver.get_process_key()));
+        let site_hash = hasher.hash_one((site.file, site.line, site.verbosity, get_process_key()));
         let event_count = process::get_context().map_or(0, |context| context.event_count);
         let uses = self.site_uses.entry(site_hash).or_default();
         *uses = (event_count, if uses.0 == event_count { uses.1 + 1 } else { 0 });
@@ -126,7 +126,11 @@ impl Observer for LogObserver {
         log::write_event(line);
     }
 
-    fn get_process_key(&self) -> u64 {
-        process::get_context().map_or(0, |context| u64::from(context.host.0) << 32 | u64::from(context.incarnation))
+    fn get_thread_key(&self) -> u128 {
+        u128::from(get_process_key()) << 32 | u128::from(process::get_thread_index())
     }
+}
+
+fn get_process_key() -> u64 {
+    process::get_context().map_or(0, |context| u64::from(context.host.0) << 32 | u64::from(context.incarnation))
 }
