@@ -144,3 +144,22 @@ fn interrupted_campaign_is_not_active_and_its_unconfirmed_cause_is_not_absent() 
     let page = relaysim_report::render_report_page(&[report], &Default::default(), |_| None);
     assert_eq!((text.contains("did not recur"), page.contains("· interrupted")), (false, true));
 }
+
+#[test]
+fn mismatches_of_a_first_release_baseline_are_one_cause() {
+    let groups = ["a", "b"].map(|worker| {
+        let message = format!("two executions of the seed differ: the first passed on worker {worker}");
+        serde_json::json!({
+            "id": worker, "kind": "nondeterminism", "location": null, "message_pattern": message, "seed_count": 5,
+            "quickest_seeds": [{"message": message}],
+        })
+    });
+    let baseline = serde_json::json!({"campaigns": [{
+        "test": "test", "build_id": BuildId::compute(b"a"), "passed_count": 90, "failed_count": 10, "failure_groups": groups,
+    }]});
+    let baseline: Baseline = serde_json::from_str(&baseline.to_string()).unwrap();
+    let mut report = create_report("b", 100, &[Failure::new(FailureKind::Nondeterminism, "")]);
+    report.apply_history(baseline.find_history(&report).unwrap());
+    assert_eq!((report.failure_groups[0].trend.status, report.absent_causes.len()), (Ongoing, 0));
+    assert!(report.to_string().contains("10%, 1%"), "{report}");
+}

@@ -4,6 +4,7 @@ use super::{CampaignContext, CampaignRecord, CauseTrend, TestHistory, TrackedCau
 use crate::{CampaignReport, CauseKey};
 use relaysim_format::{BuildId, Distribution};
 use serde::{Deserialize, Serialize};
+use std::collections::HashMap;
 
 /// An earlier JSON report.
 #[derive(Clone, Debug, Deserialize)]
@@ -95,17 +96,28 @@ impl BaselineCampaign {
         report.context.to_reference(report.build_id).contains_campaign(&self.context.to_reference(self.build_id))
     }
 
-    fn to_record(&self) -> CampaignRecord {
-        let causes = self.failure_groups.iter().map(|Group { cause, seed_count, quickest_seeds, .. }| {
+    /// Returns one group for each cause. A report of eed4887 has one for each message of a mismatch.
+    fn merge_groups(&self) -> Vec<Group> {
+        let (mut groups, mut indices) = (Vec::new(), HashMap::new());
+        for group in &self.failure_groups {
             // The pattern in a report without a history lacks the root error.
+            let Group { cause, quickest_seeds, .. } = group;
             let cause = quickest_seeds.first().map_or(cause.clone(), |seed| cause.clone().with_message(&seed.message));
-            (cause, *seed_count)
-        });
+            let index = *indices.entry(cause.clone()).or_insert_with(|| {
+                groups.push(Group { cause, seed_count: 0, ..group.clone() });
+                groups.len() - 1
+            });
+            groups[index].seed_count = groups[index].seed_count.saturating_add(group.seed_count);
+        }
+        groups
+    }
+
+    fn to_record(&self) -> CampaignRecord {
         CampaignRecord {
             campaign: self.context.to_reference(self.build_id),
             passed_count: self.passed_count,
             verdict_count: self.passed_count.saturating_add(self.failed_count),
-            causes: causes.collect(),
+            causes: self.merge_groups().into_iter().map(|group| (group.cause, group.seed_count)).collect(),
             values: self.values.iter().map(|value| (value.name.clone(), value.distribution.clone())).collect(),
         }
     }
@@ -115,8 +127,8 @@ impl BaselineCampaign {
         let mut history = TestHistory::default();
         history.add_campaign(self.to_record());
         if let Some(absent_causes) = &self.absent_causes {
-            for (cause, group) in history.causes.iter_mut().zip(&self.failure_groups) {
-                cause.trend = group.trend.clone();
+            for (cause, group) in history.causes.iter_mut().zip(self.merge_groups()) {
+                cause.trend = group.trend;
             }
             history.causes.extend_from_slice(absent_causes);
         }
