@@ -12,3 +12,13 @@ alternately, three times each. Every seed passed, with equal delivery counts.
 The difference per run is within the old version's range, so these rounds neither show nor exclude it. The command took longer in each
 pair, also in the one with faster runs; the cause was not investigated. Nothing was tuned. The costs of bandwidth queues and NAT
 are in the entries of their bugs.
+
+A second comparison, at b033153, used seeds 8100000 to 8100007 on the same kind of machine, with four alternating rounds. Every seed passed.
+
+| Seconds | 361c2d8 | b033153 | Ratio of the medians |
+| --- | --- | --- | --- |
+| Mean of a run | 48.8, 49.2, 44.8, 44.9 | 46.7, 51.2, 47.4, 50.3 | 1.04 |
+| Longest run | 51.1, 53.3, 48.0, 47.6 | 49.5, 53.3, 49.7, 53.5 | 1.04 |
+| The whole command | 53.2, 55.3, 50.0, 49.7 | 51.4, 55.7, 51.9, 55.4 | 1.04 |
+
+That is within the old version's range too. Installing the CLI, building with `--pgo` and running one seed took 335 s and 421 s, once each.
