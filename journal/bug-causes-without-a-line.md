@@ -45,6 +45,11 @@ of client is another cause than a stall of either, so `shrink` keeps the faults 
 **Cost.** These IDs change once, so `--known-failures` files need the new ones. They also change when the test is renamed, and that of a hang when its function is renamed or moved,
 or its block gets another ordinal.
 
+**Upgrades.** An independent test of upgrades found that a campaign which spans one listed a hang as two causes, because the new runner gave the old
+build's hangs a digest. Without a source table, as at eed4887, that digest never equalled a rebuilt test's either. No failure of an older build has a
+digest now; that replaces the rule for its stalls. The same test found one `nondeterminism` both `ongoing` and `resolved` with a baseline of
+eed4887, which has a group per message. Groups with equal keys are now merged (`mismatches_of_a_first_release_baseline_are_one_cause`).
+
 **Tests.** `causes::stalls_of_other_clients_or_tests_have_other_causes`, `causes::cause_of_a_hang_is_its_task_and_not_the_interrupted_line`,
-`causes::hangs_of_different_tasks_from_one_spawn_site_have_different_causes`, `stall_has_a_digest_only_if_its_build_lists_the_clients`,
+`causes::hangs_of_different_tasks_from_one_spawn_site_have_different_causes`, `hang_of_an_older_build_has_no_task_digest`,
 `unreadable_build_gives_an_error_instead_of_another_cause` and `hang_continues_the_causes_that_an_earlier_release_stored_for_its_lines`.

@@ -17,8 +17,13 @@ That does not work in two cases, which replay afterwards. The schedule of a hang
 completed the poll would be a run that the seed never has. And concurrent executions start before any schedule exists.
 
 A replay that differs is `nondeterminism`. One that hangs used to leave the first failure as the verdict. It is now a failed attempt, and
-after five the failure is reported as unconfirmed. `cargo test` shares the code. For bundles that are already stored, `replay` falls
+after five the failure is reported as unconfirmed. `cargo test` shares the code. Bundles that are already stored fall
 back to the original input.
+
+At first only `replay` did, after it had printed the output of the wrong run. An independent test of upgrades found that `trace`, `explain` and
+`tasks` then exited with 3, for 4 of 100 failures with a profile's trigger. A trace that is streamed cannot be taken back, so the input is now
+selected before the command starts. That costs one more execution, and only for older builds, whose summary lacks `harness_version`. A bundle of
+a current build has no fallback, which could hide a fault of the simulator.
 
 ## Check against builds that still have the faults
 

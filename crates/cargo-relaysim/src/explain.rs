@@ -65,7 +65,7 @@ enum Format {
 }
 
 pub fn execute_command(arguments: Arguments) -> CommandResult {
-    let run = arguments.bundle.load_run()?;
+    let run = arguments.bundle.load_replayable_run()?;
     let (bundle, summary, output_path) = (&run.bundle, &run.bundle.summary, arguments.output.as_deref());
     output_path.map(check_output_path).transpose().map_err(CommandError::from_usage)?;
     let start_time_ns = arguments.last_ns.map(|last_ns| summary.end_time_ns.saturating_sub(last_ns));

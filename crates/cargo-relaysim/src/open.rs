@@ -24,7 +24,7 @@ pub struct Arguments {
 }
 
 pub fn execute_command(Arguments { bundle, memory_limit, span_filter }: Arguments) -> CommandResult {
-    let run = bundle.load_run()?;
+    let run = bundle.load_replayable_run()?;
     let executable = run.open_executable()?;
     let describe_error = || format!("cannot open {}", run.path.display());
     let server =

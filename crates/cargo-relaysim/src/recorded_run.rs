@@ -1,10 +1,11 @@
 //! The bundle that a command operates on, and its archived build.
 
+use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult};
 use relaysim_debug::{TraceSource, get_trace_path};
-use relaysim_format::Bundle;
+use relaysim_format::{Bundle, RunRequest};
 use relaysim_runner::{
-    Executable, RunnerCommand, SnapshotClient, StorageError, archive_build, find_build, write_durably,
+    Cancellation, Executable, RunnerCommand, SnapshotClient, StorageError, archive_build, find_build, write_durably,
 };
 use std::path::{Path, PathBuf};
 
@@ -29,6 +30,30 @@ impl BundleArguments {
         let bundle = relaysim_runner::read_bundle(&path).map_err(CommandError::from_usage)?;
         Ok(RecordedRun { bundle, path, runner: self.runner.clone() })
     }
+
+    /// Loads the run for a command that repeats it.
+    ///
+    /// Older releases saved failures whose recorded schedule does not replay them. Their original input still does.
+    pub fn load_replayable_run(&self) -> CommandResult<RecordedRun> {
+        let mut run = self.load_run()?;
+        let Bundle { spec, summary, divergent_summary, .. } = &run.bundle;
+        if !summary.is_from_older_build() || divergent_summary.is_some() || run.bundle.create_replay_spec() == *spec {
+            return Ok(run);
+        }
+        // A saved trace needs no build. Otherwise, the command reports the error.
+        let Ok(executable) = run.open_executable() else { return Ok(run) };
+        let mut original_bundle = run.bundle.clone();
+        original_bundle.summary.has_automatic_triggers = false;
+        if !is_replay_matching(&executable, &run.bundle)? && is_replay_matching(&executable, &original_bundle)? {
+            print_diagnostic!(
+                "warning: the replay of the recorded schedule differs from the record. The result below is from the \
+                 original input, which generates the faults again.\n  help: upgrade the relaysim crate, and run the \
+                 campaign again"
+            );
+            run.bundle = original_bundle;
+        }
+        Ok(run)
+    }
 }
 
 impl RecordedRun {
@@ -48,6 +73,16 @@ impl RecordedRun {
             _ => self.open_executable().map(TraceSource::Replay),
         }
     }
+}
+
+fn is_replay_matching(executable: &Executable, bundle: &Bundle) -> CommandResult<bool> {
+    let request = relaysim_runner::create_default_replay_request(bundle);
+    let execution = relaysim_runner::search_hang_timeouts(&bundle.summary, |hang_timeout| {
+        executable.execute(&RunRequest { hang_timeout, ..request.clone() }, &Cancellation::new())
+    });
+    let summary = execution.map_err(CommandError::from_infrastructure)?.summary;
+    Ok(relaysim_runner::describe_divergence(&bundle.summary, &summary).is_none()
+        || relaysim_runner::has_completed_hang(&bundle.summary, &summary))
 }
 
 /// Writes `bundle`, and archives the build at `build_path` beside it unless a replay would already find one.

@@ -30,7 +30,7 @@ pub struct Arguments {
 
 /// Replays the bundle. A replay that reproduces a failure succeeds.
 pub fn execute_command(arguments: Arguments) -> CommandResult {
-    let run = arguments.bundle.load_run()?;
+    let run = arguments.bundle.load_replayable_run()?;
     let (executable, mut bundle) = (run.open_executable()?, run.bundle);
     let (mut summary, missing_layers) = if arguments.debugger.is_enabled {
         let Some(summary) = arguments.debugger.debug_run(&executable, &bundle)? else { return Ok(ExitStatus::Success) };
@@ -38,7 +38,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     } else {
         let selection = OutputSelection::new(&arguments, &bundle.summary).map_err(CommandError::from_usage)?;
         let execution =
-            replay_with_either_input(&executable, &bundle, &selection).map_err(CommandError::from_infrastructure)?;
+            replay_with_logging(&executable, &bundle, &selection).map_err(CommandError::from_infrastructure)?;
         (execution.summary, execution.missing_layers)
     };
     if bundle.divergent_summary.is_none() {
@@ -93,32 +93,6 @@ impl OutputSelection {
         request.capture.log_filter = self.log_filter.clone();
         request
     }
-}
-
-/// Older releases saved failures whose recorded schedule does not replay them. Their original input still does.
-fn replay_with_either_input(
-    executable: &Executable,
-    bundle: &Bundle,
-    selection: &OutputSelection,
-) -> anyhow::Result<Execution> {
-    let is_matching =
-        |execution: &Execution| relaysim_runner::describe_divergence(&bundle.summary, &execution.summary).is_none();
-    let execution = replay_with_logging(executable, bundle, selection)?;
-    if is_matching(&execution) || bundle.create_replay_spec() == bundle.spec {
-        return Ok(execution);
-    }
-    let mut original_bundle = bundle.clone();
-    original_bundle.summary.has_automatic_triggers = false;
-    let (original_execution, _) = execute_bundle(executable, &original_bundle, &OutputSelection::default())?;
-    if !is_matching(&original_execution) {
-        return Ok(execution);
-    }
-    print_diagnostic!(
-        "warning: the replay of the recorded schedule differs from the record, so any output above is not that of the \
-         recorded run. The result below is from the original input, which generates the faults again.\n  help: upgrade \
-         the relaysim crate, and run the campaign again"
-    );
-    Ok(original_execution)
 }
 
 /// The record was made without `--log` output. If that output changes the run, returns the outcome without it.

@@ -47,7 +47,7 @@ pub fn parse_seed_count(text: &str) -> Result<NonZeroU32, &'static str> {
 }
 
 pub fn execute_command(arguments: Arguments) -> CommandResult {
-    let run = arguments.bundle.load_run()?;
+    let run = arguments.bundle.load_replayable_run()?;
     let executable = run.open_executable()?.with_shared_prefixes();
     let (schedule_path, bundle_path) = (&arguments.output, &arguments.output.with_extension("bundle"));
     let larger_path = &arguments.output.with_extension("regression.toml");

@@ -56,7 +56,7 @@ fn encode_task(listed: &ListedTask) -> serde_json::Value {
 }
 
 pub fn execute_command(arguments: Arguments) -> CommandResult {
-    let run = arguments.bundle.load_run()?;
+    let run = arguments.bundle.load_replayable_run()?;
     let summary = &run.bundle.summary;
     let hosts = arguments.hosts.resolve_hosts(&summary.names).map_err(CommandError::from_usage)?;
     let time_ns = arguments.time_ns.unwrap_or(summary.end_time_ns);

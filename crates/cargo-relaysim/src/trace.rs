@@ -137,7 +137,7 @@ fn report_omissions(TraceTotals { entry_count, unknown_packet_count, omits_tls_s
 }
 
 pub fn execute_command(arguments: Arguments) -> CommandResult {
-    let run = arguments.bundle.load_run()?;
+    let run = arguments.bundle.load_replayable_run()?;
     let query = arguments.create_query(&run.bundle.summary).map_err(CommandError::from_usage)?;
     let source = run.open_trace_source(arguments.log.is_enabled())?;
     let mut output = BufWriter::with_capacity(1 << 16, arguments.open_output().map_err(CommandError::from_usage)?);

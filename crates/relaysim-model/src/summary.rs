@@ -23,6 +23,9 @@ pub struct RunSummary {
     /// Whether `schedule` depends on which code the run executed, and so on its capture and log output.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_automatic_triggers: bool,
+    /// 1 for a run of this release, and 0 for one of eed4887 or 361c2d8.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub harness_version: u32,
     /// Totals over the faults that started.
     #[serde(default)]
     pub fault_statistics: FaultStatistics,
@@ -47,7 +50,16 @@ pub struct RunSummary {
     pub trace: TraceExcerpt,
 }
 
+fn is_zero(number: &u32) -> bool {
+    *number == 0
+}
+
 impl RunSummary {
+    /// Returns whether the build that ran is from eed4887 or 361c2d8.
+    pub fn is_from_older_build(&self) -> bool {
+        self.harness_version == 0
+    }
+
     /// Returns the failure, or `None` for a pass or a usage error.
     pub fn get_failure(&self) -> Option<&Failure> {
         if let RunResult::Failed(failure) = &self.result { Some(failure) } else { None }
@@ -63,6 +75,7 @@ impl RunSummary {
             schedule: FaultSchedule::default(),
             unfired_fault_count: 0,
             has_automatic_triggers: false,
+            harness_version: 0,
             fault_statistics: FaultStatistics::default(),
             coverage_counts: Vec::new(),
             markers: BTreeMap::new(),

@@ -382,10 +382,13 @@ impl Executable {
             return Err(AttemptError::Interrupted);
         }
         let mut execution = Execution { wall_time: start_time.elapsed(), ..execution };
+        let is_older_build = execution.summary.is_from_older_build();
         if let RunResult::Failed(failure) = &mut execution.summary.result {
             self.location_cache
                 .identify_failure(&self.path, &request.spec.test, failure)
                 .map_err(|error| AttemptError::UnreadableBuild { path: self.path.clone(), error })?;
+            // The failures of an older build keep the causes that its stored verdicts have.
+            failure.task_digest.take_if(|_| is_older_build);
         }
         Ok(execution)
     }

@@ -16,9 +16,6 @@ pub(crate) fn compute_task_digest(
     let (location, entry_function) = if !failure.unfinished_clients.is_empty() {
         // A stall has a location if a task is blocked on a lock.
         (failure.location.as_ref(), None)
-    } else if !failure.waiting_tasks.is_empty() {
-        // The stalls of an older build keep the cause that its stored verdicts have.
-        return None;
     } else if failure.kind == FailureKind::Hang || failure.location.is_none() {
         // The inner frames of a hang are wherever the watchdog's signal arrived. One line can spawn different futures.
         (failure.task.as_ref().map(|task| &task.spawn_location), entry_function)
@@ -39,23 +36,5 @@ fn identify_line(roots: Option<&SourceRoots>, table: &SourceTable, location: &st
     match classify_source(roots, location.as_ref()) {
         SourceOrigin::Dependency(path) => path.display().to_string(),
         _ => location.to_owned(),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use relaysim_format::{TaskDescription, TaskId};
-
-    /// A campaign that spans an upgrade has verdicts of both releases, and the earlier one stored no digest.
-    #[test]
-    fn stall_has_a_digest_only_if_its_build_lists_the_clients() {
-        let (host, spawn_location) = ("viewer".into(), "tests/sim.rs:3".into());
-        let task = TaskDescription { id: TaskId(0), host, incarnation: 1, spawn_location, waits: Vec::new() };
-        let mut failure = Failure { waiting_tasks: vec![task], ..Failure::new(FailureKind::Timeout, "") };
-        let compute_digest = |failure: &_| compute_task_digest(None, &SourceTable::default(), "test", None, failure);
-        assert_eq!(compute_digest(&failure), None);
-        failure.unfinished_clients.insert(("viewer".into(), 0));
-        assert!(compute_digest(&failure).is_some());
     }
 }

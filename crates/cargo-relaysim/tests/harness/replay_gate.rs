@@ -16,7 +16,6 @@ fn failures_with_addresses_threads_restarts_and_triggers_repeat_under_every_comm
         assert_eq!(failure.kind, FailureKind::Error, "{failure:?}");
         has_triggered_fault |= bundle.summary.schedule.faults.iter().any(|fault| fault.trigger.is_some());
 
-        // After a mismatch, `replay` falls back to the original input, which would hide one.
         request.spec.schedule = Some(bundle.summary.schedule.clone());
         assert_eq!(execute_request(&request).summary.trace_hash, bundle.summary.trace_hash);
         assert_replay(&directory, &["--quiet"], 0, &["replay matched the record"]);

@@ -64,6 +64,7 @@ pub(crate) fn summarize_run(world: &World, mut result: RunResult) -> RunSummary 
         schedule,
         unfired_fault_count,
         has_automatic_triggers: world.faults.has_automatic_triggers(),
+        harness_version: 1,
         fault_statistics: world.faults.create_statistics(&topology),
         coverage_counts: Vec::new(),
         markers: world.markers.reach_counts.clone(),

@@ -206,7 +206,7 @@ fn failure_is_confirmed_only_by_a_replay_of_its_recorded_schedule() {
 }
 
 #[test]
-fn replay_uses_the_original_input_if_the_recorded_schedule_gives_another_trace() {
+fn commands_use_the_original_input_if_the_schedule_of_an_older_build_gives_another_trace() {
     let farm = Farm::new(0);
     let options = ["--seeds=0..20", "--parameter=has_faults=true", "--parameter=failure_period=1"];
     let output = farm.start_local_campaign("*) :", [&OPTIONS, &options]).wait_for_exit();
@@ -217,8 +217,31 @@ fn replay_uses_the_original_input_if_the_recorded_schedule_gives_another_trace()
         bundle.spec.schedule.is_none() && bundle.create_replay_spec().schedule.is_some()
     };
     let runner_option = farm.create_runner("replay", r#"grep -q '"schedule":null' request-$$ || mode=leak"#);
-    let output = farm.run_relaysim(&["replay", paths.find(has_second_input).unwrap(), &runner_option]);
-    output.assert_exit_code(0).assert_contains("is from the original input");
+    let path = paths.find(has_second_input).unwrap();
+    farm.run_relaysim(&["replay", path, &runner_option]).assert_exit_code(3);
+
+    let mut bundle = relaysim_runner::read_bundle(path.as_ref()).unwrap();
+    bundle.summary.harness_version = 0;
+    std::fs::write(path, bundle.encode().unwrap()).unwrap();
+    for command in ["replay", "trace", "explain", "tasks"] {
+        let output = farm.run_relaysim(&[command, path, &runner_option]);
+        output.assert_exit_code(0).assert_contains("is from the original input");
+    }
+}
+
+/// A campaign that spans an upgrade has verdicts of both releases, and the earlier one stored no digest.
+#[test]
+fn hang_of_an_older_build_has_no_task_digest() {
+    let as_older_build = r#""$@" < request-$$ | sed 's/"harness_version":1/"harness_version":0/'; exit"#;
+    for (statement, expected) in [(":", true), (as_older_build, false)] {
+        let farm = Farm::new(0);
+        let options = ["--seeds=1", "--hang-timeout=200ms", "--parameter=failure_period=1"];
+        let statement = format!(r#"*) sed -i 's/"mode":"pass"/"mode":"hang"/' request-$$; {statement}"#);
+        let output = farm.start_local_campaign(&statement, [&OPTIONS, &options]).wait_for_exit();
+        let verdicts = output.assert_exit_code(1).assert_contains("hang").parse_verdicts();
+        let bundle = relaysim_runner::read_bundle(verdicts[0]["bundle"].as_str().unwrap().as_ref()).unwrap();
+        assert_eq!(bundle.summary.get_failure().unwrap().task_digest.is_some(), expected);
+    }
 }
 
 #[test]
