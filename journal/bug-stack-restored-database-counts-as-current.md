@@ -32,5 +32,6 @@ caught up again. A waiting member reads its log since the last checkpoint every 
 | Lead | Result |
 | --- | --- |
 | Current members ignore a later log after 10 s | Each confirmed commit is on two members, and only one is ignored. `primary_with_a_full_disk_stops_until_space_is_freed` now confirms a campaign on the ignored member and one standby, and asserts that this standby wins and has the verdicts |
+| Old files are copied over those of a running primary | In one of three tries it answered from them, and the client exited with 4. A standby replaced it each time, with all verdicts |
 | A standby that replays nothing | No pause, and the failover succeeds |
 | A standby with a link of 1 Mbit/s during an upload | Verdicts wait until it has the build. `maximum_lag_on_syncnode` would end that, but would also drop the only standby during each upload |
