@@ -30,6 +30,7 @@ The same comparison found three programs that hang on tokio and completed here.
 
 Only a spawn fills the slot, and any wake empties it. Here a write to a Unix socket wakes its reader directly, whereas in tokio the driver does that
 on another worker, so holding woken tasks would hang a correct request. A preemption empties it too, so no race is lost.
+The first version also held the task during a shutdown, and then never dropped the sender for which its worker waited.
 
 **Cost.** One more edit of tokio's source, a store per wake, and a few per poll in a runtime that the program has built.
 

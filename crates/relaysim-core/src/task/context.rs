@@ -144,9 +144,6 @@ impl Driver {
     pub fn poll_task(self, context: &mut Context<'_>, poll: impl FnOnce(&mut Context<'_>) -> Poll<()>) -> Poll<()> {
         std::task::ready!(poll_driver_unblocked(self.driving.id, context));
         self.call_function(|| {
-            if with_world(|world| world.executor.is_current_task_held()) {
-                return Poll::Pending;
-            }
             std::task::ready!(poll_free_thread(context));
             poll(context)
         })

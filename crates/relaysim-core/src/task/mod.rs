@@ -28,7 +28,7 @@ pub use join::{
     AbortHandle, Cancelled, JoinHandle, find_running_waker, postpone_abort, spawn, spawn_boxed, spawn_parallel,
     spawn_with,
 };
-pub use local_queue::{close_local_queue, defer_wake, fill_lifo_slot, with_local_queue};
+pub use local_queue::{close_local_queue, defer_wake, fill_lifo_slot, is_in_blocked_lifo_slot, with_local_queue};
 pub use panics::{PanicPayload, has_task_panicked};
 pub(crate) use polling::poll_runnable_tasks;
 pub(crate) use preemption::abandon_cancelled_poll;

@@ -56,6 +56,17 @@ test_main_in_shadow_build! {
         runtime.block_on(task).unwrap().unwrap();
     }
 
+    fn shutdown_drops_the_task_that_a_blocked_worker_has_spawned() {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).build().unwrap();
+        let (start, starts) = mpsc::channel();
+        runtime.spawn(async move {
+            let (sender, receiver) = mpsc::channel::<()>();
+            tokio::spawn(async move { (std::future::pending::<()>().await, sender) });
+            (start.send(()), receiver.recv())
+        });
+        starts.recv().unwrap();
+    }
+
     fn yield_wakes_only_after_the_poll_of_its_task() {
         run_task!(async {
             let (sender, receiver) = mpsc::channel();
