@@ -82,6 +82,14 @@ impl Mirror {
             })?;
             filesystem::copy_modification_time(directory, &destination)?;
         }
+        // Cargo reruns a build script after any change of its package that git does not ignore. A rule for a directory,
+        // or one inside it, does not apply to a symlink.
+        for package in &workspace.packages {
+            if package.targets.iter().any(|target| target.is_custom_build()) {
+                let directories = list_ignored_directories(crate::workspace::get_directory(package));
+                directories.iter().try_for_each(|directory| mirror.expand_directory(directory))?;
+            }
+        }
         Ok(mirror)
     }
 
@@ -147,6 +155,16 @@ impl Mirror {
         fs::write(&destination, manifest.to_string()).with_path("write", &destination)?;
         filesystem::copy_modification_time(&original, &destination)
     }
+}
+
+/// Lists the outermost directories below `directory` that git ignores. Outside a repository there are none.
+fn list_ignored_directories(directory: &Path) -> Vec<PathBuf> {
+    let arguments =
+        ["--no-optional-locks", "ls-files", "-z", "--others", "--ignored", "--exclude-standard", "--directory"];
+    let listing = Command::new("git").args(arguments).current_dir(directory).output().map(|output| output.stdout);
+    let listing = String::from_utf8(listing.unwrap_or_default()).unwrap_or_default();
+    let paths = listing.split('\0').filter_map(|path| path.strip_suffix('/')).filter(|path| *path != ".");
+    paths.map(|path| directory.join(path)).collect()
 }
 
 fn spawn_cleanup_process(root: &Path, lock: &File) -> std::io::Result<Child> {

@@ -8,7 +8,9 @@ use cargo_metadata::{Metadata, MetadataCommand};
 
 use crate::BuildError;
 use crate::cargo::Cargo;
-use crate::filesystem::{clear_modification_time, hash_to_file_name, read_or_empty, write_if_changed};
+use crate::filesystem::{
+    clear_modification_time, copy_modification_time, hash_to_file_name, read_or_empty, write_if_changed,
+};
 
 pub(crate) const LOCK_FILE: &str = "Cargo.lock";
 /// relaysim depends on its facades under this cfg, which no compilation sets.
@@ -72,11 +74,17 @@ impl Resolver<'_> {
     /// The result of the previous build is tried first, which avoids registry queries. It is accepted only if no input of
     /// the resolution has changed, and if it chose no version that `input_lock` leaves open.
     fn resolve(&self, mut command: Command, input_lock: String, cache_name: &str) -> Result<Metadata, BuildError> {
-        let lock_path = self.cargo.mirror.map_path(&self.workspace_root.join(LOCK_FILE));
+        let original_path = self.workspace_root.join(LOCK_FILE);
+        let lock_path = self.cargo.mirror.map_path(&original_path);
         let mut resolve_from = |lock: &str| {
             write_if_changed(&lock_path, lock)?;
             let graph = MetadataCommand::parse(self.cargo.run_command(&mut command)?).map_err(BuildError::Metadata)?;
-            clear_modification_time(&lock_path)?;
+            // A build script can watch the lock file.
+            if original_path.exists() {
+                copy_modification_time(&original_path, &lock_path)?;
+            } else {
+                clear_modification_time(&lock_path)?;
+            }
             let local_packages = graph.packages.iter().filter(|package| package.source.is_none());
             let requirements = Vec::from_iter(local_packages.map(|package| &package.dependencies));
             let entry = [input_lock.clone(), hash_to_file_name(requirements), read_or_empty(&lock_path)?];

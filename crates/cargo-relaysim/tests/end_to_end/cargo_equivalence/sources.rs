@@ -159,3 +159,35 @@ fn generated_lock_file_and_edited_allocator_are_found_from_the_manifest_director
     std::fs::remove_file(project.root.join("Cargo.lock")).unwrap();
     project.run_campaign(ONE_SEED).assert_passed(1);
 }
+
+#[test]
+fn build_script_does_not_rerun_for_a_change_that_git_ignores() {
+    let project = Project::new("ignored-directories");
+    let build_script = r#"fn main() { println!("cargo::rustc-env=TIME={:?}", std::time::SystemTime::now()) }"#;
+    project.write_file("build.rs", build_script).write_file(".gitignore", "logs/\n");
+    project.write_file("tests/sim.rs", format_client_test("time", r#"assert_eq!(env!("TIME"), "")"#));
+    for arguments in [["init", "."], ["add", "."]] {
+        run_command(&mut project.create_command("git", &arguments)).assert_exit_code(0);
+    }
+    let messages = ["first", "second", "third"].map(|text| {
+        project.write_file("tests/logs/run.txt", text);
+        project.run_campaign(ONE_SEED).assert_exit_code(1).parse_verdicts().remove(0)["message"].clone()
+    });
+    assert!(messages.iter().all(|message| *message == messages[0]), "{messages:?}");
+}
+
+#[test]
+fn changed_lock_file_reruns_the_build_script_that_watches_it() {
+    let project = Project::new("watched-lock-file");
+    let build_script = r##"fn main() {
+        println!("cargo::rerun-if-changed=Cargo.lock");
+        println!("cargo::rustc-env=IS_EDITED={}", std::fs::read_to_string("Cargo.lock").unwrap().contains("# edited"));
+    }"##;
+    let test = format_client_test("lock", r#"assert_eq!(env!("IS_EDITED"), "false")"#);
+    project
+        .write_file("build.rs", build_script)
+        .write_file("tests/sim.rs", test)
+        .run_campaign(ONE_SEED)
+        .assert_passed(1);
+    project.append_to_file("Cargo.lock", "# edited\n").run_campaign(ONE_SEED).assert_exit_code(1);
+}
