@@ -6,6 +6,7 @@
 | --- | --- | --- |
 | HMAC-RIPEMD160 of 256 bytes or more was a stand-in | SHA-1 was recognized by its length | The name of the digest's type must match too |
 | ring rejected its own ECDSA signature after a conversion to DER | The template was found by all of the encoded prefix | It is found by 10 bytes within `s`. The real algorithm verifies the caller's encoding, with the template's suffix restored |
+| A signature that was normalized to a low `s` was rejected; the manual listed this | `order - s` changes those 10 bytes and the suffix | If no template matches, the last 26 bytes are negated for each of four curves. Generating only low values was rejected, because it would hide a missing normalization |
 
 **Cost.** A search in a constant string per HMAC key, and a copy of the signature per verification.
 
@@ -25,6 +26,7 @@ stored tag cannot be recognized.
 **Cost.** Such executables, and SRTP with HMAC-SHA1, lose [the measured gain](fast-cryptography.md#results): 2.0x for QUIC and 1.25x for SRTP. It was
 not measured again.
 
-**Still open.** An implementation outside the list, such as a C library that a build script links.
+**Still open.** An implementation outside the list, such as a C library that a build script links. It is arbitrary code that computes the real
+function, which a stand-in must differ from to be cheaper, and nothing in an executable identifies it.
 
 **Tests.** `signatures.rs`, `mixed_ciphers.rs` and `mixed_public_keys.rs` in `end_to_end/sources/fast_crypto`.

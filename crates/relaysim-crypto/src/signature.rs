@@ -13,6 +13,14 @@ const SUFFIX_LENGTH: usize = 16;
 /// These bytes precede the suffix, and identify the template. They are within ECDSA's `s`, so both encodings have them.
 const IDENTIFIER_LENGTH: usize = 10;
 
+/// The last 32 bytes of the group orders of P-256, P-384, P-521 and secp256k1, as two halves.
+const GROUP_ORDERS: [[u128; 2]; 4] = [
+    [0xffffffff_00000000_ffffffff_ffffffff, 0xbce6faad_a7179e84_f3b9cac2_fc632551],
+    [0xffffffff_ffffffff_c7634d81_f4372ddf, 0x581a0db2_48b0a77a_ecec196a_ccc52973],
+    [0x51868783_bf2f966b_7fcc0148_f709a5d0, 0x3bb5c9b8_899c47ae_bb6fb71e_91386409],
+    [0xffffffff_ffffffff_ffffffff_fffffffe, 0xbaaedce6_af48a03b_bfd25e8c_d0364141],
+];
+
 struct Template {
     message: Vec<u8>,
     signature: Vec<u8>,
@@ -63,6 +71,32 @@ fn find_template(signature: &[u8]) -> Option<Arc<Template>> {
     lock_tables().templates_by_prefix.get(&hash_prefix(signature)).cloned()
 }
 
+/// Replaces the identifier and the suffix of an ECDSA signature by those of `order - s`, as a normalization does.
+fn negate_signature(signature: &[u8], [order_high, order_low]: [u128; 2]) -> Option<Vec<u8>> {
+    let (prefix, low) = signature.split_last_chunk::<SUFFIX_LENGTH>()?;
+    let (low, borrows) = order_low.overflowing_sub(u128::from_be_bytes(*low));
+    let high = order_high.wrapping_sub(u128::from_be_bytes(*prefix.last_chunk()?)).wrapping_sub(borrows.into());
+    let identifier = &high.to_be_bytes()[size_of::<u128>() - IDENTIFIER_LENGTH..];
+    Some([&prefix[..prefix.len() - IDENTIFIER_LENGTH], identifier, &low.to_be_bytes()].concat())
+}
+
+/// If `signature` is a stand-in for `message`, returns its template, and the real signature in the same encoding.
+fn restore_signature(message: &[u8], signature: &[u8]) -> Option<(Arc<Template>, Vec<u8>)> {
+    let restore_suffix = |signature: &[u8]| {
+        let (prefix, suffix) = split_suffix(signature);
+        let template =
+            find_template(signature).filter(|template| template.create_signature(message).ends_with(suffix))?;
+        let real_signature = [prefix, split_suffix(&template.signature).1].concat();
+        Some((template, real_signature))
+    };
+    restore_suffix(signature).or_else(|| {
+        GROUP_ORDERS.into_iter().find_map(|order| {
+            let (template, real_signature) = restore_suffix(&negate_signature(signature, order)?)?;
+            Some((template, negate_signature(&real_signature, order)?))
+        })
+    })
+}
+
 /// Fills the start of `output` and returns that length, as `sign_real` does. 0 means that the caller must sign.
 #[unsafe(export_name = "relaysim_crypto_sign_message")]
 fn sign_message(
@@ -100,11 +134,8 @@ fn verify_signature(
     if !replaces_public_keys() {
         return false;
     }
-    let (prefix, suffix) = split_suffix(signature);
-    let template = find_template(signature).filter(|template| template.create_signature(message).ends_with(suffix));
-    let original =
-        template.as_ref().map(|template| (&template.message, [prefix, split_suffix(&template.signature).1].concat()));
-    let real_input = original.as_ref().map_or(input, |(message, signature)| [message, signature]);
+    let original = restore_signature(message, signature);
+    let real_input = original.as_ref().map_or(input, |(template, signature)| [&template.message, signature]);
     let input_hash = hash_with_algorithm(algorithm, &[public_key, real_input[0], real_input[1]]);
     let mut is_valid = lock_tables().verified_inputs.contains(&input_hash);
     if !is_valid {

@@ -87,13 +87,24 @@ fn encode_der_signature(signature: &[u8]) -> Vec<u8> {
     [&[0x30, body.len() as u8], &body[..]].concat()
 }
 
+/// Replaces `s` of a P-256 signature `r || s` by the group order minus `s`.
+fn negate_signature(signature: &[u8]) -> Vec<u8> {
+    let [high, low] = [32, 48].map(|offset| u128::from_be_bytes(signature[offset..][..16].try_into().unwrap()));
+    let (low, borrows) = 0xbce6faada7179e84f3b9cac2fc632551_u128.overflowing_sub(low);
+    let high = 0xffffffff00000000ffffffffffffffff - high - u128::from(borrows);
+    [&signature[..32], &high.to_be_bytes(), &low.to_be_bytes()].concat()
+}
+
 fn check_reencoded_signatures() {
     use ring::signature::*;
     let (generator, algorithm) = (ring::rand::SystemRandom::new(), &ECDSA_P256_SHA256_FIXED_SIGNING);
     let document = EcdsaKeyPair::generate_pkcs8(algorithm, &generator).unwrap();
     let key = EcdsaKeyPair::from_pkcs8(algorithm, document.as_ref(), &generator).unwrap();
     for message in MESSAGES {
-        let signature = encode_der_signature(key.sign(&generator, message).unwrap().as_ref());
-        assert!(VERIFIERS.iter().all(|verify| verify(0, key.public_key().as_ref(), message, &signature)));
+        let signature = key.sign(&generator, message).unwrap();
+        for signature in [signature.as_ref(), &negate_signature(signature.as_ref())].map(encode_der_signature) {
+            assert!(VERIFIERS.iter().all(|verify| verify(0, key.public_key().as_ref(), message, &signature)));
+            assert!(!VERIFIERS.iter().any(|verify| verify(0, key.public_key().as_ref(), b"other", &signature)));
+        }
     }
 }
