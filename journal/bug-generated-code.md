@@ -14,15 +14,25 @@ instead steps through such a page with the trap flag, and emulates an instructio
 
 An independent test of this fix found that `pushf` on a stepped page, with `popf` on another, was a phantom `crash`. The guard now clears such a trap flag.
 
+## After the step limit
+
+Each step is a signal, so a hot loop on such a page would be a phantom `hang`. The first fix therefore stopped all inspection after 250,000 signals.
+An independent test of build scripts and generated code reached that with 130,000 rewrites of a clean page, and found that `vrcpps` was missed.
+
+Inspection now never stops, and only steps count. After the limit, a linear disassembly replaces the search for bytes. A page without a trapped
+instruction runs natively until its next write, one with such an instruction is stepped again, and a long loop on that one is `unsupported`. The guard has its
+own decoder of lengths, because iced-x86 would be compiled into every simulation. Heap pages, the VEX forms and the x87 transcendentals are inspected too.
+
+Ending the run at the limit without a disassembly was rejected: a jump by 15 bytes before `xor` or `push` has the bytes of a trapped instruction.
+
+**Cost.** Each write to a page that has run always costs two signals. After a million signals their time counts towards a `hang`.
+
 ## What remains
 
-Each step is a signal, so a hot loop on such a page would be a phantom `hang`. After 250,000 signals without a trapped
-instruction, the guard stops inspecting, and only the kernel's layers remain. A decoder of instruction lengths in the guard could
-remove that limit; it was not built. Executable heap memory and file mappings are not inspected, nor are the x87 transcendentals
-and `vrcpps`. The two faults of each write to a page that has run count as signals too.
+Code in a static, on a stack or in a file mapping is not inspected, because the pager and the file system change the protection of such pages. No fix was tried.
+Data between functions can mislead the disassembly, which is used only after the limit.
 
 ## Tests
 
-`generated_code_is_guarded`, `generated_random_number_is_sent` and `long_generated_loop_completes` in `end_to_end/sources/native_code`,
-natively and under QEMU. `generated_code_sees_the_simulated_cpu_after_a_long_loop` is expected to fail. The corpus's probes of the
-kernel's layers now put their code on the heap, and expect the same failures.
+The scenarios `generated_*` and `long_generated_loop_precedes_cpuid` in `end_to_end/sources/native_code`, natively and under QEMU. A unit test compares the
+decoder with iced-x86. `generated_code_in_a_static_sees_the_simulated_cpu` is expected to fail, and the corpus's probes of the kernel's layers use that gap.

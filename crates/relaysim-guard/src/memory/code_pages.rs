@@ -1,7 +1,8 @@
-//! The anonymous mappings that the code under test has made executable, as a just-in-time compiler does.
+//! The anonymous mappings and heap pages that the code under test has made executable, as a just-in-time compiler does.
 //!
 //! Such a page is really executable only while `traps::generated_code` allows it.
 
+use super::address_space::{MAPPINGS, RUN_HEAP};
 use super::heaps::with_side_heap;
 use super::range_set::RangeSet;
 use crate::sys::kernel::call_kernel;
@@ -10,8 +11,8 @@ use libc::{PROT_EXEC, PROT_READ, PROT_WRITE, c_int};
 use std::ops::Range;
 use std::sync::Mutex;
 
-static PAGES: Mutex<Option<CodePages>> =
-    Mutex::new(Some(CodePages { executable: RangeSet::new(), writable: RangeSet::new(), verified: RangeSet::new() }));
+static PAGES: Mutex<CodePages> =
+    Mutex::new(CodePages { executable: RangeSet::new(), writable: RangeSet::new(), verified: RangeSet::new() });
 
 pub struct CodePages {
     /// The addresses whose requested protection has `PROT_EXEC`.
@@ -22,9 +23,13 @@ pub struct CodePages {
     verified: RangeSet,
 }
 
-/// Returns `None` after [`release_code_pages`].
+pub fn can_hold_generated_code(address: usize) -> bool {
+    (RUN_HEAP.start..MAPPINGS.end).contains(&address)
+}
+
+/// Returns `None` in a signal handler that has interrupted another call.
 pub fn edit_code_pages<T>(edit: impl FnOnce(&mut CodePages) -> T) -> Option<T> {
-    with_side_heap(|| PAGES.try_lock().ok()?.as_mut().map(edit))
+    with_side_heap(|| PAGES.try_lock().ok().as_deref_mut().map(edit))
 }
 
 /// Records the requested `protection` of the pages `range`, and returns the one that the kernel must get.
@@ -36,16 +41,6 @@ pub fn record_protection(range: Range<usize>, protection: c_int) -> c_int {
         pages.verified.set_membership(range, false);
     });
     if is_executable && is_recorded.is_some() { protection & !PROT_EXEC | PROT_READ } else { protection }
-}
-
-/// Gives all present and future pages their requested protection.
-pub fn release_code_pages() {
-    with_side_heap(|| {
-        let Some(pages) = PAGES.try_lock().ok().and_then(|mut pages| pages.take()) else { return };
-        for (ranges, protection) in [(pages.executable, PROT_EXEC), (pages.writable, PROT_EXEC | PROT_WRITE)] {
-            ranges.list_ranges(0..usize::MAX).for_each(|range| protect_range(range, protection));
-        }
-    });
 }
 
 fn protect_range(range: Range<usize>, protection: c_int) {

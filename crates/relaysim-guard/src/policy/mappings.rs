@@ -5,7 +5,7 @@ use super::allocation::{fail_allocation, fail_for_dead_memory};
 use super::escape::Escape;
 use super::files::{attach_file, prepare_mapping_call};
 use crate::failure::fail_run;
-use crate::memory::address_space::{MAPPINGS, map_range};
+use crate::memory::address_space::{MAPPINGS, RUN_HEAP, map_range};
 use crate::memory::heaps::{get_memory_limit, is_memory_counted};
 use crate::memory::mapping_table::{edit_mapping_table, lock_mapping_table};
 use crate::sys::kernel::call_kernel;
@@ -72,8 +72,10 @@ pub unsafe fn change_mapping(number: c_long, arguments: [usize; 4]) -> CallResul
     if number == libc::SYS_munmap {
         record_protection(start, size, libc::PROT_NONE);
         edit_mapping_table(|table| table.release_range(start..start + size.next_multiple_of(CHARGE_ALIGNMENT)));
-    } else if number == libc::SYS_mprotect && !is_file && MAPPINGS.contains(&start) {
-        charge_pages(start, size, protection as c_int != libc::PROT_NONE);
+    } else if number == libc::SYS_mprotect && !is_file && (RUN_HEAP.start..MAPPINGS.end).contains(&start) {
+        if MAPPINGS.contains(&start) {
+            charge_pages(start, size, protection as c_int != libc::PROT_NONE);
+        }
         let kernel_protection = record_protection(start, size, protection as c_int);
         if kernel_protection != protection as c_int {
             // SAFETY: the handler of `SIGSEGV` makes the pages executable again.

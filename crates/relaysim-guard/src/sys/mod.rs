@@ -6,6 +6,8 @@ pub mod code;
 pub mod decoder;
 pub mod entry_point;
 pub mod float_mode;
+#[cfg(target_arch = "x86_64")]
+pub mod instruction_length;
 pub mod kernel;
 pub mod loaded_objects;
 pub mod panic_state;

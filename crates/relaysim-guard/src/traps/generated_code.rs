@@ -2,52 +2,107 @@
 //!
 //! The first fetch from a page faults. If the page lacks the bytes of every trapped opcode, it runs natively until it is
 //! written. Otherwise those bytes can also be an operand, so the processor steps through the page with the trap flag.
+//! Once that has taken too many steps, a linear disassembly of the page decides.
 
-use super::instructions::emulate_site;
+use super::instructions::{X87_OPCODE, emulate_site};
 use super::reciprocals::{RCP_OPCODE, RSQRT_OPCODE};
-use crate::memory::address_space::MAPPINGS;
-use crate::memory::code_pages::{CodePages, edit_code_pages, release_code_pages};
+use crate::failure::fail_run;
+use crate::memory::code_pages::{CodePages, can_hold_generated_code, edit_code_pages};
 use crate::sys::decoder::Decoder;
+use crate::sys::instruction_length::{ESCAPE_OPCODE, measure_instruction};
 use libc::{PROT_EXEC, PROT_WRITE, REG_EFL, REG_RIP, mcontext_t};
+use relaysim_format::{Failure, FailureKind};
 use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
 const PAGE_SIZE: usize = 4096;
 const MAX_INSTRUCTION_LENGTH: usize = 15;
-const ESCAPE_OPCODE: u8 = 0x0f;
 const TRAP_FLAG: i64 = 1 << 8;
-/// A step takes microseconds. After this many signals without a trapped instruction, all generated code runs natively.
-const MAX_SIGNAL_COUNT: u32 = 250_000;
+/// A step takes microseconds.
+const MAX_STEP_COUNT: u32 = 250_000;
+/// Later signals count as the time of the code under test, so that an endless loop is a hang.
+const MAX_EXEMPT_SIGNAL_COUNT: u64 = 1_000_000;
 
-static SIGNAL_COUNT: AtomicU32 = AtomicU32::new(0);
-static TOTAL_SIGNAL_COUNT: AtomicU64 = AtomicU64::new(0);
+/// The steps since the last trapped instruction.
+static STEP_COUNT: AtomicU32 = AtomicU32::new(0);
+static SIGNAL_COUNT: AtomicU64 = AtomicU64::new(0);
 /// The pages that have their requested protection while the trap flag is set.
-static STEPPED_PAGES: Mutex<Vec<Range<usize>>> = Mutex::new(Vec::new());
+static STEPPED_PAGES: Mutex<Vec<SteppedPage>> = Mutex::new(Vec::new());
 
-fn edit_pages(edit: impl FnOnce(&mut CodePages, &mut Vec<Range<usize>>) -> bool) -> bool {
+struct SteppedPage {
+    range: Range<usize>,
+    /// The page is open for one instruction, which writes to it.
+    is_single_step: bool,
+}
+
+fn edit_pages(edit: impl FnOnce(&mut CodePages, &mut Vec<SteppedPage>) -> bool) -> bool {
     edit_code_pages(|pages| STEPPED_PAGES.try_lock().is_ok_and(|mut stepped| edit(pages, &mut stepped))) == Some(true)
 }
 
-/// Whether an instruction is trapped, given its byte after [`ESCAPE_OPCODE`]. `read_next_byte` returns `None` if unknown.
-fn is_trapped(opcode: u8, read_next_byte: impl FnOnce() -> Option<u8>) -> bool {
-    match opcode {
+/// Whether an instruction is trapped, given its last opcode byte. `read_next_byte` returns `None` if unknown.
+fn is_trapped(is_escaped: bool, opcode: u8, read_next_byte: impl FnOnce() -> Option<u8>) -> bool {
+    match (is_escaped, opcode) {
         // `syscall`, `rdtsc` and `cpuid`.
-        0x05 | 0x31 | 0xa2 | RCP_OPCODE | RSQRT_OPCODE => true,
+        (true, 0x05 | 0x31 | 0xa2 | RCP_OPCODE | RSQRT_OPCODE) => true,
         // `xgetbv`, `rdtscp` and `rdpru`.
-        0x01 => read_next_byte().is_none_or(|byte| matches!(byte, 0xd0 | 0xf9 | 0xfd)),
+        (true, 0x01) => read_next_byte().is_none_or(|byte| matches!(byte, 0xd0 | 0xf9 | 0xfd)),
         // `rdrand`, `rdseed` and `rdpid`.
-        0xc7 => read_next_byte().is_none_or(|byte| byte >= 0xf0),
+        (true, 0xc7) => read_next_byte().is_none_or(|byte| byte >= 0xf0),
+        // The transcendental functions.
+        (false, X87_OPCODE) => {
+            read_next_byte().is_none_or(|byte| matches!(byte, 0xf0..=0xf3 | 0xf9 | 0xfb | 0xfe | 0xff))
+        }
         _ => false,
     }
 }
 
-fn may_hold_trapped_instruction(page: &Range<usize>) -> bool {
+fn read_code(range: Range<usize>) -> &'static [u8] {
     // SAFETY: a page of generated code is always readable.
-    let code = unsafe { std::slice::from_raw_parts(page.start as *const u8, page.len()) };
-    (0..code.len())
-        .filter(|&index| code[index] == ESCAPE_OPCODE)
-        .any(|index| code.get(index + 1).is_none_or(|&opcode| is_trapped(opcode, || code.get(index + 2).copied())))
+    unsafe { std::slice::from_raw_parts(range.start as *const u8, range.len()) }
+}
+
+/// Whether `code`, or an instruction that continues after it, has the bytes of a trapped opcode.
+fn has_trapped_bytes(code: &[u8]) -> bool {
+    let is_reciprocal =
+        |index: usize| code.get(index).is_none_or(|&opcode| matches!(opcode, RCP_OPCODE | RSQRT_OPCODE));
+    code.iter().enumerate().any(|(index, &byte)| {
+        let read_byte = |distance: usize| code.get(index + distance).copied();
+        match byte {
+            ESCAPE_OPCODE => read_byte(1).is_none_or(|opcode| is_trapped(true, opcode, || read_byte(2))),
+            X87_OPCODE => is_trapped(false, byte, || read_byte(1)),
+            // The prefixes of VEX.
+            0xc5 => is_reciprocal(index + 2),
+            0xc4 => read_byte(1).is_none_or(|selector| selector & 0x1f == 1) && is_reciprocal(index + 3),
+            _ => false,
+        }
+    })
+}
+
+/// Whether a linear disassembly of `page`, from its start or from `entry_address`, finds a trapped instruction.
+fn has_trapped_instruction(pages: &CodePages, page: &Range<usize>, entry_address: usize) -> bool {
+    let end = page.end + if pages.contains_page(page.end..page.end + PAGE_SIZE) { MAX_INSTRUCTION_LENGTH } else { 0 };
+    let list_instructions = |start: usize| {
+        let measure = move |address| Some((address, measure_instruction(read_code(address..end))?));
+        let instructions =
+            std::iter::successors(measure(start), move |(address, layout)| measure(address + layout.length));
+        instructions.take_while(|(address, _)| *address < page.end)
+    };
+    list_instructions(page.start).chain(list_instructions(entry_address)).any(|(address, layout)| {
+        let code = read_code(address + layout.opcode_offset..address + layout.length);
+        layout.opcode_map < 2 && is_trapped(layout.opcode_map == 1, code[0], || code.get(1).copied())
+    })
+}
+
+/// Whether the processor must step through `page`, which it enters at `entry_address`.
+fn needs_steps(pages: &CodePages, page: &Range<usize>, entry_address: usize) -> bool {
+    if !has_trapped_bytes(read_code(page.clone())) {
+        return false;
+    }
+    if STEP_COUNT.load(Relaxed) >= MAX_STEP_COUNT && has_trapped_instruction(pages, page, entry_address) {
+        STEP_COUNT.store(0, Relaxed);
+    }
+    STEP_COUNT.load(Relaxed) < MAX_STEP_COUNT
 }
 
 /// Returns whether the access to `address` can be repeated.
@@ -55,21 +110,25 @@ pub fn handle_fault(address: usize, registers: &mut mcontext_t) -> bool {
     let instruction_address = registers.gregs[REG_RIP as usize] as usize;
     let page = address / PAGE_SIZE * PAGE_SIZE..(address | (PAGE_SIZE - 1)).saturating_add(1);
     let is_in_page = (page.start.saturating_sub(MAX_INSTRUCTION_LENGTH - 1)..page.end).contains(&instruction_address);
-    let mut needs_steps = false;
-    let is_handled = MAPPINGS.contains(&address)
+    let mut is_stepped = false;
+    let is_handled = can_hold_generated_code(address)
         && edit_pages(|pages, stepped_pages| {
             // Only a write faults on a verified page, and only a fetch or a forbidden write on another.
             let is_write = pages.is_verified(page.clone());
-            if !pages.contains_page(page.clone()) || stepped_pages.contains(&page) || !(is_write || is_in_page) {
+            let is_open = stepped_pages.iter().any(|stepped| stepped.range == page);
+            if !pages.contains_page(page.clone()) || is_open || !(is_write || is_in_page) {
                 return false;
             }
-            needs_steps = is_in_page && (is_write || may_hold_trapped_instruction(&page));
-            stepped_pages.extend(needs_steps.then(|| page.clone()));
+            is_stepped = is_in_page && (is_write || needs_steps(pages, &page, instruction_address));
+            stepped_pages.extend(is_stepped.then(|| SteppedPage { range: page.clone(), is_single_step: is_write }));
             let protection = if is_write { PROT_WRITE } else { PROT_EXEC };
-            pages.protect_page(page, if needs_steps { PROT_WRITE | PROT_EXEC } else { protection });
+            pages.protect_page(page, if is_stepped { PROT_WRITE | PROT_EXEC } else { protection });
             true
         });
-    if is_handled && count_signal(registers) && needs_steps {
+    if is_handled {
+        count_signal();
+    }
+    if is_stepped {
         prepare_step(registers);
     }
     is_handled
@@ -77,43 +136,48 @@ pub fn handle_fault(address: usize, registers: &mut mcontext_t) -> bool {
 
 /// Returns whether the trap flag of this module has caused the `SIGTRAP`.
 pub fn handle_step(registers: &mut mcontext_t) -> bool {
-    let (address, mut is_in_page) = (registers.gregs[REG_RIP as usize] as usize, false);
-    let is_stepping = edit_pages(|_, stepped_pages| {
-        is_in_page = stepped_pages.iter().any(|page| page.contains(&address));
+    let address = registers.gregs[REG_RIP as usize] as usize;
+    let (mut continues, mut is_unguarded) = (false, false);
+    let is_stepping = edit_pages(|pages, stepped_pages| {
+        if let Some(page) = stepped_pages.iter().find(|page| page.range.contains(&address) && !page.is_single_step) {
+            continues = STEP_COUNT.fetch_add(1, Relaxed) + 1 < MAX_STEP_COUNT;
+            is_unguarded = !continues && has_trapped_instruction(pages, &page.range, address);
+        }
         !stepped_pages.is_empty()
     });
-    if is_stepping && count_signal(registers) {
-        if is_in_page { prepare_step(registers) } else { stop_stepping(registers) }
+    if is_unguarded {
+        fail_run(|| {
+            let message = format!(
+                "generated code ran over {MAX_STEP_COUNT} instructions on a page with one that depends on the machine, \
+                 such as cpuid"
+            );
+            Failure::new(FailureKind::Unsupported, message).with_help("turn the JIT off under cfg(relaysim)")
+        });
     }
     // Code that has saved the flags on a stepped page can restore them elsewhere.
-    let is_flag_restored = !is_stepping && registers.gregs[REG_EFL as usize] & TRAP_FLAG != 0;
-    if is_flag_restored {
-        stop_stepping(registers);
+    let is_handled = is_stepping || registers.gregs[REG_EFL as usize] & TRAP_FLAG != 0;
+    if is_handled {
+        count_signal();
+        if continues { prepare_step(registers) } else { stop_stepping(registers) }
     }
-    is_stepping || is_flag_restored
+    is_handled
 }
 
-/// Returns false if this signal exceeds [`MAX_SIGNAL_COUNT`].
-fn count_signal(registers: &mut mcontext_t) -> bool {
-    // An endless loop around a trapped instruction resets `SIGNAL_COUNT` for ever, and must still be a hang.
-    if TOTAL_SIGNAL_COUNT.fetch_add(1, Relaxed) < 2 * u64::from(MAX_SIGNAL_COUNT) {
+fn count_signal() {
+    if SIGNAL_COUNT.fetch_add(1, Relaxed) < MAX_EXEMPT_SIGNAL_COUNT {
         crate::state::report_progress();
     }
-    let is_within_limit = SIGNAL_COUNT.fetch_add(1, Relaxed) < MAX_SIGNAL_COUNT;
-    if !is_within_limit {
-        stop_stepping(registers);
-        release_code_pages();
-    }
-    is_within_limit
 }
 
 /// Emulates the next instruction if it is trapped, and otherwise lets the processor execute only that one.
 fn prepare_step(registers: &mut mcontext_t) {
     let mut decoder = Decoder::new(registers, None);
-    if decoder.opcode == ESCAPE_OPCODE && is_trapped(decoder.read_byte(), || Some(decoder.read_byte())) {
+    let is_escaped = decoder.opcode == ESCAPE_OPCODE;
+    let opcode = if is_escaped { decoder.read_byte() } else { decoder.opcode };
+    if is_trapped(is_escaped, opcode, || Some(decoder.read_byte())) {
         // A system call can change the pages, or switch to another thread.
         stop_stepping(registers);
-        SIGNAL_COUNT.store(0, Relaxed);
+        STEP_COUNT.store(0, Relaxed);
         emulate_site(Decoder::new(registers, None));
     } else {
         registers.gregs[REG_EFL as usize] |= TRAP_FLAG;
@@ -123,7 +187,7 @@ fn prepare_step(registers: &mut mcontext_t) {
 fn stop_stepping(registers: &mut mcontext_t) {
     registers.gregs[REG_EFL as usize] &= !TRAP_FLAG;
     edit_pages(|pages, stepped_pages| {
-        stepped_pages.drain(..).for_each(|page| pages.protect_page(page, PROT_WRITE));
+        stepped_pages.drain(..).for_each(|page| pages.protect_page(page.range, PROT_WRITE));
         true
     });
 }

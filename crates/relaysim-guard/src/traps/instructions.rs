@@ -21,7 +21,7 @@ use std::sync::OnceLock;
 /// `push es`, which 64-bit mode lacks.
 const INVALID_OPCODE: u8 = 0x06;
 const SYSCALL_LENGTH: usize = 2;
-const X87_OPCODE: u8 = 0xd9;
+pub(super) const X87_OPCODE: u8 = 0xd9;
 const MAX_SITE_COUNT: usize = 16 << 10;
 
 // Sorted addresses, followed by zeros.

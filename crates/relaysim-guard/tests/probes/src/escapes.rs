@@ -25,10 +25,13 @@ unsafe extern "C" {
     fn attempt_native_escape(name: *const std::ffi::c_char);
 }
 
-/// Executes instructions on the heap, where neither the build nor the guard looks for them.
+/// Executes instructions in a static, where neither the build nor the guard looks for them.
 fn execute_generated_code(code: &[u8]) {
+    #[repr(C, align(4096))]
+    struct Page([u8; 4096]);
+    static mut PAGE: Page = Page([0; 4096]);
     unsafe {
-        let page = libc::aligned_alloc(4096, 4096);
+        let page = (&raw mut PAGE).cast::<libc::c_void>();
         assert_eq!(libc::mprotect(page, 4096, libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC), 0);
         page.copy_from(code.as_ptr().cast(), code.len());
         std::mem::transmute::<*mut libc::c_void, extern "C" fn()>(page)();
