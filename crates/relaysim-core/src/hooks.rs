@@ -29,6 +29,22 @@ pub struct Observation {
     pub task_listing: Option<(u64, TaskListHook)>,
 }
 
+/// A stack that the code under test never reads.
+#[derive(Clone, Copy)]
+pub struct PublicationStack {
+    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code))]
+    pub(crate) end_address: usize,
+}
+
+impl PublicationStack {
+    /// # Safety
+    /// The 256 KiB below `end_address` must be writable, and unused whenever the run appends an event.
+    #[expect(unsafe_code)]
+    pub unsafe fn new(end_address: usize) -> Self {
+        Self { end_address }
+    }
+}
+
 /// How a paused run continues.
 pub struct Continuation {
     /// Replaces the observation so far.
@@ -42,8 +58,10 @@ pub struct Continuation {
 /// Callbacks into the process that contains a run.
 #[derive(Clone, Copy, Default)]
 pub struct Hooks {
-    /// Applies until the first pause.
-    pub observation: Observation,
+    /// Called on the side heap, so that no copy stays on the run's stack. The result applies until the first pause.
+    pub create_observation: Option<fn() -> Observation>,
+    /// The stack of the callbacks of an [`Observation`], which must not panic.
+    pub publication_stack: Option<PublicationStack>,
     /// Called on the side heap, while the world is idle.
     pub on_pause: Option<fn() -> Continuation>,
     /// Called after set-up, before the first fault and poll.

@@ -38,7 +38,7 @@ mod trace;
 mod world;
 
 pub use fault::FaultProfile;
-pub use hooks::{Continuation, Hooks, Observation};
+pub use hooks::{Continuation, Hooks, Observation, PublicationStack};
 pub use outcome::fail_run;
 pub use relaysim_model::Link;
 pub use rng::Rng;

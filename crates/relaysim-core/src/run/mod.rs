@@ -45,6 +45,9 @@ pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
     install_panic_hook();
     set_end_callbacks(EndCallbacks { find_unfinished_panic: || find_waiting_hook(None), release_std_locks });
     enter_world(World::new(seed, hooks), || {
+        if let Some(create_observation) = hooks.create_observation {
+            hooks.call_on_side_heap(|| with_world(|world| world.timeline.trace.set_observation(create_observation())));
+        }
         let result = catch_unwind(AssertUnwindSafe(|| {
             let mut sim = Sim::new(parameters, programs);
             set_up(&mut sim);

@@ -4,6 +4,8 @@
 //! the whole trace until it is full; from then on its last `RING_LENGTH` records are a ring that stays in cache.
 
 mod hashing_copy;
+#[cfg(target_arch = "x86_64")]
+mod publication;
 
 pub use hashing_copy::detect_vector_extensions;
 pub(crate) use hashing_copy::{concatenate_and_hash, copy_and_hash, hash_data, hash_payload};
@@ -44,6 +46,9 @@ pub(crate) struct Trace {
     position_bits: usize,
     /// The event count at which `publish_last_record` is next due.
     publish_count: u64,
+    /// 0 selects the current stack.
+    #[cfg(target_arch = "x86_64")]
+    publication_stack_end: usize,
     buffer: Box<[[u64; 4]; BUFFER_LENGTH]>,
     /// For each block in the ring, the hash of all events before it.
     block_start_hashes: [TraceHash; RING_BLOCK_COUNT],
@@ -62,12 +67,15 @@ pub(crate) struct Trace {
 }
 
 impl Trace {
+    #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
     pub(crate) fn new(hooks: Hooks) -> Self {
         Self {
-            observation: hooks.observation,
+            observation: Observation::default(),
             event_count: 0,
             position_bits: 0,
             publish_count: 1,
+            #[cfg(target_arch = "x86_64")]
+            publication_stack_end: hooks.publication_stack.map_or(0, |stack| stack.end_address),
             buffer: vec![[0; 4]; BUFFER_LENGTH].try_into().expect("the length is BUFFER_LENGTH"),
             block_start_hashes: Default::default(),
             checkpoints: Vec::new(),
@@ -106,6 +114,9 @@ impl Trace {
         let index = self.event_count;
         self.buffer[(index as usize | self.position_bits) % BUFFER_LENGTH] = record.0;
         self.event_count = index + 1;
+        #[cfg(target_arch = "x86_64")]
+        publication::publish_if_due(self, parts);
+        #[cfg(not(target_arch = "x86_64"))]
         if index + 1 == self.publish_count {
             self.publish_last_record(parts[0], parts[1]);
         }

@@ -48,13 +48,15 @@ async fn read_stream() -> std::io::Result<()> {
 
 #[test]
 fn each_segment_has_its_own_send_event_payload_and_delivery() {
-    let on_event = |_, record, first_part: &[u8], second_part: &[u8]| {
-        EVENTS.with_borrow_mut(|events| events.push((record, [first_part, second_part].concat())));
-    };
-    let observation = Observation { on_event: Some(on_event), ..Observation::default() };
+    let create_observation: Option<fn() -> Observation> = Some(|| {
+        let on_event = |_, record, first_part: &[u8], second_part: &[u8]| {
+            EVENTS.with_borrow_mut(|events| events.push((record, [first_part, second_part].concat())));
+        };
+        Observation { on_event: Some(on_event), ..Observation::default() }
+    });
     for seed in 0..8 {
         assert_passed(&run(
-            RunOptions { seed, hooks: Hooks { observation, ..Hooks::default() }, ..RunOptions::default() },
+            RunOptions { seed, hooks: Hooks { create_observation, ..Hooks::default() }, ..RunOptions::default() },
             |sim| {
                 let link = Link::new().latency(ms(LATENCY_MS)..=ms(LATENCY_MS)).loss(0.02).reorder(0.05, ms(5));
                 sim.set_link("*", "*", link);

@@ -16,6 +16,9 @@ const GIB: usize = 1 << 30;
 /// instruction, and puts a huge page boundary 8 MiB into the run heap.
 pub const OWNER_TABLE_OFFSET: usize = 2 * GIB - MIB / 2;
 pub const SIGNAL_STACK: Range<usize> = 16 * GIB..16 * GIB + MIB;
+/// A stack that starts here can be used both inside and outside a signal handler. The kernel takes it for the alternate
+/// stack, and so puts the frame of the next signal below it.
+pub const SIGNAL_STACK_MIDPOINT: usize = SIGNAL_STACK.start + MIB / 2;
 pub const SIDE_STACK: Range<usize> = 16 * GIB + 2 * MIB..16 * GIB + 10 * MIB;
 /// Stays unmapped, so that a stack overflow faults here.
 pub const STACK_GUARD: Range<usize> = SIDE_STACK.end..STACK.start;

@@ -1,7 +1,7 @@
 //! Streams the events, checkpoints and TLS secrets that the request selects, and signals its breakpoint.
 
 use super::{output, task_list};
-use relaysim_core::{Observation, process};
+use relaysim_core::{Observation, PublicationStack, process};
 use relaysim_format::protocol::{CapturedEvent, Frame, TlsSecret};
 use relaysim_format::{Capture, Checkpoint, EventKind, EventSelector, TraceRecord};
 use relaysim_guard::with_side_heap;
@@ -38,6 +38,12 @@ pub(super) fn create_observation() -> Observation {
         pause_time_ns: capture.pause_time_ns,
         task_listing: capture.task_list_time_ns.map(|time_ns| (time_ns, task_list::accept_request())),
     }
+}
+
+#[expect(unsafe_code)]
+pub(super) fn get_publication_stack() -> PublicationStack {
+    // SAFETY: the guard has mapped the stack, and its handlers append events only from the half above this address.
+    unsafe { PublicationStack::new(relaysim_guard::SIGNAL_STACK_MIDPOINT) }
 }
 
 /// The unused word of a `None` that the main thread has decoded can hold a random address, which must not reach the run's stack.

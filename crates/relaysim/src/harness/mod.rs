@@ -117,11 +117,16 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
 fn create_run_options(encoded_spec: &[u8]) -> RunOptions {
     let RunSpec { seed, parameters, schedule, branch, .. } =
         decode_json(encoded_spec).expect("the harness encoded the spec");
-    let observation = capture::create_observation();
-    #[cfg(relaysim_instrumented)]
-    let observation = relaysim_core::Observation { on_checkpoint: Some(training::handle_checkpoint), ..observation };
     let hooks = Hooks {
-        observation,
+        #[allow(clippy::let_and_return, reason = "only a training run changes it")]
+        create_observation: Some(|| {
+            let observation = capture::create_observation();
+            #[cfg(relaysim_instrumented)]
+            let observation =
+                relaysim_core::Observation { on_checkpoint: Some(training::handle_checkpoint), ..observation };
+            observation
+        }),
+        publication_stack: Some(capture::get_publication_stack()),
         on_pause: Some(snapshot::serve_snapshot),
         on_start: Some(log_observer::enable_watched_events),
         on_finish: Some(|summary| finish_run(summary)),
