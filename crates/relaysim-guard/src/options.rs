@@ -47,6 +47,8 @@ pub struct Hooks {
     pub sleep_thread: fn(Duration) -> Option<Duration>,
     /// Sends a signal to the current thread. Returns false if it has its default action.
     pub raise_signal: fn(std::ffi::c_int) -> bool,
+    /// Serves `sigaction` or `pthread_sigmask` for a simulated process. On `None` the call has no effect.
+    pub manage_signals: SignalHook,
     /// Calls the functions that the current process has passed to `atexit`.
     pub run_exit_handlers: fn(),
     /// Passes the current host's name to the callback. Outside a host it does not call the callback.
@@ -93,3 +95,6 @@ pub type HostNameCallback<'a> = &'a mut dyn FnMut(&str);
 
 /// Takes the number and the arguments of a system call, which must be valid for it. The error is an `errno` value.
 pub type DescriptorHook = unsafe fn(std::ffi::c_long, [usize; 5]) -> Option<Result<usize, std::ffi::c_int>>;
+
+/// As `DescriptorHook`, with the arguments of the libc function.
+pub type SignalHook = unsafe fn(std::ffi::c_long, [usize; 3]) -> Option<Result<usize, std::ffi::c_int>>;

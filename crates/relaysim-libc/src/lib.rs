@@ -39,7 +39,7 @@ pub use options::{getsockopt, setsockopt};
 pub use poll::{
     epoll_create, epoll_create1, epoll_ctl, epoll_wait, eventfd, poll, wake_epoll_waiters, watch_descriptor,
 };
-pub use signals::{raise_signal, wait_for_signal_handler};
+pub use signals::{manage_signals, raise_signal, wait_for_signal_handler};
 pub use socket::{accept, accept4, bind, connect, getpeername, getsockname, listen, shutdown};
 pub use socket::{pipe, pipe2, socket, socketpair};
 pub use std_backend::install_std_backend;

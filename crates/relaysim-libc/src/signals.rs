@@ -4,7 +4,8 @@ use crate::errors::{convert_result, create_error, fail_unsupported};
 use crate::local::get_tables;
 use libc::{EINVAL, SIG_BLOCK, SIG_DFL, SIG_IGN, SIG_SETMASK, SIG_UNBLOCK};
 use libc::{
-    SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXFSZ, c_int, c_void, sighandler_t, siginfo_t, sigset_t,
+    SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXFSZ, c_int, c_long, c_void, sighandler_t, siginfo_t,
+    sigset_t,
 };
 use relaysim_core::process::get_process_index;
 use relaysim_core::signal::{SignalListener, block_interruptibly, has_listened_for, interrupt_receiver};
@@ -88,6 +89,21 @@ pub(crate) unsafe fn sigprocmask(operation: c_int, set: *const sigset_t, output:
         0 => 0,
         code => convert_result(create_error(code)),
     }
+}
+
+/// Serves C's `sigaction` or `pthread_sigmask`, given the number of its system call. The error is an `errno` value.
+pub unsafe fn manage_signals(number: c_long, [first, second, third]: [usize; 3]) -> Option<Result<usize, c_int>> {
+    // SAFETY: the caller guarantees the arguments.
+    let code = unsafe {
+        match number {
+            libc::SYS_rt_sigaction if is_deliverable(first as _) => sigaction(first as _, second as _, third as _),
+            libc::SYS_rt_sigprocmask if get_process_index() != 0 => {
+                pthread_sigmask(first as _, second as _, third as _)
+            }
+            _ => return None,
+        }
+    };
+    Some(if code == 0 { Ok(0) } else { Err(code) })
 }
 
 /// `raise(3)`. A default action that no fault has caused is a crash, which the guard reports.

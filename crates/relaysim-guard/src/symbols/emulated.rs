@@ -53,8 +53,6 @@ forward_functions! {
     SYS_madvise: madvise;
     SYS_mlock: mlock;
     SYS_munlock: munlock;
-    SYS_rt_sigaction: sigaction;
-    SYS_rt_sigprocmask: sigprocmask, pthread_sigmask;
     SYS_exit_group: quick_exit, _exit, _Exit;
 }
 
@@ -225,11 +223,6 @@ extern "C" fn sched_getcpu() -> c_int {
 #[unsafe(no_mangle)]
 extern "C" fn get_nprocs() -> c_int {
     1
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn signal() -> libc::sighandler_t {
-    libc::SIG_DFL
 }
 
 #[unsafe(no_mangle)]

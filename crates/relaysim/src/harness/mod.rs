@@ -85,6 +85,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
             with_host_name: |callback| _ = process::with_host_name(callback),
             sleep_thread: process::sleep_thread,
             raise_signal: relaysim_libc::raise_signal,
+            manage_signals: relaysim_libc::manage_signals,
             run_exit_handlers: process::run_exit_handlers,
             can_wait_on_futex: process::can_suspend,
             wait_on_futex: |address, lock_address, is_mutex, timeout| {

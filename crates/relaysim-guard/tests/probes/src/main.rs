@@ -43,6 +43,7 @@ const HOOKS: Hooks = Hooks {
     wait_for_signal_handler: || (),
     sleep_thread: |_| None,
     raise_signal: |_| false,
+    manage_signals: |_, _| None,
     run_exit_handlers: || (),
     can_wait_on_futex: || false,
     wait_on_futex: |_, _, _, _| unreachable!("a probe has one thread"),

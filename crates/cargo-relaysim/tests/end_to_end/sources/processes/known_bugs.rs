@@ -136,3 +136,23 @@ fn main_future_keeps_its_thread(sim: &mut Sim) {
 fn sum_of_blocks_ends_as_memory_limit(sim: &mut Sim) {
     crate::limits::allocate_under_limit(sim, 7, 10);
 }
+
+fn lower_limit(resource: libc::__rlimit_resource_t, limit: u64) {
+    assert_eq!(unsafe { libc::setrlimit(resource, &libc::rlimit { rlim_cur: limit, rlim_max: limit }) }, 0);
+}
+
+#[relaysim::test]
+fn computation_without_cpu_time_ends_as_crash(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        lower_limit(libc::RLIMIT_CPU, 0);
+        (0..1 << 20).for_each(|index| _ = std::hint::black_box(index));
+    });
+}
+
+#[relaysim::test]
+fn frame_above_the_stack_limit_ends_as_crash(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        lower_limit(libc::RLIMIT_STACK, 256 << 10);
+        std::hint::black_box(|| _ = std::hint::black_box(&mut [0_u8; 1 << 20]))();
+    });
+}

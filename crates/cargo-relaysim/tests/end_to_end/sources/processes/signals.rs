@@ -220,3 +220,25 @@ fn signal_that_precedes_its_handler_can_be_raised_again(sim: &mut Sim) {
     sim.schedule_fault(SECOND, Fault::stop("server", 9 * SECOND));
     add_checking_client(sim, || ());
 }
+
+#[relaysim::test]
+fn handler_and_mask_of_c_apply(sim: &mut Sim) {
+    unsafe extern "C" {
+        fn signal(number: i32, handler: extern "C" fn(i32)) -> usize;
+        fn pthread_sigmask(operation: i32, set: *const libc::sigset_t, output: *mut libc::sigset_t) -> i32;
+    }
+    extern "C" fn create_file(_: i32) {
+        std::fs::write("reloaded", "").unwrap();
+    }
+    add_awaited_server(sim, || unsafe {
+        let (mut mask, mut old_mask) = (std::mem::zeroed(), std::mem::zeroed());
+        libc::sigfillset(&mut mask);
+        assert_eq!([signal(libc::SIGHUP, create_file), signal(libc::SIGSEGV, create_file)], [libc::SIG_DFL; 2]);
+        assert_eq!(pthread_sigmask(libc::SIG_BLOCK, &mask, &mut old_mask), 0);
+        std::thread::sleep(2 * SECOND);
+        assert!(!std::fs::exists("reloaded").unwrap());
+        assert_eq!(pthread_sigmask(libc::SIG_SETMASK, &old_mask, 0 as _), 0);
+        assert!(std::fs::exists("reloaded").unwrap());
+    });
+    sim.schedule_fault(SECOND, Fault::signal("server", Signal::Sighup));
+}
