@@ -16,8 +16,9 @@ Ending the run at a read of the counter was rejected: a program that only export
 **Cost.** Each allocation tests one more flag. With such an allocator, it also makes several lookups in B-trees. Neither time was measured.
 The table counts towards the memory limit.
 
-**Still open.** A wrapper of jemalloc or mimalloc stays disabled, with the build's note, because it would leave the guard's heap. The build
-tells the two apart by the source text.
+**Wrappers of jemalloc, mimalloc and snmalloc** first stayed disabled, because their memory would be outside the guard's heap. The build now edits those
+crates so that they call `System` (`wrapper_of_mimalloc_counts_a_leak`). A wrapper that names another allocator or `usable_size` stays disabled, with the
+build's note, and so does an allocator without a wrapper, whose own statistics stay 0.
 
 **Tests.** `sources/statics/allocator.rs` finds a leak, and has equal counts after each of 18 sessions without one.
 A later check ran five programs in one test, with and without `--release`: `cap`, `stats_alloc`, two allocators of their own and none. Each count was

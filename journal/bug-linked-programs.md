@@ -11,16 +11,21 @@ more rustc process per program. The build searches those archives for each const
 
 If a constructor that a program lacks has changed a static, that program's processes start from the values before all constructors of Rust, and
 run their own. Repeating them in every process was rejected: each host would then modify those statics, which can be `shared_static`.
-Nothing is reverted if one of those statics is shared, or if a constructor of Rust has changed a variable of C.
+A constructor that has changed a shared static cannot run again, so every program keeps what it has changed; at first, that stopped all reverting. Nothing is
+reverted if a constructor of Rust has changed a variable of C.
 
 A first version exempted the reverted statics from `shared_static`, and an independent test of the fix showed a false pass. Now only a write after the constructors
-counts as a modification. That test also found that `linkme` slices still hold the entries of all programs: the linker builds one section. No fix was tried.
+counts as a modification. That test also found that `linkme` slices still hold the entries of all programs: the linker builds one section.
+
+**Slices.** The build now lists the entries of each program, and edits linkme to ask the guard for the extent of a slice. Entries that are not adjacent are
+copied once, if an object file shows that they are constants; bitcode for LTO does not. Code that reads `__start_NAME` itself has that address as a constant, so it cannot get a value per process.
 
 **C symbols.** Two releases with one C function both called the first definition. The build now lists each strong unmangled symbol that
 two packages from a path or git define in object files whose code or data differ. The guard traps such a function, and a call is `unsupported`.
 A variable fails the build. A first version failed the build for functions too, which stopped the package's unrelated tests. The object files of two binaries
 always differ, so for a `#[no_mangle]` in a binary only the symbol's section, its constants and the names that it refers to are compared. The check misses two
-releases of one binary that differ only in a callee, and does not read LLVM bitcode.
+releases of one binary that differ only in a callee, and does not read LLVM bitcode. Fat LTO refuses a `#[no_mangle]` name that occurs twice. Falling back to thin LTO
+would hide real differences from that check, so the build still fails; this was not tried.
 
 The cost is that a rolling upgrade across a changed C file needs other symbol names in one release.
 

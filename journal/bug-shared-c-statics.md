@@ -33,7 +33,11 @@ An independent test of the first version found these regressions:
 | A constructor's floating-point mode did not reach hosts | Each process starts with it |
 | Linking GLib or libsystemd failed every seed | A library's constructor first reads a clock of 0, and each process repeats it with its own. libcap's `prctl` gets an error |
 
-State that an inherited C variable points to is still shared without notice.
+The build's copies of libraries now bind their functions at start-up, so only real modifications remain, and shared libraries follow the rules of
+static ones. A library with an undefined symbol keeps lazy binding, because it would not load otherwise.
+
+State that an inherited C variable points to is still shared without notice. No fix was tried: only a read of the pointer can be trapped, and constant tables are
+read in the same way. `heap_of_a_library_that_the_set_up_function_has_called_needs_a_declaration` is expected to fail.
 
 ## Cost
 

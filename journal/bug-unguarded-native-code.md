@@ -23,11 +23,16 @@ Found by the independent tests of the guard and of dynamic builds. The gaps in s
   label was rejected: a trap inside a table of constants would corrupt the table.
 - The runner inhibits the search path of every archived library.
 
-## What remains
+## Resolvers that cache or have versions
 
-- An exported resolver whose symbol has several versions. An independent test found that binding those by name called the wrong version.
-- A resolver that caches the features in a variable whose initial value is not 0.
-- [Generated code](bug-generated-code.md) has its own entry.
+Repeating a resolver did not help if it had cached the features in a variable that starts at another value than 0. An independent test also found that
+binding by name called the wrong version of a symbol, after which such symbols were skipped.
+
+The build now replaces the first 8 bytes of each resolver under test by code that returns its own address. The guard restores them, so the resolver
+first runs with `cpuid` trapped, and the address in each slot identifies the version. That replaces the clearing of `.bss`.
+
+A static executable needs glibc's resolvers before the guard starts, and only names tell them apart. One whose name starts with `__` or ends with `_ifunc`
+is therefore only repeated. [Generated code](bug-generated-code.md) has its own entry.
 
 ## Cost
 

@@ -1,23 +1,44 @@
-# Uninitialized stack bytes depend on the CPU and on the command (open)
+# Uninitialized stack bytes depended on the CPU and on the command
 
 A documented limit, which the review of known bugs reproduced with a program that sends 8 KiB of uninitialized stack.
 
+## `trace` and `explain`
+
+A capture called a function at each event, and a campaign at one in 128. Its frame and scratch registers stayed on the stack.
+[The side stack](machine-dependent-values.md) had reduced 74 differing words to 21.
+
+The comparison and the call are now one block of assembly. The callee runs on another stack and preserves every register, and the block
+restores the word that the return address overwrote. That stack is the lower half of the signal stack, because a signal handler can append
+an event too. Calling the hook in every run was rejected, since it costs a call per event.
+
+The set-up function also saw copies of the capture's options. They are now created on the side stack, directly in the trace.
+
 ## Another CPU model
 
-`snprintf` saves scratch registers, and each variant of glibc's string functions leaves other values there. One word differed under QEMU.
+Each variant of glibc's string functions leaves other values in the scratch registers, which `snprintf` saves.
 
-One attempt cleared a static glibc's table of CPU features before the guard repeats the resolvers, so that every machine gets the SSE2
-variants. It left `memcpy`, `memmove`, `memset` and `memcmp` alone: with all functions restricted through `GLIBC_TUNABLES`, 30 virtual seconds
-of the full-size `tcp-proxy` took 29% more CPU time (8 to 74%, five pairs on a loaded machine), and `video-fanout` 3% (1 to 11%).
+| Attempt | Result |
+| --- | --- |
+| Select the SSE2 variants, apart from `memcpy` and three others | The hash still differed. Restricting all of them cost `tcp-proxy` 29% of CPU time (8 to 74%, five pairs) |
+| Keep the variants, and bind each reference to a stub that clears the registers, and the frame of those that have one | Chosen |
 
-The test's hash still differed under QEMU, so the change was removed. Whether restricting those four too makes it equal was not tried.
+Two more sources appeared after that. `errno` kept a value from start-up that differed under QEMU, and `printf` saves it; it is now cleared. A
+lazily bound library saved the real CPU's registers at each first call; the build now makes its copies bind at start-up.
 
-## `trace`, `explain` and `--log`
+## What remains
 
-A capture calls a function at each event, whose frame stays on the stack. [The side stack](machine-dependent-values.md) reduced 74 differing
-words to 21. The rest needs that call in every run, or assembly at every site that appends an event. Neither was built.
+**`--log`.** The arguments of a statement are expressions of the user's function, and can contain `?` or `.await`. The compiler keeps their
+temporaries in that function's frame, and may give the same slot to a padded struct. So any execution that evaluates them differs from one that does
+not. Evaluating them in every run would run side effects that production omits. The command names the cause, and `replay` repeats without logs.
+
+**CPUs without BMI1**, which date from before 2014. They execute glibc's `tzcnt` as `bsf`, whose result for 0 differs, and `printf` stores a count that
+follows from it. A plain C program shows that without the simulator. The stubs left three such words. Only a signal at every `tzcnt` could replace them.
+
+## Cost
+
+A call and 24 clearing instructions for each string function, and no vector register lives across an event.
 
 ## Tests
 
-`uninitialized_stack_of_a_dynamic_build_is_equal_on_another_cpu` and
-`uninitialized_stack_bytes_are_equal_while_events_are_captured` are expected to fail.
+`uninitialized_stack_bytes_are_equal_while_events_are_captured` and `..._in_every_environment` in `harness/environments.rs`, and
+`stack_after_a_variadic_call_is_sent` in `end_to_end/sources/native_code`. `..._while_logs_are_printed` and `..._on_a_cpu_without_tzcnt` are expected to fail.

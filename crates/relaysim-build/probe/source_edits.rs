@@ -37,7 +37,32 @@ const SEED_EDITS: [(&str, &str, &[&str], &str); 3] = [
     ),
 ];
 
-/// Appends the sysroot's suffix to the `libc` crate, and makes the seeds of generators depend only on that of the run.
+/// Packages whose allocator would take its memory from outside the guard's heap, and its type.
+const ALLOCATORS: [(&str, &str); 4] = [
+    ("jemallocator", "Jemalloc"),
+    ("tikv-jemallocator", "Jemalloc"),
+    ("mimalloc", "MiMalloc"),
+    ("snmalloc-rs", "SnMalloc"),
+];
+/// Precedes the original body of the implementation `%`, which it disables. It adds no line.
+const FORWARDING_IMPLEMENTATION: &str = "const _: () = { extern crate std; use std::alloc::{GlobalAlloc, Layout, System}; % \
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 { unsafe { System.alloc(layout) } } \
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 { unsafe { System.alloc_zeroed(layout) } } \
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) { unsafe { System.dealloc(block, layout) } } \
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 \
+    { unsafe { System.realloc(block, layout, size) } } } }; #[cfg(any())] %";
+
+/// The expression with which linkme creates a slice.
+const SLICE_EXPRESSION: &str = "unsafe { slice::from_raw_parts(start, len) }";
+/// The guard sets the variable if a program must not see every entry. Ranges are a start address and a size.
+const SELECTING_EXPRESSION: &str = "{ #[unsafe(no_mangle)] static mut relaysim_slice_selector: Option<fn([usize; 2]) -> [usize; 2]> = None; \
+    let range = [start as usize, len * core::mem::size_of::<T>()]; \
+    let selector = unsafe { core::ptr::read_volatile(core::ptr::addr_of!(relaysim_slice_selector)) }; \
+    let [start, size] = selector.map_or(range, |select_range| select_range(range)); \
+    unsafe { slice::from_raw_parts(start as *const T, size / core::mem::size_of::<T>().max(1)) } }";
+
+/// Appends the sysroot's suffix to the `libc` crate, makes allocators call `System`, lets the guard select the entries of
+/// linkme, and makes the seeds of generators depend only on that of the run.
 pub fn edit_crate(arguments: &mut [OsString]) -> io::Result<()> {
     let package = env::var("CARGO_PKG_NAME").unwrap_or_default();
     let suffix_path = find_joined_value(arguments, "--sysroot=").map(|path| Path::new(path).join("libc_suffix.rs"));
@@ -46,6 +71,16 @@ pub fn edit_crate(arguments: &mut [OsString]) -> io::Result<()> {
     if package == "libc" {
         let suffix = fs::read_to_string(suffix_path)?;
         return edit_file(arguments, "lib.rs", |source| source + &suffix);
+    }
+    if package == "linkme" && env::var("CARGO_PKG_VERSION_MINOR").is_ok_and(|version| version == "3") {
+        return edit_file(arguments, "distributed_slice.rs", |source| {
+            source.replace(SLICE_EXPRESSION, SELECTING_EXPRESSION)
+        });
+    }
+    if let Some((_, type_name)) = ALLOCATORS.iter().find(|allocator| allocator.0 == package) {
+        let header = format!("unsafe impl GlobalAlloc for {type_name} {{");
+        let replacement = FORWARDING_IMPLEMENTATION.replace('%', &header);
+        return edit_file(arguments, "lib.rs", |source| source.replace(&header, &replacement));
     }
     let Some((_, file_name, patterns, replacement)) = SEED_EDITS.iter().find(|edit| edit.0 == package) else {
         return Ok(());

@@ -1,20 +1,25 @@
 //! Builds of packages that need a shared library.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use object::elf::STT_GNU_IFUNC;
-use object::read::elf::ElfFile64;
-use object::{Endianness, Object, ObjectSymbol};
+use object::elf::{DT_BIND_NOW, DT_PLTGOT};
+use object::{Architecture, Object, ObjectSection};
 use relaysim_format::shared_libraries::{LOADER_NAME, SharedLibrary, append_libraries};
+use relaysim_format::{StaticTable, is_runtime_library};
+
+use crate::resolvers::{RuntimeResolvers, defer_resolvers};
 
 /// Writes a copy of `executable` that contains its loader and libraries, and returns its path.
 pub(crate) fn archive_libraries(executable: &Path) -> io::Result<PathBuf> {
     let mut contents = fs::read(executable)?;
-    append_libraries(&mut contents, &read_dependencies(executable)?);
+    let mut libraries = read_dependencies(executable)?;
+    for (name, library) in libraries.iter_mut().filter(|(name, _)| name != LOADER_NAME) {
+        defer_resolvers(library, select_runtime_resolvers(name))?;
+    }
+    append_libraries(&mut contents, &libraries);
     // The rename leaves a hard link to an earlier copy unchanged.
     let [temporary_path, path] = ["partial", "archived"].map(|extension| executable.with_extension(extension));
     fs::write(&temporary_path, contents)?;
@@ -23,64 +28,58 @@ pub(crate) fn archive_libraries(executable: &Path) -> io::Result<PathBuf> {
     Ok(path)
 }
 
-/// Returns the instructions that the guard traps in each library of `executable`. Those of the loader stay denied.
-pub(crate) fn list_library_sites(executable: &Path) -> io::Result<BTreeMap<String, Vec<u32>>> {
-    let libraries = read_dependencies(executable)?.into_iter().filter(|(name, _)| name != LOADER_NAME);
-    libraries.map(|(name, contents)| Ok((name, crate::instruction_sites::find_library_sites(&contents)?))).collect()
-}
-
-/// Returns the indirect functions that each library of `executable` exports, with the offsets of their resolvers.
-pub(crate) fn list_library_resolvers(executable: &Path) -> io::Result<BTreeMap<String, BTreeMap<String, u32>>> {
-    let libraries = read_dependencies(executable)?.into_iter().filter(|(name, _)| name != LOADER_NAME);
-    libraries.map(|(name, contents)| Ok((name, list_exported_resolvers(&contents)?))).collect()
-}
-
-/// Omits a name that has several versions, because the guard binds references by name.
-fn list_exported_resolvers(library: &[u8]) -> io::Result<BTreeMap<String, u32>> {
-    let (file, mut offsets) = (ElfFile64::<Endianness>::parse(library).map_err(io::Error::other)?, BTreeMap::new());
-    for symbol in file.dynamic_symbols().filter(|symbol| !symbol.is_undefined()) {
-        let offset = (symbol.elf_symbol().st_type() == STT_GNU_IFUNC).then(|| symbol.address() as u32);
-        offsets.entry(symbol.name().map_err(io::Error::other)?).and_modify(|entry| *entry = None).or_insert(offset);
+/// Adds the trapped instructions and the resolvers of each library of `executable` to `table`. The loader's stay denied.
+pub(crate) fn describe_libraries(executable: &Path, table: &mut StaticTable) -> io::Result<()> {
+    for (name, mut library) in read_dependencies(executable)?.into_iter().filter(|(name, _)| name != LOADER_NAME) {
+        table.library_sites.insert(name.clone(), crate::instruction_sites::find_library_sites(&library)?);
+        let resolvers = defer_resolvers(&mut library, select_runtime_resolvers(&name))?;
+        table.resolvers.insert(name, resolvers);
     }
-    Ok(offsets.into_iter().filter_map(|(name, offset)| Some((name.to_owned(), offset?))).collect())
+    Ok(())
+}
+
+fn select_runtime_resolvers(library_name: &str) -> RuntimeResolvers {
+    if is_runtime_library(library_name) { RuntimeResolvers::All } else { RuntimeResolvers::None }
+}
+
+/// Makes the loader bind the functions of `library` at once. Binding one at its first call would modify the library's
+/// variables, and save the registers of the real CPU on the caller's stack.
+fn disable_lazy_binding(library: &mut [u8]) -> io::Result<()> {
+    let file = object::File::parse(&*library).map_err(io::Error::other)?;
+    let section = file.section_by_name(".dynamic").filter(|_| file.architecture() == Architecture::X86_64);
+    let (offset, size) = section.and_then(|section| section.file_range()).unwrap_or_default();
+    for [tag, _] in library[offset as usize..][..size as usize].as_chunks_mut::<8>().0.as_chunks_mut().0 {
+        // Only lazy binding uses this entry, and the section may have no spare one.
+        if i64::from_le_bytes(*tag) == DT_PLTGOT.0 {
+            *tag = DT_BIND_NOW.0.to_le_bytes();
+        }
+    }
+    Ok(())
 }
 
 fn read_dependencies(executable: &Path) -> io::Result<Vec<SharedLibrary>> {
-    let output = Command::new("ldd").arg(executable).env_remove("LD_PRELOAD").output()?;
+    let output = Command::new("ldd").arg("-r").arg(executable).env_remove("LD_PRELOAD").env("LC_ALL", "C").output()?;
     if !output.status.success() {
         return Err(io::Error::other(format!("ldd failed: {}", String::from_utf8_lossy(&output.stderr).trim())));
     }
-    // A line is `NAME => PATH (ADDRESS)`, `PATH (ADDRESS)` for the loader, or `NAME (ADDRESS)` for the vDSO.
+    // A line is `NAME => PATH (ADDRESS)`, `PATH (ADDRESS)` for the loader, `NAME (ADDRESS)` for the vDSO, or
+    // `undefined symbol: NAME (PATH)`.
     let listing = String::from_utf8_lossy(&output.stdout);
+    let read_library = |path: &str| {
+        let mut library = fs::read(path)?;
+        // A library can refer to a missing function that it never calls.
+        if !listing.contains(&format!("({path})")) {
+            disable_lazy_binding(&mut library)?;
+        }
+        io::Result::Ok(library)
+    };
     let entries = listing.lines().filter_map(|line| Some(line.trim().rsplit_once(" (0x")?.0));
     entries
         .filter(|entry| entry.contains('/'))
         .map(|entry| entry.split_once(" => ").unwrap_or((LOADER_NAME, entry)))
         .map(|(name, path)| match name == LOADER_NAME || name.contains('/') {
             true => Ok((LOADER_NAME.to_owned(), crate::fixed_loader::fix_addresses(fs::read(path)?)?)),
-            false => Ok((name.to_owned(), fs::read(path)?)),
+            false => Ok((name.to_owned(), read_library(path)?)),
         })
         .collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn indirect_function_with_two_versions_is_not_listed() {
-        let source = r#"static void *resolve(void) { return resolve; }
-            void single(void) __attribute__((ifunc("resolve")));
-            void second(void) __attribute__((ifunc("resolve")));
-            void first(void) {}
-            __asm__(".symver first, versioned@V1; .symver second, versioned@@V2");"#;
-        let directory = tempfile::tempdir().unwrap();
-        fs::write(directory.path().join("library.c"), source).unwrap();
-        let versions = "V1 { global: single; versioned; local: *; }; V2 { global: versioned; } V1;";
-        fs::write(directory.path().join("versions"), versions).unwrap();
-        let arguments = ["-shared", "-fPIC", "-Wl,--version-script=versions", "library.c", "-olibrary.so"];
-        assert!(Command::new("cc").args(arguments).current_dir(&directory).status().unwrap().success());
-        let resolvers = list_exported_resolvers(&fs::read(directory.path().join("library.so")).unwrap()).unwrap();
-        assert_eq!(Vec::from_iter(resolvers.keys()), ["single"]);
-    }
 }

@@ -1,6 +1,7 @@
 //! Disables a workspace's `#[global_allocator]` in the mirror, because a run needs the guard's allocator.
 //!
-//! A wrapper of `System`, such as one that counts, is registered with the guard instead, which calls it.
+//! A wrapper of `System`, such as one that counts, is registered with the guard instead, which calls it. So is a wrapper
+//! of an allocator that `probe/source_edits.rs` redirects to `System`.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -23,6 +24,9 @@ const REPLACEMENT: &str = "allow(dead_code)";
 const INCLUSION: &str = r#"include!(concat!(env!("CARGO_MANIFEST_DIR")"#;
 const MIRRORED_INCLUSION: &str = r#"include!(concat!(env!("RELAYSIM_MIRROR_DIRECTORY"), env!("CARGO_MANIFEST_DIR")"#;
 const IMPL_PREFIX: &str = "GlobalAlloc for ";
+/// The types that get their memory from the guard's `malloc`.
+const INNER_TYPES: [&str; 4] = ["System", "Jemalloc", "MiMalloc", "SnMalloc"];
+const INNER_CRATES: [&str; 4] = ["tikv_jemallocator", "jemallocator", "mimalloc", "snmalloc_rs"];
 
 /// Replaces each member's source files that declare an allocator with rewritten copies in `copy_directory`.
 ///
@@ -38,7 +42,7 @@ pub(crate) fn disable_global_allocators(
     let sources = Vec::from_iter(paths.iter().filter_map(|path| Some((path, fs::read_to_string(path).ok()?))));
     let wrapper_sources = sources.iter().map(|(_, source)| source.as_str());
     let wrapper_sources =
-        Vec::from_iter(wrapper_sources.filter(|source| source.contains(IMPL_PREFIX) && source.contains("System")));
+        Vec::from_iter(wrapper_sources.filter(|source| source.contains(IMPL_PREFIX) && names_inner_type(source)));
     let mut copies = Vec::new();
     let has_allocator = sources.iter().any(|(_, source)| source.contains(ATTRIBUTE));
     for (path, source) in &sources {
@@ -75,7 +79,7 @@ impl<'a> Visit<'a> for StaticItems<'a> {
     }
 }
 
-/// Adds a registration to each allocator in `source` whose type has `System` as an argument, or is implemented in one of
+/// Adds a registration to each allocator in `source` whose type has one of [`INNER_TYPES`] as an argument, or is implemented in one of
 /// `wrapper_sources`. Any other could take memory from the kernel, or read the real machine.
 fn register_wrappers(source: &str, wrapper_sources: &[&str]) -> String {
     let (mut items, mut output) = (StaticItems::default(), source.to_owned());
@@ -85,7 +89,7 @@ fn register_wrappers(source: &str, wrapper_sources: &[&str]) -> String {
         let mut attributes = item.attrs.iter().map(|attribute| &source[attribute.span().byte_range()]);
         let type_text = &source[item.ty.span().byte_range()];
         let is_wrapper = match type_text.split_once('<') {
-            Some((_, arguments)) => arguments.contains("System"),
+            Some((_, arguments)) => names_inner_type(arguments) && !names_other_allocator(arguments),
             None => {
                 let header = format!("{IMPL_PREFIX}{} ", type_text.rsplit("::").next().unwrap_or_default());
                 wrapper_sources.iter().any(|source| source.contains(&header) && !names_other_allocator(source))
@@ -102,9 +106,22 @@ fn register_wrappers(source: &str, wrapper_sources: &[&str]) -> String {
     output
 }
 
-/// Whether a `cfg` in `source` may select jemalloc, mimalloc or the like instead of `System`.
+fn list_identifiers(source: &str) -> impl Iterator<Item = &str> {
+    let lines = source.lines().filter(|line| !line.trim_start().starts_with("//"));
+    // The text between quotation marks, such as the name of a feature, is omitted.
+    let parts = lines.flat_map(|line| line.split('"').step_by(2));
+    parts.flat_map(|part| part.split(|character: char| !character.is_alphanumeric() && character != '_'))
+}
+
+fn names_inner_type(source: &str) -> bool {
+    list_identifiers(source).any(|name| INNER_TYPES.contains(&name))
+}
+
+/// Whether `source` may use an allocator that is not redirected, or pass a block to the C library of one that is.
 fn names_other_allocator(source: &str) -> bool {
-    source.lines().any(|line| !line.trim_start().starts_with("//") && line.to_lowercase().contains("malloc"))
+    list_identifiers(source).filter(|name| !INNER_TYPES.contains(name) && !INNER_CRATES.contains(name)).any(|name| {
+        name.to_lowercase().contains("malloc") && !name.ends_with("jemalloc_ctl") || name.contains("usable_size")
+    })
 }
 
 fn rewrite_source(source: &str) -> String {
@@ -123,15 +140,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_wrappers_of_system_are_registered() {
-        let wrapper_sources =
-            ["impl GlobalAlloc for Counter { System }", "impl GlobalAlloc for Selector { System; Jemalloc }"];
+    fn only_wrappers_of_redirected_allocators_are_registered() {
+        let wrapper_sources = [
+            "impl GlobalAlloc for Counter { System }",
+            "impl GlobalAlloc for Selector { System; #[cfg(feature = \"jemalloc\")] tikv_jemallocator::Jemalloc }",
+            "impl GlobalAlloc for Other { System; TCMalloc }",
+            "impl GlobalAlloc for Sized { Jemalloc; usable_size }",
+        ];
         let is_registered = |type_text: &&str| {
             let source = format!("#[global_allocator]\nstatic A: {type_text} = create();");
             register_wrappers(&source, &wrapper_sources) != source
         };
-        let types = ["memory::Counter", "Cap<System>", "Cap<Jemalloc>", "Selector", "System", "MiMalloc", "Count"];
-        assert_eq!(Vec::from_iter(types.into_iter().filter(is_registered)), types[..2]);
+        let registered_types = ["memory::Counter", "Cap<System>", "Cap<Jemalloc>", "Selector"];
+        let types =
+            registered_types.into_iter().chain(["Cap<TCMalloc>", "Other", "Sized", "System", "MiMalloc", "Count"]);
+        assert_eq!(Vec::from_iter(types.filter(is_registered)), registered_types);
     }
 
     #[test]

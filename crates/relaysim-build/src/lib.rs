@@ -40,6 +40,7 @@ mod profile_overrides;
 mod programs;
 mod reference_tree;
 mod resolve;
+mod resolvers;
 mod rustflags;
 mod settings;
 mod shadow_build;

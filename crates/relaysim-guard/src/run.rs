@@ -4,6 +4,7 @@ use crate::failure::{fail_run, stop_run};
 use crate::memory::heaps::{self, HeapKind};
 use crate::memory::{side_stack, stack};
 use crate::options::GuardOptions;
+use crate::sys::float_mode::FloatMode;
 use crate::sys::stdio::abandon_attempt;
 use crate::sys::{entry_point, kernel};
 use crate::traps::{layers, signals, watchdog};
@@ -35,6 +36,7 @@ pub fn enter(options: GuardOptions, body: impl FnOnce() + Send) -> ! {
         heaps::with_side_heap(|| arm_traps(options));
         // What arming has left on the side stack depends on the machine, and would reach the run as padding.
         heaps::with_side_heap(stack::clear_stack_below);
+        heaps::with_side_heap(reset_thread_state);
         heaps::with_side_heap(|| options.static_table.map(isolation::start_isolation));
         // So do some words of glibc's thread control block, which that call has copied.
         heaps::with_side_heap(stack::clear_stack_below);
@@ -58,10 +60,18 @@ fn arm_traps(options: &GuardOptions) {
     signals::install_handlers().unwrap_or_else(|error| abandon_attempt("install signal handlers", &error));
     watchdog::start_timer(options.hang_cpu_timeout);
     #[cfg(target_arch = "x86_64")]
-    crate::traps::instructions::arm_traps(options.static_table)
-        .and_then(|()| crate::traps::resolvers::repeat_resolvers(options.static_table))
+    crate::traps::resolvers::restore_resolvers(options.static_table)
+        .and_then(|()| crate::traps::instructions::arm_traps(options.static_table))
+        .and_then(|()| crate::traps::resolvers::bind_indirect_functions(options.static_table))
         .unwrap_or_else(|error| abandon_attempt("modify its code", &error));
     layers::enable_layers();
+}
+
+/// What start-up has left in `errno` and in the floating-point flags depends on the machine.
+fn reset_thread_state() {
+    FloatMode::DEFAULT.make_current(FloatMode::get_current());
+    // SAFETY: glibc returns the address of the current thread's `errno`.
+    unsafe { libc::__errno_location().write(0) };
 }
 
 /// Flushes the output of the code under test, stops the watchdog and switches to the side heap.

@@ -53,7 +53,9 @@ pub use link::{Link, check_bandwidth, check_probability};
 pub use process_memory::ProcessMemory;
 pub use record::TraceRecord;
 pub use segment::SegmentHeader;
-pub use static_table::{StaticClass, StaticSymbol, StaticTable};
+pub use static_table::{
+    ProgramSlice, Resolver, ResolverKind, StaticClass, StaticSymbol, StaticTable, is_runtime_library,
+};
 pub use summary::{Checkpoint, DivergentEvent, RunCounters, RunResult, RunSummary, TraceExcerpt, TraceNames};
 pub use traffic::Traffic;
 pub use trigger::{Trigger, TriggerEvent};

@@ -23,14 +23,51 @@ pub struct StaticTable {
     pub program_constructors: Vec<(usize, usize)>,
     /// The address of each of those whose crate a binary does not link, after that of its entry point.
     pub omitted_constructors: BTreeSet<(usize, usize)>,
+    /// The `linkme` slices that have entries of a crate which a binary does not link.
+    pub program_slices: Vec<ProgramSlice>,
+    /// The address of the variable through which `linkme` calls the guard.
+    pub slice_selector_address: Option<usize>,
     /// The address and the name of each function that the packages of two programs define differently.
     pub ambiguous_functions: Vec<(usize, String)>,
     /// The variables in which `__builtin_cpu_init` keeps the features of the CPU.
     pub cpu_model_ranges: Vec<Range<usize>>,
     /// By the file name of a shared library, the sorted offsets of its instructions whose results depend on the machine.
     pub library_sites: BTreeMap<String, Vec<u32>>,
-    /// By the file name of a shared library, the offset of the resolver of each indirect function that it exports.
-    pub library_resolvers: BTreeMap<String, BTreeMap<String, u32>>,
+    /// By the file name of a shared library, or by the empty name for the executable.
+    pub resolvers: BTreeMap<String, Vec<Resolver>>,
+}
+
+/// The entries that one program has in a `linkme` slice.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ProgramSlice {
+    /// The address of the program's entry point.
+    pub entry_address: usize,
+    /// The addresses of the entries of all crates.
+    pub section: Range<usize>,
+    /// The parts of `section` that the program has, in ascending order. Several occur only if the entries are constants.
+    pub parts: Vec<Range<usize>>,
+}
+
+/// The function that selects the variant of an indirect function.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Resolver {
+    /// Its address in the file.
+    pub offset: usize,
+    /// The names by which other objects refer to the indirect function.
+    pub exported_names: Vec<String>,
+    /// How the guard makes the result independent of the real CPU.
+    pub kind: ResolverKind,
+}
+
+/// The treatment of a [`Resolver`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ResolverKind {
+    /// The build has replaced these first bytes by code that returns the resolver's address, so it first runs under the guard.
+    Deferred([u8; 8]),
+    /// It selects a string function of glibc that uses only registers.
+    LeafStringFunction,
+    /// It selects a string function of glibc that has a stack frame.
+    FramedStringFunction,
 }
 
 /// A writable static or thread-local variable. The optimizer can split a variable into several symbols of one name.
@@ -74,4 +111,12 @@ impl StaticClass {
     pub fn is_declarable(self) -> bool {
         matches!(self, Self::Test | Self::Workspace | Self::Dependency | Self::CWrapper | Self::C)
     }
+}
+
+/// Whether the shared library `file_name` belongs to the C or C++ runtime, which the simulator uses too.
+pub fn is_runtime_library(file_name: &str) -> bool {
+    let stem = file_name.split('.').next().unwrap_or_default();
+    // The first is the name of a build's own copy of the loader.
+    ["loader", "libc", "libm", "libpthread", "libdl", "librt", "libutil", "libgcc_s", "libstdc++"].contains(&stem)
+        || stem.starts_with("ld-linux")
 }

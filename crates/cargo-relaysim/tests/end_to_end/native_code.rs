@@ -53,13 +53,15 @@ fn list_verdicts(project: &Project, arguments: &[&str]) -> BTreeMap<String, Valu
     verdicts.into_iter().map(|verdict| (verdict["test"].as_str().unwrap().to_owned(), verdict)).collect()
 }
 
-/// Returns the trace hash of each test. `known_bugs` are tests that other functions check.
-fn check_verdicts(project: &Project, arguments: &[&str], known_bugs: &[&str]) -> BTreeMap<String, Value> {
+/// Returns the trace hash of each test, apart from those that other functions check.
+fn check_verdicts(project: &Project, arguments: &[&str]) -> BTreeMap<String, Value> {
     let mut verdicts = list_verdicts(project, &[&["--verify=all"], arguments].concat());
     assert_eq!(verdicts.len(), project.read_file("tests/sim.rs").matches("#[relaysim::test]").count());
-    verdicts.retain(|test, _| !known_bugs.contains(&test.as_str()));
+    verdicts
+        .retain(|test, _| !["generated_code_in_a_static_is_guarded", "sum_of_nans_is_sent"].contains(&test.as_str()));
     let unexpected_verdicts = verdicts.iter().filter(|(test, verdict)| match test.as_str() {
         "host_modifies_library_after_set_up" => verdict["kind"] != "shared_static",
+        "long_generated_loop_precedes_cpuid" => verdict["kind"] != "unsupported",
         "assertion_fails" => verdict["kind"] != "crash",
         _ => verdict["status"] != "passed",
     });
@@ -71,23 +73,7 @@ fn check_verdicts(project: &Project, arguments: &[&str], known_bugs: &[&str]) ->
 }
 
 fn check_both_builds(arguments: &[&str]) -> [BTreeMap<String, Value>; 2] {
-    [
-        check_verdicts(
-            &STATIC_PROJECT,
-            arguments,
-            &["caching_resolver_is_guarded", "stack_after_a_variadic_call_is_sent", "sum_of_nans_is_sent"],
-        ),
-        check_verdicts(
-            &DYNAMIC_PROJECT,
-            arguments,
-            &[
-                "caching_resolver_is_guarded",
-                "stack_after_a_variadic_call_is_sent",
-                "sum_of_nans_is_sent",
-                "host_modifies_library_after_set_up",
-            ],
-        ),
-    ]
+    [&STATIC_PROJECT, &DYNAMIC_PROJECT].map(|project| check_verdicts(project, arguments))
 }
 
 #[test]
@@ -104,15 +90,16 @@ fn hashes_are_equal_on_another_cpu() {
 
 #[test]
 #[ignore = "needs qemu-user"]
-#[should_panic(expected = "KNOWN BUG uninitialized-bytes-on-another-cpu:")]
-fn uninitialized_stack_of_a_dynamic_build_is_equal_on_another_cpu() {
-    const TEST: &str = "stack_after_a_variadic_call_is_sent";
-    let [expected, actual] = ["Haswell", "Nehalem"].map(|model| {
-        let verdict = &list_verdicts(&DYNAMIC_PROJECT, &[TEST, &format!("--runner=qemu-x86_64 -cpu {model}")])[TEST];
-        assert_eq!(verdict["status"], "passed");
-        verdict["trace_hash"].clone()
-    });
-    assert_eq!(actual, expected, "KNOWN BUG uninitialized-bytes-on-another-cpu: its string functions differ");
+fn generated_vex_reciprocal_is_exact() {
+    const TEST: &str = "generated_vex_reciprocal_is_exact";
+    let runner = if is_x86_feature_detected!("avx") { "--runner=env" } else { "--runner=qemu-x86_64 -cpu Haswell" };
+    run_campaign(&STATIC_PROJECT, &[TEST, runner, "--parameter=has_avx=true"]).assert_passed(1);
+}
+
+#[test]
+fn generated_code_is_guarded_after_many_rewrites() {
+    const TEST: &str = "generated_code_is_guarded_after_many_rewrites";
+    run_campaign(&STATIC_PROJECT, &[TEST, "--parameter=rewrite_count=130000", "--verify=0%"]).assert_passed(1);
 }
 
 #[test]
@@ -140,20 +127,11 @@ fn sum_of_nans_is_equal_under_an_emulator() {
 
 #[test]
 #[should_panic(expected = "KNOWN BUG shared-c-statics:")]
-fn shared_library_that_the_set_up_function_has_called_needs_a_declaration() {
-    const TEST: &str = "host_modifies_library_after_set_up";
-    let verdict = &list_verdicts(&DYNAMIC_PROJECT, &[TEST])[TEST];
-    assert!(verdict["status"] != "passed", "KNOWN BUG shared-c-statics: hosts share the library");
+fn heap_of_a_library_that_the_set_up_function_has_called_needs_a_declaration() {
+    const TEST: &str = "hosts_modify_library_heap_after_set_up";
+    let verdict = &list_verdicts(&STATIC_PROJECT, &[TEST])[TEST];
+    assert!(verdict["status"] != "passed", "KNOWN BUG shared-c-statics: hosts share the counter");
     assert_eq!(verdict["kind"], "shared_static");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN BUG constructor-thread-local:")]
-fn thread_local_of_a_constructor_reaches_the_hosts() {
-    const TEST: &str = "constructor_sets_thread_local";
-    let verdict = &list_verdicts(&STATIC_PROJECT, &[TEST, "--parameter=checks_value=true"])[TEST];
-    assert!(verdict["kind"] != "panic", "KNOWN BUG constructor-thread-local: the host has the initial value");
-    assert_eq!(verdict["status"], "passed");
 }
 
 #[test]
@@ -169,25 +147,18 @@ fn too_many_copies_of_statics_are_a_named_limit() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG library-resolver:")]
-fn caching_resolver_of_a_shared_library_sees_the_simulated_cpu() {
-    const TEST: &str = "caching_resolver_is_guarded";
-    let verdict = &list_verdicts(&DYNAMIC_PROJECT, &[TEST])[TEST];
-    assert!(verdict["kind"] != "panic", "KNOWN BUG library-resolver: it saw the real CPU");
-    assert_eq!(verdict["status"], "passed");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN BUG generated-code:")]
-fn generated_code_sees_the_simulated_cpu_after_a_long_loop() {
-    const TEST: &str = "long_generated_loop_completes";
-    let verdict = &list_verdicts(&STATIC_PROJECT, &[TEST, "--parameter=checks_value=true"])[TEST];
+fn generated_code_in_a_static_sees_the_simulated_cpu() {
+    const TEST: &str = "generated_code_in_a_static_is_guarded";
+    let verdict = &list_verdicts(&STATIC_PROJECT, &[TEST])[TEST];
     assert!(verdict["kind"] != "panic", "KNOWN BUG generated-code: it saw the real CPU");
     assert_eq!(verdict["status"], "passed");
 }
 
 #[test]
 fn replay_ignores_the_search_path_of_a_library_and_the_tunables_of_the_caller() {
+    const CODEC_SOURCE: &str = r#"int get_value(void), get_old_value(void); __asm__(".symver get_old_value, get_value@V1");
+        int read_value(void) { return 10 * get_value() + get_old_value(); }"#;
     let project = Project::new("library-search-path").separate_target_directory();
     let root = project.root.display();
     let compile_library = |name: &str, source: &str, flags: &[&str]| {
@@ -195,9 +166,18 @@ fn replay_ignores_the_search_path_of_a_library_and_the_tunables_of_the_caller() 
         let arguments = ["-shared", "-fPIC", "library.c", &format!("-olib{name}.so")];
         run_command(project.create_command("cc", &arguments).args(flags)).assert_exit_code(0);
     };
-    compile_library("table", "int get_value(void) { return 1; }", &[]);
+    // Each version has its own resolver, and returns 1 on the simulated CPU.
+    let source = r#"static int return_0(void) { return 0; } static int return_1(void) { return 1; }
+        static int has_sse42(void) { __builtin_cpu_init(); return __builtin_cpu_supports("sse4.2"); }
+        static void *resolve_new(void) { return has_sse42() ? return_0 : return_1; }
+        static void *resolve_old(void) { return return_0; }
+        int new(void) __attribute__((ifunc("resolve_new"))), old(void) __attribute__((ifunc("resolve_old")));
+        __asm__(".symver old, get_value@V1; .symver new, get_value@@V2");
+        void missing_function(void); void call_missing_function(void) { missing_function(); }"#;
+    project.write_file("versions", "V1 { global: get_value; local: *; }; V2 { global: get_value; } V1;");
+    compile_library("table", source, &["-Wl,--version-script=versions"]);
     let flags = ["-L.", "-ltable", &format!("-Wl,--disable-new-dtags,-rpath,{root}")];
-    compile_library("codec", "int get_value(void); int read_value(void) { return get_value(); }", &flags);
+    compile_library("codec", CODEC_SOURCE, &flags);
     let directives = format!("cargo::rustc-link-search={root}\ncargo::rustc-link-arg=-Wl,-rpath,{root}");
     let declaration = "#[link(name = \"codec\")] unsafe extern \"C\" { safe fn read_value() -> i32; }\n";
     let statement = "assert_eq!(read_value(), 2, \"{:p}\", &std::hint::black_box(0))";
@@ -205,10 +185,19 @@ fn replay_ignores_the_search_path_of_a_library_and_the_tunables_of_the_caller() 
         .append_to_file("Cargo.toml", "[package.metadata.relaysim]\ndynamic-linking = true\n")
         .write_file("build.rs", format!("fn main() {{ println!({directives:?}) }}"))
         .write_file("tests/sim.rs", crate::fixture::format_client_test("codec", statement) + declaration);
-    let verdicts = project.run_campaign(&["--seeds=0"]).assert_exit_code(1).parse_verdicts();
+    let verdicts =
+        project.run_campaign(&["--seeds=0"]).assert_exit_code(1).assert_contains("left: 10").parse_verdicts();
     let arguments = ["replay", verdicts[0]["bundle"].as_str().unwrap(), "--runner=env"];
     let tunables = "glibc.rtld.optional_static_tls=65536";
     run_command(project.create_relaysim_command(&arguments).env("GLIBC_TUNABLES", tunables)).assert_exit_code(0);
     compile_library("table", "int get_value(void) { return 2; }", &[]);
     project.run_relaysim(&arguments).assert_exit_code(0);
+}
+
+#[test]
+fn wrapper_of_mimalloc_counts_a_leak() {
+    let project = Project::new("mimalloc-wrapper");
+    project.append_to_file("Cargo.toml", "mimalloc = \"0.1\"\n");
+    project.write_file("tests/sim.rs", include_str!("sources/native_code/mimalloc_wrapper.rs"));
+    project.run_campaign(&["--seeds=0..2", "--verify=all"]).assert_passed(2);
 }

@@ -87,7 +87,7 @@ fn binaries_run_as_hosts() {
 }
 
 /// Creates the members `relay` and `control`, each with a library and a program. The only test runs `control`.
-fn create_two_programs(name: &str, format_sources: fn(&str) -> [String; 2]) -> Project {
+fn create_two_programs(name: &str, format_sources: impl Fn(&str) -> [String; 2]) -> Project {
     let project = Project::new(name);
     let inventory = "inventory = '0.3'\n";
     let registry = "pub struct Route; inventory::collect!(Route);";
@@ -140,22 +140,45 @@ fn program_lacks_the_constructors_of_a_library_that_it_does_not_link() {
     }
 }
 
+/// A constructor of `relay` increments a shared static, and runs `statement`. `control` evaluates `check`.
+fn run_with_shared_constructor(name: &str, statement: &str, check: &str) -> serde_json::Value {
+    let constructor = format!(
+        r#"#[used] #[unsafe(link_section = ".init_array")] static ENTRY: extern "C" fn() = {{
+            extern "C" fn count_load() {{ routes::LOAD_COUNT.fetch_add(1, routes::Relaxed); {statement} }}
+            count_load
+        }};"#
+    );
+    let statics = "pub use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+        pub static LOAD_COUNT: AtomicU8 = AtomicU8::new(0); pub static RELAY_COUNT: AtomicU8 = AtomicU8::new(0);";
+    let project = create_two_programs(name, |member| {
+        let program = format_route_check(member).replace("{ assert", &format!("{{ {check}; assert"));
+        [SUBMISSION.into(), program]
+    });
+    let statements = "sim.share_statics(\"routes::LOAD_COUNT\"); sim.add_program(\"relay\", relaysim::Program::new(\"relay\")); \
+                      sim.add_client";
+    let test = project.read_file("tests/sim.rs").replace("sim.add_client", statements);
+    project.append_to_file("routes/src/lib.rs", statics).append_to_file("relay/src/lib.rs", &constructor);
+    project.write_file("tests/sim.rs", test).run_campaign(&["--seeds=0"]).parse_verdicts().remove(0)
+}
+
+#[test]
+fn program_lacks_the_constructors_of_another_library_if_one_changes_a_shared_static() {
+    let verdict = run_with_shared_constructor(
+        "shared-constructors",
+        "",
+        "assert_eq!(routes::LOAD_COUNT.load(routes::Relaxed), 1)",
+    );
+    assert_eq!(verdict["status"], "passed", "{verdict}");
+}
+
 #[test]
 #[should_panic(expected = "KNOWN BUG constructors-of-other-programs:")]
-fn program_lacks_the_constructors_of_another_library_if_one_changes_a_shared_static() {
-    let constructor = r#"pub static IS_LOADED: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
-    #[used] #[unsafe(link_section = ".init_array")] static ENTRY: extern "C" fn() = {
-        extern "C" fn set_flag() { IS_LOADED.store(true, std::sync::atomic::Ordering::Relaxed) }
-        set_flag
-    };"#;
-    let project = create_two_programs("shared-constructors", |member| [SUBMISSION.into(), format_route_check(member)]);
-    let test = project
-        .read_file("tests/sim.rs")
-        .replace("sim.add_client", "sim.share_statics(\"relay::IS_LOADED\"); sim.add_client");
-    project.append_to_file("relay/src/lib.rs", constructor).write_file("tests/sim.rs", test);
-    let verdicts = project.run_campaign(&["--seeds=0"]).parse_verdicts();
-    assert!(verdicts[0]["kind"] != "panic", "KNOWN BUG constructors-of-other-programs: it has both routes");
-    assert_eq!(verdicts[0]["status"], "passed");
+fn program_lacks_a_constructor_that_changes_a_shared_and_an_isolated_static() {
+    let statement = "routes::RELAY_COUNT.fetch_add(1, routes::Relaxed);";
+    let check = "assert_eq!(routes::RELAY_COUNT.load(routes::Relaxed) == 1, env!(\"CARGO_PKG_NAME\") == \"relay\")";
+    let verdict = run_with_shared_constructor("mixed-constructors", statement, check);
+    assert!(verdict["kind"] != "panic", "KNOWN BUG constructors-of-other-programs: control has relay's value");
+    assert_eq!(verdict["status"], "passed");
 }
 
 #[test]
@@ -178,6 +201,30 @@ fn client_that_reads_a_constructed_static_which_a_program_modifies_is_named() {
 }
 
 #[test]
+fn program_lacks_the_linkme_entries_of_crates_that_it_does_not_link() {
+    let format_entry =
+        |name: &str| format!("#[linkme::distributed_slice(routes::NAMES)] static NAME: &str = {name:?};");
+    let project = create_two_programs("linkme-entries", |member| {
+        let program = format!(
+            r#"use {member} as _; fn main() {{
+                let mut names = routes::NAMES.to_vec();
+                names.sort();
+                assert_eq!(names, ["{member}", "{member}-binary", "routes"]);
+            }}"#
+        );
+        [format_entry(member), program + &format_entry(&format!("{member}-binary"))]
+    });
+    let declaration = "#[linkme::distributed_slice] pub static NAMES: [&str];";
+    project.append_to_file("routes/src/lib.rs", &(format_entry("routes").replace("routes::", "") + declaration));
+    for member in ["relay", "control", "routes"] {
+        project.append_to_file(&format!("{member}/Cargo.toml"), "\n[dependencies.linkme]\nversion = '0.3'");
+    }
+    let statements = "sim.add_program(\"relay\", relaysim::Program::new(\"relay\")); sim.add_client";
+    project.write_file("tests/sim.rs", project.read_file("tests/sim.rs").replace("sim.add_client", statements));
+    project.run_campaign(&["--seeds=0..2", "--verify=all"]).assert_passed(2);
+}
+
+#[test]
 #[should_panic(expected = "KNOWN BUG sections-of-other-programs:")]
 fn program_lacks_the_section_entries_of_a_library_that_it_does_not_link() {
     let project = create_two_programs("library-sections", |member| {
@@ -191,12 +238,25 @@ fn program_lacks_the_section_entries_of_a_library_that_it_does_not_link() {
     assert_eq!(verdicts[0]["status"], "passed");
 }
 
+const PROGRAM_WITH_SYMBOL: &str = r#"#[unsafe(no_mangle)] extern "C" fn get_version() -> usize { "equal".as_ptr().addr() }
+    fn main() { std::hint::black_box(get_version as extern "C" fn() -> usize)(); }"#;
+
 #[test]
 fn function_that_two_binaries_define_equally_can_be_called() {
-    const PROGRAM: &str = r#"#[unsafe(no_mangle)] extern "C" fn get_version() -> usize { "equal".as_ptr().addr() }
-    fn main() { std::hint::black_box(get_version as extern "C" fn() -> usize)(); }"#;
-    let project = create_two_programs("equal-binary-symbols", |_| [String::new(), PROGRAM.into()]);
+    let project = create_two_programs("equal-binary-symbols", |_| [String::new(), PROGRAM_WITH_SYMBOL.into()]);
     project.run_campaign(&["--seeds=0"]).assert_passed(1);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG duplicate-symbols-with-lto:")]
+fn function_that_two_binaries_define_equally_can_be_called_with_lto() {
+    let mut project = create_two_programs("lto-binary-symbols", |_| [String::new(), PROGRAM_WITH_SYMBOL.into()]);
+    project.target_directory.set_file_name("fixture target lto symbols");
+    let mut command = project.create_relaysim_command(&["run", "--seeds=0"]);
+    let output = run_command(command.env("CARGO_PROFILE_RELAYSIM_LTO", "fat").env("CARGO_PROFILE_RELAYSIM_DEBUG", "0"));
+    std::fs::remove_dir_all(&project.target_directory).unwrap();
+    assert!(!output.stderr.contains("multiply defined"), "KNOWN BUG duplicate-symbols-with-lto: the build failed");
+    output.assert_exit_code(0);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use crate::fixture::{EXECUTABLE, create_request, create_request_with, execute_request};
 use crate::replay::{assert_replay, record_bundle, run_command};
 use relaysim_format::protocol::{self, Frame};
-use relaysim_format::{EventWindow, RunRequest};
+use relaysim_format::{Capture, EventWindow, RunRequest};
 use relaysim_runner::{Cancellation, Executable};
 use rustix::process::{Pid, Signal, geteuid, kill_process};
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
@@ -12,6 +12,8 @@ use std::io::BufReader;
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 use std::thread;
+
+const STACK_CONTEXTS: [&str; 7] = ["set_up", "task", "print", "log", "glibc", "panic", "blocking"];
 
 pub fn create_maps_request() -> RunRequest {
     create_request("scenarios::determinism::maps_and_logging")
@@ -105,13 +107,13 @@ fn the_hash_is_independent_of_load_and_sigstop() {
 #[ignore = "needs qemu-user"]
 fn uninitialized_stack_bytes_are_equal_in_every_environment() {
     let large_environment = format!("env PADDING={} LD_LIBRARY_PATH=/missing", "x".repeat(5000));
-    for context in ["set_up", "task", "print", "glibc", "panic", "blocking"] {
+    for context in STACK_CONTEXTS {
         let mut request = create_request_with("scenarios::determinism::uninitialized_stack", &[("context", context)]);
         let expected = execute_request(&request).log_tail;
         assert!(expected.iter().any(|line| line.text.starts_with("stack")), "{context}");
         request.hang_timeout *= 1_000_000;
-        // C's variadic functions store the scratch registers of glibc's string functions, which depend on the CPU.
-        let emulator = (cfg!(target_arch = "x86_64") && context != "glibc").then_some("qemu-x86_64 -cpu Nehalem");
+        let emulator = if context == "glibc" { "qemu-x86_64 -cpu Haswell" } else { "qemu-x86_64 -cpu Nehalem" };
+        let emulator = cfg!(target_arch = "x86_64").then_some(emulator);
         for runner in emulator.into_iter().chain([large_environment.as_str()]) {
             let executable = EXECUTABLE.clone().with_runner(Some(runner.parse().unwrap()));
             let lines = executable.execute(&request, &Cancellation::new()).unwrap().log_tail;
@@ -121,15 +123,55 @@ fn uninitialized_stack_bytes_are_equal_in_every_environment() {
     }
 }
 
+#[cfg(target_arch = "x86_64")]
 #[test]
-#[should_panic(expected = "KNOWN BUG uninitialized-bytes-under-trace:")]
+#[ignore = "needs qemu-user"]
+#[should_panic(expected = "KNOWN BUG uninitialized-bytes-on-another-cpu:")]
+fn uninitialized_stack_bytes_are_equal_on_a_cpu_without_tzcnt() {
+    let mut request = create_request_with("scenarios::determinism::uninitialized_stack", &[("context", "glibc")]);
+    request.hang_timeout *= 1_000_000;
+    let [expected, actual] = ["qemu-x86_64 -cpu Haswell", "qemu-x86_64 -cpu Nehalem"].map(|runner| {
+        let executable = EXECUTABLE.clone().with_runner(Some(runner.parse().unwrap()));
+        executable.execute(&request, &Cancellation::new()).unwrap().log_tail
+    });
+    assert!(actual == expected, "KNOWN BUG uninitialized-bytes-on-another-cpu: snprintf has counted the zeros of 0");
+}
+
+fn compare_stacks(context: &str, edit_capture: fn(&mut Capture)) -> Result<(), String> {
+    let mut request = create_request_with("scenarios::determinism::uninitialized_stack", &[("context", context)]);
+    let list_words = |request: &RunRequest| {
+        let lines = execute_request(request).log_tail.into_iter().map(|line| line.text);
+        Vec::from_iter(lines.filter(|text| text.starts_with("stack")))
+    };
+    let expected = list_words(&request);
+    assert!(!expected.is_empty(), "{context}");
+    edit_capture(&mut request.capture);
+    let actual = list_words(&request);
+    let list_missing =
+        |left: &[String], right: &[String]| Vec::from_iter(left.iter().filter(|word| !right.contains(word)).cloned());
+    let [removed, added] = [list_missing(&expected, &actual), list_missing(&actual, &expected)];
+    if actual == expected { Ok(()) } else { Err(format!("{removed:?} became {added:?}")) }
+}
+
+#[test]
 fn uninitialized_stack_bytes_are_equal_while_events_are_captured() {
-    let mut request = create_request_with("scenarios::determinism::uninitialized_stack", &[("context", "blocking")]);
-    let expected = execute_request(&request).log_tail;
-    assert!(expected.iter().any(|line| line.text.starts_with("stack")));
-    request.capture.events = Some(Default::default());
-    let is_equal = execute_request(&request).log_tail == expected;
-    assert!(is_equal, "KNOWN BUG uninitialized-bytes-under-trace: the capture has left its frames");
+    let edits: [fn(&mut Capture); 5] = [
+        |capture| (capture.events, capture.payloads) = (Some(Default::default()), true),
+        |capture| capture.checkpoints = true,
+        |capture| capture.checkpoint_event_count = Some(3),
+        |capture| capture.keeps_history = true,
+        |capture| capture.task_list_time_ns = Some(u64::MAX),
+    ];
+    let results = STACK_CONTEXTS.iter().flat_map(|context| edits.map(|edit| compare_stacks(context, edit)));
+    let differences = Vec::from_iter(results.enumerate().filter(|(_, result)| result.is_err()));
+    assert!(differences.is_empty(), "{differences:#?}");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG uninitialized-bytes-under-log:")]
+fn uninitialized_stack_bytes_are_equal_while_logs_are_printed() {
+    compare_stacks("log", |capture| capture.log_filter = "info".parse().unwrap())
+        .expect("KNOWN BUG uninitialized-bytes-under-log: the statement has left its arguments");
 }
 
 #[cfg(target_arch = "x86_64")]

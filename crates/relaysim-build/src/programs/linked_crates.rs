@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use cargo_metadata::Artifact;
+use object::read::archive::ArchiveFile;
+use object::{Object, ObjectSection, SectionKind};
 
 use super::Program;
 use crate::error::{BuildError, IoContext};
@@ -53,11 +55,25 @@ impl LinkedCrates {
 
     /// Returns whether the program links the crate `crate_name` that defines `symbols`, and not only one of that name.
     pub fn has_crate(&self, crate_name: &str, symbols: &[&str]) -> io::Result<bool> {
+        self.has_archive(crate_name, |archive| symbols.iter().any(|symbol| contains_symbol(archive, symbol)))
+    }
+
+    /// Returns whether an object file of `crate_name` has the section `section_name` as read-only. Bitcode has none.
+    pub fn has_read_only_section(&self, crate_name: &str, section_name: &str) -> io::Result<bool> {
+        self.has_archive(crate_name, |archive| {
+            let members = ArchiveFile::parse(archive).into_iter().flat_map(|archive| archive.members().flatten());
+            members.flat_map(|member| object::File::parse(member.data(archive)?)).any(|file| {
+                file.sections()
+                    .any(|section| section.name() == Ok(section_name) && section.kind() == SectionKind::ReadOnlyData)
+            })
+        })
+    }
+
+    fn has_archive(&self, crate_name: &str, is_match: impl Fn(&[u8]) -> bool) -> io::Result<bool> {
         let prefix = format!("lib{crate_name}-");
         let has_name = |path: &&Path| path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(&prefix));
         for archive in self.all_archive_paths.iter().map(PathBuf::as_path).filter(has_name).map(fs::read) {
-            let archive = archive?;
-            if symbols.iter().any(|symbol| contains_symbol(&archive, symbol)) {
+            if is_match(&archive?) {
                 return Ok(true);
             }
         }

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use object::{Object, ObjectSection, ObjectSymbol};
+use object::{Object, ObjectSection};
 use relaysim_format::StaticTable;
 
+use super::entry_points::{EntryPoint, list_entry_points};
 use super::names::RustName;
 use crate::programs::linked_crates::LinkedCrates;
 
@@ -39,14 +40,8 @@ pub(super) fn assign_constructors(
     }
     // The optimizer merges equal functions, whose symbol then names only one of their crates.
     let is_unique = |address: &&usize| table.rust_constructors.iter().filter(|other| other == address).count() == 1;
-    let functions = file.symbols().filter_map(|symbol| Some((symbol.name().ok()?, symbol.address() as usize)));
-    let is_entry_point = |symbol: &str| symbol.contains("5Entry8run_main") && symbol.contains("__relaysim_program");
-    for (entry_symbol, entry_address) in functions.filter(|function| is_entry_point(function.0)) {
-        let own_hash = RustName::parse(entry_symbol).map(|name| name.crate_hash);
-        let mut linked_crates = None;
-        for program in programs {
-            linked_crates = program.has_entry_point(entry_symbol)?.then_some(program).or(linked_crates);
-        }
+    for EntryPoint { address: entry_address, crate_hash: own_hash, linked_crates } in list_entry_points(file, programs)?
+    {
         for (&(crate_hash, crate_name), (symbols, addresses)) in &crates {
             let create_pair = |&address: &usize| (entry_address, address);
             if Some(crate_hash) == own_hash {

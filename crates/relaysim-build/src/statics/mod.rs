@@ -2,7 +2,9 @@
 
 mod classes;
 mod constructors;
+mod entry_points;
 mod names;
+mod slices;
 
 pub(crate) use classes::CrateRoles;
 
@@ -12,11 +14,12 @@ use std::io;
 use std::path::Path;
 
 use object::{Object, ObjectSection, ObjectSymbol, RelocationFlags, RelocationTarget, SectionKind, SymbolKind};
-use relaysim_format::{StaticClass, StaticSymbol, StaticTable};
+use relaysim_format::{ResolverKind, StaticClass, StaticSymbol, StaticTable};
 
 use crate::BuildError;
 use crate::filesystem::{write_if_changed, write_section};
 use crate::programs::linked_crates::LinkedCrates;
+use crate::resolvers::{RuntimeResolvers, defer_resolvers};
 use classes::Classifier;
 use names::RustName;
 
@@ -48,22 +51,29 @@ pub(crate) fn prepare_rustflags(build_directory: &Path, target_triple: &str) -> 
     ])
 }
 
-/// Writes the table into the executable at `path`, unless it is already there.
+/// Writes the table into the executable at `path`, and defers its resolvers.
 pub(crate) fn write_static_table(
     path: &Path,
     roles: &CrateRoles,
     duplicate_symbols: &BTreeSet<String>,
     programs: &[LinkedCrates],
 ) -> io::Result<()> {
-    let bytes = fs::read(path)?;
+    let mut bytes = fs::read(path)?;
     let file = object::File::parse(&*bytes).map_err(io::Error::other)?;
     let mut table = read_table(&file, roles)?;
     constructors::assign_constructors(&file, programs, &mut table)?;
+    slices::assign_entries(&file, programs, &mut table)?;
     table.ambiguous_functions = crate::programs::duplicate_symbols::locate_functions(&file, duplicate_symbols)?;
-    if file.section_by_name(".interp").is_some() {
-        table.library_sites = crate::dynamic_linking::list_library_sites(path)?;
-        table.library_resolvers = crate::dynamic_linking::list_library_resolvers(path)?;
+    let is_dynamic = file.section_by_name(".interp").is_some();
+    if is_dynamic {
+        crate::dynamic_linking::describe_libraries(path, &mut table)?;
     }
+    let resolvers =
+        defer_resolvers(&mut bytes, if is_dynamic { RuntimeResolvers::None } else { RuntimeResolvers::ByName })?;
+    if resolvers.iter().any(|resolver| matches!(resolver.kind, ResolverKind::Deferred(_))) {
+        crate::filesystem::patch_executable(path, 0, &bytes)?;
+    }
+    table.resolvers.insert(String::new(), resolvers);
     write_section(path, &bytes, SECTION_NAME, serde_json::to_vec(&table)?)
 }
 
@@ -120,10 +130,12 @@ fn read_table(file: &object::File<'_>, roles: &CrateRoles) -> io::Result<StaticT
         rust_constructors: constructors::list_rust_constructors(file),
         program_constructors: Default::default(),
         omitted_constructors: Default::default(),
+        program_slices: Default::default(),
+        slice_selector_address: None,
         ambiguous_functions: Default::default(),
         cpu_model_ranges,
         library_sites: Default::default(),
-        library_resolvers: Default::default(),
+        resolvers: Default::default(),
     })
 }
 

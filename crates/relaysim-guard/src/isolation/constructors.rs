@@ -4,13 +4,13 @@ use super::libraries::is_in_library;
 use super::page::{Page, PageState};
 use super::rules::{get_class, list_words};
 use super::{State, with_state};
-use crate::memory::address_space::{MAPPINGS, RUN_HEAP};
+use crate::memory::address_space::{MAPPINGS, RUN_HEAP, STACK};
 use crate::memory::heaps::with_side_heap;
 use crate::sys::entry_point::{Constructor, call_constructor};
 use crate::{entropy, state};
 use relaysim_format::{ProcessSlot, StaticClass};
-use std::collections::BTreeSet;
-use std::hash::{DefaultHasher, Hasher};
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hasher};
 use std::rc::Rc;
 
 #[derive(Default)]
@@ -23,10 +23,14 @@ pub(super) struct Constructors {
     c_hash: Option<u64>,
     /// A constructor of Rust has modified a variable of C, so the two languages must be repeated together.
     are_coupled: bool,
-    /// The hash of the Rust variables that programs can use, after the latest constructor.
-    rust_hash: Option<u64>,
-    /// Those of Rust that have run once for all processes, each with whether it has changed `rust_hash`.
-    unrepeated: Vec<(Constructor, bool)>,
+    /// The bytes of thread-local storage that the constructors of C have changed, by their offset in the thread's block.
+    thread_local_bytes: BTreeMap<usize, u8>,
+    /// Those bytes include an address of the heap or of that block.
+    do_thread_locals_own_memory: bool,
+    /// By its index, the hash of each changed page of Rust that programs can use, after the latest constructor.
+    rust_hashes: BTreeMap<usize, u64>,
+    /// Those of Rust that have run once for all processes, each with the indices of the pages that it has changed.
+    unrepeated: Vec<(Constructor, Vec<usize>)>,
     /// The index of each page that those have changed, and its earlier contents.
     original_pages: Vec<(usize, Rc<[u8]>)>,
     /// What the constructors of programs have left in those pages. The pager reports a change of a copy that has another owner.
@@ -35,7 +39,8 @@ pub(super) struct Constructors {
 
 impl Constructors {
     pub fn skip_c_constructors(&mut self) {
-        self.repeated.retain(|&(_, is_rust)| is_rust);
+        // Without such pages, they are repeated only for their thread-locals.
+        self.repeated.retain(|&(_, is_rust)| is_rust || self.c_page_indices.is_empty());
     }
 }
 
@@ -45,10 +50,13 @@ pub(crate) fn run_first_constructors(constructors: &[Constructor]) {
     let is_in_program = |address| get_program_constructors().iter().any(|&(_, constructor)| constructor == address);
     for &constructor in constructors.iter().filter(|&&constructor| !is_in_program(constructor as usize)) {
         state::IS_IN_LIBRARY_CONSTRUCTOR.replace(is_in_library(constructor as usize));
+        let earlier_block = with_side_heap(|| with_state(|state| state.threads.get_current_block().to_vec()));
         // SAFETY: no process has run it.
         unsafe { call_constructor(constructor) };
         state::IS_IN_LIBRARY_CONSTRUCTOR.replace(false);
-        with_side_heap(|| with_state(|state| state.record_constructor(constructor)));
+        with_side_heap(|| {
+            with_state(|state| state.record_constructor(constructor, &earlier_block.unwrap_or_default()))
+        });
     }
     let depends_on_process = entropy::get_stream_positions() != stream_positions || state::HAS_READ_PROCESS_STATE.get();
     with_side_heap(|| with_state(|state| state.finish_constructors(depends_on_process)));
@@ -61,10 +69,16 @@ pub(super) fn repeat_constructors(entry_address: Option<usize>) {
         entry_address.is_some_and(|address| table.omitted_constructors.contains(&(address, constructor as usize)))
     };
     let is_reverted = entry_address.is_some() && revert_constructors(is_omitted);
+    with_state(|State { constructors, threads, .. }| {
+        if constructors.repeated.iter().all(|&(_, is_rust)| is_rust) {
+            let block = threads.get_current_block();
+            constructors.thread_local_bytes.iter().for_each(|(&offset, &byte)| block[offset] = byte);
+        }
+    });
     let get_constructor = |index| {
         with_state(|State { constructors, .. }| {
-            let reverted = if is_reverted { &constructors.unrepeated[..] } else { &[] };
-            constructors.repeated.iter().chain(reverted).nth(index).map(|entry| entry.0)
+            let reverted = constructors.unrepeated.iter().map(|entry| entry.0).filter(|_| is_reverted);
+            constructors.repeated.iter().map(|entry| entry.0).chain(reverted).nth(index)
         })?
     };
     for constructor in (0..).map_while(get_constructor).filter(|&constructor| !is_omitted(constructor)) {
@@ -77,11 +91,11 @@ pub(super) fn repeat_constructors(entry_address: Option<usize>) {
 }
 
 /// If an omitted constructor has changed the initial values, gives the current process those from before all
-/// constructors of Rust, and returns true. A variable that is shared, or that belongs to C, cannot be reverted.
+/// constructors of Rust, and returns true. A variable of C cannot be reverted.
 fn revert_constructors(is_omitted: impl Fn(Constructor) -> bool) -> bool {
-    let is_needed = with_state(|State { constructors, pager, .. }| {
-        constructors.unrepeated.iter().any(|&(constructor, has_effect)| has_effect && is_omitted(constructor))
-            && constructors.original_pages.iter().all(|&(index, _)| pager.pages[index].state != PageState::Shared)
+    with_side_heap(|| with_state(State::forget_shared_constructors));
+    let is_needed = with_state(|State { constructors, .. }| {
+        constructors.unrepeated.iter().any(|(constructor, indices)| !indices.is_empty() && is_omitted(*constructor))
             && !constructors.are_coupled
     });
     if is_needed != Some(true) {
@@ -117,6 +131,18 @@ pub(super) fn run_program_constructors(entry_address: usize) {
 }
 
 impl State {
+    /// A constructor that has changed a shared variable must not run again, so its other changes must stay too.
+    fn forget_shared_constructors(&mut self) {
+        let Constructors { original_pages, unrepeated, .. } = &mut self.constructors;
+        let indices = original_pages.iter().map(|page| page.0);
+        let mut kept_indices =
+            Vec::from_iter(indices.filter(|&index| self.pager.pages[index].state == PageState::Shared));
+        while let Some(index) = kept_indices.pop() {
+            original_pages.retain(|page| page.0 != index);
+            kept_indices.extend(unrepeated.extract_if(.., |entry| entry.1.contains(&index)).flat_map(|entry| entry.1));
+        }
+    }
+
     /// Makes the reverted pages the initial values of the current process, so that only a later write is a modification.
     fn save_constructed_pages(&mut self) {
         let Constructors { original_pages, program_copies, .. } = &mut self.constructors;
@@ -140,18 +166,39 @@ impl State {
     }
 
     /// Once a variable of C is modified, any later constructor may have changed the memory that it points to.
-    fn record_constructor(&mut self, constructor: Constructor) {
+    fn record_constructor(&mut self, constructor: Constructor, earlier_block: &[u8]) {
         let is_rust = self.table.rust_constructors.contains(&(constructor as usize));
-        if is_rust && !self.table.omitted_constructors.is_empty() {
-            let hash = self.hash_changed_pages(is_in_program_crate);
-            let has_effect = std::mem::replace(&mut self.constructors.rust_hash, hash) != hash;
-            self.constructors.unrepeated.push((constructor, has_effect));
+        if !is_rust {
+            self.record_thread_locals(earlier_block);
+        } else if !self.table.omitted_constructors.is_empty() {
+            let pages = self.pager.pages.iter().enumerate();
+            let pages =
+                pages.filter(|(_, page)| page.has_unsaved_change(ProcessSlot::TEST) && is_in_program_crate(page));
+            let changed_pages = pages.filter(|&(index, page)| {
+                let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(page.read_memory());
+                self.constructors.rust_hashes.insert(index, hash) != Some(hash)
+            });
+            let indices = changed_pages.map(|(index, _)| index).collect();
+            self.constructors.unrepeated.push((constructor, indices));
         }
         let hash = self.hash_changed_pages(|page| get_class(page) == StaticClass::C);
         self.constructors.are_coupled |= std::mem::replace(&mut self.constructors.c_hash, hash) != hash && is_rust;
-        if is_rust || hash.is_some() {
+        if is_rust || hash.is_some() || !self.constructors.thread_local_bytes.is_empty() {
             self.constructors.repeated.push((constructor, is_rust));
         }
+    }
+
+    fn record_thread_locals(&mut self, earlier_block: &[u8]) {
+        let block = &*self.threads.get_current_block();
+        if block == earlier_block {
+            return;
+        }
+        let bytes = block.iter().copied().enumerate();
+        self.constructors.thread_local_bytes.extend(bytes.filter(|&(offset, byte)| byte != earlier_block[offset]));
+        self.constructors.do_thread_locals_own_memory |=
+            list_words(block).zip(list_words(earlier_block)).any(|(word, earlier_word)| {
+                word != earlier_word && [STACK, RUN_HEAP, MAPPINGS].iter().any(|range| range.contains(&word))
+            });
     }
 
     /// The constructors of a language are repeated if the result `depends_on_process`, or owns memory.
@@ -160,6 +207,7 @@ impl State {
         let owns_memory =
             |page: &Page| list_words(page.read_memory()).any(|word| (RUN_HEAP.start..MAPPINGS.end).contains(&word));
         let repeats_all = depends_on_process
+            || self.constructors.are_coupled && self.constructors.do_thread_locals_own_memory
             || self.constructors.are_coupled
                 && self.pager.list_used_pages().any(|page| {
                     page.has_unsaved_change(ProcessSlot::TEST) && get_class(page).is_declarable() && owns_memory(page)
@@ -172,6 +220,7 @@ impl State {
                     && (class != StaticClass::C) == is_rust
             }));
             if repeats_all && self.constructors.are_coupled
+                || !is_rust && self.constructors.do_thread_locals_own_memory
                 || pages.iter().any(|(_, page)| repeats_all || owns_memory(page))
             {
                 for (index, page) in pages {

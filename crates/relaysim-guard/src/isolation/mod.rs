@@ -10,6 +10,7 @@ mod page;
 mod pager;
 mod reset;
 mod rules;
+mod slices;
 mod thread_exit;
 mod thread_local_guard;
 mod threads;
@@ -42,6 +43,7 @@ struct State {
     free_processes: Vec<ProcessSlot>,
     has_process_ended: bool,
     constructors: Constructors,
+    slices: slices::ProgramSlices,
     seeded_statics: Vec<&'static StaticSymbol>,
     seeded_thread_locals: Vec<&'static StaticSymbol>,
 }
@@ -81,6 +83,7 @@ pub(crate) fn start_isolation(table: &'static StaticTable) {
         free_processes: Vec::new(),
         has_process_ended: false,
         constructors: Constructors::default(),
+        slices: slices::ProgramSlices::new(table),
         seeded_statics: list_seeded(&table.statics),
         seeded_thread_locals: list_seeded(&table.thread_locals),
         pager: Pager::new(table),
@@ -148,6 +151,7 @@ impl Isolation for ProcessIsolation {
     }
 
     fn run_constructors(&self, entry_address: Option<usize>) {
+        with_side_heap(|| with_state(|state| state.slices.set_program(state.pager.current, entry_address)));
         constructors::repeat_constructors(entry_address);
     }
 

@@ -1,7 +1,6 @@
 //! Decides which variables are shared, and which uses of a variable are ambiguous.
 
 use super::State;
-use super::libraries::is_in_library;
 use super::page::{Page, PageState, Restriction};
 use super::pager::Violation;
 use relaysim_format::{Failure, FailureKind, ProcessSlot, Sharing, StaticClass, StaticSymbol};
@@ -58,8 +57,6 @@ fn is_guarded(symbol: &StaticSymbol) -> bool {
         StaticClass::Dependency | StaticClass::CWrapper => {
             !UNGUARDED_PREFIXES.iter().any(|prefix| symbol.name.starts_with(prefix))
         }
-        // The loader modifies the pages of a library at the first call of each function.
-        StaticClass::C => !is_in_library(symbol.address),
         class => class.is_declarable(),
     }
 }
@@ -84,9 +81,7 @@ impl State {
             self.constructors.c_page_indices.iter().flat_map(|&index| self.pager.pages[index].symbols);
         let shares_constructed_symbol =
             constructed_symbols.any(|symbol| find_declaration(&symbol.name) == Some(Sharing::Shared));
-        let is_c_inherited =
-            shares_constructed_symbol || modified_c_symbols().any(|symbol| !is_in_library(symbol.address));
-        let are_libraries_shared = is_c_inherited || modified_c_symbols().next().is_some();
+        let is_c_inherited = shares_constructed_symbol || modified_c_symbols().next().is_some();
         let mut ambiguous_symbols = Vec::new();
 
         let mut decide_treatment = |symbol: &'static StaticSymbol, can_fault: bool, is_static: bool| {
@@ -102,9 +97,7 @@ impl State {
                 }
                 (_, Some(Sharing::Isolated)) => Treatment::Isolate(Restriction::None),
                 (StaticClass::Inherited, _) => Treatment::Inherit(Restriction::None),
-                (StaticClass::C, _) if are_libraries_shared && (is_in_library(symbol.address) || !can_fault) => {
-                    Treatment::Share
-                }
+                (StaticClass::C, _) if is_c_inherited && !can_fault => Treatment::Share,
                 (StaticClass::C, _) if is_c_inherited => Treatment::Inherit(Restriction::ModificationByHost),
                 (StaticClass::CWrapper, _) if is_modified && is_static => Treatment::Share,
                 (StaticClass::Dependency, _) if is_modified && can_fault => Treatment::Isolate(Restriction::UseByHost),

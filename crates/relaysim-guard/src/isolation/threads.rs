@@ -153,6 +153,13 @@ impl Threads {
         unsafe { std::slice::from_raw_parts(self.get_address(thread, symbol), symbol.size) }
     }
 
+    /// Returns the thread-locals and the control block of the current thread.
+    pub fn get_current_block(&mut self) -> &mut [u8] {
+        let address = self.get_thread(self.current).block_address;
+        // SAFETY: each block has the real one's size, and no code under test runs while `self` is borrowed.
+        unsafe { std::slice::from_raw_parts_mut(address as *mut u8, STACK.end - self.real_block_address) }
+    }
+
     pub fn count_slots(&self) -> u32 {
         self.threads.len().max(1) as u32
     }
@@ -267,7 +274,7 @@ impl Threads {
         self.current = incoming;
         let Thread { block_address, process, float_mode, .. } = self.get_thread(incoming);
         if float_mode != outgoing_mode {
-            float_mode.make_current();
+            float_mode.make_current(outgoing_mode);
         }
         let pointer = block_address + self.pointer_offset;
         // SAFETY: the block is a relocated copy of a valid one, and stays allocated. `Isolation` states the callers' rule.

@@ -6,9 +6,6 @@ use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::ops::Range;
 use std::sync::OnceLock;
 
-/// The simulator uses these libraries too. The first is the name of a build's own copy of the loader.
-const RUNTIME_NAMES: [&str; 9] =
-    ["loader", "libc", "libm", "libpthread", "libdl", "librt", "libutil", "libgcc_s", "libstdc++"];
 const DT_NEEDED: usize = 1;
 const DT_STRTAB: usize = 5;
 const DT_INIT: usize = 12;
@@ -33,7 +30,7 @@ impl LoadedObject {
 
     /// Whether it is a library of the C or C++ runtime, and not code under test.
     pub fn is_runtime(&self) -> bool {
-        RUNTIME_NAMES.contains(&self.get_stem()) || self.get_stem().starts_with("ld-linux")
+        relaysim_format::is_runtime_library(self.get_stem())
     }
 
     pub fn list_segments(&self, kind: u32, flags: u32) -> impl Iterator<Item = Range<usize>> {

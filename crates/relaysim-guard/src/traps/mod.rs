@@ -16,4 +16,6 @@ pub mod resolvers;
 #[cfg(target_arch = "x86_64")]
 mod sha_emulation;
 pub mod signals;
+#[cfg(target_arch = "x86_64")]
+mod string_functions;
 pub mod watchdog;

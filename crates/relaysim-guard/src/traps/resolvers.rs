@@ -1,74 +1,85 @@
-//! Selects the variants of indirect functions again, because the loader has selected them for the real CPU.
+//! Binds indirect functions, so that neither the variant nor what it leaves behind depends on the real CPU.
 
+use super::string_functions::StubTable;
 use crate::memory::address_space::READ_WRITE;
+use crate::sys::code::edit_code;
 use crate::sys::kernel::call_kernel;
 use crate::sys::loaded_objects::{LoadedObject, get_objects};
-use relaysim_format::StaticTable;
+use relaysim_format::{Resolver, ResolverKind, StaticTable};
 use std::collections::BTreeMap;
 use std::io;
 
 const PAGE_SIZE: usize = 4096;
-const R_X86_64_IRELATIVE: usize = 37;
+const R_X86_64_IRELATIVE: u32 = 37;
+/// `R_X86_64_64`, `R_X86_64_GLOB_DAT` and `R_X86_64_JUMP_SLOT`.
+const SYMBOL_ADDRESS_TYPES: [u32; 3] = [1, 6, 7];
 
 /// An offset, a type and symbol, and an addend.
 type Relocation = [usize; 3];
 
-/// Repeats the resolvers of the executable, of libm and of the libraries under test. `cpuid` must be trapped.
-pub fn repeat_resolvers(table: Option<&StaticTable>) -> io::Result<()> {
+/// Lists each resolver of `table` with its address and its object.
+fn list_resolvers(table: Option<&StaticTable>) -> impl Iterator<Item = (usize, &LoadedObject, &Resolver)> {
+    get_objects().iter().flat_map(move |object| {
+        let resolvers = table.and_then(|table| table.resolvers.get(object.name.to_str().ok()?));
+        resolvers.into_iter().flatten().map(move |resolver| (object.base_address + resolver.offset, object, resolver))
+    })
+}
+
+/// Reverts the build's edits of the deferred resolvers. Call it before their instructions are trapped.
+pub fn restore_resolvers(table: Option<&StaticTable>) -> io::Result<()> {
+    list_resolvers(table).try_for_each(|(address, _, resolver)| match resolver.kind {
+        ResolverKind::Deferred(code) => {
+            // SAFETY: the code is writable, and these are its original bytes.
+            edit_code(address..address + code.len(), || unsafe { (address as *mut [u8; 8]).write_volatile(code) })
+        }
+        _ => Ok(()),
+    })
+}
+
+/// Binds every reference to an indirect function again. `cpuid` must be trapped.
+pub fn bind_indirect_functions(table: Option<&StaticTable>) -> io::Result<()> {
     for range in table.iter().flat_map(|table| &table.cpu_model_ranges) {
         // SAFETY: the range is a variable that `__builtin_cpu_init` fills if it is zero.
         unsafe { (range.start as *mut u8).write_bytes(0, range.len()) };
     }
     #[cfg(not(target_feature = "crt-static"))]
     disable_fused_multiply_add()?;
-    for object in get_objects().iter().filter(|object| !object.is_runtime() || object.get_stem() == "libm") {
-        let list_indirect = || list_relocations(object).filter(|relocation| relocation[1] == R_X86_64_IRELATIVE);
-        let is_under_test = !["", "libm"].contains(&object.get_stem());
-        let exports = table.and_then(|table| table.library_resolvers.get(object.name.to_str().ok()?));
-        let exports = exports.filter(|exports| is_under_test && !exports.is_empty());
-        if is_under_test && (exports.is_some() || list_indirect().next().is_some()) {
-            clear_uninitialized_data(object);
-        }
-        for &[offset, _, addend] in list_indirect() {
-            // SAFETY: the addend is a resolver, whose result belongs at the offset.
-            unsafe { write_protected_value((object.base_address + offset) as _, call_resolver(object, addend)) }?;
-        }
-        exports.map_or(Ok(()), |exports| repeat_exported_resolvers(object, exports))?;
+    let (mut kinds, mut exports, mut stubs) = (BTreeMap::new(), BTreeMap::<&str, Vec<_>>::new(), StubTable::default());
+    for (address, object, resolver) in list_resolvers(table) {
+        kinds.insert(address, resolver.kind);
+        resolver.exported_names.iter().for_each(|name| exports.entry(name).or_default().push((address, object)));
     }
-    Ok(())
-}
-
-/// Resets the features that the resolvers of `library` have cached, as in libgcc's `__cpu_model`, which has no symbol.
-fn clear_uninitialized_data(library: &LoadedObject) {
-    for header in library.headers.iter().filter(|header| header.p_type == libc::PT_LOAD) {
-        let start = library.base_address + (header.p_vaddr + header.p_filesz) as usize;
-        // SAFETY: no constructor of the library has run, so only its resolvers have changed these zeros.
-        let data =
-            unsafe { std::slice::from_raw_parts_mut(start as *mut u8, (header.p_memsz - header.p_filesz) as usize) };
-        data.iter_mut().filter(|byte| **byte != 0).for_each(|byte| *byte = 0);
-    }
-}
-
-unsafe fn call_resolver(object: &LoadedObject, offset: usize) -> usize {
-    // SAFETY: the caller passes the offset of a resolver.
-    unsafe { std::mem::transmute::<usize, extern "C" fn() -> usize>(object.base_address + offset)() }
-}
-
-/// Binds each reference again that the loader has bound to one of the indirect functions `exports` of `library`.
-fn repeat_exported_resolvers(library: &LoadedObject, exports: &BTreeMap<String, u32>) -> io::Result<()> {
-    /// `R_X86_64_64`, `R_X86_64_GLOB_DAT` and `R_X86_64_JUMP_SLOT`.
-    const ADDRESS_TYPES: [u32; 3] = [1, 6, 7];
-    for object in get_objects() {
-        for &[offset, info, _] in list_relocations(object).filter(|entry| ADDRESS_TYPES.contains(&(entry[1] as u32))) {
+    // A name can have several versions and definitions, so the address that the loader has bound identifies the resolver.
+    let find_export = |name: &str, value: usize| {
+        let is_bound = |&(address, object): &(usize, &LoadedObject)| match kinds[&address] {
+            ResolverKind::Deferred(_) => value == address,
+            _ => object.list_segments(libc::PT_LOAD, libc::PF_X).any(|code| code.contains(&value)),
+        };
+        exports.get(name)?.iter().copied().find(is_bound).map(|(address, _)| address)
+    };
+    // A resolver can call the indirect functions of a dependency.
+    for object in get_objects().iter().rev() {
+        for &[offset, info, addend] in list_relocations(object) {
             let slot = (object.base_address + offset) as *mut usize;
-            // SAFETY: the upper half of `info` is the index of a symbol, whose address is at the offset.
+            // SAFETY: the upper half of `info` is the index of a symbol, and these types store an address at the offset.
+            // A resolver takes no argument, and returns a variant.
             unsafe {
-                if library.list_segments(libc::PT_LOAD, libc::PF_X).any(|code| code.contains(&slot.read_unaligned()))
-                    && let Some(&resolver_offset) =
-                        object.find_symbol_name(info >> 32).and_then(|name| exports.get(name))
-                {
-                    write_protected_value(slot, call_resolver(library, resolver_offset as usize))?;
-                }
+                let resolver_address = match info as u32 {
+                    R_X86_64_IRELATIVE => Some(object.base_address + addend),
+                    kind if SYMBOL_ADDRESS_TYPES.contains(&kind) => {
+                        object.find_symbol_name(info >> 32).and_then(|name| find_export(name, slot.read_unaligned()))
+                    }
+                    _ => None,
+                };
+                let Some(address) = resolver_address else { continue };
+                let call_resolver = std::mem::transmute::<usize, extern "C" fn() -> usize>(address);
+                let function = match kinds.get(&address) {
+                    // These initialize glibc.
+                    None if object.is_runtime() && object.get_stem() != "libm" => continue,
+                    Some(ResolverKind::Deferred(_)) | None => call_resolver(),
+                    Some(&kind) => stubs.wrap_variant(address, call_resolver(), kind),
+                };
+                write_protected_value(slot, function)?;
             }
         }
     }

@@ -44,6 +44,7 @@ unsigned add_session() {
 }
 
 void add_plugin() { if (!plugin_name) plugin_name = strdup("opus"); }
+unsigned add_codec() { return ++*codec_count; }
 unsigned count_codecs() { return *codec_count + (plugin_name != nullptr); }
 bool has_main_thread_mark() { return is_main_thread; }
 void fail_assertion() { assert(false); }

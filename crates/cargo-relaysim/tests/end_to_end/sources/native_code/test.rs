@@ -22,6 +22,7 @@ const CPU_SIGNATURE: u32 = 6 << 8;
 unsafe extern "C" {
     safe static frame_size: std::sync::atomic::AtomicU32;
     safe fn add_plugin();
+    safe fn add_codec() -> u32;
     safe fn count_codecs() -> u32;
     safe fn has_main_thread_mark() -> bool;
     safe fn fail_assertion();
@@ -83,6 +84,18 @@ fn library_statics_are_isolated(sim: &mut Sim) {
 fn host_modifies_library_after_set_up(sim: &mut Sim) {
     add_session();
     add_hosts(declare_statics(sim), |_| async { _ = add_session() });
+}
+
+#[relaysim::test]
+fn hosts_modify_library_heap_after_set_up(sim: &mut Sim) {
+    add_session();
+    add_hosts(declare_statics(sim), |_| async { _ = add_codec() });
+}
+
+#[relaysim::test]
+fn hosts_only_call_library_after_set_up(sim: &mut Sim) {
+    add_session();
+    add_hosts(declare_statics(sim), |_| async { assert!(compute_complex_exponential(black_box(0.0)) == 1.0) });
 }
 
 #[relaysim::test]
@@ -252,14 +265,82 @@ fn generated_random_number_is_sent(sim: &mut Sim) {
     send_values(sim, || vec![write_function(map_two_pages(READ_WRITE_EXECUTE), &[0x0f, 0xc7, 0xf0, 0xc3])().into()]);
 }
 
+/// mov ecx, 1 << 24; dec ecx; jnz -4
+const LOOP_CODE: &[u8] = &[0xb9, 0, 0, 0, 1, 0xff, 0xc9, 0x75, 0xfc];
+
 #[relaysim::test]
-fn long_generated_loop_completes(sim: &mut Sim) {
-    let checks_value = sim.get_parameter("checks_value").unwrap_or(false);
-    // mov ecx, 1 << 24; dec ecx; jnz -4
-    let code = [&[0xb9, 0, 0, 0, 1, 0xff, 0xc9, 0x75, 0xfc], CPUID_CODE].concat();
-    add_client(declare_statics(sim), "client", async move {
-        let signature = write_function(map_two_pages(READ_WRITE_EXECUTE), &code)();
-        assert!(!checks_value || signature == CPU_SIGNATURE);
+fn generated_code_is_guarded_after_a_long_loop(sim: &mut Sim) {
+    add_check(sim, || {
+        let pages = map_two_pages(READ_WRITE_EXECUTE);
+        // The operand has the bytes of cpuid.
+        assert_eq!(write_function(pages, &[LOOP_CODE, &[0xb8, 0x0f, 0xa2, 0, 0, 0xc3]].concat())(), 0xa20f);
+        assert_eq!(write_function(pages.wrapping_add(101), CPUID_CODE)(), CPU_SIGNATURE);
+    });
+}
+
+#[relaysim::test]
+fn long_generated_loop_precedes_cpuid(sim: &mut Sim) {
+    add_check(sim, || _ = write_function(map_two_pages(READ_WRITE_EXECUTE), &[LOOP_CODE, CPUID_CODE].concat())());
+}
+
+#[relaysim::test]
+fn generated_code_is_guarded_after_many_rewrites(sim: &mut Sim) {
+    let rewrite_count = sim.get_parameter("rewrite_count").unwrap_or(10_u32);
+    add_check(sim, move || {
+        let pages = map_two_pages(READ_WRITE_EXECUTE);
+        (0..rewrite_count).for_each(|_| assert_eq!(write_function(pages, &[0xb8, 7, 0, 0, 0, 0xc3])(), 7));
+        assert_eq!(write_function(pages, CPUID_CODE)(), CPU_SIGNATURE);
+    });
+}
+
+#[relaysim::test]
+fn generated_vex_reciprocal_is_exact(sim: &mut Sim) {
+    // mov eax, 1.0; movd xmm0, eax; vrcpps xmm0, xmm0; movd eax, xmm0; ret
+    let code = [0xb8, 0, 0, 0x80, 0x3f, 0x66, 0x0f, 0x6e, 0xc0, 0xc5, 0xf8, 0x53, 0xc0, 0x66, 0x0f, 0x7e, 0xc0, 0xc3];
+    if sim.get_parameter("has_avx").unwrap_or(false) {
+        add_check(sim, move || assert_eq!(write_function(map_two_pages(READ_WRITE_EXECUTE), &code)(), 1_f32.to_bits()));
+    } else {
+        add_check(sim, || ());
+    }
+}
+
+#[repr(C, align(4096))]
+struct CodePage([u8; 4096]);
+
+fn assert_page_is_guarded(page: &mut CodePage) {
+    assert_eq!(unsafe { libc::mprotect(page.0.as_mut_ptr().cast(), 4096, READ_WRITE_EXECUTE) }, 0);
+    assert_eq!(write_function(page.0.as_mut_ptr(), CPUID_CODE)(), CPU_SIGNATURE);
+}
+
+#[relaysim::test]
+fn generated_code_on_the_heap_is_guarded(sim: &mut Sim) {
+    // Each block is freed while it is executable, and then reused.
+    add_check(sim, || (0..3).for_each(|_| assert_page_is_guarded(&mut Box::new(CodePage([0; _])))));
+}
+
+#[relaysim::test]
+fn generated_code_in_a_static_is_guarded(sim: &mut Sim) {
+    static mut PAGE: CodePage = CodePage([0; _]);
+    add_check(sim, || unsafe {
+        let page = &raw mut PAGE;
+        page.cast::<u8>().write_volatile(1);
+        assert_page_is_guarded(&mut *page)
+    });
+}
+
+#[relaysim::test]
+fn floating_point_flags_belong_to_a_thread(sim: &mut Sim) {
+    unsafe extern "C" {
+        safe fn feraiseexcept(flags: c_int) -> c_int;
+        safe fn fetestexcept(flags: c_int) -> c_int;
+    }
+    /// glibc raises the first flag in SSE and the second in x87.
+    const DIVISION_AND_OVERFLOW: c_int = 4 | 8;
+    add_hosts(declare_statics(sim), |name| async move {
+        let expected = if name == "stable" { DIVISION_AND_OVERFLOW } else { 0 };
+        feraiseexcept(expected);
+        sleep(DELAY / 2).await;
+        assert_eq!(fetestexcept(DIVISION_AND_OVERFLOW), expected);
     });
 }
 
@@ -343,8 +424,9 @@ fn assertion_fails(sim: &mut Sim) {
 fn constructor_sets_thread_local(sim: &mut Sim) {
     // The constructors are then not repeated.
     sim.share_statics("c::*");
-    let checks_value = sim.get_parameter("checks_value").unwrap_or(false);
-    add_check(sim, move || assert!(!checks_value || has_main_thread_mark()));
+    add_client(declare_statics(sim), "client", async {
+        assert_eq!([has_main_thread_mark(), spawn_blocking(|| has_main_thread_mark()).await.unwrap()], [true, false]);
+    });
 }
 
 #[relaysim::test]
@@ -357,6 +439,7 @@ fn stack_after_a_variadic_call_is_sent(sim: &mut Sim) {
     send_values(sim, || {
         let mut text = [0; 64];
         unsafe { libc::snprintf(text.as_mut_ptr(), 64, c"%s %f".as_ptr(), c"session".as_ptr(), 1.5) };
+        black_box(unsafe { libc::strspn(text.as_ptr(), black_box(c"eins").as_ptr()) });
         read_stack()
     });
 }
