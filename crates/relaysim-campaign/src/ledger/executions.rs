@@ -153,9 +153,15 @@ impl WriteTransaction {
     ) -> Result<Vec<ExecutionRow>, CampaignError> {
         let sql = format!(
             "WITH compared AS (
-                 SELECT other.id, other.is_fresh, own.id AS own_id
+                 SELECT other.id, other.is_fresh, own.id AS own_id, own.spec_digest
                  FROM submissions JOIN campaigns AS own ON own.id = campaign_id
                  JOIN campaigns AS other ON other.spec_digest = own.spec_digest WHERE submissions.id = $1
+             ), fresh AS (
+                 SELECT compared.id, own_id, first_seed, last_seed
+                 FROM compared JOIN submissions ON submissions.id = compared.id WHERE is_fresh = 1
+                 UNION ALL SELECT pruned.id, own_id, first_seed, last_seed
+                 FROM compared JOIN pruned_submissions AS pruned ON pruned.spec_digest = compared.spec_digest
+                 WHERE compared.id = own_id AND pruned.is_fresh = 1 AND pruned.id = pruned.campaign_id
              )
              SELECT * FROM (
                  SELECT campaign_id, seed, submission_id, lease_key, execution FROM executions
@@ -164,9 +170,8 @@ impl WriteTransaction {
                  WHERE campaign_id IN (SELECT id FROM compared WHERE id <> own_id) AND seed IN ({0})
                  AND failure_kind IS NOT NULL
              ) AS reported WHERE NOT EXISTS (
-                 SELECT 1 FROM compared JOIN submissions ON submissions.id = compared.id
-                 WHERE is_fresh = 1 AND reported.seed BETWEEN first_seed AND last_seed
-                 AND (compared.id > reported.campaign_id) <> (compared.id > own_id)
+                 SELECT 1 FROM fresh WHERE reported.seed BETWEEN first_seed AND last_seed
+                 AND (fresh.id > reported.campaign_id) <> (fresh.id > own_id)
              )",
             format_seed_list(seeds)
         );

@@ -62,13 +62,14 @@ use std::time::Duration;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 /// The schema's versions, from 1.
-const MIGRATIONS: [(&str, &str); 6] = [
+const MIGRATIONS: [(&str, &str); 7] = [
     ("create ledger", include_str!("../../migrations/0001_create_ledger.sql")),
     ("add farm", include_str!("../../migrations/0002_add_farm.sql")),
     ("add mismatches", include_str!("../../migrations/0003_add_mismatches.sql")),
     ("add run limits and objects", include_str!("../../migrations/0004_add_run_limits_and_objects.sql")),
     ("add executions", include_str!("../../migrations/0005_add_executions.sql")),
     ("add epochs", include_str!("../../migrations/0006_add_epochs.sql")),
+    ("add pruned submissions", include_str!("../../migrations/0007_add_pruned_submissions.sql")),
 ];
 
 const LOCK_NOTICE_DELAY: Duration = Duration::from_secs(3);

@@ -10,8 +10,8 @@ use crate::{CampaignError, CampaignId, SubmissionRequest};
 struct ExistingSubmission {
     campaign_id: i64,
     is_shared: i64,
-    /// 1 if a later shared campaign has replaced its own.
-    is_superseded: i64,
+    /// The number of submissions, including deleted ones, whose later shared campaigns have replaced its own.
+    superseding_count: i64,
     /// That of its campaign, which can be lower than its own.
     verification_ppm: i64,
     first_seed: String,
@@ -28,7 +28,7 @@ implement_from_row!(ExistingSubmission {
     columns: [
         campaign_id,
         is_shared,
-        is_superseded,
+        superseding_count,
         verification_ppm,
         first_seed,
         last_seed,
@@ -63,7 +63,7 @@ impl WriteTransaction {
         let verification_ppm = i64::from(request.verification_rate.parts_per_million);
         let accepts_other_seeds = |submission: &&ExistingSubmission| {
             submission.is_shared == 1
-                && submission.is_superseded == 0
+                && submission.superseding_count == 0
                 && submission.verification_ppm >= verification_ppm
         };
         let equal_submission = submissions.iter().find(|submission| {
@@ -116,17 +116,21 @@ impl WriteTransaction {
         request: &SubmissionRequest,
     ) -> Result<Vec<ExistingSubmission>, CampaignError> {
         let query = sqlx::query_as(
-            "SELECT campaign_id, is_shared, first_seed, last_seed, hang_timeout_ms, run_timeout_ms,
+            "WITH shared_ranges (later_id, later_first_seed, later_last_seed) AS (
+                 SELECT campaign_id, first_seed, last_seed FROM submissions JOIN campaigns ON campaigns.id = campaign_id
+                 WHERE spec_digest = $1 AND is_shared = 1
+                 UNION ALL SELECT campaign_id, first_seed, last_seed FROM pruned_submissions
+                 WHERE spec_digest = $1 AND is_shared = 1
+             )
+             SELECT campaign_id, is_shared, first_seed, last_seed, hang_timeout_ms, run_timeout_ms,
                  max_failure_count, known_failures, verification_ppm,
-                 (SELECT COALESCE(MAX(is_shared), 0) FROM campaigns AS later WHERE spec_digest = $1 AND later.id > campaign_id)
-                     AS is_superseded,
+                 (SELECT COUNT(*) FROM shared_ranges WHERE later_id > campaign_id) AS superseding_count,
                  (SELECT COUNT(*) FROM receipts WHERE state = 'active' AND submission_id = submissions.id) AS active_request_count
              FROM submissions JOIN campaigns ON campaigns.id = campaign_id
              WHERE spec_digest = $1 AND COALESCE(completed_ppm, verification_ppm) >= $2 AND has_pruned_passes = 0
              AND (EXISTS (SELECT 1 FROM receipts WHERE state = 'active' AND submission_id = submissions.id) OR NOT EXISTS (
-                 SELECT 1 FROM campaigns AS later JOIN submissions AS other ON other.campaign_id = later.id
-                 WHERE later.spec_digest = $1 AND later.is_shared = 1 AND later.id > submissions.campaign_id
-                 AND other.first_seed <= submissions.first_seed AND other.last_seed >= submissions.last_seed
+                 SELECT 1 FROM shared_ranges
+                 WHERE later_id > campaign_id AND later_first_seed <= first_seed AND later_last_seed >= last_seed
              ))
              ORDER BY state = 'active' DESC, campaign_id DESC",
         );

@@ -118,6 +118,11 @@ impl Ledger {
             } else if removal.submission_ids.is_empty() && !transaction.release_free_pages().await? {
                 removal.build_count = transaction.delete_unreferenced_builds(cutoff_ms).await?;
                 removal.is_complete = true;
+                let query = sqlx::query(
+                    "DELETE FROM pruned_submissions WHERE NOT EXISTS (SELECT 1 FROM campaigns
+                     WHERE campaigns.spec_digest = pruned_submissions.spec_digest AND campaigns.id < campaign_id)",
+                );
+                query.execute(&mut *transaction.connection).await?;
                 let query = sqlx::query("DELETE FROM workers WHERE last_seen_at_ms < $1");
                 let query = query.bind(cutoff_ms.min(transaction.now_ms - self.policy.get_lease_ms()));
                 query.execute(&mut *transaction.connection).await?;
@@ -174,6 +179,14 @@ impl WriteTransaction {
              ) ORDER BY campaign_id LIMIT 1)",
         )));
         let rows = query.bind(cutoff_ms).bind(i64::from(keeps_failures)).fetch_all(&mut *self.connection).await?;
+        if let Some((_, campaign_id)) = rows.first() {
+            let query = sqlx::query(
+                "INSERT INTO pruned_submissions
+                 SELECT submissions.id, campaign_id, spec_digest, is_shared, is_fresh, first_seed, last_seed
+                 FROM submissions JOIN campaigns ON campaigns.id = campaign_id WHERE campaign_id = $1",
+            );
+            query.bind(campaign_id).execute(&mut *self.connection).await?;
+        }
         for &(id, campaign_id) in &rows {
             for (id, campaign_id) in [(id, campaign_id), (-id, -id)] {
                 for (sql, key) in [

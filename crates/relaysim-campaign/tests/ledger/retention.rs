@@ -131,3 +131,21 @@ async fn pruned_campaign_is_distinguished_from_one_that_the_ledger_never_had() {
     assert!(fixture.ledger.read_status(id).await.unwrap_err().is_pruned());
     assert!(!Fixture::new(LONG_LEASES).await.ledger.read_status(id).await.unwrap_err().is_pruned());
 }
+
+#[tokio::test]
+async fn deleted_fresh_campaign_still_supersedes_an_earlier_failure() {
+    for seeds in ["0", "0..2"] {
+        let fixture = Fixture::new(LONG_LEASES).await;
+        let failed_submission = fixture.submit_seeds("0").await;
+        fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, create_panic(0)).await;
+        fixture.ledger.submit_campaign(&SubmissionRequest { is_fresh: true, ..create_request("0") }).await.unwrap();
+        fixture.pass_available_seeds("a").await;
+        assert!(fixture.survives_pruning().await);
+        assert_eq!(fixture.ledger.list_submissions(9).await.unwrap().len(), 1);
+
+        let submission = fixture.submit_seeds(seeds).await;
+        assert_ne!(submission.campaign_id, failed_submission.campaign_id);
+        assert_eq!(fixture.pass_available_seeds("a").await[0], 0);
+        assert_eq!(fixture.read_state(&submission).await, "finished");
+    }
+}
