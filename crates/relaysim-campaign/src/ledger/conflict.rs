@@ -127,6 +127,21 @@ impl WriteTransaction {
         Ok(())
     }
 
+    /// Like [`Self::compare_verdicts`], for the failures that migration 5 found in jobs whose seeds had a verdict already.
+    pub(super) async fn compare_migrated_executions(&mut self, id: SubmissionId) -> Result<(), CampaignError> {
+        let query = sqlx::query_scalar::<_, String>(
+            "SELECT DISTINCT seed FROM executions JOIN submissions ON submissions.campaign_id = executions.campaign_id
+             WHERE id = $1 AND seed BETWEEN first_seed AND last_seed AND lease_key IN ('provisional', 'concurrent')
+             AND is_failure = 1",
+        );
+        let rows = query.bind(id.0).fetch_all(&mut *self.connection).await?;
+        let seeds: Vec<_> = rows.iter().map(|seed| decode_seed(seed)).try_collect()?;
+        if !seeds.is_empty() {
+            self.compare_verdicts(id, &seeds).await?;
+        }
+        Ok(())
+    }
+
     /// Runs the decided `seed` again, so that a worker compares its trace with that of `hang`.
     async fn schedule_audit(
         &mut self,

@@ -173,7 +173,9 @@ impl SubmissionProgress {
             failed_count: get_count("failed_count")?,
             conflict_count: get_count("conflict_count")?,
             audit_count: get_count("audit_count")?,
-            is_vacuous: get_count("failed_count")? == get_count("tolerated_count")?
+            // The expectations of an upgraded submission lack its earlier verdicts.
+            is_vacuous: get_count("has_expectations")? == 1
+                && get_count("failed_count")? == get_count("tolerated_count")?
                 && get_json::<Expectations>(row, "expectations")?.is_vacuous(get_count("passed_count")?),
             has_pruned_passes: get_count("has_pruned_passes")? == 1,
             submitted_at_ms: get_count("submitted_at_ms")?,

@@ -111,3 +111,29 @@ async fn upgraded_campaigns_of_one_command_share_its_id_and_recover_their_expect
     let query = sqlx::query_scalar::<_, String>("SELECT expectations FROM submissions WHERE id = 4");
     assert!(query.fetch_one(&pool).await.unwrap().contains("unmet"));
 }
+
+/// Release 0.1.0 left this state if a wider range passed a seed whose failure awaited its second execution.
+#[tokio::test]
+async fn stored_failure_of_a_job_contradicts_the_stored_pass_of_its_seed() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("ledger.sqlite");
+    std::fs::write(&path, zstd::decode_all(&include_bytes!("samples/version-4-farm.sqlite.zst")[..]).unwrap()).unwrap();
+    let pool = sqlx::SqlitePool::connect(path.to_str().unwrap()).await.unwrap();
+    let sql = "UPDATE submissions SET state = 'cancelled'; UPDATE jobs SET leases = '[]', lease_count = 0;
+        INSERT INTO verdicts SELECT campaign_id, printf('%020d', 2), revision, NULL, json_set(verdict, '$.seed', 2)
+        FROM verdicts WHERE campaign_id = 3";
+    sqlx::raw_sql(sql).execute(&pool).await.unwrap();
+    let ledger = Ledger::open_sqlite(&path).await.unwrap();
+    let spec = ledger.read_spec(relaysim_campaign::CampaignId(3)).await.unwrap();
+    let submission = ledger.submit_campaign(&SubmissionRequest { spec, ..crate::create_request("2") }).await.unwrap();
+    assert_eq!(ledger.read_status(submission.id).await.unwrap().verdict_conflicts.len(), 1);
+}
+
+#[tokio::test]
+async fn expectations_that_lack_the_verdicts_before_an_upgrade_make_no_campaign_vacuous() {
+    let (ledger, directory) = open_sample(include_bytes!("samples/version-3-farm.sqlite.zst")).await;
+    let pool = sqlx::SqlitePool::connect(directory.path().join("ledger.sqlite").to_str().unwrap()).await.unwrap();
+    let sql = r#"UPDATE submissions SET passed_count = 100, failed_count = 0, expectations = '{"unmet":false}'"#;
+    sqlx::raw_sql(sql).execute(&pool).await.unwrap();
+    assert!(!ledger.read_progress(SubmissionId(4)).await.unwrap().is_vacuous);
+}
