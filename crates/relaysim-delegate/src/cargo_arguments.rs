@@ -30,7 +30,12 @@ fn add_options(options: &mut BuildOptions, arguments: &[String]) -> Result<Strin
             Long("package") | Short('p') => options.packages.push(parser.value()?.string()?),
             Long("workspace" | "all") => options.workspace = true,
             Long("exclude") => options.excluded_packages.push(parser.value()?.string()?),
-            Long("features") | Short('F') => options.features.push(parser.value()?.string()?),
+            Long("features") | Short('F') => {
+                options.features.push(parser.value()?.string()?);
+                // Cargo lists an alias without the quotes around "a dependency/b". No test's name contains a slash.
+                let words = parser.values().into_iter().flatten().filter_map(|word| word.into_string().ok());
+                options.features.extend(words.filter(|word| word.contains('/')));
+            }
             Long("all-features") => options.all_features = true,
             Long("no-default-features") => options.no_default_features = true,
             Long("release") | Short('r') => options.release = true,
@@ -57,6 +62,13 @@ fn expand_alias(name: &str) -> Result<Option<Vec<String>>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn features_of_dependencies_survive_the_split_of_an_alias() {
+        let (mut options, words) = (BuildOptions::default(), "test --features a b dependency/c filter --release");
+        add_options(&mut options, &Vec::from_iter(words.split(' ').map(String::from))).unwrap();
+        assert!(options.features == ["a", "dependency/c"] && options.release, "{:?}", options.features);
+    }
 
     #[test]
     fn selection_is_extracted_from_other_arguments() {
