@@ -14,8 +14,22 @@ Reviews of deployments and bad nights, and independent tests of the operator's t
 
 `prune_counts_what_it_deleted_before_an_error_of_the_store` covers an earlier fix that had no test.
 
-**Not changed.** An older ledger shrinks only after a manual `VACUUM`. A coordinator
-still caches up to 1 GiB of builds, and the growth of a long-lived worker was not examined.
+**Not changed.** An older ledger shrinks only after a manual `VACUUM`.
+
+## Memory, and the remaining leads
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| An idle coordinator kept 347 MB after 20 builds of 60 MB | Its cache evicted expired builds only during the next download | A task evicts them | `idle_build_is_freed_without_another_download` |
+| A worker's first contact with a paused coordinator took 30 s, which is a whole lease | The request for `/health` lacked the timeout of the exchange that it precedes | It has that timeout | `first_contact_with_a_paused_coordinator_has_the_timeout_of_an_exchange` |
+| `ALL_PROXY=socks5://...` failed with "unsupported scheme" | A feature of reqwest was off | It is on | `socks_proxy_gets_the_connection` |
+| A worker with a `noexec` `TMPDIR` failed attempts until each campaign had quarantined it | Nothing checked the mount | It exits at its start. A run cannot open a copy in the worker's memory, which is closed to protect the token | `worker_that_cannot_execute_its_builds_does_not_start` |
+| A cargo alias with `"--features", "a dependency/b"` simulated the test without `dependency/b` | `cargo --list` prints an alias without quotes | A word with a slash after the features is one of them | `features_of_dependencies_survive_the_split_of_an_alias` |
+
+**Not fixed.** A worker with four jobs kept 361 MB after five such builds with hangs, and 436 MB after 20. It frees their debug information, but glibc keeps that memory in each
+thread's arena. Reading the whole build into one block that glibc unmaps failed `worker_needs_less_memory_than_the_size_of_a_build`. Reading only the debug sections into it reduced the growth in
+`worker_frees_the_debug_information_of_a_build` from 176 to 75 MB, since the parsed tables remain. Both were undone, and that test is an expected failure.
+`malloc_trim` needs `unsafe`, which the CLI forbids.
 
 ## What an independent test of these fixes found
 

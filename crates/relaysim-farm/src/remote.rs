@@ -86,6 +86,16 @@ mod tests {
         assert!(message.contains("has relaysim \"0.1.0\""), "{message}");
     }
 
+    #[tokio::test]
+    async fn first_contact_with_a_paused_coordinator_has_the_timeout_of_an_exchange() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let client = FarmClient::new(vec![url.parse().unwrap()], crate::Token::generate_random(), None).unwrap();
+        let result = client.with_retry_timeout(Duration::ZERO).exchange_leases(&ExchangeRequest::default()).await;
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains("timed out"), "{message}");
+    }
+
     /// With the delays for the default lease duration, 40 retries take at least 50 s.
     #[tokio::test]
     async fn retry_delay_follows_a_short_lease_duration() {

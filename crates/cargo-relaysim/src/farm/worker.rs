@@ -32,6 +32,17 @@ pub struct Arguments {
 pub async fn execute_command(arguments: Arguments) -> CommandResult {
     let client = create_client(&arguments.connection.urls)?;
     let shutdown = prepare_service()?;
+    #[cfg(target_os = "linux")]
+    if arguments.runner.is_none()
+        && rustix::fs::statvfs(std::env::temp_dir())
+            .is_ok_and(|statistics| statistics.f_flag.contains(rustix::fs::StatVfsMountFlags::NOEXEC))
+    {
+        let error = anyhow::anyhow!(
+            "{} is mounted with noexec, so no build can run there; set TMPDIR",
+            std::env::temp_dir().display()
+        );
+        return Err(CommandError::from_infrastructure(error));
+    }
     let coordinator = RemoteCoordinator::new(client, &std::env::temp_dir())
         .context("cannot create a directory for builds; set TMPDIR")
         .map_err(CommandError::from_infrastructure)?;

@@ -75,12 +75,16 @@ impl Transport {
         token: &Token,
         output: W,
     ) -> Result<W, CampaignError> {
+        let copy = request.try_clone().and_then(|copy| copy.build().ok());
         // Any release can read, but another one would misinterpret a change.
-        let is_write =
-            request.try_clone().and_then(|copy| copy.build().ok()).is_some_and(|copy| !copy.method().is_safe());
+        let is_write = copy.as_ref().is_some_and(|copy| !copy.method().is_safe());
         if !self.can_send_token.load(Ordering::Relaxed) || (is_write && !self.has_same_version.load(Ordering::Relaxed))
         {
-            let response = self.receive_header(self.create_request(Method::GET, "/health")).await?;
+            let mut probe = self.create_request(Method::GET, "/health");
+            if let Some(timeout) = copy.as_ref().and_then(reqwest::Request::timeout) {
+                probe = probe.timeout(*timeout);
+            }
+            let response = self.receive_header(probe).await?;
             if is_write {
                 self.check_version(&response)?;
             }

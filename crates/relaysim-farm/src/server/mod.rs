@@ -106,7 +106,7 @@ pub async fn serve_farm(
         failure_queue: failure_queue::FailureQueue::start(ledger.clone()),
         ledger: ledger.clone(),
         store,
-        build_cache: objects::create_build_cache(),
+        build_cache: objects::create_build_cache(objects::BUILD_IDLE_TIMEOUT),
         build_checks: objects::create_build_checks(),
         summary_cache: pages::create_summary_cache(),
         exchange_metrics,

@@ -18,16 +18,28 @@ use relaysim_runner::format_digest_suffix;
 use std::time::Duration;
 use tokio::task::spawn_blocking;
 
+pub(super) const BUILD_IDLE_TIMEOUT: Duration = Duration::from_mins(5);
+
 /// Concurrent downloads of a build share one read of the store and one copy in memory.
 pub(super) type BuildCache = moka::future::Cache<BuildId, Bytes>;
 
-pub(super) fn create_build_cache() -> BuildCache {
-    BuildCache::builder()
+/// Must be called within a tokio runtime.
+pub(super) fn create_build_cache(idle_timeout: Duration) -> BuildCache {
+    let cache = BuildCache::builder()
         .weigher(|_, bytes| bytes.len().try_into().unwrap_or(u32::MAX))
         .max_capacity(MAX_COMPRESSED_BUILD_BYTES as u64)
         .eviction_policy(moka::policy::EvictionPolicy::lru())
-        .time_to_idle(Duration::from_mins(5))
-        .build()
+        .time_to_idle(idle_timeout)
+        .build();
+    // By itself, moka frees an expired entry only during a later access.
+    let cache_clone = cache.clone();
+    tokio::spawn(async move {
+        loop {
+            tokio::time::sleep(idle_timeout / 10).await;
+            cache_clone.run_pending_tasks().await;
+        }
+    });
+    cache
 }
 
 /// Whether each build is stored, until a request has received that result.
@@ -140,4 +152,21 @@ pub(super) async fn upload_bundle(
         state.failure_queue.record_failure(report).await?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn idle_build_is_freed_without_another_download() {
+        let (cache, bytes) = (create_build_cache(Duration::from_millis(50)), Bytes::from(vec![0; 100]));
+        cache.insert(BuildId([0; 32]), bytes.clone()).await;
+        let wait_until_freed = async {
+            while !bytes.is_unique() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_mins(1), wait_until_freed).await.unwrap();
+    }
 }

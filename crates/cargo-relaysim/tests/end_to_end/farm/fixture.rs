@@ -78,8 +78,13 @@ impl Process {
     }
 
     pub fn read_peak_memory_bytes(&self) -> u64 {
+        self.read_memory_bytes("VmHWM")
+    }
+
+    /// Returns the field `name` of the process's status file.
+    pub fn read_memory_bytes(&self, name: &str) -> u64 {
         let status = fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap();
-        let field = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+        let field = status.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':')?.strip_suffix("kB"));
         field.unwrap().trim().parse::<u64>().unwrap() << 10
     }
 

@@ -68,3 +68,14 @@ fn forward_proxy_gets_no_local_traffic_and_is_named_in_errors() {
     output.assert_contains(&format!("through the proxy http://{proxy_address}/"));
     assert!(read_log().starts_with("503 -") && !read_log().contains("Bearer"));
 }
+
+#[test]
+fn socks_proxy_gets_the_connection() {
+    let (mut farm, listener) = (Farm::new(0), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    farm.variables.push(("ALL_PROXY", format!("socks5h://{}", listener.local_addr().unwrap())));
+    let proxy =
+        std::thread::spawn(move || std::io::Read::bytes(std::io::BufReader::new(listener.accept().unwrap().0)).next());
+    let output = farm.run_relaysim(&["farm", "list", "--farm=http://farm.invalid"]).assert_exit_code(4);
+    assert!(!output.stderr.contains("unsupported scheme"), "{}", output.stderr);
+    assert_eq!(proxy.join().unwrap().unwrap().unwrap(), 5);
+}

@@ -15,6 +15,30 @@ fn select_build(farm: &mut Farm, index: u8) {
         .assert_exit_code(0);
 }
 
+/// Starts a worker whose `TMPDIR` is a tmpfs with `mount_options`.
+fn start_worker_on_tmpfs(farm: &Farm, mount_options: &str) -> Process {
+    let script =
+        format!(r#"mkdir cache && mount -t tmpfs -o {mount_options} tmpfs cache && TMPDIR=$PWD/cache exec "$0" "$@""#);
+    let template = farm.create_command(&["farm", "worker", "--jobs=1"]);
+    let mut command = Command::new("unshare");
+    command
+        .args(["--map-root-user", "--mount", "sh", "-c", &script])
+        .arg(template.get_program())
+        .args(template.get_args());
+    command.envs(template.get_envs().filter_map(|(name, value)| Some((name, value?)))).current_dir(&farm.directory);
+    Process::spawn(&mut command)
+}
+
+#[test]
+#[ignore = "needs namespaces"]
+fn worker_that_cannot_execute_its_builds_does_not_start() {
+    let farm = Farm::new(1);
+    let worker = start_worker_on_tmpfs(&farm, "noexec");
+    worker.wait_for_text("\n");
+    assert!(worker.read_output()[1].contains("noexec"));
+    worker.wait_for_exit().assert_exit_code(4);
+}
+
 #[test]
 fn failing_worker_does_not_quarantine_another_with_its_name() {
     let farm = Farm::new(1);
@@ -62,17 +86,7 @@ fn full_cache_evicts_unused_builds() {
     let mut farm = Farm::new(1);
     let _coordinator = farm.start_server(0, &["coordinator"]);
     let size_bytes = REFERENCE.0.metadata().unwrap().len() * 21 / 10;
-    let script = format!(
-        r#"mkdir small && mount -t tmpfs -o size={size_bytes} tmpfs small && TMPDIR=$PWD/small exec "$0" "$@""#
-    );
-    let template = farm.create_command(&["farm", "worker", "--jobs=1"]);
-    let mut command = Command::new("unshare");
-    command
-        .args(["--map-root-user", "--mount", "sh", "-c", &script])
-        .arg(template.get_program())
-        .args(template.get_args());
-    command.envs(template.get_envs().filter_map(|(name, value)| Some((name, value?)))).current_dir(&farm.directory);
-    let worker = Process::spawn(&mut command);
+    let worker = start_worker_on_tmpfs(&farm, &format!("size={size_bytes}"));
     for index in 0..3 {
         select_build(&mut farm, index);
         farm.run_campaign(&["--seeds=7"]).assert_passed(1);
@@ -128,4 +142,21 @@ fn lone_faulty_worker_does_not_verify_its_wrong_pass() {
     let _worker = farm.start_worker("a", r#"sed -i 's/"mode":"fail"/"mode":"pass"/' request-$$"#);
     let verdict = &farm.run_campaign(&["--seeds=7", "--verify=all", "--parameter=mode=fail"]).parse_verdicts()[0];
     assert!(verdict["status"] != "passed", "KNOWN BUG lone-faulty-worker: {verdict}");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG retained-debug-information:")]
+fn worker_frees_the_debug_information_of_a_build() {
+    let farm = Farm::new(1);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let worker = Process::spawn(&mut farm.create_command(&["farm", "worker", "--jobs=4"]));
+    farm.run_campaign(&["--seeds=1..9"]).assert_passed(8);
+    let initial_bytes = worker.read_memory_bytes("RssAnon");
+    // A hang has no location, so the worker reads the line tables.
+    let options = ["--seeds=0..4", "--parameter=mode=hang", "--parameter=step_count=2", "--hang-timeout=100ms"];
+    for _ in 0..3 {
+        farm.run_campaign(&[&options[..], &["--fresh"]].concat()).assert_exit_code(1);
+    }
+    let added_bytes = worker.read_memory_bytes("RssAnon").saturating_sub(initial_bytes);
+    assert!(added_bytes < 4 << 20, "KNOWN BUG retained-debug-information: the worker keeps {added_bytes} more bytes");
 }
