@@ -95,6 +95,10 @@ impl CauseKey {
     /// Returns whether `failure`, which is from the same build, has this cause.
     pub fn is_cause_of(&self, failure: &Failure) -> bool {
         let other = Self::from_failure(failure);
+        // The hang of an older build has no digest, and a random line.
+        if self.kind == FailureKind::Hang && self.task_digest.is_none() && other.task_digest.is_none() {
+            return other.kind == self.kind && other.message_pattern == self.message_pattern;
+        }
         if other.task_digest.is_some() { self.matches_cause(&other) } else { *self == other }
     }
 
