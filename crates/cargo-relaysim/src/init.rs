@@ -32,16 +32,17 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
 }
 
 fn initialize_package(arguments: Arguments) -> anyhow::Result<()> {
-    let workspace = relaysim_build::read_workspace(&BuildOptions {
-        manifest_path: arguments.manifest_path.clone(),
-        ..Default::default()
-    })?;
+    let options = BuildOptions { manifest_path: arguments.manifest_path.clone(), ..Default::default() };
+    let workspace = relaysim_build::read_workspace(&options)?;
     let package = select_package(&workspace, arguments.package.as_deref())?;
     let test_directory = package.manifest_path.with_file_name("tests");
     let test_path = test_directory.join("sim.rs");
     ensure!(!test_path.exists(), "{test_path} already exists; nothing was changed");
-    let has_sim_target = package.targets.iter().any(|target| target.is_test() && target.name == "sim");
-    ensure!(!has_sim_target, "package `{}` already has a test target named `sim`; nothing was changed", package.name);
+    ensure!(
+        !has_sim_target(package),
+        "package `{}` already has a test target named `sim`; nothing was changed",
+        package.name
+    );
 
     if !package.dependencies.iter().any(|dependency| dependency.name == "relaysim") {
         let path_source = |path: PathBuf| vec!["relaysim".into(), format!("--path={}", path.display())];
@@ -56,6 +57,12 @@ fn initialize_package(arguments: Arguments) -> anyhow::Result<()> {
     fs::create_dir_all(&test_directory)
         .and_then(|()| fs::File::create_new(&test_path)?.write_all(TEMPLATE.as_bytes()))
         .with_context(|| format!("cannot create {test_path}"))?;
+    // With `autotests = false`, cargo does not find the file.
+    if !has_sim_target(select_package(&relaysim_build::read_workspace(&options)?, Some(&package.name))?) {
+        (fs::File::options().append(true).open(&package.manifest_path))
+            .and_then(|mut manifest| manifest.write_all(b"\n[[test]]\nname = \"sim\"\n"))
+            .with_context(|| format!("cannot add the test target to {}", package.manifest_path))?;
+    }
     let mut selection = arguments.package.map(|name| format!(" --package {name}")).unwrap_or_default();
     if let Some(path) = arguments.manifest_path {
         selection += &format!(" --manifest-path {}", shlex::try_quote(&path.to_string_lossy())?);
@@ -65,6 +72,10 @@ fn initialize_package(arguments: Arguments) -> anyhow::Result<()> {
         "created {test_path}\nnext: cargo relaysim run echo_survives_restart --seeds 0..1000{selection}"
     );
     Ok(())
+}
+
+fn has_sim_target(package: &Package) -> bool {
+    package.targets.iter().any(|target| target.is_test() && target.name == "sim")
 }
 
 fn select_package<'a>(workspace: &'a Metadata, name: Option<&str>) -> anyhow::Result<&'a Package> {

@@ -46,3 +46,28 @@ fn init_locks_versions_that_the_toolchain_supports_in_edition_2021() {
         output.stderr
     );
 }
+
+#[test]
+fn init_declares_its_test_if_cargo_would_not_find_it() {
+    let project = Project::new("init-autotests");
+    project.write_file(
+        "Cargo.toml",
+        format_package("init-autotests").replace("[package]", "[package]\nautotests = false"),
+    );
+    project.run_relaysim(&["init"]).assert_exit_code(0);
+    project
+        .run_cargo(&["metadata", "--no-deps", "--format-version=1"])
+        .assert_exit_code(0)
+        .assert_contains("tests/sim.rs");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG upgraded-lock-file:")]
+fn init_keeps_the_locked_version_of_a_dependency() {
+    let project = Project::new("init-locked");
+    project.write_file("Cargo.toml", format_package("init-locked") + "\n[dependencies]\nlibc = '0.2'\n");
+    project.run_cargo(&["update", "libc", "--precise=0.2.159"]).assert_exit_code(0);
+    project.run_relaysim(&["init"]).assert_exit_code(0);
+    let tree = project.run_cargo(&["tree", "--edges=normal"]).assert_exit_code(0).assert_contains("libc v").stdout;
+    assert!(tree.contains("libc v0.2.159"), "KNOWN BUG upgraded-lock-file: {tree}");
+}
