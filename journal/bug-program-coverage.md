@@ -9,4 +9,7 @@ Its functions are now in implementations with `#[automatically_derived]`, which 
 is blocked at a kill, or at the end of the run, counts as executed. The counters do not hold that information, so no change of the export can fix it.
 Deriving line coverage from the edge guards instead was not attempted; they too count basic blocks, which a call need not end.
 
+**Files of dependencies.** An independent test of the build found the macros of tokio, tracing and the simulator in the file, and one path that does
+not exist. The functions that they define in the user's crates have counters. The export now keeps only the user's files, by the rule that locates failures.
+
 **Tests.** `end_to_end/coverage.rs`. The second is expected to fail.

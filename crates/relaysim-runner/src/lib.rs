@@ -55,6 +55,7 @@ pub use seed_resolution::{
     resolve_seed,
 };
 pub use snapshot::{DEFAULT_SNAPSHOT_MEMORY_BYTES, ResumedRun, SnapshotClient, SnapshotServer, SnapshotSet};
+pub use source_origin::{is_user_source, read_source_roots};
 pub use storage::{
     StorageError, archive_build, find_build, get_build_path, read_bounded, read_bundle, read_schedule, verify_build,
 };

@@ -17,8 +17,13 @@ pub(crate) enum SourceOrigin<'a> {
 }
 
 /// Returns `None` for a build without a description.
-pub(crate) fn read_source_roots(build_path: &Path) -> io::Result<Option<SourceRoots>> {
+pub fn read_source_roots(build_path: &Path) -> io::Result<Option<SourceRoots>> {
     Ok(BuildDescription::read_from_build(&mut File::open(build_path)?)?.map(|description| description.source_roots))
+}
+
+/// Returns whether the file at `path` belongs to the user's code.
+pub fn is_user_source(roots: Option<&SourceRoots>, path: &Path) -> bool {
+    matches!(classify_source(roots, path), SourceOrigin::User(_))
 }
 
 /// Classifies `path`, which is absolute or relative to the workspace root, and may end with a line number.

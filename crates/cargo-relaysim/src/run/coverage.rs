@@ -4,7 +4,10 @@ use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult};
 use relaysim_build::{CoverageExporter, list_unexecuted_functions};
 use relaysim_format::{BuildId, RunRequest, RunSpec};
-use relaysim_runner::{Executable, RunnerCommand, escape_control_characters, get_build_path, write_durably};
+use relaysim_runner::{
+    Executable, RunnerCommand, escape_control_characters, get_build_path, is_user_source, read_source_roots,
+    write_durably,
+};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
@@ -43,7 +46,9 @@ impl CoverageFile {
 
     /// Writes the LCOV file, and prints the functions that never ran.
     pub fn write_lcov(mut self) -> CommandResult<()> {
+        let mut source_roots = Vec::new();
         for (build_path, counts) in self.counts {
+            source_roots.push(read_source_roots(&build_path).map_err(CommandError::from_infrastructure)?);
             // A build answers a request for an unknown test with a raw profile.
             let executable = Executable::new(&build_path).with_runner(self.runner.clone());
             let (_, raw_profile) = super::pgo::execute_with_profile(&executable, &RunRequest::new(RunSpec::default()))
@@ -52,6 +57,12 @@ impl CoverageFile {
         }
         let profile_file = tempfile::NamedTempFile::new().map_err(CommandError::from_infrastructure)?;
         let lcov = self.exporter.export_lcov(profile_file.path())?;
+        // The functions that a dependency's macro defines in the user's crates have counters too.
+        let is_user_record = |record: &&str| {
+            let path = record.lines().find_map(|line| line.strip_prefix("SF:"));
+            path.is_some_and(|path| source_roots.iter().any(|roots| is_user_source(roots.as_ref(), path.as_ref())))
+        };
+        let lcov = String::from_iter(lcov.split_inclusive("end_of_record\n").filter(is_user_record));
         write_durably(&self.path, lcov.as_bytes()).map_err(CommandError::from_infrastructure)?;
         let functions = list_unexecuted_functions(&lcov);
         print_diagnostic!(

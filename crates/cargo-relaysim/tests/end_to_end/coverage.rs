@@ -1,21 +1,29 @@
 //! The line coverage of a program that is blocked when the run ends.
 
+use std::path::Path;
 use std::sync::LazyLock;
 
-use crate::fixture::{Project, format_client_test, run_command};
+use crate::fixture::{Project, TRACING_DEPENDENCY, format_client_test, run_command};
 
 const PROGRAM: &str = "fn main() {\n    std::thread::park();\n    println!(\"stopping\");\n}\n";
 
 /// The line numbers and counts of `PROGRAM`.
 static LINE_COUNTS: LazyLock<Vec<[u64; 2]>> = LazyLock::new(|| {
     let project = Project::new("program-coverage");
+    project.append_to_file("Cargo.toml", TRACING_DEPENDENCY);
     project.append_to_file("Cargo.toml", "[package.metadata.relaysim]\nprograms = ['server']\n");
-    let test = format_client_test("idle", "tokio::time::sleep(std::time::Duration::from_secs(1)).await")
-        .replace("sim.add", "sim.add_program(\"server\", relaysim::Program::new(\"server\")); sim.add");
+    let test = format_client_test(
+        "idle",
+        "tracing::info!(\"idle\"); tokio::time::sleep(std::time::Duration::from_secs(1)).await",
+    )
+    .replace("sim.add", "sim.add_program(\"server\", relaysim::Program::new(\"server\")); sim.add");
     project.write_file("src/bin/server.rs", PROGRAM).write_file("tests/sim.rs", test);
     let mut command = project.create_relaysim_command(&["run", "--release", "--seeds=0", "--coverage=coverage.lcov"]);
     run_command(command.env("LLVM_COV", "llvm-cov-22")).assert_exit_code(0);
     let lcov = project.read_file("coverage.lcov");
+    for path in lcov.lines().filter_map(|line| line.strip_prefix("SF:")) {
+        assert!(["src", "tests"].iter().any(|name| Path::new(path).starts_with(project.root.join(name))), "{path}");
+    }
     let record = lcov.split("end_of_record").find(|record| record.contains("src/bin/server.rs\n")).expect(&lcov);
     let entries = record.lines().filter_map(|line| line.strip_prefix("DA:")?.split_once(','));
     entries.map(|(line_number, count)| [line_number, count].map(|number| number.parse().unwrap())).collect()
