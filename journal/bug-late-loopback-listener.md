@@ -12,7 +12,10 @@ current-thread runtime of tokio, which runs tasks first in, first out. The simul
 runnable before the connecting poll, or a call in that poll which yields only in tokio: a name lookup, or a socket's first wait for its driver.
 The run queue already has the cause of each wake.
 
-**Cost.** A program with that race now fails in every seed, also on a multi-thread runtime. A store per socket call in a runtime that the
-program has built. An unrelated runnable task still hides the race in its seed.
+An independent test found two programs that this refused in half of the seeds, and tokio never does. A wait before the `connect` was ready only
+because the seed had run another task early. So the connecting poll must also be the first of its process's turn.
 
-**Tests.** The three `loopback_connect_*` tests in relaysim-tokio's `deployments/tcp_under_faults.rs`.
+**Cost.** A program with that race now fails in every seed, also on a multi-thread runtime. A store per socket call in a runtime that the
+program has built. An unrelated poll or runnable task in that instant still hides the race in its seed.
+
+**Tests.** The `loopback_connect_*` tests in relaysim-tokio's `deployments/tcp_under_faults.rs`.

@@ -268,6 +268,11 @@ impl<T: Copy + Default> RunQueue<T> {
         !(queue.len() == 0 && self.woken_count == 0) && queue.rng.draw_below(interval) == 0
     }
 
+    /// Whether the latest entry that was popped is the first of its turn.
+    pub(super) fn is_turn_new(&self) -> bool {
+        self.current.popped_count == 1
+    }
+
     /// Returns the entries of the current process in their order, which a wake can still change.
     pub(super) fn get_next_entries(&self) -> &[T] {
         &self.current.entries[self.current.popped_count..]

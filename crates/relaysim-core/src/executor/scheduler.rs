@@ -158,11 +158,12 @@ impl Executor {
         self.run_queue.get_next_entries().iter().map(|entry| entry.get_task())
     }
 
-    /// Whether tokio could have polled another task of the current process, which is still runnable, before this point.
+    /// Whether tokio, which polls in the order of the wakes, could have polled other tasks of the process before this point.
     ///
-    /// It polls in the order of the wakes, so that excludes the tasks that the current poll has spawned or woken.
+    /// It could not if the process was idle and only the current task has been woken.
     pub(crate) fn has_overtaken_task(&self) -> bool {
         self.omitted_yield_index == self.cause_index
+            || !self.run_queue.is_turn_new()
             || !self.deferred_tasks.is_empty()
             || self.run_queue.get_next_entries().iter().any(|entry| entry.cause_bits != self.cause_index as u32)
     }

@@ -194,6 +194,16 @@ fn loopback_connect_finds_a_listener_whose_task_tokio_polls_first() {
             tokio::spawn(run_echo_server());
             TcpStream::connect("localhost:7000").await.map(drop)
         });
+        sim.add_client("signalled", async {
+            let (sender, receiver) = tokio::sync::oneshot::channel();
+            let client = tokio::spawn(async {
+                tokio::spawn(run_echo_server());
+                receiver.await.unwrap();
+                TcpStream::connect("127.0.0.1:7000").await
+            });
+            tokio::spawn(async { sender.send(()) });
+            client.await?.map(drop)
+        });
         sim.add_client("retrying", async {
             tokio::spawn(run_echo_server());
             assert!(TcpStream::connect("127.0.0.1:7000").await.is_err());
