@@ -9,6 +9,10 @@ An independent test of the network found them. The first two were regressions.
 | Behind a NAT, a stream to a service stalled forever | The segment size came from the member that the untranslated flow would select | The lookup of a path's MTU applies the source's translation, which exists when the SYN is answered |
 | With a filter that passes everything, a `loss` without delay dropped an earlier packet | Packets waited for their filters until all tasks were idle | The filters also run before each start or end of a fault |
 
+A second independent test found that such a filter ran while a preempted poll held a lock, so its `try_lock` failed in 66 of 200 seeds. In an
+instant that has had a preemption, the filters again wait until all tasks are idle. The bug is open there
+(`fault_without_delay_spares_a_filtered_packet_after_a_preemption`).
+
 **Cost.** Such a generated link has a minimum latency up to 5 ms higher. A filter can run while tasks are runnable. Before its mapping exists, a
 flow still gets the MTU of a guessed member, which can only shorten a connection's segments.
 

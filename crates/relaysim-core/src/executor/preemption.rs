@@ -46,6 +46,8 @@ pub(crate) struct Preemption {
     /// The value of `RunCounters::poll_count` when `lock_count` was last changed.
     poll_count: u64,
     lock_count: u64,
+    /// The instant at which a poll was last suspended.
+    suspension_ns: Option<u64>,
 }
 
 impl Preemption {
@@ -127,9 +129,15 @@ impl Executor {
         self.preemption.count_polls(self.current_incarnation) > 0
     }
 
+    /// Whether a preemption can have left a lock with a poll that is suspended, or with a waiter that has been woken.
+    pub(crate) fn has_preempted_in_instant(&self) -> bool {
+        self.preemption.suspension_ns == Some(self.instant_ns)
+    }
+
     /// Counts the current poll as suspended, until [`Self::end_suspension`] receives the result.
     pub(crate) fn start_suspension(&mut self, state: Suspension) -> (IncarnationId, TaskId) {
         let (owner, task) = (self.current_incarnation, self.current_task.expect("only a task can be suspended"));
+        self.preemption.suspension_ns = Some(self.instant_ns);
         self.preemption.suspended_polls.push(SuspendedPoll { owner, task, state });
         (owner, task)
     }

@@ -25,8 +25,10 @@ pub(super) fn apply_due_faults(tick: u64) {
 
 #[cold]
 fn apply_transition(&Transition { is_end, ref fault }: &Transition, host: HostId) {
-    // A packet that waits for its filters was sent before the transition.
-    apply_packet_filters();
+    // A packet that waits for its filters was sent before the transition. But a filter must find the test's locks free.
+    if !with_world(|world| world.executor.has_preempted_in_instant()) {
+        apply_packet_filters();
+    }
     let (fault_index, kind) = (fault.index, &fault.fault.kind);
     let is_killed = with_world(|World { timeline, executor, network, hosts, .. }| {
         let event = if is_end { EventKind::FaultEnd { fault_index } } else { EventKind::FaultStart { fault_index } };

@@ -160,3 +160,53 @@ fn fault_without_delay_spares_an_earlier_packet_that_has_a_filter() {
         sim.schedule_fault_after(relaysim_model::Trigger::marker("sent"), ms(0), Fault::loss("sender", 1.0, secs(1)));
     });
 }
+
+/// Eight tasks take a lock and send, and the third starts a loss. Returns the number of datagrams that arrive.
+fn count_filtered_datagrams(seed: u64) -> usize {
+    let received_count = Rc::new(std::cell::Cell::new(0));
+    let summary = run_seed(seed, |sim| {
+        let lock = std::sync::Arc::new(tokio::sync::Mutex::new(()));
+        let filter_lock = lock.clone();
+        sim.add_packet_filter("*", "*", move |_| {
+            filter_lock.try_lock().map(|_| relaysim_core::net::FilterAction::Pass).expect("the lock is held")
+        });
+        let send_datagram = move || {
+            let lock = lock.clone();
+            tokio::spawn(async move {
+                let guard = lock.lock().await;
+                std::future::poll_fn(|_| relaysim_core::task::offer_preemption()).await;
+                drop(guard);
+                connect_udp("receiver:7000").await?.send(&[0]).await.map(|_| relaysim_core::reach_marker("sent"))
+            });
+        };
+        sim.add_client("sender", async move {
+            (0..8).for_each(|_| send_datagram());
+            sleep(secs(1)).await;
+            OK
+        });
+        let received_count = received_count.clone();
+        sim.add_client("receiver", async move {
+            let socket = UdpSocket::bind("0.0.0.0:7000").await?;
+            while timeout(secs(1), socket.recv(&mut [0])).await.is_ok() {
+                received_count.update(|count| count + 1);
+            }
+            OK
+        });
+        let trigger = relaysim_model::Trigger::marker("sent").occurrence(3);
+        sim.schedule_fault_after(trigger, ms(0), Fault::loss("sender", 1.0, secs(1)));
+    });
+    assert_eq!(summary.result, RunResult::Passed, "seed {seed}");
+    received_count.get()
+}
+
+#[test]
+fn filter_finds_no_lock_of_a_preempted_poll() {
+    assert_eq!((0..100).map(|seed| count_filtered_datagrams(seed)).max(), Some(3));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG filter-after-a-preemption:")]
+fn fault_without_delay_spares_a_filtered_packet_after_a_preemption() {
+    let has_loss = (0..100).any(|seed| count_filtered_datagrams(seed) < 3);
+    assert!(!has_loss, "KNOWN BUG filter-after-a-preemption: the fault dropped an earlier datagram");
+}
