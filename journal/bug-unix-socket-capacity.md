@@ -7,7 +7,7 @@ requests before it read a reply passed, and deadlocks on Linux. A pipe held 208 
 
 **Fix.** Each write is charged as Linux charges it, against the sender's `SO_SNDBUF`. A datagram socket that is not
 connected also queues at most `max_dgram_qlen` + 1. That setting is 10 in the kernel and 512 under systemd; the simulator takes the one that
-shows more backpressure.
+shows more backpressure. An independent test found that Linux exempts what a socket sends to itself.
 
 The same comparison found four details of resets and shutdowns: no `POLLERR`, no reset for a connection that was never accepted,
 a reset after instead of before the queued packets of `SOCK_SEQPACKET`, and 0 from a non-blocking datagram read after `shutdown`.

@@ -140,8 +140,9 @@ impl UnixSocket {
         if self.is_pipe.get() {
             return PIPE_SIZE.saturating_sub(receiver.received_bytes.borrow().len()).next_multiple_of(PIPE_BUF);
         }
-        // The limit on the length does not apply to the peer of a connected receiver.
-        if receiver.datagrams.borrow().len() > MAX_QUEUE_LENGTH && receiver.connection.borrow().is_none() {
+        // The limit on the length applies neither to the peer of a connected receiver, nor to the receiver itself.
+        let has_limit = receiver.connection.borrow().is_none() && !std::ptr::eq(self, receiver);
+        if has_limit && receiver.datagrams.borrow().len() > MAX_QUEUE_LENGTH {
             return 0;
         }
         let size = self.get_send_buffer_size();

@@ -49,6 +49,8 @@ test_main_in_shadow_build! {
         use std::os::linux::net::SocketAddrExt;
         let address = std::os::unix::net::SocketAddr::from_abstract_name(format!("queue-{}", std::process::id())).unwrap();
         let receiver = UnixDatagram::bind_addr(&address).unwrap();
+        (0..100).for_each(|_| _ = receiver.send_to_addr(&[0], &address).unwrap());
+        (0..100).for_each(|_| _ = receiver.recv(&mut [0]).unwrap());
         let [sender, connected_sender] = [(); 2].map(|()| UnixDatagram::unbound().unwrap());
         sender.set_nonblocking(true).and(connected_sender.connect_addr(&address)).unwrap();
         let count = std::iter::from_fn(|| sender.send_to_addr(&[0], &address).ok()).count();
