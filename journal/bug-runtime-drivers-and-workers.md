@@ -26,13 +26,16 @@ The same comparison found three programs that hang on tokio and completed here.
 | --- | --- |
 | A poll spawns a task and blocks on it | The latest spawn is in the LIFO slot of its worker, and waits while that poll is suspended |
 | A poll blocks on `yield_now` | tokio's `context::defer` now keeps the waker until the poll returns |
-| `fs` or `lookup_host` behind a full blocking pool | It first queues an empty blocking call |
+| `fs` or `lookup_host` behind a full blocking pool | A file operation takes its turn in the pool. A lookup first queues an empty blocking call |
 
 Only a spawn fills the slot, and any wake empties it. Here a write to a Unix socket wakes its reader directly, whereas in tokio the driver does that
 on another worker, so holding woken tasks would hang a correct request. A preemption empties it too, so no race is lost.
 The first version also held the task during a shutdown, and then never dropped the sender for which its worker waited.
 
-**Cost.** One more edit of tokio's source, a store per wake, and a few per poll in a runtime that the program has built.
+A second independent test found two more. With one blocking thread, a later call overtook an unflushed write, which at first only waited for an
+empty call. And a poll that blocked under the `enter` guard of another runtime stopped that runtime's worker instead of its own.
+
+**Cost.** Two allocations per file operation. One more edit of tokio's source, a store per wake, and a few per poll in a runtime that the program has built.
 
 **Tests.** `conformance/std_workers.rs`, which also runs on tokio.
 

@@ -20,6 +20,6 @@ restart then discarded the error; now only `Ok` waits. And 200 hosts that each m
 one operation in 16 counts towards that limit. Exempting all would leave an endless loop to the run timeout.
 
 **Cost.** A spawn and two polls per operation. After `virtualize_std`, an `unsupported` error inside `tokio::fs` has no line of the
-caller. Operations wait for a full pool, but do not count towards `max_blocking_threads`.
+caller.
 
 **Tests.** `conformance/std_files.rs` and `end_to_end/sources/processes/files.rs`.

@@ -1,7 +1,7 @@
 //! The state of polls that wait in synchronous code.
 
 use super::Executor;
-use super::context::{BlockedGroups, DriverTable, TaskContext};
+use super::context::{BlockedGroups, DriverTable, Selection, TaskContext};
 use super::futex::FutexTable;
 use super::group::TaskGroup;
 use super::incarnation::IncarnationId;
@@ -113,12 +113,15 @@ impl Executor {
     ///
     /// A default group has any number of workers, and one thread for its pinned tasks.
     pub(crate) fn find_blocked_group(&mut self) -> Option<(TaskGroup, usize)> {
-        let (task, group) = (self.current_task?, self.get_current_group()?);
+        let (task, current_group) = (self.current_task?, self.get_current_group());
         let ThreadState { context, task_context: TaskContext { driving, .. }, .. } = self.blocking.thread;
-        match (self.slot_tags[task.index()].get_affinity(), context) {
+        match (self.slot_tags[task.index()].get_affinity(), context, driving.group) {
             _ if driving.is_exclusive => None,
-            (Affinity::Pinned, CallContext::Task | CallContext::Main) if group.is_default() => Some((group, 1)),
-            (Affinity::Parallel, CallContext::Task) if !group.is_default() => {
+            (Affinity::Pinned, CallContext::Task | CallContext::Main, _) => {
+                current_group.filter(|group| group.is_default()).map(|group| (group, 1))
+            }
+            // The guard of another runtime changes the current group, but not the thread.
+            (Affinity::Parallel, CallContext::Task, Selection::Some(group)) if !group.is_default() => {
                 Some((group, self.task_groups.get_options(group).max_parallel_polls))
             }
             _ => None,

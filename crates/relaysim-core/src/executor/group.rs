@@ -37,15 +37,15 @@ pub(crate) struct TaskGroupTable {
     only_io_groups: FxHashMap<usize, Option<TaskGroup>>,
 }
 
-/// Returns a future that waits for a thread of the blocking pool of a group, unless one is free.
-pub type PoolCallback = fn(TaskGroup) -> Option<BoxedFuture>;
+/// Joins the queue of the blocking pool of a group. The output of the result occupies a thread until it is dropped.
+pub type PoolCallback = fn(TaskGroup) -> BoxedFuture<Box<dyn Any>>;
 
 struct CreatedGroup {
     owner: IncarnationId,
     options: GroupOptions,
     is_closed: bool,
     reactor: Reactor,
-    pool_callback: PoolCallback,
+    pool_callback: Option<PoolCallback>,
     state: Rc<dyn Any>,
 }
 
@@ -99,7 +99,7 @@ impl TaskGroupTable {
     }
 
     /// Returns `None` for a default group, whose pool has no limit.
-    pub(crate) fn get_pool_callback(&mut self, group: TaskGroup) -> Option<&mut PoolCallback> {
+    pub(crate) fn get_pool_callback(&mut self, group: TaskGroup) -> Option<&mut Option<PoolCallback>> {
         group.get_created_index().map(|index| &mut self.created_groups[index].pool_callback)
     }
 
@@ -164,7 +164,7 @@ impl Executor {
             options,
             is_closed: false,
             reactor,
-            pool_callback: |_| None,
+            pool_callback: None,
             state,
         });
         let group = TaskGroup(TaskGroup::CREATED_BIT | (groups.len() as u32 - 1));

@@ -46,11 +46,12 @@ pub fn start_file_operation<T: 'static>(is_inline: bool, operation: impl FnOnce(
         let output = operation();
         spawn_operation(async { output })
     } else {
-        let (guard, thread_wait) = (count_operation(group), group.wait_for_blocking_thread());
+        let (guard, reservation) = (count_operation(group), group.reserve_blocking_thread());
         spawn_operation(async {
-            if let Some(thread_wait) = thread_wait {
-                thread_wait.await;
-            }
+            let _thread = match reservation {
+                Some(reservation) => Some(reservation.await),
+                None => None,
+            };
             (operation(), drop(guard)).0
         })
     }

@@ -199,12 +199,12 @@ impl TaskGroup {
 
     /// Makes each file operation of a created group wait for the result of `callback`.
     pub fn set_pool_callback(self, callback: PoolCallback) {
-        with_world(|world| world.executor.task_groups.get_pool_callback(self).map(|entry| *entry = callback));
+        with_world(|world| world.executor.task_groups.get_pool_callback(self).map(|entry| *entry = Some(callback)));
     }
 
     /// Calls the argument of [`Self::set_pool_callback`].
-    pub(super) fn wait_for_blocking_thread(self) -> Option<BoxedFuture> {
-        with_world(|world| world.executor.task_groups.get_pool_callback(self).copied())?(self)
+    pub(super) fn reserve_blocking_thread(self) -> Option<BoxedFuture<Box<dyn Any>>> {
+        Some(with_world(|world| *world.executor.task_groups.get_pool_callback(self)?)?(self))
     }
 
     /// Returns the argument of [`Self::new`]. The state of a default group starts as `T::default()`.

@@ -1,7 +1,8 @@
 //! Blocking calls, and the limit on how many of them run at one time. The others start in the order of their spawns.
 
 use super::state::RuntimeState;
-use relaysim_core::task::{self as core_task, TaskGroup};
+use relaysim_core::task::{self as core_task, BoxedFuture, TaskGroup};
+use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -93,9 +94,18 @@ pub(crate) fn spawn_blocking_call<R: 'static>(
     handle
 }
 
-/// Queues an empty call if the pool of `group` is full. It stands for an operation that needs no thread in a simulation.
+/// Queues an empty call if the pool of `group` is full. It stands for a name lookup, whose future may never be polled again.
 pub(crate) fn wait_for_blocking_thread(group: TaskGroup) -> Option<core_task::JoinHandle<()>> {
     let is_full = |pool: &BlockingPool| pool.thread_count.get() >= pool.max_thread_count;
     (!group.is_default() && is_full(&group.get_state::<RuntimeState>().blocking_pool))
         .then(|| spawn_blocking_call(group, || ()))
+}
+
+/// The [`core_task::PoolCallback`] of a runtime.
+pub(super) fn reserve_blocking_thread(group: TaskGroup) -> BoxedFuture<Box<dyn Any>> {
+    let reservation = Reservation::new(group.get_state());
+    Box::pin(async move {
+        poll_fn(|cx| reservation.poll_thread(cx)).await;
+        Box::new(reservation) as _
+    })
 }

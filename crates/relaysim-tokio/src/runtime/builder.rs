@@ -1,6 +1,6 @@
 //! Runtime configuration.
 
-use super::blocking_pool::{BlockingPool, wait_for_blocking_thread};
+use super::blocking_pool::{BlockingPool, reserve_blocking_thread};
 use super::state::{Hooks, Identity, RuntimeState};
 use super::{Handle, Id, LocalOptions, LocalRuntime, Runtime};
 use relaysim_core::task::{GroupOptions, TaskGroup};
@@ -165,9 +165,7 @@ impl Builder {
             max_parallel_polls: worker_count.unwrap_or(usize::MAX),
         };
         let group = TaskGroup::new(options, state.clone());
-        group.set_pool_callback(|group| {
-            wait_for_blocking_thread(group).map(|call| Box::pin(async { _ = call.await }) as _)
-        });
+        group.set_pool_callback(reserve_blocking_thread);
         if is_multi_thread {
             state.workers.start_all(&state, group);
             state.schedule_park_hook();

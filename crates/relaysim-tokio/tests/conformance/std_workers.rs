@@ -92,6 +92,30 @@ test_main_in_shadow_build! {
         });
     }
 
+    fn one_blocking_thread_keeps_the_order_of_file_operations() {
+        use tokio::io::AsyncWriteExt;
+        let path = std::env::temp_dir().join(format!("relaysim-conformance-{}-order", std::process::id()));
+        run_task!(async move {
+            for is_pool_full in [false, true].repeat(4) {
+                let mut file = tokio::fs::File::create(&path).await.unwrap();
+                is_pool_full.then(|| tokio::task::spawn_blocking(|| std::thread::sleep(DELAY)));
+                file.write_all(b"data").await.unwrap();
+                assert_eq!(tokio::fs::read(&path).await.unwrap(), b"data");
+            }
+            std::fs::remove_file(path).unwrap();
+        });
+    }
+
+    fn guard_of_another_runtime_does_not_block_its_worker() {
+        let other = tokio::runtime::Builder::new_multi_thread().worker_threads(1).build().unwrap();
+        let handle = other.handle().clone();
+        run_task!(async move {
+            let (_guard, (sender, receiver)) = (handle.enter(), mpsc::channel());
+            tokio::spawn(async move { sender.send(()) });
+            receiver.recv().unwrap();
+        });
+    }
+
     fn dropped_runtime_completes_a_write_behind_a_full_pool() {
         use tokio::io::AsyncWriteExt;
         let path = std::env::temp_dir().join(format!("relaysim-conformance-{}-queued", std::process::id()));
