@@ -201,7 +201,7 @@ fn count_filtered_datagrams(seed: u64) -> usize {
 
 #[test]
 fn filter_finds_no_lock_of_a_preempted_poll() {
-    assert_eq!((0..100).map(|seed| count_filtered_datagrams(seed)).max(), Some(3));
+    assert_eq!((0..100).map(count_filtered_datagrams).max(), Some(3));
 }
 
 #[test]
