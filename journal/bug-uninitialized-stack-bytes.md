@@ -36,7 +36,8 @@ follows from it. A plain C program shows that without the simulator. The stubs l
 
 ## Cost
 
-A call and 24 clearing instructions for each string function, and no vector register lives across an event.
+A call and 24 clearing instructions for each string function, and no vector register lives across an event. In five alternating pairs of quick builds, 30
+virtual seconds at full size took a median of 2.16 s instead of 2.05 s for `tcp-proxy`, and 2.90 s instead of 2.79 s for `voice-rooms`. Both are within the spread of the runs.
 
 ## Tests
 
