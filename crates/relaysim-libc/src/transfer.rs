@@ -104,6 +104,7 @@ pub(crate) unsafe fn send_message(target: &Target, header: &msghdr, flags: c_int
         Target::Local(local) => {
             check_flags(flags, MSG_MORE | MSG_EOR);
             write_buffers(target, buffers, flags, |buffers| local.file.send_data(buffers, name))
+                .inspect_err(|_| _ = (!target.may_wait(flags)).then(|| local.file.schedule_write_event()))
         }
     }
 }

@@ -81,6 +81,9 @@ pub(crate) trait LocalFile: Any {
         self.get_waiters()
     }
 
+    /// Follows each non-blocking send that has failed.
+    fn schedule_write_event(&self) {}
+
     /// Returns the `S_IFMT` bits and the `O_ACCMODE` bits.
     fn get_mode(&self) -> (libc::mode_t, c_int) {
         (self.get_kind().map_or(0, |_| libc::S_IFSOCK), libc::O_RDWR)

@@ -6,6 +6,7 @@ use crate::descriptor::combine_events;
 use crate::errors::create_error;
 use libc::*;
 use relaysim_core::net::ReceiveMode;
+use relaysim_core::time::{Timer, get_monotonic_ns};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::ffi::OsStr;
@@ -15,10 +16,12 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
+use std::task::Context;
 
 const FAMILY: [u8; 2] = (AF_UNIX as sa_family_t).to_ne_bytes();
 /// The kernel's default of `net.unix.max_dgram_qlen`. A queue holds one more.
 const MAX_QUEUE_LENGTH: usize = 10;
+const RETRY_DELAY_NS: u64 = 1_000_000;
 const PIPE_SIZE: usize = 64 << 10;
 /// The length of the parts in which Linux queues a write to a stream.
 const MAX_PART_LENGTH: usize = 36_544;
@@ -53,6 +56,18 @@ pub(crate) struct UnixSocket {
     writers: Arc<Waiters>,
     /// The sockets that found the receive buffer or the accept queue full.
     blocked_senders: Waiters,
+    refusal: RefCell<Option<Refusal>>,
+}
+
+/// The latest send, which named a receiver whose queue was full.
+///
+/// Linux reports a write event after each such call, so a sender that waits for events retries in a busy loop. Here only the
+/// first event is immediate, so that virtual time can advance.
+struct Refusal {
+    receiver: Weak<UnixSocket>,
+    is_repeated: bool,
+    /// The time of the next write event. A blocking send has none.
+    timer: Option<Timer>,
 }
 
 fn parse_path(name: &[u8]) -> Result<&[u8]> {
@@ -155,6 +170,16 @@ impl UnixSocket {
         create_error(EAGAIN)
     }
 
+    /// Whether a repeated [`Refusal`] delays the next write event. It also schedules that event.
+    fn is_retry_delayed(&self) -> bool {
+        let Some(Refusal { receiver, is_repeated, timer: Some(timer) }) = &mut *self.refusal.borrow_mut() else {
+            return false;
+        };
+        let is_early = timer.deadline_ns() > get_monotonic_ns()
+            && timer.poll_elapsed(&mut Context::from_waker(&self.writers.clone().into())).is_pending();
+        is_early && *is_repeated && receiver.upgrade().is_some_and(|receiver| self.get_free_size(&receiver) == 0)
+    }
+
     fn close_directions(&self, closes_reading: bool, closes_writing: bool) {
         self.is_read_closed.update(|is_closed| is_closed | closes_reading);
         self.is_write_closed.update(|is_closed| is_closed | closes_writing);
@@ -181,7 +206,7 @@ impl LocalFile for UnixSocket {
         combine_events([
             (EPOLLIN, is_read_closed || self.has_queued_data() || !self.accept_queue.borrow().is_empty()),
             (EPOLLOUT, is_write_closed || self.find_peer().is_some_and(|peer| self.get_free_size(&peer) > 0)),
-            (EPOLLOUT, self.socket_type == SOCK_DGRAM && self.find_peer().is_none()),
+            (EPOLLOUT, self.socket_type == SOCK_DGRAM && self.find_peer().is_none() && !self.is_retry_delayed()),
             (EPOLLERR, self.is_reset.get()),
             (EPOLLRDHUP, is_read_closed),
             (EPOLLHUP, is_read_closed && is_write_closed),
@@ -210,9 +235,14 @@ impl LocalFile for UnixSocket {
         if receiver.connection.borrow().as_ref().is_some_and(|(peer, _)| !peer.ptr_eq(&self.self_reference)) {
             return create_error(EPERM);
         }
+        let is_repeated = self.refusal.take().is_some();
         let payload = match self.get_free_size(&receiver) {
             _ if receiver.is_read_closed.get() => return create_error(EPIPE),
-            0 => return self.wait_for_room(&receiver),
+            0 => {
+                let refusal = Refusal { receiver: Rc::downgrade(&receiver), is_repeated, timer: None };
+                self.refusal.replace((self.socket_type == SOCK_DGRAM && !destination.is_empty()).then_some(refusal));
+                return self.wait_for_room(&receiver);
+            }
             free_size if self.socket_type == SOCK_STREAM => gather_bytes(buffers, free_size),
             _ => gather_bytes(buffers, self.get_send_buffer_size() + 1),
         };
@@ -227,6 +257,14 @@ impl LocalFile for UnixSocket {
         receiver.received_bytes.borrow_mut().extend(&payload);
         receiver.waiters.wake_all();
         Ok(payload.len())
+    }
+
+    fn schedule_write_event(&self) {
+        let set_timer = |refusal: &mut Refusal| refusal.timer = Some(Timer::new(get_monotonic_ns() + RETRY_DELAY_NS));
+        let has_refusal = self.refusal.borrow_mut().as_mut().map(set_timer).is_some();
+        if has_refusal && !self.is_retry_delayed() {
+            self.writers.wake_all();
+        }
     }
 
     fn receive_data(&self, capacity: usize, mode: ReceiveMode) -> Result<Message> {

@@ -74,6 +74,24 @@ test_in_shadow_build! {
         stream.async_io(tokio::io::Interest::READABLE, peek_header).await.unwrap();
     }
 
+    async fn stalled_receiver_of_unix_datagrams_does_not_stop_the_sends_to_another() {
+        let paths = ["stalled", "reading"].map(|name| std::env::temp_dir().join(format!("relaysim-{name}-{}", std::process::id())));
+        let [_stalled, receiver] = paths.each_ref().map(|path| tokio::net::UnixDatagram::bind(path).unwrap());
+        let sender = tokio::net::UnixDatagram::unbound().unwrap();
+        for index in 0..30 {
+            match index % 2 {
+                0 => _ = sender.try_send_to(&[index], &paths[0]),
+                _ => _ = tokio::time::timeout(DELAY / 4, sender.send_to(&[index], &paths[0])).await,
+            }
+            sender.send_to(&[index], &paths[1]).await.unwrap();
+            receiver.recv(&mut [0]).await.unwrap();
+        }
+        let send_all = async { for _ in 0..500 { sender.send_to(&[0], &paths[1]).await.unwrap(); } };
+        let receive_all = async { for _ in 0..500 { receiver.recv(&mut [0]).await.unwrap(); } };
+        tokio::join!(send_all, async { (tokio::time::sleep(DELAY).await, receive_all.await) });
+        paths.iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    }
+
     async fn clone_keeps_its_descriptor_in_tokio() {
         let original = UdpSocket::bind("127.0.0.1:0").unwrap();
         let clone = original.set_nonblocking(true).and_then(|()| original.try_clone()).unwrap();
