@@ -24,22 +24,21 @@ The ledger knows only what workers report. Two histories with equal reports must
 An independent test of the farm restarted the faulty one of two workers. A restart changes the random part of a default name, and adds one to a fixed name that
 is still live. Two names then contradicted the healthy worker, which was quarantined, and the faulty one verified itself. The campaign exited with 3, but its later passes were wrong.
 
-Two workers then counted as one if their names differ only in those parts and their processes never overlapped. The ledger compares revisions for that, which costs two columns.
-The name alone would merge the workers of one machine.
+Two workers now count as one if their names differ only in those parts and their processes never overlapped. The ledger compares revisions for that, which costs two columns.
+The name alone would merge the workers of one machine, and the overlap alone a healthy machine with its replacement.
 `restarts_of_one_worker_cause_no_quarantine_but_two_workers_of_one_machine_do` shows it.
 
-That fix left a machine that returns under an unrelated name, as a new container does. Its requests are the same as when a healthy worker is replaced by another beside a faulty one,
-so one rule must serve both histories. A quarantine in the first verifies wrong passes; no quarantine in the second leaves a farm of two, which reports each sampled difference.
-The names are therefore no longer compared: two contradicting workers count as two only if the ledger's rows prove that they ran concurrently. A row that a prune has deleted proves nothing.
-`renamed_faulty_worker_causes_no_quarantine_and_does_not_verify_itself` shows it.
+A machine that returns under an unrelated name, as a new container can, still counts twice. Its requests are the same as when a healthy worker is replaced by another beside a faulty one.
+There the quarantine is right, and `one_contradicting_worker_causes_no_quarantine_and_does_not_verify_itself` requires it. So the quarantine cannot be avoided, but the wrong verification can.
 
-| Rejected, without building it | Reason |
-| --- | --- |
-| The kernel's boot ID as the machine's identity | It survives a new container, but not a reboot or a new virtual machine on the same hardware |
-| Keeping the quarantine, and forbidding the remaining worker to verify itself | Nothing could finish the sampled seeds, in either history |
+A worker that has contradicted a quarantined one now remains a suspect until any worker confirms it. It does not verify itself, and if it is the only one left after 20 lease durations,
+the campaign is aborted. `worker_that_caused_a_quarantine_verifies_itself_only_after_a_confirmation` shows it.
 
-**Cost.** A faulty worker beside a sequence of single healthy ones is not quarantined until two of those overlap. Six tests had let two healthy workers take one turn each.
-They now start with a heartbeat of both, and keep their assertions.
+**The first version failed** an independent test. It ignored the names, and counted two workers only if they had run concurrently. A request that arrived 5 s late, or a rolling replacement,
+made one machine overlap with itself, and 32 wrong passes of 80 were verified. And a faulty worker beside a replaced healthy one was no longer quarantined, so it kept its wrong passes.
+
+**Cost.** A campaign whose last healthy worker has never been confirmed since the quarantine ends with exit code 4 instead of 3. The two names of a faulty machine can still confirm each other,
+like any two workers with one fault.
 
 ## A lone worker
 

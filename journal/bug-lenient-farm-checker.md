@@ -19,7 +19,7 @@ An independent review of these rules led to another change: a client that goes o
 | Rule | What it accepted | Now |
 | --- | --- | --- |
 | `Mismatch` | A ledger that drops [a failure that only an upload reported](bug-failures-of-lost-workers.md) | The proxy decodes the summary of each such bundle, and the upload counts as a report. The exemption for conflicts without a known cause is deleted |
-| `Quarantine` | With a nondeterministic test, a quarantine by one restarted worker, or of every worker | The two others must be able to have run concurrently, and at most half of the workers seen so far are quarantined for mismatches |
+| `Quarantine` | With a nondeterministic test, a quarantine by one restarted worker, or of every worker | The two others must differ in their base names or be able to have run concurrently, and at most half of the workers seen so far are quarantined for mismatches |
 | `Quarantine` | No quarantine after ten failed attempts, if another worker had ever leased those seeds | Only a lease that can have failed or expired by then exempts its seed |
 | `Fairness` | Any wait for an overlapping campaign, after one unanswered exchange | That exchange restarts the wait for as long as it can take effect, and doubles the limit |
 

@@ -38,10 +38,7 @@ impl WriteTransaction {
         };
         let (mut submissions, mut allows_prefetch, mut has_waiting_seed) = (Vec::new(), true, false);
         for mut submission in self.load_active_submissions(scope).await? {
-            if !submission.quarantined_workers.is_empty()
-                && self.sample_workers(&submission, requests, 1).await?.is_empty()
-            {
-                self.abort_without_workers(submission.id.get_parent_id()).await?;
+            if !submission.quarantined_workers.is_empty() && self.abort_without_workers(&submission, requests).await? {
                 continue;
             }
             // Prefetching keeps every core occupied, which would starve an earlier submission that needs an idle one.

@@ -80,6 +80,12 @@ fn list_names(requests: &[ExchangeRequest]) -> Vec<&String> {
     requests.iter().map(|request| &request.worker).collect()
 }
 
+/// Returns the parts of a worker's `name` without the random ones, which change at a restart.
+fn list_stable_parts(name: &str) -> impl Iterator<Item = &str> {
+    let is_random = |part: &str| part.len() == 8 && part.bytes().all(|byte| byte.is_ascii_hexdigit());
+    name.split('-').enumerate().filter(move |(index, part)| *index == 0 || !is_random(part)).map(|(_, part)| part)
+}
+
 fn is_idle(request: &ExchangeRequest) -> bool {
     request.results.is_empty() && request.held_leases.is_empty() && !request.is_exiting
 }
@@ -108,11 +114,12 @@ impl WorkerRecords {
             .map(|record| record.last_seen_at_ms)
     }
 
-    /// Returns whether the rows prove that both processes ran at the same time, so that neither is a restart of the other.
-    pub fn have_run_concurrently(&self, first_name: &str, second_name: &str) -> bool {
-        self.0.get(first_name).zip(self.0.get(second_name)).is_some_and(|(first, second)| {
-            first.first_revision <= second.last_revision && second.first_revision <= first.last_revision
-        })
+    /// Returns whether one of two workers can be a restart of the other: they have one base name, and never ran together.
+    pub fn can_be_restart(&self, first_name: &str, second_name: &str) -> bool {
+        list_stable_parts(first_name).eq(list_stable_parts(second_name))
+            && self.0.get(first_name).zip(self.0.get(second_name)).is_some_and(|(first, second)| {
+                first.last_revision < second.first_revision || second.last_revision < first.first_revision
+            })
     }
 
     pub fn has_completed_execution(&self, worker: &str) -> bool {

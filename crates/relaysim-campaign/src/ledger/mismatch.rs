@@ -1,7 +1,10 @@
 //! The attribution of differing executions to a worker.
 //!
 //! A mismatch does not show which of its two workers is wrong, so it counts against both. Only a worker that two others
-//! contradict is quarantined. A restart can change any part of a name, so those two must have run concurrently.
+//! contradict is quarantined. A worker and its restart count as one.
+//!
+//! Under another name, a restart cannot be recognized. So the two others remain suspects until any worker confirms them:
+//! their rows of `mismatches` stay, with a `seed_count` of 0.
 
 use super::WriteTransaction;
 use super::heartbeat::WorkerRecords;
@@ -40,15 +43,16 @@ impl WriteTransaction {
              ON CONFLICT (submission_id, worker, other_worker) DO UPDATE SET seed_count = mismatches.seed_count + 1",
         );
         query.bind(id.0).bind(worker).bind(other_worker).execute(&mut *self.connection).await?;
-        let query =
-            sqlx::query_as("SELECT other_worker, seed_count FROM mismatches WHERE submission_id = $1 AND worker = $2");
+        let query = sqlx::query_as(
+            "SELECT other_worker, seed_count FROM mismatches WHERE submission_id = $1 AND worker = $2 AND seed_count > 0",
+        );
         let rows: Vec<(String, i64)> = query.bind(id.0).bind(worker).fetch_all(&mut *self.connection).await?;
         if rows.iter().map(|(_, seed_count)| seed_count).sum::<i64>() < QUARANTINE_SEED_COUNT {
             return Ok(false);
         }
         let names = Vec::from_iter(rows.iter().map(|(name, _)| name));
         let others = WorkerRecords::load_rows(&mut self.connection, self.dialect, names.clone()).await?;
-        if !names.iter().tuple_combinations().any(|(first, second)| others.have_run_concurrently(first, second)) {
+        if names.iter().tuple_combinations().all(|(first, second)| others.can_be_restart(first, second)) {
             return Ok(false);
         }
         // A nondeterministic test makes all workers contradict each other, and must keep half of them.
@@ -65,10 +69,30 @@ impl WriteTransaction {
         Ok(())
     }
 
-    /// Deletes both sides of the mismatches of the quarantined `worker`.
-    pub(super) async fn discard_mismatches(&mut self, id: SubmissionId, worker: &str) -> Result<(), CampaignError> {
-        let query = sqlx::query("DELETE FROM mismatches WHERE submission_id = $1 AND $2 IN (worker, other_worker)");
+    /// Deletes the mismatches of the quarantined `worker`. If its cause `is_mismatch`, the other side remains a suspect.
+    pub(super) async fn discard_mismatches(
+        &mut self,
+        id: SubmissionId,
+        worker: &str,
+        is_mismatch: bool,
+    ) -> Result<(), CampaignError> {
+        self.reset_mismatches(id, worker).await?;
+        let query = sqlx::query(if is_mismatch {
+            "UPDATE mismatches SET seed_count = 0 WHERE submission_id = $1 AND other_worker = $2"
+        } else {
+            "DELETE FROM mismatches WHERE submission_id = $1 AND other_worker = $2"
+        });
         query.bind(id.0).bind(worker).execute(&mut *self.connection).await?;
         Ok(())
+    }
+
+    /// Returns whether `worker` has contradicted a quarantined one, and has not been confirmed since.
+    pub(super) async fn has_caused_quarantine(
+        &mut self,
+        id: SubmissionId,
+        worker: &str,
+    ) -> Result<bool, CampaignError> {
+        let query = sqlx::query("SELECT 1 FROM mismatches WHERE submission_id = $1 AND worker = $2 AND seed_count = 0");
+        Ok(query.bind(id.0).bind(worker).fetch_optional(&mut *self.connection).await?.is_some())
     }
 }

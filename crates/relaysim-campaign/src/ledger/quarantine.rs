@@ -3,11 +3,13 @@
 //! A quarantine applies to one submission, so a build that no worker can run does not affect other campaigns.
 
 use super::job::Job;
+use super::sharing::ActiveSubmission;
 use super::sql::{encode_text, implement_from_row};
 use super::{Ledger, SubmissionState, WriteTransaction};
-use crate::protocol::ProvisionalOutcome;
+use crate::protocol::{ExchangeRequest, ProvisionalOutcome};
 use crate::{CampaignError, Submission, SubmissionId};
 use futures_util::TryStreamExt;
+use itertools::Itertools;
 use relaysim_format::{AbandonmentReason, FailureKind, UnconfirmedFailure, Verdict};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
@@ -132,7 +134,7 @@ impl WriteTransaction {
             query.execute(&mut *self.connection).await?;
         }
         if seed_count == QUARANTINE_SEED_COUNT {
-            self.discard_mismatches(id, worker).await?;
+            self.discard_mismatches(id, worker, is_mismatch).await?;
             self.discard_attempts(id, worker).await?;
             // Failed attempts are no evidence against the executions that the worker completed.
             if is_mismatch {
@@ -190,8 +192,23 @@ impl WriteTransaction {
         self.save_jobs(&jobs).await
     }
 
-    pub(super) async fn abort_without_workers(&mut self, id: SubmissionId) -> Result<(), CampaignError> {
-        let reason = format!("every live worker failed on {QUARANTINE_SEED_COUNT} consecutive seeds");
-        self.stop_submission(id, SubmissionState::Aborted, Some(&reason)).await
+    /// Aborts `submission` if its quarantines leave no worker that can verify a seed. Returns whether it did.
+    pub(super) async fn abort_without_workers(
+        &mut self,
+        submission: &ActiveSubmission,
+        requests: &[ExchangeRequest],
+    ) -> Result<bool, CampaignError> {
+        let workers = self.sample_workers(submission, requests, 2).await?;
+        let reason = match workers.iter().all_equal_value() {
+            Err(None) => format!("every live worker failed on {QUARANTINE_SEED_COUNT} consecutive seeds"),
+            Ok(worker) if self.has_caused_quarantine(submission.id, worker).await? => {
+                format!(
+                    "only worker {worker} is left, and no other has confirmed it since it contradicted a quarantined one"
+                )
+            }
+            _ => return Ok(false),
+        };
+        self.stop_submission(submission.id.get_parent_id(), SubmissionState::Aborted, Some(&reason)).await?;
+        Ok(true)
     }
 }

@@ -45,13 +45,6 @@ impl Fixture {
         leases.len()
     }
 
-    /// Sends a heartbeat of each worker in [`HEALTHY`], so that their later requests show them to run concurrently.
-    async fn start_healthy_workers(&self) {
-        for (name, _) in HEALTHY {
-            self.acquire_leases(name, 0).await;
-        }
-    }
-
     /// Alternates between `workers` until the submission stops. Returns its passed and failed counts.
     async fn finish_submission(&self, submission: &Submission, workers: &[Worker]) -> (u64, u64) {
         let mut random = fastrand::Rng::with_seed(0);
@@ -81,7 +74,6 @@ impl Fixture {
 #[tokio::test]
 async fn contradicted_worker_loses_its_leases_and_outcomes_and_stays_quarantined() {
     let fixture = Fixture::new(LONG_LEASES).await;
-    fixture.start_healthy_workers().await;
     let submission = fixture.submit_seeds("0..30").await;
     let late_lease = fixture.acquire_leases(FAULTY.0, 1).await.remove(0);
     assert_eq!(fixture.execute_seeds(FAULTY, 29).await, 29);
@@ -98,7 +90,6 @@ async fn contradicted_worker_loses_its_leases_and_outcomes_and_stays_quarantined
 #[tokio::test]
 async fn failure_of_a_contradicted_worker_is_kept_but_not_counted() {
     let fixture = Fixture::new(LONG_LEASES).await;
-    fixture.start_healthy_workers().await;
     let submission = fixture.submit_seeds("0..11").await;
     fixture.execute_seeds(FAULTY, 10).await;
     fixture.acquire_leases(HEALTHY[0].0, 0).await;
@@ -117,7 +108,6 @@ async fn failure_of_a_contradicted_worker_is_kept_but_not_counted() {
 async fn one_contradicting_worker_causes_no_quarantine_and_does_not_verify_itself() {
     for workers in [[FAULTY, HEALTHY[0]], [HEALTHY[0], FAULTY]] {
         let fixture = Fixture::new(LONG_LEASES).await;
-        fixture.start_healthy_workers().await;
         let submission = fixture.submit_seeds("0..30").await;
         for worker in workers {
             assert_eq!(fixture.execute_seeds(worker, 15).await, 15);
@@ -137,7 +127,6 @@ async fn one_contradicting_worker_causes_no_quarantine_and_does_not_verify_itsel
 async fn worker_with_mismatches_in_any_submission_waits_for_lost_workers_before_it_verifies_itself() {
     for mismatch_count in [1, 10] {
         let fixture = Fixture::new(LONG_LEASES).await;
-        fixture.start_healthy_workers().await;
         fixture.submit_seeds(&format!("0..{mismatch_count}")).await;
         fixture.execute_seeds(FAULTY, mismatch_count).await;
         for worker in HEALTHY {
@@ -156,7 +145,6 @@ async fn worker_with_mismatches_in_any_submission_waits_for_lost_workers_before_
 async fn only_a_confirmed_result_resets_the_mismatch_count() {
     for is_confirmed in [false, true] {
         let fixture = Fixture::new(LONG_LEASES).await;
-        fixture.start_healthy_workers().await;
         let submission = fixture.submit_seeds("0..30").await;
         for worker in HEALTHY {
             fixture.execute_seeds(FAULTY, 5).await;
@@ -201,7 +189,6 @@ async fn submission_and_canary_wait_for_a_lost_worker_before_they_abort() {
 #[tokio::test]
 async fn unverified_passes_of_a_contradicted_worker_run_again() {
     let fixture = Fixture::new(LONG_LEASES).await;
-    fixture.start_healthy_workers().await;
     let submission = fixture.submit_seeds("0..13").await;
     for (Lease { id, .. }, hash) in fixture.acquire_leases(FAULTY.0, 3).await.into_iter().zip([9, 1, 9]) {
         let outcome = Outcome { trace_hash: TraceHash(hash), ..create_outcome(FAULTY.0) };
@@ -218,12 +205,8 @@ async fn unverified_passes_of_a_contradicted_worker_run_again() {
 
 #[tokio::test]
 async fn restarts_of_one_worker_cause_no_quarantine_but_two_workers_of_one_machine_do() {
-    for names in [
-        ["host-0123abcd", "host-4567cdef"],
-        ["node", "node-4567cdef"],
-        ["host-0123abcd-0", "host-4567cdef-0"],
-        ["container", "renamed"],
-    ] {
+    for names in [["host-0123abcd", "host-4567cdef"], ["node", "node-4567cdef"], ["host-0123abcd-0", "host-4567cdef-0"]]
+    {
         for is_restart in [true, false] {
             let fixture = Fixture::new(LONG_LEASES).await;
             let submission = fixture.submit_seeds("0..11").await;
@@ -240,21 +223,29 @@ async fn restarts_of_one_worker_cause_no_quarantine_but_two_workers_of_one_machi
 }
 
 #[tokio::test]
-async fn renamed_faulty_worker_causes_no_quarantine_and_does_not_verify_itself() {
-    for prunes_workers in [false, true] {
+async fn worker_that_caused_a_quarantine_verifies_itself_only_after_a_confirmation() {
+    for (is_overlapping, is_confirmed) in [(false, false), (true, false), (false, true)] {
         let fixture = Fixture::new(LONG_LEASES).await;
-        let submission = fixture.submit_seeds("0..11").await;
+        let submission = fixture.submit_seeds("0..12").await;
         fixture.execute_seeds(HEALTHY[0], 10).await;
-        fixture.execute_seeds(FAULTY, 5).await;
-        if prunes_workers {
-            fixture.execute_sql("DELETE FROM workers WHERE name = 'faulty'").await;
-        }
         let restarted_worker = ("restarted", FAULTY.1);
-        fixture.execute_seeds(restarted_worker, 5).await;
+        if is_overlapping {
+            fixture.acquire_leases(restarted_worker.0, 0).await;
+        }
+        for worker in [FAULTY, restarted_worker] {
+            fixture.execute_seeds(worker, 5).await;
+        }
+        assert_eq!(fixture.list_quarantined_workers(&submission).await, [HEALTHY[0].0]);
+        if is_confirmed {
+            for worker in [FAULTY, restarted_worker] {
+                assert_eq!(fixture.execute_seeds(worker, 1).await, 1);
+            }
+        }
         fixture.advance_time(2, restarted_worker.0).await;
-        assert_eq!(fixture.execute_seeds(restarted_worker, 1).await, 1);
+        assert_eq!(fixture.execute_seeds(restarted_worker, 2).await, if is_confirmed { 1 } else { 2 });
+        assert_eq!(fixture.execute_seeds(restarted_worker, 1).await, usize::from(is_confirmed));
+        fixture.advance_time(20, restarted_worker.0).await;
         assert_eq!(fixture.execute_seeds(restarted_worker, 1).await, 0);
-        assert_eq!(fixture.finish_submission(&submission, &[HEALTHY[0], restarted_worker]).await, (0, 11));
-        assert!(fixture.list_quarantined_workers(&submission).await.is_empty());
+        assert_eq!(fixture.read_state(&submission).await, if is_confirmed { "finished" } else { "aborted" });
     }
 }

@@ -101,7 +101,7 @@ fn partition_comparisons<'a>(
     list_verdicts(histories, worker).into_iter().filter(is_comparison).partition(is_mismatch)
 }
 
-/// Returns whether two concurrent others can have contradicted `worker` on enough seeds, with no confirmation in between.
+/// Returns whether two distinct others can have contradicted `worker` on enough seeds, with no confirmation in between.
 fn can_have_mismatch_streak(evidence: &Evidence, histories: &[&SeedHistory], worker: &Value) -> bool {
     let (mismatches, confirmations) = partition_comparisons(histories, worker);
     let is_before = |earlier: &Report, later: &Report| earlier.is_accepted_before(later.request_index);
@@ -111,7 +111,7 @@ fn can_have_mismatch_streak(evidence: &Evidence, histories: &[&SeedHistory], wor
                 && !confirmations.iter().any(|reset| is_before(first, reset) && is_before(reset, report))
         });
         streak.clone().map(|report| &report.lease_id["seed"]).unique().count() >= QUARANTINE_SEED_COUNT
-            && has_concurrent_pair(streak.copied(), worker, |other| find_widest_lifetime(evidence, other))
+            && has_distinct_pair(streak.copied(), worker, |other| find_widest_lifetime(evidence, other))
     })
 }
 
@@ -140,7 +140,7 @@ fn find_quarantine_index(
     let mismatch_index = find_streak_end(mismatches, &confirmations, |streak| {
         let end_index = streak.iter().map(|report| report.request_index).max().unwrap_or_default();
         let find_lifetime = |other: &Value| find_narrowest_lifetime(evidence, other, end_index);
-        evidence.is_faulty(worker) && has_concurrent_pair(streak.iter().copied(), worker, find_lifetime)
+        evidence.is_faulty(worker) && has_distinct_pair(streak.iter().copied(), worker, find_lifetime)
     });
     failure_index.into_iter().chain(mismatch_index).min()
 }
@@ -160,15 +160,23 @@ fn can_have_failed_before(timeline: &Timeline, history: &SeedHistory, grant: &Gr
             }))
 }
 
-/// Returns whether two workers other than `worker` in `verdicts` have overlapping ranges of history indexes.
-fn has_concurrent_pair<'a>(
+/// Returns whether two workers other than `worker` in `verdicts` differ in their base names, or overlap in their lifetimes.
+fn has_distinct_pair<'a>(
     verdicts: impl Iterator<Item = &'a Report<'a>>,
     worker: &Value,
     find_lifetime: impl Fn(&Value) -> Option<(usize, usize)>,
 ) -> bool {
     let others = verdicts.flat_map(list_workers).filter(|name| *name != worker).unique();
-    let lifetimes = others.filter_map(find_lifetime).collect_vec();
-    lifetimes.iter().tuple_combinations().any(|(first, second)| first.0 < second.1 && second.0 < first.1)
+    let others = others.map(|name| (remove_random_parts(name), find_lifetime(name))).collect_vec();
+    others.iter().tuple_combinations().any(|(first, second)| {
+        first.0 != second.0
+            || first.1.zip(second.1).is_some_and(|(first, second)| first.0 < second.1 && second.0 < first.1)
+    })
+}
+
+fn remove_random_parts(name: &Value) -> String {
+    let is_random = |part: &str| part.len() == 8 && u32::from_str_radix(part, 16).is_ok();
+    name.as_str().unwrap_or_default().split('-').filter(|part| !is_random(part)).join("-")
 }
 
 /// Returns the indexes between which the ledger can have executed the requests of `worker`.

@@ -397,10 +397,10 @@ fn append_retries(evidence: &mut Evidence, worker: &str) {
 }
 
 /// Quarantines a worker after eleven comparisons, of which only that with `confirmation_index` is no mismatch.
-/// The two other workers either alternate, if they `are_concurrent`, or one follows the other.
+/// The two other workers have one base name. They either alternate, if they `are_concurrent`, or one follows the other.
 fn append_contradicted_worker(evidence: &mut Evidence, confirmation_index: u64, are_concurrent: bool) {
     for index in 0..11 {
-        let other_worker = format!("other-{}", if are_concurrent { index % 2 } else { index / 6 });
+        let other_worker = format!("other-{:08}", if are_concurrent { index % 2 } else { index / 6 });
         append_worker_exchange(evidence, &other_worker, json!([]), json!([]));
         let mut verdict = json!({ "outcome": { "worker": other_worker }, "compared_worker": "appended" });
         if index != confirmation_index {
