@@ -16,4 +16,7 @@ An audit of the changed tests found that it had been right: a wrapper that waits
 Every build writes the protocol's preamble when it starts, so the wall time now counts from the runner's first output. Without output it counts after 10 minutes, which still ends a connection
 that hangs. `waiting_run_is_named_and_neither_times_out_nor_delays_prefetched_seeds` is restored, and its wait now lasts at least 16 s. The stand-in for a daemon's client now prints the preamble, as a real one does.
 
+An independent test of that found two more waits: after a line such as "queued", and after the run had ended. Only the preamble now starts the wall time, and the
+summary ends it (`runner_can_wait_after_its_run_has_ended`).
+
 **Cost.** An endless run behind a runner that holds back all output ends 10 minutes later.

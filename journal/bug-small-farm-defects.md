@@ -10,7 +10,7 @@ Reviews of deployments and bad nights, and independent tests of the operator's t
 | The objects of a deleted bucket read as missing | Both have status 404 | `NoSuchBucket` is an error of the store | `missing_bucket_is_no_missing_object` |
 | `u@:PORT/db?host=H` was refused, and `u@a:P,b:Q/db?host=X,Y` gave both hosts port P | Only the first host of the authority was kept | Its ports become the parameter `port` | `lists_and_plus_signs_have_the_meaning_of_libpq` |
 | The `reproduce:` command of a page or of `farm attach` ran the reader's checkout | They know no local path of the build | It names the build's URL, which `--executable` downloads | `endless_and_invalid_seeds_are_named_with_commands_that_reproduce_them` |
-| That command had the placeholder `FILE` for a `--schedule` | The farm has the schedule only in the campaign's spec | It names the spec's URL, which `--schedule` downloads | `command_that_reproduces_a_seed_has_the_schedule_of_its_campaign` |
+| That command had the placeholder `FILE` for a `--schedule` | The farm has the schedule only in the campaign's spec | It names the spec's URL, which `--schedule` downloads. An independent test got another farm's spec of that ID, so the URL has the digest too | `command_that_reproduces_a_seed_has_the_schedule_of_its_campaign` |
 
 `prune_counts_what_it_deleted_before_an_error_of_the_store` covers an earlier fix that had no test.
 

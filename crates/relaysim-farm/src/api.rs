@@ -1,7 +1,7 @@
 //! The parts of the HTTP interface that the client and the server share. docs/farm.md lists the endpoints.
 
-use relaysim_campaign::{CampaignFiles, CampaignId, SubmissionProgress, VerdictCursor};
-use relaysim_format::{BuildId, Verdict};
+use relaysim_campaign::{CampaignFiles, CampaignId, CampaignSpec, SubmissionProgress, VerdictCursor};
+use relaysim_format::Verdict;
 use serde::{Deserialize, Serialize};
 
 pub(crate) const IDEMPOTENCY_HEADER: &str = "idempotency-key";
@@ -35,12 +35,12 @@ pub(crate) struct BuildStatus {
 /// Returns the URLs of a campaign's build and schedule. `format_url` maps an absolute path to a coordinator's URL.
 pub fn locate_campaign_files(
     campaign_id: CampaignId,
-    build_id: BuildId,
+    spec: &CampaignSpec,
     format_url: impl Fn(&str) -> String,
 ) -> CampaignFiles {
     CampaignFiles {
-        executable: Some(format_url(&format!("/api/builds/{build_id}")).into()),
-        schedule: Some(format_url(&format!("/api/specs/{}", campaign_id.0)).into()),
+        executable: Some(format_url(&format!("/api/builds/{}", spec.build_id)).into()),
+        schedule: Some(format_url(&format!("/api/specs/{}?digest={}", campaign_id.0, spec.compute_digest())).into()),
     }
 }
 

@@ -2,6 +2,7 @@
 
 use crate::RunTimeout;
 use crate::process_tree::{find_stopped_descendant, is_tree_sleeping, sum_cpu_time};
+use relaysim_format::protocol::PREAMBLE;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process_group, waitid};
 use std::io::{self, Read, Write};
@@ -17,8 +18,8 @@ const MAX_STOPPED_POLL_COUNT: u32 = 200;
 const CPU_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// The CPU time after the first interruption at which a run is killed, because it does not handle the signal.
 const INTERRUPTION_TIMEOUT: Duration = Duration::from_secs(2);
-/// The time beyond the run timeout for which a wrapper can sleep before its first output, as in a queue.
-const START_TIMEOUT: Duration = Duration::from_mins(10);
+/// The time beyond the run timeout for which a wrapper can sleep before or after its run, as in a queue.
+const WRAPPER_TIMEOUT: Duration = Duration::from_mins(10);
 /// A wrapper that mostly sleeps for this many checks, which is 10 s, has started the run outside its process tree.
 const MAX_SLEEPING_CHECK_COUNT: u32 = 200;
 const STDERR_TAIL_BYTES: usize = 4096;
@@ -61,8 +62,10 @@ pub(crate) struct SupervisedChild<'a> {
     cancellation: &'a Cancellation,
     run_timeout: &'a RunTimeout,
     start_time: Instant,
-    /// A run writes the protocol's preamble as soon as it starts.
-    first_output_time: Option<Instant>,
+    /// The instant from which wall time counts towards `run_timeout`.
+    wall_start_time: Instant,
+    /// The end of the output so far, until that has contained the preamble, which a run writes as soon as it starts.
+    banner_tail: Option<Vec<u8>>,
     next_cpu_check_time: Instant,
     /// The CPU time at which the run was first interrupted.
     interruption_cpu_time: Option<Duration>,
@@ -90,7 +93,8 @@ impl<'a> SupervisedChild<'a> {
             cancellation,
             run_timeout,
             start_time,
-            first_output_time: None,
+            wall_start_time: start_time + WRAPPER_TIMEOUT,
+            banner_tail: Some(Vec::new()),
             next_cpu_check_time: start_time,
             interruption_cpu_time: None,
             sleeping_check_count: 0,
@@ -102,6 +106,7 @@ impl<'a> SupervisedChild<'a> {
 
     /// Waits for the end of the output and the process. Returns the exit status and the end of standard error.
     pub(crate) fn wait_for_exit(mut self) -> io::Result<(ExitStatus, String)> {
+        self.wall_start_time = Instant::now() + WRAPPER_TIMEOUT;
         if self.read(&mut [0])? != 0 {
             self.kill_group();
         }
@@ -135,8 +140,7 @@ impl<'a> SupervisedChild<'a> {
             }
             let _ = kill_process_group(child, Signal::URG);
         }
-        let wall_time = now - self.first_output_time.unwrap_or(self.start_time + START_TIMEOUT);
-        let is_overdue = wall_time >= timeout && is_tree_sleeping(child);
+        let is_overdue = now - self.wall_start_time >= timeout && is_tree_sleeping(child);
         self.sleeping_check_count = self.sleeping_check_count.saturating_add_signed(if is_overdue { 1 } else { -1 });
         if self.sleeping_check_count > MAX_SLEEPING_CHECK_COUNT {
             self.interruption_cpu_time = Some(cpu_time);
@@ -181,6 +185,19 @@ impl<'a> SupervisedChild<'a> {
         Ok(())
     }
 
+    fn read_stdout(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.stdout.read(buffer)?;
+        if let Some(tail) = &mut self.banner_tail {
+            tail.extend(&buffer[..length]);
+            if tail.windows(PREAMBLE.len()).any(|bytes| bytes == PREAMBLE.as_bytes()) {
+                (self.wall_start_time, self.banner_tail) = (Instant::now(), None);
+            } else {
+                tail.drain(..tail.len().saturating_sub(PREAMBLE.len()));
+            }
+        }
+        Ok(length)
+    }
+
     fn read_stderr(&mut self) -> io::Result<()> {
         let Some(stderr) = &mut self.child.stderr else { return Ok(()) };
         let mut buffer = [0; STDERR_TAIL_BYTES];
@@ -204,10 +221,7 @@ impl Read for SupervisedChild<'_> {
             match self.poll_pipes()? {
                 [true, _, _] => self.write_input()?,
                 [_, _, true] => self.read_stderr()?,
-                [_, true, _] => {
-                    self.first_output_time.get_or_insert_with(Instant::now);
-                    return self.stdout.read(buffer);
-                }
+                [_, true, _] => return self.read_stdout(buffer),
                 _ => stopped_poll_count = if self.is_stopped()? { stopped_poll_count + 1 } else { 0 },
             }
         }

@@ -112,6 +112,12 @@ pub fn load_schedule(location: &Path) -> CommandResult<(FaultSchedule, Vec<Strin
     };
     let (remote, id) = RemoteObject::from_api_url(&url, "spec")?;
     let spec = remote.run_request(async |client| client.read_spec(CampaignId(id)).await)?;
+    // Another farm in `RELAYSIM_FARM`, or a new ledger, can have the same ID.
+    if !url.query_pairs().any(|(name, digest)| name == "digest" && digest == spec.compute_digest()) {
+        let error =
+            anyhow::anyhow!("{url} lacks the digest of the spec with that ID, which can belong to another campaign");
+        return Err(CommandError::from_usage(error));
+    }
     let schedule = spec.schedule.with_context(|| format!("the campaign at {url} has no --schedule"));
     Ok((schedule.map_err(CommandError::from_usage)?, Vec::new()))
 }

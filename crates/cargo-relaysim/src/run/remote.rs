@@ -48,8 +48,7 @@ pub async fn attach_campaign(arguments: AttachArguments) -> CommandResult {
     let shutdown = crate::shutdown::listen_for_shutdown().map_err(CommandError::from_infrastructure)?;
     let store = BundleStore::Farm(&client);
     let mut reporter = Reporter::new(&spec, progress.submission.seeds, store, &arguments.output);
-    reporter.files =
-        locate_campaign_files(progress.submission.campaign_id, spec.build_id, |path| client.format_url(path));
+    reporter.files = locate_campaign_files(progress.submission.campaign_id, &spec, |path| client.format_url(path));
     let result =
         follow_campaign(&client, receipt, &spec, &mut reporter, &mut VerdictCursor::default(), &shutdown).await;
     let mut results = CampaignResults::default();

@@ -64,6 +64,9 @@ fn command_that_reproduces_a_seed_has_the_schedule_of_its_campaign() {
         let output = farm.run_relaysim(&Vec::from_iter(command.arguments.iter().map(String::as_str)));
         assert_eq!(output.assert_passed(1).parse_verdicts()[0]["trace_hash"], expected["trace_hash"]);
     }
+    // Another farm, or a new ledger, can have a campaign with the same ID.
+    let url = format!("http://{}/api/specs/{id}?digest=0", farm.addresses[0]);
+    farm.run_campaign(&["--schedule", &url]).assert_exit_code(2).assert_contains("another campaign");
 }
 
 #[test]
@@ -71,7 +74,7 @@ fn waiting_run_is_named_and_neither_times_out_nor_delays_prefetched_seeds() {
     let farm = Farm::new(1);
     let _coordinator = farm.start_server(0, &["coordinator"]);
     // The wait outlasts the limit for a run behind a daemon, which is 12 s.
-    let statement = "[ $seed != 20 ] || { sleep 16; until [ -e is-released ]; do sleep 0.5; done; }";
+    let statement = "[ $seed != 20 ] || { echo queued; sleep 16; until [ -e is-released ]; do sleep 0.5; done; }";
     let _worker = farm.start_worker("a", statement);
     let client = farm.start_campaign(&["--seeds=1..40", "--run-timeout=2s"]);
     client.wait_for_text("Oldest running seeds: seed 20 on worker a for");
@@ -114,4 +117,12 @@ fn failure_is_saved_if_a_panic_with_a_huge_message_poisons_a_lock() {
     let farm = Farm::new(1);
     let _supervisor = farm.start_server(0, &["up", "--workers=1"]);
     farm.run_campaign(&["--seeds=7", "--parameter=mode=lock"]).assert_exit_code(1).assert_contains(",,,,");
+}
+
+#[test]
+fn runner_can_wait_after_its_run_has_ended() {
+    let farm = Farm::new(1);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let _worker = farm.start_worker("a", r#"[ $seed != 7 ] || { "$@" < request-$$; sleep 16; exit; }"#);
+    farm.run_campaign(&["--seeds=7", "--verify=0%", "--run-timeout=2s"]).assert_passed(1);
 }

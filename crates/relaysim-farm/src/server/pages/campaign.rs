@@ -141,7 +141,7 @@ pub(in crate::server) async fn render_campaign(
     let locate_bundle = |key: &str| origin.clone() + &format_bundle_path(key);
     let seed_count = progress.submission.seeds.count_seeds();
     let mut report = cached.summary.create_report(&spec.test, spec.build_id, seed_count, locate_bundle);
-    let files = locate_campaign_files(progress.submission.campaign_id, spec.build_id, |path| origin.clone() + path);
+    let files = locate_campaign_files(progress.submission.campaign_id, &spec, |path| origin.clone() + path);
     status.complete_report(&mut report, &spec, &files, locate_bundle);
     report.context = history.context;
     report.apply_history(history.earlier_campaigns);
