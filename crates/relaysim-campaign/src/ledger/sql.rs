@@ -41,6 +41,10 @@ pub(super) fn decode_seed(text: &str) -> Result<u64, CampaignError> {
 
 /// Formats `seeds` as the literals of an `IN` list.
 pub(super) fn format_seed_list(seeds: &[u64]) -> String {
+    if seeds.is_empty() {
+        // PostgreSQL rejects `IN ()`.
+        return "NULL".into();
+    }
     seeds.iter().map(|seed| format!("'{}'", encode_seed(*seed))).join(",")
 }
 

@@ -253,3 +253,16 @@ async fn submission_does_not_finish_before_the_failure_of_a_partitioned_worker()
     assert_eq!(fixture.list_conflict_bundles(&submission).await, ["partitioned"]);
     assert!(earlier_state != "finished", "KNOWN BUG failure-after-the-end: a client has exited with 0");
 }
+
+#[tokio::test]
+async fn hang_of_another_campaign_of_the_spec_is_not_compared() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    for verification_rate in ["0%", "all"] {
+        let request =
+            SubmissionRequest { verification_rate: verification_rate.parse().unwrap(), ..create_request("7") };
+        let submission = fixture.ledger.submit_campaign(&request).await.unwrap();
+        let verdict = AttemptResult::Verdict(create_failure(7, "a", FailureKind::Hang));
+        assert!(fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, verdict).await);
+        assert_eq!(fixture.read_state(&submission).await, "finished");
+    }
+}
