@@ -91,6 +91,9 @@ repeat one draw. That costs one stored packet per filter, and two calls per thre
 only for a later packet, or only records the value, is still missed. `filter_asserts_on_a_thread_local` and
 `filter_drops_packets_by_a_thread_local` passed before.
 
+An independent test found that such a call filled a filter's bounded channel, which turned the pass into a `deadlock`. A call that blocks, aborts
+or escapes is now abandoned, as a dead process's destructor is (`filter_sends_to_a_bounded_channel`).
+
 ## Rules that were built and failed
 
 Each named the wrong check, and also failed a correct program.

@@ -3,10 +3,11 @@
 use crate::executor::IncarnationId;
 use crate::network::{FilterAction, Packet};
 use crate::sim::{describe_wrong_copy, list_repetitions, start_repetition};
-use crate::task::call_outlined;
+use crate::task::{call_as_destructor, call_outlined};
 use crate::world::with_world;
 use relaysim_model::{Failure, Isolation, Substitution, ThreadSlot};
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::cell::Cell;
+use std::rc::Rc;
 
 /// Filters the queued packets. Returns whether there were any, in which case a filter may have woken a task.
 #[inline]
@@ -46,15 +47,18 @@ fn enter_test_process() {
 #[cold]
 pub(super) fn find_thread_local_use() -> Option<Failure> {
     let isolation = with_world(|world| world.hooks.isolation)?;
-    let with_hidden_panics = with_world(|world| world.hooks.with_hidden_panics)?;
     let _repetition = start_repetition();
     with_world(|world| world.network.filters.list_first_packets()).iter().find_map(|(filter, packet)| {
         enter_test_process();
-        let (_, view) = with_world(|world| world.network.prepare_filters(&world.timeline, packet));
         let call_filter = || {
-            let mut action = None;
-            with_hidden_panics(&mut || action = catch_unwind(AssertUnwindSafe(|| filter.borrow_mut()(&view))).ok());
-            action
+            let (filter, packet, action) = (filter.clone(), packet.clone(), Rc::new(Cell::new(None)));
+            let output = action.clone();
+            // The test does not expect this call, so a wait or a panic in it must not fail the run.
+            call_as_destructor(move || {
+                let (_, view) = with_world(|world| world.network.prepare_filters(&world.timeline, &packet));
+                output.set(Some(filter.borrow_mut()(&view)));
+            });
+            action.get()
         };
         let mut threads = (0..isolation.count_thread_slots()).map(ThreadSlot);
         let name = threads.find_map(|thread| find_deciding_variable(isolation, thread, call_filter))?;

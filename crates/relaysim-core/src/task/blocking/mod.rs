@@ -14,7 +14,7 @@ pub(crate) use futex::with_futex_wait;
 pub(crate) use managed_thread::{block_until_ready, can_wait};
 pub use managed_thread::{report_thread_panic, spawn_thread, yield_thread};
 pub use teardown::{abandon_dead_destructor, is_killed};
-pub(crate) use teardown::{drop_dead_futures, release_std_locks};
+pub(crate) use teardown::{call_as_destructor, drop_dead_futures, release_std_locks};
 pub(crate) use worker::run_workers;
 
 use super::context::{Driver, ThreadPin, poll_driver_unblocked, with_context_field};

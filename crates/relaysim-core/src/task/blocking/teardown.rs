@@ -22,8 +22,13 @@ pub(crate) fn drop_dead_futures<F: 'static>(futures: Vec<F>) {
 pub(crate) fn release_std_locks(isolation: &dyn Isolation) {
     isolation.reset_static("std::panicking::HOOK");
     // As a destructor, the flush of an unterminated line is abandoned if it blocks.
-    drop_on_coroutine(scopeguard::guard((), |()| _ = io::stdout().flush()));
+    call_as_destructor(|| _ = io::stdout().flush());
     isolation.reset_static("std::io::stdio::STDOUT");
+}
+
+/// Calls `function`, and abandons it if it panics, blocks, aborts or escapes.
+pub(crate) fn call_as_destructor(function: impl FnOnce() + 'static) {
+    drop_on_coroutine(scopeguard::guard((), |()| function()));
 }
 
 fn drop_on_coroutine<T: 'static>(value: T) {

@@ -116,6 +116,13 @@ fn filter_counts_packets_in_a_thread_local(sim: &mut Sim) {
 }
 
 #[relaysim::test]
+fn filter_sends_to_a_bounded_channel(sim: &mut Sim) {
+    let (sender, receiver) = std::sync::mpsc::sync_channel(1);
+    std::mem::forget(receiver);
+    add_filter(sim, move || (sender.send(()).unwrap(), FilterAction::Pass).1);
+}
+
+#[relaysim::test]
 fn filters_with_state_are_independent_of_thread_locals(sim: &mut Sim) {
     let (mut rng, mut actions) = (sim.create_rng("loss"), [FilterAction::Pass, FilterAction::Drop].into_iter().cycle());
     let mut only_action = Some(FilterAction::Pass);
