@@ -249,3 +249,19 @@ pub(crate) fn spawn_with_retry(command: &mut Command) -> io::Result<Child> {
     }
     command.spawn()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn silent_runner_times_out_after_the_wrapper_timeout() {
+        let (cancellation, run_timeout) = (Cancellation::new(), RunTimeout::new(Duration::from_secs(1)));
+        let mut child =
+            SupervisedChild::spawn(Command::new("sleep").arg("400"), &[], &cancellation, &run_timeout).unwrap();
+        // This skips the wait of 10 minutes.
+        child.wall_start_time -= WRAPPER_TIMEOUT;
+        assert_eq!(child.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::TimedOut);
+        assert!(child.has_timed_out());
+    }
+}
