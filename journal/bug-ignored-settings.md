@@ -38,6 +38,8 @@ count as that of a fault. And exit handlers ran as async code, where `block_on` 
 ## C code, CPU time and the stack
 
 The guard's `sigaction`, `signal`, `sigprocmask` and `pthread_sigmask` now call the functions that serve the `libc` crate (`handler_and_mask_of_c_apply`).
+An independent test of that fix found that C code which saves and restores an action disabled tokio's listener, because the saved action was the default.
+tokio's first listener now replaces the action by a handler that calls the previous one (`restored_or_chained_action_keeps_the_listener_of_tokio`).
 
 | Still open | Why |
 | --- | --- |

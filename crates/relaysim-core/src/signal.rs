@@ -1,7 +1,7 @@
 //! Unix signals of a process.
 
 use crate::executor::IncarnationId;
-use crate::host::{InterruptibleCall, ProcessChange, get_signal_bit};
+use crate::host::{InterruptibleCall, ProcessChange, SignalHandler, get_signal_bit};
 use crate::outcome::reject_usage;
 use crate::ownership::with_owner;
 use crate::task::blocking::can_wait;
@@ -27,25 +27,26 @@ impl SignalListener {
     /// Replaces the default action of `signal_number` for the rest of the current incarnation.
     #[track_caller]
     pub fn new(signal_number: i32) -> Self {
+        Self::register(signal_number, |handler| handler.has_runtime_listener = true)
+    }
+
+    /// As [`Self::new`], for a task that calls the handler of `sigaction` and then [`interrupt_receiver`].
+    pub fn for_action(signal_number: i32) -> Self {
+        Self::register(signal_number, |handler| handler.has_action = true)
+    }
+
+    #[track_caller]
+    fn register(signal_number: i32, mark_handler: fn(&mut SignalHandler)) -> Self {
         let owner = with_world(|world| world.executor.get_current_incarnation());
         if owner == IncarnationId::NONE {
             reject_usage(Location::caller(), "the set-up function listened for a signal; listen inside a host");
         }
         let delivery_count = with_world(|world| {
-            Some(world.hosts.get_signal_handler(world.executor.get_incarnation(owner), signal_number)?.delivery_count)
+            let handler = world.hosts.get_signal_handler(world.executor.get_incarnation(owner), signal_number)?;
+            mark_handler(handler);
+            Some(handler.delivery_count)
         });
         Self { owner, signal_number, observed_delivery_count: delivery_count.unwrap_or(0) }
-    }
-
-    /// As [`Self::new`], for a task that calls the handler of `sigaction` and then [`interrupt_receiver`].
-    pub fn for_action(signal_number: i32) -> Self {
-        let listener = Self::new(signal_number);
-        with_world(|World { executor, hosts, .. }| {
-            hosts
-                .get_signal_handler(executor.get_incarnation(listener.owner), signal_number)
-                .map(|handler| handler.has_action = true)
-        });
-        listener
     }
 
     /// Returns `Ready` if a signal has arrived since the last `Ready`.
@@ -66,6 +67,14 @@ impl SignalListener {
 pub fn has_listened_for(signal_number: i32) -> bool {
     with_world(|world| {
         world.hosts.get_host(world.executor.get_current_host()).process.signal_handlers.contains_key(&signal_number)
+    })
+}
+
+/// As [`has_listened_for`], but ignores [`SignalListener::for_action`].
+pub fn has_runtime_listener(signal_number: i32) -> bool {
+    with_world(|world| {
+        let handlers = &world.hosts.get_host(world.executor.get_current_host()).process.signal_handlers;
+        handlers.get(&signal_number).is_some_and(|handler| handler.has_runtime_listener)
     })
 }
 

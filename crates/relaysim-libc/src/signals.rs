@@ -8,11 +8,14 @@ use libc::{
     sigset_t,
 };
 use relaysim_core::process::get_process_index;
-use relaysim_core::signal::{SignalListener, block_interruptibly, has_listened_for, interrupt_receiver};
+use relaysim_core::signal::{
+    SignalListener, block_interruptibly, has_listened_for, has_runtime_listener, interrupt_receiver,
+};
 use relaysim_core::signal::{
     get_signal_mask, notify_listeners, postpone_blocked_signal, set_signal_mask, terminate_process,
 };
 use std::cell::RefCell;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::mem::{transmute, zeroed};
@@ -22,6 +25,9 @@ pub(crate) type ActionTable = RefCell<BTreeMap<c_int, libc::sigaction>>;
 
 /// The signals whose action a thread has run itself, so that the listening task must not.
 pub(crate) type HandledSignals = RefCell<BTreeSet<c_int>>;
+
+/// For each signal that tokio listens for, the handler that was installed before its own.
+pub(crate) type ChainedHandlers = RefCell<BTreeMap<c_int, sighandler_t>>;
 
 const DELIVERABLE_SIGNALS: [c_int; 7] = [SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTERM, SIGXFSZ];
 
@@ -33,10 +39,38 @@ pub(crate) fn is_deliverable(number: c_int) -> bool {
     DELIVERABLE_SIGNALS.contains(&number) && get_process_index() != 0
 }
 
+/// Stands for the handler of tokio, which calls the previous one. The core wakes the listeners.
+unsafe extern "C" fn handle_runtime_signal(number: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    let handler = get_tables().chained_handlers.borrow().get(&number).copied();
+    if let Some(handler) = handler.filter(|handler| ![SIG_DFL, SIG_IGN].contains(handler)) {
+        // SAFETY: the process installed this function as a handler.
+        unsafe { transmute::<sighandler_t, Handler>(handler)(number, info, context) }
+    }
+}
+
+/// Returns the action of the signal `number`. The first listener of tokio has replaced an earlier one.
+fn get_action(number: c_int) -> libc::sigaction {
+    // SAFETY: zeros are the default action.
+    let default_action: libc::sigaction = unsafe { zeroed() };
+    let stored_action = get_tables().signal_actions.borrow().get(&number).copied();
+    if !has_runtime_listener(number) {
+        return stored_action.unwrap_or(default_action);
+    }
+    let (sa_sigaction, sa_flags) =
+        (handle_runtime_signal as Handler as sighandler_t, libc::SA_RESTART | libc::SA_SIGINFO);
+    let (runtime_action, tables) = (libc::sigaction { sa_sigaction, sa_flags, ..default_action }, get_tables());
+    if let Entry::Vacant(entry) = tables.chained_handlers.borrow_mut().entry(number) {
+        entry.insert(stored_action.unwrap_or(default_action).sa_sigaction);
+        tables.signal_actions.borrow_mut().entry(number).and_modify(|action| *action = runtime_action);
+        return runtime_action;
+    }
+    stored_action.unwrap_or(runtime_action)
+}
+
 /// `sigaction(2)`. Its mask has no effect, and of its flags only `SA_RESETHAND` and `SA_RESTART` have.
 pub(crate) unsafe fn sigaction(number: c_int, action: *const libc::sigaction, output: *mut libc::sigaction) -> c_int {
-    let old_action = get_tables().signal_actions.borrow().get(&number).copied();
-    // SAFETY: each pointer is null or valid, and zeros are the default action.
+    let old_action = get_action(number);
+    // SAFETY: each pointer is null or valid.
     unsafe {
         if let Some(&action) =
             action.as_ref().filter(|action| action.sa_sigaction != SIG_DFL || has_listened_for(number))
@@ -45,7 +79,7 @@ pub(crate) unsafe fn sigaction(number: c_int, action: *const libc::sigaction, ou
             relaysim_core::task::spawn_parallel(deliver_signals(number, SignalListener::for_action(number)));
         }
         if !output.is_null() {
-            output.write(old_action.unwrap_or(zeroed()));
+            output.write(old_action);
         }
     }
     0
@@ -132,7 +166,7 @@ pub fn wait_for_signal_handler() {
 
 /// Runs the action of the signal `number`. Returns false if it failed to end the process.
 fn run_action(number: c_int) -> bool {
-    let libc::sigaction { sa_sigaction: handler, sa_flags, .. } = get_tables().signal_actions.borrow()[&number];
+    let libc::sigaction { sa_sigaction: handler, sa_flags, .. } = get_action(number);
     match handler {
         SIG_IGN => {}
         SIG_DFL => {

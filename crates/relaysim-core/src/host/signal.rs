@@ -17,6 +17,8 @@ pub(crate) struct SignalHandler {
     pub(crate) receiver: ThreadKey,
     /// A task calls the handler of `sigaction`, and then interrupts `receiver`.
     pub(crate) has_action: bool,
+    /// A listener that is not that task has been created, as by tokio.
+    pub(crate) has_runtime_listener: bool,
     waiters: WaiterList,
 }
 

@@ -157,6 +157,7 @@ pub(crate) struct ProcessTables {
     descriptors: RefCell<BTreeMap<c_int, Rc<OpenFile>>>,
     unix_names: unix::NameTable,
     pub(crate) signal_actions: crate::signals::ActionTable,
+    pub(crate) chained_handlers: crate::signals::ChainedHandlers,
     pub(crate) handled_signals: crate::signals::HandledSignals,
 }
 

@@ -242,3 +242,32 @@ fn handler_and_mask_of_c_apply(sim: &mut Sim) {
     });
     sim.schedule_fault(SECOND, Fault::signal("server", Signal::Sighup));
 }
+
+#[relaysim::test]
+fn restored_or_chained_action_keeps_the_listener_of_tokio(sim: &mut Sim) {
+    unsafe extern "C" {
+        fn signal(number: i32, handler: usize) -> usize;
+    }
+    extern "C" fn create_file(_: i32) {
+        std::fs::write("handled", "").unwrap();
+    }
+    let (mode, handler) = (sim.seed() % 3, create_file as *const () as usize);
+    let restore_action = move || unsafe { signal(libc::SIGINT, signal(libc::SIGINT, handler)) };
+    add_awaited_server(sim, move || {
+        match mode {
+            0 => _ = restore_action(),
+            1 => _ = unsafe { signal(libc::SIGINT, handler) },
+            _ => {}
+        }
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let mut listener = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::interrupt()).unwrap();
+            if mode > 0 {
+                restore_action();
+            }
+            listener.recv().await;
+            tokio::time::sleep(SECOND).await;
+        });
+        assert_eq!(std::fs::exists("handled").unwrap(), mode == 1);
+    });
+    sim.schedule_fault(SECOND, Fault::signal("server", Signal::Sigint));
+}
