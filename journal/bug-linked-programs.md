@@ -18,7 +18,8 @@ A first version exempted the reverted statics from `shared_static`, and an indep
 counts as a modification. That test also found that `linkme` slices still hold the entries of all programs: the linker builds one section.
 
 **Slices.** The build now lists the entries of each program, and edits linkme to ask the guard for the extent of a slice. Entries that are not adjacent are
-copied once, if an object file shows that they are constants; bitcode for LTO does not. Code that reads `__start_NAME` itself has that address as a constant, so it cannot get a value per process.
+copied once, if an object file shows that they are constants; bitcode for LTO does not. An independent test found that a copy breaks `ptr::eq` with an entry's static, so
+nothing is copied if a relocation refers to an entry. Code that reads `__start_NAME` itself has that address as a constant, so it cannot get a value per process.
 
 **C symbols.** Two releases with one C function both called the first definition. The build now lists each strong unmangled symbol that
 two packages from a path or git define in object files whose code or data differ. The guard traps such a function, and a call is `unsupported`.

@@ -200,18 +200,12 @@ fn client_that_reads_a_constructed_static_which_a_program_modifies_is_named() {
     project.run_campaign(&["--seeds=0"]).assert_exit_code(1).assert_contains("shared_static");
 }
 
-#[test]
-fn program_lacks_the_linkme_entries_of_crates_that_it_does_not_link() {
+/// Each crate has an entry in `routes::NAMES`. Both programs evaluate `check`, in which `%` is their name.
+fn check_linkme_slice(name: &str, check: &str) {
     let format_entry =
-        |name: &str| format!("#[linkme::distributed_slice(routes::NAMES)] static NAME: &str = {name:?};");
-    let project = create_two_programs("linkme-entries", |member| {
-        let program = format!(
-            r#"use {member} as _; fn main() {{
-                let mut names = routes::NAMES.to_vec();
-                names.sort();
-                assert_eq!(names, ["{member}", "{member}-binary", "routes"]);
-            }}"#
-        );
+        |name: &str| format!("#[linkme::distributed_slice(routes::NAMES)] pub static NAME: &str = {name:?};");
+    let project = create_two_programs(name, |member| {
+        let program = format!("use % as _; fn main() {{ {check} }}").replace('%', member);
         [format_entry(member), program + &format_entry(&format!("{member}-binary"))]
     });
     let declaration = "#[linkme::distributed_slice] pub static NAMES: [&str];";
@@ -222,6 +216,18 @@ fn program_lacks_the_linkme_entries_of_crates_that_it_does_not_link() {
     let statements = "sim.add_program(\"relay\", relaysim::Program::new(\"relay\")); sim.add_client";
     project.write_file("tests/sim.rs", project.read_file("tests/sim.rs").replace("sim.add_client", statements));
     project.run_campaign(&["--seeds=0..2", "--verify=all"]).assert_passed(2);
+}
+
+#[test]
+fn program_lacks_the_linkme_entries_of_crates_that_it_does_not_link() {
+    let check =
+        r#"let mut names = routes::NAMES.to_vec(); names.sort(); assert_eq!(names, ["%", "%-binary", "routes"])"#;
+    check_linkme_slice("linkme-entries", check);
+}
+
+#[test]
+fn linkme_entry_has_the_address_of_its_static() {
+    check_linkme_slice("linkme-addresses", "assert!(routes::NAMES.iter().any(|entry| std::ptr::eq(entry, &%::NAME)))");
 }
 
 #[test]

@@ -5,13 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{fs, io};
 
 use cargo_metadata::{Artifact, Metadata};
-use object::read::archive::ArchiveFile;
 use object::{
     Architecture, Object, ObjectSection, ObjectSymbol, RelocationTarget, SectionIndex, SectionKind, SymbolKind,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::linked_crates::LinkedCrates;
+use super::linked_crates::{LinkedCrates, list_objects};
 use crate::error::{BuildError, IoContext};
 
 /// Sections can refer to each other.
@@ -74,9 +73,8 @@ struct DefinitionHashes {
 /// Lists each strong, unmangled symbol of `archive`.
 fn list_definitions(archive: &[u8]) -> Vec<(String, DefinitionHashes)> {
     use SectionKind::{Data, ReadOnlyData, Text};
-    let members = ArchiveFile::parse(archive).into_iter().flat_map(|archive| archive.members().flatten());
     let mut definitions = Vec::new();
-    for file in members.flat_map(|member| object::File::parse(member.data(archive)?)) {
+    for file in list_objects(archive) {
         let symbols = file.symbols().filter(|symbol| symbol.is_definition() && symbol.is_global() && !symbol.is_weak());
         let file_hash = LazyCell::new(|| {
             let sections = file.sections().filter(|section| matches!(section.kind(), Data | ReadOnlyData | Text));

@@ -6,7 +6,7 @@ use std::{fs, io};
 
 use cargo_metadata::Artifact;
 use object::read::archive::ArchiveFile;
-use object::{Object, ObjectSection, SectionKind};
+use object::{Object, ObjectSection, ObjectSymbol, Relocation, RelocationTarget, SectionKind};
 
 use super::Program;
 use crate::error::{BuildError, IoContext};
@@ -48,6 +48,12 @@ fn contains_symbol(archive: &[u8], symbol: &str) -> bool {
     memchr::memmem::find(archive, symbol.split('.').next().unwrap_or_default().as_bytes()).is_some()
 }
 
+/// Lists the object files of `archive`.
+pub(super) fn list_objects(archive: &[u8]) -> impl Iterator<Item = object::File<'_>> {
+    let members = ArchiveFile::parse(archive).into_iter().flat_map(|archive| archive.members().flatten());
+    members.flat_map(move |member| object::File::parse(member.data(archive)?))
+}
+
 impl LinkedCrates {
     pub fn has_entry_point(&self, symbol: &str) -> io::Result<bool> {
         Ok(contains_symbol(&fs::read(&self.archive_path)?, symbol))
@@ -61,12 +67,40 @@ impl LinkedCrates {
     /// Returns whether an object file of `crate_name` has the section `section_name` as read-only. Bitcode has none.
     pub fn has_read_only_section(&self, crate_name: &str, section_name: &str) -> io::Result<bool> {
         self.has_archive(crate_name, |archive| {
-            let members = ArchiveFile::parse(archive).into_iter().flat_map(|archive| archive.members().flatten());
-            members.flat_map(|member| object::File::parse(member.data(archive)?)).any(|file| {
+            list_objects(archive).any(|file| {
                 file.sections()
                     .any(|section| section.name() == Ok(section_name) && section.kind() == SectionKind::ReadOnlyData)
             })
         })
+    }
+
+    /// Returns whether code or data has the address of one of `symbols`, which are the contents of `section_name`.
+    pub fn uses_address(&self, section_name: &str, symbols: &[&str]) -> io::Result<bool> {
+        let refers_to_entry = |file: &object::File<'_>, relocation: Relocation| {
+            let RelocationTarget::Symbol(index) = relocation.target() else { return None };
+            let symbol = file.symbol_by_index(index).ok()?;
+            Some(match symbol.section_index() {
+                Some(index) => file.section_by_index(index).ok()?.name() == Ok(section_name),
+                None => symbols.contains(&symbol.name().ok()?),
+            })
+        };
+        for archive in self.all_archive_paths.iter().map(fs::read) {
+            let archive = archive?;
+            if !symbols.iter().any(|symbol| contains_symbol(&archive, symbol)) {
+                continue;
+            }
+            let has_reference = list_objects(&archive).any(|file| {
+                let sections =
+                    file.sections().filter(|section| !section.name().is_ok_and(|name| name.starts_with(".debug")));
+                sections
+                    .flat_map(|section| section.relocations())
+                    .any(|(_, entry)| refers_to_entry(&file, entry) == Some(true))
+            });
+            if has_reference {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn has_archive(&self, crate_name: &str, is_match: impl Fn(&[u8]) -> bool) -> io::Result<bool> {

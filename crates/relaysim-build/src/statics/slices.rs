@@ -38,13 +38,14 @@ pub(super) fn assign_entries(
                     .extend([(text, start..start + symbol.size() as usize)]);
             }
         }
+        let section_name = section.name().unwrap_or_default();
+        let all_symbols = Vec::from_iter(crates.values().flat_map(|(symbols, _)| symbols).copied());
         // linkme makes the linked section writable. The entries have one type, so one read-only entry shows that all are.
         let mut is_constant = false;
         for (program, (_, crate_name)) in
             programs.iter().flat_map(|program| crates.keys().map(move |key| (program, key)))
         {
-            is_constant =
-                is_constant || program.has_read_only_section(crate_name, section.name().unwrap_or_default())?;
+            is_constant = is_constant || program.has_read_only_section(crate_name, section_name)?;
         }
         let range = section.address() as usize..(section.address() + section.size()) as usize;
         for &EntryPoint { address: entry_address, crate_hash: own_hash, linked_crates } in &entry_points {
@@ -59,8 +60,9 @@ pub(super) fn assign_entries(
             let starts = [range.start].into_iter().chain(omitted_ranges.iter().map(|omitted| omitted.end));
             let ends = omitted_ranges.iter().map(|omitted| omitted.start).chain([range.end]);
             let parts = Vec::from_iter(starts.zip(ends).map(|(start, end)| start..end).filter(|part| !part.is_empty()));
-            // Joining the parts copies them, which would detach a mutable entry from its static.
-            if !omitted_ranges.is_empty() && (parts.len() < 2 || is_constant) {
+            // Joining the parts copies them, which would detach an entry from its static.
+            let can_copy = || io::Result::Ok(is_constant && !linked_crates.uses_address(section_name, &all_symbols)?);
+            if !omitted_ranges.is_empty() && (parts.len() < 2 || can_copy()?) {
                 table.program_slices.push(ProgramSlice { entry_address, section: range.clone(), parts });
             }
         }
