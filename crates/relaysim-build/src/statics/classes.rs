@@ -18,6 +18,7 @@ const FIXED_CLASSES: &[(&str, StaticClass)] = &[
     ("dashmap::default_shard_amount::*", Shared),
     ("getrandom::*", Shared),
     ("httparse::simd::*", Shared),
+    ("libm::math::arch::*", Shared),
     ("memchr::arch::*", Shared),
     ("ring::cpu::*", Shared),
     ("std_detect::*", Shared),

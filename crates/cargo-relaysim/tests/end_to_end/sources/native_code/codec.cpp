@@ -64,6 +64,7 @@ void sort_large_array() {
     qsort(values.data(), values.size(), sizeof(int), [](const void *, const void *) { return 0; });
 }
 
+double call_fma(double left, double right, double addend) { return std::fma(left, right, addend); }
 double compute_complex_exponential(double value) { return std::exp(std::complex<double>(value / 7, value)).real(); }
 
 static bool return_true() { return true; }

@@ -22,6 +22,7 @@ const CPU_SIGNATURE: u32 = 6 << 8;
 unsafe extern "C" {
     safe static frame_size: std::sync::atomic::AtomicU32;
     safe fn add_plugin();
+    safe fn call_fma(left: f64, right: f64, addend: f64) -> f64;
     safe fn add_codec() -> u32;
     safe fn count_codecs() -> u32;
     safe fn has_main_thread_mark() -> bool;
@@ -363,6 +364,13 @@ fn floating_point_mode_belongs_to_a_thread(sim: &mut Sim) {
         sleep(DELAY / 2).await;
         assert_eq!((black_box(f64::MIN_POSITIVE) / black_box(2.0)).to_bits() == 0, name == "stable");
     });
+}
+
+#[relaysim::test]
+fn set_up_function_and_host_call_fma(sim: &mut Sim) {
+    let check = || assert_eq!(call_fma(2.0, 3.0, 1.0), 7.0);
+    check();
+    add_check(sim, check);
 }
 
 #[relaysim::test]
