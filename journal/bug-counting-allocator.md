@@ -18,7 +18,8 @@ The table counts towards the memory limit.
 
 **Wrappers of jemalloc, mimalloc and snmalloc** first stayed disabled, because their memory would be outside the guard's heap. The build now edits those
 crates so that they call `System` (`wrapper_of_mimalloc_counts_a_leak`). A wrapper that names another allocator or `usable_size` stays disabled, with the
-build's note, and so does an allocator without a wrapper, whose own statistics stay 0.
+build's note, and so does an allocator without a wrapper, whose own statistics stay 0. An independent test found that the first edit did not compile in the 2015 edition, that it
+linked mimalloc's constructor, which reads the clock, and that an alias such as `SystemAllocator` was no longer recognized.
 
 **Tests.** `sources/statics/allocator.rs` finds a leak, and has equal counts after each of 18 sessions without one.
 A later check ran five programs in one test, with and without `--release`: `cap`, `stats_alloc`, two allocators of their own and none. Each count was

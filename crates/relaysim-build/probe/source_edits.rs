@@ -44,13 +44,15 @@ const ALLOCATORS: [(&str, &str); 4] = [
     ("mimalloc", "MiMalloc"),
     ("snmalloc-rs", "SnMalloc"),
 ];
-/// Precedes the original body of the implementation `%`, which it disables. It adds no line.
-const FORWARDING_IMPLEMENTATION: &str = "const _: () = { extern crate std; use std::alloc::{GlobalAlloc, Layout, System}; % \
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 { unsafe { System.alloc(layout) } } \
-    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 { unsafe { System.alloc_zeroed(layout) } } \
-    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) { unsafe { System.dealloc(block, layout) } } \
-    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 \
-    { unsafe { System.realloc(block, layout, size) } } } }; #[cfg(any())] %";
+/// Precedes the original body of the implementation `%`, which it disables. It adds no line, and no `use`, whose path
+/// would start at the crate's root in the 2015 edition. Inlining keeps the C library and its constructor unlinked.
+const FORWARDING_IMPLEMENTATION: &str = "const _: () = { extern crate std; type Layout = std::alloc::Layout; \
+    const SYSTEM: std::alloc::System = std::alloc::System; % \
+    #[inline] unsafe fn alloc(&self, layout: Layout) -> *mut u8 { unsafe { SYSTEM.alloc(layout) } } \
+    #[inline] unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 { unsafe { SYSTEM.alloc_zeroed(layout) } } \
+    #[inline] unsafe fn dealloc(&self, block: *mut u8, layout: Layout) { unsafe { SYSTEM.dealloc(block, layout) } } \
+    #[inline] unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 \
+    { unsafe { SYSTEM.realloc(block, layout, size) } } } }; #[cfg(any())] %";
 
 /// The expression with which linkme creates a slice.
 const SLICE_EXPRESSION: &str = "unsafe { slice::from_raw_parts(start, len) }";

@@ -114,14 +114,17 @@ fn list_identifiers(source: &str) -> impl Iterator<Item = &str> {
 }
 
 fn names_inner_type(source: &str) -> bool {
-    list_identifiers(source).any(|name| INNER_TYPES.contains(&name))
+    source.contains("System") || list_identifiers(source).any(|name| INNER_TYPES.contains(&name))
 }
 
 /// Whether `source` may use an allocator that is not redirected, or pass a block to the C library of one that is.
 fn names_other_allocator(source: &str) -> bool {
-    list_identifiers(source).filter(|name| !INNER_TYPES.contains(name) && !INNER_CRATES.contains(name)).any(|name| {
-        name.to_lowercase().contains("malloc") && !name.ends_with("jemalloc_ctl") || name.contains("usable_size")
-    })
+    let is_allowed = |name: &str| {
+        let is_redirected =
+            INNER_TYPES.contains(&name) || INNER_CRATES.contains(&name) || name.ends_with("jemalloc_ctl");
+        is_redirected && !source.contains("usable_size")
+    };
+    list_identifiers(source).any(|name| name.to_lowercase().contains("malloc") && !is_allowed(name))
 }
 
 fn rewrite_source(source: &str) -> String {
@@ -151,7 +154,7 @@ mod tests {
             let source = format!("#[global_allocator]\nstatic A: {type_text} = create();");
             register_wrappers(&source, &wrapper_sources) != source
         };
-        let registered_types = ["memory::Counter", "Cap<System>", "Cap<Jemalloc>", "Selector"];
+        let registered_types = ["memory::Counter", "Cap<System>", "Cap<SystemAlias>", "Cap<Jemalloc>", "Selector"];
         let types =
             registered_types.into_iter().chain(["Cap<TCMalloc>", "Other", "Sized", "System", "MiMalloc", "Count"]);
         assert_eq!(Vec::from_iter(types.filter(is_registered)), registered_types);

@@ -197,7 +197,25 @@ fn replay_ignores_the_search_path_of_a_library_and_the_tunables_of_the_caller() 
 #[test]
 fn wrapper_of_mimalloc_counts_a_leak() {
     let project = Project::new("mimalloc-wrapper");
-    project.append_to_file("Cargo.toml", "mimalloc = \"0.1\"\n");
+    project.append_to_file("Cargo.toml", "mimalloc = { version = '0.1', features = ['extended'] }\n");
     project.write_file("tests/sim.rs", include_str!("sources/native_code/mimalloc_wrapper.rs"));
     project.run_campaign(&["--seeds=0..2", "--verify=all"]).assert_passed(2);
+}
+
+#[test]
+fn allocator_crate_of_the_2015_edition_compiles() {
+    let project = Project::new("old-allocator");
+    let source = "#![no_std]
+        use core::alloc::{GlobalAlloc, Layout};
+        pub struct Jemalloc;
+        unsafe impl GlobalAlloc for Jemalloc {
+            unsafe fn alloc(&self, _: Layout) -> *mut u8 { core::ptr::null_mut() }
+            unsafe fn dealloc(&self, _: *mut u8, _: Layout) {}
+        }";
+    let manifest = "[package]\nname = 'jemallocator'\nversion = '0.3.2'\nedition = '2015'\n";
+    project.write_package("../jemallocator", manifest.into(), source);
+    project.append_to_file("Cargo.toml", "jemallocator.path = '../jemallocator'\n");
+    let check = "assert!(!unsafe { std::alloc::GlobalAlloc::alloc(&jemallocator::Jemalloc, std::alloc::Layout::new::<u8>()) }.is_null())";
+    project.write_file("tests/sim.rs", crate::fixture::format_client_test("allocates", check));
+    project.run_campaign(&["--seeds=0"]).assert_passed(1);
 }
