@@ -89,7 +89,7 @@ fn register_wrappers(source: &str, wrapper_sources: &[&str]) -> String {
         let mut attributes = item.attrs.iter().map(|attribute| &source[attribute.span().byte_range()]);
         let type_text = &source[item.ty.span().byte_range()];
         let is_wrapper = match type_text.split_once('<') {
-            Some((_, arguments)) => names_inner_type(arguments) && !names_other_allocator(arguments),
+            Some((_, arguments)) => names_inner_type(arguments),
             None => {
                 let header = format!("{IMPL_PREFIX}{} ", type_text.rsplit("::").next().unwrap_or_default());
                 wrapper_sources.iter().any(|source| source.contains(&header) && !names_other_allocator(source))
@@ -154,7 +154,7 @@ mod tests {
             let source = format!("#[global_allocator]\nstatic A: {type_text} = create();");
             register_wrappers(&source, &wrapper_sources) != source
         };
-        let registered_types = ["memory::Counter", "Cap<System>", "Cap<SystemAlias>", "Cap<Jemalloc>", "Selector"];
+        let registered_types = ["memory::Counter", "Cap<System>", "Cap<SystemAllocator>", "Cap<Jemalloc>", "Selector"];
         let types =
             registered_types.into_iter().chain(["Cap<TCMalloc>", "Other", "Sized", "System", "MiMalloc", "Count"]);
         assert_eq!(Vec::from_iter(types.filter(is_registered)), registered_types);
