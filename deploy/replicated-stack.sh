@@ -469,6 +469,8 @@ start_term() {
 
 # Requests a copy unless the primary's history continues this disk's. Two promotions can choose the same timeline, which
 # neither replication nor pg_rewind detects.
+# A primary's database is always replaced. Patroni would first append a checkpoint to its old timeline, and the new end of the
+# log could then hide that an old disk lacks commits.
 compare_history_with_primary() {
     local history system_id primary_state
     ! is_database_missing || return 0
@@ -481,7 +483,8 @@ compare_history_with_primary() {
             mv --backup=numbered --no-target-directory "$database_directory" "$database_directory.$system_id"
             return
         fi
-        history=$(read_history "$(find_latest_history)") && [[ $primary_state == "$system_id|$history"* ]] && return
+        [[ $(read_control_field 'Database cluster state') =~ ^(in archive|shut down in)\ recovery$ ]] &&
+            history=$(read_history "$(find_latest_history)") && [[ $primary_state == "$system_id|$history"* ]] && return
     fi
     touch "$directory/needs-copy"
 }

@@ -114,3 +114,31 @@ fn stack_is_rebuilt_under_a_running_etcd_and_recovers_from_an_interrupted_copy()
         campaign_id
     });
 }
+
+/// A crash recovery ends at the start of the next segment, so that of the snapshot ends where the new timeline starts.
+#[test]
+#[ignore = "needs the replicated stack"]
+fn snapshot_of_a_primary_receives_the_log_before_that_primarys_crash() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
+        let campaign_id = run_reference_campaign(farm);
+        let [primary_index, standby_indexes @ ..] = stack.find_members();
+        execute_sql(primary_index, &["SELECT pg_switch_wal()", "CREATE TABLE commits (number INTEGER)"]);
+        stack.save_snapshot(primary_index);
+        stack.wait_until_redundant();
+        assert_eq!(stack.find_members()[0], primary_index);
+        execute_sql(primary_index, &["INSERT INTO commits VALUES (1)"]);
+
+        // The primary has the latest log, and wins the comparison.
+        standby_indexes.iter().for_each(|&index| stack.pause_postgresql(index));
+        execute_sql(primary_index, &["SET synchronous_commit = local", "INSERT INTO commits VALUES (2)"]);
+        restart_databases(stack, &MEMBER_INDEXES, || {});
+        stack.wait_until_redundant();
+
+        restart_databases(stack, &[primary_index], || restore_database(stack, primary_index));
+        stack.wait_until_redundant();
+        for index in MEMBER_INDEXES {
+            assert_eq!(execute_sql(index, &["SELECT min(number) FROM commits"]), "1", "member {index}");
+        }
+        campaign_id
+    });
+}

@@ -1,0 +1,23 @@
+# An old disk rejoined without the log that it had missed (fixed; rewinds are open in part)
+
+**Found by** an independent test of the stack's fixes: 86 to 94 printed verdicts were gone, although two disks were always intact.
+
+**How it showed.** A snapshot of the running primary is taken. Later all members restart, and that primary wins the comparison. Any time after
+that, the snapshot is restored. The member becomes a synchronous standby, and its promotion loses the commits between the snapshot and the restart.
+
+**Cause.** Patroni runs a crash recovery on a primary's database before it starts it. That appends a segment switch and a checkpoint to the
+*old* timeline, so the log ends at offset 0xA0 of the next segment, wherever it ended before. The new timeline started there, and the snapshot's own
+recovery ended there too. Equal positions thus stood for different logs. The same records moved a former primary's position past the start of the
+next term, so two power losses in a row gave "logs have diverged" without any restore.
+
+**Fix.** A member that starts as a follower keeps its database only if that is a standby's. A former primary copies the new primary's, and keeps
+its own in `data.old` meanwhile. Its log is therefore never extended or rewound.
+
+**Open.** `pg_rewind` still runs for a primary that is demoted without a restart, and for a standby that is ahead of the new primary. It truncates
+the log in place, so until it ends that member has no readable copy. The test lost 56 and 67 verdicts when the only other disk with them died during
+a rewind, and a restart of all members during one needed `declare-lost`. Both cases used a restarted primary, which no longer rewinds. Replacing the
+remaining rewinds by copies was not tried: Patroni detects a divergence only if it may rewind or delete, and both destroy the database.
+
+**Cost.** After a failover or restart, the former primary transfers the whole database instead of its changes, and needs space for two copies.
+
+**Test.** `snapshot_of_a_primary_receives_the_log_before_that_primarys_crash`.
