@@ -5,7 +5,7 @@
 # - Any disk may be an old copy. A member that starts is therefore elected only after it has caught up with a primary, or
 #   if it has the latest log of all members that are not declared lost. Two members have each confirmed commit, so one may
 #   be missing if all others have run since they last caught up.
-# - Each log comparison starts a term with a unique ID, which supersedes the logs that end before it and those of the members
+# - Each log comparison starts a term with a unique ID, which supersedes the logs up to its winner's and those of the members
 #   that it excluded. Other logs have diverged from it, and only the operator can choose between them.
 # - Patroni and etcd are killed after PROBE_TIMEOUT_SECONDS without a quorum, and an etcd that has lost its state waits
 #   longer than that before it starts a new cluster. No process carries the state of one cluster into the next.
@@ -53,7 +53,7 @@ require_programs() {
 }
 
 readonly ETCD_CLIENT_OFFSET=0 ETCD_PEER_OFFSET=1 POSTGRESQL_OFFSET=2 PATRONI_OFFSET=3
-readonly MIN_FREE_MIB=32
+readonly MIN_FREE_MIB=32 MAX_POSITION=FFFFFFFF:FFFFFFFFFFFFFFFF
 # After a partition, an earlier version can overwrite the new primary's leader key, which discards confirmed commits.
 readonly MIN_PATRONI_VERSION='patroni 3.0.3'
 readonly PROBE_TIMEOUT_SECONDS=20 COLD_START_DELAY_SECONDS=23
@@ -416,17 +416,9 @@ find_latest_history() {
     echo "${paths[-1]/\*/00000001}"
 }
 
-# Prints ,TIMELINE.LSN.TERM for each term of the history on the standard input, with the position at which it started.
+# Prints ,TERM for each term of the history on the standard input.
 format_terms() {
-    local first_field second_field terms=() term
-    while read -r first_field second_field _; do
-        if [[ $second_field == term-* ]]; then
-            terms+=("${second_field#term-}")
-        elif [[ $first_field == [0-9]* ]]; then
-            for term in "${terms[@]}"; do printf ',%08X.%016X.%s' "$first_field" "$(parse_lsn "$second_field")" "$term"; done
-            terms=()
-        fi
-    done
+    awk 'sub(/^# term-/, ",") { printf "%s", $0 }'
 }
 
 # Prints SYSTEM_ID[,TERM]...:TIMELINE:LSN of this disk's last record, or 0 without a database. Fails if that is unknown.
@@ -447,19 +439,21 @@ is_log_covered() {
     if [[ $1 == "$terms",* ]]; then
         later_terms=${1#"$terms",}
         IFS=. read -r timeline lsn _ _ excluded_indexes <<<"${later_terms%%[,:]*}"
-        [[ $2 < $terms:$timeline:$lsn || .$excluded_indexes. == *.$3.* ]]
+        [[ ! $2 > $terms:$timeline:$lsn || .$excluded_indexes. == *.$3.* ]]
     else
         [[ $2 == 0 || ($1 == "$terms":* && ! $2 > $1) ]]
     fi
 }
 
 # Appends a term to the history file, as a comment. The promotion copies it to the new timeline's file, which a standby
-# receives before any record of that timeline. A term is DATE.RANDOM[.EXCLUDED_INDEX]..., whose date is only for the operator.
+# receives before any record of that timeline. A term is TIMELINE.LSN.DATE.RANDOM[.EXCLUDED_INDEX]..., with the position of
+# the last record. A crash recovery can move the fork far beyond that. The date is only for the operator.
 start_term() {
-    local path term
+    local path position term
+    position=$(find_log_end)
     path=$(find_latest_history)
     [[ -e $path ]] || touch "$path"
-    term=$(date --utc +%Y%m%dT%H%M%SZ).$(openssl rand -hex 8)$excluded_indexes
+    term=${position/:/.}.$(date --utc +%Y%m%dT%H%M%SZ).$(openssl rand -hex 8)$excluded_indexes
     { cat "$path" && echo "# term-$term"; } >"$path.new"
     chown --reference "$database_directory/PG_VERSION" "$path" "$path.new"
     sync "$path.new"
@@ -472,7 +466,7 @@ start_term() {
 # A primary's database is always replaced. Patroni would first append a checkpoint to its old timeline, and the new end of the
 # log could then hide that an old disk lacks commits.
 compare_history_with_primary() {
-    local history system_id primary_state
+    local history position system_id primary_state
     ! is_database_missing || return 0
     primary_state=$(run_query "$(format_address "${leader#member-}" $POSTGRESQL_OFFSET)" "
         SELECT system_identifier, pg_read_file('pg_wal/' || left(pg_walfile_name(pg_current_wal_lsn()), 8) || '.history', 0, 1 << 24, true)
@@ -484,7 +478,9 @@ compare_history_with_primary() {
             return
         fi
         [[ $(read_control_field 'Database cluster state') =~ ^(in archive|shut down in)\ recovery$ ]] &&
-            history=$(read_history "$(find_latest_history)") && [[ $primary_state == "$system_id|$history"* ]] && return
+            history=$(read_history "$(find_latest_history)") && [[ $primary_state == "$system_id|$history"* ]] &&
+            position=$(read_log_position) &&
+            is_log_covered "$system_id$(format_terms <<<"${primary_state#*|}"):$MAX_POSITION" "$position" $NO_MEMBER && return
     fi
     touch "$directory/needs-copy"
 }

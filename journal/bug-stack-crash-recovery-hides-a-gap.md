@@ -13,6 +13,10 @@ next term, so two power losses in a row gave "logs have diverged" without any re
 **Fix.** A member that starts as a follower keeps its database only if that is a standby's. A former primary copies the new primary's, and keeps
 its own in `data.old` meanwhile. Its log is therefore never extended or rewound.
 
+**The winner's side.** `logs_that_diverged_at_a_restore_are_not_ordered` then hung once, when its restored member happened to be the primary. A term
+counted from the fork position, so the restored winner seemed to cover a disk with later commits of the same segment. A term now records its winner's
+last record. A standby beyond that has diverged, and is copied if a primary runs. The test now always restores the primary.
+
 **Open.** `pg_rewind` still runs for a primary that is demoted without a restart, and for a standby that is ahead of the new primary. It truncates
 the log in place, so until it ends that member has no readable copy. The test lost 56 and 67 verdicts when the only other disk with them died during
 a rewind, and a restart of all members during one needed `declare-lost`. Both cases used a restarted primary, which no longer rewinds. Replacing the

@@ -64,24 +64,26 @@ fn database_that_is_restored_under_a_running_script_is_not_current() {
 #[ignore = "needs the replicated stack"]
 fn logs_that_diverged_at_a_restore_are_not_ordered() {
     assert_scenario_loses_no_verdict(|farm, stack| {
-        stack.save_snapshot(0);
+        // The crash recovery of a primary's snapshot moves the fork past the verdicts.
+        let [restored_index, standby_indexes @ ..] = stack.find_members();
+        stack.save_snapshot(restored_index);
         let campaign_id = run_reference_campaign(farm);
         // One copy with the verdicts precedes a log comparison, and one follows it.
-        stack.save_snapshot(1);
+        stack.save_snapshot(standby_indexes[0]);
         restart_databases(stack, &MEMBER_INDEXES, || {});
         stack.wait_until_redundant();
-        stack.save_snapshot(2);
+        stack.save_snapshot(standby_indexes[1]);
         restart_databases(stack, &MEMBER_INDEXES, || {
-            restore_database(stack, 0);
-            [1, 2].into_iter().for_each(|index| delete_database(stack, index));
+            restore_database(stack, restored_index);
+            standby_indexes.into_iter().for_each(|index| delete_database(stack, index));
         });
         stack.wait_until_redundant();
 
-        // The operator reverts the restore, although member 0 has the comparison with the latest system time.
+        // The operator reverts the restore, although that member has the comparison with the latest system time.
         stack.kill_members(&MEMBER_INDEXES);
-        [1, 2].into_iter().for_each(|index| stack.start_from_snapshot(index));
-        stack.start_member(0);
-        discard_diverged_log(stack, 0);
+        standby_indexes.into_iter().for_each(|index| stack.start_from_snapshot(index));
+        stack.start_member(restored_index);
+        discard_diverged_log(stack, restored_index);
         campaign_id
     });
 }
