@@ -31,13 +31,15 @@ The name alone would merge the workers of one machine, and the overlap alone a h
 A machine that returns under an unrelated name, as a new container can, still counts twice. Its requests are the same as when a healthy worker is replaced by another beside a faulty one.
 There the quarantine is right, and `one_contradicting_worker_causes_no_quarantine_and_does_not_verify_itself` requires it. So the quarantine cannot be avoided, but the wrong verification can.
 
-A worker that has contradicted a quarantined one now remains a suspect until any worker confirms it. It does not verify itself, and if it is the only one left after 20 lease durations,
-the campaign is aborted. `worker_that_caused_a_quarantine_verifies_itself_only_after_a_confirmation` shows it.
+After a quarantine for mismatches, no worker of that submission verifies itself. If only one is left after 20 lease durations, the campaign is aborted.
+`worker_that_is_alone_after_a_quarantine_does_not_verify_itself` shows it.
 
 **The first version failed** an independent test. It ignored the names, and counted two workers only if they had run concurrently. A request that arrived 5 s late, or a rolling replacement,
 made one machine overlap with itself, and 32 wrong passes of 80 were verified. And a faulty worker beside a replaced healthy one was no longer quarantined, so it kept its wrong passes.
 
-**Cost.** A campaign whose last healthy worker has never been confirmed since the quarantine ends with exit code 4 instead of 3. The two names of a faulty machine can still confirm each other,
+**The second version failed** when that test's script ran again. It suspected only the workers with a recorded mismatch, which a new name need not have.
+
+**Cost.** A campaign that has only one healthy worker left after a quarantine ends with exit code 4 instead of 3. The two names of a faulty machine can still confirm each other,
 like any two workers with one fault.
 
 ## A lone worker

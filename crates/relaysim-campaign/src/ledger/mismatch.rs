@@ -3,8 +3,8 @@
 //! A mismatch does not show which of its two workers is wrong, so it counts against both. Only a worker that two others
 //! contradict is quarantined. A worker and its restart count as one.
 //!
-//! Under another name, a restart cannot be recognized. So the two others remain suspects until any worker confirms them:
-//! their rows of `mismatches` stay, with a `seed_count` of 0.
+//! Under another name, a restart cannot be recognized, so the quarantined worker can be the healthy one. No worker
+//! therefore verifies itself in a submission with such a quarantine.
 
 use super::WriteTransaction;
 use super::heartbeat::WorkerRecords;
@@ -22,13 +22,20 @@ impl WriteTransaction {
         Ok(query.fetch_all(&mut *self.connection).await?.into_iter().collect())
     }
 
-    /// Returns whether a mismatch counts against `worker` in any submission.
-    pub(super) async fn has_hash_mismatch(&mut self, worker: &str) -> Result<bool, CampaignError> {
+    /// Returns whether a mismatch counts against `worker` in any submission, or submission `id` has a quarantine for them.
+    pub(super) async fn is_suspect(&mut self, id: SubmissionId, worker: &str) -> Result<bool, CampaignError> {
         let query = sqlx::query(
             "SELECT 1 WHERE EXISTS (SELECT 1 FROM mismatches WHERE worker = $1)
-             OR EXISTS (SELECT 1 FROM worker_failures WHERE worker = $1 AND is_mismatch = 1)",
+             OR EXISTS (SELECT 1 FROM worker_failures WHERE (worker = $1 OR submission_id = $2) AND is_mismatch = 1)",
         );
-        Ok(query.bind(worker).fetch_optional(&mut *self.connection).await?.is_some())
+        Ok(query.bind(worker).bind(id.0).fetch_optional(&mut *self.connection).await?.is_some())
+    }
+
+    /// Returns the number of workers that submission `id` has quarantined for mismatches.
+    pub(super) async fn count_mismatch_quarantines(&mut self, id: SubmissionId) -> Result<i64, CampaignError> {
+        let query =
+            sqlx::query_scalar("SELECT COUNT(*) FROM worker_failures WHERE submission_id = $1 AND is_mismatch = 1");
+        Ok(query.bind(id.0).fetch_one(&mut *self.connection).await?)
     }
 
     /// Returns whether `worker` must be quarantined.
@@ -43,9 +50,8 @@ impl WriteTransaction {
              ON CONFLICT (submission_id, worker, other_worker) DO UPDATE SET seed_count = mismatches.seed_count + 1",
         );
         query.bind(id.0).bind(worker).bind(other_worker).execute(&mut *self.connection).await?;
-        let query = sqlx::query_as(
-            "SELECT other_worker, seed_count FROM mismatches WHERE submission_id = $1 AND worker = $2 AND seed_count > 0",
-        );
+        let query =
+            sqlx::query_as("SELECT other_worker, seed_count FROM mismatches WHERE submission_id = $1 AND worker = $2");
         let rows: Vec<(String, i64)> = query.bind(id.0).bind(worker).fetch_all(&mut *self.connection).await?;
         if rows.iter().map(|(_, seed_count)| seed_count).sum::<i64>() < QUARANTINE_SEED_COUNT {
             return Ok(false);
@@ -56,9 +62,7 @@ impl WriteTransaction {
             return Ok(false);
         }
         // A nondeterministic test makes all workers contradict each other, and must keep half of them.
-        let query =
-            sqlx::query_scalar("SELECT COUNT(*) FROM worker_failures WHERE submission_id = $1 AND is_mismatch = 1");
-        let quarantined_count: i64 = query.bind(id.0).fetch_one(&mut *self.connection).await?;
+        let quarantined_count = self.count_mismatch_quarantines(id).await?;
         Ok(quarantined_count < i64::from(self.count_live_workers().await? / 2).max(1))
     }
 
@@ -69,30 +73,10 @@ impl WriteTransaction {
         Ok(())
     }
 
-    /// Deletes the mismatches of the quarantined `worker`. If its cause `is_mismatch`, the other side remains a suspect.
-    pub(super) async fn discard_mismatches(
-        &mut self,
-        id: SubmissionId,
-        worker: &str,
-        is_mismatch: bool,
-    ) -> Result<(), CampaignError> {
-        self.reset_mismatches(id, worker).await?;
-        let query = sqlx::query(if is_mismatch {
-            "UPDATE mismatches SET seed_count = 0 WHERE submission_id = $1 AND other_worker = $2"
-        } else {
-            "DELETE FROM mismatches WHERE submission_id = $1 AND other_worker = $2"
-        });
+    /// Deletes both sides of the mismatches of the quarantined `worker`.
+    pub(super) async fn discard_mismatches(&mut self, id: SubmissionId, worker: &str) -> Result<(), CampaignError> {
+        let query = sqlx::query("DELETE FROM mismatches WHERE submission_id = $1 AND $2 IN (worker, other_worker)");
         query.bind(id.0).bind(worker).execute(&mut *self.connection).await?;
         Ok(())
-    }
-
-    /// Returns whether `worker` has contradicted a quarantined one, and has not been confirmed since.
-    pub(super) async fn has_caused_quarantine(
-        &mut self,
-        id: SubmissionId,
-        worker: &str,
-    ) -> Result<bool, CampaignError> {
-        let query = sqlx::query("SELECT 1 FROM mismatches WHERE submission_id = $1 AND worker = $2 AND seed_count = 0");
-        Ok(query.bind(id.0).bind(worker).fetch_optional(&mut *self.connection).await?.is_some())
     }
 }

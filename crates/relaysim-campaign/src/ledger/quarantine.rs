@@ -134,7 +134,7 @@ impl WriteTransaction {
             query.execute(&mut *self.connection).await?;
         }
         if seed_count == QUARANTINE_SEED_COUNT {
-            self.discard_mismatches(id, worker, is_mismatch).await?;
+            self.discard_mismatches(id, worker).await?;
             self.discard_attempts(id, worker).await?;
             // Failed attempts are no evidence against the executions that the worker completed.
             if is_mismatch {
@@ -201,10 +201,8 @@ impl WriteTransaction {
         let workers = self.sample_workers(submission, requests, 2).await?;
         let reason = match workers.iter().all_equal_value() {
             Err(None) => format!("every live worker failed on {QUARANTINE_SEED_COUNT} consecutive seeds"),
-            Ok(worker) if self.has_caused_quarantine(submission.id, worker).await? => {
-                format!(
-                    "only worker {worker} is left, and no other has confirmed it since it contradicted a quarantined one"
-                )
+            Ok(worker) if self.count_mismatch_quarantines(submission.id).await? > 0 => {
+                format!("after a quarantine for mismatches, no other worker can verify the results of worker {worker}")
             }
             _ => return Ok(false),
         };

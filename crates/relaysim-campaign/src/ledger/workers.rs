@@ -99,8 +99,7 @@ impl WriteTransaction {
 
     /// Returns live workers that can run `submission`: all of them, or at least `min_count`.
     ///
-    /// Recently lost workers count too if the submission would otherwise abort, or a worker with a hash mismatch
-    /// verify itself.
+    /// Recently lost workers count too if the submission would otherwise abort, or a suspect verify itself.
     pub(super) async fn sample_workers(
         &mut self,
         submission: &ActiveSubmission,
@@ -111,7 +110,7 @@ impl WriteTransaction {
         let requesters = requests.iter().map(|request| &request.worker);
         let requesters = requesters.filter(|name| !submission.quarantined_workers.contains(*name));
         names.extend(requesters.unique().take(min_count).cloned());
-        if names.is_empty() || (names.iter().all_equal() && self.has_hash_mismatch(&names[0]).await?) {
+        if names.is_empty() || (names.iter().all_equal() && self.is_suspect(submission.id, &names[0]).await?) {
             names.extend(self.find_workers(submission.id, "TRUE", LOST_WORKER_TIMEOUT_FACTOR, min_count).await?);
         }
         Ok(names)

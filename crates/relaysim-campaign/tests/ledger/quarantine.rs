@@ -223,29 +223,22 @@ async fn restarts_of_one_worker_cause_no_quarantine_but_two_workers_of_one_machi
 }
 
 #[tokio::test]
-async fn worker_that_caused_a_quarantine_verifies_itself_only_after_a_confirmation() {
-    for (is_overlapping, is_confirmed) in [(false, false), (true, false), (false, true)] {
+async fn worker_that_is_alone_after_a_quarantine_does_not_verify_itself() {
+    // The second name has a mismatch before that of the quarantine, or only that one. The third name has none.
+    for (mismatch_count, last_name) in [(5, "restarted"), (1, "restarted"), (5, "restarted-again")] {
         let fixture = Fixture::new(LONG_LEASES).await;
-        let submission = fixture.submit_seeds("0..12").await;
+        let submission = fixture.submit_seeds("0..11").await;
         fixture.execute_seeds(HEALTHY[0], 10).await;
-        let restarted_worker = ("restarted", FAULTY.1);
-        if is_overlapping {
-            fixture.acquire_leases(restarted_worker.0, 0).await;
-        }
-        for worker in [FAULTY, restarted_worker] {
-            fixture.execute_seeds(worker, 5).await;
-        }
+        fixture.execute_seeds(FAULTY, 10 - mismatch_count).await;
+        fixture.execute_seeds(("restarted", FAULTY.1), mismatch_count).await;
         assert_eq!(fixture.list_quarantined_workers(&submission).await, [HEALTHY[0].0]);
-        if is_confirmed {
-            for worker in [FAULTY, restarted_worker] {
-                assert_eq!(fixture.execute_seeds(worker, 1).await, 1);
-            }
+        let worker = (last_name, FAULTY.1);
+        fixture.advance_time(2, last_name).await;
+        assert_eq!(fixture.execute_seeds(worker, 1).await, 1);
+        for (lease_duration_count, expected) in [(1, "active"), (20, "aborted")] {
+            fixture.advance_time(lease_duration_count, last_name).await;
+            assert_eq!(fixture.execute_seeds(worker, 1).await, 0, "{mismatch_count} {last_name}");
+            assert_eq!(fixture.read_state(&submission).await, expected);
         }
-        fixture.advance_time(2, restarted_worker.0).await;
-        assert_eq!(fixture.execute_seeds(restarted_worker, 2).await, if is_confirmed { 1 } else { 2 });
-        assert_eq!(fixture.execute_seeds(restarted_worker, 1).await, usize::from(is_confirmed));
-        fixture.advance_time(20, restarted_worker.0).await;
-        assert_eq!(fixture.execute_seeds(restarted_worker, 1).await, 0);
-        assert_eq!(fixture.read_state(&submission).await, if is_confirmed { "finished" } else { "aborted" });
     }
 }
