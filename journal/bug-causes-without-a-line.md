@@ -42,6 +42,16 @@ suspended future has no stack. Two loops below one function of a task are one ca
 frames from those that it calls. A loop inside a dependency that calls the user's code can have one ID per callback. A stall of two kinds
 of client is another cause than a stall of either, so `shrink` keeps the faults of both.
 
+An attempt to narrow the first two limits failed, and was undone. `timeouts_at_different_lines_of_one_client_have_different_causes` and
+`hangs_in_different_callees_of_one_task_have_different_causes` are expected failures.
+
+| Added to the digest | Result |
+| --- | --- |
+| For a hang, the second outermost function of the user's code | It separated two loops in two callees. But one loop that calls both got two IDs in ten seeds, by where the signal arrived |
+| For a stall, the kinds of timer and socket that the client waits for | Two sleeps on different lines still had one ID |
+
+Either also changes the ID of each such cause in a `--known-failures` file. No digest can be complete: two bugs of a server that each drop one reply give the client the same trace.
+
 **Cost.** These IDs change once, so `--known-failures` files need the new ones. They also change when the test is renamed, and that of a hang when its function is renamed or moved,
 or its block gets another ordinal.
 
