@@ -423,14 +423,21 @@ format_terms() {
 
 # Prints SYSTEM_ID[,TERM]...:TIMELINE:LSN of this disk's last record, or 0 without a database. Fails if that is unknown.
 read_log_position() {
-    local position system_id terms
+    local position system_id terms later_terms timeline lsn
     if is_database_missing; then
         echo 0
         return
     fi
     position=$(find_log_end) && system_id=$(read_control_field 'Database system identifier') &&
         terms=$(read_history "$database_directory/pg_wal/${position%:*}.history" | format_terms) &&
-        echo "$system_id$terms:$position"
+        later_terms=$(read_history "$(find_latest_history)" | format_terms) || return
+    # The records of a winner's crash recovery are on the previous timeline, but belong to its term.
+    if [[ $later_terms == "$terms",* ]]; then
+        later_terms=${later_terms#"$terms",}
+        IFS=. read -r timeline lsn _ <<<"$later_terms"
+        [[ ! $position > $timeline:$lsn ]] || terms+=,${later_terms%%,*}
+    fi
+    echo "$system_id$terms:$position"
 }
 
 # Succeeds if the log at position $1 contains or supersedes the one at position $2, which is that of member index $3.
@@ -648,6 +655,7 @@ has_reached_target() {
 # Handles the states that Patroni, with process ID $1, does not leave by itself.
 monitor_patroni() {
     local stale_names_count=0 stall_count=0 position last_position='' initial_scheme=$patroni_scheme target_lsn=''
+    local initial_leader=$leader
     while sleep 2 && check_free_space; do
         read_cluster_state || continue
         if [[ -s $EXPECTED_MARKER_PATH ]]; then
@@ -660,6 +668,8 @@ monitor_patroni() {
             # The primary was lost while it had no synchronous standby.
             break
         fi
+        # pg_basebackup has no timeout for a primary that has lost power.
+        [[ $initial_leader != member-* || $leader == "$initial_leader" ]] || ! is_database_missing || break
         [[ $patroni_scheme == "$initial_scheme" ]] || break
         ! is_log_comparison_pending || break
         # A member that was declared lost while it was cut off must not count as lost in a later comparison.

@@ -17,6 +17,16 @@ its own in `data.old` meanwhile. Its log is therefore never extended or rewound.
 counted from the fork position, so the restored winner seemed to cover a disk with later commits of the same segment. A term now records its winner's
 last record. A standby beyond that has diverged, and is copied if a primary runs. The test now always restores the primary.
 
+**Two regressions,** which an independent test of these fixes found. Both stopped the farm and lost nothing.
+
+- The standbys of a winner stream its recovery records, which lie on the old timeline beyond the term's position. A restart just then gave "have
+  diverged". Such a log now counts the first later term of the history file that it has received. Taking all later terms would let a lagging
+  standby cover logs that it lacks.
+- Copies now follow each restart of a primary, and `pg_basebackup` has no timeout. If its source lost power, the third member had no standby until
+  that machine returned. A copy now restarts when the leader changes.
+
+Both were shown with links that are throttled or cut between network namespaces, and have no test in the suite.
+
 **Open.** `pg_rewind` still runs for a primary that is demoted without a restart, and for a standby that is ahead of the new primary. It truncates
 the log in place, so until it ends that member has no readable copy. The test lost 56 and 67 verdicts when the only other disk with them died during
 a rewind, and a restart of all members during one needed `declare-lost`. Both cases used a restarted primary, which no longer rewinds. Replacing the
