@@ -1,14 +1,19 @@
-# `--causality` named a window without the cause (open in part)
+# `--causality` named a window without the cause
 
 **Found by** the measurements in [branches](branches.md): for five failed lookups that end a session, 4 of 10 windows held the fifth.
 
 **Cause.** The window is the interval of the largest rise. If a failure needs several events, that can be any of them.
 
 **No single window is right.** Choosing the last rise instead names the end of the run for a cause at 2 s that makes a failure 90% likely,
-and the curve does not tell those two cases apart. This is an argument; the alternative was not built.
+and the curve does not tell those two cases apart. A first change therefore only said that a later event is necessary, with the time of the
+latest branch that passed. That time could be minutes before the event, because the search did not divide those intervals.
 
-**Fix of the output.** If a branch from after the window passes, a later event is necessary, and the line of the window now says so, with
-the latest such time. It costs no branch.
+**Fix.** If a branch from after the window passes, a second search divides the last interval that starts with a passing branch, and the output
+shows that window and its entries too. This search uses the full `--branches` at each time: at a probability of 85%, four branches all fail in
+half of the cases. Its start is certain, because a branch from there passed; its end is a sample.
 
-**Tests.** `window_is_not_presented_as_the_whole_cause_if_later_branches_pass`. `window_contains_the_last_of_several_necessary_events` is
-expected to fail.
+**Cost.** Nothing for a failure with one cause. Otherwise two times for each factor of three between the interval and the window, and one more
+replay for the entries.
+
+**Tests.** `last_rise_contains_the_last_of_several_necessary_events`, which was the expected failure, and `check_last_window` in
+`end_to_end/diagnosis.rs`.

@@ -21,6 +21,7 @@ fn failures_are_located_in_time_and_passes_replay() {
     let project = Project::new("diagnosis");
     project.write_file("tests/sim.rs", include_str!("sources/diagnosis_test.rs"));
     check_decisive_windows(&project);
+    check_last_window(&project);
     check_branch_outputs(&project);
     check_build_without_branches(&project);
     check_passing_bundles(&project);
@@ -55,9 +56,26 @@ fn check_decisive_windows(project: &Project) {
     project.run_relaysim(&["explain", bundle, "--causality"]).assert_exit_code(0).assert_contains("No decisive window");
 }
 
+fn check_last_window(project: &Project) {
+    let bundle = &record_failures(project, &["lost_retry"])[0];
+    let arguments = ["explain", bundle, "--causality", "--jobs=4", "--branches=64"];
+    let explanation = read_json(project, &arguments);
+    assert_eq!(explanation["decisive_window"]["start_ns"], 30_000_000_000_u64, "{explanation}");
+    assert_eq!(explanation["last_window"]["start_ns"], 110_000_000_000_u64, "{explanation}");
+    assert!(explanation["last_entries"].as_array().unwrap().iter().any(|entry| entry["text"] == "cause"));
+    let heading = "Last necessary event: 110.000s to 115.000s";
+    project
+        .run_relaysim(&arguments)
+        .assert_contains("35.000s. A later event is necessary too")
+        .assert_contains(heading);
+    project.run_relaysim(&[&arguments[..], &["--output=retry.html"]].concat()).assert_exit_code(0);
+    assert!(project.read_file("retry.html").contains(heading));
+}
+
 fn check_branch_outputs(project: &Project) {
     let bundle = &record_failures(project, &["lost_update"])[0];
     let run_explain = |options: &[&str]| project.run_relaysim(&[&["explain", bundle, "--causality"], options].concat());
+    assert!(!run_explain(&[]).stdout.contains("necessary"));
     assert_eq!(run_explain(&["--jobs=1"]).assert_contains("Decisive window").stdout, run_explain(&["--jobs=4"]).stdout);
     run_explain(&["--output=page.html", "--save-branch=branch.bundle"]).assert_exit_code(0);
     assert!(project.read_file("page.html").contains("<polyline points=\"0,"));

@@ -30,9 +30,8 @@ pub(super) fn find_largest_rise<Error>(
         let largest = rises.filter(|&(_, rise)| rise > 0.0).max_by(|first, second| first.1.total_cmp(&second.1));
         let Some((index, rise)) = largest else { return Ok(None) };
         let [start_ns, end_ns] = [points[index].time_ns, points[index + 1].time_ns];
-        if let window_count @ 2.. = (end_ns - start_ns).div_ceil(width_ns) {
-            let times_ns = (1..3).map(|third| start_ns + (third * window_count / 3).max(1) * width_ns).dedup();
-            let new_points = measure_points(&Vec::from_iter(times_ns), *branch_counts.start())?;
+        if let Some(times_ns) = divide_interval([start_ns, end_ns], width_ns) {
+            let new_points = measure_points(&times_ns, *branch_counts.start())?;
             indices = index..index + 1 + new_points.len();
             points.splice(index + 1..index + 1, new_points);
             continue;
@@ -50,24 +49,60 @@ pub(super) fn find_largest_rise<Error>(
     }
 }
 
+/// Returns an interval of at most `width_ns`, not before `min_time_ns`, such that a branch from its start lacks the
+/// failure and all `branch_count` branches from its end have it. Returns `None` if every branch of `points` from
+/// `min_time_ns` on has the failure.
+pub(super) fn find_last_rise<Error>(
+    points: &mut Vec<BranchPoint>,
+    min_time_ns: u64,
+    width_ns: u64,
+    branch_count: u32,
+    mut measure_points: impl FnMut(&[u64], u32) -> Result<Vec<BranchPoint>, Error>,
+) -> Result<Option<[u64; 2]>, Error> {
+    let is_uncertain = |point: &BranchPoint| point.time_ns >= min_time_ns && point.failure_count < point.branch_count;
+    // The last point is the recorded run, so each uncertain point has a successor.
+    while let Some(index) = points.iter().rposition(is_uncertain) {
+        let [start_ns, end_ns] = [points[index].time_ns, points[index + 1].time_ns];
+        if index + 2 < points.len() && points[index + 1].branch_count < branch_count {
+            points.splice(index + 1..index + 2, measure_points(&[end_ns], branch_count)?);
+        } else if let Some(times_ns) = divide_interval([start_ns, end_ns], width_ns) {
+            points.splice(index + 1..index + 1, measure_points(&times_ns, branch_count)?);
+        } else {
+            return Ok(Some([start_ns, end_ns]));
+        }
+    }
+    Ok(None)
+}
+
+/// Returns the times that divide an interval into thirds, or `None` if it spans at most `width_ns`.
+fn divide_interval([start_ns, end_ns]: [u64; 2], width_ns: u64) -> Option<Vec<u64>> {
+    let window_count = (end_ns - start_ns).div_ceil(width_ns);
+    let times_ns = (1..3).map(|third| start_ns + (third * window_count / 3).max(1) * width_ns).dedup();
+    (window_count >= 2).then(|| times_ns.collect())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Returns the window and the number of branches for a curve over the times 0 to 1000. `count_failures` gets the
-    /// time and the branch count.
-    fn search_curve(
-        branch_counts: RangeInclusive<u32>,
-        count_failures: impl Fn(u64, u32) -> u32,
-    ) -> (Option<[u64; 2]>, u32) {
-        let measure_points = |times_ns: &[u64], branch_count| {
-            Ok::<_, ()>(Vec::from_iter(times_ns.iter().map(|&time_ns| BranchPoint {
+    /// Returns the function that measures a curve. `count_failures` gets the time and the branch count.
+    fn create_curve(count_failures: impl Fn(u64, u32) -> u32) -> impl Fn(&[u64], u32) -> Result<Vec<BranchPoint>, ()> {
+        move |times_ns, branch_count| {
+            Ok(Vec::from_iter(times_ns.iter().map(|&time_ns| BranchPoint {
                 time_ns,
                 branch_count,
                 failure_count: count_failures(time_ns, branch_count),
                 other_failure_count: 0,
             })))
-        };
+        }
+    }
+
+    /// Returns the window and the number of branches for a curve over the times 0 to 1000.
+    fn search_curve(
+        branch_counts: RangeInclusive<u32>,
+        count_failures: impl Fn(u64, u32) -> u32,
+    ) -> (Option<[u64; 2]>, u32) {
+        let measure_points = create_curve(count_failures);
         let mut points = measure_points(&[0, 1000], *branch_counts.start()).unwrap();
         let window = find_largest_rise(&mut points, 5, branch_counts, measure_points);
         (window.unwrap(), points.iter().map(|point| point.branch_count).sum())
@@ -80,14 +115,18 @@ mod tests {
         assert_eq!(search_curve(1000..=1000, count_failures).0, Some([100, 105]));
     }
 
-    /// Five failed lookups end a session, and the fifth makes the failure certain.
+    /// The fifth of five events makes the failure certain. After the fourth, 4 of 4 branches fail by chance.
     #[test]
-    #[should_panic(expected = "KNOWN BUG window-without-cause:")]
-    fn window_contains_the_last_of_several_necessary_events() {
-        let steps = [(101, 100), (301, 150), (501, 400), (701, 200), (901, 150)];
-        let count_failures = |time_ns, _| steps.iter().filter(|step| step.0 < time_ns).map(|step| step.1).sum();
-        let [start_ns, end_ns] = search_curve(1000..=1000, count_failures).0.unwrap();
-        assert!((start_ns..end_ns).contains(&901), "KNOWN BUG window-without-cause: {start_ns}..{end_ns}");
+    fn last_rise_contains_the_last_of_several_necessary_events() {
+        let steps = [(101, 1), (301, 2), (501, 8), (701, 2), (901, 3)];
+        let measure_points = create_curve(|time_ns, branch_count| {
+            let failure_count: u32 = steps.iter().filter(|step| step.0 < time_ns).map(|step| step.1).sum();
+            (failure_count * branch_count).div_ceil(16)
+        });
+        let mut points = measure_points(&[0, 1000], 4).unwrap();
+        assert_eq!(find_largest_rise(&mut points, 5, 4..=16, &measure_points), Ok(Some([500, 505])));
+        assert_eq!(find_last_rise(&mut points, 505, 5, 16, &measure_points), Ok(Some([900, 905])));
+        assert_eq!(find_last_rise(&mut points, 905, 5, 16, &measure_points), Ok(None));
     }
 
     #[test]

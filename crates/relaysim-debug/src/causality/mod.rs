@@ -101,12 +101,20 @@ pub fn measure_causality(
     // One significant digit keeps the times readable.
     let unit_ns = 10_u64.pow((end_ns / MIN_WINDOW_COUNT).ilog10());
     let width_ns = options.max_window_ns.clamp(1, end_ns / MIN_WINDOW_COUNT / unit_ns * unit_ns);
-    let window = bisection::find_largest_rise(&mut points, width_ns, branch_counts, |times_ns, count| {
-        runner.measure_points(&Vec::from_iter(times_ns.iter().map(create_origin)), count)
-    })?;
+    let mut measure_points =
+        |times_ns: &[u64], count| runner.measure_points(&Vec::from_iter(times_ns.iter().map(create_origin)), count);
+    let window = bisection::find_largest_rise(&mut points, width_ns, branch_counts.clone(), &mut measure_points)?;
+    let last_window = match window {
+        Some([_, end_ns]) => {
+            bisection::find_last_rise(&mut points, end_ns, width_ns, *branch_counts.end(), measure_points)?
+        }
+        None => None,
+    };
 
     let source = TraceSource::Replay(executable.clone());
-    let decisive_window = window.map(|window| entries::collect_window(&source, bundle, window, options)).transpose()?;
+    let collect_window = |window| entries::collect_window(&source, bundle, window, options);
+    let decisive_window = window.map(collect_window).transpose()?;
+    let last_window = last_window.map(collect_window).transpose()?;
     let counterexample = match window {
         Some([start_ns, _]) if options.needs_counterexample => runner.find_counterexample(create_origin(&start_ns))?,
         _ => None,
@@ -117,6 +125,7 @@ pub fn measure_causality(
             redraws: runner.redraws,
             omits_later_faults: origins[index].omits_later_faults,
             decisive_window,
+            last_window,
         },
         counterexample,
     ))

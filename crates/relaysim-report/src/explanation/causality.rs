@@ -19,6 +19,8 @@ pub struct Causality {
     pub omits_later_faults: bool,
     /// `None` if the probability never rose.
     pub decisive_window: Option<DecisiveWindow>,
+    /// The window of the last necessary event. `None` if every branch from after `decisive_window` fails.
+    pub last_window: Option<DecisiveWindow>,
 }
 
 /// The outcomes of the branches that start at one virtual time.
@@ -34,7 +36,7 @@ pub struct BranchPoint {
     pub other_failure_count: u32,
 }
 
-/// The virtual times between which the probability rose most.
+/// The virtual times between which the probability rose most, or last.
 #[derive(Clone, Debug)]
 pub struct DecisiveWindow {
     /// Inclusive.
@@ -61,6 +63,10 @@ impl BranchPoint {
 }
 
 impl DecisiveWindow {
+    pub(crate) fn format_times(&self) -> String {
+        format!("{} to {}", format_virtual_time(self.start_ns), format_virtual_time(self.end_ns))
+    }
+
     pub(crate) fn format_entries(&self, names: &TraceNames) -> String {
         let mut lines = Vec::from_iter(self.entries.iter().map(|entry| entry.format_line(names)));
         if self.omitted_entry_count > 0 {
@@ -93,13 +99,8 @@ impl Causality {
             }
             return "No decisive window: every branch from the start fails, so the code or the set-up decides the failure".into();
         };
-        let [start, end] = [window.start_ns, window.end_ns].map(format_virtual_time);
-        let mut later_points = self.points.iter().filter(|point| point.time_ns >= window.end_ns);
-        let suffix = later_points.rfind(|point| point.failure_count < point.branch_count).map(|point| {
-            let (counts, time) = (point.format_counts(), format_virtual_time(point.time_ns));
-            format!(". A later event is necessary too: only {counts} branches from {time} fail")
-        });
-        format!("Decisive window: {start} to {end}{}", suffix.unwrap_or_default())
+        let suffix = if self.last_window.is_some() { ". A later event is necessary too" } else { "" };
+        format!("Decisive window: {}{suffix}", window.format_times())
     }
 
     /// Returns the position of `time_ns` on the page's axis, in percent.
@@ -124,6 +125,9 @@ impl Causality {
         }));
         lines.push(format!("\n{}", self.describe_window()));
         lines.extend(self.decisive_window.iter().map(|window| window.format_entries(names)));
+        if let Some(window) = &self.last_window {
+            lines.push(format!("\nLast necessary event: {}\n{}", window.format_times(), window.format_entries(names)));
+        }
         lines.join("\n")
     }
 
@@ -136,38 +140,16 @@ impl Causality {
         object["probability_curve"] = self.points.iter().map(convert_point).collect();
         object["redraws"] = json!(self.redraws);
         object["omits_later_faults"] = json!(self.omits_later_faults);
-        object["decisive_window"] = Value::Null;
-        if let Some(window) = &self.decisive_window {
-            object["decisive_window"] = json!({ "start_ns": window.start_ns, "end_ns": window.end_ns });
-            object["decisive_entries"] = window.entries.iter().map(|entry| json!(entry.to_json(names))).collect();
-            object["omitted_entry_count"] = json!(window.omitted_entry_count);
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn window_is_not_presented_as_the_whole_cause_if_later_branches_pass() {
-        let later_event = ". A later event is necessary too: only 14 of 16 branches from 2.000s fail";
-        for (failure_counts, suffix) in [([0, 16, 16, 16], ""), ([0, 10, 14, 16], later_event)] {
-            let points = (0..).zip(failure_counts).map(|(second, failure_count)| BranchPoint {
-                time_ns: second * 1_000_000_000,
-                branch_count: 16,
-                failure_count,
-                other_failure_count: 0,
-            });
-            let decisive_window = Some(DecisiveWindow {
-                start_ns: 0,
-                end_ns: 1_000_000_000,
-                entries: Vec::new(),
-                omitted_entry_count: 0,
-            });
-            let causality =
-                Causality { points: points.collect(), redraws: true, omits_later_faults: false, decisive_window };
-            assert_eq!(causality.describe_window(), format!("Decisive window: 0.000s to 1.000s{suffix}"));
+        for (window, [window_key, entries_key, count_key]) in [
+            (&self.decisive_window, ["decisive_window", "decisive_entries", "omitted_entry_count"]),
+            (&self.last_window, ["last_window", "last_entries", "omitted_last_entry_count"]),
+        ] {
+            object[window_key] = Value::Null;
+            if let Some(window) = window {
+                object[window_key] = json!({ "start_ns": window.start_ns, "end_ns": window.end_ns });
+                object[entries_key] = window.entries.iter().map(|entry| json!(entry.to_json(names))).collect();
+                object[count_key] = json!(window.omitted_entry_count);
+            }
         }
     }
 }

@@ -81,6 +81,27 @@ fn lost_update(sim: &mut Sim) {
     });
 }
 
+/// An update is sent twice. The first loss makes the failure likely, and the second makes it certain.
+#[relaysim::test]
+fn lost_retry(sim: &mut Sim) {
+    let corrupt_state = add_auditor(sim);
+    sim.set_link("primary", "replica", Link::new().loss(0.25));
+    sim.set_link("backup", "replica", Link::new().loss(0.7));
+    sim.add_client("replica", async move {
+        let socket = UdpSocket::bind("0.0.0.0:7000").await?;
+        if timeout(Duration::from_millis(110_200), socket.recv(&mut [0])).await.is_err() {
+            corrupt_state();
+        }
+        io::Result::Ok(())
+    });
+    for (name, send_time) in [("primary", 30 * SECOND), ("backup", 110 * SECOND)] {
+        sim.add_client(name, async move {
+            sleep(send_time).await;
+            UdpSocket::bind("0.0.0.0:0").await?.send_to(&[1], "replica:7000").await.map(drop)
+        });
+    }
+}
+
 /// The reader expects one read to return a whole message.
 #[relaysim::test]
 fn short_read(sim: &mut Sim) {
