@@ -17,6 +17,8 @@ host would skip an allocation on the run's heap. Catching the second formatting'
 
 **Remaining.** An argument that is evaluated only for `--log` still runs on the run's stack, because it can contain `?` or `.await`.
 A single-use value inside an explicit `field::display(..)`, or the `format_args!` of a field, is formatted twice. Replay names such a statement, and repeats without logs.
+A standalone prototype of the field macro chose the cache by the value's type, through method resolution. A correct program then no longer compiled:
+it logs a variable whose type is inferred from a later line, and the method call fixed that type as `Arguments`.
 
 **Cost.** One string for each message or field that a host formats, and an empty span around each `#[instrument]` future. Neither was timed.
 

@@ -12,9 +12,11 @@ packets are listed beside it. Nothing was changed.
 
 **`tasks` lists a socket whose future was dropped (open).** The list is read from the sockets' waiter lists. A future does not remove its
 waker when it is dropped, because several futures of one task share one entry, which is the task's ID. So the event would still wake the task,
-which then finds nothing to do. Two fixes were considered, and neither was built:
+which then finds nothing to do.
 
-- Listing only the entries that the task's last poll has renewed omits real waits, since `FuturesUnordered` polls only the futures that were woken.
-- Counting the futures of each entry adds a destructor and a second socket lookup to every receive, for one line of a diagnostic.
+**Failed attempt.** Each entry got the number of the poll that registered it, and the list omitted entries that were older than their task's
+last poll. That changed nothing in 6 of 6 seeds: `timeout` polls its future once more before it drops it, so the last poll does renew the entry.
+Only the drop tells the two cases apart. A destructor and a second socket lookup in every future of every socket, for one line of a
+diagnostic, were not built.
 
 **Test.** `debugging::tasks::task_does_not_wait_for_the_socket_of_a_dropped_future` is expected to fail.
