@@ -9,7 +9,6 @@ of an `RwLock` wait on a counter, as a `Condvar` does.
 
 **Fix.** The facade of std wraps `Condvar`, and marks its wait. That costs an indirect call per wait.
 
-**Still open.** A parking_lot lock that two processes share wakes no waiter of the other, and the run is `unsupported`. Each process has its own
-table of waiters. Sharing it was not attempted: all copies of a static lock have one address, and so one key, and the table would keep the nodes of killed threads.
+A [shared parking_lot lock](bug-shared-parking-lot-lock.md) is still open.
 
-**Tests.** `idle_waiter_of_a_shared_condition_variable`. `parking_lot_lock_is_shared_by_two_processes` is expected to fail.
+**Test.** `idle_waiter_of_a_shared_condition_variable`.

@@ -45,4 +45,4 @@ concurrent.
 ## Tests
 
 `failure_is_confirmed_only_by_a_replay_of_its_recorded_schedule` and
-`replay_uses_the_original_input_if_the_recorded_schedule_gives_another_trace`, in `end_to_end/farm/mismatches.rs`.
+`commands_use_the_original_input_if_the_schedule_of_an_older_build_gives_another_trace`, in `end_to_end/farm/mismatches.rs`.
