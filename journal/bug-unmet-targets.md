@@ -9,5 +9,5 @@ They need speed work or a cluster, so nothing was tried, and they have no test. 
   Other CPU models were only emulated.
 - **The default profile finds two of the twenty planted bugs three times less often** than its predecessor, and others more often. That is a
   limit of any one profile: a fault that exposes one bug can hide another.
-- **A backlogged TCP stream simulates 7 to 9 times slower** with data blocks than without, as an independent test of the network measured. Its
+- **A backlogged TCP stream simulates 7 to 9 times slower** than in the first release, as an independent test of the network measured. Its
   results are right.
