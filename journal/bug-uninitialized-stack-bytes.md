@@ -25,14 +25,21 @@ Each variant of glibc's string functions leaves other values in the scratch regi
 Two more sources appeared after that. `errno` kept a value from start-up that differed under QEMU, and `printf` saves it; it is now cleared. A
 lazily bound library saved the real CPU's registers at each first call; the build now makes its copies bind at start-up.
 
+## CPUs without BMI1
+
+They date from before 2014, and execute `tzcnt` as `bsf`, whose result for 0 differs. glibc's `printf` of 0.5 stores a count that follows from it, which left three words.
+
+Of glibc's functions that a run can call on such a CPU, only `__printf_fp_l` has that instruction, at six sites. The build now lists them, and the guard traps them
+if the real CPU lacks BMI1, at a signal each. In the stripped `libc.so`, it lists those of each function that is not vectorized. On other CPUs no code changes.
+
+Replacing the prefix, so that every CPU executes `bsf`, was rejected: a glibc that is compiled for BMI1 may depend on the result for 0. Trapping it in all C code was too,
+since a decompressor executes one per match. The test's own C code can therefore still differ, if it counts the zeros of 0 and stores the result.
+
 ## What remains
 
 **`--log`.** The arguments of a statement are expressions of the user's function, and can contain `?` or `.await`. The compiler keeps their
 temporaries in that function's frame, and may give the same slot to a padded struct. So any execution that evaluates them differs from one that does
 not. Evaluating them in every run would run side effects that production omits. The command names the cause, and `replay` repeats without logs.
-
-**CPUs without BMI1**, which date from before 2014. They execute glibc's `tzcnt` as `bsf`, whose result for 0 differs, and `printf` stores a count that
-follows from it. A plain C program shows that without the simulator. The stubs left three such words. Only a signal at every `tzcnt` could replace them.
 
 ## Cost
 
@@ -42,4 +49,4 @@ virtual seconds at full size took a median of 2.16 s instead of 2.05 s for `tcp-
 ## Tests
 
 `uninitialized_stack_bytes_are_equal_while_events_are_captured` and `..._in_every_environment` in `harness/environments.rs`, and
-`stack_after_a_variadic_call_is_sent` in `end_to_end/sources/native_code`. `..._while_logs_are_printed` and `..._on_a_cpu_without_tzcnt` are expected to fail.
+`stack_after_a_variadic_call_is_sent` in `end_to_end/sources/native_code`. `..._while_logs_are_printed` is expected to fail.

@@ -31,7 +31,8 @@ pub(crate) fn archive_libraries(executable: &Path) -> io::Result<PathBuf> {
 /// Adds the trapped instructions and the resolvers of each library of `executable` to `table`. The loader's stay denied.
 pub(crate) fn describe_libraries(executable: &Path, table: &mut StaticTable) -> io::Result<()> {
     for (name, mut library) in read_dependencies(executable)?.into_iter().filter(|(name, _)| name != LOADER_NAME) {
-        table.library_sites.insert(name.clone(), crate::instruction_sites::find_library_sites(&library)?);
+        let sites = crate::instruction_sites::find_library_sites(&library, name.starts_with("libc.so"))?;
+        table.library_sites.insert(name.clone(), sites);
         let resolvers = defer_resolvers(&mut library, select_runtime_resolvers(&name))?;
         table.resolvers.insert(name, resolvers);
     }

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use gimli::{BaseAddresses, CieOrFde, EhFrame, UnwindSection};
-use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic};
+use iced_x86::{Code, Decoder, DecoderOptions, Instruction, Mnemonic};
 use object::{Architecture, Object, ObjectSection, ObjectSymbol, SectionKind, SymbolKind};
 
 use crate::error::{BuildError, IoContext};
@@ -22,6 +22,8 @@ const TRAPPED_MNEMONICS: &[Mnemonic] = {
         Vrcpss, Vrsqrtps, Vrsqrtss, F2xm1, Fyl2x, Fyl2xp1, Fsin, Fcos, Fsincos, Fptan, Fpatan,
     ]
 };
+/// The start of the names of glibc's functions that format a floating-point number, and can execute `tzcnt` on 0.
+const FLOAT_FORMATTER_PREFIX: &str = "__printf_fp";
 /// glibc's return from a signal handler, which the guard's own handler needs.
 const SIGNAL_RETURN_SYMBOL: &str = "__restore_rt";
 
@@ -52,8 +54,10 @@ fn write_table(path: &Path) -> io::Result<()> {
 
 /// Returns the sorted offsets of the trapped instructions of a shared `library`.
 ///
-/// The library may be stripped, so its unwind table lists the functions.
-pub(crate) fn find_library_sites(library: &[u8]) -> io::Result<Vec<u32>> {
+/// The library may be stripped, so its unwind table lists the functions. If `is_libc`, the result includes each `tzcnt`
+/// outside the vectorized string functions.
+pub(crate) fn find_library_sites(library: &[u8], is_libc: bool) -> io::Result<Vec<u32>> {
+    use Mnemonic::{Kmovd, Kmovq, Pmovmskb, Vpmovmskb};
     let (file, mut sites) = (object::File::parse(library).map_err(io::Error::other)?, BTreeSet::new());
     let (Some(code), Some(frames), Architecture::X86_64) =
         (file.section_by_name(".text"), file.section_by_name(".eh_frame"), file.architecture())
@@ -67,11 +71,16 @@ pub(crate) fn find_library_sites(library: &[u8]) -> io::Result<Vec<u32>> {
         let CieOrFde::Fde(function) = entry else { continue };
         let function = function.parse(EhFrame::cie_from_offset).map_err(io::Error::other)?;
         if !function.is_signal_trampoline() {
+            let (mut zero_counts, mut is_vectorized) = (Vec::new(), false);
             decode_function(&code, function.initial_address(), function.len(), |instruction| {
                 if is_trapped(instruction) {
                     sites.insert(instruction.ip32());
+                } else if is_libc {
+                    zero_counts.extend(is_zero_count(instruction).then_some(instruction.ip32()));
+                    is_vectorized |= matches!(instruction.mnemonic(), Pmovmskb | Vpmovmskb | Kmovd | Kmovq);
                 }
             });
+            sites.extend(zero_counts.into_iter().filter(|_| !is_vectorized));
         }
     }
     Ok(sites.into_iter().collect())
@@ -81,6 +90,11 @@ fn is_trapped(instruction: &Instruction) -> bool {
     static IS_TRAPPED: LazyLock<Vec<bool>> =
         LazyLock::new(|| Mnemonic::values().map(|mnemonic| TRAPPED_MNEMONICS.contains(&mnemonic)).collect());
     IS_TRAPPED[instruction.mnemonic() as usize]
+}
+
+/// Whether `instruction` is a `tzcnt` of 64 bits, which the guard traps only on a processor without BMI1.
+fn is_zero_count(instruction: &Instruction) -> bool {
+    instruction.code() == Code::Tzcnt_r64_rm64
 }
 
 fn decode_function(section: &object::Section<'_, '_>, address: u64, size: u64, mut visit: impl FnMut(&Instruction)) {
@@ -118,6 +132,11 @@ fn find_sites(executable: &object::File<'_>) -> Vec<u32> {
             let size = (end - symbol.address()).min(if symbol.size() == 0 { u64::MAX } else { symbol.size() });
             if is_function(symbol) {
                 code_ranges.push((symbol.address(), size));
+                if symbol.name().is_ok_and(|name| name.starts_with(FLOAT_FORMATTER_PREFIX)) {
+                    decode_function(&section, symbol.address(), size, |instruction| {
+                        sites.extend(is_zero_count(instruction).then_some(instruction.ip32()));
+                    });
+                }
             } else if symbol.kind() == SymbolKind::Unknown {
                 labels.insert(symbol.address(), size);
             }

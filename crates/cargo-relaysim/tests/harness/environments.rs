@@ -112,29 +112,16 @@ fn uninitialized_stack_bytes_are_equal_in_every_environment() {
         let expected = execute_request(&request).log_tail;
         assert!(expected.iter().any(|line| line.text.starts_with("stack")), "{context}");
         request.hang_timeout *= 1_000_000;
-        let emulator = if context == "glibc" { "qemu-x86_64 -cpu Haswell" } else { "qemu-x86_64 -cpu Nehalem" };
-        let emulator = cfg!(target_arch = "x86_64").then_some(emulator);
-        for runner in emulator.into_iter().chain([large_environment.as_str()]) {
+        // Nehalem lacks BMI1, and so executes the `tzcnt` of `printf` as `bsf`.
+        let emulators = ["qemu-x86_64 -cpu Haswell", "qemu-x86_64 -cpu Nehalem"];
+        for runner in emulators.into_iter().filter(|_| cfg!(target_arch = "x86_64")).chain([large_environment.as_str()])
+        {
             let executable = EXECUTABLE.clone().with_runner(Some(runner.parse().unwrap()));
             let lines = executable.execute(&request, &Cancellation::new()).unwrap().log_tail;
             let difference = lines.iter().zip(&expected).find(|(line, expected_line)| line != expected_line);
             assert_eq!((difference, lines.len()), (None, expected.len()), "{context}, {runner:.30}");
         }
     }
-}
-
-#[cfg(target_arch = "x86_64")]
-#[test]
-#[ignore = "needs qemu-user"]
-#[should_panic(expected = "KNOWN BUG uninitialized-bytes-on-another-cpu:")]
-fn uninitialized_stack_bytes_are_equal_on_a_cpu_without_tzcnt() {
-    let mut request = create_request_with("scenarios::determinism::uninitialized_stack", &[("context", "glibc")]);
-    request.hang_timeout *= 1_000_000;
-    let [expected, actual] = ["qemu-x86_64 -cpu Haswell", "qemu-x86_64 -cpu Nehalem"].map(|runner| {
-        let executable = EXECUTABLE.clone().with_runner(Some(runner.parse().unwrap()));
-        executable.execute(&request, &Cancellation::new()).unwrap().log_tail
-    });
-    assert!(actual == expected, "KNOWN BUG uninitialized-bytes-on-another-cpu: snprintf has counted the zeros of 0");
 }
 
 fn compare_stacks(context: &str, edit_capture: fn(&mut Capture)) -> Result<(), String> {

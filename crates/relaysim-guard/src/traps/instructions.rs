@@ -15,6 +15,7 @@ use crate::sys::loaded_objects::get_objects;
 use crate::sys::registers;
 use libc::{REG_EFL, REG_RAX, REG_RBX, REG_RCX, REG_RDX, REG_RIP, mcontext_t};
 use relaysim_format::{Failure, FailureKind, StaticTable};
+use std::arch::x86_64::{__cpuid, __cpuid_count};
 use std::io;
 use std::sync::OnceLock;
 
@@ -22,6 +23,9 @@ use std::sync::OnceLock;
 const INVALID_OPCODE: u8 = 0x06;
 const SYSCALL_LENGTH: usize = 2;
 pub(super) const X87_OPCODE: u8 = 0xd9;
+const TZCNT_OPCODE: u8 = 0xbc;
+const CARRY_FLAG: i64 = 1;
+const ZERO_FLAG: i64 = 1 << 6;
 const MAX_SITE_COUNT: usize = 16 << 10;
 
 // Sorted addresses, followed by zeros.
@@ -45,10 +49,12 @@ pub fn arm_traps(table: Option<&StaticTable>) -> io::Result<()> {
     let mut sites = Vec::from_iter(object_sites.iter().flatten().map(read_site));
     sites.sort();
     SITES.get_or_init(|| sites);
+    let has_bmi1 = __cpuid(0).eax >= 7 && __cpuid_count(7, 0).ebx & 1 << 3 != 0;
     for addresses in object_sites.iter().filter(|addresses| !addresses.is_empty()) {
         // SAFETY: the code is writable. Each site starts an instruction that `emulate_instruction` handles.
         edit_code(addresses[0]..addresses[addresses.len() - 1] + 1, || unsafe {
-            addresses.iter().for_each(|&address| (address as *mut u8).write_volatile(INVALID_OPCODE));
+            let trapped_addresses = addresses.iter().filter(|&&address| !(has_bmi1 && is_zero_count(address)));
+            trapped_addresses.for_each(|&address| (address as *mut u8).write_volatile(INVALID_OPCODE));
         })?;
     }
     for &(address, _) in table.iter().flat_map(|table| &table.ambiguous_functions) {
@@ -56,6 +62,13 @@ pub fn arm_traps(table: Option<&StaticTable>) -> io::Result<()> {
         edit_code(address..address + 1, || unsafe { (address as *mut u8).write_volatile(INVALID_OPCODE) })?;
     }
     Ok(())
+}
+
+/// Whether the site at `address` is a `tzcnt` of 64 bits.
+fn is_zero_count(address: usize) -> bool {
+    // SAFETY: a site is an instruction, and a byte is read only if the bytes before it are an incomplete one.
+    let read_byte = |offset: usize| unsafe { ((address + offset) as *const u8).read_volatile() };
+    read_byte(0) == 0xf3 && read_byte(1) & 0xf8 == 0x48 && read_byte(3) == TZCNT_OPCODE
 }
 
 fn reject_ambiguous_function(address: usize) {
@@ -103,6 +116,7 @@ pub(super) fn emulate_site(mut decoder: Decoder<'_>) {
             }
         }
         0xc7 => emulate_random_read(&mut decoder),
+        TZCNT_OPCODE => emulate_zero_count(&mut decoder),
         opcode @ (RCP_OPCODE | RSQRT_OPCODE) => emulate_reciprocal(&mut decoder, opcode),
         // `xgetbv` reports the x87 and SSE state, and that of AVX if `cpuid` does.
         0x01 if decoder.read_byte() == 0xd0 => {
@@ -114,9 +128,22 @@ pub(super) fn emulate_site(mut decoder: Decoder<'_>) {
     decoder.finish_instruction();
 }
 
+/// Executes a `tzcnt` of 64 bits. Without BMI1 it would be `bsf`, which has another result for 0.
+fn emulate_zero_count(decoder: &mut Decoder<'_>) {
+    let (destination_index, operand) = decoder.read_operands(0);
+    let source = match operand {
+        Operand::Register(index) => *decoder.get_register(index),
+        // SAFETY: the interrupted code reads this address, and an invalid one raises the same fault here.
+        Operand::Memory(address) => unsafe { (address as *const i64).read_unaligned() },
+    };
+    *decoder.get_register(destination_index) = source.trailing_zeros().into();
+    let flags = &mut decoder.registers.gregs[REG_EFL as usize];
+    *flags &= !(CARRY_FLAG | ZERO_FLAG);
+    *flags |= if source == 0 { CARRY_FLAG } else { (source & 1) * ZERO_FLAG };
+}
+
 /// Executes `rdrand` or `rdseed` from seeded entropy, or `rdpid` as processor 0. They have one opcode.
 fn emulate_random_read(decoder: &mut Decoder<'_>) {
-    const CARRY_FLAG: i64 = 1;
     /// CF, PF, AF, ZF, SF and OF.
     const STATUS_FLAGS: i64 = 0x8d5;
     const REX_W_BIT: u8 = 8;

@@ -447,6 +447,7 @@ fn stack_after_a_variadic_call_is_sent(sim: &mut Sim) {
     send_values(sim, || {
         let mut text = [0; 64];
         unsafe { libc::snprintf(text.as_mut_ptr(), 64, c"%s %f".as_ptr(), c"session".as_ptr(), 1.5) };
+        unsafe { libc::snprintf(text.as_mut_ptr(), 64, c"%f".as_ptr(), 0.5) };
         black_box(unsafe { libc::strspn(text.as_ptr(), black_box(c"eins").as_ptr()) });
         read_stack()
     });
