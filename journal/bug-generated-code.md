@@ -27,12 +27,30 @@ Ending the run at the limit without a disassembly was rejected: a jump by 15 byt
 
 **Cost.** Each write to a page that has run always costs two signals. After a million signals their time counts towards a `hang`.
 
+## Statics, stacks and file mappings
+
+These were left out at first, because the pager and the file system change their protection too. Testing that gap showed a second bug: an `mprotect` made a
+static writable without the pager's knowledge, so one host read the code that another had written there.
+
+| Memory | Fix |
+| --- | --- |
+| A file mapping | It is anonymous memory already. Loading the file's bytes now records the protection again, which ends the page's verification |
+| An isolated static | The pager restores its own protection after the call, and handles a fetch first, as a write. Each of its later changes ends the verification. Processes share the address, so one request makes the page executable and writable for all |
+| A constant | As an anonymous mapping |
+| The run's stack, thread-locals, the simulator's own statics | A signal handler can write there, so the page never becomes read-only. Each instruction is stepped, and 250,000 in succession are `unsupported` |
+
+An `unsupported` at the `mprotect` was rejected, since it would fail programs whose code has no such instruction.
+pcre2's JIT, LuaJIT and `dlopen` of the executable pass with equal hashes before and after. A libffi closure is `real_syscall` in both, for its `memfd_create`.
+
+**Cost.** A fault and a change of a static's protection test one flag. Once a run has generated code, they also search a map. Neither was timed.
+
 ## What remains
 
-Code in a static, on a stack or in a file mapping is not inspected, because the pager and the file system change the protection of such pages. No fix was tried.
+A page of compiled code stays executable, because the signal handler itself can be on it. So the traps miss an instruction that a program writes over such code.
 Data between functions can mislead the disassembly, which is used only after the limit.
 
 ## Tests
 
-The scenarios `generated_*` and `long_generated_loop_precedes_cpuid` in `end_to_end/sources/native_code`, natively and under QEMU. A unit test compares the
-decoder with iced-x86. `generated_code_in_a_static_sees_the_simulated_cpu` is expected to fail, and the corpus's probes of the kernel's layers use that gap.
+The scenarios `generated_*` and `long_generated_*` in `end_to_end/sources/native_code`, natively and under QEMU. A unit test compares the
+decoder with iced-x86. The corpus's probes of the kernel's layers used a static, and now hide their instruction in the operand of another.
+`patch_of_compiled_code_sees_the_simulated_cpu` is expected to fail.

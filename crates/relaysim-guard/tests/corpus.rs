@@ -340,10 +340,10 @@ fn escapes_are_equal_without_the_kernel_layers() {
 }
 
 #[test]
-fn kernel_layers_end_an_escape_in_generated_code() {
+fn kernel_layers_end_an_escape_that_the_traps_miss() {
     for (probe, kind, layer) in [
-        ("generated_getpid", FailureKind::RealSyscall, Some("seccomp")),
-        ("generated_rdtsc", FailureKind::RealClock, Some("tsc")),
+        ("overlapping_getpid", FailureKind::RealSyscall, Some("seccomp")),
+        ("overlapping_rdtsc", FailureKind::RealClock, Some("tsc")),
         ("inline_vdso", FailureKind::RealClock, Some("vdso")),
         ("inline_rdtsc", FailureKind::RealClock, None),
     ] {

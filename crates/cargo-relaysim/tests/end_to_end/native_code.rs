@@ -57,11 +57,12 @@ fn list_verdicts(project: &Project, arguments: &[&str]) -> BTreeMap<String, Valu
 fn check_verdicts(project: &Project, arguments: &[&str]) -> BTreeMap<String, Value> {
     let mut verdicts = list_verdicts(project, &[&["--verify=all"], arguments].concat());
     assert_eq!(verdicts.len(), project.read_file("tests/sim.rs").matches("#[relaysim::test]").count());
-    verdicts
-        .retain(|test, _| !["generated_code_in_a_static_is_guarded", "sum_of_nans_is_sent"].contains(&test.as_str()));
+    verdicts.retain(|test, _| !["patch_of_compiled_code_is_guarded", "sum_of_nans_is_sent"].contains(&test.as_str()));
     let unexpected_verdicts = verdicts.iter().filter(|(test, verdict)| match test.as_str() {
         "host_modifies_library_after_set_up" => verdict["kind"] != "shared_static",
-        "long_generated_loop_precedes_cpuid" => verdict["kind"] != "unsupported",
+        "long_generated_loop_precedes_cpuid" | "long_generated_loop_is_on_the_stack" => {
+            verdict["kind"] != "unsupported"
+        }
         "assertion_fails" => verdict["kind"] != "crash",
         _ => verdict["status"] != "passed",
     });
@@ -147,11 +148,11 @@ fn too_many_copies_of_statics_are_a_named_limit() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG generated-code:")]
-fn generated_code_in_a_static_sees_the_simulated_cpu() {
-    const TEST: &str = "generated_code_in_a_static_is_guarded";
+#[should_panic(expected = "KNOWN BUG patch-of-compiled-code:")]
+fn patch_of_compiled_code_sees_the_simulated_cpu() {
+    const TEST: &str = "patch_of_compiled_code_is_guarded";
     let verdict = &list_verdicts(&STATIC_PROJECT, &[TEST])[TEST];
-    assert!(verdict["kind"] != "panic", "KNOWN BUG generated-code: it saw the real CPU");
+    assert!(verdict["message"] != "cpuid saw the real CPU", "KNOWN BUG patch-of-compiled-code: it saw the real CPU");
     assert_eq!(verdict["status"], "passed");
 }
 

@@ -132,6 +132,14 @@ pub(crate) fn get_paged_ranges() -> &'static [std::ops::Range<usize>] {
     with_state(|state| state.table).map_or(&[], |table| &table.paged_ranges)
 }
 
+/// Gives the isolated statics in `range` the pager's protection again, after the code under test has replaced it.
+pub(crate) fn restore_protection(range: std::ops::Range<usize>) {
+    with_state(|State { table, pager, .. }| {
+        let indices = range.step_by(table.page_size).filter_map(|address| pager.find_page(address));
+        indices.for_each(|index| pager.pages[index].apply_protection());
+    });
+}
+
 /// The [`Isolation`] of a run whose [`GuardOptions`](crate::GuardOptions) have a table of statics.
 pub struct ProcessIsolation;
 

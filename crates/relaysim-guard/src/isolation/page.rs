@@ -67,6 +67,8 @@ pub(super) fn protect_range(range: &Range<usize>, protection: c_int) {
     // SAFETY: the range holds only isolated variables, and the handler of `SIGSEGV` resumes any access to them.
     let result = unsafe { call_kernel(libc::SYS_mprotect, [range.start, range.len(), protection as usize]) };
     result.unwrap_or_else(|error| abandon_attempt("protect a static", &error));
+    #[cfg(target_arch = "x86_64")]
+    crate::memory::code_pages::clear_verification(range);
 }
 
 impl Page {
@@ -133,7 +135,12 @@ impl Page {
             self.initial = with_side_heap(|| self.read_memory().into());
         }
         self.state = state;
-        let protection = match state {
+        self.apply_protection();
+    }
+
+    #[inline]
+    pub fn apply_protection(&self) {
+        let protection = match self.state {
             PageState::Closed => libc::PROT_NONE,
             PageState::Initial | PageState::Readable | PageState::Watched => libc::PROT_READ,
             PageState::Writable | PageState::Shared => libc::PROT_READ | libc::PROT_WRITE,

@@ -4,8 +4,9 @@ use super::CallResult;
 use super::allocation::{fail_allocation, fail_for_dead_memory};
 use super::escape::Escape;
 use super::files::{attach_file, prepare_mapping_call};
+use super::protection::{record_protection, restrict_protection};
 use crate::failure::fail_run;
-use crate::memory::address_space::{MAPPINGS, RUN_HEAP, map_range};
+use crate::memory::address_space::{MAPPINGS, map_range};
 use crate::memory::heaps::{get_memory_limit, is_memory_counted};
 use crate::memory::mapping_table::{edit_mapping_table, lock_mapping_table};
 use crate::sys::kernel::call_kernel;
@@ -39,7 +40,7 @@ pub fn create_mapping(arguments: [usize; 6]) -> CallResult {
     if is_anonymous && protection != libc::PROT_NONE && is_memory_counted() && size > get_memory_limit() {
         fail_allocation(size);
     }
-    let kernel_protection = if is_anonymous { record_protection(start, size, protection) } else { protection };
+    let kernel_protection = record_protection(start, size, protection);
     map_range(start..start + size, kernel_protection).unwrap_or_else(|error| abandon_attempt("map memory", &error));
     if !is_anonymous {
         // SAFETY: after an error, nothing has the address of the new mapping.
@@ -72,29 +73,13 @@ pub unsafe fn change_mapping(number: c_long, arguments: [usize; 4]) -> CallResul
     if number == libc::SYS_munmap {
         record_protection(start, size, libc::PROT_NONE);
         edit_mapping_table(|table| table.release_range(start..start + size.next_multiple_of(CHARGE_ALIGNMENT)));
-    } else if number == libc::SYS_mprotect && !is_file && (RUN_HEAP.start..MAPPINGS.end).contains(&start) {
-        if MAPPINGS.contains(&start) {
+    } else if number == libc::SYS_mprotect {
+        if !is_file && MAPPINGS.contains(&start) {
             charge_pages(start, size, protection as c_int != libc::PROT_NONE);
         }
-        let kernel_protection = record_protection(start, size, protection as c_int);
-        if kernel_protection != protection as c_int {
-            // SAFETY: the handler of `SIGSEGV` makes the pages executable again.
-            unsafe { call_kernel(number, [start, size, kernel_protection as usize]) }
-                .unwrap_or_else(|error| abandon_attempt("map memory", &error));
-        }
+        restrict_protection(start, size, protection as c_int);
     }
     Ok(0)
-}
-
-/// Returns the protection with which the guard sees the first execution of the pages.
-#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
-fn record_protection(start: usize, size: usize, protection: c_int) -> c_int {
-    #[cfg(target_arch = "x86_64")]
-    let protection = crate::memory::code_pages::record_protection(
-        start..start + size.next_multiple_of(CHARGE_ALIGNMENT),
-        protection,
-    );
-    protection
 }
 
 /// Counts or stops counting mapped pages. The simulator maps its coroutines' stacks while the side heap is selected.

@@ -10,6 +10,7 @@ pub mod futex;
 pub mod identity;
 mod mappings;
 pub mod program_allocator;
+mod protection;
 pub mod reclamation;
 pub mod resource_limits;
 pub mod system_call;

@@ -2,12 +2,13 @@
 //!
 //! The first fetch from a page faults. If the page lacks the bytes of every trapped opcode, it runs natively until it is
 //! written. Otherwise those bytes can also be an operand, so the processor steps through the page with the trap flag.
-//! Once that has taken too many steps, a linear disassembly of the page decides.
+//! Once that has taken too many steps, a linear disassembly of the page decides. A page that must stay writable for the
+//! guard, such as one of the run's stack, is always stepped.
 
 use super::instructions::{X87_OPCODE, emulate_site};
 use super::reciprocals::{RCP_OPCODE, RSQRT_OPCODE};
 use crate::failure::fail_run;
-use crate::memory::code_pages::{CodePages, can_hold_generated_code, edit_code_pages};
+use crate::memory::code_pages::{CodePages, PAGE_SIZE, edit_code_pages, has_executable_page};
 use crate::sys::decoder::Decoder;
 use crate::sys::instruction_length::{ESCAPE_OPCODE, measure_instruction};
 use libc::{PROT_EXEC, PROT_WRITE, REG_EFL, REG_RIP, mcontext_t};
@@ -16,7 +17,6 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
-const PAGE_SIZE: usize = 4096;
 const MAX_INSTRUCTION_LENGTH: usize = 15;
 const TRAP_FLAG: i64 = 1 << 8;
 /// A step takes microseconds.
@@ -96,6 +96,10 @@ fn has_trapped_instruction(pages: &CodePages, page: &Range<usize>, entry_address
 
 /// Whether the processor must step through `page`, which it enters at `entry_address`.
 fn needs_steps(pages: &CodePages, page: &Range<usize>, entry_address: usize) -> bool {
+    if !pages.can_verify_page(page.clone()) {
+        STEP_COUNT.store(0, Relaxed);
+        return true;
+    }
     if !has_trapped_bytes(read_code(page.clone())) {
         return false;
     }
@@ -111,7 +115,7 @@ pub fn handle_fault(address: usize, registers: &mut mcontext_t) -> bool {
     let page = address / PAGE_SIZE * PAGE_SIZE..(address | (PAGE_SIZE - 1)).saturating_add(1);
     let is_in_page = (page.start.saturating_sub(MAX_INSTRUCTION_LENGTH - 1)..page.end).contains(&instruction_address);
     let mut is_stepped = false;
-    let is_handled = can_hold_generated_code(address)
+    let is_handled = has_executable_page()
         && edit_pages(|pages, stepped_pages| {
             // Only a write faults on a verified page, and only a fetch or a forbidden write on another.
             let is_write = pages.is_verified(page.clone());
@@ -137,20 +141,21 @@ pub fn handle_fault(address: usize, registers: &mut mcontext_t) -> bool {
 /// Returns whether the trap flag of this module has caused the `SIGTRAP`.
 pub fn handle_step(registers: &mut mcontext_t) -> bool {
     let address = registers.gregs[REG_RIP as usize] as usize;
-    let (mut continues, mut is_unguarded) = (false, false);
+    let (mut continues, mut unguarded_location) = (false, None);
     let is_stepping = edit_pages(|pages, stepped_pages| {
         if let Some(page) = stepped_pages.iter().find(|page| page.range.contains(&address) && !page.is_single_step) {
             continues = STEP_COUNT.fetch_add(1, Relaxed) + 1 < MAX_STEP_COUNT;
-            is_unguarded = !continues && has_trapped_instruction(pages, &page.range, address);
+            if !continues && !pages.can_verify_page(page.range.clone()) {
+                unguarded_location = Some("on a stack, in a thread-local or in other memory that the simulator writes");
+            } else if !continues && has_trapped_instruction(pages, &page.range, address) {
+                unguarded_location = Some("on a page with one that depends on the machine, such as cpuid");
+            }
         }
         !stepped_pages.is_empty()
     });
-    if is_unguarded {
+    if let Some(location) = unguarded_location {
         fail_run(|| {
-            let message = format!(
-                "generated code ran over {MAX_STEP_COUNT} instructions on a page with one that depends on the machine, \
-                 such as cpuid"
-            );
+            let message = format!("generated code ran over {MAX_STEP_COUNT} instructions {location}");
             Failure::new(FailureKind::Unsupported, message).with_help("turn the JIT off under cfg(relaysim)")
         });
     }

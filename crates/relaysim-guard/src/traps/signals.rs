@@ -97,15 +97,13 @@ extern "C" fn handle_signal(signal: c_int, info: &libc::siginfo_t, context: &mut
             SIGILL => super::instructions::emulate_instruction(registers),
             // A breakpoint instruction has `SI_KERNEL`.
             SIGTRAP => info.si_code != libc::SI_KERNEL && super::generated_code::handle_step(registers),
-            // SAFETY: the kernel sets `si_addr` for `SIGSEGV`.
-            SIGSEGV => super::generated_code::handle_fault(unsafe { info.si_addr() }.addr(), registers),
             _ => false,
         } {
             return;
         }
         if signal == SIGSEGV {
             // SAFETY: the kernel sets `si_addr` for `SIGSEGV`.
-            if isolation::handle_fault(unsafe { info.si_addr() }.addr(), registers) {
+            if handle_page_fault(unsafe { info.si_addr() }.addr(), registers) {
                 return;
             }
             report_known_fault(info, registers);
@@ -117,6 +115,16 @@ extern "C" fn handle_signal(signal: c_int, info: &libc::siginfo_t, context: &mut
         }
         relaysim_report_fatal_signal(signal);
     }
+}
+
+/// Returns whether the access to `address` can be repeated.
+fn handle_page_fault(address: usize, registers: &mut libc::mcontext_t) -> bool {
+    // The pager makes a static writable before its code is inspected. A write to a verified page can be the pager's own.
+    #[cfg(target_arch = "x86_64")]
+    return !crate::memory::code_pages::is_verified_address(address) && isolation::handle_fault(address, registers)
+        || super::generated_code::handle_fault(address, registers);
+    #[cfg(not(target_arch = "x86_64"))]
+    isolation::handle_fault(address, registers)
 }
 
 /// A debugger stops here, because it passes on the signals that the guard handles.

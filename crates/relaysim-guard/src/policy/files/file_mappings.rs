@@ -8,6 +8,7 @@ use crate::filesystem::{BLOCK_SIZE, Errno, Inode, MAX_FILE_LENGTH};
 use crate::memory::address_space::READ_WRITE;
 use crate::policy::CallResult;
 use crate::policy::escape::Escape;
+use crate::policy::protection::record_protection;
 use crate::sys::kernel::call_kernel;
 use libc::*;
 use relaysim_format::HostId;
@@ -90,7 +91,7 @@ impl FileMapping {
                     }
                     Some(())
                 });
-            set_protection(self.protection);
+            set_protection(record_protection(pages.start, pages.len(), self.protection));
             result
         }
     }

@@ -25,19 +25,6 @@ unsafe extern "C" {
     fn attempt_native_escape(name: *const std::ffi::c_char);
 }
 
-/// Executes instructions in a static, where neither the build nor the guard looks for them.
-fn execute_generated_code(code: &[u8]) {
-    #[repr(C, align(4096))]
-    struct Page([u8; 4096]);
-    static mut PAGE: Page = Page([0; 4096]);
-    unsafe {
-        let page = (&raw mut PAGE).cast::<libc::c_void>();
-        assert_eq!(libc::mprotect(page, 4096, libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC), 0);
-        page.copy_from(code.as_ptr().cast(), code.len());
-        std::mem::transmute::<*mut libc::c_void, extern "C" fn()>(page)();
-    }
-}
-
 struct ReadClockOnDrop;
 
 impl Drop for ReadClockOnDrop {
@@ -106,8 +93,11 @@ pub fn attempt_escape(name: &str) {
         "epoll" => consume_value(unsafe { libc::epoll_create1(0) }),
         "inline_unknown_call" => consume_value(rustix::process::getpriority_process(None)),
         "inline_clock" => consume_value(rustix::time::clock_gettime(rustix::time::ClockId::Monotonic)),
-        "generated_getpid" => execute_generated_code(&[0xb8, 39, 0, 0, 0, 0x0f, 0x05, 0xc3]),
-        "generated_rdtsc" => execute_generated_code(&[0x0f, 0x31, 0xc3]),
+        // The build decodes these two instructions as the operand of a `mov`, and so does not trap them.
+        "overlapping_getpid" => unsafe {
+            std::arch::asm!("jmp 2f; .byte 0xb8; 2: syscall; nop; nop", inout("rax") 39 => _, clobber_abi("C"))
+        },
+        "overlapping_rdtsc" => unsafe { std::arch::asm!("jmp 2f; .byte 0xb8; 2: rdtsc; nop; nop", clobber_abi("C")) },
         "input_write" => consume_value(fs::write("config/input.txt", "")),
         _ if name.starts_with("native_") => unsafe {
             attempt_native_escape(std::ffi::CString::new(name).unwrap().as_ptr())

@@ -216,6 +216,7 @@ fn assembly_is_guarded_and_keeps_its_tables(sim: &mut Sim) {
 /// push rbx; mov eax, 1; cpuid; pop rbx; ret
 const CPUID_CODE: &[u8] = &[0x53, 0xb8, 1, 0, 0, 0, 0x0f, 0xa2, 0x5b, 0xc3];
 const READ_WRITE: i32 = libc::PROT_READ | libc::PROT_WRITE;
+const READ_EXECUTE: i32 = libc::PROT_READ | libc::PROT_EXEC;
 const READ_WRITE_EXECUTE: i32 = READ_WRITE | libc::PROT_EXEC;
 
 fn map_two_pages(protection: i32) -> *mut u8 {
@@ -234,7 +235,7 @@ fn generated_code_is_guarded(sim: &mut Sim) {
     add_check(sim, || {
         let pages = map_two_pages(READ_WRITE);
         let read_signature = write_function(pages, CPUID_CODE);
-        assert_eq!(unsafe { libc::mprotect(pages.cast(), 4096, libc::PROT_READ | libc::PROT_EXEC) }, 0);
+        assert_eq!(unsafe { libc::mprotect(pages.cast(), 4096, READ_EXECUTE) }, 0);
         assert_eq!([read_signature(), read_signature()], [CPU_SIGNATURE; 2]);
         assert_eq!(unsafe { libc::munmap(pages.cast(), 8192) }, 0);
 
@@ -326,6 +327,120 @@ fn generated_code_in_a_static_is_guarded(sim: &mut Sim) {
         let page = &raw mut PAGE;
         page.cast::<u8>().write_volatile(1);
         assert_page_is_guarded(&mut *page)
+    });
+}
+
+#[relaysim::test]
+fn generated_code_in_a_static_belongs_to_its_process(sim: &mut Sim) {
+    static mut PAGE: CodePage = CodePage([0; _]);
+    add_hosts(declare_statics(sim), |name| async move {
+        let page = (&raw mut PAGE).cast::<u8>();
+        let protect_page = |protection| assert_eq!(unsafe { libc::mprotect(page.cast(), 4096, protection) }, 0);
+        protect_page(READ_WRITE);
+        assert_eq!(unsafe { page.read_volatile() }, 0);
+        // Frequent use keeps the page open while processes switch.
+        for index in 0..100 {
+            // mov eax, index; ret
+            let (code, expected) = match name {
+                "stable" if index % 2 == 0 => (CPUID_CODE, CPU_SIGNATURE),
+                _ => (&[0xb8, index, name.len() as u8, 0, 0, 0xc3][..], u32::from(index) | (name.len() as u32) << 8),
+            };
+            protect_page(READ_WRITE);
+            let function = write_function(page, code);
+            protect_page(READ_EXECUTE);
+            for _ in 0..2 {
+                assert_eq!(function(), expected);
+                sleep(DELAY / 500).await;
+            }
+        }
+    });
+}
+
+#[relaysim::test]
+fn generated_loop_in_a_static_runs_natively(sim: &mut Sim) {
+    static mut PAGE: CodePage = CodePage([0; _]);
+    add_check(sim, || {
+        let page = (&raw mut PAGE).cast::<u8>();
+        assert_eq!(unsafe { libc::mprotect(page.cast(), 4096, READ_WRITE_EXECUTE) }, 0);
+        assert_eq!(write_function(page, &[LOOP_CODE, &[0xb8, 7, 0, 0, 0, 0xc3]].concat())(), 7);
+    });
+}
+
+#[relaysim::test]
+fn generated_code_in_a_constant_is_guarded(sim: &mut Sim) {
+    static PAGE: CodePage = {
+        let mut bytes = [0; _];
+        bytes.split_at_mut(CPUID_CODE.len()).0.copy_from_slice(CPUID_CODE);
+        CodePage(bytes)
+    };
+    add_check(sim, || unsafe {
+        assert_eq!(libc::mprotect(PAGE.0.as_ptr().cast_mut().cast(), 4096, READ_EXECUTE), 0);
+        assert_eq!(std::mem::transmute::<_, extern "C" fn() -> u32>(PAGE.0.as_ptr())(), CPU_SIGNATURE);
+    });
+}
+
+#[relaysim::test]
+fn generated_code_on_each_stack_is_guarded(sim: &mut Sim) {
+    fn check_stack() {
+        assert_page_is_guarded(&mut CodePage([0; _]));
+        // The page of this array also holds the frames of the calls.
+        let mut code = [0_u8; 16];
+        let (address, page) = (code.as_mut_ptr(), code.as_ptr().addr() / 4096 * 4096);
+        let size = address.addr() + code.len() - page;
+        assert_eq!(unsafe { libc::mprotect(page as *mut c_void, size, READ_WRITE_EXECUTE) }, 0);
+        assert_eq!(write_function(address, &[0xb8, 7, 0, 0, 0, 0xc3])(), 7);
+        assert_eq!(write_function(address, CPUID_CODE)(), CPU_SIGNATURE);
+    }
+    check_stack();
+    add_client(declare_statics(sim), "client", async {
+        check_stack();
+        spawn_blocking(check_stack).await.unwrap();
+    });
+}
+
+#[relaysim::test]
+fn long_generated_loop_is_on_the_stack(_: &mut Sim) {
+    let mut page = CodePage([0; _]);
+    assert_page_is_guarded(&mut page);
+    write_function(page.0.as_mut_ptr(), &[LOOP_CODE, &[0xc3]].concat())();
+}
+
+#[relaysim::test]
+fn generated_code_in_a_file_mapping_is_guarded(sim: &mut Sim) {
+    use std::os::{fd::AsRawFd, unix::fs::FileExt};
+    sim.virtualize_std();
+    add_check(sim, || unsafe {
+        let file = std::fs::File::create_new("/tmp/code").unwrap();
+        file.write_all_at(CPUID_CODE, 0).unwrap();
+        let map_file =
+            |protection, flags| libc::mmap(std::ptr::null_mut(), 4096, protection, flags, file.as_raw_fd(), 0);
+        let call_function = |address| std::mem::transmute::<*mut c_void, extern "C" fn() -> u32>(address)();
+        let (shared_page, private_page) =
+            (map_file(READ_EXECUTE, libc::MAP_SHARED), map_file(libc::PROT_READ, libc::MAP_PRIVATE));
+        assert_eq!(libc::mprotect(private_page, 4096, READ_EXECUTE), 0);
+        assert_eq!([shared_page, private_page].map(call_function), [CPU_SIGNATURE; 2]);
+        // mov eax, 7; ret. Then mov eax, SYS_getpid; syscall; ret
+        for (code, expected) in
+            [(&[0xb8, 7, 0, 0, 0, 0xc3, 0, 0][..], 7), (&[0xb8, 39, 0, 0, 0, 0x0f, 0x05, 0xc3], std::process::id())]
+        {
+            file.write_all_at(code, 0).unwrap();
+            assert_eq!(call_function(shared_page), expected);
+        }
+    });
+}
+
+#[relaysim::test]
+fn patch_of_compiled_code_is_guarded(sim: &mut Sim) {
+    #[unsafe(naked)]
+    extern "C" fn return_zero() -> u32 {
+        std::arch::naked_asm!(".fill 16, 1, 0x90", "xor eax, eax", "ret")
+    }
+    add_check(sim, || {
+        let address = return_zero as *mut u8;
+        let page = address.addr() / 4096 * 4096;
+        assert_eq!(unsafe { libc::mprotect(page as *mut c_void, address.addr() + 16 - page, READ_WRITE_EXECUTE) }, 0);
+        assert_eq!(write_function(address, &[0xb8, 7, 0, 0, 0, 0xc3])(), 7);
+        assert!(write_function(address, CPUID_CODE)() == CPU_SIGNATURE, "cpuid saw the real CPU");
     });
 }
 
