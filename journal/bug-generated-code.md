@@ -46,7 +46,10 @@ pcre2's JIT, LuaJIT and `dlopen` of the executable pass with equal hashes before
 
 ## What remains
 
-A page of compiled code stays executable, because the signal handler itself can be on it. So the traps miss an instruction that a program writes over such code.
+The traps miss an instruction that a program writes over its compiled code. An attempt treated such a page like the run's stack. A test that patched one of its
+own functions then gave no verdict, with `a second fatal error`: the linker had put a function on that page which every allocation calls, also the signal handler's. It was undone.
+Searching the written bytes instead cannot tell an instruction from the displacement of a jump, which is what patches usually are, and so would fail correct programs.
+
 Data between functions can mislead the disassembly, which is used only after the limit.
 
 ## Tests

@@ -41,6 +41,19 @@ since a decompressor executes one per match. The test's own C code can therefore
 temporaries in that function's frame, and may give the same slot to a padded struct. So any execution that evaluates them differs from one that does
 not. Evaluating them in every run would run side effects that production omits. The command names the cause, and `replay` repeats without logs.
 
+An attempt copied the stack before each printed `tracing` event, and restored it afterwards, with inline assembly in the user's function. These are the words of a quick
+build that differed between `--log off` and `--log info`:
+
+| The program reads | Unchanged | 64 KiB below the stack pointer restored | And 512 bytes above it |
+| --- | --- | --- | --- |
+| 32 KiB below the function that has logged | 19 | 0 | 0 |
+| The same, after that function has returned | 51 | 28 | 0 |
+| The padding of a struct in that function | 2 | 2 | 0 |
+| 32 KiB after a `?` in an argument has returned | 43 | 43 | 43 |
+
+Restoring the dead part leaves the usual cases, the second and the third. Restoring the frame too is unsound, because it holds live variables. When an argument grew a local `Vec`,
+safe code got the freed pointer back, and read another vector's elements. Both were undone.
+
 ## Cost
 
 A call and 24 clearing instructions for each string function, and no vector register lives across an event. In five alternating pairs of quick builds, 30
