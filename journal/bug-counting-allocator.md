@@ -21,6 +21,8 @@ crates so that they call `System` (`wrapper_of_mimalloc_counts_a_leak`). A wrapp
 build's note, and so does an allocator without a wrapper, whose own statistics stay 0. An independent test found that the first edit did not compile in the 2015 edition, that it
 linked mimalloc's constructor, which reads the clock, and that an alias such as `SystemAllocator` was no longer recognized.
 
+`statistics_of_an_allocator_count_a_leak` and `wrapper_that_calls_usable_size_counts_a_leak` are expected to fail. They use a small substitute for jemalloc.
+
 **Tests.** `sources/statics/allocator.rs` finds a leak, and has equal counts after each of 18 sessions without one.
 A later check ran five programs in one test, with and without `--release`: `cap`, `stats_alloc`, two allocators of their own and none. Each count was
 constant over 55 sessions, before and after a restart, and rose by exactly the planted leak.

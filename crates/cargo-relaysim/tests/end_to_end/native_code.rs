@@ -59,7 +59,7 @@ fn check_verdicts(project: &Project, arguments: &[&str]) -> BTreeMap<String, Val
     assert_eq!(verdicts.len(), project.read_file("tests/sim.rs").matches("#[relaysim::test]").count());
     verdicts.retain(|test, _| !["patch_of_compiled_code_is_guarded", "sum_of_nans_is_sent"].contains(&test.as_str()));
     let unexpected_verdicts = verdicts.iter().filter(|(test, verdict)| match test.as_str() {
-        "host_modifies_library_after_set_up" => verdict["kind"] != "shared_static",
+        name if name.contains("_modifies_library_") => verdict["kind"] != "shared_static",
         "long_generated_loop_precedes_cpuid" | "long_generated_loop_is_on_the_stack" => {
             verdict["kind"] != "unsupported"
         }
@@ -128,8 +128,8 @@ fn sum_of_nans_is_equal_under_an_emulator() {
 
 #[test]
 #[should_panic(expected = "KNOWN BUG shared-c-statics:")]
-fn heap_of_a_library_that_the_set_up_function_has_called_needs_a_declaration() {
-    const TEST: &str = "hosts_modify_library_heap_after_set_up";
+fn heap_of_another_library_needs_a_declaration_after_set_up_of_openssl() {
+    const TEST: &str = "library_heap_is_modified_after_set_up_of_openssl";
     let verdict = &list_verdicts(&STATIC_PROJECT, &[TEST])[TEST];
     assert!(verdict["status"] != "passed", "KNOWN BUG shared-c-statics: hosts share the counter");
     assert_eq!(verdict["kind"], "shared_static");
@@ -219,4 +219,32 @@ fn allocator_crate_of_the_2015_edition_compiles() {
     let check = "assert!(!unsafe { std::alloc::GlobalAlloc::alloc(&jemallocator::Jemalloc, std::alloc::Layout::new::<u8>()) }.is_null())";
     project.write_file("tests/sim.rs", crate::fixture::format_client_test("allocates", check));
     project.run_campaign(&["--seeds=0"]).assert_passed(1);
+}
+
+/// Runs the test whose `#[global_allocator]` is `allocator`, and whose `get_live_bytes` must rise with a leak.
+/// The package `tikv-jemallocator` is a small substitute with its own statistics.
+fn check_leak_count(name: &str, allocator: &str) {
+    let project = Project::new(name);
+    let manifest = crate::fixture::format_package("tikv-jemallocator");
+    project.write_package("../tikv-jemallocator", manifest, include_str!("sources/native_code/jemallocator.rs"));
+    project.append_to_file("Cargo.toml", "tikv-jemallocator.path = '../tikv-jemallocator'\n");
+    let check = r#"let start_bytes = get_live_bytes(); std::hint::black_box(vec![0_u8; 1000].leak());
+        assert!(get_live_bytes() >= start_bytes + 1000, "the leak was not counted")"#;
+    project.write_file("tests/sim.rs", crate::fixture::format_client_test("leak", check) + allocator);
+    let verdict = project.run_campaign(&["--seeds=0"]).assert_contains("\"verdict\"").parse_verdicts().remove(0);
+    assert!(verdict["message"] != "the leak was not counted", "KNOWN BUG allocator-statistics: {verdict}");
+    assert_eq!(verdict["status"], "passed", "{verdict}");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG allocator-statistics:")]
+fn statistics_of_an_allocator_count_a_leak() {
+    let allocator = "use tikv_jemallocator::*;\n#[global_allocator]\nstatic ALLOCATOR: Jemalloc = Jemalloc;";
+    check_leak_count("allocator-statistics", allocator);
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG allocator-statistics:")]
+fn wrapper_that_calls_usable_size_counts_a_leak() {
+    check_leak_count("usable-size-wrapper", include_str!("sources/native_code/usable_size_wrapper.rs"));
 }
