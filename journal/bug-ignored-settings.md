@@ -30,10 +30,20 @@ The exit handlers of C code are left out on purpose. OpenSSL registers one that 
 tasks of the ended process, whose destructors use that state.
 
 An independent test found three regressions. The heap of a process includes its socket buffers, so a correct program exceeded `RLIMIT_DATA`.
-Only single allocations are now compared, and a sum beyond the limit is still open. A signal that was pending before its handler existed did not
+Only single allocations were then compared; [the sum](#the-sum-of-allocations) came later. A signal that was pending before its handler existed did not
 count as that of a fault. And exit handlers ran as async code, where `block_on` panics.
 
 **Cost.** A table entry per blocking call. A process that lowers `RLIMIT_AS` below the memory limit makes the run count every allocation.
+
+## The sum of allocations
+
+Seven blocks of 10 MiB passed an `RLIMIT_AS` of 64 MiB. A process with a limit now has a table of the blocks and private writable mappings that its tasks
+request while the simulator's state is not borrowed. That leaves out TCP and UDP buffers, and the queues of Unix sockets and pipes now grow under such a
+borrow too. A mapping stops counting as a whole at any `munmap` or `mprotect` in it, which keeps the sum a lower bound.
+
+**Cost.** Two or three B-tree operations for each block of such a process; that time was not measured. What it stores in the test's state counts as its own.
+
+**Tests.** `sum_of_blocks_ends_as_memory_limit` and `data_limit_*` in `end_to_end/sources/processes/limits.rs`.
 
 ## C code, CPU time and the stack
 
@@ -41,11 +51,13 @@ The guard's `sigaction`, `signal`, `sigprocmask` and `pthread_sigmask` now call 
 An independent test of that fix found that C code which saves and restores an action disabled tokio's listener, because the saved action was the default.
 tokio's first listener now replaces the action by a handler that calls the previous one (`restored_or_chained_action_keeps_the_listener_of_tokio`).
 
-| Still open | Why |
-| --- | --- |
-| Exit handlers of C code | Tried only in a C program: freeing a connection after OpenSSL's handler was harmless, but `SSL_CTX_new` then fails. With `share_statics("c::*")`, one exit would thus break every host. A named error would fail every program that uses OpenSSL |
-| `RLIMIT_CPU` | A run has no CPU time. The real one differs between executions, so a verdict that used it could not be replayed |
-| `RLIMIT_STACK` | The frames of a simulation build differ from those of production, so an overflow in one says nothing about the other |
+The other three were built into the simulator and run on two seeds each. Each attempt found its planted fault and broke another program, so none was kept.
+
+| Still open | Attempt | Result |
+| --- | --- | --- |
+| Exit handlers of C code | C's `atexit` adds to the list of the process | The handler's file appeared. But a program that calls `exit` while a task holds a slot of a C pool, which the handler frees, got `SIGSEGV` in both seeds: the simulator drops the tasks after the handlers, and Linux never does. Leaking those tasks instead [deadlocks correct tests](bug-destructors-after-kill.md#running-no-destructor-failed). A named error would fail every exit of a program that uses OpenSSL |
+| `RLIMIT_CPU` | Each switch adds the thread's real CPU time to the outgoing process | A busy client got `SIGXCPU` at another event in each execution, so both seeds ended as `nondeterminism`. Any other measure is not the time that Linux limits |
+| `RLIMIT_STACK` | `setrlimit` protects the caller's stack from 128 KiB below the limit | A frame of 1 MiB overflowed a limit of 256 KiB, as on Linux. It also did so in a program that had used that depth before the call, which exits with 0 on Linux: the limit stops only growth. Stacks are reused, so their pages do not show how deep this process has been |
 
 **Tests.** `end_to_end/sources/panic_abort.rs`, and `signals.rs`, `limits.rs`, `timers.rs` and `files.rs` in `end_to_end/sources/processes`.
 `exit_handler_of_c_runs`, `cpu_limit_ends_a_process` and `stack_limit_ends_a_process` are expected to fail.

@@ -196,6 +196,11 @@ pub fn get_kernel_state<T: std::any::Any + Default>() -> Option<std::rc::Rc<T>> 
     with_idle_world(|world| world.executor.get_kernel_state(|| std::rc::Rc::<T>::default()))?.downcast().ok()
 }
 
+/// Calls `operation`, whose allocations are then the kernel's and not the process's. It must not call the simulator.
+pub fn call_as_kernel(operation: impl Fn()) {
+    with_idle_world(|_| operation()).unwrap_or_else(operation);
+}
+
 /// Returns a value that changes whenever a poll starts. It is async-signal-safe.
 pub fn get_progress() -> u64 {
     PROGRESS.load(Ordering::Relaxed)

@@ -153,12 +153,6 @@ fn main_future_keeps_its_thread() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG address-space-limit:")]
-fn sum_of_blocks_ends_as_memory_limit() {
-    check_known_bug("address-space-limit", "sum_of_blocks_ends_as_memory_limit", "passed");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN BUG cpu-limit:")]
 fn cpu_limit_ends_a_process() {
     check_known_bug("cpu-limit", "computation_without_cpu_time_ends_as_crash", "passed");

@@ -10,8 +10,6 @@ static IS_COUNTING: AtomicBool = AtomicBool::new(false);
 static TOTAL_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// The part of each owner. That of a dead one is 0.
 static OWNER_BYTES: [AtomicUsize; Owner::COUNT] = [const { AtomicUsize::new(0) }; _];
-/// The limit that each owner has set itself, or 0.
-static OWNER_LIMITS: [AtomicUsize; Owner::COUNT] = [const { AtomicUsize::new(0) }; _];
 
 #[inline(always)]
 pub fn is_counting() -> bool {
@@ -33,15 +31,6 @@ pub fn get_total() -> usize {
     TOTAL_BYTES.load(Relaxed)
 }
 
-pub fn set_limit(owner: Owner, limit_bytes: usize) {
-    OWNER_LIMITS[owner.get_index()].store(limit_bytes.max(1), Relaxed);
-}
-
-/// The total of `owner` cannot be compared instead, because it includes socket buffers, which Linux does not count.
-pub fn exceeds_limit(owner: Owner, block_size: usize) -> bool {
-    (1..block_size).contains(&OWNER_LIMITS[owner.get_index()].load(Relaxed))
-}
-
 pub fn add_block((owner, size): (Owner, usize)) {
     if !owner.is_dead() {
         OWNER_BYTES[owner.get_index()].fetch_add(size, Relaxed);
@@ -57,6 +46,5 @@ pub fn remove_block((owner, size): (Owner, usize)) {
 }
 
 pub fn remove_owner(owner: Owner) {
-    OWNER_LIMITS[owner.get_index()].store(0, Relaxed);
     remove_block((owner, usize::MAX));
 }

@@ -8,6 +8,7 @@ pub mod dead_pages;
 pub mod heap;
 pub mod heap_transfer;
 pub mod heaps;
+pub mod limited_processes;
 pub mod live_bytes;
 pub mod mapping_table;
 pub mod owners;

@@ -4,11 +4,11 @@ use crate::failure::fail_run;
 use crate::memory::address_space::RUN_HEAP;
 use crate::memory::heap::Heap;
 use crate::memory::heaps::{
-    borrow_run_heap, find_block_heap, get_memory_limit, is_memory_counted, is_run_heap, locate_selected_heap,
-    set_run_heap_capacity,
+    HeapKind, borrow_run_heap, find_block_heap, get_memory_limit, get_selected_heap, is_memory_counted, is_run_heap,
+    locate_selected_heap, set_run_heap_capacity,
 };
-use crate::memory::live_bytes;
 use crate::memory::owners::Owner;
+use crate::memory::{limited_processes, live_bytes};
 use crate::state;
 use relaysim_format::{Failure, FailureKind};
 use std::alloc::{GlobalAlloc, Layout};
@@ -72,22 +72,42 @@ unsafe fn retry_allocation(
     }
     if let Some((block, layout)) = old_block {
         // SAFETY: the caller guarantees the block.
-        live_bytes::remove_block(unsafe { Heap::describe_block(block.addr(), layout) });
+        unsafe { stop_counting_block(block, layout) };
     }
     if live_bytes::get_total() + layout.size() > get_memory_limit().min(RUN_HEAP.len()) {
         fail_allocation(layout.size());
     }
     let block = try_allocate().unwrap_or_else(|| fail_for_dead_memory("heap blocks", RUN_HEAP.len()));
     // SAFETY: the block has just been allocated with `layout`.
-    live_bytes::add_block(unsafe { Heap::describe_block(block.addr(), layout) });
-    if live_bytes::exceeds_limit(Owner::get_current(), layout.size()) {
-        fail_run(|| {
-            let message = format!("an allocation of {} bytes exceeded RLIMIT_AS or RLIMIT_DATA", layout.size());
-            Failure::new(FailureKind::MemoryLimit, message)
-                .with_help("raise the limit that the process passes to setrlimit")
-        });
+    let (owner, size) = unsafe { Heap::describe_block(block.addr(), layout) };
+    live_bytes::add_block((owner, size));
+    if owner == Owner::get_current() && is_limited_caller() {
+        if limited_processes::exceeds_limit(owner, layout.size()) {
+            fail_run(|| {
+                let message = format!("an allocation of {} bytes exceeded RLIMIT_AS or RLIMIT_DATA", layout.size());
+                Failure::new(FailureKind::MemoryLimit, message)
+                    .with_help("look for a leak, or raise the limit that the process passes to setrlimit")
+            });
+        }
+        limited_processes::add_range(owner, block.addr()..block.addr() + layout.size());
     }
     block
+}
+
+/// Whether the caller is a task of a process with a limit. Linux does not count the simulator's socket buffers.
+pub fn is_limited_caller() -> bool {
+    get_selected_heap() == HeapKind::Run
+        && limited_processes::has_limit(Owner::get_current())
+        && state::get_active_hooks().is_some_and(|hooks| !(hooks.is_simulator_busy)() && (hooks.can_wait_on_futex)())
+}
+
+/// # Safety
+/// `block` must be live in the run heap with `layout`.
+unsafe fn stop_counting_block(block: *mut u8, layout: Layout) {
+    // SAFETY: the caller guarantees the block.
+    let (owner, size) = unsafe { Heap::describe_block(block.addr(), layout) };
+    live_bytes::remove_block((owner, size));
+    limited_processes::remove_range(owner, block.addr()..block.addr() + layout.size());
 }
 
 fn start_counting() {
@@ -95,11 +115,13 @@ fn start_counting() {
     set_run_heap_capacity(usize::MAX);
 }
 
-/// Ends the run once a heap block of the current process exceeds `limit_bytes`.
+/// Ends the run once the memory that the current process requests from now on exceeds `limit_bytes`.
 pub fn limit_process_heap(limit_bytes: usize) {
-    live_bytes::set_limit(Owner::get_current(), limit_bytes);
-    if limit_bytes < get_memory_limit() && !live_bytes::is_counting() {
-        start_counting();
+    if limit_bytes < get_memory_limit() || limited_processes::has_limit(Owner::get_current()) {
+        limited_processes::set_limit(Owner::get_current(), limit_bytes);
+        if !live_bytes::is_counting() {
+            start_counting();
+        }
     }
 }
 
@@ -133,7 +155,7 @@ unsafe fn free_side_or_counted_block(heap: *mut Heap, block: *mut u8, layout: La
     // SAFETY: the caller guarantees that `block` is live in `heap` with `layout`.
     unsafe {
         if is_run_heap(heap) {
-            live_bytes::remove_block(Heap::describe_block(block.addr(), layout));
+            stop_counting_block(block, layout);
         }
         (*heap).deallocate(NonNull::new_unchecked(block), layout);
     }

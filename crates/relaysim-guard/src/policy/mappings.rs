@@ -1,14 +1,16 @@
 //! Memory mappings of the code under test, at reproducible addresses.
 
 use super::CallResult;
-use super::allocation::{fail_allocation, fail_for_dead_memory};
+use super::allocation::{fail_allocation, fail_for_dead_memory, is_limited_caller};
 use super::escape::Escape;
 use super::files::{attach_file, prepare_mapping_call};
 use super::protection::{record_protection, restrict_protection};
 use crate::failure::fail_run;
 use crate::memory::address_space::{MAPPINGS, map_range};
 use crate::memory::heaps::{get_memory_limit, is_memory_counted};
+use crate::memory::limited_processes;
 use crate::memory::mapping_table::{edit_mapping_table, lock_mapping_table};
+use crate::memory::owners::Owner;
 use crate::sys::kernel::call_kernel;
 use crate::sys::stdio::abandon_attempt;
 use relaysim_format::{Failure, FailureKind};
@@ -24,6 +26,13 @@ pub fn create_mapping(arguments: [usize; 6]) -> CallResult {
     }
     if size == 0 {
         return Err(libc::EINVAL);
+    }
+    // Both limits count such a mapping.
+    let is_limited = protection & libc::PROT_WRITE != 0
+        && flags & (libc::MAP_ANONYMOUS | libc::MAP_SHARED) == libc::MAP_ANONYMOUS
+        && is_limited_caller();
+    if is_limited && limited_processes::exceeds_limit(Owner::get_current(), size) {
+        return Err(libc::ENOMEM);
     }
     let is_stack = !is_memory_counted();
     let Some(start) = edit_mapping_table(|table| table.reserve_range(size, protection, is_stack)) else {
@@ -48,6 +57,9 @@ pub fn create_mapping(arguments: [usize; 6]) -> CallResult {
         return attach_file(start, arguments).inspect_err(|_| _ = remove_mapping());
     }
     charge_pages(start, size, protection != libc::PROT_NONE);
+    if is_limited {
+        limited_processes::add_range(Owner::get_current(), start..start + size);
+    }
     Ok(start)
 }
 
@@ -70,6 +82,9 @@ pub unsafe fn change_mapping(number: c_long, arguments: [usize; 4]) -> CallResul
         Some(libc::ENOMEM) if lock_mapping_table().contains_range(start, size) => abandon_attempt("map memory", &error),
         code => code.unwrap_or(libc::EINVAL),
     })?;
+    if number == libc::SYS_munmap || number == libc::SYS_mprotect {
+        limited_processes::remove_range(Owner::get_current(), start..start.saturating_add(size));
+    }
     if number == libc::SYS_munmap {
         record_protection(start, size, libc::PROT_NONE);
         edit_mapping_table(|table| table.release_range(start..start + size.next_multiple_of(CHARGE_ALIGNMENT)));

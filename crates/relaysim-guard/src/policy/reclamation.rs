@@ -6,9 +6,9 @@
 use crate::isolation;
 use crate::memory::dead_pages::swap_out_dead_pages;
 use crate::memory::heaps::borrow_run_heap;
-use crate::memory::live_bytes;
 use crate::memory::mapping_table::edit_mapping_table;
 use crate::memory::owners::Owner;
+use crate::memory::{limited_processes, live_bytes};
 use relaysim_format::ProcessMemory;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -31,6 +31,7 @@ impl ProcessMemory for MemoryReclaimer {
         owner.add_live_processes(-1);
         if owner.is_dead() {
             live_bytes::remove_owner(owner);
+            limited_processes::remove_owner(owner);
         }
     }
 

@@ -6,6 +6,7 @@ use crate::descriptor::combine_events;
 use crate::errors::create_error;
 use libc::*;
 use relaysim_core::net::ReceiveMode;
+use relaysim_core::process::call_as_kernel;
 use relaysim_core::time::{Timer, get_monotonic_ns};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -246,15 +247,20 @@ impl LocalFile for UnixSocket {
             free_size if self.socket_type == SOCK_STREAM => gather_bytes(buffers, free_size),
             _ => gather_bytes(buffers, self.get_send_buffer_size() + 1),
         };
-        if self.socket_type == SOCK_STREAM {
-            payload.chunks(MAX_PART_LENGTH).for_each(|part| receiver.charges.borrow_mut().add_write(part.len()));
-        } else if payload.len() > self.get_send_buffer_size() {
+        if self.socket_type != SOCK_STREAM && payload.len() > self.get_send_buffer_size() {
             return create_error(EMSGSIZE);
-        } else {
-            receiver.charges.borrow_mut().add_write(payload.len());
-            receiver.datagrams.borrow_mut().push_back((payload.len(), self.get_name()?));
         }
-        receiver.received_bytes.borrow_mut().extend(&payload);
+        let name = (self.socket_type != SOCK_STREAM).then(|| self.get_name()).transpose()?;
+        call_as_kernel(|| {
+            let mut charges = receiver.charges.borrow_mut();
+            if let Some(name) = &name {
+                charges.add_write(payload.len());
+                receiver.datagrams.borrow_mut().push_back((payload.len(), name.clone()));
+            } else {
+                payload.chunks(MAX_PART_LENGTH).for_each(|part| charges.add_write(part.len()));
+            }
+            receiver.received_bytes.borrow_mut().extend(&payload);
+        });
         receiver.waiters.wake_all();
         Ok(payload.len())
     }

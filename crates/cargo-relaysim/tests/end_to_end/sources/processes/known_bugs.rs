@@ -132,11 +132,6 @@ fn main_future_keeps_its_thread(sim: &mut Sim) {
     });
 }
 
-#[relaysim::test]
-fn sum_of_blocks_ends_as_memory_limit(sim: &mut Sim) {
-    crate::limits::allocate_under_limit(sim, 7, 10);
-}
-
 fn lower_limit(resource: libc::__rlimit_resource_t, limit: u64) {
     assert_eq!(unsafe { libc::setrlimit(resource, &libc::rlimit { rlim_cur: limit, rlim_max: limit }) }, 0);
 }

@@ -48,7 +48,7 @@ fn lock_limit_refuses_a_larger_range(sim: &mut Sim) {
     });
 }
 
-pub fn allocate_under_limit(sim: &mut Sim, live_count: usize, size_mib: usize) {
+fn allocate_under_limit(sim: &mut Sim, live_count: usize, size_mib: usize) {
     sim.add_process("unlimited", || {
         thread::sleep(SECOND);
         std::io::Result::Ok(drop(std::hint::black_box(Vec::<u8>::with_capacity(80 << 20))))
@@ -70,6 +70,48 @@ fn address_space_limit_counts_only_live_blocks_of_its_process(sim: &mut Sim) {
 #[relaysim::test]
 fn exceeded_address_space_limit_ends_as_memory_limit(sim: &mut Sim) {
     allocate_under_limit(sim, 1, 70);
+}
+
+#[relaysim::test]
+fn sum_of_blocks_ends_as_memory_limit(sim: &mut Sim) {
+    allocate_under_limit(sim, 7, 10);
+}
+
+#[relaysim::test]
+fn data_limit_refuses_a_mapping_until_another_is_removed(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        const SIZE: usize = 40 << 20;
+        set_limit(libc::RLIMIT_DATA, 64 << 20);
+        let map_memory = |protection| unsafe {
+            libc::mmap(std::ptr::null_mut(), SIZE, protection, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1, 0)
+        };
+        let first_mapping = map_memory(libc::PROT_WRITE);
+        assert_eq!(map_memory(libc::PROT_WRITE), libc::MAP_FAILED);
+        assert_eq!(std::io::Error::last_os_error().raw_os_error(), Some(libc::ENOMEM));
+        assert_ne!(map_memory(libc::PROT_NONE), libc::MAP_FAILED);
+        assert_eq!(unsafe { libc::munmap(first_mapping, SIZE) }, 0);
+        assert_ne!(map_memory(libc::PROT_WRITE), libc::MAP_FAILED);
+    });
+}
+
+#[relaysim::test]
+fn data_limit_counts_neither_buffers_of_the_kernel_nor_reallocated_blocks(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        set_limit(libc::RLIMIT_DATA, 1 << 20);
+        let listener = std::net::TcpListener::bind("127.0.0.1:7000").unwrap();
+        let fill_buffers = |index: u32| {
+            let mut unix_pair = std::os::unix::net::UnixStream::pair().unwrap();
+            let mut tcp_pair = (std::net::TcpStream::connect("127.0.0.1:7000").unwrap(), listener.accept().unwrap());
+            let udp_socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+            let mut payload = Vec::new();
+            (0..60).for_each(|_| payload.extend_from_slice(&[0; 1000]));
+            unix_pair.0.write_all(&payload).and(tcp_pair.0.write_all(&payload)).unwrap();
+            udp_socket.send_to(&payload, udp_socket.local_addr().unwrap()).unwrap();
+            fs::write(index.to_string(), payload).unwrap();
+            (unix_pair, tcp_pair, udp_socket)
+        };
+        drop(Vec::from_iter((0..30).map(fill_buffers)));
+    });
 }
 
 #[relaysim::test]
