@@ -26,7 +26,12 @@ stored tag cannot be recognized.
 **Cost.** Such executables, and SRTP with HMAC-SHA1, lose [the measured gain](fast-cryptography.md#results): 2.0x for QUIC and 1.25x for SRTP. It was
 not measured again.
 
-**Still open.** An implementation outside the list, such as a C library that a build script links. It is arbitrary code that computes the real
-function, which a stand-in must differ from to be cheaper, and nothing in an executable identifies it.
+**Still open.** An implementation outside the list, such as a C library that a build script links. No fix exists that keeps the stand-ins:
+
+1. Such a peer accepts only the real tag, so the sender must compute the real one for each message that the peer will verify.
+2. The sender seals a message before it is known who verifies it. The choice must therefore be made from the executable.
+3. Whether arbitrary code computes a given function is undecidable, so the only sound choice is the real algorithm everywhere. That is a run without `use_fast_crypto`.
+
+A named error needs the same knowledge: the peer's rejection is an ordinary comparison of bytes in its own code.
 
 **Tests.** `signatures.rs`, `mixed_ciphers.rs` and `mixed_public_keys.rs` in `end_to_end/sources/fast_crypto`.
