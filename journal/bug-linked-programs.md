@@ -11,7 +11,10 @@ more rustc process per program. The build searches those archives for each const
 
 If a constructor that a program lacks has changed a static, that program's processes start from the values before all constructors of Rust, and
 run their own. Repeating them in every process was rejected: each host would then modify those statics, which can be `shared_static`.
-A constructor that has changed a shared static cannot run again, so every program keeps what it has changed; at first, that stopped all reverting. Nothing is
+A constructor that had changed a shared static at first stopped all reverting, and then kept its own changes in every program. Now the shared
+static is reverted too while the program runs its constructors, and gets its value back afterwards
+(`program_lacks_a_constructor_that_changes_a_shared_and_an_isolated_static`). The exception is a constructor that has stored an address there: the shared
+head of an `inventory` list leads through isolated nodes, which must keep their links (`shared_registry_keeps_the_entries_of_all_programs`). Nothing is
 reverted if a constructor of Rust has changed a variable of C.
 
 A first version exempted the reverted statics from `shared_static`, and an independent test of the fix showed a false pass. Now only a write after the constructors
@@ -25,8 +28,10 @@ nothing is copied if a relocation refers to an entry. Code that reads `__start_N
 two packages from a path or git define in object files whose code or data differ. The guard traps such a function, and a call is `unsupported`.
 A variable fails the build. A first version failed the build for functions too, which stopped the package's unrelated tests. The object files of two binaries
 always differ, so for a `#[no_mangle]` in a binary only the symbol's section, its constants and the names that it refers to are compared. The check misses two
-releases of one binary that differ only in a callee, and does not read LLVM bitcode. Fat LTO refuses a `#[no_mangle]` name that occurs twice. Falling back to thin LTO
-would hide real differences from that check, so the build still fails; this was not tried.
+releases of one binary that differ only in a callee, and does not read LLVM bitcode.
+
+Fat LTO refuses a `#[no_mangle]` name that occurs twice, so `--release` failed for every test of such a package; an independent test found that. The build
+now repeats without LTO after that error, which also gives the check its object files. Such a package is compiled twice, and its runs lose the speed of LTO.
 
 The cost is that a rolling upgrade across a changed C file needs other symbol names in one release.
 

@@ -88,19 +88,23 @@ impl Cargo<'_> {
         command.stdin(keepalive).stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut child = command.spawn().with_path("run", command.get_program())?;
         let stderr = BufReader::new(child.stderr.take().expect("stderr is piped"));
-        let mut has_collision = false;
+        let (mut has_collision, mut has_duplicate_symbol) = (false, false);
         let output = thread::scope(|scope| {
             scope.spawn(|| {
                 for line in stderr.split(b'\n').map_while(Result::ok) {
-                    has_collision |= String::from_utf8_lossy(&line).contains("package collision in the lockfile");
-                    let _ =
-                        writeln!(std::io::stderr(), "{}", self.mirror.restore_paths(&String::from_utf8_lossy(&line)));
+                    let line = String::from_utf8_lossy(&line);
+                    has_collision |= line.contains("package collision in the lockfile");
+                    has_duplicate_symbol |= line.contains("symbol multiply defined");
+                    let _ = writeln!(std::io::stderr(), "{}", self.mirror.restore_paths(&line));
                 }
             });
             child.wait_with_output().with_path("wait for", command.get_program())
         })?;
         if has_collision && !output.status.success() {
             return Err(BuildError::PackageCollision);
+        }
+        if has_duplicate_symbol && !output.status.success() {
+            return Err(BuildError::DuplicateSymbol);
         }
         if !output.status.success() {
             let subcommand = command.get_args().next().unwrap_or_default().display().to_string();

@@ -1,5 +1,6 @@
 //! Compilation of the test targets, and discovery of the tests in them.
 
+use std::io::{self, Write};
 use std::path::Path;
 
 use cargo_metadata::{Artifact, Message};
@@ -26,7 +27,14 @@ pub(crate) fn compile_tests(
     command.arg("--message-format=json-render-diagnostics").arg("--config").arg(patch_config);
     command.args(cargo.format_package_arguments()).args(cargo.options.format_feature_arguments());
     command.env("RELAYSIM_PROGRAMS", programs::prepare_compilation(cargo, manifest_path, patch_config, programs)?);
-    let messages = cargo.run_command(command.env("RELAYSIM_FACADE_DIRECTORY", facade_directory))?;
+    let messages = match cargo.run_command(command.env("RELAYSIM_FACADE_DIRECTORY", facade_directory)) {
+        // Separate binaries can each define a name. Only object files show whether the definitions differ.
+        Err(BuildError::DuplicateSymbol) if !programs.is_empty() => {
+            let _ = writeln!(io::stderr(), "note: building without LTO, because programs share a #[no_mangle] name");
+            cargo.run_command(command.arg(format!("--config=profile.{PROFILE_NAME}.lto=false")))?
+        }
+        result => result?,
+    };
     let artifacts = Message::parse_stream(messages.as_bytes()).filter_map(|message| match message {
         Ok(Message::CompilerArtifact(artifact)) => Some(artifact),
         _ => None,

@@ -40,6 +40,8 @@ pub enum BuildError {
          move that entry to the root Cargo.toml"
     )]
     PackageCollision,
+    #[error("link-time optimization has found two definitions of one `#[no_mangle]` name; rename one")]
+    DuplicateSymbol,
     #[error("the selected packages that depend on relaysim have no {requirement}; their targets are: {targets}")]
     UnknownTarget { requirement: String, targets: String },
     #[error("target `{target}` was not built; enable its `required-features` with --features")]

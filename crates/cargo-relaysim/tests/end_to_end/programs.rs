@@ -172,13 +172,23 @@ fn program_lacks_the_constructors_of_another_library_if_one_changes_a_shared_sta
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG constructors-of-other-programs:")]
 fn program_lacks_a_constructor_that_changes_a_shared_and_an_isolated_static() {
     let statement = "routes::RELAY_COUNT.fetch_add(1, routes::Relaxed);";
-    let check = "assert_eq!(routes::RELAY_COUNT.load(routes::Relaxed) == 1, env!(\"CARGO_PKG_NAME\") == \"relay\")";
+    let check = "assert_eq!(routes::RELAY_COUNT.load(routes::Relaxed) == 1, env!(\"CARGO_PKG_NAME\") == \"relay\");
+        assert_eq!(routes::LOAD_COUNT.load(routes::Relaxed), 1)";
     let verdict = run_with_shared_constructor("mixed-constructors", statement, check);
-    assert!(verdict["kind"] != "panic", "KNOWN BUG constructors-of-other-programs: control has relay's value");
-    assert_eq!(verdict["status"], "passed");
+    assert_eq!(verdict["status"], "passed", "{verdict}");
+}
+
+#[test]
+fn shared_registry_keeps_the_entries_of_all_programs() {
+    let project = create_two_programs("shared-registry", |member| {
+        [SUBMISSION.into(), format_route_check(member).replace("count(), 1", "count(), 2")]
+    });
+    let test = project
+        .read_file("tests/sim.rs")
+        .replace("sim.add_client", "sim.share_statics(\"*::REGISTRY\"); sim.add_client");
+    project.write_file("tests/sim.rs", test).run_campaign(&["--seeds=0"]).assert_passed(1);
 }
 
 #[test]
@@ -200,22 +210,67 @@ fn client_that_reads_a_constructed_static_which_a_program_modifies_is_named() {
     project.run_campaign(&["--seeds=0"]).assert_exit_code(1).assert_contains("shared_static");
 }
 
-/// Each crate has an entry in `routes::NAMES`. Both programs evaluate `check`, in which `%` is their name.
-fn check_linkme_slice(name: &str, check: &str) {
-    let format_entry =
-        |name: &str| format!("#[linkme::distributed_slice(routes::NAMES)] pub static NAME: &str = {name:?};");
+/// Each crate has an entry in `routes::NAMES`, which has `entry_type` and is converted from the crate's name by `constructor`.
+/// Both programs evaluate `check`, in which `%` is their name.
+fn create_linkme_project(name: &str, [entry_type, constructor]: [&str; 2], check: &str) -> Project {
+    let format_entry = |name: &str| {
+        format!("#[linkme::distributed_slice(routes::NAMES)] pub static NAME: {entry_type} = {constructor}({name:?});")
+    };
     let project = create_two_programs(name, |member| {
         let program = format!("use % as _; fn main() {{ {check} }}").replace('%', member);
         [format_entry(member), program + &format_entry(&format!("{member}-binary"))]
     });
-    let declaration = "#[linkme::distributed_slice] pub static NAMES: [&str];";
+    let declaration = &format!("#[linkme::distributed_slice] pub static NAMES: [{entry_type}];");
     project.append_to_file("routes/src/lib.rs", &(format_entry("routes").replace("routes::", "") + declaration));
     for member in ["relay", "control", "routes"] {
         project.append_to_file(&format!("{member}/Cargo.toml"), "\n[dependencies.linkme]\nversion = '0.3'");
     }
     let statements = "sim.add_program(\"relay\", relaysim::Program::new(\"relay\")); sim.add_client";
     project.write_file("tests/sim.rs", project.read_file("tests/sim.rs").replace("sim.add_client", statements));
-    project.run_campaign(&["--seeds=0..2", "--verify=all"]).assert_passed(2);
+    project
+}
+
+fn check_linkme_slice(name: &str, check: &str) {
+    create_linkme_project(name, ["&str", ""], check).run_campaign(&["--seeds=0..2", "--verify=all"]).assert_passed(2);
+}
+
+const ENTRY_COUNT_CHECK: &str = r#"assert!(routes::NAMES.len() == 3, "foreign entries")"#;
+
+fn check_entry_count(output: CommandOutput) {
+    let verdict = output.parse_verdicts().remove(0);
+    assert!(verdict["message"] != "foreign entries", "KNOWN BUG sections-of-other-programs: {verdict}");
+    output.assert_passed(1);
+}
+
+/// Runs one seed with fat LTO, in a target directory that is then removed.
+fn run_with_lto(mut project: Project) -> CommandOutput {
+    project
+        .target_directory
+        .set_file_name(format!("fixture target lto {}", project.root.file_name().unwrap().display()));
+    let mut command = project.create_relaysim_command(&["run", "--seeds=0", "--message-format=json"]);
+    let output = run_command(command.env("CARGO_PROFILE_RELAYSIM_LTO", "fat").env("CARGO_PROFILE_RELAYSIM_DEBUG", "0"));
+    fs::remove_dir_all(&project.target_directory).unwrap();
+    output
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG sections-of-other-programs:")]
+fn program_lacks_foreign_linkme_entries_that_are_mutable() {
+    let entry = ["std::sync::Mutex<&str>", "std::sync::Mutex::new"];
+    check_entry_count(create_linkme_project("mutable-entries", entry, ENTRY_COUNT_CHECK).run_campaign(&["--seeds=0"]));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG sections-of-other-programs:")]
+fn program_that_names_a_linkme_entry_lacks_foreign_ones() {
+    let check = format!("std::hint::black_box(&%::NAME); {ENTRY_COUNT_CHECK}");
+    check_entry_count(create_linkme_project("named-entries", ["&str", ""], &check).run_campaign(&["--seeds=0"]));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG sections-of-other-programs:")]
+fn program_lacks_foreign_linkme_entries_with_lto() {
+    check_entry_count(run_with_lto(create_linkme_project("lto-entries", ["&str", ""], ENTRY_COUNT_CHECK)));
 }
 
 #[test]
@@ -254,15 +309,9 @@ fn function_that_two_binaries_define_equally_can_be_called() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG duplicate-symbols-with-lto:")]
 fn function_that_two_binaries_define_equally_can_be_called_with_lto() {
-    let mut project = create_two_programs("lto-binary-symbols", |_| [String::new(), PROGRAM_WITH_SYMBOL.into()]);
-    project.target_directory.set_file_name("fixture target lto symbols");
-    let mut command = project.create_relaysim_command(&["run", "--seeds=0"]);
-    let output = run_command(command.env("CARGO_PROFILE_RELAYSIM_LTO", "fat").env("CARGO_PROFILE_RELAYSIM_DEBUG", "0"));
-    std::fs::remove_dir_all(&project.target_directory).unwrap();
-    assert!(!output.stderr.contains("multiply defined"), "KNOWN BUG duplicate-symbols-with-lto: the build failed");
-    output.assert_exit_code(0);
+    let project = create_two_programs("lto-binary-symbols", |_| [String::new(), PROGRAM_WITH_SYMBOL.into()]);
+    run_with_lto(project).assert_contains("building without LTO").assert_passed(1);
 }
 
 #[test]
