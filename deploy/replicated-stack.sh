@@ -7,6 +7,7 @@
 #   be missing if all others have run since they last caught up.
 # - Each log comparison starts a term with a unique ID, which supersedes the logs up to its winner's and those of the members
 #   that it excluded. Other logs have diverged from it, and only the operator can choose between them.
+# - No database is rewound or deleted in place. One that cannot follow the primary is kept until its replacement has caught up.
 # - Patroni and etcd are killed after PROBE_TIMEOUT_SECONDS without a quorum, and an etcd that has lost its state waits
 #   longer than that before it starts a new cluster. No process carries the state of one cluster into the next.
 set -euo pipefail
@@ -69,7 +70,6 @@ readonly PATRONI_SETTINGS='{
     "synchronous_mode": true, "synchronous_node_count": 2,
     "maximum_lag_on_failover": 1000000000000000,
     "postgresql": {
-        "use_pg_rewind": true,
         "parameters": {
             "max_connections": 300, "max_slot_wal_keep_size": "2GB", "wal_keep_size": "2GB", "wal_sender_timeout": "10s"
         }
@@ -79,7 +79,7 @@ readonly PATRONI_SETTINGS='{
 # Outside that mode it removes the setting, so commits wait for this name.
 readonly POSTGRESQL_DEFAULTS="synchronous_standby_names = 'no_synchronous_standby'"
 # A member that has caught up writes a random ID to both files, and extends them once a second. The second is only in memory,
-# so a restored marker has another ID or is shorter. pg_basebackup and pg_rewind copy no file with the prefix pgsql_tmp.
+# so a restored marker has another ID or is shorter. pg_basebackup copies no file with the prefix pgsql_tmp.
 readonly MARKER_PATH=pg_wal/pgsql_tmp.caught-up EXPECTED_MARKER_PATH=/dev/fd/8
 
 # Prints HOST:PORT for member index $1 and port offset $2.
@@ -452,13 +452,25 @@ is_log_covered() {
     fi
 }
 
+# Succeeds if the history on the standard input ends the timeline of position $1, TIMELINE:LSN, before that record.
+is_after_timeline_switch() {
+    local timeline lsn
+    while read -r timeline lsn _; do
+        [[ $timeline =~ ^[0-9]+$ ]] && ((timeline >= 0x${1%:*} && $(parse_lsn "$lsn") <= 0x${1#*:})) && return
+    done
+    return 1
+}
+
 # Appends a term to the history file, as a comment. The promotion copies it to the new timeline's file, which a standby
 # receives before any record of that timeline. A term is TIMELINE.LSN.DATE.RANDOM[.EXCLUDED_INDEX]..., with the position of
 # the last record. A crash recovery can move the fork far beyond that. The date is only for the operator.
 start_term() {
     local path position term
     position=$(find_log_end)
-    path=$(find_latest_history)
+    # A standby also receives the history of a timeline that it cannot follow. Recovery would stop at that switch, or fail.
+    while path=$(find_latest_history) && [[ -e $path ]] && is_after_timeline_switch "$position" <"$path"; do
+        rm "$path"
+    done
     [[ -e $path ]] || touch "$path"
     term=${position/:/.}.$(date --utc +%Y%m%dT%H%M%SZ).$(openssl rand -hex 8)$excluded_indexes
     { cat "$path" && echo "# term-$term"; } >"$path.new"
@@ -468,28 +480,36 @@ start_term() {
     sync "${path%/*}"
 }
 
-# Requests a copy unless the primary's history continues this disk's. Two promotions can choose the same timeline, which
-# neither replication nor pg_rewind detects.
-# A primary's database is always replaced. Patroni would first append a checkpoint to its old timeline, and the new end of the
-# log could then hide that an old disk lacks commits.
-compare_history_with_primary() {
-    local history position system_id primary_state
-    ! is_database_missing || return 0
-    primary_state=$(run_query "$(format_address "${leader#member-}" $POSTGRESQL_OFFSET)" "
+# Prints SYSTEM_ID|HISTORY of the primary.
+read_primary_state() {
+    run_query "$(format_address "${leader#member-}" $POSTGRESQL_OFFSET)" "
         SELECT system_identifier, pg_read_file('pg_wal/' || left(pg_walfile_name(pg_current_wal_lsn()), 8) || '.history', 0, 1 << 24, true)
-        FROM pg_control_system()") || return
-    if system_id=$(read_control_field 'Database system identifier'); then
-        if [[ $primary_state != "$system_id|"* ]]; then
-            log_message "$leader has an unrelated database; this one stays in $database_directory.$system_id until you delete it"
-            mv --backup=numbered --no-target-directory "$database_directory" "$database_directory.$system_id"
-            return
-        fi
-        [[ $(read_control_field 'Database cluster state') =~ ^(in archive|shut down in)\ recovery$ ]] &&
-            history=$(read_history "$(find_latest_history)") && [[ $primary_state == "$system_id|$history"* ]] &&
-            position=$(read_log_position) &&
-            is_log_covered "$system_id$(format_terms <<<"${primary_state#*|}"):$MAX_POSITION" "$position" $NO_MEMBER && return
+        FROM pg_control_system()"
+}
+
+# Succeeds if this disk has a standby's database, whose log the primary with state $1 continues. Two promotions can choose
+# the same timeline, which replication does not detect.
+# A primary's database never counts. Patroni can append a checkpoint to its old timeline, and the new end of the log could
+# then hide that an old disk lacks commits.
+can_follow_history() {
+    local history position
+    [[ $(read_control_field 'Database cluster state') =~ ^(in archive|shut down in)\ recovery$ ]] &&
+        history=$(read_history "$(find_latest_history)") && [[ ${1#*|} == "$history"* ]] && position=$(read_log_position) &&
+        is_log_covered "${1%%|*}$(format_terms <<<"${1#*|}"):$MAX_POSITION" "$position" $NO_MEMBER &&
+        ! is_after_timeline_switch "${position#*:}" <<<"${1#*|}"
+}
+
+# Requests a copy unless the primary's history continues this disk's.
+compare_history_with_primary() {
+    local system_id primary_state
+    ! is_database_missing || return 0
+    primary_state=$(read_primary_state) || return
+    if system_id=$(read_control_field 'Database system identifier') && [[ $primary_state != "$system_id|"* ]]; then
+        log_message "$leader has an unrelated database; this one stays in $database_directory.$system_id until you delete it"
+        mv --backup=numbered --no-target-directory "$database_directory" "$database_directory.$system_id"
+    elif ! can_follow_history "$primary_state"; then
+        touch "$directory/needs-copy"
     fi
-    touch "$directory/needs-copy"
 }
 
 # Succeeds if the member has caught up with a primary since its start, and its database was not restored since.
@@ -513,7 +533,7 @@ extend_marker() {
     fi
 }
 
-# Kills Patroni, with process ID $1, if it could promote a restored database. pg_rewind removes the marker too.
+# Kills Patroni, with process ID $1, if it could promote a restored database.
 watch_marker() {
     while extend_marker && sleep 1; do
         if [[ ! -s $EXPECTED_MARKER_PATH ]] || is_disk_current; then
@@ -631,14 +651,21 @@ has_stale_standby_names() {
         FROM pg_stat_replication WHERE state = 'streaming' AND application_name LIKE 'member-%'") == t ]]
 }
 
-# Prints the replay position of a standby that runs and reaches the primary, but receives nothing from it.
-get_stalled_position() {
+# Succeeds if this member reaches the primary, but receives nothing from it. A standby that is past the end of its timeline
+# can stay connected, in the state `startup`.
+is_replication_stalled() {
     local leader_index=${leader#member-}
     can_follow_primary &&
         pg_isready --quiet --host "${hosts[leader_index]}" --port $((ports[leader_index] + POSTGRESQL_OFFSET)) &&
-        call_patroni "$leader_index" patroni |
-        jq --exit-status --arg name "$name" 'all(.replication[]?; .application_name != $name)' >/dev/null &&
-        call_local_patroni patroni | jq --exit-status .xlog.replayed_location
+        call_patroni "$leader_index" patroni | jq --exit-status --arg name "$name" \
+            'all(.replication[]?; .application_name != $name or .state == "startup")' >/dev/null
+}
+
+# A copy has a primary's pg_control until its first start.
+has_diverged_from_primary() {
+    local primary_state
+    ! is_database_missing && [[ ! -e $database_directory/backup_label ]] && primary_state=$(read_primary_state) &&
+        ! can_follow_history "$primary_state"
 }
 
 # Succeeds if this standby has the log up to target_lsn, and advances that to the primary's position. With more than three
@@ -680,8 +707,14 @@ monitor_patroni() {
         else
             stale_names_count=0
         fi
-        # The primary has removed the log that this standby needs, or has another history.
-        if position=$(get_stalled_position) && [[ $position == "$last_position" ]]; then
+        if ! is_replication_stalled; then
+            stall_count=0
+        elif has_diverged_from_primary; then
+            # wait_for_role repeats the comparison while PostgreSQL is stopped.
+            break
+        elif position=$(call_local_patroni patroni | jq --exit-status .xlog.replayed_location) &&
+            [[ $position == "$last_position" ]]; then
+            # The primary has removed the log that this standby needs.
             ((++stall_count < 15)) || { touch "$directory/needs-copy" && break; }
         else
             stall_count=0 last_position=$position
@@ -750,7 +783,7 @@ kill_postgresql() {
         if [[ $path/cwd -ef $database_directory || $path/cwd -ef $directory/postgresql ]]; then
             kill -KILL "${path#/proc/}" || ! is_process_running "${path#/proc/}"
         fi
-    done < <(grep --no-messages --files-with-matches --line-regexp 'postgres\|pg_basebackup\|pg_rewind' /proc/[0-9]*/comm)
+    done < <(grep --no-messages --files-with-matches --line-regexp 'postgres\|pg_basebackup' /proc/[0-9]*/comm)
 }
 
 run_patroni() {
@@ -798,7 +831,8 @@ postgresql:
   connect_address: $(format_address "$index" $POSTGRESQL_OFFSET)
   data_dir: '$database_directory'
   pgpass: '$directory/postgresql/pgpass'
-  remove_data_directory_on_rewind_failure: true
+  # pg_rewind truncates the log before it fetches the primary's. This overrides the setting of an earlier release in etcd.
+  use_pg_rewind: false
   basebackup: {checkpoint: fast}
   custom_conf: '$directory/defaults.conf'
   parameters:

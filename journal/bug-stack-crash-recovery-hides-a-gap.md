@@ -1,4 +1,4 @@
-# An old disk rejoined without the log that it had missed (fixed; rewinds are open in part)
+# An old disk rejoined without the log that it had missed (fixed)
 
 **Found by** an independent test of the stack's fixes: 86 to 94 printed verdicts were gone, although two disks were always intact.
 
@@ -27,10 +27,7 @@ last record. A standby beyond that has diverged, and is copied if a primary runs
 
 Both were shown with links that are throttled or cut between network namespaces, and have no test in the suite.
 
-**Open.** `pg_rewind` still runs for a primary that is demoted without a restart, and for a standby that is ahead of the new primary. It truncates
-the log in place, so until it ends that member has no readable copy. The test lost 56 and 67 verdicts when the only other disk with them died during
-a rewind, and a restart of all members during one needed `declare-lost`. Both cases used a restarted primary, which no longer rewinds. Replacing the
-remaining rewinds by copies was not tried: Patroni detects a divergence only if it may rewind or delete, and both destroy the database.
+The rewinds that remained after this fix are [another bug](bug-stack-rewinds-in-place.md).
 
 **Cost.** After a failover or restart, the former primary transfers the whole database instead of its changes, and needs space for two copies.
 

@@ -22,7 +22,7 @@ rejected: the script would know only a sampled position too, and that can lie in
 A copy that PostgreSQL has never started is reverted to `data.old`. The winner of a comparison writes its system identifier to etcd.
 A standby now asks its own PostgreSQL whether it has caught up, because the primary lists a dead connection for up to 10 s.
 
-**Cost.** Each member starts five more short processes per second. After `pg_rewind`, a member counts as current only once it has
+**Cost.** Each member starts five more short processes per second. After a copy, a member counts as current only once it has
 caught up again. A waiting member reads its log since the last checkpoint every 2 s.
 
 **Tests.** `farm/stack/replaced_databases.rs`.

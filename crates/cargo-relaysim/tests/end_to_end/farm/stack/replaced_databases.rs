@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use std::fs;
 
 /// Kills the Patroni and PostgreSQL of each member, and calls `change_databases` before their scripts notice that.
-fn restart_databases(stack: &Stack, indexes: &[u16], change_databases: impl FnOnce()) {
+pub(super) fn restart_databases(stack: &Stack, indexes: &[u16], change_databases: impl FnOnce()) {
     indexes.iter().for_each(|&index| _ = stack.signal_member(index, Signal::STOP));
     for &index in indexes {
         wait_until(|| signal_processes(&stack.get_member_directory(index).join("postgresql"), Signal::KILL) == 0);
@@ -18,7 +18,7 @@ fn restart_databases(stack: &Stack, indexes: &[u16], change_databases: impl FnOn
     indexes.iter().for_each(|&index| _ = stack.signal_member(index, Signal::CONT));
 }
 
-fn delete_database(stack: &Stack, index: u16) {
+pub(super) fn delete_database(stack: &Stack, index: u16) {
     // The member's script must not see a partly deleted database.
     let path = stack.directory.join("deleted-database");
     fs::rename(stack.get_database_directory(index), &path).unwrap();

@@ -1,0 +1,27 @@
+# A rewind destroyed one of the two copies of a confirmed verdict (fixed)
+
+**Found by** an independent test of the stack's disks.
+
+**How it showed.** One standby's disk is full, so the primary and the other standby confirm verdicts. The primary is cut off, is demoted, and
+rejoins. Its successor's disk dies meanwhile. Only one disk was lost, but no primary was elected, and after `declare-lost` 71 printed verdicts
+were gone. If all members lost power at that moment instead, the stack did not recover although every disk was intact.
+
+**Cause.** Patroni ran `pg_rewind` on a member with records that the new primary lacked. That truncates the log before it fetches the primary's, so
+the member has no readable database until it ends. After a failed rewind, Patroni deleted the database.
+
+**Fix.** Patroni's local configuration turns `pg_rewind` off, which overrides the value that an existing stack has in etcd. That value stays, because
+members that are not yet upgraded need it. Patroni then detects no divergence, so the script does: a last record at or after the end of its
+timeline in the primary's history needs a copy. The script checks that before each start, and while a member receives nothing from a running
+primary. The copy is the existing one, which keeps `data.old` until the member has caught up.
+
+A diverged standby still receives the new timeline's history file. If it later wins a log comparison, PostgreSQL would try to follow that timeline.
+The winner therefore deletes each history file that ends its timeline before its last record.
+
+A substitute for `pg_rewind` that only requests a copy was considered and not built. Patroni runs a crash recovery before a rewind, which
+[extends the old timeline](bug-stack-crash-recovery-hides-a-gap.md), and the substitute would need a directory without `noexec`.
+
+**Cost.** A demoted primary, and a standby that was ahead of the new primary, transfer the whole database instead of its changes, and need space for
+two copies. If no other standby is available, verdicts pause until the copy ends.
+
+**Tests.** `demoted_primary_keeps_its_database_until_it_has_copied_its_successors` and `members_that_are_ahead_of_the_new_primary_copy_its_database`.
+Both fail with the previous script. Both cases above, on three members in network namespaces under load, now recover with every verdict.
