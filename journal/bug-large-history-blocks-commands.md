@@ -11,3 +11,12 @@ retry continues there. Limiting the values to fewer seeds would have weakened th
 earlier ones only partly.
 
 **Test.** `retention::record_of_a_large_campaign_continues_after_an_interruption`.
+
+## The verdicts of earlier nights blocked a new range
+
+An independent test of the farm ran 5 new seeds after 5,000 with 250 MB of verdicts, with PostgreSQL behind 100 Mbit/s. The client never got them.
+One operation read every verdict of the build's earlier ranges to discard it, exceeded its 15 s, and was retried from the start.
+
+The query now selects the range. It also returns the cursor's row, which shows a rollback, and the campaign's last row, so that a client without
+a new verdict does not scan the same rows again. That costs one more lookup in the index for each page. The test is
+`verdicts_of_other_ranges_take_no_space_in_a_page`.

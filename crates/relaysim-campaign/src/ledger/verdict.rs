@@ -70,14 +70,21 @@ impl Ledger {
         let seeds = submission.seeds.first()..=submission.seeds.last();
         let mut verdicts = Vec::new();
         while verdicts.is_empty() {
-            // With the seed range in the query, a planner can choose the primary key and sort the whole campaign.
+            // Without `CASE`, a planner can choose the primary key for the seed range, and sort the whole campaign.
+            // Of other ranges, only the cursor's row and the campaign's last row are read; the cursor advances to that.
             let mut rows: Vec<VerdictRow> = sqlx::query_as(
-                "SELECT * FROM verdicts WHERE campaign_id = $1 AND (revision, seed) >= ($2, $3)
+                "SELECT * FROM verdicts WHERE campaign_id = $1 AND (revision, seed) >= ($2, $3) AND CASE
+                     WHEN seed BETWEEN $4 AND $5 OR (revision, seed) = ($2, $3) OR (revision, seed) = (
+                         SELECT revision, seed FROM verdicts WHERE campaign_id = $1
+                         ORDER BY revision DESC, seed DESC LIMIT 1
+                     ) THEN 1 ELSE 0 END <> 0
                  ORDER BY revision, seed LIMIT 1024",
             )
             .bind(submission.campaign_id.0)
             .bind(cursor.revision)
             .bind(encode_seed(cursor.seed))
+            .bind(encode_seed(*seeds.start()))
+            .bind(encode_seed(*seeds.end()))
             .fetch_all(&self.pool)
             .await?;
             match rows.first().map(VerdictRow::to_cursor).transpose()? {

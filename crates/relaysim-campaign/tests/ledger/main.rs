@@ -349,6 +349,25 @@ async fn overlapping_ranges_share_verdicts() {
     assert_eq!(fixture.read_verdicts(&narrow_submission).await, expected);
 }
 
+/// A page that held the verdicts of other ranges would have to transfer them, within the timeout of one operation.
+#[tokio::test]
+async fn verdicts_of_other_ranges_take_no_space_in_a_page() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    for seeds in ["2000..2001", "0..1200", "2001..2002", "1200..1210"] {
+        fixture.submit_seeds(seeds).await;
+        fixture.pass_available_seeds("a").await;
+    }
+    let (submission, mut cursor) = (fixture.submit_seeds("2000..2003").await, VerdictCursor::default());
+    let mut read_seeds = async || {
+        let verdicts = fixture.ledger.read_verdicts(&submission, &mut cursor).await.unwrap();
+        Vec::from_iter(verdicts.iter().map(|verdict| verdict.seed))
+    };
+    assert_eq!(read_seeds().await, [2000, 2001]);
+    assert!(read_seeds().await.is_empty());
+    fixture.pass_available_seeds("a").await;
+    assert_eq!(read_seeds().await, [2002]);
+}
+
 #[tokio::test]
 async fn different_specs_and_stricter_requests_share_no_verdicts() {
     let changes: [fn(&mut SubmissionRequest); 6] = [
