@@ -39,6 +39,12 @@ made one machine overlap with itself, and 32 wrong passes of 80 were verified. A
 
 **The second version failed** when that test's script ran again. It suspected only the workers with a recorded mismatch, which a new name need not have.
 
+**The third version had two gaps.** An independent test submitted overlapping seeds. That submission had no quarantine, so the faulty worker verified 46 to 50 seeds
+itself, and the first submission shared those verdicts. A review found the other: a seed's last attempt, and any after two failures of the other workers, still went
+to the worker of the first execution. The rule was a side effect of the choice among workers. It is now a condition of every lease, for all active submissions of the campaign
+(`worker_does_not_verify_itself_for_a_submission_that_shares_verdicts_with_a_quarantine` and
+`worker_does_not_verify_itself_after_a_quarantine_although_the_other_fails_on_the_seed`). A seed on which the other workers keep failing is then reported as not run.
+
 **Cost.** A campaign that has only one healthy worker left after a quarantine ends with exit code 4 instead of 3. The two names of a faulty machine can still confirm each other,
 like any two workers with one fault.
 

@@ -54,13 +54,15 @@ impl Demand<'_> {
     pub fn assign_job(&mut self, job: &mut Job, submission: &ActiveSubmission, live_workers: &[String]) -> bool {
         // Only the worker of the first execution is known to complete the seed, so the last attempt waits for it.
         if job.count_remaining_attempts(&self.policy) == 1
+            && !submission.forbids_self_verification
             && job.get_verified_worker().is_some_and(|worker| job.count_failed_attempts(worker) == 0)
         {
             let is_overdue = self.is_rerun_overdue(job);
             return self
                 .assign_job_if(job, submission, |job, worker| is_overdue || job.get_verified_worker() == Some(worker));
         }
-        let min_penalty = live_workers.iter().map(|worker| job.compute_penalty(worker)).min();
+        let permitted_workers = live_workers.iter().filter(|worker| !submission.forbids_lease(job, worker));
+        let min_penalty = permitted_workers.map(|worker| job.compute_penalty(worker)).min();
         let needs_second_execution = job.is_sampled && job.leases.len() == 1 && job.provisional_outcome.is_none();
         self.assign_job_if(job, submission, |job, worker| {
             let is_holder = job.leases.iter().any(|lease| lease.worker == worker);
@@ -80,6 +82,7 @@ impl Demand<'_> {
         let Some(index) = self.candidates.iter().position(|candidate| {
             candidate.accepts_submission(submission)
                 && !(is_isolated && candidate.holds_failing_job)
+                && !submission.forbids_lease(job, &candidate.request.worker)
                 && is_eligible(job, &candidate.request.worker)
         }) else {
             return false;

@@ -194,7 +194,7 @@ impl WriteTransaction {
                 && job.count_failed_attempts(worker) == 0
                 && demand.is_rerun_overdue(&job)
                 && demand.candidates.iter().any(|candidate| candidate.request.worker == worker)
-                && !self.is_suspect(submission.id, worker).await?
+                && !self.is_suspect(worker).await?
                 && demand.assign_job_if(&mut job, submission, |job, worker| job.get_verified_worker() == Some(worker))
             {
                 assigned_jobs.push(job);

@@ -4,7 +4,7 @@
 //! contradict is quarantined. A worker and its restart count as one.
 //!
 //! Under another name, a restart cannot be recognized, so the quarantined worker can be the healthy one. No worker
-//! therefore verifies itself in a submission with such a quarantine.
+//! therefore verifies itself in a campaign while one of its active submissions has such a quarantine.
 
 use super::WriteTransaction;
 use super::heartbeat::WorkerRecords;
@@ -22,13 +22,13 @@ impl WriteTransaction {
         Ok(query.fetch_all(&mut *self.connection).await?.into_iter().collect())
     }
 
-    /// Returns whether a mismatch counts against `worker` in any submission, or submission `id` has a quarantine for them.
-    pub(super) async fn is_suspect(&mut self, id: SubmissionId, worker: &str) -> Result<bool, CampaignError> {
+    /// Returns whether a mismatch counts against `worker` in any submission.
+    pub(super) async fn is_suspect(&mut self, worker: &str) -> Result<bool, CampaignError> {
         let query = sqlx::query(
             "SELECT 1 WHERE EXISTS (SELECT 1 FROM mismatches WHERE worker = $1)
-             OR EXISTS (SELECT 1 FROM worker_failures WHERE (worker = $1 OR submission_id = $2) AND is_mismatch = 1)",
+             OR EXISTS (SELECT 1 FROM worker_failures WHERE worker = $1 AND is_mismatch = 1)",
         );
-        Ok(query.bind(worker).bind(id.0).fetch_optional(&mut *self.connection).await?.is_some())
+        Ok(query.bind(worker).fetch_optional(&mut *self.connection).await?.is_some())
     }
 
     /// Returns the number of workers that submission `id` has quarantined for mismatches.

@@ -1,6 +1,7 @@
 //! The active submissions, in the order in which they get workers.
 
 use super::WriteTransaction;
+use super::job::Job;
 use super::quarantine::QUARANTINE_SEED_COUNT;
 use super::sql::implement_from_row;
 use crate::{CampaignError, SubmissionId};
@@ -36,6 +37,8 @@ pub(super) struct ActiveSubmission {
     pub sibling_count: usize,
     pub allows_prefetch: bool,
     pub quarantined_workers: HashSet<String>,
+    /// Whether an active submission of its campaign, with which it shares verdicts, has a quarantine for mismatches.
+    pub forbids_self_verification: bool,
 }
 
 implement_from_row!(ActiveSubmission {
@@ -54,10 +57,16 @@ implement_from_row!(ActiveSubmission {
         available_at_ms,
         duplicated_job_count
     ],
-    defaults: [sibling_count, allows_prefetch, quarantined_workers],
+    defaults: [sibling_count, allows_prefetch, quarantined_workers, forbids_self_verification],
 });
 
 impl ActiveSubmission {
+    /// Returns whether `worker` must not get `job`, because it would then have both executions of the seed.
+    pub fn forbids_lease(&self, job: &Job, worker: &str) -> bool {
+        self.forbids_self_verification
+            && (job.get_verified_worker() == Some(worker) || job.leases.iter().any(|lease| lease.worker == worker))
+    }
+
     pub fn compute_default_run_timeout(&self) -> Duration {
         compute_default_run_timeout(self.median_pass_ms.map(|median_ms| Duration::from_millis(median_ms as u64)))
     }
@@ -101,15 +110,20 @@ impl WriteTransaction {
     }
 
     async fn load_quarantines(&mut self, submissions: &mut [ActiveSubmission]) -> Result<(), CampaignError> {
-        let query = sqlx::query_as::<_, (i64, String)>(
-            "SELECT id, worker FROM submissions JOIN worker_failures ON submission_id = id
+        let query = sqlx::query_as::<_, (i64, String, i64, i64)>(
+            "SELECT id, worker, campaign_id, is_mismatch FROM submissions JOIN worker_failures ON submission_id = id
              WHERE state = 'active' AND seed_count >= $1",
         );
-        let workers = query.bind(QUARANTINE_SEED_COUNT).fetch_all(&mut *self.connection).await?;
-        let workers = workers.into_iter().into_group_map();
+        let rows = query.bind(QUARANTINE_SEED_COUNT).fetch_all(&mut *self.connection).await?;
+        let contradicted_campaign_ids: HashSet<i64> = rows
+            .iter()
+            .filter_map(|&(.., campaign_id, is_mismatch)| (is_mismatch == 1).then_some(campaign_id))
+            .collect();
+        let workers = rows.into_iter().map(|(id, worker, ..)| (id, worker)).into_group_map();
         for submission in submissions {
             let names = workers.get(&submission.id.get_parent_id().0).into_iter().flatten();
             submission.quarantined_workers = names.cloned().collect();
+            submission.forbids_self_verification = contradicted_campaign_ids.contains(&submission.campaign_id);
         }
         Ok(())
     }

@@ -110,7 +110,10 @@ impl WriteTransaction {
         let requesters = requests.iter().map(|request| &request.worker);
         let requesters = requesters.filter(|name| !submission.quarantined_workers.contains(*name));
         names.extend(requesters.unique().take(min_count).cloned());
-        if names.is_empty() || (names.iter().all_equal() && self.is_suspect(submission.id, &names[0]).await?) {
+        if names.is_empty()
+            || (names.iter().all_equal()
+                && (submission.forbids_self_verification || self.is_suspect(&names[0]).await?))
+        {
             names.extend(self.find_workers(submission.id, "TRUE", LOST_WORKER_TIMEOUT_FACTOR, min_count).await?);
         }
         Ok(names)

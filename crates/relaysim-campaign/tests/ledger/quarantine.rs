@@ -9,6 +9,7 @@ use relaysim_format::FailureKind;
 type Worker = (&'static str, u128);
 
 const FAULTY: Worker = ("faulty", 9);
+const RESTARTED: Worker = ("restarted", FAULTY.1);
 const HEALTHY: [Worker; 2] = [("a", 1), ("b", 1)];
 
 impl Fixture {
@@ -64,6 +65,14 @@ impl Fixture {
             self.step_clock(LONG_LEASES.lease_duration.as_millis() as i64 / 3).await;
             self.acquire_leases(live_worker, 0).await;
         }
+    }
+
+    /// Uses 10 seeds. The faulty machine contradicts the healthy one under two names, and continues as `RESTARTED`.
+    async fn quarantine_healthy_worker(&self, submission: &Submission) {
+        self.execute_seeds(HEALTHY[0], 10).await;
+        self.execute_seeds(FAULTY, 5).await;
+        self.execute_seeds(RESTARTED, 5).await;
+        assert_eq!(self.list_quarantined_workers(submission).await, [HEALTHY[0].0]);
     }
 
     async fn list_quarantined_workers(&self, submission: &Submission) -> Vec<String> {
@@ -241,4 +250,54 @@ async fn worker_that_is_alone_after_a_quarantine_does_not_verify_itself() {
             assert_eq!(fixture.read_state(&submission).await, expected);
         }
     }
+}
+
+#[tokio::test]
+async fn worker_does_not_verify_itself_after_a_quarantine_although_the_other_fails_on_the_seed() {
+    let fixture = Fixture::new(LeasePolicy { max_attempt_count: 5, ..LONG_LEASES }).await;
+    let submission = fixture.submit_seeds("0..11").await;
+    fixture.quarantine_healthy_worker(&submission).await;
+    assert_eq!(fixture.execute_seeds(RESTARTED, 1).await, 1);
+    for attempt_index in 0..5 {
+        assert_eq!(fixture.execute_seeds(RESTARTED, 1).await, 0, "attempt {attempt_index}");
+        let id = fixture.acquire_leases(FAULTY.0, 1).await[0].id;
+        fixture.send_result(FAULTY.0, id, AttemptResult::Failed("no space".into())).await;
+    }
+    let status = fixture.read_status(&submission).await;
+    assert_eq!((status.progress.passed_count, status.abandoned_seeds[0].seed), (0, 10));
+}
+
+#[tokio::test]
+async fn worker_does_not_verify_itself_for_a_submission_that_shares_verdicts_with_a_quarantine() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let first = fixture.submit_seeds("0..12").await;
+    fixture.quarantine_healthy_worker(&first).await;
+    fixture.advance_time(2, RESTARTED.0).await;
+    let second = fixture.submit_seeds("11..13").await;
+    assert_eq!(first.campaign_id, second.campaign_id);
+    for _ in 0..10 {
+        fixture.execute_seeds(RESTARTED, 5).await;
+        fixture.advance_time(1, RESTARTED.0).await;
+    }
+    for submission in [&first, &second] {
+        assert_eq!(fixture.read_status(submission).await.progress.passed_count, 0);
+    }
+    // The quarantine ends with its submission, after which the only worker verifies itself as on any farm.
+    fixture.advance_time(11, RESTARTED.0).await;
+    assert_eq!(fixture.finish_submission(&second, &[RESTARTED]).await, (2, 0));
+    assert_eq!(fixture.read_state(&first).await, "aborted");
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG renamed-faulty-worker:")]
+async fn unsampled_pass_of_a_renamed_faulty_worker_is_contradicted() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let submission = fixture.submit_seeds("0..11").await;
+    let id = fixture.acquire_leases(FAULTY.0, 1).await[0].id;
+    let outcome = Outcome { trace_hash: TraceHash(FAULTY.1), ..create_outcome(FAULTY.0) };
+    assert!(fixture.send_result(FAULTY.0, id, create_verdict(id.seed, outcome)).await);
+    fixture.quarantine_healthy_worker(&submission).await;
+    assert_eq!(fixture.finish_submission(&submission, &[HEALTHY[0], RESTARTED]).await, (1, 10));
+    let conflicts = fixture.read_status(&submission).await.verdict_conflicts;
+    assert!(!conflicts.is_empty(), "KNOWN BUG renamed-faulty-worker: the wrong pass of seed 0 stands");
 }
