@@ -25,9 +25,14 @@ At first only `replay` did, after it had printed the output of the wrong run. An
 selected before the command starts. That costs one more execution, and only for older builds, whose summary lacks `harness_version`. A bundle of
 a current build has no fallback, which could hide a fault of the simulator.
 
+That test also ran the older build in a new campaign, as a worker does during an upgrade. Those failures then became `nondeterminism`,
+although the test is deterministic and each of them replays through the fallback. That changed the exit code from 1 to 3, and `--known-failures` could not
+list them. An older build's failure is now confirmed with its original input, which is the one that its replay can always use
+(`failure_of_an_older_build_is_confirmed_by_its_original_input`). Such a build keeps its faults, and gets the verdicts of its own release.
+
 ## Check against builds that still have the faults
 
-The previous release's library and the same build, with either CLI:
+The previous release's library and the same build, with either CLI, before older builds were exempted:
 
 | Fault | Before | After |
 | --- | --- | --- |

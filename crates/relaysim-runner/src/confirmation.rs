@@ -1,6 +1,7 @@
 //! A failure is confirmed only by an execution with the input that its replay will have.
 //!
-//! With automatic triggers, that input has the recorded schedule instead of the fault generator.
+//! With automatic triggers, that input has the recorded schedule instead of the fault generator. The replay of an older
+//! build falls back to the original input, so that input confirms its failures.
 
 use crate::divergence::is_truncation;
 use crate::verdict_policy::{compute_hang_timeout, is_hang};
@@ -22,6 +23,11 @@ pub enum ReplayError {
     Incomplete,
 }
 
+/// Returns the input with which the failure in `bundle` must recur.
+pub(crate) fn create_confirmation_spec(bundle: &Bundle) -> RunSpec {
+    if bundle.summary.is_from_older_build() { bundle.spec.clone() } else { bundle.create_replay_spec() }
+}
+
 /// Returns the request for the execution of `spec` that follows `earlier`. After a completed failure it is the replay.
 pub fn create_seed_request(
     spec: RunSpec,
@@ -36,7 +42,7 @@ pub fn create_seed_request(
             request.capture.checkpoint_event_count = Some(outcome.counters.event_count);
         }
         Some(EarlierExecution { outcome, bundle: Some(bundle) }) if outcome.failure.is_some() => {
-            request.spec = bundle.create_replay_spec();
+            request.spec = create_confirmation_spec(bundle);
         }
         _ => {}
     }

@@ -1,6 +1,7 @@
 //! Takes a seed from its executions to the outcome and bundle of its verdict, for campaigns and plain `cargo test` alike.
 
 use crate::Execution;
+use crate::confirmation::create_confirmation_spec;
 use crate::divergence::is_proven_truncation;
 use crate::verdict_policy::{Decision, decide_seed, describe_nondeterminism, is_hang};
 use relaysim_format::{
@@ -127,7 +128,8 @@ pub fn resolve_seed(
             (Decision::Rerun, _) | (_, None) => return Ok(Resolution::Rerun(current)),
         };
     execution.bundle.summary.trace.requested_checkpoint = None;
-    let needs_replay = execution.outcome.failure.is_some() && execution.bundle.create_replay_spec() != current_spec;
+    let needs_replay =
+        execution.outcome.failure.is_some() && create_confirmation_spec(&execution.bundle) != current_spec;
     Ok(Resolution::Verdict { execution, compared_worker, needs_replay })
 }
 

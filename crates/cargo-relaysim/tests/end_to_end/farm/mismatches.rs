@@ -229,6 +229,25 @@ fn commands_use_the_original_input_if_the_schedule_of_an_older_build_gives_anoth
     }
 }
 
+#[test]
+fn failure_of_an_older_build_is_confirmed_by_its_original_input() {
+    for (harness_version, expected_code) in [(1, 3), (0, 1)] {
+        let farm = Farm::new(0);
+        let statement = format!(
+            r#"grep -q '"schedule":null' request-$$ || sed -i 's/"mode":"pass"/"mode":"leak"/' request-$$
+            "$@" < request-$$ | sed 's/"harness_version":1/"harness_version":{harness_version}/'; exit"#
+        );
+        let runner_option = farm.create_runner("local", &statement);
+        let mut command = farm.create_command(&["run", "--message-format=json", "--seeds=0..20", &runner_option]);
+        command.args(OPTIONS).args(["--parameter=has_faults=true", "--parameter=failure_period=1", "--executable"]);
+        let output = Process::spawn(command.arg(&farm.executable_path)).wait_for_exit().assert_exit_code(expected_code);
+        for verdict in output.parse_verdicts().iter().filter(|_| harness_version == 0) {
+            assert!(verdict["kind"] == "panic" && verdict["verified"] == true, "{verdict}");
+            farm.run_relaysim(&["replay", verdict["bundle"].as_str().unwrap(), &runner_option]).assert_exit_code(0);
+        }
+    }
+}
+
 /// A campaign that spans an upgrade has verdicts of both releases, and the earlier one stored no digest.
 #[test]
 fn hang_of_an_older_build_has_no_task_digest() {
