@@ -38,3 +38,6 @@ thread's arena. Reading the whole build into one block that glibc unmaps failed 
 | One stalled response delayed a campaign by 6 minutes instead of 30 s | The first fix gave a download one deadline for its whole size | Each part of it has 30 s | `stalled_download_fails_whatever_its_size` |
 | With a slow store, a repeated `run` retried without end | The client's timeout cancelled the check of the stored build | The check continues, and a retry takes its result | `build_that_takes_longer_to_read_than_a_request_waits_reaches_the_worker` |
 | The file shrank only when the coordinator stopped | SQLite truncates in a checkpoint | A prune ends with one | `prune_shrinks_a_sqlite_ledger` |
+
+After `recheck`, that command still had the placeholder, because the schedule is only in the bundle. It now names the bundle, which `--schedule` accepts.
+`recheck_runs_the_recorded_schedule_against_the_working_tree` runs it.

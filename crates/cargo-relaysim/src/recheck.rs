@@ -2,7 +2,7 @@
 
 use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandResult, ExitStatus};
-use crate::recorded_run::BundleArguments;
+use crate::recorded_run::{BundleArguments, RecordedRun};
 use clap::Parser;
 use relaysim_build::{BuildError, BuildOptions};
 use relaysim_format::{Failure, FailureKind};
@@ -50,7 +50,7 @@ impl CauseCheck {
 }
 
 pub fn execute_command(arguments: Arguments) -> CommandResult {
-    let bundle = arguments.bundle.load_run()?.bundle;
+    let RecordedRun { bundle, path, .. } = arguments.bundle.load_run()?;
     let (seed, distance) = (bundle.spec.seed, u64::from(arguments.neighbour_count));
     let seeds = format!("{}..={}", seed.saturating_sub(distance), seed.saturating_add(distance));
     let parameters = bundle.spec.parameters.iter().map(|(name, value)| format!("--parameter={name}={value}"));
@@ -67,6 +67,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
         cause.map(|cause| CauseCheck { cause, skips_other_causes: arguments.skips_other_causes });
     run_arguments.recorded_description = bundle.description;
     run_arguments.recorded_schedule = Some(bundle.summary.schedule);
+    run_arguments.recorded_bundle_path = Some(path);
     run_arguments.runner = run_arguments.runner.or(arguments.bundle.runner);
 
     print_diagnostic!(

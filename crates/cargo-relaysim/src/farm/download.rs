@@ -105,10 +105,16 @@ pub fn resolve_build_path(location: &Path) -> CommandResult<PathBuf> {
     remote.run_request(async |client| client.download_build(id, &directory).await)
 }
 
-/// Reads the schedule at a path, or that of the spec at a URL. Also returns the `path:line` of each fault of a file.
+/// Reads the schedule of a TOML file, of a bundle or of the spec at a URL. Also returns the `path:line` of each fault
+/// of a TOML file.
 pub fn load_schedule(location: &Path) -> CommandResult<(FaultSchedule, Vec<String>)> {
     let Some(url) = parse_http_url(location) else {
-        return relaysim_runner::read_schedule(location).map_err(CommandError::from_usage);
+        let result = relaysim_runner::read_schedule(location).or_else(|error| {
+            // A pipe cannot be read twice.
+            let bundle = location.is_file().then(|| relaysim_runner::read_bundle(location).ok()).flatten();
+            bundle.map(|bundle| (bundle.summary.schedule, Vec::new())).ok_or(error)
+        });
+        return result.map_err(CommandError::from_usage);
     };
     let (remote, id) = RemoteObject::from_api_url(&url, "spec")?;
     let spec = remote.run_request(async |client| client.read_spec(CampaignId(id)).await)?;

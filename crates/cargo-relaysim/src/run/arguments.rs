@@ -32,12 +32,15 @@ pub struct Arguments {
     /// A value for `sim.get_parameter(NAME)`; can be repeated
     #[arg(long = "parameter", value_name = "NAME=VALUE")]
     parameters: Vec<String>,
-    /// A TOML file whose faults replace those of the test
+    /// A TOML file or a bundle whose faults replace those of the test
     #[arg(long, value_name = "FILE")]
     pub schedule: Option<PathBuf>,
     /// The faults of the bundle that `recheck` runs.
     #[arg(skip)]
     pub recorded_schedule: Option<relaysim_format::FaultSchedule>,
+    /// The bundle that contains `recorded_schedule`.
+    #[arg(skip)]
+    pub recorded_bundle_path: Option<PathBuf>,
     /// The description of that bundle's build.
     #[arg(skip)]
     pub recorded_description: Option<relaysim_format::BuildDescription>,
@@ -167,7 +170,7 @@ fn read_baseline(path: &str) -> anyhow::Result<Baseline> {
 impl Arguments {
     pub fn locate_files(&self, output_directory: &Path, spec: &CampaignSpec) -> CampaignFiles {
         let executable = Some(relaysim_runner::get_build_path(output_directory, spec.build_id));
-        CampaignFiles { executable, schedule: self.schedule.clone() }
+        CampaignFiles { executable, schedule: self.schedule.clone().or(self.recorded_bundle_path.clone()) }
     }
 
     pub fn parse_parameters(&self) -> anyhow::Result<BTreeMap<String, String>> {

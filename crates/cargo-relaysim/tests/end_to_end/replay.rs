@@ -45,6 +45,16 @@ fn recheck_runs_the_recorded_schedule_against_the_working_tree() {
     // This version passes only with the bundle's fault.
     project.write_file("tests/sim.rs", format_test("", ">"));
     project.run_relaysim(&arguments).assert_passed(5).assert_contains("Seeds 5..=9").assert_contains("different build");
+
+    // The command that reproduces a seed without a verdict passes too, so it has that fault.
+    let script = r#"request=$(cat); case $request in *'"seed":8'*) exit 1 ;; esac; printf '%s\n' "$request" | "$@""#;
+    project.write_file("runner.sh", script);
+    let output =
+        project.run_relaysim(&[&arguments[..], &["--fresh", "--runner=sh runner.sh"]].concat()).assert_exit_code(4);
+    let line = output.stdout.lines().find(|line| line.contains(r#""type":"not_run""#)).unwrap();
+    let line: serde_json::Value = serde_json::from_str(line).unwrap();
+    let command: relaysim_runner::RunnerCommand = line["command"].as_str().unwrap().parse().unwrap();
+    project.run_relaysim(&Vec::from_iter(command.arguments.iter().map(String::as_str))).assert_exit_code(0);
 }
 
 #[test]
