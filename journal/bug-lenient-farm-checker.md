@@ -27,3 +27,11 @@ Each has a corruption that the previous rules accepted. No recorded history had 
 The ledger's tests serialize their migrations, so `concurrent_coordinators_migrate_one_database` and `concurrent_commands_migrate_one_output_directory` now cover concurrent ones.
 
 The history does not show which workers the ledger counts as live, so the limit of one half uses an upper bound.
+
+## Compared with 361c2d8
+
+A review found that the checker requires a quarantine in fewer cases than that release's did. Two exemptions remain, and the product needs both: seeds that
+[failed elsewhere first](bug-attempt-accounting.md), and mismatches with [restarts of one worker](bug-faulty-worker-passes.md).
+
+The second was wider than the ledger's rule. The checker ended a worker's lifetime at its last result, although the ledger records every exchange with a lease. It now does the same.
+No corruption had a quarantine for mismatches that is missing. The new one passed the previous rule.

@@ -20,3 +20,6 @@ An independent test of that found two more waits: after a line such as "queued",
 summary ends it (`runner_can_wait_after_its_run_has_ended`).
 
 **Cost.** An endless run behind a runner that holds back all output ends 10 minutes later.
+
+A review found that the restored test's runner printed a line, so no end-to-end test had a silent one. Each now has its own test. A silent runner that never ends takes
+those 10 minutes, so only `silent_runner_times_out_after_the_wrapper_timeout` covers it, with a shifted start time.

@@ -187,7 +187,7 @@ fn find_widest_lifetime(evidence: &Evidence, worker: &Value) -> Option<(usize, u
     Some((calls.first()?.request.index, calls.iter().map(get_end_index).max()?))
 }
 
-/// Returns the first response and the last request with results of the process that has the name `worker` at `end_index`.
+/// Returns the first response and the last request with a lease of the process that has the name `worker` at `end_index`.
 fn find_narrowest_lifetime(evidence: &Evidence, worker: &Value, end_index: usize) -> Option<(usize, usize)> {
     let exchanges = list_exchanges(evidence).filter_map(|call| call.match_success("POST", "/api/exchange"));
     let exchanges = Vec::from_iter(exchanges.filter(|(request, response)| {
@@ -196,7 +196,10 @@ fn find_narrowest_lifetime(evidence: &Evidence, worker: &Value, end_index: usize
     let exchanges =
         exchanges.chunk_by(|first, second| first.0.body["instance_id"] == second.0.body["instance_id"]).last()?;
     // The ledger does not write each heartbeat of an idle worker.
-    let (last_request, _) = exchanges.iter().rfind(|(request, _)| !request.body["results"][0].is_null())?;
+    let (last_request, _) = exchanges.iter().rfind(|(request, response)| {
+        let lists = [&request.body["results"], &request.body["held_leases"], &response.body["leases"]];
+        lists.iter().any(|list| !list[0].is_null())
+    })?;
     Some((exchanges[0].1.index, last_request.index))
 }
 

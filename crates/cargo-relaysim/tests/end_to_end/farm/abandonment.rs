@@ -71,11 +71,21 @@ fn command_that_reproduces_a_seed_has_the_schedule_of_its_campaign() {
 
 #[test]
 fn waiting_run_is_named_and_neither_times_out_nor_delays_prefetched_seeds() {
+    assert_wait_is_tolerated(":");
+}
+
+#[test]
+fn output_of_a_waiting_runner_does_not_start_the_run_timeout() {
+    assert_wait_is_tolerated("echo queued");
+}
+
+/// The runner of one seed executes `first_statement`, and then waits before it starts the run.
+fn assert_wait_is_tolerated(first_statement: &str) {
     let farm = Farm::new(1);
     let _coordinator = farm.start_server(0, &["coordinator"]);
     // The wait outlasts the limit for a run behind a daemon, which is 12 s.
-    let statement = "[ $seed != 20 ] || { echo queued; sleep 16; until [ -e is-released ]; do sleep 0.5; done; }";
-    let _worker = farm.start_worker("a", statement);
+    let wait_statement = "sleep 16; until [ -e is-released ]; do sleep 0.5; done";
+    let _worker = farm.start_worker("a", &format!("[ $seed != 20 ] || {{ {first_statement}; {wait_statement}; }}"));
     let client = farm.start_campaign(&["--seeds=1..40", "--run-timeout=2s"]);
     client.wait_for_text("Oldest running seeds: seed 20 on worker a for");
     let id = &farm.list_campaigns()[0]["id"];

@@ -198,6 +198,7 @@ const CORRUPTIONS: &[Corruption] = &[
             append_attempt(evidence, "appended", seed, json!({ "failed": "disk error" }));
         }
     }),
+    (Quarantine, |evidence| append_faulty_worker(evidence, true)),
     (Mismatch, append_uploaded_failure),
     (Replay, |evidence| {
         for Campaign { status, .. } in &mut evidence.campaigns {
@@ -240,6 +241,7 @@ const VALID_EDITS: &[Corruption] = &[
         append_retries(evidence, "appended");
     }),
     (Quarantine, |evidence| append_contradicted_worker(evidence, 0, true)),
+    (Quarantine, |evidence| append_faulty_worker(evidence, false)),
     (Mismatch, |evidence| {
         append_uploaded_failure(evidence);
         show_conflict(evidence, PASSING_SEED);
@@ -401,7 +403,7 @@ fn append_retries(evidence: &mut Evidence, worker: &str) {
 fn append_contradicted_worker(evidence: &mut Evidence, confirmation_index: u64, are_concurrent: bool) {
     for index in 0..11 {
         let other_worker = format!("other-{:08}", if are_concurrent { index % 2 } else { index / 6 });
-        append_worker_exchange(evidence, &other_worker, json!([]), json!([]));
+        append_lease(evidence, &other_worker, 2000 + index);
         let mut verdict = json!({ "outcome": { "worker": other_worker }, "compared_worker": "appended" });
         if index != confirmation_index {
             set_mismatch(&mut verdict, "appended");
@@ -410,6 +412,14 @@ fn append_contradicted_worker(evidence: &mut Evidence, confirmation_index: u64, 
     }
     evidence.nondeterministic_test = evidence.campaigns[0].spec["test"].as_str().map(String::from);
     evidence.campaigns[0].status["quarantined_workers"] = create_quarantine("appended");
+}
+
+/// Like [`append_contradicted_worker`], for a faulty worker that ten consecutive mismatches do not quarantine.
+fn append_faulty_worker(evidence: &mut Evidence, are_concurrent: bool) {
+    let quarantined_workers = evidence.campaigns[0].status["quarantined_workers"].clone();
+    append_contradicted_worker(evidence, 0, are_concurrent);
+    evidence.campaigns[0].status["quarantined_workers"] = quarantined_workers;
+    evidence.faulty_workers.push("appended".into());
 }
 
 fn accept_failure_twice(evidence: &mut Evidence) {
