@@ -66,13 +66,15 @@ impl WriteTransaction {
                 && submission.superseding_count == 0
                 && submission.verification_ppm >= verification_ppm
         };
-        let equal_submission = submissions.iter().find(|submission| {
+        let equal_submissions = submissions.iter().filter(|submission| {
             (!accepts_other_seeds(submission) || submission.active_request_count > 0)
                 && submission.has_seeds(request)
                 && submission.is_compatible(request)
         });
-        if let Some(submission) = equal_submission {
-            return Ok(CampaignId(submission.campaign_id));
+        for id in Vec::from_iter(equal_submissions.map(|submission| CampaignId(submission.campaign_id))) {
+            if !self.has_hang_with_shorter_timeout(id, request).await? {
+                return Ok(id);
+            }
         }
         let shared_submissions = || submissions.iter().filter(accepts_other_seeds);
         let active_submissions = || shared_submissions().filter(|submission| submission.active_request_count > 0);
@@ -147,9 +149,10 @@ impl WriteTransaction {
         let query = sqlx::query(
             "SELECT 1 FROM submissions JOIN verdicts ON verdicts.campaign_id = submissions.campaign_id
              WHERE submissions.campaign_id = $1 AND hang_timeout_ms < $2
-             AND seed BETWEEN first_seed AND last_seed AND failure_kind = 'hang' LIMIT 1",
+             AND seed BETWEEN first_seed AND last_seed AND seed BETWEEN $3 AND $4 AND failure_kind = 'hang' LIMIT 1",
         );
         let query = query.bind(id.0).bind(request.hang_timeout.as_millis() as i64);
+        let query = query.bind(encode_seed(request.seeds.first())).bind(encode_seed(request.seeds.last()));
         Ok(query.fetch_optional(&mut *self.connection).await?.is_some())
     }
 

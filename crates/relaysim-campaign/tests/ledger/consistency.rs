@@ -134,3 +134,18 @@ async fn repeated_command_gives_its_stopped_and_active_tests_one_id() {
     let [first, second] = fixture.ledger.list_submissions(9).await.unwrap().try_into().unwrap();
     assert_eq!(first.command_id, second.command_id);
 }
+
+#[tokio::test]
+async fn hang_under_a_shorter_timeout_is_not_resumed_and_discards_no_other_range() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let submit_campaign = async |request| fixture.ledger.submit_campaign(&request).await.unwrap();
+    let first = submit_campaign(create_request("0..10")).await;
+    fixture.ledger.cancel_submission(first.id).await.unwrap();
+    let short = submit_campaign(SubmissionRequest { hang_timeout: Duration::from_millis(10), ..create_request("9") });
+    assert_eq!(short.await.campaign_id, first.campaign_id);
+    let hang = AttemptResult::Verdict(create_failure(9, "a", FailureKind::Hang));
+    assert!(fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, hang).await);
+    for (seeds, expected) in [("0..9", true), ("9", false), ("0..10", false)] {
+        assert_eq!(submit_campaign(create_request(seeds)).await.campaign_id == first.campaign_id, expected, "{seeds}");
+    }
+}

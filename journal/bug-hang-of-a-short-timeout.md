@@ -1,0 +1,10 @@
+# A command resumed the `hang` of a shorter `--hang-timeout`
+
+An independent test of the farm's promises found it, locally too. A command was interrupted. One of its seeds then hung with `--hang-timeout 20ms`, and
+passed with the default, in a new campaign. Repeating the first command reported the `hang`, and exited with 1.
+
+**Cause.** The third command had superseded the first campaign. Only an equal request resumes such a campaign, and that path did not look for these verdicts.
+
+**Fix.** Both paths now do, in the requested seeds only. A `hang` outside them no longer makes a command run all of its seeds again.
+
+**Test.** `hang_under_a_shorter_timeout_is_not_resumed_and_discards_no_other_range`.
