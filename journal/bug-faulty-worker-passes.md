@@ -48,6 +48,19 @@ to the worker of the first execution. The rule was a side effect of the choice a
 **Cost.** A campaign that has only one healthy worker left after a quarantine ends with exit code 4 instead of 3. The two names of a faulty machine can still confirm each other,
 like any two workers with one fault.
 
+## Audits that were lost
+
+An independent test of the farm's promises found wrong passes that stood after a quarantine. Each campaign exited with 3.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| The restart of a quarantined worker was never quarantined | Its old name counted towards half of the live workers | A lost worker counts only if it ran beside the new one | `successor_of_a_quarantined_worker_is_quarantined_too` |
+| Passes from before a restart were not audited | The audit selected one name | It includes the worker's restarts | `passes_from_before_the_restart_of_a_contradicted_worker_run_again` |
+| A wider `--seeds` dropped the pending audits | They were jobs of the cancelled submission | A submission adopts them when it starts and before it finishes | `overlapping_submission_completes_the_audits_of_a_cancelled_one` |
+| After a restart or a repeated `run`, the worker could audit its own passes (found by reading) | Only the quarantine excluded it | The job names the worker, and prefers one with another base name | `audit_goes_neither_to_the_audited_worker_nor_to_its_restart` |
+
+The last one costs migration 8. The checker's limit of one half now excludes a worker if another quarantined one started after its first result.
+
 ## A lone worker
 
 `lone_faulty_worker_does_not_verify_its_wrong_pass` is an expected failure, by the second argument above. A client could execute a sample too, but it need not be another machine, or able to run the

@@ -75,7 +75,8 @@ impl WriteTransaction {
         Ok(())
     }
 
-    /// Returns whether `submission` has an active canary, a job that is not abandoned, or an unanswered lease.
+    /// Returns whether `submission` has an active canary, a job that is not abandoned, an unanswered lease, or a verdict
+    /// that a job of an overlapping submission can still contradict.
     async fn has_pending_work(&mut self, submission: &ActiveSubmission) -> Result<bool, CampaignError> {
         if submission.available_at_ms > Some(self.now_ms) {
             return Ok(true);
@@ -85,7 +86,9 @@ impl WriteTransaction {
              OR EXISTS (SELECT 1 FROM submissions WHERE id = 0 - $1 AND id < 0 AND state = 'active')
              OR EXISTS (SELECT 1 FROM revoked_leases WHERE submission_id = $1 AND expires_at_ms > $2)",
         );
-        Ok(query.bind(submission.id.0).bind(self.now_ms).fetch_optional(&mut *self.connection).await?.is_some())
+        Ok(query.bind(submission.id.0).bind(self.now_ms).fetch_optional(&mut *self.connection).await?.is_some()
+            || self.has_overlapping_execution(submission).await?
+            || self.adopt_audits(submission.id).await?)
     }
 
     /// Returns enough live workers that one of them, if any exists, has had no part in each of `jobs`.

@@ -86,6 +86,10 @@ fn list_stable_parts(name: &str) -> impl Iterator<Item = &str> {
     name.split('-').enumerate().filter(move |(index, part)| *index == 0 || !is_random(part)).map(|(_, part)| part)
 }
 
+pub(super) fn have_equal_base_names(first_name: &str, second_name: &str) -> bool {
+    list_stable_parts(first_name).eq(list_stable_parts(second_name))
+}
+
 fn is_idle(request: &ExchangeRequest) -> bool {
     request.results.is_empty() && request.held_leases.is_empty() && !request.is_exiting
 }
@@ -116,7 +120,7 @@ impl WorkerRecords {
 
     /// Returns whether one of two workers can be a restart of the other: they have one base name, and never ran together.
     pub fn can_be_restart(&self, first_name: &str, second_name: &str) -> bool {
-        list_stable_parts(first_name).eq(list_stable_parts(second_name))
+        have_equal_base_names(first_name, second_name)
             && self.0.get(first_name).zip(self.0.get(second_name)).is_some_and(|(first, second)| {
                 first.last_revision < second.first_revision || second.last_revision < first.first_revision
             })

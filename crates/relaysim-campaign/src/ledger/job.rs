@@ -1,6 +1,7 @@
 //! The state of a seed that is in progress, and its transitions.
 
 use super::LeasePolicy;
+use super::heartbeat::have_equal_base_names;
 use super::sql::encode_text;
 use crate::SubmissionId;
 use crate::protocol::{LeaseId, ProvisionalOutcome};
@@ -31,6 +32,7 @@ pub(super) struct Job {
     pub seed: u64,
     pub is_sampled: bool,
     pub is_audit: bool,
+    pub audited_worker: Option<String>,
     pub leases: Vec<JobLease>,
     /// The leases that were revoked since the job was loaded. Saving it adds them to `revoked_leases`.
     pub revoked_leases: Vec<JobLease>,
@@ -127,9 +129,11 @@ impl Job {
         Some(&earlier.outcome.worker)
     }
 
-    /// The next lease goes to a live worker with the lowest penalty. Verifying its own outcome ranks between one
-    /// and two failed attempts.
+    /// The next lease goes to a live worker with the lowest penalty. Verifying its own outcome, or auditing a pass
+    /// with its base name, ranks between one and two failed attempts.
     pub fn compute_penalty(&self, worker: &str) -> usize {
-        2 * self.count_failed_attempts(worker) + 3 * usize::from(self.get_verified_worker() == Some(worker))
+        let is_audited = self.audited_worker.as_ref().is_some_and(|name| have_equal_base_names(name, worker));
+        2 * self.count_failed_attempts(worker)
+            + 3 * usize::from(is_audited || self.get_verified_worker() == Some(worker))
     }
 }

@@ -11,7 +11,7 @@ use sqlx::{AnyConnection, AssertSqlSafe, Row};
 
 const COLUMNS: &str = "submission_id, seed, is_sampled, leases, lease_count, changed_at_ms, available_at_ms, \
                        failed_workers, unhealthy_workers, last_error, has_usage_error, timed_out_run, \
-                       provisional_outcome, concurrent_outcome, is_audit, expired_leases";
+                       provisional_outcome, concurrent_outcome, is_audit, expired_leases, audited_worker";
 
 fn shift_leases(leases: Vec<JobLease>, shift_ms: i64) -> Vec<JobLease> {
     let shift_lease = |lease: JobLease| JobLease {
@@ -35,6 +35,7 @@ fn decode_job(row: &AnyRow) -> Result<Job, CampaignError> {
         seed: decode_seed(&row.try_get::<String, _>("seed")?)?,
         is_sampled: row.try_get::<i64, _>("is_sampled")? == 1,
         is_audit: row.try_get::<i64, _>("is_audit")? == 1,
+        audited_worker: row.try_get("audited_worker")?,
         revoked_leases: Vec::new(),
         leases: shift_leases(get_json(row, "leases")?, changed_at_ms),
         expired_leases: shift_leases(get_json(row, "expired_leases")?, changed_at_ms),
@@ -115,7 +116,8 @@ impl WriteTransaction {
                 .bind(encode_json(&job.provisional_outcome)?)
                 .bind(encode_json(&job.concurrent_outcome)?)
                 .bind(i64::from(job.is_audit))
-                .bind(encode_json(&shift_leases(job.expired_leases.clone(), -job.changed_at_ms))?))
+                .bind(encode_json(&shift_leases(job.expired_leases.clone(), -job.changed_at_ms))?)
+                .bind(job.audited_worker.clone()))
         })
         .await
     }

@@ -61,8 +61,15 @@ impl WriteTransaction {
         if names.iter().tuple_combinations().all(|(first, second)| others.can_be_restart(first, second)) {
             return Ok(false);
         }
-        // A nondeterministic test makes all workers contradict each other, and must keep half of them.
-        let quarantined_count = self.count_mismatch_quarantines(id).await?;
+        // A nondeterministic test makes all workers contradict each other, and must keep half of them. A lost worker
+        // that `worker` can have replaced does not count.
+        let query = sqlx::query_scalar(
+            "SELECT COUNT(*) FROM worker_failures JOIN workers ON name = worker WHERE submission_id = $1 AND is_mismatch = 1
+             AND ((last_seen_at_ms > $3 AND has_exited = 0)
+                  OR last_revision >= (SELECT first_revision FROM workers WHERE name = $2))",
+        );
+        let query = query.bind(id.0).bind(worker).bind(self.now_ms - self.policy.get_lease_ms());
+        let quarantined_count: i64 = query.fetch_one(&mut *self.connection).await?;
         Ok(quarantined_count < i64::from(self.count_live_workers().await? / 2).max(1))
     }
 

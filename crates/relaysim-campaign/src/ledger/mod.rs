@@ -8,6 +8,7 @@
 //! - Every other reported execution stays in `executions` until the seed's verdict agrees with it.
 //! - Only the database's clock expires a lease.
 
+mod audit;
 mod canary;
 mod commit;
 mod conflict;
@@ -62,7 +63,7 @@ use std::time::Duration;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 /// The schema's versions, from 1.
-const MIGRATIONS: [(&str, &str); 7] = [
+const MIGRATIONS: [(&str, &str); 8] = [
     ("create ledger", include_str!("../../migrations/0001_create_ledger.sql")),
     ("add farm", include_str!("../../migrations/0002_add_farm.sql")),
     ("add mismatches", include_str!("../../migrations/0003_add_mismatches.sql")),
@@ -70,6 +71,7 @@ const MIGRATIONS: [(&str, &str); 7] = [
     ("add executions", include_str!("../../migrations/0005_add_executions.sql")),
     ("add epochs", include_str!("../../migrations/0006_add_epochs.sql")),
     ("add pruned submissions", include_str!("../../migrations/0007_add_pruned_submissions.sql")),
+    ("add audited workers", include_str!("../../migrations/0008_add_audited_workers.sql")),
 ];
 
 const LOCK_NOTICE_DELAY: Duration = Duration::from_secs(3);

@@ -1,6 +1,7 @@
 //! Keeps active submissions with overlapping ranges from running the same seeds.
 //!
-//! The wait for another submission is bounded, because its timeouts can be longer and it can be cancelled.
+//! The wait for another submission is bounded, because its timeouts can be longer and it can be cancelled. Only a seed
+//! with a verdict waits for the end of the other's execution, which can contradict it.
 
 use super::WriteTransaction;
 use super::sharing::{ActiveSubmission, compute_straggler_age_ms};
@@ -32,6 +33,30 @@ impl WriteTransaction {
         rows.into_iter()
             .map(|(seed, mean_wall_us)| Ok((decode_seed(&seed)?, self.now_ms + compute_wait_ms(mean_wall_us))))
             .collect()
+    }
+
+    /// Returns whether another active submission has a job or an unanswered lease for an uncontradicted verdict of
+    /// `submission`.
+    pub(super) async fn has_overlapping_execution(
+        &mut self,
+        submission: &ActiveSubmission,
+    ) -> Result<bool, CampaignError> {
+        // In a local campaign, another active submission belongs to a killed command, and is not counted.
+        if submission.sibling_count == 0 {
+            return Ok(false);
+        }
+        let query = sqlx::query(
+            "WITH other AS (SELECT id FROM submissions WHERE campaign_id = $2 AND state = 'active' AND id <> $1)
+             SELECT 1 FROM submissions, (
+                 SELECT seed FROM jobs WHERE submission_id IN (SELECT id FROM other) AND available_at_ms IS NOT NULL
+                 UNION ALL SELECT seed FROM revoked_leases
+                 WHERE submission_id IN (SELECT id FROM other) AND expires_at_ms > $3
+             ) AS pending WHERE id = $1 AND pending.seed BETWEEN first_seed AND last_seed
+             AND EXISTS (SELECT 1 FROM verdicts WHERE campaign_id = $2 AND seed = pending.seed)
+             AND NOT EXISTS (SELECT 1 FROM verdict_conflicts WHERE campaign_id = $2 AND seed = pending.seed) LIMIT 1",
+        );
+        let query = query.bind(submission.id.0).bind(submission.campaign_id).bind(self.now_ms);
+        Ok(query.fetch_optional(&mut *self.connection).await?.is_some())
     }
 
     /// Deletes the campaign's jobs for the decided `seeds`, unless they have an execution to compare with the verdict.

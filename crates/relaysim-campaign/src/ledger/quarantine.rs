@@ -2,13 +2,11 @@
 //!
 //! A quarantine applies to one submission, so a build that no worker can run does not affect other campaigns.
 
-use super::job::Job;
 use super::sharing::ActiveSubmission;
 use super::sql::{encode_text, implement_from_row};
 use super::{Ledger, SubmissionState, WriteTransaction};
 use crate::protocol::{ExchangeRequest, ProvisionalOutcome};
 use crate::{CampaignError, Submission, SubmissionId};
-use futures_util::TryStreamExt;
 use itertools::Itertools;
 use relaysim_format::{AbandonmentReason, FailureKind, UnconfirmedFailure, Verdict};
 use serde::{Deserialize, Serialize};
@@ -145,25 +143,6 @@ impl WriteTransaction {
             self.discard_attempts(canary_id, worker).await?;
         }
         Ok(())
-    }
-
-    /// Runs the seeds of submission `id` again that only `worker` has passed.
-    async fn audit_unverified_passes(&mut self, id: SubmissionId, worker: &str) -> Result<(), CampaignError> {
-        let query = sqlx::query_scalar::<_, String>(
-            "SELECT verdict FROM submissions JOIN verdicts ON verdicts.campaign_id = submissions.campaign_id
-             WHERE id = $1 AND seed BETWEEN first_seed AND last_seed AND failure_kind IS NULL AND verdict LIKE $2 ESCAPE '!'
-             AND seed NOT IN (SELECT seed FROM jobs WHERE submission_id = $1)",
-        );
-        let pattern = format!("%\"worker\":{}%", serde_json::to_string(worker)?.replace('!', "!!"));
-        let (mut rows, mut jobs) = (query.bind(id.0).bind(pattern).fetch(&mut *self.connection), Vec::new());
-        while let Some(text) = rows.try_next().await? {
-            let Ok(Verdict { seed, outcome, compared_worker, .. }) = serde_json::from_str(&text) else { continue };
-            if outcome.worker == worker && compared_worker.is_none_or(|name| name == worker) {
-                jobs.push(Job { submission_id: id, seed, is_audit: true, ..Job::default() });
-            }
-        }
-        drop(rows);
-        self.save_jobs(&jobs).await
     }
 
     /// Ends the leases of `worker`, discards its provisional outcomes and restores the attempts that it used up.

@@ -102,6 +102,7 @@ impl WriteTransaction {
         let campaign_id = self.find_or_create_campaign(request).await?;
         query_spec(&mut self.connection, campaign_id).await?;
         let receipt = self.activate_submission(SubmissionId(self.revision), campaign_id, request).await?;
+        self.adopt_audits(receipt.submission.id).await?;
         self.compare_migrated_executions(receipt.submission.id).await?;
         self.append_to_history(receipt.submission.id, &request.spec).await?;
         self.set_known_failures(receipt.submission, &request.known_failures).await?;

@@ -266,3 +266,32 @@ async fn hang_of_another_campaign_of_the_spec_is_not_compared() {
         assert_eq!(fixture.read_state(&submission).await, "finished");
     }
 }
+
+#[tokio::test]
+async fn submission_waits_for_an_execution_of_its_seed_in_an_overlapping_one() {
+    for (result, expected) in
+        [(Some(create_panic(7)), "mismatch"), (Some(create_pass(7, "b")), "finished"), (None, "finished")]
+    {
+        let fixture = Fixture::new(LONG_LEASES).await;
+        let first = fixture.submit_seeds("7").await;
+        let first_id = fixture.acquire_leases("a", 1).await[0].id;
+        let second = fixture.submit_seeds("7..9").await;
+        // The lease of seed 8 continues, and does not delay the first submission.
+        let other_id = fixture.acquire_leases("c", 1).await[0].id;
+        for _ in 0..4 {
+            fixture.step_clock(16 * MINUTE_MS).await;
+            assert!(fixture.renew_lease("a", first_id).await && fixture.renew_lease("c", other_id).await);
+        }
+        let second_id = fixture.acquire_leases("b", 1).await[0].id;
+        assert_eq!((second_id.submission_id, second_id.seed), (second.id, 7));
+        fixture.send_result("a", first_id, create_pass(7, "a")).await;
+        assert_eq!(fixture.read_state(&first).await, "active");
+        if let Some(result) = result {
+            fixture.send_result("b", second_id, result).await;
+        } else {
+            fixture.ledger.cancel_submission(second.id).await.unwrap();
+            fixture.acquire_leases("a", 1).await;
+        }
+        assert_eq!(fixture.read_state(&first).await, expected);
+    }
+}

@@ -67,6 +67,26 @@ impl Fixture {
         }
     }
 
+    /// Lets `worker` pass `seed_count` seeds that are outside the sample of `--verify`.
+    async fn pass_unsampled_seeds(&self, (worker, hash): Worker, seed_count: usize) {
+        for Lease { id, .. } in self.acquire_leases(worker, seed_count).await {
+            let outcome = Outcome { trace_hash: TraceHash(hash), ..create_outcome(worker) };
+            assert!(self.send_result(worker, id, create_verdict(id.seed, outcome)).await);
+        }
+    }
+
+    /// Uses 10 seeds, on which both healthy workers contradict `worker`.
+    async fn contradict_worker(&self, worker: Worker) {
+        assert_eq!(self.execute_seeds(worker, 10).await, 10);
+        for worker in HEALTHY {
+            self.execute_seeds(worker, 5).await;
+        }
+    }
+
+    async fn list_conflict_seeds(&self, submission: &Submission) -> Vec<u64> {
+        self.read_status(submission).await.verdict_conflicts.iter().map(|conflict| conflict.seed).collect()
+    }
+
     /// Uses 10 seeds. The faulty machine contradicts the healthy one under two names, and continues as `RESTARTED`.
     async fn quarantine_healthy_worker(&self, submission: &Submission) {
         self.execute_seeds(HEALTHY[0], 10).await;
@@ -293,11 +313,67 @@ async fn worker_does_not_verify_itself_for_a_submission_that_shares_verdicts_wit
 async fn unsampled_pass_of_a_renamed_faulty_worker_is_contradicted() {
     let fixture = Fixture::new(LONG_LEASES).await;
     let submission = fixture.submit_seeds("0..11").await;
-    let id = fixture.acquire_leases(FAULTY.0, 1).await[0].id;
-    let outcome = Outcome { trace_hash: TraceHash(FAULTY.1), ..create_outcome(FAULTY.0) };
-    assert!(fixture.send_result(FAULTY.0, id, create_verdict(id.seed, outcome)).await);
+    fixture.pass_unsampled_seeds(FAULTY, 1).await;
     fixture.quarantine_healthy_worker(&submission).await;
     assert_eq!(fixture.finish_submission(&submission, &[HEALTHY[0], RESTARTED]).await, (1, 10));
-    let conflicts = fixture.read_status(&submission).await.verdict_conflicts;
-    assert!(!conflicts.is_empty(), "KNOWN BUG renamed-faulty-worker: the wrong pass of seed 0 stands");
+    let seeds = fixture.list_conflict_seeds(&submission).await;
+    assert!(seeds == [0], "KNOWN BUG renamed-faulty-worker: the wrong pass of seed 0 stands");
+}
+
+#[tokio::test]
+async fn successor_of_a_quarantined_worker_is_quarantined_too() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let submission = fixture.submit_seeds("0..21").await;
+    fixture.contradict_worker(FAULTY).await;
+    fixture.advance_time(2, HEALTHY[0].0).await;
+    fixture.acquire_leases(HEALTHY[1].0, 0).await;
+    fixture.pass_unsampled_seeds(RESTARTED, 1).await;
+    fixture.contradict_worker(RESTARTED).await;
+    assert_eq!(fixture.list_quarantined_workers(&submission).await, [FAULTY.0, RESTARTED.0]);
+    fixture.finish_submission(&submission, &HEALTHY).await;
+    assert_eq!(fixture.list_conflict_seeds(&submission).await, [10]);
+}
+
+#[tokio::test]
+async fn passes_from_before_the_restart_of_a_contradicted_worker_run_again() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let submission = fixture.submit_seeds("0..12").await;
+    fixture.pass_unsampled_seeds(FAULTY, 2).await;
+    fixture.contradict_worker(("faulty-0123abcd", FAULTY.1)).await;
+    fixture.finish_submission(&submission, &HEALTHY).await;
+    assert_eq!(fixture.list_conflict_seeds(&submission).await, [0, 1]);
+}
+
+#[tokio::test]
+async fn audit_goes_neither_to_the_audited_worker_nor_to_its_restart() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let submission = fixture.submit_seeds("0..12").await;
+    fixture.pass_unsampled_seeds(FAULTY, 2).await;
+    fixture.contradict_worker(FAULTY).await;
+    // This ends the quarantine.
+    fixture.submit_seeds("0..12").await;
+    for name in [FAULTY.0, "faulty-0123abcd"] {
+        assert_eq!(fixture.acquire_leases(name, 2).await, []);
+    }
+    fixture.finish_submission(&submission, &HEALTHY).await;
+    assert_eq!(fixture.list_conflict_seeds(&submission).await, [0, 1]);
+}
+
+#[tokio::test]
+async fn overlapping_submission_completes_the_audits_of_a_cancelled_one() {
+    for is_cancelled_first in [true, false] {
+        let fixture = Fixture::new(LONG_LEASES).await;
+        let first = fixture.submit_seeds("0..12").await;
+        fixture.pass_unsampled_seeds(FAULTY, 2).await;
+        fixture.contradict_worker(FAULTY).await;
+        if is_cancelled_first {
+            fixture.ledger.cancel_submission(first.id).await.unwrap();
+        }
+        let second = fixture.submit_seeds("1..13").await;
+        fixture.ledger.cancel_submission(first.id).await.unwrap();
+        fixture.finish_submission(&second, &HEALTHY).await;
+        assert_eq!(fixture.list_conflict_seeds(&first).await, [1]);
+        fixture.finish_submission(&fixture.submit_seeds("0..12").await, &HEALTHY).await;
+        assert_eq!(fixture.list_conflict_seeds(&first).await, [0, 1]);
+    }
 }

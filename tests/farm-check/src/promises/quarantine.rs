@@ -35,7 +35,11 @@ pub(super) fn check_quarantines(
         });
     }
     let max_count = (count_workers_before_last_verdict(evidence, &histories) / 2).max(1);
-    let contradicted_count = list_contradicted_workers(campaign).count();
+    let contradicted_workers = list_contradicted_workers(campaign).collect_vec();
+    let can_be_replaced = |worker: &Value| {
+        contradicted_workers.iter().any(|other| *other != worker && starts_after_first_result(evidence, other, worker))
+    };
+    let contradicted_count = contradicted_workers.iter().filter(|worker| !can_be_replaced(worker)).count();
     violations.check_promise(Promise::Quarantine, contradicted_count <= max_count, || {
         format!("campaign {id} quarantined {contradicted_count} workers for mismatches, expected at most {max_count}")
     });
@@ -70,6 +74,21 @@ pub(super) fn list_contradicted_workers(campaign: &Campaign) -> impl Iterator<It
 
 fn list_exchanges(evidence: &Evidence) -> impl Iterator<Item = &Call> {
     evidence.calls.iter().filter(|call| call.request.target == "/api/exchange")
+}
+
+/// Returns whether a process named `successor` can have registered after the first result of `worker`.
+fn starts_after_first_result(evidence: &Evidence, successor: &Value, worker: &Value) -> bool {
+    let list_calls =
+        |name: &Value| list_exchanges(evidence).filter(|call| call.request.body["worker"] == *name).collect_vec();
+    let Some(first_call) = list_calls(worker).into_iter().find(|call| !call.request.body["results"][0].is_null())
+    else {
+        return false;
+    };
+    let responses = list_calls(successor).into_iter().map(|call| {
+        let index = call.match_success("POST", "/api/exchange").map_or(usize::MAX, |pair| pair.1.index);
+        (&call.request.body["instance_id"], index)
+    });
+    responses.into_grouping_map().min().into_values().any(|index| index > first_call.request.index)
 }
 
 /// Returns an upper bound on the number of live workers at each verdict in `histories`.
