@@ -4,6 +4,7 @@ use crate::descriptor::{Direction, Restart, Target, is_simulated};
 use crate::errors::{convert_result, create_error, fail_unsupported};
 use crate::local::{EventCounter, LocalFile, OpenFile, Waiters, find_file, list_files, open_file, with_local_file};
 use libc::*;
+use relaysim_core::net::Socket;
 use relaysim_core::signal::block_interruptibly;
 use std::any::Any;
 use std::cell::RefCell;
@@ -57,7 +58,10 @@ struct Registration {
 
 impl Registration {
     fn find_target(&self) -> Option<Target> {
-        self.local_file.upgrade().map(Target::Local).or_else(|| Target::find(self.entry.descriptor))
+        self.local_file
+            .upgrade()
+            .map(Target::Local)
+            .or_else(|| Socket::find_registered(self.entry.descriptor).map(Target::Network))
     }
 }
 

@@ -2,7 +2,8 @@
 
 use super::tcp::{TcpSocket, with_live_owner};
 use super::udp::UdpSocket;
-use crate::network::{DescriptorSettings, Device, Errno, FIRST_DESCRIPTOR, SocketKey, TcpReadiness};
+use crate::executor::IncarnationId;
+use crate::network::{DescriptorSettings, Device, Errno, FIRST_DESCRIPTOR, OwnedDescriptor, SocketKey, TcpReadiness};
 use crate::world::{with_idle_world, with_world};
 use std::fmt::Debug;
 use std::os::fd::RawFd;
@@ -20,33 +21,45 @@ pub enum Socket {
 impl Socket {
     /// Returns a new reference to the socket that `descriptor` names, if it names one.
     pub fn find(descriptor: RawFd) -> Option<Self> {
-        Self::create_reference(descriptor, 1)
+        Self::create_reference(descriptor, OwnedDescriptor::NONE, false)
+    }
+
+    /// As [`Self::find`], also for a closed `descriptor` whose socket has another one. An epoll registration lasts that long.
+    pub fn find_registered(descriptor: RawFd) -> Option<Self> {
+        Self::create_reference(descriptor, OwnedDescriptor::NONE, true)
     }
 
     /// Takes over the reference that an owned `descriptor` holds. Dropping the result closes `descriptor`.
     pub fn from_descriptor(descriptor: RawFd) -> Option<Self> {
-        Self::create_reference(descriptor, 0)
+        Self::create_reference(descriptor, OwnedDescriptor(descriptor), false)
     }
 
-    fn create_reference(descriptor: RawFd, added_count: u32) -> Option<Self> {
+    fn create_reference(descriptor: RawFd, owned: OwnedDescriptor, accepts_closed: bool) -> Option<Self> {
         if descriptor < FIRST_DESCRIPTOR {
             return None;
         }
-        let (key, owner) = with_idle_world(|world| world.network.descriptors.add_references(descriptor, added_count))??;
+        let (key, owner) = with_idle_world(|world| {
+            let table =
+                Some(&mut world.network.descriptors).filter(|table| accepts_closed || !table.is_closed(descriptor))?;
+            table.add_references(descriptor, (owned == OwnedDescriptor::NONE).into())
+        })??;
         Some(match key {
-            SocketKey::Udp(id) => Self::Udp(UdpSocket { id, owner }),
-            SocketKey::Tcp(id) => Self::Tcp(TcpSocket { id, owner }),
+            SocketKey::Udp(id) => Self::Udp(UdpSocket { id, owner, descriptor: owned }),
+            SocketKey::Tcp(id) => Self::Tcp(TcpSocket { id, owner, descriptor: owned }),
         })
     }
 
     /// Converts this reference to an owned descriptor.
     pub fn into_descriptor(self) -> RawFd {
-        std::mem::ManuallyDrop::new(self).get_descriptor()
+        match &*std::mem::ManuallyDrop::new(self) {
+            Self::Udp(socket) => socket.get_descriptor(),
+            Self::Tcp(socket) => socket.get_descriptor(),
+        }
     }
 
     /// As [`Self::into_descriptor`], for `dup`. The result is a new number, which counts towards the limit.
     pub fn into_duplicate(self) -> std::io::Result<RawFd> {
-        let descriptor = self.get_descriptor();
+        let descriptor = self.get_original_descriptor();
         let duplicate = with_world(|world| world.network.duplicate_descriptor(&world.executor, descriptor))?;
         std::mem::forget(self);
         Ok(duplicate)
@@ -90,23 +103,21 @@ impl Socket {
         _ = with_live_owner(owner, |world| world.network.get_socket_waiters(key, false).wake_all(&mut world.executor));
     }
 
-    fn get_identity(&self) -> (SocketKey, crate::executor::IncarnationId) {
+    fn get_identity(&self) -> (SocketKey, IncarnationId) {
         match self {
             Self::Udp(socket) => (SocketKey::Udp(socket.id), socket.owner),
             Self::Tcp(socket) => (SocketKey::Tcp(socket.id), socket.owner),
         }
     }
 
-    fn get_descriptor(&self) -> RawFd {
-        match self {
-            Self::Udp(socket) => socket.get_descriptor(),
-            Self::Tcp(socket) => socket.get_descriptor(),
-        }
+    fn get_original_descriptor(&self) -> RawFd {
+        let (key, owner) = self.get_identity();
+        with_world(|world| world.network.descriptors.get_or_create(key, owner))
     }
 
     /// Calls `access`, which must not use sockets, with the settings that all references share.
     pub fn with_settings<T>(&self, access: impl FnOnce(&mut DescriptorSettings) -> T) -> T {
-        let descriptor = self.get_descriptor();
+        let descriptor = self.get_original_descriptor();
         with_world(|world| access(world.network.descriptors.get_settings_mut(descriptor)))
     }
 }
@@ -114,13 +125,37 @@ impl Socket {
 impl UdpSocket {
     /// Returns a descriptor that is valid at least as long as this value.
     pub fn get_descriptor(&self) -> RawFd {
-        with_world(|world| world.network.descriptors.get_or_create(SocketKey::Udp(self.id), self.owner))
+        get_or_create_descriptor(self.descriptor, SocketKey::Udp(self.id), self.owner)
     }
 }
 
 impl TcpSocket {
     /// Returns a descriptor that is valid at least as long as this value.
     pub fn get_descriptor(&self) -> RawFd {
-        with_world(|world| world.network.descriptors.get_or_create(SocketKey::Tcp(self.id), self.owner))
+        get_or_create_descriptor(self.descriptor, SocketKey::Tcp(self.id), self.owner)
     }
+}
+
+/// A socket value of either protocol.
+pub trait SocketHandle {
+    /// Returns the argument of [`Socket::from_descriptor`], or 0 if that has not created this value.
+    fn get_adopted_descriptor(&self) -> RawFd;
+}
+
+impl SocketHandle for UdpSocket {
+    #[inline(always)]
+    fn get_adopted_descriptor(&self) -> RawFd {
+        self.descriptor.get_number().unwrap_or(0)
+    }
+}
+
+impl SocketHandle for TcpSocket {
+    #[inline(always)]
+    fn get_adopted_descriptor(&self) -> RawFd {
+        self.descriptor.get_number().unwrap_or(0)
+    }
+}
+
+fn get_or_create_descriptor(owned: OwnedDescriptor, key: SocketKey, owner: IncarnationId) -> RawFd {
+    owned.get_number().unwrap_or_else(|| with_world(|world| world.network.descriptors.get_or_create(key, owner)))
 }

@@ -11,7 +11,7 @@ pub use crate::network::{
     Datagram, DescriptorSettings, FIRST_DESCRIPTOR, FilterAction, FilteredPacket, MulticastInterface, Nat, NatType,
     ReceiveMode, Routing, SegmentCounts, SendOptions, SocketOption, TcpInfo, TcpOption, TcpReadiness,
 };
-pub use descriptor::Socket;
+pub use descriptor::{Socket, SocketHandle};
 pub use lookup::{lookup_host, lookup_socket_addresses, parse_zoned_address};
 pub use relaysim_model::Link;
 #[doc(hidden)]

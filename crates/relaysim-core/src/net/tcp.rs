@@ -1,7 +1,7 @@
 //! The handle of a TCP socket.
 
 use crate::executor::IncarnationId;
-use crate::network::{Errno, ReceiveMode, SocketKey, TcpInfo, TcpOption, TcpReadiness, TcpSocketId};
+use crate::network::{Errno, OwnedDescriptor, ReceiveMode, SocketKey, TcpInfo, TcpOption, TcpReadiness, TcpSocketId};
 use crate::outcome::reject_usage;
 use crate::ownership::with_owner;
 use crate::task::blocking::{can_suspend, can_wait};
@@ -24,6 +24,7 @@ use std::time::Duration;
 pub struct TcpSocket {
     pub(super) id: TcpSocketId,
     pub(super) owner: IncarnationId,
+    pub(super) descriptor: OwnedDescriptor,
 }
 
 impl TcpSocket {
@@ -36,13 +37,13 @@ impl TcpSocket {
         }
         with_world(|world| world.network.acquire_descriptor(&world.executor, owner))?;
         let id = with_live_owner(owner, |world| world.network.open_tcp_socket(&world.executor, owner, is_ipv6))?;
-        Ok(Self { id, owner })
+        Ok(Self { id, owner, descriptor: OwnedDescriptor::ORIGINAL })
     }
 
     /// Returns a second handle, which does not close the socket and must not outlive `self`.
     #[doc(hidden)]
     pub fn copy_handle(&self) -> ManuallyDrop<Self> {
-        ManuallyDrop::new(Self { id: self.id, owner: self.owner })
+        ManuallyDrop::new(Self { ..*self })
     }
 
     /// Binds the socket. Port 0 selects an ephemeral port.
@@ -65,7 +66,7 @@ impl TcpSocket {
             let (id, peer) =
                 ready!(world.network.poll_tcp_accept(&mut world.executor, self.id, self.owner, context.waker()))?;
             world.charge_packet_cost();
-            Poll::Ready(Ok((Self { id, owner: self.owner }, peer)))
+            Poll::Ready(Ok((Self { id, owner: self.owner, descriptor: OwnedDescriptor::ORIGINAL }, peer)))
         })?
     }
 
@@ -255,10 +256,10 @@ impl TcpSocket {
 
 impl Drop for TcpSocket {
     fn drop(&mut self) {
-        let Self { id, owner, .. } = *self;
+        let Self { id, owner, descriptor } = *self;
         // Returns how long the caller lingers.
         let close = move |World { network, timeline, executor, .. }: &mut World| {
-            network.release_socket(executor, SocketKey::Tcp(id), owner).then_some(())?;
+            network.release_socket(executor, SocketKey::Tcp(id), owner, descriptor).then_some(())?;
             let linger_seconds = network.get_linger_seconds(id);
             network.close_tcp_socket(timeline, executor, id);
             linger_seconds.filter(|&seconds| seconds > 0 && executor.get_current_incarnation() == owner)

@@ -1,7 +1,7 @@
 //! The handle of a UDP socket: its addresses and options.
 
 use crate::executor::IncarnationId;
-use crate::network::{Errno, MulticastInterface, SocketId, SocketKey, SocketOption};
+use crate::network::{Errno, MulticastInterface, OwnedDescriptor, SocketId, SocketKey, SocketOption};
 use crate::outcome::reject_usage;
 use crate::ownership::with_owner;
 use crate::world::{World, update_world, with_world};
@@ -18,6 +18,7 @@ use std::panic::Location;
 pub struct UdpSocket {
     pub(super) id: SocketId,
     pub(super) owner: IncarnationId,
+    pub(super) descriptor: OwnedDescriptor,
 }
 
 impl UdpSocket {
@@ -28,7 +29,8 @@ impl UdpSocket {
         if owner == IncarnationId::NONE {
             reject_usage(Location::caller(), "the set-up function bound a socket; bind it inside a host or client");
         }
-        Ok(Self { id: with_world(|world| world.network.create_udp_socket(&world.executor, is_ipv6))?, owner })
+        let id = with_world(|world| world.network.create_udp_socket(&world.executor, is_ipv6))?;
+        Ok(Self { id, owner, descriptor: OwnedDescriptor::ORIGINAL })
     }
 
     /// Creates a socket and binds it.
@@ -136,11 +138,11 @@ impl UdpSocket {
 
 impl Drop for UdpSocket {
     fn drop(&mut self) {
-        let Self { id, owner, .. } = *self;
+        let Self { id, owner, descriptor } = *self;
         update_world(move |world| {
             world
                 .network
-                .release_socket(&world.executor, SocketKey::Udp(id), owner)
+                .release_socket(&world.executor, SocketKey::Udp(id), owner, descriptor)
                 .then(|| world.network.close_udp_socket(&mut world.executor, id))
         });
     }

@@ -1,15 +1,14 @@
 //! File descriptors of simulated sockets, for code that passes a socket through `socket2` or a `std::net` type.
 //!
-//! A socket gets its descriptor on first request and keeps it. Each duplicate has another number. Numbers are never reused,
-//! and stay valid as long as their socket. Each socket value and each
-//! owned descriptor is one reference, and the socket closes when the last one is released.
+//! A socket gets its descriptor on first request and keeps it. Each duplicate has another number. Numbers are never
+//! reused. Each socket value and each owned descriptor is one reference, and the socket closes with the last one.
 
 use super::Network;
 use super::errno::Errno;
 use super::tcp::TcpSocketId;
 use super::udp::SocketId;
 use crate::executor::{Executor, IncarnationId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::os::fd::RawFd;
@@ -21,6 +20,22 @@ pub const FIRST_DESCRIPTOR: RawFd = 1 << 30;
 pub(crate) enum SocketKey {
     Udp(SocketId),
     Tcp(TcpSocketId),
+}
+
+/// The descriptor that a socket value closes when it is dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct OwnedDescriptor(pub(crate) RawFd);
+
+impl OwnedDescriptor {
+    /// The socket's first number, which exists only once it has been requested.
+    pub(crate) const ORIGINAL: Self = Self(0);
+    /// That of a temporary reference.
+    pub(crate) const NONE: Self = Self(1);
+
+    #[inline]
+    pub(crate) fn get_number(self) -> Option<RawFd> {
+        (self.0 >= FIRST_DESCRIPTOR).then_some(self.0)
+    }
 }
 
 /// Settings that are visible only through a descriptor.
@@ -62,6 +77,8 @@ pub(crate) struct DescriptorTable {
     descriptors: FxHashMap<(SocketKey, usize), RawFd>,
     /// The key in `entries` for each alias.
     originals: FxHashMap<RawFd, RawFd>,
+    /// The closed numbers of the sockets that are still open.
+    closed_descriptors: FxHashSet<RawFd>,
     created_count: RawFd,
 }
 
@@ -85,7 +102,11 @@ impl DescriptorTable {
         })
     }
 
-    /// Returns the socket that `descriptor` names, and its owner.
+    pub(crate) fn is_closed(&self, descriptor: RawFd) -> bool {
+        self.closed_descriptors.contains(&descriptor)
+    }
+
+    /// Returns the socket that `descriptor` names or has named, and its owner.
     pub(crate) fn add_references(&mut self, descriptor: RawFd, added_count: u32) -> Option<(SocketKey, IncarnationId)> {
         let entry = self.entries.get_mut(self.originals.get(&descriptor).unwrap_or(&descriptor))?;
         entry.reference_count += added_count;
@@ -103,7 +124,13 @@ impl DescriptorTable {
 
 impl Network {
     /// Releases one reference to a socket, and returns whether the socket must now be closed.
-    pub(crate) fn release_socket(&mut self, executor: &Executor, key: SocketKey, owner: IncarnationId) -> bool {
+    pub(crate) fn release_socket(
+        &mut self,
+        executor: &Executor,
+        key: SocketKey,
+        owner: IncarnationId,
+        owned: OwnedDescriptor,
+    ) -> bool {
         let (table, incarnation) = (&mut self.descriptors, executor.get_incarnation(owner));
         if let Some(&descriptor) = table.descriptors.get(&(key, owner.index())) {
             let entry = table.get_entry_mut(descriptor);
@@ -113,11 +140,16 @@ impl Network {
                     entry.duplicate_count -= 1;
                     self.descriptor_limits.release_descriptor(incarnation);
                 }
+                if owned != OwnedDescriptor::NONE {
+                    table.closed_descriptors.insert(owned.get_number().unwrap_or(descriptor));
+                }
                 return false;
             }
             for alias in table.entries.remove(&descriptor).into_iter().flat_map(|entry| entry.aliases) {
                 table.originals.remove(&alias);
+                table.closed_descriptors.remove(&alias);
             }
+            table.closed_descriptors.remove(&descriptor);
             table.descriptors.remove(&(key, owner.index()));
         }
         self.descriptor_limits.release_descriptor(incarnation);

@@ -47,7 +47,7 @@ pub(crate) use address::is_in_subnet;
 pub(crate) use binding::Device;
 pub use descriptor::DescriptorSettings;
 pub use descriptor::FIRST_DESCRIPTOR;
-pub(crate) use descriptor::SocketKey;
+pub(crate) use descriptor::{OwnedDescriptor, SocketKey};
 pub(crate) use errno::Errno;
 pub use filter::{FilterAction, FilteredPacket};
 pub use nat::{Nat, NatType};

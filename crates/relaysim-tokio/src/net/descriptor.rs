@@ -6,7 +6,6 @@ use relaysim_core::net::Socket;
 use relaysim_model::{Failure, FailureKind};
 use std::future::poll_fn;
 use std::mem::ManuallyDrop;
-use std::num::NonZeroI32;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, IntoRawFd, RawFd};
 use std::task::Poll;
 use std::{io, net};
@@ -26,10 +25,10 @@ macro_rules! take_socket {
 }
 
 macro_rules! define_descriptor_access {
-    ($($name:ident: $($field:ident).+),*) => {$(
+    ($($name:ident),*) => {$(
         impl AsRawFd for $name {
             fn as_raw_fd(&self) -> RawFd {
-                self.$($field).+.map_or_else(|| self.socket.get_descriptor(), NonZeroI32::get)
+                self.socket.get_descriptor()
             }
         }
 
@@ -42,9 +41,7 @@ macro_rules! define_descriptor_access {
     )*};
 }
 
-define_descriptor_access!(
-    UdpSocket: socket.descriptor, TcpListener: socket.descriptor, TcpStream: socket.descriptor, TcpSocket: descriptor
-);
+define_descriptor_access!(UdpSocket, TcpListener, TcpStream, TcpSocket);
 
 macro_rules! define_std_conversions {
     ($($name:ident: $protocol:ident $(.$initialize:ident())?),*) => {$(
@@ -52,9 +49,8 @@ macro_rules! define_std_conversions {
             /// Takes over a socket that `socket2` or [`Self::into_std`] created.
             #[track_caller]
             pub fn from_std(socket: net::$name) -> io::Result<Self> {
-                let descriptor = socket.into_raw_fd();
-                let socket = take_socket!(descriptor, $protocol, $name);
-                let socket = Self { socket: Registered::with_descriptor(socket, NonZeroI32::new(descriptor))?$(.$initialize())? };
+                let socket = take_socket!(socket.into_raw_fd(), $protocol, $name);
+                let socket = Self { socket: Registered::new(socket)?$(.$initialize())? };
                 reject_blocking_socket(&socket);
                 Ok(socket)
             }
@@ -108,7 +104,7 @@ fn reject_blocking_socket(socket: &impl AsRawFd) {
 }
 
 fn get_socket(socket: &impl AsRawFd) -> Socket {
-    Socket::find(socket.as_raw_fd()).expect("a socket's descriptor is valid as long as the socket")
+    Socket::find(socket.as_raw_fd()).expect("the descriptor of a socket was closed while the socket owned it")
 }
 
 /// Waits for the next event of `socket` for `interest`, or for another wake of the task.
@@ -139,7 +135,7 @@ impl TcpSocket {
 impl FromRawFd for TcpSocket {
     #[track_caller]
     unsafe fn from_raw_fd(descriptor: RawFd) -> Self {
-        Self { socket: take_socket!(descriptor, Tcp, TcpSocket), descriptor: NonZeroI32::new(descriptor) }
+        Self { socket: take_socket!(descriptor, Tcp, TcpSocket) }
     }
 }
 

@@ -1,7 +1,8 @@
 //! The tie between a socket and the runtime in which it was created.
 
+use relaysim_core::net::SocketHandle;
 use relaysim_core::task::{TaskGroup, with_replaceable_waker};
-use std::num::{NonZeroI32, NonZeroU32};
+use std::num::NonZeroU32;
 use std::ops::Deref;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker, ready};
@@ -11,22 +12,15 @@ use std::{fmt, io};
 pub(crate) struct Registered<S> {
     socket: S,
     group: TaskGroup,
-    /// The number that `from_std` has taken over, which may be that of a duplicate.
-    pub(super) descriptor: Option<NonZeroI32>,
     /// The result of [`TaskGroup::get_turn`] while the socket has no readiness yet, and otherwise 0.
     creation_turn: AtomicU32,
 }
 
-impl<S> Registered<S> {
+impl<S: SocketHandle> Registered<S> {
     /// Panics unless the caller is in a runtime with I/O.
     #[track_caller]
     pub(super) fn new(socket: S) -> io::Result<Self> {
-        Self::with_descriptor(socket, None)
-    }
-
-    #[track_caller]
-    pub(super) fn with_descriptor(socket: S, descriptor: Option<NonZeroI32>) -> io::Result<Self> {
-        Ok(Self { socket, group: TaskGroup::require_io()?, descriptor, creation_turn: 0.into() })
+        Ok(Self { socket, group: TaskGroup::require_io()?, creation_turn: 0.into() })
     }
 
     /// As in tokio, makes a new socket not ready until a driver has noticed it.
@@ -59,7 +53,7 @@ impl<S> Registered<S> {
 
     #[inline(always)]
     fn get_waker_descriptor(&self) -> u32 {
-        self.descriptor.map_or(0, |descriptor| descriptor.get().cast_unsigned())
+        self.socket.get_adopted_descriptor().cast_unsigned()
     }
 
     /// Borrows the socket for a transfer or a wait.
@@ -111,7 +105,7 @@ impl<S> Registered<S> {
 
     /// Ties `socket` to the runtime of `self`.
     pub(super) fn with_socket(&self, socket: S) -> Self {
-        Self { socket, group: self.group, descriptor: self.descriptor, creation_turn: 0.into() }
+        Self { socket, group: self.group, creation_turn: 0.into() }
     }
 }
 

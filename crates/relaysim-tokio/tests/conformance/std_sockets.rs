@@ -18,7 +18,40 @@ fn create_tcp_pair() -> (TcpStream, TcpStream) {
     (TcpStream::connect(listener.local_addr().unwrap()).unwrap(), listener.accept().unwrap().0)
 }
 
+/// Whether `descriptor` names a socket at `address`. On Linux, another test can have reused a closed number.
+fn is_bound_to(descriptor: i32, address: std::net::SocketAddr) -> bool {
+    // SAFETY: the number is only passed to `getsockname`.
+    let descriptor = unsafe { std::os::fd::BorrowedFd::borrow_raw(descriptor) };
+    SockRef::from(&descriptor).local_addr().is_ok_and(|name| name.as_socket() == Some(address))
+}
+
 test_main_in_shadow_build! {
+    fn closed_descriptor_of_an_open_socket_is_invalid() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
+        let original = runtime.block_on(tokio::net::UdpSocket::bind("127.0.0.1:0")).unwrap();
+        let (_guard, address) = (runtime.enter(), original.local_addr().unwrap());
+        let [first, second, last] = [(); 3].map(|()| UdpSocket::from(SockRef::from(&original).try_clone().unwrap()));
+        let second = tokio::net::UdpSocket::from_std(second).unwrap();
+        let sockets: [Box<dyn AsRawFd>; 3] = [Box::new(first), Box::new(original), Box::new(second)];
+        for (descriptor, socket) in sockets.map(|socket| (socket.as_raw_fd(), socket)) {
+            assert!(is_bound_to(descriptor, address));
+            drop(socket);
+            assert!(!is_bound_to(descriptor, address));
+        }
+        last.set_nonblocking(false).and(last.try_clone().unwrap().send_to(b"x", address)).unwrap();
+        assert_eq!(last.recv(&mut [0]).unwrap(), 1);
+    }
+
+    fn registration_outlasts_its_descriptor_while_the_socket_is_open() {
+        let (socket, mut poll) = (UdpSocket::bind("127.0.0.1:0").unwrap(), mio::Poll::new().unwrap());
+        let (duplicate, mut events) = (socket.try_clone().unwrap(), mio::Events::with_capacity(1));
+        let source = &mut mio::unix::SourceFd(&duplicate.as_raw_fd());
+        poll.registry().register(source, mio::Token(7), mio::Interest::READABLE).unwrap();
+        drop(duplicate);
+        socket.send_to(b"x", socket.local_addr().unwrap()).and(poll.poll(&mut events, None)).unwrap();
+        assert_eq!(events.iter().next().unwrap().token(), mio::Token(7));
+    }
+
     fn reset_during_a_blocking_write_stays_pending() {
         let (mut stream, peer) = create_tcp_pair();
         thread::spawn(move || peer.peek(&mut [0]));

@@ -10,13 +10,11 @@ use std::net::SocketAddr;
 #[derive(Debug)]
 pub struct TcpSocket {
     pub(crate) socket: relaysim_core::net::TcpSocket,
-    /// As [`Registered::descriptor`].
-    pub(crate) descriptor: Option<std::num::NonZeroI32>,
 }
 
 impl TcpSocket {
     pub(super) fn new(is_ipv6: bool) -> io::Result<Self> {
-        Ok(Self { socket: relaysim_core::net::TcpSocket::new(is_ipv6)?, descriptor: None })
+        Ok(Self { socket: relaysim_core::net::TcpSocket::new(is_ipv6)? })
     }
 
     /// Creates an IPv4 socket.
@@ -37,7 +35,7 @@ impl TcpSocket {
     /// Opens a connection to `peer`.
     pub async fn connect(self, peer: SocketAddr) -> io::Result<TcpStream> {
         self.socket.start_connect(peer)?;
-        let socket = Registered::with_descriptor(self.socket, self.descriptor)?;
+        let socket = Registered::new(self.socket)?;
         poll_fn(|cx| socket.poll_output(cx, relaysim_core::net::TcpSocket::poll_connect)).await?;
         Ok(TcpStream { socket })
     }
@@ -46,7 +44,7 @@ impl TcpSocket {
     #[track_caller]
     pub fn listen(self, backlog: u32) -> io::Result<TcpListener> {
         self.socket.listen(backlog)?;
-        Ok(TcpListener { socket: Registered::with_descriptor(self.socket, self.descriptor)? })
+        Ok(TcpListener { socket: Registered::new(self.socket)? })
     }
 
     define_connection_options!();
