@@ -41,3 +41,18 @@ alternating rounds on a heavily loaded machine. The new build also has the [gate
 **Tests.** In relaysim-tokio's `deployments` tests, `queues.rs` has each symptom. `queue_model.rs` compares every arrival with a
 separate model under overlapping faults. Its mismatches during development were ties, such as a packet that exactly fills a
 queue, so it has a tolerance and draws unequal rates. `overlapping_faults.rs` adds gateways and services, and passed 3,000 seeds.
+
+## Consecutive faults emptied the queue
+
+An independent fluid model still differed in 6 of 2,000 seeds, each time with an early datagram. In all six, one fault ended in the tick in
+which another started.
+
+In four, both limited the same queue. The end removed the limit, which sends the backlog at once, and only then did the successor start. A
+test that lowers the rate in steps thus lost its queueing delay at each step. The ends of `link` and `bandwidth` faults now reach their queues
+after the tick's other changes of rate. Sorting those ends behind the starts was rejected: a generated fault is drawn after its tick's
+other transitions, so a saved schedule would have had another order.
+
+In the other two, a `hold` ended just before a `bandwidth` fault of the receiver. The schedule's order decides that tie, and the model
+assumes the other order.
+
+**Cost.** Two loads per instant. **Test.** `backlog_stays_queued_between_consecutive_faults` failed before.

@@ -220,8 +220,8 @@ impl Network {
                 }
                 self.enqueue_ingress_packets(timeline, executor);
             }
-            Effect::Link(_) => self.update_link_queues(timeline, executor, host),
-            Effect::Bandwidth(_) => self.update_host_queues(timeline, executor, host),
+            Effect::Link(_) => self.queues.outdated_links.push(host),
+            Effect::Bandwidth(_) => self.queues.outdated_hosts.push(host),
             Effect::NoAddress if self.has_primary_address(host) => {
                 self.acquire_primary_addresses(timeline, executor, host)
             }

@@ -52,6 +52,10 @@ pub(super) struct QueueTable {
     queues: FxHashMap<QueueKey, Queue>,
     /// The arrivals of this tick that have yet to enter an ingress queue.
     pub(super) ingress_packets: Vec<Packet>,
+    /// The hosts whose `link` fault has ended since [`Network::update_outdated_queues`].
+    pub(super) outdated_links: Vec<HostId>,
+    /// The same for a `bandwidth` fault.
+    pub(super) outdated_hosts: Vec<HostId>,
 }
 
 impl QueueTable {
@@ -158,6 +162,24 @@ impl Network {
             }
         }
         self.queues.ingress_packets = packets;
+    }
+
+    #[inline]
+    pub(crate) fn has_outdated_queues(&self) -> bool {
+        !(self.queues.outdated_links.is_empty() && self.queues.outdated_hosts.is_empty())
+    }
+
+    /// Applies the ends of `link` and `bandwidth` faults to their queues. A successor that starts in the same tick must be
+    /// active by now, because a queue without a limit is emptied at once.
+    #[cold]
+    pub(crate) fn update_outdated_queues(&mut self, timeline: &mut Timeline, executor: &mut Executor) {
+        // Links come first, so that the backlog of a host does not overtake theirs.
+        for host in std::mem::take(&mut self.queues.outdated_links) {
+            self.update_link_queues(timeline, executor, host);
+        }
+        for host in std::mem::take(&mut self.queues.outdated_hosts) {
+            self.update_host_queues(timeline, executor, host);
+        }
     }
 
     /// Applies the start or the end of a `bandwidth` fault to the queues of `host`.

@@ -6,7 +6,7 @@ use crate::fault::Transition;
 use crate::host::ProcessChange;
 use crate::outcome::end_run;
 use crate::world::{World, with_world};
-use relaysim_model::{EventKind, HostId, RunResult};
+use relaysim_model::{EventKind, FaultKind, HostId, RunResult};
 
 /// Applies the faults of `tick`. They follow the tick's arrivals and precede its polls.
 pub(super) fn apply_due_faults(tick: u64) {
@@ -19,8 +19,21 @@ pub(super) fn apply_due_faults(tick: u64) {
         injector.pop_transition(&mut context, tick)
     };
     while let Some(transition) = with_world(pop_transition) {
+        use FaultKind::{Bandwidth, Delay, Link, Loss};
+        // Other kinds can send or release packets, which must not overtake a backlog.
+        if !matches!(transition.fault.fault.kind, Link { .. } | Bandwidth { .. } | Loss { .. } | Delay { .. }) {
+            update_outdated_queues();
+        }
         transition.fault.hosts.iter().for_each(|&host| apply_transition(&transition, host));
     }
+    update_outdated_queues();
+}
+
+#[inline]
+fn update_outdated_queues() {
+    with_world(|World { network, timeline, executor, .. }| {
+        network.has_outdated_queues().then(|| network.update_outdated_queues(timeline, executor))
+    });
 }
 
 #[cold]

@@ -282,3 +282,34 @@ fn emptied_queue_does_not_delay_a_deadlock() {
     });
     assert_eq!(Duration::from_nanos(summary.end_time_ns), secs(1));
 }
+
+#[test]
+fn backlog_stays_queued_between_consecutive_faults() {
+    let fault_constructors: [fn(u64) -> Fault; 3] = [
+        |rate| Fault::bandwidth("sender", rate, 1 << 20, secs(1)),
+        |rate| Fault::bandwidth("receiver", rate, 1 << 20, secs(1)),
+        |rate| Fault::link("sender", "receiver", create_link().bandwidth(rate, 1 << 20), secs(1)),
+    ];
+    for create_fault in fault_constructors {
+        assert_passes_on_default_link(|sim| {
+            sim.schedule_fault(secs(0), create_fault(80_000));
+            sim.schedule_fault(secs(1), create_fault(160_000));
+            sim.add_client("sender", async {
+                let socket = connect_udp("receiver:7000").await?;
+                for _ in 0..50 {
+                    socket.send(&[0; 972]).await?;
+                }
+                OK
+            });
+            sim.add_client("receiver", async {
+                let (start, socket, mut times) = (Instant::now(), UdpSocket::bind("0.0.0.0:7000").await?, Vec::new());
+                while times.len() < 50 {
+                    times.push(socket.recv(&mut [0]).await.map(|_| start.elapsed())?);
+                }
+                // 10 datagrams take the first second, and 20 the next. The rest leave when the limit ends.
+                assert!((ms(1490)..ms(1530)).contains(&times[19]) && times[49] <= ms(2011), "{times:?}");
+                OK
+            });
+        });
+    }
+}
