@@ -24,3 +24,15 @@ A long `hold` takes as much memory as it queues.
 
 An independent test of these fixes found that the host stored only when it had learned an MTU, and so also "knew" that of a later black
 hole, and that a hairpin counted as two hops. The tests are `learned_mtu_is_independent_of_later_links` and `hairpin_is_one_hop`.
+
+## A device that is bound later
+
+An independent test suspected that `SO_BINDTODEVICE` after `connect` keeps the old route. It did, and the fast path of `send_to` also ignored
+`lo`, so the datagram reached another host. A socket with a device now routes each datagram. Linux, in a network namespace, also stops such
+datagrams at once. It reports `EINVAL` for a loopback source on `eth0`, where the simulator only drops the datagram.
+
+On Linux, a TCP connection on the wrong device sends nothing, and answers its peer with a reset. Modelling that would read a cold cache line
+for every segment, so the call ends the run as `unsupported`.
+
+**Cost.** A branch per datagram. **Tests.** `device_applies_to_each_later_datagram` and `connection_cannot_move_to_a_device_without_its_peer`
+failed before.

@@ -4,7 +4,9 @@ use super::tcp::{TcpSocket, with_live_owner};
 use super::udp::UdpSocket;
 use crate::executor::IncarnationId;
 use crate::network::{DescriptorSettings, Device, Errno, FIRST_DESCRIPTOR, OwnedDescriptor, SocketKey, TcpReadiness};
+use crate::outcome::fail_run;
 use crate::world::{with_idle_world, with_world};
+use relaysim_model::{Failure, FailureKind};
 use std::fmt::Debug;
 use std::os::fd::RawFd;
 use std::task::Waker;
@@ -76,6 +78,12 @@ impl Socket {
         };
         self.with_settings(|settings| settings.device = device.map(|_| name.to_vec()));
         let (key, owner) = self.get_identity();
+        if let (SocketKey::Tcp(id), Some(device)) = (key, device)
+            && with_live_owner(owner, |world| world.network.is_peer_on_other_device(id, device))?
+        {
+            let message = "SO_BINDTODEVICE moved a TCP connection to a device that does not reach its peer";
+            fail_run(Failure::new(FailureKind::Unsupported, message).with_help("bind the device before `connect`"));
+        }
         with_live_owner(owner, |world| match key {
             SocketKey::Udp(id) => world.network.bind_udp_device(id, device),
             SocketKey::Tcp(id) => world.network.bind_tcp_device(id, device),

@@ -172,6 +172,7 @@ impl Network {
         let target = addresses.find_subnet_entry(destination_ip)?;
         if !local.accepts_ipv4
             || local.address.is_some_and(|address| address != interface.ipv4)
+            || local.device == Some(Device::Loopback)
             || interface.fails_sends
         {
             cold_path();

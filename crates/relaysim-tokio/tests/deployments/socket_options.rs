@@ -96,6 +96,55 @@ fn socket_sends_only_on_its_device() {
 }
 
 #[test]
+fn device_applies_to_each_later_datagram() {
+    for is_connected in [false, true] {
+        assert_passes_on_default_link(|sim| {
+            sim.add_client("server", async {
+                let (socket, mut buffer) = (UdpSocket::bind("0.0.0.0:7000").await?, [0; 8]);
+                for expected in ["eth0", ""] {
+                    let length = socket.recv(&mut buffer).await?;
+                    assert_eq!(&buffer[..length], expected.as_bytes());
+                }
+                OK
+            });
+            let server = SocketAddr::from((sim.get_host_address("server"), 7000));
+            sim.add_client("client", async move {
+                let socket =
+                    if is_connected { connect_udp("server:7000").await? } else { UdpSocket::bind("0.0.0.0:0").await? };
+                for device in ["lo", "eth0", "lo", ""].map(str::as_bytes) {
+                    socket.bind_device(Some(device))?;
+                    if is_connected {
+                        socket.send(device).await?
+                    } else {
+                        socket.send_to(device, server).await?
+                    };
+                }
+                OK
+            });
+        });
+    }
+}
+
+#[test]
+fn connection_cannot_move_to_a_device_without_its_peer() {
+    for (device, expected) in [("eth0", None), ("lo", Some(relaysim_model::FailureKind::Unsupported))] {
+        let summary = relaysim_core::run(Default::default(), |sim| {
+            add_reflector(sim, "server");
+            sim.add_client("client", async move {
+                let mut stream = TcpStream::connect("server:7000").await?;
+                relaysim_core::net::Socket::find(std::os::fd::AsRawFd::as_raw_fd(&stream))
+                    .unwrap()
+                    .bind_device(device.as_bytes())?;
+                query_tcp(&mut stream).await.map(drop)
+            });
+        });
+        let kind =
+            if let relaysim_model::RunResult::Failed(failure) = summary.result { Some(failure.kind) } else { None };
+        assert_eq!(kind, expected, "{device}");
+    }
+}
+
+#[test]
 fn sockets_of_two_devices_share_a_port() {
     async fn assert_device(address: &str, expected: &str) -> io::Result<()> {
         assert_eq!(query_address(address).await?.host, expected);

@@ -139,6 +139,15 @@ impl Network {
         Ok(())
     }
 
+    /// Whether the socket has a peer that `device` does not reach. Linux then drops its segments, and resets the peer.
+    pub(crate) fn is_peer_on_other_device(&self, id: TcpSocketId, device: Device) -> bool {
+        let socket = self.tcp.socket(id);
+        let ip = self.addresses.get_ip(socket.route.destination.address);
+        !matches!(socket.connection.state, State::Unconnected | State::Closed)
+            && !device.carries_address(ip)
+            && (ip.is_loopback() || !self.is_local_route(socket.route))
+    }
+
     pub(crate) fn bind_tcp_device(&mut self, id: TcpSocketId, device: Option<Device>) {
         let socket = self.tcp.socket_mut(id);
         socket.local.device = device;

@@ -55,6 +55,12 @@ impl Network {
                 SocketState { local_port: 0, .. } => {
                     return self.bind_implicitly(executor, socket).and(Err(Errno::DestinationRequired));
                 }
+                // The device can have changed since `connect`.
+                &SocketState { connection: Some(route), local, .. } if local.device.is_some() => {
+                    cold_path();
+                    let peer = self.to_socket_address(route.destination, local.is_ipv6);
+                    self.route_datagram(timeline, executor, socket, peer, None)?
+                }
                 state => state.connection.ok_or(Errno::DestinationRequired)?,
             },
         };
