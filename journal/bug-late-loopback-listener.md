@@ -18,4 +18,5 @@ because the seed had run another task early. So the connecting poll must also be
 **Cost.** A program with that race now fails in every seed, also on a multi-thread runtime. A store per socket call in a runtime that the
 program has built. An unrelated poll or runnable task in that instant still hides the race in its seed.
 
-**Tests.** The `loopback_connect_*` tests in relaysim-tokio's `deployments/tcp_under_faults.rs`.
+**Tests.** The `loopback_connect_*` tests in relaysim-tokio's `deployments/tcp_under_faults.rs`. The expected failure
+`connect_is_refused_before_a_later_bind` shows the hidden race.

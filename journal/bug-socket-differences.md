@@ -20,6 +20,10 @@ number that it took over (`clone_keeps_its_descriptor_in_tokio`).
 
 **Tests.** `conformance/std_sockets.rs`, which also runs on Linux.
 
+A closed number then stayed valid as long as its socket, so a use after the close passed. Each socket value now knows the number that it owns,
+and its drop invalidates that. An epoll registration outlasts the number, as on Linux. That costs a lookup per call on a descriptor, in a set
+that is usually empty. `closed_descriptor_of_an_open_socket_is_invalid` failed before.
+
 ## Further differences
 
 The same tests had listed these without a script.

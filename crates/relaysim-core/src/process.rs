@@ -6,7 +6,7 @@ pub use crate::task::blocking::{abandon_dead_destructor, can_suspend, is_killed,
 pub use crate::task::blocking::{report_thread_panic, spawn_thread, yield_thread};
 pub use crate::task::exit_handlers::{add_exit_handler, run_exit_handlers};
 pub use crate::task::unwinding::{PanicRecorder, call_panic_hook, change_catch_depth, set_panic_recorder};
-pub use crate::timed_wait::{block_thread, wait_on_futex};
+pub use crate::timed_wait::{block_thread, wait_for_next_tick, wait_on_futex};
 pub use crate::trace::detect_vector_extensions;
 pub use crate::world::is_world_borrowed;
 pub use relaysim_crypto::is_enabled as uses_fast_crypto;

@@ -1,7 +1,7 @@
 //! The waits of blocking system calls, with timeouts in virtual time.
 
 use crate::duration::to_nanoseconds;
-use crate::task::blocking::{block_until_ready, poll_once, with_futex_wait};
+use crate::task::blocking::{block_until_ready, can_wait, poll_once, with_futex_wait};
 use crate::time::{Timer, get_monotonic_ns};
 use std::future::{pending, poll_fn};
 use std::pin::pin;
@@ -23,6 +23,11 @@ pub fn block_thread<F: Future>(future: F, timeout: Option<Duration>) -> Option<F
         })
         .await
     })
+}
+
+/// Blocks the caller's thread for the latency of loopback. Returns false where the caller cannot wait.
+pub fn wait_for_next_tick() -> bool {
+    can_wait() && block_thread(pending::<()>(), Some(Duration::from_nanos(1))).is_none()
 }
 
 /// Returns true when `wake_futex` selects the current task, or false after `timeout`.

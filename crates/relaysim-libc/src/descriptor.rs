@@ -4,7 +4,7 @@ use crate::errors::{convert_result, create_error, require_virtual_std};
 use crate::local::{self, OpenFile};
 use libc::*;
 use relaysim_core::net::{DescriptorSettings, Socket};
-use relaysim_core::process::block_thread;
+use relaysim_core::process::{block_thread, is_std_virtualized};
 use relaysim_core::signal::block_interruptibly;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind::WouldBlock};
@@ -96,6 +96,11 @@ impl Target {
     /// Whether a receive with `flags` returns 0 instead of waiting, because a UDP socket has been shut down.
     pub(crate) fn is_receive_cancelled(&self, flags: c_int) -> bool {
         flags & MSG_DONTWAIT == 0 && self.with_settings(|settings| settings.is_blocking && settings.is_read_shut_down)
+    }
+
+    /// Calls [`Socket::wait_for_own_packets`], if `std` is virtual.
+    pub(crate) fn wait_for_own_packets(&self) -> bool {
+        matches!(self, Self::Network(socket) if is_std_virtualized() && socket.wait_for_own_packets())
     }
 
     pub(crate) fn is_stream(&self) -> bool {

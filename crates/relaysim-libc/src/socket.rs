@@ -7,7 +7,7 @@ use crate::local::{self, NetlinkSocket, UnixSocket};
 use crate::memory::{borrow_input, write_output};
 use libc::*;
 use relaysim_core::net::{Socket, TcpSocket, UdpSocket};
-use relaysim_core::process::is_std_virtualized;
+use relaysim_core::process::{is_std_virtualized, wait_for_next_tick};
 use relaysim_core::task::with_unconstrained_budget;
 use std::io;
 use std::net::Shutdown;
@@ -122,9 +122,18 @@ pub(crate) fn connect_target(
             let wait = || target.retry_operation(Direction::Write, timeout, restart, finish_handshake);
             let result = target.is_blocking().then(wait).flatten().unwrap_or_else(|| create_error(EINPROGRESS));
             set_unfinished(result.is_err());
+            // On Linux, a listener of the same host has the connection by now. Here the last segment is in flight.
+            if result.is_ok() && is_local_connection(socket) {
+                wait_for_next_tick();
+            }
             result
         }
     }
+}
+
+fn is_local_connection(socket: &TcpSocket) -> bool {
+    let addresses = socket.local_addr().ok().zip(socket.peer_addr().ok());
+    addresses.is_some_and(|(local, peer)| local.ip() == peer.ip() || peer.ip().to_canonical().is_loopback())
 }
 
 /// `listen(2)`.

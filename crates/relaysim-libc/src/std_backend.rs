@@ -211,6 +211,10 @@ impl Backend for Simulator {
         process::is_main_thread()
     }
 
+    fn find_runtime_thread_name(&self) -> Option<&'static str> {
+        relaysim_core::task::find_runtime_thread_name()
+    }
+
     fn report_panic(&self, payload: &(dyn Any + Send)) {
         process::report_thread_panic(payload);
     }

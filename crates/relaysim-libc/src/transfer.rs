@@ -204,6 +204,10 @@ pub(crate) unsafe fn receive_message(target: &Target, header: &mut msghdr, flags
     match result {
         // Linux ends that wait without an error.
         Err(error) if error.kind() == io::ErrorKind::WouldBlock && is_empty_wait => Ok(0),
+        // SAFETY: as above.
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock && target.wait_for_own_packets() => unsafe {
+            try_receive_message(target, header, 0..capacity, flags)
+        },
         result => result,
     }
 }

@@ -113,6 +113,8 @@ pub trait Backend: Sync {
     ) -> Result<SpawnedThread>;
     /// Whether the caller runs on the main thread of a process.
     fn is_main_thread(&self) -> bool;
+    /// Returns the name of the caller's thread, if a runtime of tokio has started that.
+    fn find_runtime_thread_name(&self) -> Option<&'static str>;
     /// Treats the panic of a managed thread as that of a task.
     fn report_panic(&self, payload: &(dyn Any + Send));
     /// Adds `change` to the number of `catch_unwind` calls on the caller's stack.

@@ -19,6 +19,7 @@ const SOURCES: &[(&str, &str)] = &[
     ("files", include_str!("sources/processes/files.rs")),
     ("known_bugs", include_str!("sources/processes/known_bugs.rs")),
     ("limits", include_str!("sources/processes/limits.rs")),
+    ("loopback", include_str!("sources/processes/loopback.rs")),
     ("panics", include_str!("sources/processes/panics.rs")),
     ("signals", include_str!("sources/processes/signals.rs")),
     ("threads", include_str!("sources/processes/threads.rs")),
@@ -102,8 +103,8 @@ fn woken_task_waits_for_the_worker_that_woke_it() {
 
 #[test]
 #[should_panic(expected = "KNOWN BUG readiness-without-a-driver:")]
-fn try_read_needs_a_turn_of_the_driver() {
-    check_known_bug("readiness-without-a-driver", "try_read_needs_a_turn_of_the_driver", "the data was read");
+fn first_try_read_needs_a_turn_of_the_driver() {
+    check_known_bug("readiness-without-a-driver", "first_try_read_needs_a_turn_of_the_driver", "the data was read");
 }
 
 #[test]
@@ -118,20 +119,14 @@ fn waiting_task_of_another_runtime_needs_the_driver() {
 
 #[test]
 #[should_panic(expected = "KNOWN BUG loopback-takes-a-tick:")]
-fn connection_can_be_accepted_when_connect_returns() {
-    check_known_bug("loopback-takes-a-tick", "connection_can_be_accepted_when_connect_returns", "WouldBlock");
+fn datagram_of_another_thread_has_arrived_when_send_returns() {
+    check_known_bug("loopback-takes-a-tick", "datagram_of_another_thread_has_arrived_when_send_returns", "WouldBlock");
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG closed-duplicate:")]
-fn closed_duplicate_of_a_socket_is_invalid() {
-    check_known_bug("closed-duplicate", "closed_duplicate_of_a_socket_is_invalid", "the descriptor is open");
-}
-
-#[test]
-#[should_panic(expected = "KNOWN BUG unnamed-workers:")]
-fn thread_of_a_runtime_has_its_name() {
-    check_known_bug("unnamed-workers", "thread_of_a_runtime_has_its_name", "the name differs");
+#[should_panic(expected = "KNOWN BUG late-loopback-listener:")]
+fn connect_is_refused_before_a_later_bind() {
+    check_known_bug("late-loopback-listener", "connect_is_refused_before_a_later_bind", "the connection was accepted");
 }
 
 #[test]

@@ -77,6 +77,10 @@ pub(crate) struct BlockingState {
     pub(super) held_tasks: FxHashSet<TaskId>,
     pub(crate) workers: WorkerTable,
     pub(crate) futexes: FutexTable,
+    /// The names of the threads that runtimes have started, by the indexes of the incarnation and the thread.
+    pub(crate) thread_names: FxHashMap<(u32, u32), &'static str>,
+    /// The names of the workers of the groups that have no threads of their own.
+    pub(crate) worker_names: FxHashMap<TaskGroup, &'static str>,
     /// The tasks that are in the hook of a panic that fails the run, oldest first.
     pub(crate) fatal_panic_hooks: Vec<(IncarnationId, TaskId)>,
     /// The number of unfinished operations of `tokio::fs`.
@@ -109,13 +113,17 @@ impl Executor {
         task.and_then(|task| self.get_live_slot(task)).is_some_and(|slot| slot.future.is_none())
     }
 
+    pub(crate) fn get_affinity(&self, task: TaskId) -> Affinity {
+        self.slot_tags[task.index()].get_affinity()
+    }
+
     /// Returns the group that loses a thread while the current poll blocks, and its number of such threads.
     ///
     /// A default group has any number of workers, and one thread for its pinned tasks.
     pub(crate) fn find_blocked_group(&mut self) -> Option<(TaskGroup, usize)> {
         let (task, current_group) = (self.current_task?, self.get_current_group());
         let ThreadState { context, task_context: TaskContext { driving, .. }, .. } = self.blocking.thread;
-        match (self.slot_tags[task.index()].get_affinity(), context, driving.group) {
+        match (self.get_affinity(task), context, driving.group) {
             _ if driving.is_exclusive => None,
             (Affinity::Pinned, CallContext::Task | CallContext::Main, _) => {
                 current_group.filter(|group| group.is_default()).map(|group| (group, 1))

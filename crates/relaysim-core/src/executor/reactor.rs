@@ -22,7 +22,7 @@ pub(crate) struct Reactor {
     stalled_sockets: Vec<usize>,
     /// Woken when a driver becomes free.
     waiters: WaiterList,
-    /// The foreign wakers whose sockets have become ready while no driver was free.
+    /// The wakers whose sockets have become ready while no driver was free.
     undelivered_wakers: Vec<OwnedWaker>,
 }
 
@@ -75,6 +75,21 @@ impl Executor {
         let mut waiters = std::mem::take(&mut self.task_groups.get_reactor(group).waiters);
         waiters.register(self, waker);
         self.task_groups.get_reactor(group).waiters = waiters;
+    }
+
+    /// Whether the current poll waits for a socket of a created group that is not its own. It can run without that driver.
+    #[inline]
+    pub(super) fn is_polling_other_group(&mut self) -> bool {
+        self.reactor_group.is_some_and(|group| self.get_current_group() != Some(group))
+    }
+
+    /// Wakes the waiter of a socket once a driver of the socket's group is free.
+    pub(super) fn wake_through_driver(&mut self, waker: OwnedWaker) {
+        // A foreign waker is filtered when it is called.
+        let is_task = self.get_waker_task(&waker.inner).is_some();
+        if let Some(waker) = if is_task { self.filter_driven_waker(waker) } else { Some(waker) } {
+            self.wake(waker);
+        }
     }
 
     /// Returns `waker`, unless it has to wait for a free driver of the group whose socket has woken it.

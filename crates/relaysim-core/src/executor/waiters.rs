@@ -51,7 +51,7 @@ impl WaiterList {
             self.first_task.take_if(|(_, first_key)| *first_key == key);
             self.overflow.iter_mut().for_each(|overflow| overflow.remove_replaced_waker(executor, waker));
         }
-        match (executor.get_waker_task(waker), self.first_task) {
+        match (executor.get_waker_task(waker).filter(|_| !executor.is_polling_other_group()), self.first_task) {
             (Some(task), None) => self.first_task = Some((task, key)),
             (Some(task), Some(first)) if first == (task, WakerKey::PERMANENT) => {}
             _ => self.register_overflow(executor, waker),
@@ -134,8 +134,8 @@ impl Overflow {
     fn wake_all(&mut self, executor: &mut Executor) -> bool {
         self.purge_time_ns = executor.instant_ns;
         let Some(first_waker) = self.first_waker.take() else { return false };
-        executor.wake(first_waker);
-        self.wakers.drain(..).for_each(|waker| executor.wake(waker));
+        executor.wake_through_driver(first_waker);
+        self.wakers.drain(..).for_each(|waker| executor.wake_through_driver(waker));
         true
     }
 }

@@ -5,6 +5,8 @@ use super::udp::UdpSocket;
 use crate::executor::IncarnationId;
 use crate::network::{DescriptorSettings, Device, Errno, FIRST_DESCRIPTOR, OwnedDescriptor, SocketKey, TcpReadiness};
 use crate::outcome::fail_run;
+use crate::task::can_block;
+use crate::timed_wait::wait_for_next_tick;
 use crate::world::{with_idle_world, with_world};
 use relaysim_model::{Failure, FailureKind};
 use std::fmt::Debug;
@@ -95,6 +97,16 @@ impl Socket {
     pub fn get_readiness(&self) -> TcpReadiness {
         let (key, owner) = self.get_identity();
         with_live_owner(owner, |world| world.network.get_socket_readiness(key)).unwrap_or_default()
+    }
+
+    /// Waits for the loopback packets that the caller has just sent to this socket, which Linux would have delivered.
+    ///
+    /// Returns whether there was one. Async code never waits, because that would block its runtime.
+    pub fn wait_for_own_packets(&self) -> bool {
+        let (key, owner) = self.get_identity();
+        can_block()
+            && with_live_owner(owner, |world| world.network.awaits_current_poll(&world.timeline, key)) == Ok(true)
+            && wait_for_next_tick()
     }
 
     /// Wakes `waker` at the next event for a writer, or else for a reader, even if the socket is already ready.

@@ -9,6 +9,14 @@ use relaysim_model::{EventKind, HostId};
 use std::task::Waker;
 
 impl Network {
+    /// Whether the current poll has sent the socket a loopback packet, which is still in flight.
+    pub(crate) fn awaits_current_poll(&self, timeline: &crate::timeline::Timeline, key: SocketKey) -> bool {
+        match key {
+            SocketKey::Udp(id) => self.udp.awaits_current_poll(timeline, id),
+            SocketKey::Tcp(id) => self.tcp.awaits_current_poll(timeline, id),
+        }
+    }
+
     pub(crate) fn get_socket_readiness(&self, key: SocketKey) -> TcpReadiness {
         match key {
             SocketKey::Udp(id) => self.udp.get_readiness(id),

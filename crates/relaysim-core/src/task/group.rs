@@ -142,6 +142,15 @@ impl TaskGroup {
         with_world(|world| world.executor.task_groups.has_earlier_workers(self))
     }
 
+    /// Whether the caller is a poll of a process whose default group uses its workers.
+    pub fn has_host_workers(self) -> bool {
+        super::blocking::can_suspend()
+            && with_world(|world| {
+                let groups = &world.executor.task_groups;
+                groups.find_default_group(groups.get_owner(self)).is_some()
+            })
+    }
+
     /// Counts the caller as a thread in the `block_on` of a current-thread group, until the result is dropped.
     pub fn add_driver(self) -> impl Drop {
         with_world(|world| world.find_signal_masks().map(|(masks, thread)| masks.drivers.insert(self, thread)));

@@ -10,8 +10,10 @@ mod local_queue;
 mod panics;
 mod polling;
 mod preemption;
+mod readiness;
 mod thread;
 mod thread_limit;
+mod thread_name;
 pub(crate) mod unwinding;
 
 pub use crate::executor::{Affinity, BoxedFuture, GroupOptions, PoolCallback, TaskGroup};
@@ -33,10 +35,12 @@ pub use panics::{PanicPayload, has_task_panicked};
 pub(crate) use polling::poll_runnable_tasks;
 pub(crate) use preemption::abandon_cancelled_poll;
 pub use preemption::offer_preemption;
+pub use readiness::ReadReadiness;
 pub use relaysim_prefetch::HeapScanner;
 pub(crate) use thread::call_outlined;
 pub use thread::restart_idle_workers;
 pub use thread_limit::spawn_local;
+pub use thread_name::{DEFAULT_THREAD_NAME, find_runtime_thread_name, set_thread_name};
 pub use unwinding::has_fatal_panic;
 
 use crate::executor::WakerKey;

@@ -42,8 +42,11 @@ impl Thread {
     /// As in std.
     pub fn name(&self) -> Option<&str> {
         self.0.name().or_else(|| {
-            let is_main = get_backend()?.is_main_thread() && self.id() == real::current().id();
-            lock_names().get(&self.id()).copied().or(is_main.then_some("main"))
+            let (backend, name) = (get_backend()?, lock_names().get(&self.id()).copied());
+            name.or_else(|| {
+                (self.id() == real::current().id()).then_some(())?;
+                if backend.is_main_thread() { Some("main") } else { backend.find_runtime_thread_name() }
+            })
         })
     }
 

@@ -1,7 +1,7 @@
 //! The tie between a socket and the runtime in which it was created.
 
 use relaysim_core::net::SocketHandle;
-use relaysim_core::task::{TaskGroup, with_replaceable_waker};
+use relaysim_core::task::{ReadReadiness, TaskGroup, with_replaceable_waker};
 use std::num::NonZeroU32;
 use std::ops::Deref;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -14,13 +14,19 @@ pub(crate) struct Registered<S> {
     group: TaskGroup,
     /// The result of [`TaskGroup::get_turn`] while the socket has no readiness yet, and otherwise 0.
     creation_turn: AtomicU32,
+    read_readiness: ReadReadiness,
 }
 
 impl<S: SocketHandle> Registered<S> {
     /// Panics unless the caller is in a runtime with I/O.
     #[track_caller]
     pub(super) fn new(socket: S) -> io::Result<Self> {
-        Ok(Self { socket, group: TaskGroup::require_io()?, creation_turn: 0.into() })
+        Ok(Self {
+            socket,
+            group: TaskGroup::require_io()?,
+            creation_turn: 0.into(),
+            read_readiness: ReadReadiness::default(),
+        })
     }
 
     /// As in tokio, makes a new socket not ready until a driver has noticed it.
@@ -65,6 +71,12 @@ impl<S: SocketHandle> Registered<S> {
         self.group.check_open().map(|()| &self.socket)
     }
 
+    /// Calls `read`, which does not wait, unless no driver can have noticed new data.
+    #[inline(always)]
+    pub(super) fn try_input<T>(&self, read: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        self.read_readiness.try_read(self.group, read)
+    }
+
     /// Calls `poll`, which waits for data or a connection, and then for a driver of the runtime.
     #[inline(always)]
     pub(super) fn poll_input<T>(
@@ -73,6 +85,7 @@ impl<S: SocketHandle> Registered<S> {
         poll: impl FnOnce(&S, &mut Context<'_>) -> Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
         ready!(self.poll_first_readiness(Some(cx.waker()), true));
+        self.read_readiness.reset_turn(self.group);
         self.group.poll_with_driver(
             std::ptr::from_ref(self).addr(),
             cx,
@@ -100,12 +113,13 @@ impl<S: SocketHandle> Registered<S> {
         interest: real::io::Interest,
         poll: impl FnOnce(&S, &mut Context<'_>) -> Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
+        self.read_readiness.reset_turn(self.group);
         if interest.is_writable() { self.poll_output(cx, poll) } else { self.poll_input(cx, poll) }
     }
 
     /// Ties `socket` to the runtime of `self`.
     pub(super) fn with_socket(&self, socket: S) -> Self {
-        Self { socket, group: self.group, creation_turn: 0.into() }
+        Self { socket, group: self.group, creation_turn: 0.into(), read_readiness: ReadReadiness::default() }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use super::blocking_pool::{BlockingPool, reserve_blocking_thread};
 use super::state::{Hooks, Identity, RuntimeState};
+use super::thread_names::{NameFunction, ThreadNames};
 use super::{Handle, Id, LocalOptions, LocalRuntime, Runtime};
 use relaysim_core::task::{GroupOptions, TaskGroup};
 use std::marker::PhantomData;
@@ -27,6 +28,7 @@ pub struct Builder {
     worker_count: Option<usize>,
     max_blocking_threads: usize,
     hooks: Hooks,
+    name_function: NameFunction,
 }
 
 macro_rules! define_hooks {
@@ -40,9 +42,9 @@ macro_rules! define_hooks {
 }
 
 macro_rules! define_ignored_settings {
-    ($(fn $name:ident $([$($generic:tt)*])? ($($parameter:ty)?);)*) => {$(
+    ($(fn $name:ident($($parameter:ty)?);)*) => {$(
         /// Has no effect in a simulation.
-        pub fn $name $(<$($generic)*>)? (&mut self $(, _: $parameter)?) -> &mut Self {
+        pub fn $name(&mut self $(, _: $parameter)?) -> &mut Self {
             self
         }
     )*};
@@ -74,6 +76,7 @@ impl Builder {
             worker_count: None,
             max_blocking_threads: DEFAULT_MAX_BLOCKING_THREADS,
             hooks: Hooks::default(),
+            name_function: None,
         }
     }
 
@@ -130,6 +133,18 @@ impl Builder {
         self
     }
 
+    /// Sets the name of the runtime's threads.
+    pub fn thread_name(&mut self, name: impl Into<String>) -> &mut Self {
+        let name = name.into();
+        self.thread_name_fn(move || name.clone())
+    }
+
+    /// Sets the function that names each of the runtime's threads.
+    pub fn thread_name_fn<F: Fn() -> String + Send + Sync + 'static>(&mut self, function: F) -> &mut Self {
+        self.name_function = Some(Arc::new(function));
+        self
+    }
+
     /// Creates the runtime.
     pub fn build(&mut self) -> io::Result<Runtime> {
         Ok(self.build_runtime(false))
@@ -153,6 +168,7 @@ impl Builder {
             worker_count: worker_count.unwrap_or(default_state.worker_count),
             has_lifo_slot: is_multi_thread && self.has_lifo_slot,
             hooks: self.hooks.clone(),
+            thread_names: ThreadNames::new(self.name_function.clone()),
             blocking_pool: BlockingPool::new(self.max_blocking_threads),
             ..default_state
         });
@@ -191,8 +207,6 @@ impl Builder {
 
     define_ignored_settings! {
         fn thread_keep_alive(Duration);
-        fn thread_name(impl Into<String>);
-        fn thread_name_fn[F: Fn() -> String + Send + Sync + 'static](F);
         fn thread_stack_size(usize);
     }
 }

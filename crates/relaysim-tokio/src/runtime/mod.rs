@@ -7,6 +7,7 @@ mod handle;
 mod metrics;
 mod shutdown;
 mod state;
+mod thread_names;
 mod workers;
 
 pub(crate) use blocking_pool::{spawn_blocking_call, wait_for_blocking_thread};

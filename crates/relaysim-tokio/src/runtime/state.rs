@@ -3,6 +3,7 @@
 use super::activity::Activity;
 use super::blocking_pool::BlockingPool;
 use super::shutdown::Shutdown;
+use super::thread_names::ThreadNames;
 use super::workers::Workers;
 use super::{Id, RuntimeFlavor};
 use crate::task::{self, Scheduler, TaskMeta, TaskSet};
@@ -65,6 +66,7 @@ pub(crate) struct RuntimeState {
     pub(super) tasks: TaskSet,
     pub(super) blocking_pool: BlockingPool,
     pub(super) workers: Workers,
+    pub(super) thread_names: ThreadNames,
     pub(super) activity: Activity,
     pub(super) shutdown: Shutdown,
     pub(super) spawn_count: Cell<u64>,
@@ -85,6 +87,7 @@ impl Default for RuntimeState {
             tasks: TaskSet::default(),
             blocking_pool: BlockingPool::new(usize::MAX),
             workers: Workers::default(),
+            thread_names: ThreadNames::default(),
             activity: Activity::default(),
             shutdown: Shutdown::default(),
             spawn_count: Cell::new(0),
@@ -123,6 +126,12 @@ impl Scheduler for RuntimeState {
         let result = core_task::with_local_queue(poll);
         call_task_hook(&self.hooks.on_after_task_poll, task);
         result
+    }
+
+    fn drop_future(self: &Rc<Self>, future: Option<BoxedFuture>) {
+        if self.has_lifo_slot && !self.tasks.is_closed() && TaskGroup::get_polling().is_some() {
+            core_task::with_local_queue(|| drop(future));
+        }
     }
 
     fn request_driver(self: &Rc<Self>) {

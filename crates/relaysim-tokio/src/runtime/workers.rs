@@ -1,4 +1,5 @@
 //! The threads of a multi-thread runtime that has `on_thread_start` or `on_thread_stop`, or is not the first of its process.
+//! The own runtime of a host counts as its first.
 //!
 //! Those hooks usually prepare thread-locals, so each worker is a blocking call that lends its thread to the tasks. The
 //! tasks of the first runtime otherwise use the threads of their process, which saves a switch per poll.
@@ -23,13 +24,15 @@ pub(super) struct Workers {
 impl Workers {
     /// Gives the tasks of the multi-thread runtime `state` a driver.
     pub(super) fn start_all(&self, state: &Rc<RuntimeState>, group: TaskGroup) {
-        if state.hooks.on_thread_start.is_none() && state.hooks.on_thread_stop.is_none() && !group.has_earlier_workers()
-        {
+        let has_hook = state.hooks.on_thread_start.is_some() || state.hooks.on_thread_stop.is_some();
+        if !has_hook && !group.has_earlier_workers() && !group.has_host_workers() {
+            group.set_worker_name(state.thread_names.acquire_name());
             state.tasks.add_driver(Driver::from_group(group));
             return;
         }
         self.group.set(Some(group));
-        (0..state.worker_count).for_each(|_| self.start_worker(state.clone(), group));
+        // Only a hook can observe an idle worker, and each one has a stack. The others start on demand.
+        (0..if has_hook { state.worker_count } else { 1 }).for_each(|_| self.start_worker(state.clone(), group));
     }
 
     /// Starts another worker, as `block_in_place` does, unless one is about to become available.
@@ -65,10 +68,12 @@ impl Workers {
 impl RuntimeState {
     /// Calls `function` as the body of a new thread of this runtime, whose group is `group`.
     pub(super) fn run_thread<R>(&self, group: TaskGroup, function: impl FnOnce() -> R) -> R {
-        let _scope = group.enter_scope();
+        let name = self.thread_names.acquire_name();
+        let _guards = (group.enter_scope(), core_task::set_thread_name(name));
         call_thread_hook(&self.hooks.on_thread_start);
         let output = function();
         call_thread_hook(&self.hooks.on_thread_stop);
+        self.thread_names.release_name(name);
         output
     }
 }

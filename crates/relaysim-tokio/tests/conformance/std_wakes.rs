@@ -168,4 +168,57 @@ test_main_in_shadow_build! {
         });
         idle_runtime.block_on(async { tokio::try_join!(tcp_wait, udp_wait) }).unwrap();
     }
+
+    fn try_read_needs_a_turn_of_the_driver() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let ((tcp, mut tcp_peer), (unix, mut unix_peer)) = (create_tcp_pair(), UnixStream::pair().unwrap());
+        tcp.set_nonblocking(true).and(unix.set_nonblocking(true)).unwrap();
+        runtime.block_on(async {
+            let udp = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+            let (tcp, unix) = (tokio::net::TcpStream::from_std(tcp).unwrap(), tokio::net::UnixStream::from_std(unix).unwrap());
+            let try_reads = || [udp.try_recv(&mut [0]), tcp.try_read(&mut [0]), unix.try_read(&mut [0])].map(|result| result.is_ok());
+            tokio::time::sleep(DELAY).await;
+            for has_turn in [false, true] {
+                assert_eq!(try_reads(), [false; 3]);
+                UdpSocket::bind("127.0.0.1:0").unwrap().send_to(b"x", udp.local_addr().unwrap()).unwrap();
+                tcp_peer.write_all(b"x").and(unix_peer.write_all(b"x")).unwrap();
+                if has_turn {
+                    tokio::time::sleep(DELAY).await;
+                } else {
+                    std::thread::sleep(DELAY);
+                    assert_eq!(try_reads(), [false; 3]);
+                }
+                unix.readable().await.and(udp.readable().await).and(tcp.readable().await).unwrap();
+                assert_eq!(try_reads(), [true; 3]);
+            }
+        });
+    }
+
+    fn try_read_succeeds_after_a_later_block_on() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let socket = runtime.block_on(tokio::net::UdpSocket::bind("127.0.0.1:0")).unwrap();
+        runtime.block_on(socket.writable()).and(socket.try_recv(&mut [0])).unwrap_err();
+        UdpSocket::bind("127.0.0.1:0").unwrap().send_to(b"x", socket.local_addr().unwrap()).unwrap();
+        while socket.try_recv(&mut [0]).is_err() {
+            runtime.block_on(tokio::task::yield_now());
+            std::thread::sleep(DELAY);
+        }
+    }
+
+    fn waiting_task_of_another_runtime_needs_the_driver() {
+        let create_runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        create_runtime().block_on(async {
+            let socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+            let (address, (sender, mut receiver)) = (socket.local_addr().unwrap(), tokio::sync::oneshot::channel());
+            std::thread::spawn(move || {
+                std::thread::sleep(DELAY);
+                sender.send(create_runtime().block_on(socket.recv(&mut [0])))
+            });
+            tokio::time::sleep(2 * DELAY).await;
+            UdpSocket::bind("127.0.0.1:0").unwrap().send_to(b"x", address).unwrap();
+            std::thread::sleep(DELAY);
+            assert!(receiver.try_recv().is_err());
+            assert_eq!(receiver.await.unwrap().unwrap(), 1);
+        });
+    }
 }

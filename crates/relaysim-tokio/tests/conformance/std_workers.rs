@@ -127,4 +127,38 @@ test_main_in_shadow_build! {
         assert_eq!(std::fs::read(&path).unwrap(), b"data");
         std::fs::remove_file(path).unwrap();
     }
+
+    fn task_that_a_destructor_has_spawned_waits_for_its_blocked_worker() {
+        struct Spawner(mpsc::Sender<bool>);
+        impl Drop for Spawner {
+            fn drop(&mut self) {
+                let ((sender, receiver), results) = (mpsc::channel(), self.0.clone());
+                tokio::spawn(async move { (sender.send(()), results.send(true)) });
+                self.0.send(receiver.recv_timeout(DELAY).is_ok()).unwrap();
+            }
+        }
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).build().unwrap();
+        let (sender, receiver) = mpsc::channel();
+        let spawner = Spawner(sender);
+        runtime.spawn(async move { (std::future::pending::<()>().await, spawner) }).abort();
+        assert_eq!(Vec::from_iter(receiver), [false, true]);
+    }
+
+    fn threads_have_the_name_of_their_runtime() {
+        let get_name = || std::thread::current().name().map(String::from);
+        for name in [Some("first"), Some("second"), None] {
+            let (mut builder, caller_name) = (tokio::runtime::Builder::new_multi_thread(), get_name());
+            name.map(|name| builder.thread_name(name));
+            let runtime = builder.build().unwrap();
+            let task = runtime.spawn(async move {
+                let (pool_name, thread) = (tokio::task::spawn_blocking(get_name).await.unwrap(), std::thread::spawn(get_name));
+                assert_eq!(thread.join().unwrap(), None);
+                [pool_name, get_name(), tokio::task::block_in_place(get_name)]
+            });
+            let names = runtime.block_on(task).unwrap();
+            assert!(names.iter().all(|actual| actual.as_ref().unwrap().starts_with(name.unwrap_or("tokio-r"))), "{names:?}");
+            let local_name = tokio::task::LocalSet::new().block_on(&runtime, async { get_name() });
+            assert_eq!(local_name, caller_name);
+        }
+    }
 }

@@ -147,6 +147,7 @@ impl Network {
     /// The `close` system call.
     pub(crate) fn close_tcp_socket(&mut self, timeline: &mut Timeline, executor: &mut Executor, id: TcpSocketId) {
         self.stop_listening(timeline, executor, id);
+        self.tcp.record_loopback_send(timeline, id);
         self.orphan_tcp_socket(timeline, executor, id, Connection::close);
     }
 
@@ -159,6 +160,7 @@ impl Network {
         direction: Shutdown,
     ) -> Result<(), Errno> {
         if self.tcp.socket(id).listener.is_none() {
+            self.tcp.record_loopback_send(timeline, id);
             return self.update_connection(timeline, executor, id, |connection, effects| {
                 connection.shut_down(direction, effects)
             });

@@ -67,6 +67,8 @@ struct SocketState {
     listener: Option<Box<listener::Listener>>,
     /// Its SYN is for a port of its own host that was closed when `connect` was called.
     is_refused: bool,
+    /// The number of the latest poll that wrote to a loopback connection, or ended it.
+    loopback_send_poll: u64,
 }
 
 /// The cache lines of a socket that a transfer uses.
@@ -217,6 +219,7 @@ impl Network {
             parent: None,
             listener: None,
             is_refused: false,
+            loopback_send_poll: 0,
         }) as u32);
         self.tcp.host_sockets.insert((host, id));
         self.tcp.record_table_address(id);

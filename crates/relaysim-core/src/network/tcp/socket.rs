@@ -24,6 +24,20 @@ impl TcpTable {
             && self.connections.get(&key).is_none_or(|&peer| connection.lags_behind(&self.socket(peer).connection))
     }
 
+    #[inline]
+    pub(super) fn record_loopback_send(&mut self, timeline: &Timeline, id: TcpSocketId) {
+        let socket = self.socket_mut(id);
+        if socket.route.source_host == socket.route.destination_host {
+            socket.loopback_send_poll = timeline.counters.poll_count;
+        }
+    }
+
+    /// Whether the current poll has sent the socket data or a FIN over loopback.
+    pub(in crate::network) fn awaits_current_poll(&self, timeline: &Timeline, id: TcpSocketId) -> bool {
+        let is_sender = |peer| self.socket(peer).loopback_send_poll == timeline.counters.poll_count;
+        self.awaits_loopback_segment(id) && self.find_peer(self.socket(id).route).is_some_and(is_sender)
+    }
+
     /// Returns the TTL of the connection whose outgoing route is `route`.
     pub(in crate::network) fn find_hop_limit(&self, route: Route, is_ipv4: bool) -> Option<u32> {
         let options = &self.socket(*self.connections.get(&ConnectionKey::new(route))?).connection.options;
@@ -69,6 +83,7 @@ impl Network {
         buffers: &[IoSlice<'_>],
     ) -> Result<usize, Errno> {
         let total_length = get_total_length(buffers);
+        self.tcp.record_loopback_send(timeline, id);
         self.enable_aggregation(id, total_length);
         self.update_connection(timeline, executor, id, |connection, effects| {
             connection.write(buffers, total_length, effects)

@@ -142,6 +142,11 @@ impl UdpTable {
         self.loopback_burst.1.get(&id).map(Cell::take);
     }
 
+    /// Whether the current poll has sent the socket a datagram over loopback.
+    pub(super) fn awaits_current_poll(&self, timeline: &Timeline, id: SocketId) -> bool {
+        self.loopback_burst.0 == timeline.counters.poll_count && self.loopback_burst.1.contains_key(&id)
+    }
+
     pub(super) fn get_readiness(&self, id: SocketId) -> super::TcpReadiness {
         self.record_read_attempt(id);
         let socket = self.socket(id);

@@ -4,7 +4,7 @@
 
 use super::ReadyEvent;
 use crate::io::{Interest, Ready};
-use relaysim_core::task::{poll_budget, TaskGroup};
+use relaysim_core::task::{poll_budget, ReadReadiness, TaskGroup};
 use std::future::poll_fn;
 use std::io::{self, ErrorKind::WouldBlock};
 use std::os::fd::AsRawFd;
@@ -28,6 +28,7 @@ impl Handle {
 pub(crate) struct Registration {
     group: TaskGroup,
     state: Mutex<State>,
+    read_readiness: ReadReadiness,
     reader: Arc<LatestWaker>,
     writer: Arc<LatestWaker>,
 }
@@ -75,7 +76,8 @@ impl Registration {
         group.set_close_callback(relaysim_libc::wake_epoll_waiters);
         poll.registry().register(source, mio::Token(0), interest.to_mio())?;
         let state = State { poll, events: mio::Events::with_capacity(1), ready: Ready::EMPTY, event_count: 0 };
-        Ok(Self { group, state: state.into(), reader: Arc::default(), writer: Arc::default() })
+        let read_readiness = ReadReadiness::default();
+        Ok(Self { group, state: state.into(), read_readiness, reader: Arc::default(), writer: Arc::default() })
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -110,6 +112,7 @@ impl Registration {
 
     fn poll_ready(&self, cx: &mut Context<'_>, interest: Interest, slot: WakerSlot<'_>) -> Poll<io::Result<ReadyEvent>> {
         let address = self as *const Self as usize + usize::from(interest.is_writable());
+        self.read_readiness.reset_turn(self.group);
         self.group.poll_with_driver(address, cx, |cx| self.poll_event(cx, interest, slot))
     }
 
@@ -179,6 +182,13 @@ impl Registration {
     }
 
     pub(crate) fn try_io<R>(&self, interest: Interest, operation: impl FnOnce() -> io::Result<R>) -> io::Result<R> {
+        if interest == Interest::READABLE {
+            return self.read_readiness.try_read(self.group, || self.call_if_ready(interest, operation));
+        }
+        self.call_if_ready(interest, operation)
+    }
+
+    fn call_if_ready<R>(&self, interest: Interest, operation: impl FnOnce() -> io::Result<R>) -> io::Result<R> {
         let event = self.update_readiness(interest)?;
         let result = if event.ready.is_empty() { Err(WouldBlock.into()) } else { operation() };
         if result.as_ref().is_err_and(|error| error.kind() == WouldBlock) {

@@ -113,26 +113,26 @@ impl TcpStream {
     /// Reads into each of `buffers` in turn, without waiting.
     pub fn try_read_vectored(&self, buffers: &mut [IoSliceMut<'_>]) -> io::Result<usize> {
         let (mut index, mut offset) = (0, 0);
-        self.record_read(self.socket.get_for_io()?.try_read_in_place(
-            ReceiveMode::Consume,
-            buffers.iter().map(|buffer| buffer.len()).sum(),
-            |mut data| {
-                while !data.is_empty() {
-                    let target = &mut buffers[index][offset..];
-                    let part = data.split_off(..data.len().min(target.len())).expect("the range is within data");
-                    target[..part.len()].copy_from_slice(part);
-                    (index, offset) =
-                        if part.len() == target.len() { (index + 1, 0) } else { (index, offset + part.len()) };
-                }
-            },
-        ))
+        self.try_consume(buffers.iter().map(|buffer| buffer.len()).sum(), |mut data| {
+            while !data.is_empty() {
+                let target = &mut buffers[index][offset..];
+                let part = data.split_off(..data.len().min(target.len())).expect("the range is within data");
+                target[..part.len()].copy_from_slice(part);
+                (index, offset) =
+                    if part.len() == target.len() { (index + 1, 0) } else { (index, offset + part.len()) };
+            }
+        })
     }
 
     /// Reads into the current chunk of `buffer`, without waiting.
     #[cfg(feature = "io-util")]
     pub fn try_read_buf<B: bytes::BufMut>(&self, buffer: &mut B) -> io::Result<usize> {
-        let (socket, max_length) = (self.socket.get_for_io()?, buffer.chunk_mut().len());
-        self.record_read(socket.try_read_in_place(ReceiveMode::Consume, max_length, |data| buffer.put_slice(data)))
+        self.try_consume(buffer.chunk_mut().len(), |data| buffer.put_slice(data))
+    }
+
+    fn try_consume(&self, max_length: usize, copy: impl FnMut(&[u8])) -> io::Result<usize> {
+        let socket = self.socket.get_for_io()?;
+        self.socket.try_input(|| self.record_read(socket.try_read_in_place(ReceiveMode::Consume, max_length, copy)))
     }
 
     /// Writes without waiting.

@@ -32,10 +32,13 @@ macro_rules! define_receive {
         #[doc = concat!("The non-blocking form of [`Self::", stringify!($name), "`].")]
         #[inline]
         pub fn $try_name $(<$generic: $bound>)? (&self $(, $buffer: $buffer_type)?) -> io::Result<$output> {
-            if !self.socket.get_for_io()?.is_readable() {
-                return Err(io::ErrorKind::WouldBlock.into());
-            }
-            self.socket.try_receive_in_place($mode, $copy)
+            let socket = self.socket.get_for_io()?;
+            self.socket.try_input(#[inline(always)] || {
+                if !socket.is_readable() {
+                    return Err(io::ErrorKind::WouldBlock.into());
+                }
+                socket.try_receive_in_place($mode, $copy)
+            })
         }
     )*};
 }

@@ -41,22 +41,24 @@ fn create_runtime() -> tokio::runtime::Runtime {
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap()
 }
 
-/// Returns a socket whose driver has found it empty, and which gets a datagram after two seconds.
-async fn bind_receiver() -> tokio::net::UdpSocket {
-    let socket = tokio::net::UdpSocket::bind("127.0.0.1:7000").await.unwrap();
-    socket.writable().await.and(socket.try_recv(&mut [0])).unwrap_err();
-    let sender = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-    std::thread::spawn(move || (std::thread::sleep(2 * SECOND), sender.send_to(b"x", "127.0.0.1:7000")));
-    socket
+/// Returns a stream whose driver has found it empty, and which gets a byte after two seconds.
+async fn create_receiver() -> tokio::net::UnixStream {
+    let (stream, sender) = tokio::net::UnixStream::pair().unwrap();
+    stream.writable().await.and(stream.try_read(&mut [0])).unwrap_err();
+    let mut sender = sender.into_std().unwrap();
+    std::thread::spawn(move || (std::thread::sleep(2 * SECOND), std::io::Write::write(&mut sender, b"x")));
+    stream
 }
 
 #[relaysim::test]
-fn try_read_needs_a_turn_of_the_driver(sim: &mut Sim) {
+fn first_try_read_needs_a_turn_of_the_driver(sim: &mut Sim) {
     add_awaited_server(sim, || {
-        let runtime = create_runtime();
-        let socket = runtime.block_on(bind_receiver());
-        std::thread::sleep(3 * SECOND);
-        assert!(socket.try_recv(&mut [0]).is_err(), "the data was read");
+        create_runtime().block_on(async {
+            let stream = create_receiver().await;
+            tokio::time::sleep(SECOND).await;
+            std::thread::sleep(2 * SECOND);
+            assert!(stream.try_read(&mut [0]).is_err(), "the data was read");
+        })
     });
 }
 
@@ -64,8 +66,8 @@ fn try_read_needs_a_turn_of_the_driver(sim: &mut Sim) {
 fn waiting_task_of_another_runtime_needs_the_driver(sim: &mut Sim) {
     add_awaited_server(sim, || {
         create_runtime().block_on(async {
-            let socket = bind_receiver().await;
-            let reader = std::thread::spawn(move || create_runtime().block_on(socket.recv(&mut [0])));
+            let stream = create_receiver().await;
+            let reader = std::thread::spawn(move || (std::thread::sleep(SECOND / 2), create_runtime().block_on(stream.readable())));
             tokio::time::sleep(SECOND).await;
             std::thread::sleep(2 * SECOND);
             assert!(!reader.is_finished(), "the data was read");
@@ -74,29 +76,22 @@ fn waiting_task_of_another_runtime_needs_the_driver(sim: &mut Sim) {
 }
 
 #[relaysim::test]
-fn connection_can_be_accepted_when_connect_returns(sim: &mut Sim) {
-    add_awaited_server(sim, || {
-        let listener = std::net::TcpListener::bind("127.0.0.1:7000").unwrap();
-        let _stream = listener.set_nonblocking(true).and(std::net::TcpStream::connect("127.0.0.1:7000")).unwrap();
-        listener.accept().unwrap();
-    });
-}
-
-#[relaysim::test]
-fn closed_duplicate_of_a_socket_is_invalid(sim: &mut Sim) {
+fn datagram_of_another_thread_has_arrived_when_send_returns(sim: &mut Sim) {
     add_awaited_server(sim, || {
         let socket = std::net::UdpSocket::bind("127.0.0.1:7000").unwrap();
-        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&socket.try_clone().unwrap());
-        assert!(unsafe { libc::fcntl(descriptor, libc::F_GETFL) } < 0, "the descriptor is open");
+        std::thread::scope(|scope| _ = scope.spawn(|| socket.send_to(b"x", "127.0.0.1:7000")));
+        socket.set_nonblocking(true).and(socket.recv(&mut [0])).unwrap();
     });
 }
 
 #[relaysim::test]
-fn thread_of_a_runtime_has_its_name(sim: &mut Sim) {
+fn connect_is_refused_before_a_later_bind(sim: &mut Sim) {
     add_awaited_server(sim, || {
-        let runtime = tokio::runtime::Builder::new_multi_thread().thread_name("worker").build().unwrap();
-        let is_named = runtime.block_on(runtime.spawn(async { std::thread::current().name() == Some("worker") }));
-        assert!(is_named.unwrap(), "the name differs");
+        create_runtime().block_on(async {
+            tokio::spawn(async {}).await.unwrap();
+            let _listener = tokio::spawn(tokio::net::TcpListener::bind("127.0.0.1:7000"));
+            assert!(tokio::net::TcpStream::connect("127.0.0.1:7000").await.is_err(), "the connection was accepted");
+        })
     });
 }
 

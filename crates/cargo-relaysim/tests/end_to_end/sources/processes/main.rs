@@ -4,6 +4,7 @@
 mod files;
 mod known_bugs;
 mod limits;
+mod loopback;
 mod panics;
 mod signals;
 mod threads;

@@ -222,6 +222,51 @@ fn dropped_runtime_keeps_the_thread_locals_of_the_tasks_of_its_host(sim: &mut Si
 }
 
 #[relaysim::test]
+fn runtime_of_a_client_drops_the_thread_locals_of_its_workers(sim: &mut Sim) {
+    thread_local!(static TOKEN: Cell<Option<Arc<()>>> = const { Cell::new(None) });
+    sim.isolate_statics("sim::threads::*");
+    sim.add_client("client", async {
+        let (runtime, token) = (Runtime::new()?, Arc::new(()));
+        let worker_token = token.clone();
+        runtime.spawn(async move { TOKEN.set(Some(worker_token)) }).await?;
+        tokio::task::spawn_blocking(|| drop(runtime)).await?;
+        std::io::Result::Ok(assert_eq!(Arc::strong_count(&token), 1))
+    });
+}
+
+#[relaysim::test]
+fn runtime_of_a_host_has_all_of_its_workers_after_each_restart(sim: &mut Sim) {
+    sim.virtualize_std();
+    drop(Runtime::new());
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    sim.add_host("server", move || {
+        let runtime = Box::leak(Box::new(Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap()));
+        let barrier = Arc::new(std::sync::Barrier::new(4));
+        for (barrier, sender) in std::iter::repeat_n((barrier, sender.clone()), 4) {
+            runtime.spawn(async move { (barrier.wait(), sender.send(()), sleep(9 * SECOND).await) });
+        }
+        std::future::pending::<std::io::Result<()>>()
+    });
+    (1..3).for_each(|index| sim.schedule_fault(2 * index * SECOND, relaysim::Fault::restart("server", SECOND)));
+    sim.add_client("client", async move {
+        for _ in 0..12 {
+            receiver.recv().await.ok_or("the channel is closed")?;
+        }
+        Ok::<_, &str>(())
+    });
+}
+
+#[relaysim::test]
+fn threads_of_the_runtime_of_a_client_have_a_name(sim: &mut Sim) {
+    sim.virtualize_std();
+    sim.add_client("client", async {
+        let get_name = || thread::current().name().unwrap().to_owned();
+        let [worker, pool] = [tokio::spawn(async move { get_name() }), tokio::task::spawn_blocking(get_name)];
+        std::io::Result::Ok(assert_eq!([worker.await?, pool.await?, get_name()], ["tokio-rt-worker", "tokio-rt-worker", "main"]))
+    });
+}
+
+#[relaysim::test]
 fn process_is_refused_the_calls_that_tokio_forbids(sim: &mut Sim) {
     add_awaited_server(sim, || {
         let is_refused = |call: fn()| std::panic::catch_unwind(call).is_err();

@@ -1,0 +1,39 @@
+//! The names of the threads of runtimes.
+
+use crate::executor::{Affinity, Selection, TaskGroup};
+use crate::world::{World, update_world, with_idle_world, with_world};
+
+/// The name of the workers of a default group, and tokio's default from version 1.50.
+pub const DEFAULT_THREAD_NAME: &str = "tokio-rt-worker";
+
+/// Gives the caller's thread `name`, until the result is dropped.
+pub fn set_thread_name(name: &'static str) -> impl Drop {
+    let thread = with_world(|World { executor, .. }| {
+        let thread = (executor.get_current_incarnation().0, executor.statics.get_thread().0);
+        executor.blocking.thread_names.insert(thread, name);
+        thread
+    });
+    scopeguard::guard(thread, |thread| update_world(move |world| world.executor.blocking.thread_names.remove(&thread)))
+}
+
+impl TaskGroup {
+    /// Sets the name that the tasks of this created group see on the workers of their process.
+    pub fn set_worker_name(self, name: &'static str) {
+        with_world(|world| world.executor.blocking.worker_names.insert(self, name));
+    }
+}
+
+/// Returns the name of the caller's thread, if that belongs to a runtime.
+pub fn find_runtime_thread_name() -> Option<&'static str> {
+    with_idle_world(|World { executor, .. }| {
+        let thread = (executor.get_current_incarnation().0, executor.statics.get_thread().0);
+        executor.blocking.thread_names.get(&thread).copied().or_else(|| {
+            let task = executor.current_task.filter(|task| !executor.blocking.tasks.contains(task))?;
+            (executor.get_affinity(task) == Affinity::Parallel).then_some(())?;
+            match executor.blocking.thread.task_context.driving.group {
+                Selection::Some(group) if !group.is_default() => executor.blocking.worker_names.get(&group).copied(),
+                _ => Some(DEFAULT_THREAD_NAME),
+            }
+        })
+    })?
+}

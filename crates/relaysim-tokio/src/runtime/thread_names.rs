@@ -1,0 +1,37 @@
+//! The names of a runtime's threads.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+/// Only a simulation build has the version's `cfg`s.
+#[allow(unexpected_cfgs)]
+const DEFAULT_NAME: &str = match cfg!(any(tokio_since_1_50, not(tokio_since_1_0))) {
+    true => relaysim_core::task::DEFAULT_THREAD_NAME,
+    false => "tokio-runtime-worker",
+};
+
+/// `None` selects tokio's default.
+pub(super) type NameFunction = Option<Arc<dyn Fn() -> String + Send + Sync>>;
+
+/// A handle can outlive its thread, so names are leaked. A new thread reuses that of an ended one, as in tokio's pool.
+#[derive(Default)]
+pub(super) struct ThreadNames {
+    function: NameFunction,
+    free_names: RefCell<Vec<&'static str>>,
+}
+
+impl ThreadNames {
+    pub(super) fn new(function: NameFunction) -> Self {
+        Self { function, free_names: RefCell::default() }
+    }
+
+    pub(super) fn acquire_name(&self) -> &'static str {
+        let Some(function) = &self.function else { return DEFAULT_NAME };
+        let free_name = self.free_names.borrow_mut().pop();
+        free_name.unwrap_or_else(|| function().leak())
+    }
+
+    pub(super) fn release_name(&self, name: &'static str) {
+        self.free_names.borrow_mut().extend(self.function.as_ref().map(|_| name));
+    }
+}
