@@ -2,7 +2,7 @@
 
 use super::Network;
 use super::packet::{Packet, PacketHeader};
-use crate::executor::Executor;
+use crate::executor::{Executor, IncarnationId};
 use crate::timeline::Timeline;
 use relaysim_model::EventKind;
 use std::collections::VecDeque;
@@ -34,6 +34,10 @@ impl Network {
         let (host, incarnation) =
             (header.destination_host, executor.get_incarnation(header.destination_incarnation).number);
         timeline.record_event(host, EventKind::StaleDelivery { send_index: header.send_index, incarnation }, &[]);
+        // During a downtime, only the kernel of the host receives a TCP segment.
+        if self.get_interface(host).incarnation == IncarnationId::NONE {
+            return;
+        }
         let delivery = StaleDelivery {
             time_ns: timeline.clock.now_ns(),
             header,

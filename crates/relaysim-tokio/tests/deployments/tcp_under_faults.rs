@@ -267,3 +267,25 @@ fn segments_from_behind_a_translation_fit_the_link_of_their_member() {
         });
     }
 }
+
+#[test]
+fn note_lists_only_the_segments_that_a_later_incarnation_receives() {
+    for (downtime, has_note) in [(ms(10), true), (secs(5), false)] {
+        let summary = run_seed(0, move |sim| {
+            sim.deliver_packets_across_restarts();
+            sim.set_link("*", "*", Link::new().latency(ms(100)..=ms(100)));
+            sim.add_host("server", run_echo_server);
+            sim.schedule_fault(ms(1_050), Fault::restart("server", downtime));
+            sim.add_client("client", async {
+                let start = Instant::now();
+                let mut stream = TcpStream::connect("server:7000").await?;
+                tokio::time::sleep_until(start + secs(1)).await;
+                stream.write_all(b"late").await?;
+                sleep(secs(1)).await;
+                Err::<(), _>(io::Error::other("list the notes"))
+            });
+        });
+        let notes = &summary.get_failure().unwrap().notes;
+        assert_eq!(notes.iter().any(|note| note.contains("received a packet")), has_note, "{downtime:?}: {notes:?}");
+    }
+}
