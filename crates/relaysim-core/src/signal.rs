@@ -1,7 +1,7 @@
 //! Unix signals of a process.
 
 use crate::executor::IncarnationId;
-use crate::host::{InterruptibleCall, ProcessChange, SignalHandler, get_signal_bit};
+use crate::host::{InterruptibleCall, ProcessChange, SignalDeliveries, SignalHandler, get_signal_bit};
 use crate::outcome::reject_usage;
 use crate::ownership::with_owner;
 use crate::task::blocking::can_wait;
@@ -21,22 +21,33 @@ pub struct SignalListener {
     owner: IncarnationId,
     signal_number: i32,
     observed_delivery_count: u64,
+    get_deliveries: fn(&mut SignalHandler) -> &mut SignalDeliveries,
 }
 
 impl SignalListener {
     /// Replaces the default action of `signal_number` for the rest of the current incarnation.
     #[track_caller]
     pub fn new(signal_number: i32) -> Self {
-        Self::register(signal_number, |handler| handler.has_runtime_listener = true)
+        Self::register(
+            signal_number,
+            |handler| handler.has_runtime_listener = true,
+            |handler| &mut handler.runtime_deliveries,
+        )
     }
 
     /// As [`Self::new`], for a task that calls the handler of `sigaction` and then [`interrupt_receiver`].
+    ///
+    /// From then on, the other listeners receive only the signals of [`notify_runtime_listeners`].
     pub fn for_action(signal_number: i32) -> Self {
-        Self::register(signal_number, |handler| handler.has_action = true)
+        Self::register(signal_number, |handler| handler.has_action = true, |handler| &mut handler.action_deliveries)
     }
 
     #[track_caller]
-    fn register(signal_number: i32, mark_handler: fn(&mut SignalHandler)) -> Self {
+    fn register(
+        signal_number: i32,
+        mark_handler: fn(&mut SignalHandler),
+        get_deliveries: fn(&mut SignalHandler) -> &mut SignalDeliveries,
+    ) -> Self {
         let owner = with_world(|world| world.executor.get_current_incarnation());
         if owner == IncarnationId::NONE {
             reject_usage(Location::caller(), "the set-up function listened for a signal; listen inside a host");
@@ -44,9 +55,9 @@ impl SignalListener {
         let delivery_count = with_world(|world| {
             let handler = world.hosts.get_signal_handler(world.executor.get_incarnation(owner), signal_number)?;
             mark_handler(handler);
-            Some(handler.delivery_count)
+            Some(get_deliveries(handler).delivery_count)
         });
-        Self { owner, signal_number, observed_delivery_count: delivery_count.unwrap_or(0) }
+        Self { owner, signal_number, observed_delivery_count: delivery_count.unwrap_or(0), get_deliveries }
     }
 
     /// Returns `Ready` if a signal has arrived since the last `Ready`.
@@ -56,8 +67,9 @@ impl SignalListener {
             else {
                 return Poll::Pending;
             };
+            let deliveries = (self.get_deliveries)(handler);
             self.observed_delivery_count =
-                ready!(handler.poll_delivery(executor, self.observed_delivery_count, context.waker()));
+                ready!(deliveries.poll_delivery(executor, self.observed_delivery_count, context.waker()));
             Poll::Ready(())
         })
     }
@@ -84,6 +96,16 @@ pub fn notify_listeners(signal_number: i32) -> bool {
         let (host, thread) = (world.executor.get_current_host(), world.find_signal_masks().map(|(_, thread)| thread));
         thread.is_some_and(|thread| world.hosts.wake_signal_listeners(&mut world.executor, host, signal_number, thread))
     })
+}
+
+/// Wakes the listeners of [`SignalListener::new`] in the current process, as the handler of tokio does.
+pub fn notify_runtime_listeners(signal_number: i32) {
+    with_world(|World { executor, hosts, .. }| {
+        let handlers = &mut hosts.get_host_mut(executor.get_current_host()).process.signal_handlers;
+        if let Some(handler) = handlers.get_mut(&signal_number) {
+            handler.runtime_deliveries.add_delivery(executor);
+        }
+    });
 }
 
 /// Returns the signals that the caller's thread blocks, as the first word of a `sigset_t`.

@@ -12,7 +12,8 @@ use relaysim_core::signal::{
     SignalListener, block_interruptibly, has_listened_for, has_runtime_listener, interrupt_receiver,
 };
 use relaysim_core::signal::{
-    get_signal_mask, notify_listeners, postpone_blocked_signal, set_signal_mask, terminate_process,
+    get_signal_mask, notify_listeners, notify_runtime_listeners, postpone_blocked_signal, set_signal_mask,
+    terminate_process,
 };
 use std::cell::RefCell;
 use std::collections::btree_map::Entry;
@@ -39,13 +40,14 @@ pub(crate) fn is_deliverable(number: c_int) -> bool {
     DELIVERABLE_SIGNALS.contains(&number) && get_process_index() != 0
 }
 
-/// Stands for the handler of tokio, which calls the previous one. The core wakes the listeners.
+/// Stands for the handler of tokio, which calls the previous one.
 unsafe extern "C" fn handle_runtime_signal(number: c_int, info: *mut siginfo_t, context: *mut c_void) {
     let handler = get_tables().chained_handlers.borrow().get(&number).copied();
     if let Some(handler) = handler.filter(|handler| ![SIG_DFL, SIG_IGN].contains(handler)) {
         // SAFETY: the process installed this function as a handler.
         unsafe { transmute::<sighandler_t, Handler>(handler)(number, info, context) }
     }
+    notify_runtime_listeners(number);
 }
 
 /// Returns the action of the signal `number`. The first listener of tokio has replaced an earlier one.

@@ -8,7 +8,7 @@ mod signal;
 mod signal_masks;
 
 pub(crate) use restart::{ProcessChange, RunningProgram};
-pub(crate) use signal::SignalHandler;
+pub(crate) use signal::{SignalDeliveries, SignalHandler};
 pub(crate) use signal_masks::{InterruptibleCall, SignalMasks, ThreadKey, get_signal_bit};
 
 use crate::executor::{Affinity, BoxedFuture, Executor, Incarnation, IncarnationId};

@@ -12,17 +12,30 @@ pub(crate) type SignalHandlers = BTreeMap<i32, SignalHandler>;
 
 #[derive(Default)]
 pub(crate) struct SignalHandler {
-    pub(crate) delivery_count: u64,
+    /// The signals that have arrived since `has_action` was set.
+    pub(crate) action_deliveries: SignalDeliveries,
+    /// The signals for which the handler of tokio has run.
+    pub(crate) runtime_deliveries: SignalDeliveries,
     /// The thread that has received the latest signal.
     pub(crate) receiver: ThreadKey,
     /// A task calls the handler of `sigaction`, and then interrupts `receiver`.
     pub(crate) has_action: bool,
     /// A listener that is not that task has been created, as by tokio.
     pub(crate) has_runtime_listener: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct SignalDeliveries {
+    pub(crate) delivery_count: u64,
     waiters: WaiterList,
 }
 
-impl SignalHandler {
+impl SignalDeliveries {
+    pub(crate) fn add_delivery(&mut self, executor: &mut Executor) {
+        self.delivery_count += 1;
+        self.waiters.wake_all(executor);
+    }
+
     /// Waits until more than `observed_delivery_count` signals have arrived, and returns their number.
     pub(crate) fn poll_delivery(
         &mut self,
@@ -41,7 +54,9 @@ impl SignalHandler {
 impl Hosts {
     pub(super) fn collect_signal_waits(&self, waits: &mut TaskWaits) {
         for (number, handler) in self.iter().flat_map(|host| &host.process.signal_handlers) {
-            waits.add_waiters(&handler.waiters, || format!("signal {number}"));
+            for deliveries in [&handler.action_deliveries, &handler.runtime_deliveries] {
+                waits.add_waiters(&deliveries.waiters, || format!("signal {number}"));
+            }
         }
     }
 
@@ -82,20 +97,22 @@ impl Hosts {
     ) -> bool {
         let process = &mut self.get_host_mut(host).process;
         let Some(handler) = process.signal_handlers.get_mut(&signal_number) else { return false };
-        // The handler of tokio has `SA_RESTART`.
-        if !handler.has_action {
-            process.signal_masks.interrupt_call(executor, receiver, true);
-        }
         handler.receiver = receiver;
-        handler.delivery_count += 1;
-        handler.waiters.wake_all(executor);
+        if handler.has_action {
+            handler.action_deliveries.add_delivery(executor);
+        } else {
+            // The handler of tokio has `SA_RESTART`.
+            process.signal_masks.interrupt_call(executor, receiver, true);
+            handler.runtime_deliveries.add_delivery(executor);
+        }
         true
     }
 
     /// Wakes the waiters instead of dropping them, because a foreign waker cannot be dropped during a borrow.
     pub(super) fn remove_signal_handlers(&mut self, executor: &mut Executor, host: HostId) {
         for mut handler in std::mem::take(&mut self.get_host_mut(host).process.signal_handlers).into_values() {
-            handler.waiters.wake_all(executor);
+            handler.action_deliveries.waiters.wake_all(executor);
+            handler.runtime_deliveries.waiters.wake_all(executor);
         }
     }
 }

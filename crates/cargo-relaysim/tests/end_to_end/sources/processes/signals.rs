@@ -271,3 +271,25 @@ fn restored_or_chained_action_keeps_the_listener_of_tokio(sim: &mut Sim) {
     });
     sim.schedule_fault(SECOND, Fault::signal("server", Signal::Sigint));
 }
+
+/// signal-hook calls the handler that it has replaced.
+#[relaysim::test]
+fn listener_of_tokio_gets_a_signal_only_through_its_handler(sim: &mut Sim) {
+    extern "C" fn ignore_signal(_: i32) {}
+    let mode = sim.seed() % 3;
+    add_awaited_server(sim, move || {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let mut listener = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::terminate()).unwrap();
+            match mode {
+                0 => _ = unsafe { libc::signal(libc::SIGTERM, libc::SIG_IGN) },
+                1 => _ = unsafe { libc::signal(libc::SIGTERM, ignore_signal as *const () as usize) },
+                _ => _ = signal_hook::flag::register(libc::SIGTERM, Arc::default()).unwrap(),
+            }
+            assert_eq!(tokio::time::timeout(2 * SECOND, listener.recv()).await.is_ok(), mode == 2);
+            unsafe { libc::raise(libc::SIGTERM) };
+            assert_eq!(tokio::time::timeout(SECOND, listener.recv()).await.is_ok(), mode == 2);
+            assert!(tokio::time::timeout(SECOND, listener.recv()).await.is_err());
+        });
+    });
+    sim.schedule_fault(SECOND, Fault::signal("server", Signal::Sigterm));
+}
