@@ -21,6 +21,17 @@ crates so that they call `System` (`wrapper_of_mimalloc_counts_a_leak`). A wrapp
 build's note, and so does an allocator without a wrapper, whose own statistics stay 0. An independent test found that the first edit did not compile in the 2015 edition, that it
 linked mimalloc's constructor, which reads the clock, and that an alias such as `SystemAllocator` was no longer recognized.
 
+Another independent test found three faults of correct programs:
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| An allocator with a thread-local that has a destructor aborted at the first `thread::spawn` | The guard's list of destructors grew through that allocator, which added to the borrowed list | The list uses the guard's allocator |
+| An allocator with a static pool corrupted memory once two hosts ran it | Every process has its own bytes at that address, and the simulator uses a task's blocks from any process | A heap block replaces each block outside the heap and the mappings. The original stays allocated, so counts are right. `SystemTime` no longer makes a file a wrapper of `System` |
+| A leak check counted 856 bytes per dropped runtime, and 470 per dropped `UnixListener` | A runtime's state stays for its handles, and the table of names kept dead sockets | That state is the simulator's, and each `bind` removes the dead names |
+
+The allocator of `sources/statics/allocator.rs` now has both features, and `threads_runtimes_and_unix_sockets_leak_nothing` shows the third fault.
+A generic wrapper whose argument is an alias of `System` was not called; it now is, if its own file implements it.
+
 `statistics_of_an_allocator_count_a_leak` and `wrapper_that_calls_usable_size_counts_a_leak` are expected to fail. They use a small substitute for jemalloc.
 
 **Tests.** `sources/statics/allocator.rs` finds a leak, and has equal counts after each of 18 sessions without one.

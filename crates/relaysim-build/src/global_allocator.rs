@@ -88,12 +88,16 @@ fn register_wrappers(source: &str, wrapper_sources: &[&str]) -> String {
     for item in items.0.into_iter().rev() {
         let mut attributes = item.attrs.iter().map(|attribute| &source[attribute.span().byte_range()]);
         let type_text = &source[item.ty.span().byte_range()];
+        let implements_wrapper = |source: &str, path: &str, terminator: char| {
+            let header = format!("{IMPL_PREFIX}{}{terminator}", path.rsplit("::").next().unwrap_or_default());
+            source.contains(&header) && names_inner_type(source) && !names_other_allocator(source)
+        };
         let is_wrapper = match type_text.split_once('<') {
-            Some((_, arguments)) => names_inner_type(arguments),
-            None => {
-                let header = format!("{IMPL_PREFIX}{} ", type_text.rsplit("::").next().unwrap_or_default());
-                wrapper_sources.iter().any(|source| source.contains(&header) && !names_other_allocator(source))
+            // Only the file of the static shows what an alias among the arguments stands for.
+            Some((path, arguments)) => {
+                arguments.contains("System") || names_inner_type(arguments) || implements_wrapper(source, path, '<')
             }
+            None => wrapper_sources.iter().any(|source| implements_wrapper(source, type_text, ' ')),
         };
         if is_wrapper && attributes.any(|attribute| rewrite_source(attribute) != attribute) {
             let range = item.expr.span().byte_range();
@@ -114,7 +118,8 @@ fn list_identifiers(source: &str) -> impl Iterator<Item = &str> {
 }
 
 fn names_inner_type(source: &str) -> bool {
-    source.contains("System") || list_identifiers(source).any(|name| INNER_TYPES.contains(&name))
+    let is_alias = |name: &str| name.contains("System") && name.contains("Alloc");
+    list_identifiers(source).any(|name| INNER_TYPES.contains(&name) || is_alias(name))
 }
 
 /// Whether `source` may use an allocator that is not redirected, or pass a block to the C library of one that is.
@@ -149,15 +154,30 @@ mod tests {
             "impl GlobalAlloc for Selector { System; #[cfg(feature = \"jemalloc\")] tikv_jemallocator::Jemalloc }",
             "impl GlobalAlloc for Other { System; TCMalloc }",
             "impl GlobalAlloc for Sized { Jemalloc; usable_size }",
+            "impl GlobalAlloc for Arena { SystemTime }",
         ];
         let is_registered = |type_text: &&str| {
             let source = format!("#[global_allocator]\nstatic A: {type_text} = create();");
             register_wrappers(&source, &wrapper_sources) != source
         };
         let registered_types = ["memory::Counter", "Cap<System>", "Cap<SystemAllocator>", "Cap<Jemalloc>", "Selector"];
-        let types =
-            registered_types.into_iter().chain(["Cap<TCMalloc>", "Other", "Sized", "System", "MiMalloc", "Count"]);
+        let types = registered_types.into_iter().chain([
+            "Cap<TCMalloc>",
+            "Other",
+            "Sized",
+            "System",
+            "MiMalloc",
+            "Count",
+            "Arena",
+        ]);
         assert_eq!(Vec::from_iter(types.filter(is_registered)), registered_types);
+    }
+
+    #[test]
+    fn wrapper_of_an_alias_in_its_own_file_is_registered() {
+        let source = "use System as Inner; unsafe impl<A> GlobalAlloc for Counter<A> {}
+            #[global_allocator]\nstatic A: Counter<Inner> = create();";
+        assert_ne!(register_wrappers(source, &[]), source);
     }
 
     #[test]

@@ -197,8 +197,10 @@ pub fn get_kernel_state<T: std::any::Any + Default>() -> Option<std::rc::Rc<T>> 
 }
 
 /// Calls `operation`, whose allocations are then the kernel's and not the process's. It must not call the simulator.
-pub fn call_as_kernel(operation: impl Fn()) {
-    with_idle_world(|_| operation()).unwrap_or_else(operation);
+pub fn call_as_kernel<T>(operation: impl FnOnce() -> T) -> T {
+    let mut operation = Some(operation);
+    let mut call_operation = || operation.take().expect("it is called once")();
+    with_idle_world(|_| call_operation()).unwrap_or_else(call_operation)
 }
 
 /// Returns a value that changes whenever a poll starts. It is async-signal-safe.

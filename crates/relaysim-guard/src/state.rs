@@ -11,7 +11,7 @@ static IS_RUNNING: SignalFlag = SignalFlag::new();
 pub static HAS_READ_PROCESS_STATE: SignalFlag = SignalFlag::new();
 /// A constructor of a shared library is running before the set-up function.
 pub static IS_IN_LIBRARY_CONSTRUCTOR: SignalFlag = SignalFlag::new();
-/// A `#[global_allocator]` of the workspace is running.
+/// A `#[global_allocator]` of the workspace is running, or must not be called.
 pub static IS_IN_PROGRAM_ALLOCATOR: SignalFlag = SignalFlag::new();
 static PROGRESS_COUNT: AtomicU64 = AtomicU64::new(0);
 

@@ -33,9 +33,15 @@ pub(super) fn run_destructors(is_shared: impl Fn(usize) -> bool) {
 #[cfg(relaysim)]
 mod symbols {
     use super::*;
+    use crate::policy::program_allocator::bypass_program_allocator;
     use libc::pthread_key_t;
     use std::ffi::c_int;
     use std::sync::{Mutex, MutexGuard};
+
+    /// A program's allocator could register a destructor while the list is borrowed.
+    fn extend_values(extend: impl FnOnce(&mut Vec<ThreadValue>)) {
+        bypass_program_allocator(|| VALUES.with_borrow_mut(|values| extend(values)));
+    }
 
     /// Indexed by key. A key is never reused.
     fn lock_key_destructors() -> MutexGuard<'static, Vec<Option<Destructor>>> {
@@ -46,7 +52,7 @@ mod symbols {
     #[unsafe(no_mangle)]
     extern "C" fn __cxa_thread_atexit_impl(destructor: Option<Destructor>, pointer: *mut c_void, _: *mut u8) -> c_int {
         super::super::with_state(|state| state.thread_local_guard.record_destructor(&state.threads, pointer.addr()));
-        VALUES.with_borrow_mut(|values| values.push(ThreadValue { key: None, pointer, destructor }));
+        extend_values(|values| values.push(ThreadValue { key: None, pointer, destructor }));
         0
     }
 
@@ -75,7 +81,7 @@ mod symbols {
         let Some(destructor) = lock_key_destructors().get(key as usize).copied() else { return libc::EINVAL };
         pthread_key_delete(key);
         // As in glibc, the destructors of keys run after those of `thread_local!`.
-        VALUES.with_borrow_mut(|values| values.insert(0, ThreadValue { key: Some(key), pointer, destructor }));
+        extend_values(|values| values.insert(0, ThreadValue { key: Some(key), pointer, destructor }));
         0
     }
 }

@@ -3,6 +3,7 @@
 //! The allocator's statics belong to the process, so a block returns to it only in the process that allocated the block.
 
 use super::allocation::Allocator;
+use crate::memory::address_space::RUN_HEAP;
 use crate::memory::heaps::{HeapKind, get_selected_heap};
 use crate::memory::owners::Owner;
 use crate::state::{self, IS_IN_PROGRAM_ALLOCATOR};
@@ -15,8 +16,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 struct Table {
     /// By owner index. That of [`Owner::TEST`] serves each process that has none of its own.
     allocators: BTreeMap<usize, &'static dyn GlobalAlloc>,
-    /// The blocks that the allocators have returned, by address.
-    blocks: BTreeMap<usize, Source>,
+    /// By the address of each block, its source and the block that the allocator has returned for it.
+    blocks: BTreeMap<usize, (Source, *mut u8)>,
     /// By owner index, the blocks that were freed while their allocator could not run.
     freed_blocks: BTreeMap<usize, Vec<(*mut u8, Layout)>>,
 }
@@ -60,20 +61,30 @@ impl Source {
     }
 
     fn call_allocator<T>(self, call: impl FnOnce(&dyn GlobalAlloc) -> T) -> T {
-        IS_IN_PROGRAM_ALLOCATOR.replace(true);
-        let output = call(self.allocator);
-        IS_IN_PROGRAM_ALLOCATOR.replace(false);
-        output
+        bypass_program_allocator(|| call(self.allocator))
     }
 
-    fn allocate_block(self, allocate: impl FnOnce(&dyn GlobalAlloc) -> *mut u8) -> *mut u8 {
-        release_freed_blocks();
-        let block = self.call_allocator(allocate);
-        if !block.is_null() {
-            with_table(|table| table.blocks.insert(block.addr(), self));
+    /// Returns the block for the allocator's result `original`, which has `layout`.
+    ///
+    /// Every process has its own bytes at the address of a static, and the simulator uses blocks from any process. A block of
+    /// the heap therefore replaces one in a static or thread-local, which stays allocated so that the counts are right.
+    fn register_block(self, original: *mut u8, layout: Layout) -> *mut u8 {
+        if original.is_null() {
+            return original;
         }
+        // SAFETY: the allocator has accepted `layout`.
+        let block = if original.addr() < RUN_HEAP.start { unsafe { Allocator.alloc_zeroed(layout) } } else { original };
+        with_table(|table| table.blocks.insert(block.addr(), (self, original)));
         block
     }
+}
+
+/// Calls `body`, whose new blocks come from the guard's own allocator.
+pub fn bypass_program_allocator<T>(body: impl FnOnce() -> T) -> T {
+    let was_bypassed = IS_IN_PROGRAM_ALLOCATOR.replace(true);
+    let output = body();
+    IS_IN_PROGRAM_ALLOCATOR.replace(was_bypassed);
+    output
 }
 
 fn can_call_allocator(owner: Owner) -> bool {
@@ -92,9 +103,12 @@ fn release_freed_blocks() {
 
 #[cold]
 #[inline(never)]
-fn allocate_block(allocate: impl FnOnce(&dyn GlobalAlloc) -> *mut u8) -> *mut u8 {
+fn allocate_block(layout: Layout, allocate: impl FnOnce(&dyn GlobalAlloc) -> *mut u8) -> *mut u8 {
     match Source::find_current() {
-        Some(source) => source.allocate_block(allocate),
+        Some(source) => {
+            release_freed_blocks();
+            source.register_block(source.call_allocator(allocate), layout)
+        }
         None => allocate(&Allocator),
     }
 }
@@ -105,13 +119,17 @@ unsafe fn free_block(block: *mut u8, layout: Layout) {
     match with_table(|table| table.blocks.remove(&block.addr())) {
         // SAFETY: the caller guarantees that `block` is live with `layout`, and the table names its allocator.
         None => unsafe { Allocator.dealloc(block, layout) },
-        Some(source) if can_call_allocator(source.owner) => {
+        Some((source, original)) if can_call_allocator(source.owner) => {
             // SAFETY: as above.
-            source.call_allocator(|allocator| unsafe { allocator.dealloc(block, layout) });
+            source.call_allocator(|allocator| unsafe { allocator.dealloc(original, layout) });
+            if block != original {
+                // SAFETY: `register_block` has allocated it with `layout`.
+                unsafe { Allocator.dealloc(block, layout) };
+            }
             release_freed_blocks();
         }
-        Some(source) => with_table(|table| {
-            table.blocks.insert(block.addr(), source);
+        Some((source, original)) => with_table(|table| {
+            table.blocks.insert(block.addr(), (source, original));
             table.freed_blocks.entry(source.owner.get_index()).or_default().push((block, layout));
         }),
     }
@@ -122,18 +140,29 @@ unsafe fn free_block(block: *mut u8, layout: Layout) {
 unsafe fn reallocate_block(block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
     // SAFETY: the caller guarantees `new_size`, and that `block` is live with `layout`. The table names its allocator.
     unsafe {
+        let (new_layout, kept_size) =
+            (Layout::from_size_align_unchecked(new_size, layout.align()), layout.size().min(new_size));
         match with_table(|table| table.blocks.get(&block.addr()).copied()) {
             None => Allocator.realloc(block, layout, new_size),
-            Some(source) if can_call_allocator(source.owner) => {
-                let new_block = source.allocate_block(|allocator| allocator.realloc(block, layout, new_size));
-                if !new_block.is_null() && new_block != block {
-                    with_table(|table| table.blocks.remove(&block.addr()));
+            Some((source, original)) if can_call_allocator(source.owner) => {
+                release_freed_blocks();
+                let new_original = source.call_allocator(|allocator| allocator.realloc(original, layout, new_size));
+                if new_original.is_null() {
+                    return new_original;
+                }
+                with_table(|table| table.blocks.remove(&block.addr()));
+                let new_block = source.register_block(new_original, new_layout);
+                if block != original {
+                    new_block.copy_from_nonoverlapping(block, kept_size);
+                    Allocator.dealloc(block, layout);
+                } else if new_block != new_original {
+                    new_block.copy_from_nonoverlapping(new_original, kept_size);
                 }
                 new_block
             }
             Some(_) => {
-                let new_block = Allocator.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
-                new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
+                let new_block = Allocator.alloc(new_layout);
+                new_block.copy_from_nonoverlapping(block, kept_size);
                 free_block(block, layout);
                 new_block
             }
@@ -151,7 +180,7 @@ unsafe impl GlobalAlloc for RustAllocator {
         // SAFETY: the caller guarantees `layout`.
         unsafe {
             if IS_ACTIVE.load(Relaxed) {
-                allocate_block(move |allocator| allocator.alloc(layout))
+                allocate_block(layout, move |allocator| allocator.alloc(layout))
             } else {
                 Allocator.alloc(layout)
             }
@@ -163,7 +192,7 @@ unsafe impl GlobalAlloc for RustAllocator {
         // SAFETY: the caller guarantees `layout`.
         unsafe {
             if IS_ACTIVE.load(Relaxed) {
-                allocate_block(move |allocator| allocator.alloc_zeroed(layout))
+                allocate_block(layout, move |allocator| allocator.alloc_zeroed(layout))
             } else {
                 Allocator.alloc_zeroed(layout)
             }

@@ -331,6 +331,7 @@ impl LocalFile for UnixSocket {
         if is_in_use {
             return create_error(EADDRINUSE);
         }
+        get_tables().unix_names.borrow_mut().retain(|_, socket| socket.strong_count() > 0);
         get_tables().unix_names.borrow_mut().insert(resolve_path(path)?, self.self_reference.clone());
         self.path.replace(path.into());
         Ok(())

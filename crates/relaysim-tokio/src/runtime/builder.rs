@@ -162,7 +162,7 @@ impl Builder {
         let worker_count = if is_multi_thread { self.worker_count.or_else(read_worker_count) } else { Some(1) };
         let identity = Identity { id: Id::generate_unique(), is_multi_thread, name: self.name.clone() };
         let default_state = RuntimeState::default();
-        let state = Rc::new(RuntimeState {
+        let state = RuntimeState {
             identity: identity.clone(),
             is_local,
             worker_count: worker_count.unwrap_or(default_state.worker_count),
@@ -171,7 +171,9 @@ impl Builder {
             thread_names: ThreadNames::new(self.name_function.clone()),
             blocking_pool: BlockingPool::new(self.max_blocking_threads),
             ..default_state
-        });
+        };
+        // The group keeps the state for any `Handle`, which a program's allocator would count as a leak.
+        let state = relaysim_core::process::call_as_kernel(|| Rc::new(state));
         state.tasks.closes_on_panic.set(self.closes_on_panic);
         let options = GroupOptions {
             has_timers,

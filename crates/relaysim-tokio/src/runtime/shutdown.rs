@@ -47,6 +47,7 @@ impl RuntimeState {
             && let Some(group) = self.shutdown.closing_group.take().filter(|group| group.is_in_current_process())
         {
             group.close();
+            self.tasks.release_memory();
         }
     }
 }

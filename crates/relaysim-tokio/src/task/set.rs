@@ -89,6 +89,14 @@ impl TaskSet {
         self.is_closed.get()
     }
 
+    /// Frees the unused capacity of a closed set, and takes the rest from a program's allocator.
+    pub(crate) fn release_memory(&self) {
+        self.members.borrow_mut().shrink_to_fit();
+        self.observers.borrow_mut().shrink_to_fit();
+        let drivers = relaysim_core::process::call_as_kernel(|| self.drivers.borrow().clone());
+        self.drivers.replace(drivers);
+    }
+
     /// Returns the index of `driver`.
     pub(crate) fn add_driver(&self, driver: Driver) -> usize {
         self.wake_deferred_members();
