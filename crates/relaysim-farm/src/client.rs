@@ -18,12 +18,12 @@ use serde::de::DeserializeOwned;
 use std::convert::identity;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 use tokio::io::AsyncWrite;
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
-use transport::Transport;
+use transport::{Transport, compute_upload_time};
 
 /// Leaves time to renew the leases at another coordinator.
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -177,8 +177,14 @@ impl FarmClient {
 
     /// Commits the results of `exchange`, renews its leases and acquires new ones.
     pub async fn exchange_leases(&self, exchange: &ExchangeRequest) -> Result<ExchangeResponse, CampaignError> {
-        self.request_json(Method::POST, "/api/exchange", |request| request.json(exchange).timeout(EXCHANGE_TIMEOUT))
-            .await
+        let (body, is_retry) = (Bytes::from(serde_json::to_vec(exchange)?), AtomicBool::new(false));
+        let configure = |request: RequestBuilder| {
+            // Only a retry has time for a slow link, so that the first failover is quick whatever the size.
+            let byte_count = if is_retry.swap(true, Ordering::Relaxed) { body.len() } else { 0 };
+            let request = request.header(reqwest::header::CONTENT_TYPE, "application/json").body(body.clone());
+            request.timeout(EXCHANGE_TIMEOUT + compute_upload_time(byte_count))
+        };
+        self.request_json(Method::POST, "/api/exchange", configure).await
     }
 
     /// Returns after `bytes` is durable under `key`, and the ledger has recorded the execution of `origin`.
@@ -267,5 +273,27 @@ impl FarmClient {
             tokio::time::sleep(retry_delay.mul_f64(0.5 + fastrand::f64() / 2.0)).await;
             retry_delay = self.max_retry_delay.min(retry_delay * 2);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use relaysim_campaign::protocol::ReleaseVersion;
+
+    #[tokio::test]
+    async fn retry_of_a_large_exchange_has_time_for_its_transfer() {
+        let router = axum::Router::new().fallback(async |body: Bytes| {
+            if !body.is_empty() {
+                tokio::time::sleep(EXCHANGE_TIMEOUT + Duration::from_secs(1)).await;
+            }
+            ([(api::COORDINATOR_HEADER, ReleaseVersion::default().0)], axum::Json(ExchangeResponse::default()))
+        });
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let client = FarmClient::new(vec![url], Token::generate_random(), None).unwrap();
+        let request = ExchangeRequest { worker: "a".repeat(2_000_000), ..ExchangeRequest::default() };
+        client.with_retry_timeout(Duration::from_secs(30)).exchange_leases(&request).await.unwrap();
     }
 }

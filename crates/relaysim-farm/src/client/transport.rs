@@ -113,8 +113,8 @@ impl Transport {
     /// Returns only a coordinator's response. What a proxy answers itself, even a success, says nothing about the farm.
     async fn receive_header(&self, request: RequestBuilder) -> Result<Response, CampaignError> {
         let request = request.build().map_err(|error| CampaignError::InvalidInput(format_error(&error)))?;
-        let upload_bytes = request.body().and_then(reqwest::Body::as_bytes).map_or(0, <[u8]>::len) as u64;
-        let header_timeout = RESPONSE_TIMEOUT + Duration::from_secs(upload_bytes / MIN_UPLOAD_BYTES_PER_SECOND);
+        let upload_bytes = request.body().and_then(reqwest::Body::as_bytes).map_or(0, <[u8]>::len);
+        let header_timeout = RESPONSE_TIMEOUT + compute_upload_time(upload_bytes);
         let response = wait_for_network(header_timeout, self.http.execute(request)).await?;
         match response.status() {
             _ if response.headers().contains_key(COORDINATOR_HEADER) => {
@@ -131,6 +131,11 @@ impl Transport {
             ))),
         }
     }
+}
+
+/// Returns the time that a body of `byte_count` bytes takes on the slowest supported link.
+pub(super) fn compute_upload_time(byte_count: usize) -> Duration {
+    Duration::from_secs(byte_count as u64 / MIN_UPLOAD_BYTES_PER_SECOND)
 }
 
 /// Returns whether `host` names this machine. A proxy would connect to itself instead.
