@@ -83,32 +83,53 @@ impl WriteTransaction {
         if let Some(id) = shared_id
             && is_compatible
             && !self.has_hang_with_shorter_timeout(id, request).await?
+            && (active_submissions().next().is_some() || self.lower_verification_rate(id, request).await?)
         {
-            if active_submissions().next().is_none() {
-                self.lower_verification_rate(id, verification_ppm).await?;
-            }
             return Ok(id);
         }
         self.insert_campaign(CampaignId(self.revision), request, is_compatible).await?;
         Ok(CampaignId(self.revision))
     }
 
-    async fn lower_verification_rate(&mut self, id: CampaignId, verification_ppm: i64) -> Result<(), CampaignError> {
+    /// Returns whether `request` can use the campaign. The lower rate ends the resumption of incomplete submissions, so
+    /// it does not apply to one that `request` does not cover, unless `request` both reuses and adds verdicts.
+    async fn lower_verification_rate(
+        &mut self,
+        id: CampaignId,
+        request: &SubmissionRequest,
+    ) -> Result<bool, CampaignError> {
+        let verification_ppm = i64::from(request.verification_rate.parts_per_million);
+        let [request_first_seed, request_last_seed] = [request.seeds.first(), request.seeds.last()].map(encode_seed);
         let query = sqlx::query_as::<_, (i64, String, String, i64, i64)>(
             "SELECT submissions.id, first_seed, last_seed, passed_count + failed_count, verification_ppm
              FROM submissions JOIN campaigns ON campaigns.id = campaign_id
              WHERE campaign_id = $1 AND verification_ppm > $2 AND completed_ppm IS NULL",
         );
         let rows = query.bind(id.0).bind(verification_ppm).fetch_all(&mut *self.connection).await?;
+        let (mut complete_submissions, mut has_uncovered_submission) = (Vec::new(), false);
         for (submission_id, first_seed, last_seed, verdict_count, completed_ppm) in rows {
             if verdict_count as u64 > decode_seed(&last_seed)? - decode_seed(&first_seed)? {
-                let query = sqlx::query("UPDATE submissions SET completed_ppm = $1 WHERE id = $2");
-                query.bind(completed_ppm).bind(submission_id).execute(&mut *self.connection).await?;
+                complete_submissions.push((submission_id, completed_ppm));
+            } else if verdict_count > 0 {
+                has_uncovered_submission |= first_seed < request_first_seed || last_seed > request_last_seed;
             }
+        }
+        if has_uncovered_submission {
+            let query =
+                sqlx::query_scalar("SELECT COUNT(*) FROM verdicts WHERE campaign_id = $1 AND seed BETWEEN $2 AND $3");
+            let query = query.bind(id.0).bind(request_first_seed).bind(request_last_seed);
+            let verdict_count: i64 = query.fetch_one(&mut *self.connection).await?;
+            if verdict_count == 0 || verdict_count as u128 == request.seeds.count_seeds() {
+                return Ok(verdict_count > 0);
+            }
+        }
+        for (submission_id, completed_ppm) in complete_submissions {
+            let query = sqlx::query("UPDATE submissions SET completed_ppm = $1 WHERE id = $2");
+            query.bind(completed_ppm).bind(submission_id).execute(&mut *self.connection).await?;
         }
         let query = sqlx::query("UPDATE campaigns SET verification_ppm = $1 WHERE id = $2");
         query.bind(verification_ppm).bind(id.0).execute(&mut *self.connection).await?;
-        Ok(())
+        Ok(true)
     }
 
     /// Returns the spec's submissions that are active, or whose seeds no later shared campaign has requested. Verdicts

@@ -61,6 +61,11 @@ impl Ledger {
         Ok(query.bind(campaign_id.0).bind(pattern).fetch_optional(&self.pool).await?.is_some())
     }
 
+    async fn has_pruned_passes(&self, campaign_id: CampaignId) -> Result<bool, CampaignError> {
+        let query = sqlx::query("SELECT 1 FROM campaigns WHERE id = $1 AND has_pruned_passes = 1");
+        Ok(query.bind(campaign_id.0).fetch_optional(&self.pool).await?.is_some())
+    }
+
     /// Returns the next page of the submission's verdicts and advances `cursor`. An empty page means none is left.
     pub async fn read_verdicts(
         &self,
@@ -91,7 +96,7 @@ impl Ledger {
                 Some(first) if first == (VerdictCursor { checksum: cursor.checksum.or(first.checksum), ..*cursor }) => {
                     rows.remove(0);
                 }
-                _ if cursor.checksum.is_some() => {
+                _ if cursor.checksum.is_some() && !self.has_pruned_passes(submission.campaign_id).await? => {
                     let message = format!("it no longer has the verdict of seed {} that it returned", cursor.seed);
                     return Err(CampaignError::InconsistentLedger(message));
                 }

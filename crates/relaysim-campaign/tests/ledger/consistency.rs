@@ -149,3 +149,21 @@ async fn hang_under_a_shorter_timeout_is_not_resumed_and_discards_no_other_range
         assert_eq!(submit_campaign(create_request(seeds)).await.campaign_id == first.campaign_id, expected, "{seeds}");
     }
 }
+
+#[tokio::test]
+async fn interrupted_command_resumes_after_other_seeds_ran_at_a_lower_verification_rate() {
+    // Seed 0 has a verdict. A range with both decided and undecided seeds continues the campaign at its own rate.
+    for (seeds, shares_campaign, is_resumed) in
+        [("999", false, true), ("7", false, true), ("0", true, true), ("0..9", true, false)]
+    {
+        let fixture = Fixture::new(LONG_LEASES).await;
+        let first = fixture.submit_seeds("0..20").await;
+        fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, create_pass(0, "a")).await;
+        fixture.ledger.cancel_submission(first.id).await.unwrap();
+        let request = SubmissionRequest { verification_rate: "0%".parse().unwrap(), ..create_request(seeds) };
+        let other = fixture.ledger.submit_campaign(&request).await.unwrap();
+        assert_eq!(fixture.submit_seeds("0..20").await == first, is_resumed, "{seeds}");
+        assert_eq!(other.campaign_id == first.campaign_id, shares_campaign, "{seeds}");
+        assert_eq!(fixture.ledger.submit_campaign(&request).await.unwrap() == other, is_resumed, "{seeds}");
+    }
+}

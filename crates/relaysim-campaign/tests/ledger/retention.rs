@@ -149,3 +149,16 @@ async fn deleted_fresh_campaign_still_supersedes_an_earlier_failure() {
         assert_eq!(fixture.read_state(&submission).await, "finished");
     }
 }
+
+#[tokio::test]
+async fn reader_continues_after_the_pass_at_its_cursor_is_dropped() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let submission = fixture.submit_seeds("0..2").await;
+    let mut cursor = relaysim_campaign::VerdictCursor::default();
+    fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, create_pass(0, "a")).await;
+    assert_eq!(fixture.ledger.read_verdicts(&submission, &mut cursor).await.unwrap().len(), 1);
+    fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, create_panic(1)).await;
+    fixture.prune_campaigns(RetentionPolicy { keeps_failures: true, drops_passes: true, ..Default::default() }).await;
+    let verdicts = fixture.ledger.read_verdicts(&submission, &mut cursor).await.unwrap();
+    assert_eq!(Vec::from_iter(verdicts.iter().map(|verdict| verdict.seed)), [1]);
+}
