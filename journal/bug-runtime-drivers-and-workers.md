@@ -54,3 +54,13 @@ Each test passed on Linux, and failed in the simulator before. The last two are 
 
 **Cost.** A blocking loopback `connect` takes three ticks instead of two. A store per loopback write, two table updates per blocking call, a
 load per registered waker, and 8 more bytes per socket of tokio. Not measured.
+
+## Finds of an independent test of these changes
+
+| Symptom | Cause and fix | Test |
+| --- | --- | --- |
+| `try_send` on a new socket was `WouldBlock` after `connect("name:port")`, or after a write to a new Unix stream | tokio's driver runs during those calls, which complete at once here. Each lookup and each poll of a socket now counts as a turn | `new_socket_is_writable_after_a_lookup`, `new_socket_is_writable_after_the_first_wait_of_another` |
+| `spawn_blocking` in a destructor was cancelled when a current-thread runtime was dropped | The pool closed with the tasks. In a plain drop it now closes after them | `destructor_can_use_the_blocking_pool_while_its_runtime_is_dropped` |
+| A `LocalSet` never ran in calls of `block_on` that return at once | Its driver had ended before the seed selected the task. The set's next poll now yields to such a task | `local_set_runs_in_calls_of_block_on_that_never_wait` |
+
+The first and the third were regressions. **Cost.** A poll of a socket that tokio already knows also counts as a turn, which can hide an early `try_send`.

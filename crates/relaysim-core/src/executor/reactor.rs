@@ -10,7 +10,7 @@ pub(crate) struct Reactor {
     driver_count: i32,
     /// The polls in progress, or the blocked polls of workers. Each one occupies a driver.
     poll_count: i32,
-    /// How often a driver has gone from the reactor to a poll.
+    /// How often a driver has gone from the reactor to a poll, or would have in tokio.
     pub(crate) turn_count: u32,
     /// A socket has been pending under a foreign waker.
     pub(crate) has_foreign_waiter: bool,
@@ -113,7 +113,7 @@ impl Executor {
             return Poll::Pending;
         }
         self.reactor_group = Some(group);
-        self.record_omitted_yield();
+        self.record_omitted_yield(Some(group));
         Poll::Ready(Some(()))
     }
 

@@ -2,10 +2,10 @@
 //!
 //! Invariant: a live task has one admitted entry in the run queue if its `pending_wake` is set, and otherwise none.
 
-use super::Executor;
 use super::incarnation::IncarnationId;
 use super::run_queue::{RunQueue, TaskTable};
 use super::table::{Affinity, BoxedFuture};
+use super::{Executor, TaskGroup};
 use crate::timeline::Timeline;
 use relaysim_model::{EventKind, HostId, TaskId};
 use relaysim_prefetch::{prefetch_lines, prefetch_slot};
@@ -169,9 +169,15 @@ impl Executor {
     }
 
     /// Records that the current poll makes a call that can complete at once, but is first `Pending` in tokio.
+    ///
+    /// The driver of `group` would have had a turn meanwhile.
     #[inline]
-    pub(crate) fn record_omitted_yield(&mut self) {
+    pub(crate) fn record_omitted_yield(&mut self, group: Option<TaskGroup>) {
         self.omitted_yield_index = self.cause_index;
+        if let Some(group) = group.filter(|group| !group.is_default()) {
+            let reactor = self.task_groups.get_reactor(group);
+            reactor.turn_count = reactor.turn_count.wrapping_add(reactor.has_driver().into());
+        }
     }
 
     pub(super) fn get_current_owner(&self) -> IncarnationId {

@@ -10,7 +10,10 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
 
 /// As [`lookup_host`], with `port`. An IPv6 literal can have a zone, which is the name or index of an interface.
 pub async fn lookup_socket_addresses(name: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
-    try_with_world(|world| world.executor.record_omitted_yield());
+    try_with_world(|world| {
+        let group = world.executor.get_current_group();
+        world.executor.record_omitted_yield(group);
+    });
     match parse_zoned_address(name, port) {
         Some(address) => Ok(vec![address]),
         None => Ok(lookup_host(name).await?.into_iter().map(|ip| SocketAddr::new(ip, port)).collect()),

@@ -105,9 +105,10 @@ impl TaskGroup {
 
     /// Returns a number that changes once a driver can have noticed a new socket. A default group notices it at once.
     pub fn get_turn(self) -> Option<NonZeroU32> {
-        let get_count = |world: &mut World| match world.executor.task_groups.get_options(self).uses_main_thread {
-            true => world.executor.task_groups.get_reactor(self).turn_count,
-            false => world.timeline.counters.poll_count as u32,
+        let get_count = |world: &mut World| {
+            let has_workers = !world.executor.task_groups.get_options(self).uses_main_thread;
+            let poll_count = if has_workers { world.timeline.counters.poll_count as u32 } else { 0 };
+            world.executor.task_groups.get_reactor(self).turn_count.wrapping_add(poll_count)
         };
         (!self.is_default()).then(|| NonZeroU32::MIN.saturating_add(with_world(get_count)))
     }

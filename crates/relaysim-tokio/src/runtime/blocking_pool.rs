@@ -13,6 +13,8 @@ pub(super) struct BlockingPool {
     max_thread_count: usize,
     pub(super) thread_count: Cell<usize>,
     call_count: Cell<u64>,
+    /// New calls are cancelled.
+    pub(super) is_closed: Cell<bool>,
     /// The calls that wait for a thread, by sequence number.
     pub(super) queue: RefCell<BTreeMap<u64, Option<Waker>>>,
     shutdown_waker: Cell<Option<Waker>>,
@@ -20,8 +22,8 @@ pub(super) struct BlockingPool {
 
 impl BlockingPool {
     pub(super) fn new(max_thread_count: usize) -> Self {
-        let (thread_count, call_count, queue, shutdown_waker) = Default::default();
-        Self { max_thread_count, thread_count, call_count, queue, shutdown_waker }
+        let (thread_count, call_count, is_closed, queue, shutdown_waker) = Default::default();
+        Self { max_thread_count, thread_count, call_count, is_closed, queue, shutdown_waker }
     }
 
     /// Completes when every call has returned or been aborted.
@@ -82,7 +84,7 @@ pub(crate) fn spawn_blocking_call<R: 'static>(
     function: impl FnOnce() -> R + 'static,
 ) -> core_task::JoinHandle<R> {
     let state = group.get_state::<RuntimeState>();
-    let (is_closed, reservation) = (state.tasks.is_closed(), Reservation::new(state.clone()));
+    let (is_closed, reservation) = (state.blocking_pool.is_closed.get(), Reservation::new(state.clone()));
     let call = core_task::call_blocking(move || state.run_thread(group, function));
     let handle = core_task::spawn_parallel(async move {
         poll_fn(|cx| reservation.poll_thread(cx)).await;

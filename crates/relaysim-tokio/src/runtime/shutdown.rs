@@ -60,9 +60,15 @@ pub(super) fn shut_down_runtime(group: TaskGroup, timeout: Duration) {
     }
     let state = group.get_state::<RuntimeState>();
     let has_workers = state.identity.is_multi_thread && relaysim_core::process::can_suspend();
+    // Only the plain drop of a current-thread runtime drops its tasks while its blocking pool is open.
+    state
+        .blocking_pool
+        .is_closed
+        .set(state.identity.is_multi_thread || timeout != Duration::MAX || !core_task::can_block());
     let scope = group.enter_scope();
     state.tasks.close(if has_workers { AbortHandle::abort } else { AbortHandle::abort_immediately });
     drop(scope);
+    state.blocking_pool.is_closed.set(true);
     state.shutdown.closing_group.set(Some(group));
     state.close_idle_group();
     if timeout.is_zero() {

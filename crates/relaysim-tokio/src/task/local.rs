@@ -74,6 +74,11 @@ impl Scheduler for SetState {
         let _context = self.enter_context();
         drop(future);
     }
+
+    /// The next poll of the set may be the last one of its `block_on`, so it has to wait for the member.
+    fn request_driver(self: &Rc<Self>) {
+        self.tasks.has_blocked_member.set(true);
+    }
 }
 
 impl LocalSet {

@@ -71,8 +71,8 @@ pub(crate) struct TaskSet {
     /// The waker of the set's latest poll, unless it is that of a task. It can belong to another executor, which blocks the
     /// driver while it waits, and polls the set when it is woken.
     foreign_waker: Cell<Option<Waker>>,
-    /// A member has woken `foreign_waker`.
-    has_blocked_member: Cell<bool>,
+    /// A member waits for the next poll of the set, which has to yield to it.
+    pub(super) has_blocked_member: Cell<bool>,
     /// The monotonic time and the waker of the latest poll of a `LocalSet`, whose owner can stop polling it.
     latest_poll: RefCell<Option<(u64, Waker)>>,
     is_closed: Cell<bool>,

@@ -251,4 +251,31 @@ test_main_in_shadow_build! {
             runtime.block_on(task).unwrap();
         }
     }
+
+    fn destructor_can_use_the_blocking_pool_while_its_runtime_is_dropped() {
+        struct Spawner(std::sync::mpsc::Sender<()>);
+        impl Drop for Spawner {
+            fn drop(&mut self) {
+                let sender = self.0.clone();
+                tokio::task::spawn_blocking(move || sender.send(()));
+            }
+        }
+        for is_plain_drop in [true, false] {
+            let (runtime, (sender, receiver)) = (tokio::runtime::Builder::new_current_thread().build().unwrap(), std::sync::mpsc::channel());
+            let spawner = Spawner(sender);
+            runtime.spawn(async move { (std::future::pending::<()>().await, spawner) });
+            if is_plain_drop { drop(runtime) } else { runtime.shutdown_timeout(std::time::Duration::from_secs(60)) }
+            assert_eq!(receiver.try_recv().is_ok(), is_plain_drop);
+        }
+    }
+
+    fn local_set_runs_in_calls_of_block_on_that_never_wait() {
+        let (runtime, mut set) = (tokio::runtime::Runtime::new().unwrap(), tokio::task::LocalSet::new());
+        let delay = std::time::Duration::from_millis(2);
+        set.spawn_local(async move { (tokio::time::sleep(delay).await, tokio::time::sleep(delay).await) });
+        let mut poll_set = || runtime.block_on(std::future::poll_fn(|cx| std::task::Poll::Ready(std::pin::Pin::new(&mut set).poll(cx))));
+        while poll_set().is_pending() {
+            std::thread::sleep(delay);
+        }
+    }
 }

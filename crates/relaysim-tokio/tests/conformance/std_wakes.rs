@@ -221,4 +221,16 @@ test_main_in_shadow_build! {
             assert_eq!(receiver.await.unwrap().unwrap(), 1);
         });
     }
+
+    fn new_socket_is_writable_after_the_first_wait_of_another() {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(async {
+            let socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+            socket.connect(socket.local_addr().unwrap().to_string()).await.unwrap();
+            assert_eq!(socket.try_send(b"x").unwrap_err().kind(), ErrorKind::WouldBlock);
+            let (mut stream, mut peer) = tokio::net::UnixStream::pair().unwrap();
+            stream.write_all(b"x").await.and(peer.read_u8().await).and(socket.try_send(b"x")).unwrap();
+        });
+    }
 }

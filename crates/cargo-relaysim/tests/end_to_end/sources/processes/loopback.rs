@@ -31,3 +31,16 @@ fn non_blocking_read_finds_what_its_thread_has_sent_over_loopback(sim: &mut Sim)
         assert_eq!(stream.read(&mut [0]).unwrap(), 0);
     });
 }
+
+#[relaysim::test]
+fn new_socket_is_writable_after_a_lookup(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        for mut builder in [tokio::runtime::Builder::new_current_thread(), tokio::runtime::Builder::new_multi_thread()] {
+            let send = async {
+                let socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await?;
+                socket.connect("localhost:7000").await.and(socket.try_send(b"x"))
+            };
+            builder.enable_all().build().unwrap().block_on(send).unwrap();
+        }
+    });
+}
