@@ -25,7 +25,9 @@ last record. A standby beyond that has diverged, and is copied if a primary runs
 - Copies now follow each restart of a primary, and `pg_basebackup` has no timeout. If its source lost power, the third member had no standby until
   that machine returned. A copy now restarts when the leader changes.
 
-Both were shown with links that are throttled or cut between network namespaces, and have no test in the suite.
+Both were shown with links that are throttled or cut between network namespaces. Their tests are
+`standbys_that_have_only_the_crash_recovery_of_a_winner_belong_to_its_term` and
+`former_primary_keeps_its_log_unchanged_and_abandons_a_copy_from_a_silent_primary`, which also covers the two power losses.
 
 The rewinds that remained after this fix are [another bug](bug-stack-rewinds-in-place.md).
 

@@ -5,8 +5,10 @@ use super::{
     MEMBER_INDEXES, Stack, assert_scenario_loses_no_verdict, execute_sql, run_reference_campaign, signal_processes,
 };
 use crate::farm::fixture::wait_until;
+use crate::fixture::run_command;
 use rustix::process::Signal;
 use std::fs;
+use std::process::Command;
 
 /// Kills the Patroni and PostgreSQL of each member, and calls `change_databases` before their scripts notice that.
 pub(super) fn restart_databases(stack: &Stack, indexes: &[u16], change_databases: impl FnOnce()) {
@@ -141,6 +143,38 @@ fn snapshot_of_a_primary_receives_the_log_before_that_primarys_crash() {
         for index in MEMBER_INDEXES {
             assert_eq!(execute_sql(index, &["SELECT min(number) FROM commits"]), "1", "member {index}");
         }
+        campaign_id
+    });
+}
+
+#[test]
+#[ignore = "needs the replicated stack"]
+fn standbys_that_have_only_the_crash_recovery_of_a_winner_belong_to_its_term() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
+        let campaign_id = run_reference_campaign(farm);
+        let [primary_index, standby_indexes @ ..] = stack.find_members();
+        // Without their markers, the standbys wait for the primary's position.
+        let remove_standby_files = |patterns: &str| {
+            for index in standby_indexes {
+                let mut command = Command::new("sh");
+                command.args(["-c", &format!("cd pg_wal && rm pgsql_tmp.caught-up {patterns}")]);
+                run_command(command.current_dir(stack.get_database_directory(index))).assert_exit_code(0);
+            }
+        };
+        stack.wait_until_current();
+        standby_indexes.iter().for_each(|&index| stack.pause_postgresql(index));
+        execute_sql(primary_index, &["SET synchronous_commit = local", "CREATE TABLE unreplicated ()"]);
+        restart_databases(stack, &MEMBER_INDEXES, || remove_standby_files(""));
+        stack.wait_until_redundant();
+        assert_eq!(stack.find_members()[0], primary_index);
+
+        // The standbys have received the end of timeline 1, but no record of timeline 2.
+        stack.wait_until_current();
+        restart_databases(stack, &MEMBER_INDEXES, || remove_standby_files("00000002????????????????"));
+        wait_until(|| {
+            assert!(!stack.processes[&primary_index].read_output()[1].contains("have diverged"));
+            stack.has_role(primary_index, "primary")
+        });
         campaign_id
     });
 }
