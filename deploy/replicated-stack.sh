@@ -14,6 +14,8 @@ set -euo pipefail
 export LC_ALL=C
 # The members connect to each other directly.
 unset {http,https,all}_proxy {HTTP,HTTPS,ALL}_PROXY "${!ETCDCTL_@}"
+# These would give a standby the password that authorize_replication withholds.
+unset PGPASSWORD PGSERVICE
 
 print_usage() {
     cat <<'USAGE'
@@ -81,6 +83,9 @@ readonly POSTGRESQL_DEFAULTS="synchronous_standby_names = 'no_synchronous_standb
 # A member that has caught up writes a random ID to both files, and extends them once a second. The second is only in memory,
 # so a restored marker has another ID or is shorter. pg_basebackup copies no file with the prefix pgsql_tmp.
 readonly MARKER_PATH=pg_wal/pgsql_tmp.caught-up EXPECTED_MARKER_PATH=/dev/fd/8
+# A diverged standby reports its own position to the primary, and so would confirm commits that it lacks. The replication
+# password's path is in each process's working directory, so PostgreSQL reads the file of authorize_replication, not Patroni's.
+readonly PASSWORD_FILE_NAME=pgsql_tmp.pgpass
 
 # Prints HOST:PORT for member index $1 and port offset $2.
 format_address() {
@@ -467,7 +472,7 @@ is_after_timeline_switch() {
 start_term() {
     local path position term
     position=$(find_log_end)
-    # A standby also receives the history of a timeline that it cannot follow. Recovery would stop at that switch, or fail.
+    # An earlier release let a standby receive the history of a timeline that it cannot follow, which makes recovery fail.
     while path=$(find_latest_history) && [[ -e $path ]] && is_after_timeline_switch "$position" <"$path"; do
         rm "$path"
     done
@@ -540,6 +545,7 @@ watch_marker() {
             continue
         elif read_cluster_state && ! is_member_electable "$index"; then
             : >$EXPECTED_MARKER_PATH
+            rm --force "$database_directory/$PASSWORD_FILE_NAME" || break
         else
             break
         fi
@@ -651,21 +657,35 @@ has_stale_standby_names() {
         FROM pg_stat_replication WHERE state = 'streaming' AND application_name LIKE 'member-%'") == t ]]
 }
 
-# Succeeds if this member reaches the primary, but receives nothing from it. A standby that is past the end of its timeline
-# can stay connected, in the state `startup`.
-is_replication_stalled() {
+# Prints the replay position of a standby that runs and reaches the primary, but receives nothing from it.
+get_stalled_position() {
     local leader_index=${leader#member-}
     can_follow_primary &&
         pg_isready --quiet --host "${hosts[leader_index]}" --port $((ports[leader_index] + POSTGRESQL_OFFSET)) &&
         call_patroni "$leader_index" patroni | jq --exit-status --arg name "$name" \
-            'all(.replication[]?; .application_name != $name or .state == "startup")' >/dev/null
+            'all(.replication[]?; .application_name != $name or .state == "startup")' >/dev/null &&
+        call_local_patroni patroni | jq --exit-status .xlog.replayed_location
 }
 
-# A copy has a primary's pg_control until its first start.
-has_diverged_from_primary() {
-    local primary_state
-    ! is_database_missing && [[ ! -e $database_directory/backup_label ]] && primary_state=$(read_primary_state) &&
-        ! can_follow_history "$primary_state"
+# Gives PostgreSQL the password for the leader alone, once that is a primary which continues this disk's log. Fails if the
+# member must restart instead.
+authorize_replication() {
+    local path=$database_directory/$PASSWORD_FILE_NAME entry primary_state receiver_status
+    [[ $leader == member-* ]] || return 0
+    # Patroni converts host names to lower case.
+    entry=$(format_address "${leader#member-}" $POSTGRESQL_OFFSET)
+    entry="${entry,,}:*:replicator:$password"
+    [[ ! -r $path || $(<"$path") != "$entry" ]] || return 0
+    rm --force "$path" || return
+    # A copy has a primary's pg_control until its first start.
+    [[ $leader != "$name" ]] && ! is_database_missing && [[ ! -e $database_directory/backup_label ]] &&
+        primary_state=$(read_primary_state 2>/dev/null) || return 0
+    receiver_status=$(run_query "$(format_bind_address $POSTGRESQL_OFFSET)" 'SELECT status FROM pg_stat_wal_receiver' 2>&1) ||
+        (($? != 124)) || return 0
+    can_follow_history "$primary_state" || return
+    # A connection to the previous primary can still extend the log. A standby that refuses queries may need the log to start.
+    [[ $receiver_status == streaming || $receiver_status == *'timeout expired'* ]] ||
+        install --mode 600 --owner "$(stat --format %u "$database_directory/PG_VERSION")" /dev/stdin "$path" <<<"$entry"
 }
 
 # Succeeds if this standby has the log up to target_lsn, and advances that to the primary's position. With more than three
@@ -685,6 +705,7 @@ monitor_patroni() {
     local initial_leader=$leader
     while sleep 2 && check_free_space; do
         read_cluster_state || continue
+        authorize_replication || break
         if [[ -s $EXPECTED_MARKER_PATH ]]; then
             [[ ! -e $database_directory.old ]] || ! is_disk_current || remove_previous_database
         elif { is_member_electable "$index" || has_reached_target; } && create_marker; then
@@ -707,14 +728,8 @@ monitor_patroni() {
         else
             stale_names_count=0
         fi
-        if ! is_replication_stalled; then
-            stall_count=0
-        elif has_diverged_from_primary; then
-            # wait_for_role repeats the comparison while PostgreSQL is stopped.
-            break
-        elif position=$(call_local_patroni patroni | jq --exit-status .xlog.replayed_location) &&
-            [[ $position == "$last_position" ]]; then
-            # The primary has removed the log that this standby needs.
+        # The primary has removed the log that this standby needs.
+        if position=$(get_stalled_position) && [[ $position == "$last_position" ]]; then
             ((++stall_count < 15)) || { touch "$directory/needs-copy" && break; }
         else
             stall_count=0 last_position=$position
@@ -751,7 +766,7 @@ prepare_database_directory() {
     elif [[ $leader != member-* ]]; then
         start_term
     fi
-    rm --force "$directory/needs-copy"
+    rm --force "$directory/needs-copy" "$database_directory/$PASSWORD_FILE_NAME"
     is_disk_current || : >$EXPECTED_MARKER_PATH
     # Patroni includes this file instead of the one that an earlier release kept from initdb.
     [[ ! -e $database_directory/postgresql.base.conf ]] || base_settings=$(<"$database_directory/postgresql.base.conf")
@@ -830,13 +845,14 @@ postgresql:
   listen: $(format_bind_address $POSTGRESQL_OFFSET)
   connect_address: $(format_address "$index" $POSTGRESQL_OFFSET)
   data_dir: '$database_directory'
-  pgpass: '$directory/postgresql/pgpass'
+  pgpass: /proc/self/cwd/$PASSWORD_FILE_NAME
   # pg_rewind truncates the log before it fetches the primary's. This overrides the setting of an earlier release in etcd.
   use_pg_rewind: false
   basebackup: {checkpoint: fast}
   custom_conf: '$directory/defaults.conf'
   parameters:
     unix_socket_directories: ''
+    wal_retrieve_retry_interval: 1s
     ssl: 'on'
     ssl_cert_file: '$tls_directory/server.pem'
     ssl_key_file: '$tls_directory/server-key.pem'

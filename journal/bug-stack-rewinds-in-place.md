@@ -11,10 +11,10 @@ the member has no readable database until it ends. After a failed rewind, Patron
 
 **Fix.** Patroni's local configuration turns `pg_rewind` off, which overrides the value that an existing stack has in etcd. That value stays, because
 members that are not yet upgraded need it. Patroni then detects no divergence, so the script does: a last record at or after the end of its
-timeline in the primary's history needs a copy. The script checks that before each start, and while a member receives nothing from a running
+timeline in the primary's history needs a copy. The script checks that before each start, and for each new
 primary. The copy is the existing one, which keeps `data.old` until the member has caught up.
 
-A diverged standby still receives the new timeline's history file. If it later wins a log comparison, PostgreSQL would try to follow that timeline.
+With an earlier script, a diverged standby could receive the new timeline's history file. If it wins a log comparison, PostgreSQL tries to follow it.
 The winner therefore deletes each history file that ends its timeline before its last record.
 
 A substitute for `pg_rewind` that only requests a copy was considered and not built. Patroni runs a crash recovery before a rewind, which
@@ -25,3 +25,21 @@ two copies. If no other standby is available, verdicts pause until the copy ends
 
 **Tests.** `demoted_primary_keeps_its_database_until_it_has_copied_its_successors` and `members_that_are_ahead_of_the_new_primary_copy_its_database`.
 Both fail with the previous script. Both cases above, on three members in network namespaces under load, now recover with every verdict.
+
+## The first version let a diverged standby confirm commits (fixed)
+
+**Found by** an independent test of the fix: 41 printed verdicts were gone, with every disk intact.
+
+**Cause.** That version compared the logs only while a member received nothing. A standby that is past the fork within one segment streams that
+segment again and again, and reports its own replay position as flushed. Patroni made it synchronous, so the primary confirmed commits that no
+standby had. Any check that runs beside Patroni only narrows that race.
+
+**Fix.** A standby cannot connect to a primary before the comparison. Patroni's `pgpass` is a path under `/proc/self/cwd`, so PostgreSQL reads
+another file than Patroni writes. The script writes that one, with the password for one leader, after it has compared the logs and while no
+connection to the previous primary is left. A relative path does not work, because Patroni makes it absolute. The same test then
+bypassed the file with `PGPASSWORD` in a member's environment, so the script unsets that.
+
+**Cost.** A standby connects to a new primary only after the script's next check, which runs every 2 s and reads the log since the last checkpoint.
+It retries once a second, and logs `no password supplied` until then.
+
+**Test.** `members_that_are_ahead_of_the_new_primary_copy_its_database` pauses the standby's script while its Patroni follows the new primary.

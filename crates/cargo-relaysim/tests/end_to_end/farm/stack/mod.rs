@@ -172,6 +172,8 @@ impl Stack {
     fn start_member(&mut self, index: u16) {
         fs::create_dir_all(self.get_member_directory(index)).unwrap();
         let mut command = self.create_command("run");
+        // A shell that has exported the output of `environment` has this variable.
+        command.env("PGPASSWORD", PASSWORD);
         command.args(["--user", "nobody", "--index", &index.to_string(), "--data-directory"]).arg(&self.directory);
         self.processes.insert(index, Process::spawn(command.current_dir(self.get_member_directory(index))));
     }

@@ -3,7 +3,7 @@
 use super::replaced_databases::{delete_database, restart_databases};
 use super::{
     MEMBER_INDEXES, Stack, assert_scenario_loses_no_verdict, execute_sql, format_database_url, run_reference_campaign,
-    write_unconfirmed_log,
+    signal_processes, write_unconfirmed_log,
 };
 use crate::farm::fixture::{Process, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
@@ -79,7 +79,7 @@ fn demoted_primary_keeps_its_database_until_it_has_copied_its_successors() {
         promote_standby(stack, successor_index, receiver_id);
         stack.processes[&demoted_index].wait_for_text("pg_basebackup: error");
 
-        // The demoted member receives the new timeline's history, unless its script stops it first.
+        // With an earlier release, the demoted member could receive the new timeline's history.
         let history_path = "pg_wal/00000002.history";
         let previous_directory = stack.get_database_directory(demoted_index).with_extension("old");
         assert!(
@@ -113,7 +113,19 @@ fn members_that_are_ahead_of_the_new_primary_copy_its_database() {
         let receiver_id = pause_backend(successor_index, "walreceiver");
         let statement = format!("SELECT pg_last_wal_replay_lsn() - '0/0' >= {}", write_unconfirmed_log(demoted_index));
         wait_until(|| execute_sql(standby_index, &[&statement]) == "t");
+
+        // The standby's Patroni follows the successor while its script is paused. A connection could confirm commits.
+        stack.signal_member(standby_index, Signal::STOP);
+        let read_log = || stack.processes[&standby_index].read_output()[1].clone();
+        let initial_length = read_log().len();
+        signal_processes(&stack.get_member_directory(standby_index).join("postgresql"), Signal::CONT);
         promote_standby(stack, successor_index, receiver_id);
+        wait_until(|| {
+            let log = &read_log()[initial_length..];
+            assert!(!log.contains("fetching timeline history"), "diverged member {standby_index} has connected");
+            log.contains("no password supplied")
+        });
+        stack.signal_member(standby_index, Signal::CONT);
         execute_sql(successor_index, &["CREATE TABLE after_failover ()"]);
         stack.wait_until_redundant();
         for index in MEMBER_INDEXES {
