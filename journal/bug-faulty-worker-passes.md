@@ -48,6 +48,17 @@ to the worker of the first execution. The rule was a side effect of the choice a
 **Cost.** A campaign that has only one healthy worker left after a quarantine ends with exit code 4 instead of 3. The two names of a faulty machine can still confirm each other,
 like any two workers with one fault.
 
+### Not fixed: the unsampled passes of a renamed worker
+
+If the healthy worker is the quarantined one, the faulty machine's unsampled passes stand, although the campaign exits with 3 or 4.
+`unsampled_pass_of_a_renamed_faulty_worker_is_contradicted` is an expected failure.
+
+**Attempt.** A prototype also audited the passes of the workers that had caused a quarantine. Only the quarantined worker can contradict those, so it got these audits, and its
+executions counted. That test then found the wrong pass. But with one faulty worker and two healthy ones, all 40 correct passes became a `MISMATCH`, and a campaign whose
+quarantined worker had left did not finish. That is the ordinary use of a quarantine, so the prototype was discarded.
+
+No rule can separate the two cases. A healthy worker beside a faulty one that is renamed sends the same requests as a faulty worker beside a healthy one that is replaced.
+
 ## Audits that were lost
 
 An independent test of the farm's promises found wrong passes that stood after a quarantine. Each campaign exited with 3.
