@@ -24,6 +24,13 @@ counts as a modification. That test also found that `linkme` slices still hold t
 copied once, if an object file shows that they are constants; bitcode for LTO does not. An independent test found that a copy breaks `ptr::eq` with an entry's static, so
 nothing is copied if a relocation refers to an entry. Code that reads `__start_NAME` itself has that address as a constant, so it cannot get a value per process.
 
+A named error was built for such a raw section: the build failed if a program's crates name `__start_NAME` and the section has an entry of a crate that
+the program does not link. It named a program that counts the entries. It also rejected a correct one that only looks up its own entry, and passes today,
+so it was not kept. Both read the same bytes, so a trap at the read would not separate them either.
+
+`program_lacks_the_section_entries_of_a_library_that_it_does_not_link`, `program_lacks_foreign_linkme_entries_*` and
+`program_that_names_a_linkme_entry_lacks_foreign_ones` are expected to fail.
+
 **C symbols.** Two releases with one C function both called the first definition. The build now lists each strong unmangled symbol that
 two packages from a path or git define in object files whose code or data differ. The guard traps such a function, and a call is `unsupported`.
 A variable fails the build. A first version failed the build for functions too, which stopped the package's unrelated tests. The object files of two binaries
