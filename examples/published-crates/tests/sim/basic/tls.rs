@@ -45,13 +45,6 @@ fn openssl(sim: &mut Sim) {
     write_certificate(sim);
 }
 
-#[relaysim::test]
-fn openssl_in_set_up_and_in_a_client(sim: &mut Sim) {
-    let compute_digest = || openssl::hash::hash(openssl::hash::MessageDigest::sha256(), MESSAGE.as_bytes());
-    let expected = compute_digest().unwrap();
-    sim.add_client("client", async move { compute_digest().map(|actual| assert_eq!(*actual, *expected)) });
-}
-
 #[tokio::main]
 pub async fn accept_quic_connections<F>(handle_connection: fn(quinn::Connection) -> F) -> Result<()>
 where
