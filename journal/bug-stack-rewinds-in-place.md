@@ -43,3 +43,12 @@ bypassed the file with `PGPASSWORD` in a member's environment, so the script uns
 It retries once a second, and logs `no password supplied` until then.
 
 **Test.** `members_that_are_ahead_of_the_new_primary_copy_its_database` pauses the standby's script while its Patroni follows the new primary.
+
+## Leads that changed nothing
+
+| Lead | Result |
+| --- | --- |
+| A winner that cannot start blocks the others | Reproduced with a deleted `pg_filenode.map` and a power loss of all members. It may be the only one with a verdict, so the others wait. After `declare-lost` the farm resumed with every verdict. The manual now says so |
+| A copy without space repeats, and each attempt adds log segments | Not changed. The member keeps its database, and the manual asks for space for two copies and 2 GB of log |
+| The sync of a large copy could exceed the disk probe's 20 s | Not tried. The copy would be reverted and repeated |
+| A coordinator was once silent for 60 s after a pause of all members | It did not recur in one run |
