@@ -36,23 +36,26 @@ An independent test of the first version found these regressions:
 The build's copies of libraries now bind their functions at start-up, so only real modifications remain, and shared libraries follow the rules of
 static ones. A library with an undefined symbol keeps lazy binding, because it would not load otherwise.
 
-## The heap behind inherited variables
+## The heap behind inherited variables: failed
 
-Hosts still shared a counter that an inherited variable pointed to, because they only read that variable. The guard now records the blocks that
-constructors and the set-up function get from `malloc`, and copies those that inherited variables lead to and shared ones do not. From a host's
-first use of such a variable, a difference is `shared_static`. A library that only invariants use is thus exempt.
+State that an inherited C variable points to is still shared without notice, and
+`heap_of_a_library_that_the_set_up_function_has_called_needs_a_declaration` is expected to fail.
 
-The first version was run on 22 correct programs whose set-up function calls OpenSSL, SQLite or zstd. Of the 18 that passed before, it failed 10, all
-with OpenSSL in both the set-up function and a host; one SHA-256 digest in each sufficed. OpenSSL keeps its method store and its list of threads
-on the heap, and a static executable does not tell which blocks are its own. Nothing is therefore compared once the set-up function has initialized
-OpenSSL, and all 18 pass again. `heap_of_another_library_needs_a_declaration_after_set_up_of_openssl` is expected to fail.
+A check was built. It recorded the blocks that constructors and the set-up function got from `malloc`, and copied those that inherited variables lead to.
+From a host's first use of such a variable, a difference was `shared_static`. It named the shared counter in static and dynamic builds, but it failed correct programs:
+
+| Correct program | What changes |
+| --- | --- |
+| OpenSSL in the set-up function and in a host: 10 of 18 programs that pass, one with only a SHA-256 digest in each | Its method store and its list of threads |
+| With OpenSSL exempt, an independent test: the set-up function opens SQLite, and hosts copy a `static const shared_ptr` | A reference count that is held across a wait |
+| The same test: ICU's `ucnv_open` in the set-up function and in hosts | The same |
+
+A harmless reference count and a count of sessions are the same increment, so no comparison separates them. The check was undone.
 
 ## Cost
 
 A test whose set-up function and hosts both modify C statics needs `share_statics("c::*")`. Repeated constructors add to each start of a process.
-The same declaration is now needed if hosts modify only such heap memory, even if that is a harmless cache. Each `malloc` tests one more flag.
 
 ## Tests
 
-The scenarios `library_statics_*`, `*_modifies_library_*`, `*library_heap*` and `*_draws_in_each_process` in `end_to_end/native_code.rs`, and
-`openssl_in_set_up_and_in_a_client` in `examples/published-crates`.
+The scenarios `library_statics_*`, `host_modifies_library_after_set_up` and `*_draws_in_each_process` in `end_to_end/native_code.rs`.

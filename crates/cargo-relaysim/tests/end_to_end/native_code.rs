@@ -59,7 +59,7 @@ fn check_verdicts(project: &Project, arguments: &[&str]) -> BTreeMap<String, Val
     assert_eq!(verdicts.len(), project.read_file("tests/sim.rs").matches("#[relaysim::test]").count());
     verdicts.retain(|test, _| !["patch_of_compiled_code_is_guarded", "sum_of_nans_is_sent"].contains(&test.as_str()));
     let unexpected_verdicts = verdicts.iter().filter(|(test, verdict)| match test.as_str() {
-        name if name.contains("_modifies_library_") => verdict["kind"] != "shared_static",
+        "host_modifies_library_after_set_up" => verdict["kind"] != "shared_static",
         "long_generated_loop_precedes_cpuid" | "long_generated_loop_is_on_the_stack" => {
             verdict["kind"] != "unsupported"
         }
@@ -128,8 +128,8 @@ fn sum_of_nans_is_equal_under_an_emulator() {
 
 #[test]
 #[should_panic(expected = "KNOWN BUG shared-c-statics:")]
-fn heap_of_another_library_needs_a_declaration_after_set_up_of_openssl() {
-    const TEST: &str = "library_heap_is_modified_after_set_up_of_openssl";
+fn heap_of_a_library_that_the_set_up_function_has_called_needs_a_declaration() {
+    const TEST: &str = "hosts_modify_library_heap_after_set_up";
     let verdict = &list_verdicts(&STATIC_PROJECT, &[TEST])[TEST];
     assert!(verdict["status"] != "passed", "KNOWN BUG shared-c-statics: hosts share the counter");
     assert_eq!(verdict["kind"], "shared_static");

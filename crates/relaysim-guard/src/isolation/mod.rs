@@ -5,7 +5,6 @@
 
 mod constructors;
 mod foreign_reference;
-mod inherited_heap;
 mod libraries;
 mod page;
 mod pager;
@@ -91,7 +90,6 @@ pub(crate) fn start_isolation(table: &'static StaticTable) {
     };
     // SAFETY: one thread executes, and it holds no reference to the state.
     unsafe { STATE = Some(state) };
-    crate::memory::c_blocks::start_recording();
 }
 
 /// Returns whether the segmentation fault at `address` was the use of an isolated static, after which the code can resume.

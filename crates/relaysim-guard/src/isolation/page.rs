@@ -30,8 +30,6 @@ pub(super) enum Restriction {
     None,
     Modification,
     ModificationByHost,
-    /// Applies to the heap memory that a page of `ModificationByHost` leads to.
-    ModificationOfHeap,
     UseByHost,
     /// Applies once a host has modified the page.
     UseByInvariant,
@@ -61,8 +59,6 @@ pub(super) struct Page {
     pub is_modified_by_host: bool,
     /// It belongs to a dependency, or a check has read it through `with_host`. Not every check closes such a page.
     pub is_sampled: bool,
-    /// It leads to inherited heap memory, and no host has used it yet.
-    pub has_unwatched_blocks: bool,
     /// The variables that overlap `range`.
     pub symbols: &'static [StaticSymbol],
 }
@@ -90,7 +86,6 @@ impl Page {
             latest_writer: ProcessSlot::TEST,
             is_modified_by_host: false,
             is_sampled: false,
-            has_unwatched_blocks: false,
             symbols,
         }
     }

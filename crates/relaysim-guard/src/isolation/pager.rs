@@ -3,7 +3,6 @@
 //! An access opens a page for a number of switches, its lease. The choice affects speed, and which uses
 //! [`UseGuard`] sees, so a log statement must not change it. See journal/statics.md.
 
-use super::inherited_heap::InheritedHeap;
 use super::page::{Page, PageState, Restriction, protect_range};
 use super::use_guard::UseGuard;
 use crate::memory::heaps::{HeapKind, get_selected_heap, with_side_heap};
@@ -43,7 +42,6 @@ pub(super) struct Pager {
     /// The pages that a log statement's arguments have opened, with their previous states. Only a replay evaluates those.
     printed_pages: Vec<(usize, PageState)>,
     pub use_guard: UseGuard,
-    pub inherited_heap: InheritedHeap,
     switch_count: u64,
     /// The switch count and page index of the latest use of a closed page.
     latest_load: Option<(u64, usize)>,
@@ -74,7 +72,6 @@ impl Pager {
             hidden_indices: Vec::new(),
             printed_pages: Vec::new(),
             use_guard: UseGuard::default(),
-            inherited_heap: InheritedHeap::default(),
             switch_count: 0,
             latest_load: None,
             violation: None,
@@ -120,9 +117,7 @@ impl Pager {
         }
         match self.pages[index].state {
             PageState::Writable | PageState::Shared => return false,
-            _ if get_selected_heap() == HeapKind::Side
-                && (self.pages[index].can_be_guarded() || self.pages[index].has_unwatched_blocks) =>
-            {
+            _ if get_selected_heap() == HeapKind::Side && self.pages[index].can_be_guarded() => {
                 self.open_printed_page(index)
             }
             PageState::Readable => {
@@ -170,14 +165,6 @@ impl Pager {
             self.record_violation(index, Restriction::UseByInvariant);
         } else if self.current != ProcessSlot::TEST && page.restriction == Restriction::UseByHost {
             self.record_violation(index, Restriction::UseByHost);
-        } else if self.current != ProcessSlot::TEST && page.has_unwatched_blocks {
-            with_side_heap(|| self.inherited_heap.watch_blocks(page));
-        }
-    }
-
-    fn check_inherited_heap(&mut self) {
-        if let Some(symbol) = self.inherited_heap.find_modification() {
-            self.violation.get_or_insert(Violation { restriction: Restriction::ModificationOfHeap, symbol });
         }
     }
 
@@ -196,10 +183,9 @@ impl Pager {
     fn start_lease(&mut self, index: usize) {
         let page = &mut self.pages[index];
         let break_even_count = (FAULT_COST_BYTES / (EXCHANGE_COST_BYTES + page.range.len())) as u64;
-        // No host may find a page open whose first use by a host must fault.
+        // No host may find a page of `UseByHost` open.
         let is_used_again = self.switch_count < page.lease_end.saturating_add(break_even_count)
-            && page.restriction != Restriction::UseByHost
-            && !page.has_unwatched_blocks;
+            && page.restriction != Restriction::UseByHost;
         page.lease_factor =
             if is_used_again { (2 * page.lease_factor).clamp(1, MAX_LEASE_FACTOR) } else { page.lease_factor / 4 };
         let length = if page.lease_factor < HOT_LEASE_FACTOR { 0 } else { page.lease_factor * break_even_count };
@@ -256,9 +242,6 @@ impl Pager {
         } else if !self.open_indices.is_empty() {
             self.exchange_open_pages(incoming);
         }
-        if !is_printing && self.inherited_heap.request_comparison(self.switch_count) {
-            self.check_inherited_heap();
-        }
         self.current = incoming;
     }
 
@@ -290,10 +273,9 @@ impl Pager {
         self.used_indices.iter().for_each(|&index| self.pages[index].reset_copy(process));
     }
 
-    /// Saves the pages of the current process, and checks the inherited heap and the uses of a client.
+    /// Saves the pages of the current process, and checks the uses of a client.
     pub fn end_process(&mut self) {
         self.save_open_pages();
-        self.check_inherited_heap();
         if let Some(index) = self.use_guard.end_process(self.current, &self.pages) {
             self.record_violation(index, Restriction::UseByInvariantOrClient);
         }

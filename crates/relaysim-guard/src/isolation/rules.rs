@@ -1,10 +1,8 @@
 //! Decides which variables are shared, and which uses of a variable are ambiguous.
 
 use super::State;
-use super::inherited_heap::InheritedHeap;
 use super::page::{Page, PageState, Restriction};
 use super::pager::Violation;
-use crate::memory::c_blocks;
 use relaysim_format::{Failure, FailureKind, ProcessSlot, Sharing, StaticClass, StaticSymbol};
 use std::collections::BTreeSet;
 
@@ -42,9 +40,6 @@ const UNGUARDED_PREFIXES: [&str; 30] = [
     "tracing",
 ];
 
-const INHERITED_C_HELP: &str = "call C libraries only inside hosts, or call sim.share_statics(\"c::*\") to give all hosts \
-    one copy of those variables, or sim.isolate_statics(\"c::*\") if no host gets a C object from the set-up function";
-
 enum Treatment {
     Share,
     Inherit(Restriction),
@@ -66,11 +61,6 @@ fn is_guarded(symbol: &StaticSymbol) -> bool {
     }
 }
 
-/// Whether `symbol` records an initialization of OpenSSL. Its macro `DEFINE_RUN_ONCE` adds the suffix.
-fn is_openssl_initialization(symbol: &StaticSymbol) -> bool {
-    symbol.name.ends_with("_ossl_ret_") || symbol.name == "c::libcrypto"
-}
-
 pub(super) fn list_words(bytes: &[u8]) -> impl Iterator<Item = usize> {
     bytes.as_chunks().0.iter().copied().map(usize::from_ne_bytes)
 }
@@ -87,12 +77,11 @@ impl State {
         // Objects that the set-up function got from a C library point to its statics, and may be passed to hosts.
         let modified_c_symbols = || modified_symbols.iter().filter(|symbol| symbol.class == StaticClass::C);
         // Repeating the constructors would reset such a variable.
-        let constructed_symbols =
+        let mut constructed_symbols =
             self.constructors.c_page_indices.iter().flat_map(|&index| self.pager.pages[index].symbols);
         let shares_constructed_symbol =
-            constructed_symbols.clone().any(|symbol| find_declaration(&symbol.name) == Some(Sharing::Shared));
+            constructed_symbols.any(|symbol| find_declaration(&symbol.name) == Some(Sharing::Shared));
         let is_c_inherited = shares_constructed_symbol || modified_c_symbols().next().is_some();
-        let has_used_openssl = modified_c_symbols().copied().chain(constructed_symbols).any(is_openssl_initialization);
         let mut ambiguous_symbols = Vec::new();
 
         let mut decide_treatment = |symbol: &'static StaticSymbol, can_fault: bool, is_static: bool| {
@@ -151,11 +140,6 @@ impl State {
                 None => {}
             }
         }
-        let block_sizes = c_blocks::finish_recording();
-        // Each use of OpenSSL changes its locks and caches, and a static build does not tell which blocks are those.
-        if is_c_inherited && !has_used_openssl {
-            self.pager.inherited_heap = InheritedHeap::new(&mut self.pager.pages, block_sizes);
-        }
         if !needs_c_constructors {
             self.constructors.skip_c_constructors();
         }
@@ -209,14 +193,8 @@ impl State {
             ),
             Restriction::ModificationByHost => (
                 format!("a host modified {name} after the set-up function had modified variables of C"),
-                INHERITED_C_HELP.into(),
-            ),
-            Restriction::ModificationOfHeap => (
-                format!(
-                    "heap memory that {name} points to has changed, and all hosts share it because the set-up function \
-                     modified variables of C"
-                ),
-                INHERITED_C_HELP.into(),
+                "call C libraries only inside hosts, or call sim.share_statics(\"c::*\") to give all hosts one copy of \
+                 those variables, or sim.isolate_statics(\"c::*\") if no host gets a C object from the set-up function".into(),
             ),
             Restriction::UseByInvariantOrClient => (
                 format!("a client read its own copy of {name}, which only other processes have modified"),

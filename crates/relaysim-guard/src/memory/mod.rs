@@ -1,7 +1,6 @@
 //! Memory at addresses that are equal in every run.
 
 pub mod address_space;
-pub mod c_blocks;
 #[cfg(target_arch = "x86_64")]
 pub mod code_pages;
 pub mod dead_pages;

@@ -1,6 +1,5 @@
 //! C's allocation functions, over the global allocator. Each block is preceded by its `Layout`.
 
-use crate::memory::c_blocks::record_size;
 use crate::policy::allocation::Allocator;
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::c_int;
@@ -21,7 +20,6 @@ fn create_block(size: usize, alignment: usize, allocate: impl FnOnce(Layout) -> 
     unsafe {
         let data = allocate(layout).add(alignment);
         data.cast::<Layout>().sub(1).write(layout);
-        record_size(data, size);
         data
     }
 }
@@ -81,7 +79,6 @@ unsafe extern "C" fn realloc(data: *mut u8, size: usize) -> *mut u8 {
     if data.is_null() {
         return allocate_aligned(MIN_ALIGNMENT, size);
     }
-    record_size(data, 0);
     // SAFETY: `data` is a live result of `create_block`.
     unsafe {
         let (block, layout) = find_block(data);
@@ -94,7 +91,6 @@ unsafe extern "C" fn realloc(data: *mut u8, size: usize) -> *mut u8 {
 #[inline(never)]
 unsafe extern "C" fn free(data: *mut u8) {
     if !data.is_null() {
-        record_size(data, 0);
         // SAFETY: `data` is a live result of `create_block`.
         unsafe {
             let (block, layout) = find_block(data);

@@ -28,7 +28,6 @@ static unsigned *codec_count;
 __attribute__((constructor(200))) static void create_registry() { codec_count = new unsigned(); }
 __attribute__((constructor(201))) static void register_codec() { ++*codec_count; }
 static char *plugin_name;
-static std::vector<unsigned> *table;
 static __thread bool is_main_thread;
 __attribute__((constructor)) static void mark_main_thread() { is_main_thread = true; }
 static __thread unsigned thread_count;
@@ -46,8 +45,6 @@ unsigned add_session() {
 
 void add_plugin() { if (!plugin_name) plugin_name = strdup("opus"); }
 unsigned add_codec() { return ++*codec_count; }
-void create_table() { table = new std::vector<unsigned>(1000); }
-unsigned add_to_table(unsigned addend) { return table->back() += addend; }
 unsigned count_codecs() { return *codec_count + (plugin_name != nullptr); }
 bool has_main_thread_mark() { return is_main_thread; }
 void fail_assertion() { assert(false); }

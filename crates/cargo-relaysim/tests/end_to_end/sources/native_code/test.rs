@@ -10,7 +10,7 @@ use std::ffi::{CStr, c_int, c_void};
 use std::hash::BuildHasher;
 use std::hint::black_box;
 use std::rc::Rc;
-use std::sync::atomic::{AtomicPtr, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -24,8 +24,6 @@ unsafe extern "C" {
     safe fn add_plugin();
     safe fn call_fma(left: f64, right: f64, addend: f64) -> f64;
     safe fn add_codec() -> u32;
-    safe fn create_table();
-    safe fn add_to_table(addend: u32) -> u32;
     safe fn count_codecs() -> u32;
     safe fn has_main_thread_mark() -> bool;
     safe fn fail_assertion();
@@ -90,49 +88,9 @@ fn host_modifies_library_after_set_up(sim: &mut Sim) {
 }
 
 #[relaysim::test]
-fn host_modifies_library_heap_after_set_up(sim: &mut Sim) {
+fn hosts_modify_library_heap_after_set_up(sim: &mut Sim) {
     add_session();
     add_hosts(declare_statics(sim), |_| async { _ = add_codec() });
-}
-
-#[relaysim::test]
-fn last_client_modifies_library_heap_behind_two_pointers(sim: &mut Sim) {
-    create_table();
-    add_check(sim, || _ = add_to_table(1));
-}
-
-#[relaysim::test]
-fn library_heap_is_modified_after_set_up_of_openssl(sim: &mut Sim) {
-    // OpenSSL has variables with this suffix.
-    #[unsafe(no_mangle)]
-    static initialize_base_ossl_ret_: AtomicU64 = AtomicU64::new(0);
-    black_box(&initialize_base_ossl_ret_).store(1, Relaxed);
-    create_table();
-    add_servers(declare_statics(sim), |_| _ = add_to_table(1));
-}
-
-#[relaysim::test]
-fn hosts_only_read_library_heap_after_set_up(sim: &mut Sim) {
-    create_table();
-    add_servers(declare_statics(sim), |_| assert_eq!((add_to_table(0), count_codecs()), (0, 2)));
-}
-
-#[relaysim::test]
-fn only_an_invariant_uses_library_heap_after_set_up(sim: &mut Sim) {
-    // Hosts use the page of the library's variables, in a constructor.
-    #[unsafe(no_mangle)]
-    static check_count: AtomicPtr<AtomicU64> = AtomicPtr::new(std::ptr::null_mut());
-    check_count.store(unsafe { libc::calloc(1, 8) }.cast(), Relaxed);
-    sim.add_invariant("count", || Ok::<(), &str>(_ = unsafe { &*check_count.load(Relaxed) }.fetch_add(1, Relaxed)));
-    add_servers(declare_statics(sim), |_| ());
-}
-
-#[relaysim::test]
-fn library_heap_can_be_shared(sim: &mut Sim) {
-    sim.share_statics("c::*");
-    create_table();
-    add_to_table(1);
-    add_check(sim, || assert_eq!(add_to_table(1), 2));
 }
 
 #[relaysim::test]
