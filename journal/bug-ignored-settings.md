@@ -41,6 +41,9 @@ Seven blocks of 10 MiB passed an `RLIMIT_AS` of 64 MiB. A process with a limit n
 request while the simulator's state is not borrowed. That leaves out TCP and UDP buffers, and the queues of Unix sockets and pipes now grow under such a
 borrow too. A mapping stops counting as a whole at any `munmap` or `mprotect` in it, which keeps the sum a lower bound.
 
+The first version ended the run at the allocation, and an independent test showed a correct cache that evicts when `try_reserve` fails. The allocator now returns
+null, as on Linux, and only an abort that follows is a `memory_limit`.
+
 **Cost.** Two or three B-tree operations for each block of such a process; that time was not measured. What it stores in the test's state counts as its own.
 
 **Tests.** `sum_of_blocks_ends_as_memory_limit` and `data_limit_*` in `end_to_end/sources/processes/limits.rs`.

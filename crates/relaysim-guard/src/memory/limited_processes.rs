@@ -13,6 +13,8 @@ use std::sync::Mutex;
 struct Usage {
     limit_bytes: usize,
     total_bytes: usize,
+    /// Present if the latest request for a block was refused.
+    refused_size: Option<usize>,
     /// The size of each block or mapping, by its address.
     sizes: BTreeMap<usize, usize>,
 }
@@ -42,6 +44,17 @@ pub fn has_limit(owner: Owner) -> bool {
 
 pub fn exceeds_limit(owner: Owner, added_bytes: usize) -> bool {
     with_usage(owner, |usage| usage.total_bytes.saturating_add(added_bytes) > usage.limit_bytes) == Some(true)
+}
+
+/// Returns whether the blocks of `owner` can grow by `added_bytes`.
+pub fn request_block(owner: Owner, added_bytes: usize) -> bool {
+    let is_refused = exceeds_limit(owner, added_bytes);
+    with_usage(owner, |usage| usage.refused_size = is_refused.then_some(added_bytes));
+    !is_refused
+}
+
+pub fn get_refused_size(owner: Owner) -> Option<usize> {
+    with_usage(owner, |usage| usage.refused_size)?
 }
 
 pub fn add_range(owner: Owner, range: Range<usize>) {

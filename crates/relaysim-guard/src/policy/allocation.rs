@@ -70,6 +70,11 @@ unsafe fn retry_allocation(
         }
         start_counting();
     }
+    let is_limited = is_limited_caller();
+    let added_bytes = layout.size().saturating_sub(old_block.map_or(0, |(_, layout)| layout.size()));
+    if is_limited && added_bytes > 0 && !limited_processes::request_block(Owner::get_current(), added_bytes) {
+        return std::ptr::null_mut();
+    }
     if let Some((block, layout)) = old_block {
         // SAFETY: the caller guarantees the block.
         unsafe { stop_counting_block(block, layout) };
@@ -81,17 +86,21 @@ unsafe fn retry_allocation(
     // SAFETY: the block has just been allocated with `layout`.
     let (owner, size) = unsafe { Heap::describe_block(block.addr(), layout) };
     live_bytes::add_block((owner, size));
-    if owner == Owner::get_current() && is_limited_caller() {
-        if limited_processes::exceeds_limit(owner, layout.size()) {
-            fail_run(|| {
-                let message = format!("an allocation of {} bytes exceeded RLIMIT_AS or RLIMIT_DATA", layout.size());
-                Failure::new(FailureKind::MemoryLimit, message)
-                    .with_help("look for a leak, or raise the limit that the process passes to setrlimit")
-            });
-        }
+    if is_limited && owner == Owner::get_current() {
         limited_processes::add_range(owner, block.addr()..block.addr() + layout.size());
     }
     block
+}
+
+/// Precedes an abort. Ends the run if the limit of the current process has refused its latest allocation.
+pub fn report_refused_allocation() {
+    if let Some(size) = limited_processes::get_refused_size(Owner::get_current()) {
+        fail_run(|| {
+            let message = format!("a request for {size} more bytes exceeded RLIMIT_AS or RLIMIT_DATA");
+            Failure::new(FailureKind::MemoryLimit, message)
+                .with_help("look for a leak, or raise the limit that the process passes to setrlimit")
+        });
+    }
 }
 
 /// Whether the caller is a task of a process with a limit. Linux does not count the simulator's socket buffers.
@@ -115,7 +124,7 @@ fn start_counting() {
     set_run_heap_capacity(usize::MAX);
 }
 
-/// Ends the run once the memory that the current process requests from now on exceeds `limit_bytes`.
+/// Limits the memory that the current process requests from now on to `limit_bytes`.
 pub fn limit_process_heap(limit_bytes: usize) {
     if limit_bytes < get_memory_limit() || limited_processes::has_limit(Owner::get_current()) {
         limited_processes::set_limit(Owner::get_current(), limit_bytes);
@@ -161,7 +170,7 @@ unsafe fn free_side_or_counted_block(heap: *mut Heap, block: *mut u8, layout: La
     }
 }
 
-/// Never returns null: an allocation that does not fit ends the run.
+/// Returns null only beyond a limit that the process has set itself. Any other allocation that does not fit ends the run.
 pub struct Allocator;
 
 // SAFETY: `Heap` returns disjoint blocks that fit their layouts. The crate's single-thread invariant makes each

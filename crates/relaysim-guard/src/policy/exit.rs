@@ -15,6 +15,7 @@ pub fn exit_process(code: c_int) -> ! {
 }
 
 pub fn abort_process() -> ! {
+    super::allocation::report_refused_allocation();
     crash_process("abort()")
 }
 

@@ -74,6 +74,9 @@ impl Source {
         }
         // SAFETY: the allocator has accepted `layout`.
         let block = if original.addr() < RUN_HEAP.start { unsafe { Allocator.alloc_zeroed(layout) } } else { original };
+        if block.is_null() {
+            std::alloc::handle_alloc_error(layout);
+        }
         with_table(|table| table.blocks.insert(block.addr(), (self, original)));
         block
     }
@@ -162,8 +165,10 @@ unsafe fn reallocate_block(block: *mut u8, layout: Layout, new_size: usize) -> *
             }
             Some(_) => {
                 let new_block = Allocator.alloc(new_layout);
-                new_block.copy_from_nonoverlapping(block, kept_size);
-                free_block(block, layout);
+                if !new_block.is_null() {
+                    new_block.copy_from_nonoverlapping(block, kept_size);
+                    free_block(block, layout);
+                }
                 new_block
             }
         }

@@ -12,13 +12,15 @@ const _: () = assert!(size_of::<Layout>() <= MIN_ALIGNMENT);
 /// Obtains a block from `allocate`, with a prefix of one alignment unit, and returns the address after the prefix.
 fn create_block(size: usize, alignment: usize, allocate: impl FnOnce(Layout) -> *mut u8) -> *mut u8 {
     let alignment = alignment.max(MIN_ALIGNMENT);
-    let Ok(layout) = Layout::from_size_align(size.saturating_add(alignment), alignment) else {
+    let layout = Layout::from_size_align(size.saturating_add(alignment), alignment).ok();
+    let Some((block, layout)) = layout.map(|layout| (allocate(layout), layout)).filter(|(block, _)| !block.is_null())
+    else {
         super::emulated::set_errno(libc::ENOMEM);
         return ptr::null_mut();
     };
     // SAFETY: `allocate` returns a block with `layout`, whose prefix has room for a `Layout`.
     unsafe {
-        let data = allocate(layout).add(alignment);
+        let data = block.add(alignment);
         data.cast::<Layout>().sub(1).write(layout);
         data
     }

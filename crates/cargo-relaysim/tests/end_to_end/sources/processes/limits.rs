@@ -78,6 +78,28 @@ fn sum_of_blocks_ends_as_memory_limit(sim: &mut Sim) {
 }
 
 #[relaysim::test]
+fn data_limit_refuses_a_fallible_allocation_until_another_is_freed(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        const SIZE: usize = 10 << 20;
+        set_limit(libc::RLIMIT_DATA, 16 << 20);
+        let (first_buffer, mut second_buffer) = (std::hint::black_box(Vec::<u8>::with_capacity(SIZE)), vec![1_u8]);
+        assert!(second_buffer.try_reserve_exact(SIZE).is_err());
+        assert!(std::hint::black_box(unsafe { libc::malloc(SIZE) }).is_null());
+        drop(first_buffer);
+        second_buffer.try_reserve_exact(SIZE).unwrap();
+        assert_eq!(second_buffer, [1]);
+    });
+}
+
+#[relaysim::test]
+fn leak_of_small_blocks_ends_as_memory_limit(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        set_limit(libc::RLIMIT_DATA, 1 << 20);
+        (0..2000).for_each(|_| _ = std::hint::black_box(Box::leak(Box::new([0_u8; 1000]))));
+    });
+}
+
+#[relaysim::test]
 fn data_limit_refuses_a_mapping_until_another_is_removed(sim: &mut Sim) {
     add_awaited_server(sim, || {
         const SIZE: usize = 40 << 20;
