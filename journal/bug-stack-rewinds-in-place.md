@@ -52,3 +52,4 @@ It retries once a second, and logs `no password supplied` until then.
 | A copy without space repeats, and each attempt adds log segments | Not changed. The member keeps its database, and the manual asks for space for two copies and 2 GB of log |
 | The sync of a large copy could exceed the disk probe's 20 s | Not tried. The copy would be reverted and repeated |
 | A coordinator was once silent for 60 s after a pause of all members | It did not recur in one run |
+| The password stays valid if the leader changes to another member and back between two checks | Read, not run. The former leader must copy the database and be promoted again while a diverged standby's script sees no etcd, and after 20 s of that the script kills its PostgreSQL. A pause of the whole machine leaves about a second between its end and that kill |
