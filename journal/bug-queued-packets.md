@@ -48,8 +48,8 @@ An independent fluid model still differed in 6 of 2,000 seeds, each time with an
 which another started.
 
 In four, both limited the same queue. The end removed the limit, which sends the backlog at once, and only then did the successor start. A
-test that lowers the rate in steps thus lost its queueing delay at each step. The ends of `link` and `bandwidth` faults now reach their queues
-after the tick's other changes of rate. Sorting those ends behind the starts was rejected: a generated fault is drawn after its tick's
+test that lowers the rate in steps thus lost its queueing delay at each step. The starts and ends of `link` and `bandwidth` faults now reach their
+queues together. An independent test showed that deferring only the ends is not enough: a start on another link of the host also updates them. Sorting those ends behind the starts was rejected: a generated fault is drawn after its tick's
 other transitions, so a saved schedule would have had another order.
 
 In the other two, a `hold` ended just before a `bandwidth` fault of the receiver. The schedule's order decides that tie, and the model

@@ -64,3 +64,20 @@ load per registered waker, and 8 more bytes per socket of tokio. Not measured.
 | A `LocalSet` never ran in calls of `block_on` that return at once | Its driver had ended before the seed selected the task. The set's next poll now yields to such a task | `local_set_runs_in_calls_of_block_on_that_never_wait` |
 
 The first and the third were regressions. **Cost.** A poll of a socket that tokio already knows also counts as a turn, which can hide an early `try_send`.
+
+Another independent test found that `thread_name_fn` was called for each worker that replaces a blocked one. Those now reuse a name
+(`name_function_is_called_once_per_worker`).
+
+## Still open
+
+Each has a test in `known_bugs.rs`.
+
+**A woken task in the LIFO slot.** An attempt made each wake of an idle task from a worker's poll fill the slot, except the wakes of Unix
+sockets and pipes. The faulty program then hung, as on tokio, and the conformance tests still passed. But two correct programs, which passed
+10 of 10 times on tokio, timed out in 6 of 6 seeds. One wakes a task of another runtime. In the other, a blocked poll resumes, the simulator
+wakes the tasks that waited for a free worker, and the poll blocks again. Both could be exempted, but every wake that the simulator makes on a
+worker needs such an exemption, and a missed one hangs a correct program. The attempt was removed.
+
+**The rest of three fixes above.** The first `try_read` after a driver has blocked needs the time at which its socket became ready, which
+sockets do not store. A Unix socket calls its wakers itself, so the reactor cannot hold them. And a read does not wait for another thread's
+loopback packet, because a loop that drains a steady stream would then never see `WouldBlock`. These three parts were not attempted.

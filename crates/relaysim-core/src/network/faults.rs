@@ -182,8 +182,8 @@ impl Network {
         let active_fault = ActiveFault { index, start_index, traffic, paths, effect };
         self.update_extensions(host, |extensions| extensions.faults.push(active_fault));
         match fault.kind {
-            FaultKind::Link { .. } => self.update_link_queues(timeline, executor, host),
-            FaultKind::Bandwidth { .. } => self.update_host_queues(timeline, executor, host),
+            FaultKind::Link { .. } => self.queues.outdated_links.push(host),
+            FaultKind::Bandwidth { .. } => self.queues.outdated_hosts.push(host),
             _ => {}
         }
     }

@@ -52,7 +52,7 @@ pub(super) struct QueueTable {
     queues: FxHashMap<QueueKey, Queue>,
     /// The arrivals of this tick that have yet to enter an ingress queue.
     pub(super) ingress_packets: Vec<Packet>,
-    /// The hosts whose `link` fault has ended since [`Network::update_outdated_queues`].
+    /// The hosts whose `link` fault has started or ended since [`Network::update_outdated_queues`].
     pub(super) outdated_links: Vec<HostId>,
     /// The same for a `bandwidth` fault.
     pub(super) outdated_hosts: Vec<HostId>,
@@ -169,8 +169,8 @@ impl Network {
         !(self.queues.outdated_links.is_empty() && self.queues.outdated_hosts.is_empty())
     }
 
-    /// Applies the ends of `link` and `bandwidth` faults to their queues. A successor that starts in the same tick must be
-    /// active by now, because a queue without a limit is emptied at once.
+    /// Applies the changes of `link` and `bandwidth` faults to their queues. A successor that starts in the same tick must
+    /// be active by now, because a queue without a limit is emptied at once.
     #[cold]
     pub(crate) fn update_outdated_queues(&mut self, timeline: &mut Timeline, executor: &mut Executor) {
         // Links come first, so that the backlog of a host does not overtake theirs.
@@ -183,7 +183,7 @@ impl Network {
     }
 
     /// Applies the start or the end of a `bandwidth` fault to the queues of `host`.
-    pub(super) fn update_host_queues(&mut self, timeline: &mut Timeline, executor: &mut Executor, host: HostId) {
+    fn update_host_queues(&mut self, timeline: &mut Timeline, executor: &mut Executor, host: HostId) {
         for key in [QueueKey::Egress(host), QueueKey::Ingress(host)] {
             self.set_queue_limit(timeline, key, self.find_host_bandwidth(host));
             self.forward_departures(timeline, executor, key);
@@ -191,7 +191,7 @@ impl Network {
     }
 
     /// Applies the start or the end of a `link` fault to the queues of the links of `host`.
-    pub(super) fn update_link_queues(&mut self, timeline: &mut Timeline, executor: &mut Executor, host: HostId) {
+    fn update_link_queues(&mut self, timeline: &mut Timeline, executor: &mut Executor, host: HostId) {
         let is_affected = |key: &QueueKey| matches!(*key, QueueKey::Link(source, destination, _) if [source, destination].contains(&host));
         let mut keys = Vec::from_iter(self.queues.queues.keys().copied().filter(is_affected));
         keys.sort_unstable();

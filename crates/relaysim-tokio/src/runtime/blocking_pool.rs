@@ -85,7 +85,12 @@ pub(crate) fn spawn_blocking_call<R: 'static>(
 ) -> core_task::JoinHandle<R> {
     let state = group.get_state::<RuntimeState>();
     let (is_closed, reservation) = (state.blocking_pool.is_closed.get(), Reservation::new(state.clone()));
-    let call = core_task::call_blocking(move || state.run_thread(group, function));
+    let call = core_task::call_blocking(move || {
+        let name = state.thread_names.acquire_name();
+        let output = state.run_thread(group, name, function);
+        state.thread_names.release_name(name);
+        output
+    });
     let handle = core_task::spawn_parallel(async move {
         poll_fn(|cx| reservation.poll_thread(cx)).await;
         call.await

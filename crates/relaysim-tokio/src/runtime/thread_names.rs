@@ -18,17 +18,26 @@ pub(super) type NameFunction = Option<Arc<dyn Fn() -> String + Send + Sync>>;
 pub(super) struct ThreadNames {
     function: NameFunction,
     free_names: RefCell<Vec<&'static str>>,
+    worker_names: RefCell<Vec<&'static str>>,
 }
 
 impl ThreadNames {
     pub(super) fn new(function: NameFunction) -> Self {
-        Self { function, free_names: RefCell::default() }
+        Self { function, ..Self::default() }
     }
 
     pub(super) fn acquire_name(&self) -> &'static str {
         let Some(function) = &self.function else { return DEFAULT_NAME };
         let free_name = self.free_names.borrow_mut().pop();
         free_name.unwrap_or_else(|| function().leak())
+    }
+
+    /// A blocked poll starts a further worker, which tokio does not have. That reuses one of the `worker_count` names.
+    pub(super) fn acquire_worker_name(&self, worker_count: usize) -> &'static str {
+        let earlier_name = self.worker_names.borrow().iter().rev().nth(worker_count - 1).copied();
+        let name = earlier_name.unwrap_or_else(|| self.acquire_name());
+        self.worker_names.borrow_mut().push(name);
+        name
     }
 
     pub(super) fn release_name(&self, name: &'static str) {

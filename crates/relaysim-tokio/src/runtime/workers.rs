@@ -49,7 +49,10 @@ impl Workers {
             let (mut driver, mut shutdown) = (DriverGuard::new(state), pin!(state.tasks.wait_until_drained()));
             core_task::block_on(poll_fn(|cx| driver.poll_as_driver(false, cx, |cx| shutdown.as_mut().poll(cx))));
         };
-        let worker = core_task::call_blocking(move || state.run_thread(group, || drive_tasks(&state)));
+        let worker = core_task::call_blocking(move || {
+            let name = state.thread_names.acquire_worker_name(state.worker_count);
+            state.run_thread(group, name, || drive_tasks(&state));
+        });
         self.handles.borrow_mut().push(core_task::spawn_parallel(worker));
     }
 
@@ -67,13 +70,11 @@ impl Workers {
 
 impl RuntimeState {
     /// Calls `function` as the body of a new thread of this runtime, whose group is `group`.
-    pub(super) fn run_thread<R>(&self, group: TaskGroup, function: impl FnOnce() -> R) -> R {
-        let name = self.thread_names.acquire_name();
+    pub(super) fn run_thread<R>(&self, group: TaskGroup, name: &'static str, function: impl FnOnce() -> R) -> R {
         let _guards = (group.enter_scope(), core_task::set_thread_name(name));
         call_thread_hook(&self.hooks.on_thread_start);
         let output = function();
         call_thread_hook(&self.hooks.on_thread_stop);
-        self.thread_names.release_name(name);
         output
     }
 }

@@ -161,4 +161,14 @@ test_main_in_shadow_build! {
             assert_eq!(local_name, caller_name);
         }
     }
+
+    fn name_function_is_called_once_per_worker() {
+        let (_first, (sender, calls)) = (tokio::runtime::Runtime::new().unwrap(), mpsc::channel());
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.worker_threads(2).thread_name_fn(move || sender.send(()).map(|()| "worker".into()).unwrap()).build().unwrap();
+        for task in [(); 6].map(|()| runtime.spawn(async { std::thread::sleep(DELAY) })) {
+            runtime.block_on(task).unwrap();
+        }
+        assert_eq!(calls.try_iter().count(), 2);
+    }
 }

@@ -293,6 +293,8 @@ fn backlog_stays_queued_between_consecutive_faults() {
     for create_fault in fault_constructors {
         assert_passes_on_default_link(|sim| {
             sim.schedule_fault(secs(0), create_fault(80_000));
+            sim.add_host("other", pending::<io::Result<()>>);
+            sim.schedule_fault(secs(1), Fault::link("sender", "other", create_link(), secs(1)));
             sim.schedule_fault(secs(1), create_fault(160_000));
             sim.add_client("sender", async {
                 let socket = connect_udp("receiver:7000").await?;
