@@ -42,6 +42,11 @@ static writable without the pager's knowledge, so one host read the code that an
 An `unsupported` at the `mprotect` was rejected, since it would fail programs whose code has no such instruction.
 pcre2's JIT, LuaJIT and `dlopen` of the executable pass with equal hashes before and after. A libffi closure is `real_syscall` in both, for its `memfd_create`.
 
+An independent test of this fix found that a loop in a constant that was made writable had become `unsupported`; constants are now verified whatever their protection.
+It also found an older `crash`: after `PROT_READ` or `PROT_NONE`, the pager wrote to a page that it took for writable. It now restores its protection after every call. A forbidden
+access to such a static therefore passes; before, it crashed only until the pager next changed that page. The tests are `generated_loop_in_a_writable_constant_runs_natively`
+and `protected_static_belongs_to_its_process`. A counter on the same page as the code of a static now costs two signals per call, as it does in a mapping.
+
 **Cost.** A fault and a change of a static's protection test one flag. Once a run has generated code, they also search a map. Neither was timed.
 
 ## What remains

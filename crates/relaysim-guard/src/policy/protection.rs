@@ -28,8 +28,8 @@ pub(super) fn restrict_protection(start: usize, size: usize, protection: c_int) 
         unsafe { call_kernel(libc::SYS_mprotect, [start, size, kernel_protection as usize]) }
             .unwrap_or_else(|error| abandon_attempt("map memory", &error));
     }
-    // Only on x86-64 does a fault make the pages executable again.
-    if protection & (PROT_WRITE | PROT_EXEC) != 0 && kernel_protection & PROT_EXEC == 0 && start < RUN_HEAP.start {
+    // The pager must be able to exchange a static. Only on x86-64 does a fault make it executable again.
+    if kernel_protection & PROT_EXEC == 0 && start < RUN_HEAP.start {
         isolation::restore_protection(start..start + size);
     }
 }
@@ -39,9 +39,16 @@ pub(super) fn restrict_protection(start: usize, size: usize, protection: c_int) 
 fn record_fixed_memory(start: usize, size: usize, protection: c_int) -> c_int {
     let pages = start..start + size.next_multiple_of(PAGE_SIZE);
     let overlaps_pages = |range: &std::ops::Range<usize>| range.start < pages.end && pages.start < range.end;
-    let objects = crate::sys::loaded_objects::get_objects().iter();
-    if objects.flat_map(|object| object.list_segments(libc::PT_LOAD, libc::PF_X)).any(|code| overlaps_pages(&code)) {
+    let overlaps_segment = |flags| {
+        let objects = crate::sys::loaded_objects::get_objects().iter();
+        objects.flat_map(|object| object.list_segments(libc::PT_LOAD, flags)).any(|range| overlaps_pages(&range))
+    };
+    if overlaps_segment(libc::PF_X) {
         return protection;
+    }
+    // The guard never writes to a constant.
+    if overlaps_segment(libc::PF_R) && !overlaps_segment(libc::PF_W) {
+        return record_protection(start, size, protection);
     }
     let paged_ranges = isolation::get_paged_ranges();
     code_pages::edit_code_pages(|code_pages| {

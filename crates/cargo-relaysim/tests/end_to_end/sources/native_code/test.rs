@@ -380,6 +380,33 @@ fn generated_code_in_a_constant_is_guarded(sim: &mut Sim) {
 }
 
 #[relaysim::test]
+fn generated_loop_in_a_writable_constant_runs_natively(sim: &mut Sim) {
+    static PAGE: CodePage = CodePage([0xcc; _]);
+    add_check(sim, || {
+        let page = black_box(PAGE.0.as_ptr().cast_mut());
+        assert_eq!(unsafe { libc::mprotect(page.cast(), 4096, READ_WRITE_EXECUTE) }, 0);
+        assert_eq!(write_function(page, &[LOOP_CODE, &[0xb8, 7, 0, 0, 0, 0xc3]].concat())(), 7);
+        assert_eq!(write_function(page, CPUID_CODE)(), CPU_SIGNATURE);
+    });
+}
+
+#[relaysim::test]
+fn protected_static_belongs_to_its_process(sim: &mut Sim) {
+    static mut PAGE: CodePage = CodePage([0; _]);
+    add_hosts(declare_statics(sim), |name| async move {
+        let page = (&raw mut PAGE).cast::<usize>();
+        let protect_page = |protection| assert_eq!(unsafe { libc::mprotect(page.cast(), 4096, protection) }, 0);
+        unsafe { page.write_volatile(name.len()) };
+        for _ in 0..100 {
+            protect_page(libc::PROT_READ);
+            assert_eq!(unsafe { page.read_volatile() }, name.len());
+            protect_page(libc::PROT_NONE);
+            sleep(DELAY / 500).await;
+        }
+    });
+}
+
+#[relaysim::test]
 fn generated_code_on_each_stack_is_guarded(sim: &mut Sim) {
     fn check_stack() {
         assert_page_is_guarded(&mut CodePage([0; _]));
