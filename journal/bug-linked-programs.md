@@ -11,10 +11,10 @@ more rustc process per program. The build searches those archives for each const
 
 If a constructor that a program lacks has changed a static, that program's processes start from the values before all constructors of Rust, and
 run their own. Repeating them in every process was rejected: each host would then modify those statics, which can be `shared_static`.
-A constructor that had changed a shared static at first stopped all reverting, and then kept its own changes in every program. Now the shared
-static is reverted too while the program runs its constructors, and gets its value back afterwards
-(`program_lacks_a_constructor_that_changes_a_shared_and_an_isolated_static`). The exception is a constructor that has stored an address there: the shared
-head of an `inventory` list leads through isolated nodes, which must keep their links (`shared_registry_keeps_the_entries_of_all_programs`). Nothing is
+A constructor that has changed a shared static cannot run again, so every program keeps what it has changed; at first, that stopped all reverting.
+An attempt also reverted the shared static while a program ran its constructors, and restored it afterwards, unless it held an address. It passed
+`program_lacks_a_constructor_that_changes_a_shared_and_an_isolated_static`. But in an independent test, two programs took their indices from a shared registry; both
+then got index 0, and one silently counted into the other's entry. It was undone, and that test is expected to fail. Nothing is
 reverted if a constructor of Rust has changed a variable of C.
 
 A first version exempted the reverted statics from `shared_static`, and an independent test of the fix showed a false pass. Now only a write after the constructors

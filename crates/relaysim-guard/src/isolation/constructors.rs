@@ -13,9 +13,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hasher};
 use std::rc::Rc;
 
-/// Where lld starts an executable. bfd starts it higher.
-const MIN_EXECUTABLE_ADDRESS: usize = 2 << 20;
-
 #[derive(Default)]
 pub(super) struct Constructors {
     /// Those that each process runs, each with whether it is written in Rust.
@@ -36,8 +33,6 @@ pub(super) struct Constructors {
     unrepeated: Vec<(Constructor, Vec<usize>)>,
     /// The index of each page that those have changed, and its earlier contents.
     original_pages: Vec<(usize, Rc<[u8]>)>,
-    /// The index and contents of each shared one of those pages, while a program runs its constructors.
-    shared_pages: Vec<(usize, Box<[u8]>)>,
     /// What the constructors of programs have left in those pages. The pager reports a change of a copy that has another owner.
     program_copies: BTreeSet<Rc<[u8]>>,
 }
@@ -99,16 +94,13 @@ pub(super) fn repeat_constructors(entry_address: Option<usize>) {
 /// constructors of Rust, and returns true. A variable of C cannot be reverted.
 fn revert_constructors(is_omitted: impl Fn(Constructor) -> bool) -> bool {
     with_side_heap(|| with_state(State::forget_shared_constructors));
-    let is_needed = with_state(|State { constructors, pager, .. }| {
-        let is_isolated = |&index: &usize| pager.pages[index].state != PageState::Shared;
-        let mut unrepeated = constructors.unrepeated.iter();
-        unrepeated.any(|(constructor, indices)| indices.iter().any(is_isolated) && is_omitted(*constructor))
+    let is_needed = with_state(|State { constructors, .. }| {
+        constructors.unrepeated.iter().any(|(constructor, indices)| !indices.is_empty() && is_omitted(*constructor))
             && !constructors.are_coupled
     });
     if is_needed != Some(true) {
         return false;
     }
-    with_side_heap(|| with_state(State::save_shared_pages));
     let prepare_page = |index| {
         with_state(|State { constructors, pager, .. }| {
             let (page_index, contents): &(usize, Rc<[u8]>) = constructors.original_pages.get(index)?;
@@ -139,38 +131,21 @@ pub(super) fn run_program_constructors(entry_address: usize) {
 }
 
 impl State {
-    /// A constructor that has stored an address in a shared variable keeps all its changes, which that address can lead to.
+    /// A constructor that has changed a shared variable must not run again, so its other changes must stay too.
     fn forget_shared_constructors(&mut self) {
         let Constructors { original_pages, unrepeated, .. } = &mut self.constructors;
-        let executable_end = self.pager.pages.iter().map(|page| page.range.end).max().unwrap_or_default();
-        let has_shared_address = |(index, original): &&(usize, Rc<[u8]>)| {
-            let page = &self.pager.pages[*index];
-            let mut words = list_words(&page.initial).zip(list_words(original));
-            page.state == PageState::Shared
-                && words.any(|(word, old)| word != old && (MIN_EXECUTABLE_ADDRESS..executable_end).contains(&word))
-        };
-        let mut kept_indices = Vec::from_iter(original_pages.iter().filter(has_shared_address).map(|page| page.0));
+        let indices = original_pages.iter().map(|page| page.0);
+        let mut kept_indices =
+            Vec::from_iter(indices.filter(|&index| self.pager.pages[index].state == PageState::Shared));
         while let Some(index) = kept_indices.pop() {
             original_pages.retain(|page| page.0 != index);
             kept_indices.extend(unrepeated.extract_if(.., |entry| entry.1.contains(&index)).flat_map(|entry| entry.1));
         }
     }
 
-    fn save_shared_pages(&mut self) {
-        let pages = self.constructors.original_pages.iter().map(|&(index, _)| (index, &self.pager.pages[index]));
-        let pages = pages.filter(|(_, page)| page.state == PageState::Shared);
-        self.constructors.shared_pages = pages.map(|(index, page)| (index, page.read_memory().into())).collect();
-    }
-
     /// Makes the reverted pages the initial values of the current process, so that only a later write is a modification.
-    /// A shared page gets its previous value again.
     fn save_constructed_pages(&mut self) {
-        let Constructors { original_pages, shared_pages, program_copies, .. } = &mut self.constructors;
-        for (index, contents) in shared_pages.drain(..) {
-            let destination = self.pager.pages[index].range.start as *mut u8;
-            // SAFETY: a shared page is writable, and `contents` has its length.
-            unsafe { destination.copy_from_nonoverlapping(contents.as_ptr(), contents.len()) };
-        }
+        let Constructors { original_pages, program_copies, .. } = &mut self.constructors;
         for &(index, _) in &*original_pages {
             let page = &mut self.pager.pages[index];
             if page.is_open() {
