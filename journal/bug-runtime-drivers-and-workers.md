@@ -81,3 +81,7 @@ worker needs such an exemption, and a missed one hangs a correct program. The at
 **The rest of three fixes above.** The first `try_read` after a driver has blocked needs the time at which its socket became ready, which
 sockets do not store. A Unix socket calls its wakers itself, so the reactor cannot hold them. And a read does not wait for another thread's
 loopback packet, because a loop that drains a steady stream would then never see `WouldBlock`. These three parts were not attempted.
+
+The independent test found three more parts, which have neither an attempt nor a test of their own. One tick is too short for the second of
+several loopback writes in one direction, and a read does not wait for a reset or an ICMP error. And a loop of `try_recv` on the only worker of a
+multi-thread runtime still finds data, because that worker counts as free whenever it does not block.
