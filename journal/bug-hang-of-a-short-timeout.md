@@ -7,4 +7,7 @@ passed with the default, in a new campaign. Repeating the first command reported
 
 **Fix.** Both paths now do, in the requested seeds only. A `hang` outside them no longer makes a command run all of its seeds again.
 
+An independent test found a regression: a repeated command did not attach to its active campaign, if that had a `hang` of its own in the range of a cancelled
+command with a shorter timeout. An active submission is now exempt (`repeated_command_attaches_to_its_active_submission_after_a_hang`).
+
 **Test.** `hang_under_a_shorter_timeout_is_not_resumed_and_discards_no_other_range`.

@@ -87,7 +87,8 @@ impl WriteTransaction {
              OR EXISTS (SELECT 1 FROM revoked_leases WHERE submission_id = $1 AND expires_at_ms > $2)",
         );
         Ok(query.bind(submission.id.0).bind(self.now_ms).fetch_optional(&mut *self.connection).await?.is_some()
-            || self.has_overlapping_execution(submission).await?
+            // In a local campaign, another active submission belongs to a killed command, and is not counted.
+|| (submission.sibling_count > 0 && self.has_overlapping_execution(submission.id, submission.campaign_id).await?)
             || self.adopt_audits(submission.id).await?)
     }
 

@@ -6,7 +6,7 @@
 use super::WriteTransaction;
 use super::sharing::{ActiveSubmission, compute_straggler_age_ms};
 use super::sql::{decode_seed, encode_seed, format_seed_list};
-use crate::CampaignError;
+use crate::{CampaignError, SubmissionId};
 use sqlx::AssertSqlSafe;
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
@@ -36,15 +36,12 @@ impl WriteTransaction {
     }
 
     /// Returns whether another active submission has a job or an unanswered lease for an uncontradicted verdict of
-    /// `submission`.
+    /// submission `id`.
     pub(super) async fn has_overlapping_execution(
         &mut self,
-        submission: &ActiveSubmission,
+        id: SubmissionId,
+        campaign_id: i64,
     ) -> Result<bool, CampaignError> {
-        // In a local campaign, another active submission belongs to a killed command, and is not counted.
-        if submission.sibling_count == 0 {
-            return Ok(false);
-        }
         let query = sqlx::query(
             "WITH other AS (SELECT id FROM submissions WHERE campaign_id = $2 AND state = 'active' AND id <> $1)
              SELECT 1 FROM submissions, (
@@ -55,7 +52,7 @@ impl WriteTransaction {
              AND EXISTS (SELECT 1 FROM verdicts WHERE campaign_id = $2 AND seed = pending.seed)
              AND NOT EXISTS (SELECT 1 FROM verdict_conflicts WHERE campaign_id = $2 AND seed = pending.seed) LIMIT 1",
         );
-        let query = query.bind(submission.id.0).bind(submission.campaign_id).bind(self.now_ms);
+        let query = query.bind(id.0).bind(campaign_id).bind(self.now_ms);
         Ok(query.fetch_optional(&mut *self.connection).await?.is_some())
     }
 

@@ -71,8 +71,10 @@ impl WriteTransaction {
                 && submission.has_seeds(request)
                 && submission.is_compatible(request)
         });
-        for id in Vec::from_iter(equal_submissions.map(|submission| CampaignId(submission.campaign_id))) {
-            if !self.has_hang_with_shorter_timeout(id, request).await? {
+        for submission in Vec::from_iter(equal_submissions) {
+            // An active submission passed this check when it started, and no shorter timeout has joined it since.
+            let id = CampaignId(submission.campaign_id);
+            if submission.active_request_count > 0 || !self.has_hang_with_shorter_timeout(id, request).await? {
                 return Ok(id);
             }
         }

@@ -49,6 +49,7 @@ impl Ledger {
                 if !has_pending_canary
                     && !has_pending_seed
                     && u128::from(receipt.resumed_count) == request.seeds.count_seeds()
+                    && !transaction.has_overlapping_execution(id, receipt.submission.campaign_id.0).await?
                 {
                     transaction.stop_submission(id, SubmissionState::Finished, None).await?;
                 }

@@ -167,3 +167,16 @@ async fn interrupted_command_resumes_after_other_seeds_ran_at_a_lower_verificati
         assert_eq!(fixture.ledger.submit_campaign(&request).await.unwrap() == other, is_resumed, "{seeds}");
     }
 }
+
+#[tokio::test]
+async fn repeated_command_attaches_to_its_active_submission_after_a_hang() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let short_request = SubmissionRequest { hang_timeout: Duration::from_millis(10), ..create_request("0..5") };
+    let short = fixture.ledger.submit_campaign(&short_request).await.unwrap();
+    fixture.ledger.cancel_submission(short.id).await.unwrap();
+    let request = create_request("0..10");
+    let submission = fixture.submit_with_canary(&request, "first", create_panic(0)).await;
+    let hang = AttemptResult::Verdict(create_failure(0, "a", FailureKind::Hang));
+    assert!(fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, hang).await);
+    assert_eq!(fixture.ledger.submit_farm_campaign(&request, "repeated").await.unwrap().submission, submission);
+}

@@ -295,3 +295,23 @@ async fn submission_waits_for_an_execution_of_its_seed_in_an_overlapping_one() {
         assert_eq!(fixture.read_state(&first).await, expected);
     }
 }
+
+#[tokio::test]
+async fn repeated_command_also_waits_for_an_execution_in_an_overlapping_submission() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let request = create_request("7");
+    let first = fixture.submit_with_canary(&request, "first", create_panic(0)).await;
+    let first_id = fixture.acquire_leases("a", 1).await[0].id;
+    fixture.submit_seeds("7..9").await;
+    let other_id = fixture.acquire_leases("c", 1).await[0].id;
+    for _ in 0..4 {
+        fixture.step_clock(16 * MINUTE_MS).await;
+        assert!(fixture.renew_lease("a", first_id).await && fixture.renew_lease("c", other_id).await);
+    }
+    let second_id = fixture.acquire_leases("b", 1).await[0].id;
+    fixture.send_result("a", first_id, create_pass(7, "a")).await;
+    assert_eq!(fixture.ledger.submit_farm_campaign(&request, "repeated").await.unwrap().submission, first);
+    assert_eq!(fixture.read_state(&first).await, "active");
+    fixture.send_result("b", second_id, create_panic(7)).await;
+    assert_eq!(fixture.read_state(&first).await, "mismatch");
+}
