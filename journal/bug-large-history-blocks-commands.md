@@ -20,3 +20,6 @@ One operation read every verdict of the build's earlier ranges to discard it, ex
 The query now selects the range. It also returns the cursor's row, which shows a rollback, and the campaign's last row, so that a client without
 a new verdict does not scan the same rows again. That costs one more lookup in the index for each page. The test is
 `verdicts_of_other_ranges_take_no_space_in_a_page`.
+
+An independent test of that fix found that a page still had no limit in bytes. With 1,100 verdicts of 200 kB on the same link, `farm attach` was
+retried without end. A page now ends at 8 MiB (`page_of_large_verdicts_has_a_bounded_size`). That costs the lengths of up to 1,024 rows for each page.

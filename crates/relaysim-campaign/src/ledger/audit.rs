@@ -3,11 +3,12 @@
 use super::WriteTransaction;
 use super::heartbeat::{WorkerRecords, have_equal_base_names};
 use super::job::Job;
-use super::sql::decode_seed;
+use super::sql::{decode_seed, format_seed_list};
 use crate::{CampaignError, SubmissionId};
 use futures_util::TryStreamExt;
 use itertools::Itertools;
 use relaysim_format::Verdict;
+use sqlx::AssertSqlSafe;
 use std::collections::BTreeMap;
 
 fn create_audit(submission_id: SubmissionId, seed: u64, worker: String) -> Job {
@@ -15,19 +16,36 @@ fn create_audit(submission_id: SubmissionId, seed: u64, worker: String) -> Job {
 }
 
 impl WriteTransaction {
-    /// Runs the seeds of submission `id` again that only `worker`, or only one of its restarts, has passed.
+    /// Audits the new verdicts of `seeds` for each submission of their campaign that has a quarantine for mismatches.
+    /// The quarantined worker can have passed them for another submission.
+    pub(super) async fn audit_shared_passes(&mut self, campaign_id: i64, seeds: &[u64]) -> Result<(), CampaignError> {
+        let query = sqlx::query_as::<_, (i64, String)>(
+            "SELECT id, worker FROM submissions JOIN worker_failures ON submission_id = id
+             WHERE campaign_id = $1 AND state = 'active' AND is_mismatch = 1",
+        );
+        for (id, worker) in query.bind(campaign_id).fetch_all(&mut *self.connection).await? {
+            self.audit_unverified_passes(SubmissionId(id), &worker, Some(seeds)).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs the seeds of submission `id` again that only `worker`, or only one of its restarts, has passed. With `seeds`,
+    /// it considers only those.
     pub(super) async fn audit_unverified_passes(
         &mut self,
         id: SubmissionId,
         worker: &str,
+        seeds: Option<&[u64]>,
     ) -> Result<(), CampaignError> {
-        let query = sqlx::query_scalar::<_, String>(
+        let condition = seeds.map_or("TRUE".into(), |seeds| format!("seed IN ({})", format_seed_list(seeds)));
+        let query = sqlx::query_scalar::<_, String>(AssertSqlSafe(format!(
             "SELECT verdict FROM submissions JOIN verdicts ON verdicts.campaign_id = submissions.campaign_id
              WHERE id = $1 AND seed BETWEEN first_seed AND last_seed AND failure_kind IS NULL AND verdict LIKE $2 ESCAPE '!'
-             AND seed NOT IN (SELECT seed FROM jobs WHERE submission_id = $1)
+             AND {condition} AND seed NOT IN (SELECT seed FROM jobs WHERE submission_id = $1)
              AND NOT EXISTS (SELECT 1 FROM verdict_conflicts AS conflicts
                              WHERE conflicts.campaign_id = verdicts.campaign_id AND conflicts.seed = verdicts.seed)",
-        );
+        )))
+        .persistent(false);
         let first_part = serde_json::to_string(worker.split('-').next().unwrap_or(worker))?;
         let pattern = format!("%\"worker\":{}%", first_part[..first_part.len() - 1].replace('!', "!!"));
         let (mut rows, mut passes) = (query.bind(id.0).bind(pattern).fetch(&mut *self.connection), Vec::new());

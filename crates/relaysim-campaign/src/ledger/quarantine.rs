@@ -137,7 +137,7 @@ impl WriteTransaction {
             // Failed attempts are no evidence against the executions that the worker completed.
             if is_mismatch {
                 self.discount_executions(id, worker).await?;
-                self.audit_unverified_passes(id, worker).await?;
+                self.audit_unverified_passes(id, worker, None).await?;
             }
             let canary_id = SubmissionId(-id.0);
             self.discard_attempts(canary_id, worker).await?;

@@ -9,6 +9,9 @@ use sqlx::{AssertSqlSafe, Row};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+/// The bytes of the verdicts in a page, which can exceed this only with the cursor's row and one other.
+const MAX_PAGE_SIZE: i64 = 8 << 20;
+
 /// A position in the commit order of a campaign's verdicts. The default precedes the first verdict.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -78,18 +81,23 @@ impl Ledger {
             // Without `CASE`, a planner can choose the primary key for the seed range, and sort the whole campaign.
             // Of other ranges, only the cursor's row and the campaign's last row are read; the cursor advances to that.
             let mut rows: Vec<VerdictRow> = sqlx::query_as(
-                "SELECT * FROM verdicts WHERE campaign_id = $1 AND (revision, seed) >= ($2, $3) AND CASE
-                     WHEN seed BETWEEN $4 AND $5 OR (revision, seed) = ($2, $3) OR (revision, seed) = (
-                         SELECT revision, seed FROM verdicts WHERE campaign_id = $1
-                         ORDER BY revision DESC, seed DESC LIMIT 1
-                     ) THEN 1 ELSE 0 END <> 0
-                 ORDER BY revision, seed LIMIT 1024",
+                "SELECT * FROM (
+                     SELECT *, ROW_NUMBER() OVER page AS row_count, SUM(OCTET_LENGTH(verdict)) OVER page AS byte_count FROM (
+                         SELECT * FROM verdicts WHERE campaign_id = $1 AND (revision, seed) >= ($2, $3) AND CASE
+                             WHEN seed BETWEEN $4 AND $5 OR (revision, seed) = ($2, $3) OR (revision, seed) = (
+                                 SELECT revision, seed FROM verdicts WHERE campaign_id = $1
+                                 ORDER BY revision DESC, seed DESC LIMIT 1
+                             ) THEN 1 ELSE 0 END <> 0
+                         ORDER BY revision, seed LIMIT 1024
+                     ) AS candidates WINDOW page AS (ORDER BY revision, seed)
+                 ) AS sized WHERE row_count <= 2 OR byte_count <= $6 ORDER BY revision, seed",
             )
             .bind(submission.campaign_id.0)
             .bind(cursor.revision)
             .bind(encode_seed(cursor.seed))
             .bind(encode_seed(*seeds.start()))
             .bind(encode_seed(*seeds.end()))
+            .bind(MAX_PAGE_SIZE)
             .fetch_all(&self.pool)
             .await?;
             match rows.first().map(VerdictRow::to_cursor).transpose()? {
@@ -150,6 +158,7 @@ impl WriteTransaction {
         let submission_count = self.add_to_totals(campaign_id, &inserted).await?;
         if submission_count > 1 {
             self.delete_waiting_jobs(campaign_id, &Vec::from_iter(verdicts.iter().map(|verdict| verdict.seed))).await?;
+            self.audit_shared_passes(campaign_id, &Vec::from_iter(inserted_seeds.iter().copied())).await?;
         }
         if submission_id.is_canary() {
             self.check_canary_verdict(submission_id, verdicts[0]).await?;

@@ -369,6 +369,21 @@ async fn verdicts_of_other_ranges_take_no_space_in_a_page() {
 }
 
 #[tokio::test]
+async fn page_of_large_verdicts_has_a_bounded_size() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let submission = fixture.submit_seeds("0..4").await;
+    for Lease { id, .. } in fixture.acquire_leases("a", 4).await {
+        let outcome = Outcome { missing_files: vec!["a".repeat(5 << 20).into()], ..create_outcome("a") };
+        fixture.send_result("a", id, create_verdict(id.seed, outcome)).await;
+    }
+    let (mut cursor, mut page_lengths) = (VerdictCursor::default(), Vec::new());
+    for _ in 0..4 {
+        page_lengths.push(fixture.ledger.read_verdicts(&submission, &mut cursor).await.unwrap().len());
+    }
+    assert_eq!(page_lengths, [2, 1, 1, 0]);
+}
+
+#[tokio::test]
 async fn different_specs_and_stricter_requests_share_no_verdicts() {
     let changes: [fn(&mut SubmissionRequest); 6] = [
         |request| request.spec.build_id = BuildId([2; 32]),

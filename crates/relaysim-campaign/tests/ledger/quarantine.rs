@@ -360,6 +360,17 @@ async fn audit_goes_neither_to_the_audited_worker_nor_to_its_restart() {
 }
 
 #[tokio::test]
+async fn passes_of_a_quarantined_worker_in_an_overlapping_submission_run_again() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let first = fixture.submit_seeds("0..14").await;
+    fixture.contradict_worker(FAULTY).await;
+    fixture.submit_seeds("12..15").await;
+    fixture.pass_unsampled_seeds(FAULTY, 3).await;
+    assert_eq!(fixture.finish_submission(&first, &HEALTHY).await, (4, 10));
+    assert_eq!(fixture.list_conflict_seeds(&first).await, [12, 13]);
+}
+
+#[tokio::test]
 async fn overlapping_submission_completes_the_audits_of_a_cancelled_one() {
     for is_cancelled_first in [true, false] {
         let fixture = Fixture::new(LONG_LEASES).await;
