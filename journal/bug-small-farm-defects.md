@@ -49,3 +49,4 @@ After `recheck`, that command still had the placeholder, because the schedule is
 | An interrupted command started from zero after one other seed had run with `--verify 0%` | That seed lowered the rate of the shared campaign | A request without a verdict to reuse gets its own campaign, and one with nothing to run lowers no rate. Any other still does, because it would lose its own verdicts | `interrupted_command_resumes_after_other_seeds_ran_at_a_lower_verification_rate` |
 | A worker with 6 MB of results behind 4 Mbit/s repeated one exchange without end | Its timeout was 8 s at any size | A retry also has 1 s for each 100 kB, like an upload. The first try still costs 8 s | `retry_of_a_large_exchange_has_time_for_its_transfer` |
 | `farm attach` reported a damaged ledger during `prune --drop-passes` | The pass at its cursor was gone | That is no error once the campaign's passes are pruned. The count of failures is still checked | `reader_continues_after_the_pass_at_its_cursor_is_dropped` |
+| A coordinator that got `SIGTERM` answered 410 for intact bundles | It took a verification that the shutdown had cancelled for damage, for builds too | It answers 503, which is retried | `verification_that_a_shutdown_cancels_is_no_damage` |

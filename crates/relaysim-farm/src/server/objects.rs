@@ -65,11 +65,21 @@ pub(super) async fn verify_bundle(key: &str, bytes: Bytes) -> Result<Bundle, Cam
     Ok(bundle)
 }
 
+/// Fails if a shutdown cancelled the verification with `result`, which then says nothing about the object.
+fn check_cancellation<T>(result: Result<T, CampaignError>) -> Result<Result<T, CampaignError>, CampaignError> {
+    match result {
+        Err(CampaignError::Task(error)) if error.is_cancelled() => {
+            Err(CampaignError::Unavailable("the coordinator is shutting down".into()))
+        }
+        result => Ok(result),
+    }
+}
+
 async fn load_build(state: &ServerState, id: BuildId) -> Result<Bytes, CampaignError> {
     let prefix = state.ledger.run_operation(|ledger| async move { ledger.read_build_prefix(id).await }).await?;
     let bytes = state.store.load_object(&format_build_key(&prefix)).await?;
     let bytes = Bytes::from(bytes.ok_or_else(|| CampaignError::MissingObject(format!("build {id}")))?);
-    let result = verify_build(id, bytes.clone()).await;
+    let result = check_cancellation(verify_build(id, bytes.clone()).await)?;
     result.map_err(|error| CampaignError::DamagedObject(format!("the stored build {id} is damaged: {error}")))?;
     Ok(bytes)
 }
@@ -113,7 +123,7 @@ pub(super) async fn download_bundle(state: State, Path(key): Path<String>) -> Re
     if let Some(bytes) = state.store.load_object(key).await? {
         let is_intact = match kind {
             BundleKind::Failure => key.ends_with(&format_digest_suffix(&bytes)),
-            BundleKind::Provisional => verify_bundle(key, bytes.clone().into()).await.is_ok(),
+            BundleKind::Provisional => check_cancellation(verify_bundle(key, bytes.clone().into()).await)?.is_ok(),
         };
         if !is_intact {
             return Err(
@@ -168,5 +178,15 @@ mod tests {
             }
         };
         tokio::time::timeout(Duration::from_mins(1), wait_until_freed).await.unwrap();
+    }
+
+    #[test]
+    fn verification_that_a_shutdown_cancels_is_no_damage() {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let (handle, id) = (runtime.handle().clone(), BuildId([0; 32]));
+        assert!(matches!(check_cancellation(handle.block_on(verify_build(id, Bytes::new()))), Ok(Err(_))));
+        drop(runtime);
+        let result = check_cancellation(handle.block_on(verify_build(id, Bytes::new())));
+        assert!(matches!(result, Err(CampaignError::Unavailable(_))), "{result:?}");
     }
 }
