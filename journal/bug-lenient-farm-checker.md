@@ -36,5 +36,5 @@ A review found that the checker requires a quarantine in fewer cases than that r
 The second was wider than the ledger's rule. The checker ended a worker's lifetime at its last result, although the ledger records every exchange with a lease. It now does the same.
 No corruption had a quarantine for mismatches that is missing. The new one passed the previous rule.
 
-The limit of one half is now weaker than the ledger's rule. It exempts a quarantined worker if another one registered after its first result, even if both kept running.
-A review found that, and it is not corrected. `nondeterministic_test_keeps_half_of_the_workers` tests the ledger's limit.
+A review of that change found that its exemption for a replaced worker also covered one that kept running beside its successor. Such a worker counts
+towards the half again, if it had a lease between the successor's start and its tenth verdict. No corruption exercises that condition yet.

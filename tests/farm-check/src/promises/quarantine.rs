@@ -37,7 +37,11 @@ pub(super) fn check_quarantines(
     let max_count = (count_workers_before_last_verdict(evidence, &histories) / 2).max(1);
     let contradicted_workers = list_contradicted_workers(campaign).collect_vec();
     let can_be_replaced = |worker: &Value| {
-        contradicted_workers.iter().any(|other| *other != worker && starts_after_first_result(evidence, other, worker))
+        contradicted_workers.iter().any(|other| {
+            *other != worker
+                && starts_after_first_result(evidence, other, worker)
+                && has_overlap_before_quarantine(evidence, &histories, worker, other) != Some(true)
+        })
     };
     let contradicted_count = contradicted_workers.iter().filter(|worker| !can_be_replaced(worker)).count();
     violations.check_promise(Promise::Quarantine, contradicted_count <= max_count, || {
@@ -89,6 +93,22 @@ fn starts_after_first_result(evidence: &Evidence, successor: &Value, worker: &Va
         (&call.request.body["instance_id"], index)
     });
     responses.into_grouping_map().min().into_values().any(|index| index > first_call.request.index)
+}
+
+/// Returns whether `worker` had a lease between the start of `successor` and the earliest verdict that can quarantine
+/// that. Returns `None` if the history does not show it, as when `successor` is the name of several processes.
+fn has_overlap_before_quarantine(
+    evidence: &Evidence,
+    histories: &[&SeedHistory],
+    worker: &Value,
+    successor: &Value,
+) -> Option<bool> {
+    let calls = list_exchanges(evidence).filter(|call| call.request.body["worker"] == *successor);
+    calls.map(|call| &call.request.body["instance_id"]).all_equal_value().ok()?;
+    let verdict_indexes = list_verdicts(histories, successor).into_iter().map(|report| report.request_index);
+    let end_index = verdict_indexes.sorted().nth(QUARANTINE_SEED_COUNT - 1)?;
+    let (start_index, _) = find_narrowest_lifetime(evidence, successor, end_index)?;
+    Some(find_narrowest_lifetime(evidence, worker, end_index)?.1 > start_index)
 }
 
 /// Returns an upper bound on the number of live workers at each verdict in `histories`.
