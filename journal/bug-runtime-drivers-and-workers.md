@@ -85,3 +85,7 @@ loopback packet, because a loop that drains a steady stream would then never see
 The independent test found three more parts, which have neither an attempt nor a test of their own. One tick is too short for the second of
 several loopback writes in one direction, and a read does not wait for a reset or an ICMP error. And a loop of `try_recv` on the only worker of a
 multi-thread runtime still finds data, because that worker counts as free whenever it does not block.
+
+A last independent test found two more, with no time left for an attempt. A `LocalSet` still never runs if each `block_on` creates a new
+`run_until` and polls it once, because a first poll does not yield. And an awaited `send_to` on a socket that is already writable counts as a
+turn, so a later `try_send` or `try_recv` succeeds where tokio's is `WouldBlock`. For `try_send`, the fix of the lookups introduced that.
