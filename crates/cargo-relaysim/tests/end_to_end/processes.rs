@@ -158,3 +158,57 @@ fn cpu_limit_ends_a_process() {
 fn stack_limit_ends_a_process() {
     check_known_bug("stack-limit", "frame_above_the_stack_limit_ends_as_crash", "passed");
 }
+
+#[test]
+#[should_panic(expected = "KNOWN BUG writable-protected-static:")]
+fn write_to_a_read_only_static_is_a_crash() {
+    check_known_bug("writable-protected-static", "write_to_a_read_only_static_ends_as_crash", "passed");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG block-in-place-outside-the-pool:")]
+fn block_in_place_takes_a_thread_of_the_blocking_pool() {
+    check_known_bug(
+        "block-in-place-outside-the-pool",
+        "block_in_place_takes_a_thread_of_the_blocking_pool",
+        "the task has finished",
+    );
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG turn-without-a-wait:")]
+fn send_that_does_not_wait_gives_the_driver_no_turn() {
+    check_known_bug("turn-without-a-wait", "send_that_does_not_wait_gives_the_driver_no_turn", "the datagram was sent");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG send-after-the-runtime:")]
+fn socket_can_send_after_the_drop_of_its_runtime() {
+    check_known_bug("send-after-the-runtime", "socket_can_send_after_the_drop_of_its_runtime", "no datagram was sent");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG first-poll-of-run-until:")]
+fn first_poll_of_run_until_runs_the_local_tasks() {
+    check_known_bug("first-poll-of-run-until", "first_poll_of_run_until_runs_the_local_tasks", "the task has not run");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG thread-of-a-handler:")]
+fn handler_has_the_thread_locals_of_the_main_thread() {
+    check_known_bug(
+        "thread-of-a-handler",
+        "handler_has_the_thread_locals_of_the_main_thread",
+        "the variable is unchanged",
+    );
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG handler-of-signal-hook:")]
+fn tokio_shares_the_replaced_handler_of_signal_hook() {
+    check_known_bug(
+        "handler-of-signal-hook",
+        "tokio_shares_the_replaced_handler_of_signal_hook",
+        "the signal was received",
+    );
+}

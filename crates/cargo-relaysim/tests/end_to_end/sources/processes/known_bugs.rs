@@ -146,3 +146,91 @@ fn frame_above_the_stack_limit_ends_as_crash(sim: &mut Sim) {
         std::hint::black_box(|| _ = std::hint::black_box(&mut [0_u8; 1 << 20]))();
     });
 }
+
+#[relaysim::test]
+fn write_to_a_read_only_static_ends_as_crash(sim: &mut Sim) {
+    #[repr(align(4096))]
+    struct Page([u8; 4096]);
+    static mut PAGE: Page = Page([0; 4096]);
+    sim.isolate_statics("*::PAGE");
+    add_awaited_server(sim, || unsafe {
+        let page = (&raw mut PAGE.0).cast::<u8>();
+        page.write_volatile(1);
+        assert_eq!(libc::mprotect(page.cast(), 4096, libc::PROT_READ), 0);
+        page.write_volatile(2);
+    });
+}
+
+#[relaysim::test]
+fn block_in_place_takes_a_thread_of_the_blocking_pool(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).max_blocking_threads(1).build();
+        let wait_for_file = || tokio::runtime::Handle::current().block_on(tokio::fs::metadata("/"));
+        let task = Box::leak(Box::new(runtime.unwrap())).spawn(async move { tokio::task::block_in_place(wait_for_file) });
+        std::thread::sleep(SECOND);
+        assert!(!task.is_finished(), "the task has finished");
+    });
+}
+
+#[relaysim::test]
+fn send_that_does_not_wait_gives_the_driver_no_turn(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        create_runtime().block_on(async {
+            let (socket, address) = (tokio::net::UdpSocket::bind("127.0.0.1:7000").await.unwrap(), ([127, 0, 0, 1], 7000).into());
+            socket.writable().await.unwrap();
+            let new_socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+            socket.send_to(b"x", address).await.unwrap();
+            assert!(new_socket.try_send_to(b"x", address).is_err(), "the datagram was sent");
+        })
+    });
+}
+
+#[relaysim::test]
+fn socket_can_send_after_the_drop_of_its_runtime(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        let socket = create_runtime().block_on(async {
+            let socket = tokio::net::UdpSocket::bind("127.0.0.1:7000").await.unwrap();
+            socket.writable().await.map(|()| socket).unwrap()
+        });
+        socket.try_send_to(b"x", socket.local_addr().unwrap()).expect("no datagram was sent");
+    });
+}
+
+#[relaysim::test]
+fn first_poll_of_run_until_runs_the_local_tasks(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        let (runtime, set) = (tokio::runtime::Runtime::new().unwrap(), tokio::task::LocalSet::new());
+        let task = set.spawn_local(async {});
+        for _ in 0..10 {
+            runtime.block_on(async { tokio::select! { biased; () = set.run_until(std::future::pending()) => {} () = async {} => {} } });
+            std::thread::sleep(SECOND / 10);
+        }
+        assert!(task.is_finished(), "the task has not run");
+    });
+}
+
+#[relaysim::test]
+fn handler_has_the_thread_locals_of_the_main_thread(sim: &mut Sim) {
+    thread_local!(static HAS_SIGNAL: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+    extern "C" fn record_signal(_: i32) {
+        HAS_SIGNAL.set(true);
+    }
+    sim.isolate_statics("*::HAS_SIGNAL");
+    add_awaited_server(sim, || {
+        unsafe { libc::signal(libc::SIGTERM, record_signal as *const () as usize) };
+        std::thread::sleep(2 * SECOND);
+        assert!(HAS_SIGNAL.get(), "the variable is unchanged");
+    });
+    sim.schedule_fault(SECOND, relaysim::Fault::signal("server", relaysim::Signal::Sigterm));
+}
+
+#[relaysim::test]
+fn tokio_shares_the_replaced_handler_of_signal_hook(sim: &mut Sim) {
+    add_awaited_server(sim, || {
+        signal_hook::flag::register(libc::SIGINT, Default::default()).unwrap();
+        unsafe { libc::signal(libc::SIGINT, libc::SIG_IGN) };
+        let result = create_runtime().block_on(async { tokio::time::timeout(2 * SECOND, tokio::signal::ctrl_c()).await });
+        assert!(result.is_err(), "the signal was received");
+    });
+    sim.schedule_fault(SECOND, relaysim::Fault::signal("server", relaysim::Signal::Sigint));
+}
