@@ -192,12 +192,13 @@ call_local_patroni() {
     call_patroni_at "$(format_bind_address $PATRONI_OFFSET)" "$@"
 }
 
-# Prints the result of query $2 on the PostgreSQL at address $1. With TLS, libpq fails if it cannot enter HOME.
+# Prints the result of query $2 on the PostgreSQL at address $1. $3 is an optional connection parameter.
+# With TLS, libpq fails if it cannot enter HOME.
 run_query() {
     local parameters="sslmode=verify-ca&sslrootcert=$tls_directory/ca.pem"
     [[ $patroni_scheme == https ]] || parameters=sslmode=prefer
     HOME=$tls_directory PGPASSWORD=$password PGCONNECT_TIMEOUT=3 timeout 5 psql --no-psqlrc --no-align --tuples-only \
-        "postgres://relaysim@$1/postgres?$parameters" --command "$2"
+        "postgres://relaysim@$1/postgres?$parameters${3:+&$3}" --command "$2"
 }
 
 # Prints the seconds since the boot, which no step of the system time changes.
@@ -485,11 +486,12 @@ start_term() {
     sync "${path%/*}"
 }
 
-# Prints SYSTEM_ID|HISTORY of the primary.
+# Prints SYSTEM_ID|HISTORY of the primary. Clients that wait for this standby can use up max_connections, which does not
+# limit a replication connection.
 read_primary_state() {
     run_query "$(format_address "${leader#member-}" $POSTGRESQL_OFFSET)" "
         SELECT system_identifier, pg_read_file('pg_wal/' || left(pg_walfile_name(pg_current_wal_lsn()), 8) || '.history', 0, 1 << 24, true)
-        FROM pg_control_system()"
+        FROM pg_control_system()" replication=database
 }
 
 # Succeeds if this disk has a standby's database, whose log the primary with state $1 continues. Two promotions can choose

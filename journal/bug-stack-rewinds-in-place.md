@@ -54,12 +54,13 @@ It retries once a second, and logs `no password supplied` until then.
 | A coordinator was once silent for 60 s after a pause of all members | It did not recur in one run |
 | The password stays valid if the leader changes to another member and back between two checks | Read, not run. The former leader must copy the database and be promoted again while a diverged standby's script sees no etcd, and after 20 s of that the script kills its PostgreSQL. A pause of the whole machine leaves about a second between its end and that kill |
 
-## Open: the comparison can delay or block a standby
+## The comparison blocked or delayed a standby
 
-Found by an independent test of the second fix. Neither loses data. No fix was tried, and neither has a test in the suite.
+Found by an independent test of the second fix. Neither loses data.
 
-- The comparison needs an ordinary connection to the primary. With four coordinators of 100 connections each and 500 readers, a restart of all
-  members filled `max_connections` with reads that waited for a standby. No standby could connect, and the farm stayed stopped (one run). A
-  replication connection, with `IDENTIFY_SYSTEM` and `TIMELINE_HISTORY`, has its own limit and could replace that query.
-- With 456 MB of small records since the last restartpoint, the loss of the primary paused verdicts for 50 s instead of 27 s. The likely cause is
-  that `find_log_end` reads them all. It could start at the minimum recovery point.
+**No free connection.** With four coordinators of 100 connections each and 500 readers, a restart of all members filled `max_connections` with reads
+that waited for a standby. The comparison could not connect, so no standby joined, and the farm stayed stopped. It now uses a replication connection to
+a database, which accepts SQL and counts towards `max_wal_senders` instead. The test is `standby_joins_a_primary_that_has_no_free_connection`.
+
+**A long log (open).** With 456 MB of small records since the last restartpoint, the loss of the primary paused verdicts for 50 s instead of 27 s. The likely
+cause is that `find_log_end` reads them all. It could start at the minimum recovery point, but it also decides elections, so that was not tried. It has no test.

@@ -373,7 +373,7 @@ async fn page_of_large_verdicts_has_a_bounded_size() {
     let fixture = Fixture::new(LONG_LEASES).await;
     let submission = fixture.submit_seeds("0..4").await;
     for Lease { id, .. } in fixture.acquire_leases("a", 4).await {
-        let outcome = Outcome { missing_files: vec!["a".repeat(5 << 20).into()], ..create_outcome("a") };
+        let outcome = Outcome { missing_files: vec!["a".repeat(5 << 20)], ..create_outcome("a") };
         fixture.send_result("a", id, create_verdict(id.seed, outcome)).await;
     }
     let (mut cursor, mut page_lengths) = (VerdictCursor::default(), Vec::new());

@@ -6,10 +6,11 @@ use super::{
     signal_processes, write_unconfirmed_log,
 };
 use crate::farm::fixture::{Process, wait_until};
+use crate::fixture::run_command;
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 #[test]
 #[ignore = "needs the replicated stack"]
@@ -163,6 +164,35 @@ fn former_primary_keeps_its_log_unchanged_and_abandons_a_copy_from_a_silent_prim
         execute_sql(standby_index, &["CREATE TABLE after_failover ()"]);
         stack.kill_members(&[successor_index]);
         stack.start_member(successor_index);
+        campaign_id
+    });
+}
+
+#[test]
+#[ignore = "needs the replicated stack"]
+fn standby_joins_a_primary_that_has_no_free_connection() {
+    assert_scenario_loses_no_verdict(|farm, stack| {
+        let campaign_id = run_reference_campaign(farm);
+        let [primary_index, standby_index, _] = stack.find_members();
+        stack.stop_member(standby_index);
+        let create_session = || {
+            let mut command = Command::new("psql");
+            command.arg(format_database_url(primary_index));
+            command
+        };
+        let is_refused = || run_command(create_session().arg("--command=")).stderr.contains("too many clients");
+        let open_session = |_| create_session().stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        let mut sessions = Vec::new();
+        while !is_refused() {
+            sessions.extend((0..20).map(open_session));
+        }
+        // These take the connection that the last check has closed.
+        sessions.extend((0..20).map(open_session));
+        stack.start_member(standby_index);
+        let arguments =
+            ["-XAt", &format_database_url(standby_index), "--command=SELECT status FROM pg_stat_wal_receiver"];
+        wait_until(|| run_command(Command::new("psql").args(arguments)).stdout.trim() == "streaming");
+        sessions.iter_mut().for_each(|session| _ = session.wait().unwrap());
         campaign_id
     });
 }
