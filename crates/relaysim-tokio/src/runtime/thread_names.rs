@@ -1,5 +1,6 @@
 //! The names of a runtime's threads.
 
+use relaysim_core::process::call_as_kernel;
 use std::cell::RefCell;
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ const DEFAULT_NAME: &str = match cfg!(any(tokio_since_1_50, not(tokio_since_1_0)
 pub(super) type NameFunction = Option<Arc<dyn Fn() -> String + Send + Sync>>;
 
 /// A handle can outlive its thread, so names are leaked. A new thread reuses that of an ended one, as in tokio's pool.
+/// The names and their lists outlive the runtime, so a program's allocator must not count them.
 #[derive(Default)]
 pub(super) struct ThreadNames {
     function: NameFunction,
@@ -29,18 +31,21 @@ impl ThreadNames {
     pub(super) fn acquire_name(&self) -> &'static str {
         let Some(function) = &self.function else { return DEFAULT_NAME };
         let free_name = self.free_names.borrow_mut().pop();
-        free_name.unwrap_or_else(|| function().leak())
+        free_name.unwrap_or_else(|| {
+            let name = function();
+            call_as_kernel(|| name.clone().leak())
+        })
     }
 
     /// A blocked poll starts a further worker, which tokio does not have. That reuses one of the `worker_count` names.
     pub(super) fn acquire_worker_name(&self, worker_count: usize) -> &'static str {
         let earlier_name = self.worker_names.borrow().iter().rev().nth(worker_count - 1).copied();
         let name = earlier_name.unwrap_or_else(|| self.acquire_name());
-        self.worker_names.borrow_mut().push(name);
+        call_as_kernel(|| self.worker_names.borrow_mut().push(name));
         name
     }
 
     pub(super) fn release_name(&self, name: &'static str) {
-        self.free_names.borrow_mut().extend(self.function.as_ref().map(|_| name));
+        call_as_kernel(|| self.free_names.borrow_mut().extend(self.function.as_ref().map(|_| name)));
     }
 }
