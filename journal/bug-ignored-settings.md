@@ -42,7 +42,8 @@ request while the simulator's state is not borrowed. That leaves out TCP and UDP
 borrow too. A mapping stops counting as a whole at any `munmap` or `mprotect` in it, which keeps the sum a lower bound.
 
 The first version ended the run at the allocation, and an independent test showed a correct cache that evicts when `try_reserve` fails. The allocator now returns
-null, as on Linux, and only an abort that follows is a `memory_limit`.
+null, as on Linux, and only an abort that follows is a `memory_limit`. Another independent test found the same failure with a `#[global_allocator]`, whose table
+of blocks counted towards the limit and was refused. It no longer counts (`cache_evicts_at_its_data_limit`).
 
 **Cost.** Two or three B-tree operations for each block of such a process; that time was not measured. What it stores in the test's state counts as its own.
 

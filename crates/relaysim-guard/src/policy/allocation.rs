@@ -103,10 +103,11 @@ pub fn report_refused_allocation() {
     }
 }
 
-/// Whether the caller is a task of a process with a limit. Linux does not count the simulator's socket buffers.
+/// Whether the caller is a task of a process with a limit. Linux does not count the simulator's socket buffers and tables.
 pub fn is_limited_caller() -> bool {
     get_selected_heap() == HeapKind::Run
         && limited_processes::has_limit(Owner::get_current())
+        && !super::program_allocator::is_table_borrowed()
         && state::get_active_hooks().is_some_and(|hooks| !(hooks.is_simulator_busy)() && (hooks.can_wait_on_futex)())
 }
 

@@ -31,15 +31,23 @@ struct Source {
 static mut TABLE: Table = Table { allocators: BTreeMap::new(), blocks: BTreeMap::new(), freed_blocks: BTreeMap::new() };
 /// An allocator is registered, and the table is not borrowed.
 static IS_ACTIVE: AtomicBool = AtomicBool::new(false);
+static IS_TABLE_BORROWED: AtomicBool = AtomicBool::new(false);
+
+/// Whether a new block belongs to the table, and not to the current process.
+pub(super) fn is_table_borrowed() -> bool {
+    IS_TABLE_BORROWED.load(Relaxed)
+}
 
 fn with_table<T>(access: impl FnOnce(&mut Table) -> T) -> T {
     let table = &raw mut TABLE;
     IS_ACTIVE.store(false, Relaxed);
+    IS_TABLE_BORROWED.store(true, Relaxed);
     // The compiler assumes that an allocation reads no visible memory.
     clobber_memory();
     // SAFETY: one thread executes, and the allocations of `access` do not use the table.
     let output = access(unsafe { &mut *table });
     clobber_memory();
+    IS_TABLE_BORROWED.store(false, Relaxed);
     IS_ACTIVE.store(true, Relaxed);
     output
 }

@@ -126,3 +126,24 @@ fn threads_runtimes_and_unix_sockets_leak_nothing(sim: &mut Sim) {
         assert_eq!(live_sizes[7], live_sizes[6], "{live_sizes:?}");
     });
 }
+
+#[relaysim::test]
+fn cache_evicts_at_its_data_limit(sim: &mut Sim) {
+    sim.isolate_statics("allocator::THREAD_EXIT*");
+    sim.virtualize_std();
+    add_client(sim, "client", async {
+        let (mut cache, mut eviction_count) = (std::collections::VecDeque::with_capacity(20_000), 0);
+        assert_eq!(unsafe { libc::setrlimit(libc::RLIMIT_DATA, &libc::rlimit { rlim_cur: 1 << 20, rlim_max: 1 << 20 }) }, 0);
+        for index in 0..20_000 {
+            let mut entry = Vec::<u8>::new();
+            if entry.try_reserve(300 + index * 37 % 700).is_ok() {
+                cache.push_back(entry);
+            } else {
+                eviction_count += 1;
+                cache.drain(..cache.len() / 8);
+            }
+        }
+        drop(cache);
+        assert!(eviction_count > 0);
+    });
+}
