@@ -47,3 +47,11 @@ pub fn report_progress() {
 pub fn get_progress_count() -> u64 {
     PROGRESS_COUNT.load(Relaxed)
 }
+
+/// Calls `body`, whose new blocks come from the guard's own allocator.
+pub fn bypass_program_allocator<T>(body: impl FnOnce() -> T) -> T {
+    let was_bypassed = IS_IN_PROGRAM_ALLOCATOR.replace(true);
+    let output = body();
+    IS_IN_PROGRAM_ALLOCATOR.replace(was_bypassed);
+    output
+}

@@ -33,7 +33,7 @@ pub(super) fn run_destructors(is_shared: impl Fn(usize) -> bool) {
 #[cfg(relaysim)]
 mod symbols {
     use super::*;
-    use crate::policy::program_allocator::bypass_program_allocator;
+    use crate::state::bypass_program_allocator;
     use libc::pthread_key_t;
     use std::ffi::c_int;
     use std::sync::{Mutex, MutexGuard};

@@ -6,7 +6,7 @@ use super::allocation::Allocator;
 use crate::memory::address_space::RUN_HEAP;
 use crate::memory::heaps::{HeapKind, get_selected_heap};
 use crate::memory::owners::Owner;
-use crate::state::{self, IS_IN_PROGRAM_ALLOCATOR};
+use crate::state::{self, IS_IN_PROGRAM_ALLOCATOR, bypass_program_allocator};
 use crate::sys::signal_flag::clobber_memory;
 use std::alloc::{GlobalAlloc, Layout};
 use std::collections::BTreeMap;
@@ -88,14 +88,6 @@ impl Source {
         with_table(|table| table.blocks.insert(block.addr(), (self, original)));
         block
     }
-}
-
-/// Calls `body`, whose new blocks come from the guard's own allocator.
-pub fn bypass_program_allocator<T>(body: impl FnOnce() -> T) -> T {
-    let was_bypassed = IS_IN_PROGRAM_ALLOCATOR.replace(true);
-    let output = body();
-    IS_IN_PROGRAM_ALLOCATOR.replace(was_bypassed);
-    output
 }
 
 fn can_call_allocator(owner: Owner) -> bool {
