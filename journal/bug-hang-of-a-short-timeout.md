@@ -11,3 +11,7 @@ An independent test found a regression: a repeated command did not attach to its
 command with a shorter timeout. An active submission is now exempt (`repeated_command_attaches_to_its_active_submission_after_a_hang`).
 
 **Test.** `hang_under_a_shorter_timeout_is_not_resumed_and_discards_no_other_range`.
+
+An independent test of that fix found the reverse. A stopped command with a short timeout rejoined its superseded campaign while one with the default was
+active there, which then reported its `hang`. A stopped submission now resumes only if the active ones of its campaign are compatible
+(`stopped_submission_does_not_rejoin_an_active_one_with_another_hang_timeout`). Otherwise it runs its seeds again.

@@ -74,7 +74,13 @@ impl WriteTransaction {
         for submission in Vec::from_iter(equal_submissions) {
             // An active submission passed this check when it started, and no shorter timeout has joined it since.
             let id = CampaignId(submission.campaign_id);
-            if submission.active_request_count > 0 || !self.has_hang_with_shorter_timeout(id, request).await? {
+            let is_compatible = submissions
+                .iter()
+                .filter(|other| other.campaign_id == id.0 && other.active_request_count > 0)
+                .all(|other| other.is_compatible(request));
+            if submission.active_request_count > 0
+                || (is_compatible && !self.has_hang_with_shorter_timeout(id, request).await?)
+            {
                 return Ok(id);
             }
         }

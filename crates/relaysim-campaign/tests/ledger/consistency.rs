@@ -180,3 +180,15 @@ async fn repeated_command_attaches_to_its_active_submission_after_a_hang() {
     assert!(fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, hang).await);
     assert_eq!(fixture.ledger.submit_farm_campaign(&request, "repeated").await.unwrap().submission, submission);
 }
+
+#[tokio::test]
+async fn stopped_submission_does_not_rejoin_an_active_one_with_another_hang_timeout() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let short_request = SubmissionRequest { hang_timeout: Duration::from_millis(10), ..create_request("9") };
+    let short = fixture.ledger.submit_campaign(&short_request).await.unwrap();
+    fixture.ledger.cancel_submission(short.id).await.unwrap();
+    let active = fixture.submit_with_canary(&create_request("0..10"), "first", create_panic(0)).await;
+    assert_eq!(active.campaign_id, short.campaign_id);
+    fixture.ledger.submit_campaign(&SubmissionRequest { is_fresh: true, ..create_request("100") }).await.unwrap();
+    assert_ne!(fixture.ledger.submit_campaign(&short_request).await.unwrap().campaign_id, active.campaign_id);
+}
