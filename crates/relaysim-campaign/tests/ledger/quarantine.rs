@@ -388,3 +388,18 @@ async fn overlapping_submission_completes_the_audits_of_a_cancelled_one() {
         assert_eq!(fixture.list_conflict_seeds(&first).await, [0, 1]);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG quarantine-at-a-shutdown:")]
+async fn uploads_that_a_shutdown_cancels_cause_no_quarantine() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let submission = fixture.submit_seeds("0..11").await;
+    let create_result = |lease: Lease| {
+        let outcome = create_failure(lease.id.seed, "a", FailureKind::Panic).outcome;
+        (lease.id, AttemptResult::Unsaved { outcome, error: "the upload was cancelled".into() })
+    };
+    let results = fixture.acquire_leases("a", 10).await.into_iter().map(create_result).collect();
+    fixture.send_request(ExchangeRequest { worker: "a".into(), results, is_exiting: true, ..Default::default() }).await;
+    let workers = fixture.list_quarantined_workers(&submission).await;
+    assert!(workers.is_empty(), "KNOWN BUG quarantine-at-a-shutdown: {workers:?}");
+}
