@@ -38,3 +38,4 @@ No corruption had a quarantine for mismatches that is missing. The new one passe
 
 A review of that change found that its exemption for a replaced worker also covered one that kept running beside its successor. Such a worker counts
 towards the half again, if it had a lease between the successor's start and its tenth verdict. No corruption exercises that condition yet.
+A second review noted that an idle worker is still exempt, so that rule remains weaker than the ledger's.

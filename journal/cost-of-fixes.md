@@ -22,3 +22,13 @@ A second comparison, at b033153, used seeds 8100000 to 8100007 on the same kind 
 | The whole command | 53.2, 55.3, 50.0, 49.7 | 51.4, 55.7, 51.9, 55.4 | 1.04 |
 
 That is within the old version's range too. Installing the CLI, building with `--pgo` and running one seed took 335 s and 421 s, once each.
+
+The last comparison, at bb47da77, used those seeds with three alternating rounds and an unoptimized CLI. Every seed passed.
+
+| Seconds | 361c2d8 | bb47da77 | Ratio of the medians |
+| --- | --- | --- | --- |
+| Mean of a run | 46.8, 51.4, 47.9 | 54.9, 51.6, 48.2 | 1.08 |
+| Longest run | 48.1, 55.9, 50.7 | 59.9, 54.9, 49.8 | 1.08 |
+| The whole command | 50.3, 58.4, 53.2 | 62.5, 57.7, 52.4 | 1.09 |
+
+The new median of a run is just above the old range. The first pair accounts for nearly all of the difference.
