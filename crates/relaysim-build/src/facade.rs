@@ -190,9 +190,7 @@ fn generate_from_source(
     // Cargo does not notice a symlink that changes to an older file, so every link target is part of the path.
     let hash = filesystem::hash_to_file_name((&original.manifest_path, &source.manifest_path, &overlay_files, EDITS));
     let parent = root.join(format!("{name}-{version}-{hash}"));
-    let version_cfgs: Vec<_> = (0..=version.minor)
-        .map(|minor| format!("{}_since_{}_{minor}", name.replace('-', "_"), version.major))
-        .collect();
+    let version_cfgs = crate::tokio_support::list_version_cfgs(version);
 
     let mut real = GeneratedPackage::copy_from(graph, &parent, format!("{name}-real"), original);
     if !overlay_files.is_empty() {

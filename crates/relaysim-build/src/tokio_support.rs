@@ -35,6 +35,14 @@ pub(crate) const SUPPORTED_MINOR_VERSIONS: RangeInclusive<u64> = 38..=55;
 const VERSIONED_FILES: [(&str, RangeInclusive<u64>); 3] =
     [("runtime/coop.rs", 0..=43), ("task/coop/mod.rs", 44..=u64::MAX), ("util/blocking_check.rs", 44..=u64::MAX)];
 
+/// Returns the `cfg`s with which the facade selects the behaviour of tokio `version`.
+pub(crate) fn list_version_cfgs(version: &Version) -> Vec<String> {
+    // 1.51.0 let other workers steal the task in a LIFO slot, and 1.51.2 and 1.52.2 reverted that.
+    let steals_lifo_task = matches!((version.minor, version.patch), (51 | 52, 0 | 1));
+    let cfgs = (0..=version.minor).map(|minor| format!("tokio_since_{}_{minor}", version.major));
+    cfgs.chain(steals_lifo_task.then(|| "tokio_steals_lifo_task".into())).collect()
+}
+
 /// Fails if `version` is too old, or one of `overlay_files` replaces no file below `source_directory`.
 pub(crate) fn check_overlay<'a>(
     version: &Version,
@@ -61,6 +69,14 @@ pub(crate) fn check_overlay<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_releases_before_the_revert_steal_from_the_lifo_slot() {
+        let versions = (50..=53).flat_map(|minor| (0..=4).map(move |patch| Version::new(1, minor, patch)));
+        let steals = |version: &Version| list_version_cfgs(version).iter().any(|cfg| cfg == "tokio_steals_lifo_task");
+        let names = Vec::from_iter(versions.filter(steals).map(|version| version.to_string()));
+        assert_eq!(names, ["1.51.0", "1.51.1", "1.52.0", "1.52.1"]);
+    }
 
     #[test]
     fn unsupported_version_and_unreplaced_file_are_named() {

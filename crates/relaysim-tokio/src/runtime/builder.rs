@@ -15,6 +15,9 @@ use std::{fmt, io};
 /// tokio's documented default.
 const DEFAULT_MAX_BLOCKING_THREADS: usize = 512;
 const WORKER_COUNT_VARIABLE: &str = "TOKIO_WORKER_THREADS";
+/// Whether other workers can steal the task in a LIFO slot. Only a simulation build has the version's `cfg`s.
+#[allow(unexpected_cfgs)]
+const STEALS_LIFO_TASK: bool = cfg!(tokio_steals_lifo_task);
 
 /// Creates a [`Runtime`] or a [`LocalRuntime`].
 pub struct Builder {
@@ -71,8 +74,7 @@ impl Builder {
             has_io: false,
             has_paused_clock: false,
             closes_on_panic: false,
-            // In some releases of these two versions, other workers can steal from the slot.
-            has_lifo_slot: !cfg!(all(tokio_since_1_51, not(tokio_since_1_53))),
+            has_lifo_slot: !STEALS_LIFO_TASK,
             worker_count: None,
             max_blocking_threads: DEFAULT_MAX_BLOCKING_THREADS,
             hooks: Hooks::default(),
