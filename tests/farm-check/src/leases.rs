@@ -39,6 +39,8 @@ pub(crate) struct Report<'a> {
     pub response_index: Option<usize>,
     /// Whether the response named its lease as stale.
     pub is_rejected: bool,
+    /// Whether it was in the last request of its worker's process.
+    pub is_exiting: bool,
 }
 
 impl Report<'_> {
@@ -134,6 +136,7 @@ fn index_upload<'a>(call: &'a Call, histories: &mut SeedHistories<'a>) -> Result
         acceptance_index: None,
         response_index: call.match_success("PUT", &call.request.target).map(|(_, response)| response.index),
         is_rejected: false,
+        is_exiting: false,
     });
     Ok(())
 }
@@ -179,6 +182,7 @@ fn index_exchange<'a>(call: &'a Call, histories: &mut SeedHistories<'a>) -> Resu
             acceptance_index,
             response_index: response.map(|response| response.index),
             is_rejected,
+            is_exiting: call.request.body["is_exiting"] == true,
         };
         histories.entry((submission_id, seed)).or_default().reports.push(report);
     }

@@ -170,6 +170,10 @@ impl WriteTransaction {
                 lease = None;
             }
             match lease {
+                // The shutdown has cancelled the upload, which is evidence against neither the worker nor the seed.
+                Some(_) if request.is_exiting && matches!(result, AttemptResult::Unsaved { .. }) => {
+                    changes.other_results.push(report)
+                }
                 Some(lease) => self.apply_result(lease, report, workers, changes).await?,
                 None => {
                     response.stale_leases.push(*id);

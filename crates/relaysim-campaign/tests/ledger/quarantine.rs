@@ -390,7 +390,6 @@ async fn overlapping_submission_completes_the_audits_of_a_cancelled_one() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG quarantine-at-a-shutdown:")]
 async fn uploads_that_a_shutdown_cancels_cause_no_quarantine() {
     let fixture = Fixture::new(LONG_LEASES).await;
     let submission = fixture.submit_seeds("0..11").await;
@@ -400,6 +399,8 @@ async fn uploads_that_a_shutdown_cancels_cause_no_quarantine() {
     };
     let results = fixture.acquire_leases("a", 10).await.into_iter().map(create_result).collect();
     fixture.send_request(ExchangeRequest { worker: "a".into(), results, is_exiting: true, ..Default::default() }).await;
-    let workers = fixture.list_quarantined_workers(&submission).await;
-    assert!(workers.is_empty(), "KNOWN BUG quarantine-at-a-shutdown: {workers:?}");
+    assert_eq!(fixture.list_quarantined_workers(&submission).await, [""; 0]);
+    // The failures are still compared with the verdicts.
+    fixture.pass_unsampled_seeds(("a", 1), 11).await;
+    assert_eq!(fixture.list_conflict_seeds(&submission).await, Vec::from_iter(0..10));
 }

@@ -121,7 +121,8 @@ fn count_workers_before_last_verdict(evidence: &Evidence, histories: &[&SeedHist
 }
 
 fn is_failed_attempt(report: &Report) -> bool {
-    (report.result["failed"].is_string() || report.result["unsaved"].is_object()) && !report.is_rejected
+    let is_unsaved = report.result["unsaved"].is_object() && !report.is_exiting;
+    (report.result["failed"].is_string() || is_unsaved) && !report.is_rejected
 }
 
 /// Returns the verdicts with an execution of `worker` that the ledger can have accepted.
