@@ -32,6 +32,7 @@ readonly MEMBER_LIST=$SUBNET.10,$SUBNET.11,$SUBNET.12
 members=() coordinators=(21)
 [[ $topology == embedded ]] || members=(10 11 12) coordinators=(21 22)
 export RELAYSIM_TOKEN=token-of-the-fault-run RELAYSIM_STACK_PASSWORD=passwordOfTheFaultRun RELAYSIM_FARM=''
+export RELAYSIM_PLAIN_HTTP=1
 
 log_event() {
     echo "$(date +%s) $*" | tee --append events.log >&2
@@ -59,7 +60,7 @@ start_host() {
     disk=$(format_disk_path "$1")
     case $1 in
         1?) command=("$stack_script" run --members "$MEMBER_LIST" --index $(($1 - 10)) --data-directory "${disk%/*}") ;;
-        2?) command=(relaysim farm coordinator --listen "$SUBNET.$1:7400" --data-directory "$disk" --lease-duration 6s) ;;
+        2?) command=(relaysim farm coordinator --listen "$SUBNET.$1:7400" --plain-http --data-directory "$disk" --lease-duration 6s) ;;
         3?) command=(env "TMPDIR=$disk" relaysim farm worker --jobs 1 --name "worker-$1") ;;
     esac
     [[ ! -v runners[$1] ]] || command+=(--runner "${runners[$1]}")

@@ -49,7 +49,7 @@ fn main() -> anyhow::Result<()> {
     runtime.block_on(async {
         let mut workers = JoinSet::new();
         for index in 0..workload.arguments.worker_count {
-            let client = FarmClient::new(workload.arguments.urls.clone(), token.clone(), None)?;
+            let client = FarmClient::new(workload.arguments.urls.clone(), token.clone(), &Default::default())?;
             client.select_random_coordinator();
             workers.spawn(run_worker(workload.clone(), client, format!("load-{}-{index}", std::process::id())));
         }

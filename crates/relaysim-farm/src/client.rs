@@ -1,6 +1,9 @@
 //! The HTTP client of a farm, with failover between its coordinators. Every request is safe to repeat.
 
+mod connector;
 mod transport;
+
+pub use connector::{ClientSecurity, PLAIN_HTTP_VARIABLE};
 
 use crate::Token;
 use crate::api::{self, BuildStatus, VerdictPage};
@@ -43,12 +46,12 @@ pub struct FarmClient {
 }
 
 impl FarmClient {
-    /// Creates a client that starts at the first of `urls` and retries without limit. With `ca_certificates`, in PEM
-    /// format, it trusts only those.
-    pub fn new(urls: Vec<Url>, token: Token, ca_certificates: Option<&[u8]>) -> Result<Self, CampaignError> {
+    /// Creates a client that starts at the first of `urls` and retries without limit.
+    pub fn new(urls: Vec<Url>, token: Token, security: &ClientSecurity) -> Result<Self, CampaignError> {
         assert!(!urls.is_empty(), "a client needs at least one URL");
         urls.iter().try_for_each(Self::validate_url)?;
-        let transports = urls.into_iter().map(|url| Transport::new(url, ca_certificates)).collect::<Result<_, _>>()?;
+        let transports =
+            urls.into_iter().map(|url| Transport::new(url, token.clone(), security)).collect::<Result<_, _>>()?;
         Ok(Self {
             transports,
             url_index: Arc::default(),
@@ -292,7 +295,7 @@ mod tests {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
         tokio::spawn(axum::serve(listener, router).into_future());
-        let client = FarmClient::new(vec![url], Token::generate_random(), None).unwrap();
+        let client = FarmClient::new(vec![url], Token::generate_random(), &Default::default()).unwrap();
         let request = ExchangeRequest { worker: "a".repeat(2_000_000), ..ExchangeRequest::default() };
         client.with_retry_timeout(Duration::from_secs(30)).exchange_leases(&request).await.unwrap();
     }

@@ -74,7 +74,8 @@ mod tests {
         let url = format!("http://{}", listener.local_addr().unwrap());
         tokio::spawn(axum::serve(listener, router).into_future());
         let directory = tempfile::tempdir().unwrap();
-        let client = FarmClient::new(vec![url.parse().unwrap()], crate::Token::generate_random(), None).unwrap();
+        let client =
+            FarmClient::new(vec![url.parse().unwrap()], crate::Token::generate_random(), &Default::default()).unwrap();
         (RemoteCoordinator::new(client, directory.path()).unwrap(), directory)
     }
 
@@ -90,7 +91,8 @@ mod tests {
     async fn first_contact_with_a_paused_coordinator_has_the_timeout_of_an_exchange() {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let client = FarmClient::new(vec![url.parse().unwrap()], crate::Token::generate_random(), None).unwrap();
+        let client =
+            FarmClient::new(vec![url.parse().unwrap()], crate::Token::generate_random(), &Default::default()).unwrap();
         let result = client.with_retry_timeout(Duration::ZERO).exchange_leases(&ExchangeRequest::default()).await;
         let message = result.unwrap_err().to_string();
         assert!(message.contains("timed out"), "{message}");

@@ -2,11 +2,11 @@
 
 use crate::exit::{CommandError, CommandResult};
 use anyhow::Context;
-use relaysim_farm::{FarmClient, Token, Url};
+use relaysim_farm::{ClientSecurity, FarmClient, PLAIN_HTTP_VARIABLE, Token, Url};
 use std::env;
 
 pub const TOKEN_VARIABLE: &str = "RELAYSIM_TOKEN";
-const CA_FILE_VARIABLE: &str = "RELAYSIM_CA_FILE";
+pub const CA_FILE_VARIABLE: &str = "RELAYSIM_CA_FILE";
 
 #[derive(clap::Args)]
 pub struct ConnectionArguments {
@@ -27,5 +27,7 @@ pub fn create_client(urls: &[Url]) -> CommandResult<FarmClient> {
     let ca_certificates = env::var_os(CA_FILE_VARIABLE)
         .map(|path| std::fs::read(&path).with_context(|| format!("cannot read {CA_FILE_VARIABLE} {}", path.display())));
     let ca_certificates = ca_certificates.transpose().map_err(CommandError::from_usage)?;
-    Ok(FarmClient::new(urls.to_vec(), token.map_err(CommandError::from_usage)?, ca_certificates.as_deref())?)
+    let allows_plain_http = env::var_os(PLAIN_HTTP_VARIABLE).is_some_and(|value| value == "1");
+    let security = ClientSecurity { ca_certificates, allows_plain_http };
+    Ok(FarmClient::new(urls.to_vec(), token.map_err(CommandError::from_usage)?, &security)?)
 }

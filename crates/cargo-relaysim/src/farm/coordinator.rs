@@ -6,7 +6,8 @@ use crate::exit::{CommandError, CommandResult, ExitStatus};
 use anyhow::{Context, anyhow, ensure};
 use relaysim_campaign::{LeasePolicy, Ledger, Store};
 use relaysim_farm::{
-    FarmClient, LedgerLocation, Permission, ServerOptions, Token, Url, bind_listener, open_s3_store, serve_farm,
+    FarmClient, LedgerLocation, Permission, ServerOptions, TlsSource, Token, Url, bind_listener, generate_certificate,
+    open_s3_store, serve_farm,
 };
 use std::fs;
 use std::io::Write;
@@ -33,7 +34,8 @@ const TOKEN_VARIABLES: [(&str, &[Permission]); 4] = [
 #[command(after_help = "Tokens: RELAYSIM_TOKEN has every right; RELAYSIM_READ_TOKEN, RELAYSIM_WORK_TOKEN and \
     RELAYSIM_SUBMIT_TOKEN have one each. If none is set, a token is generated and kept in DIRECTORY/token.")]
 pub struct Arguments {
-    /// The address and port to listen on
+    /// The address and port to listen on. Beyond loopback the coordinator serves HTTPS, by default with a generated
+    /// certificate that clients verify with their token
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7400")]
     pub listen: SocketAddr,
     /// The directory of the embedded ledger and store
@@ -61,6 +63,9 @@ pub struct Arguments {
     /// The PEM private key of the certificate
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     pub tls_key: Option<PathBuf>,
+    /// Serve plain HTTP beyond loopback, as behind a proxy. Whoever can read the traffic can use its tokens
+    #[arg(long = "plain-http", conflicts_with = "tls_certificate")]
+    pub is_plain_http: bool,
     /// The time without a heartbeat after which a worker's seeds go to other workers
     #[arg(long, value_name = "DURATION", value_parser = parse_lease_duration)]
     #[arg(default_value_t = LeasePolicy::default().lease_duration.into())]
@@ -117,10 +122,10 @@ pub async fn execute_command(arguments: Arguments) -> CommandResult {
         store,
         lease_policy: LeasePolicy { lease_duration: arguments.lease_duration.into(), ..LeasePolicy::default() },
         grants: load_grants(&arguments)?,
-        tls_files: arguments.tls_certificate.zip(arguments.tls_key),
+        tls: select_tls_source(&arguments)?,
         public_url: arguments.public_url,
     };
-    let scheme = if options.tls_files.is_some() { "https" } else { "http" };
+    let scheme = if options.tls.is_some() { "https" } else { "http" };
     let print_address = || _ = writeln!(std::io::stdout(), "{READY_PREFIX}{scheme}://{address}");
     serve_farm(listener, options, print_address, shutdown.cancelled()).await?;
     Ok(ExitStatus::Success)
@@ -138,7 +143,8 @@ fn load_grants(arguments: &Arguments) -> CommandResult<Vec<(Token, Permission)>>
             )));
         }
         let path = arguments.data_directory.join("token");
-        let token = load_or_generate_token(&path).with_context(|| format!("cannot use {}", path.display()));
+        let token = load_or_generate_secret(&path, || Ok(format!("{}\n", Token::generate_random().expose_secret())))?;
+        let token = token.parse().with_context(|| format!("cannot use {}", path.display()));
         tokens.push((token.map_err(CommandError::from_infrastructure)?, ALL_PERMISSIONS));
         tracing::info!("clients must set {TOKEN_VARIABLE} to the contents of {}", path.display());
     }
@@ -149,14 +155,40 @@ fn load_grants(arguments: &Arguments) -> CommandResult<Vec<(Token, Permission)>>
         .collect())
 }
 
-fn load_or_generate_token(path: &Path) -> anyhow::Result<Token> {
-    if !path.exists() {
-        // Only its owner can read a temporary file.
-        let mut file = tempfile::NamedTempFile::new_in(path.with_file_name(""))?;
-        writeln!(file, "{}", Token::generate_random().expose_secret())?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(path)?;
-        fs::File::open(path.with_file_name("."))?.sync_all()?;
+fn select_tls_source(arguments: &Arguments) -> CommandResult<Option<TlsSource>> {
+    if let (Some(certificate), Some(key)) = (&arguments.tls_certificate, &arguments.tls_key) {
+        return Ok(Some(TlsSource::Files(certificate.clone(), key.clone())));
     }
-    Ok(fs::read_to_string(path)?.parse()?)
+    let address = arguments.listen.ip().to_canonical();
+    if arguments.is_plain_http || address.is_loopback() {
+        return Ok(None);
+    }
+    // Only other programs, such as curl, check the names.
+    let mut host_names = vec!["localhost".into(), rustix::system::uname().nodename().to_string_lossy().into_owned()];
+    host_names.extend((!address.is_unspecified()).then(|| address.to_string()));
+    host_names.extend(arguments.public_url.iter().filter_map(Url::domain).map(String::from));
+    host_names.retain(|name| name.is_ascii());
+    relaysim_runner::create_ignored_directory(&arguments.data_directory).map_err(CommandError::from_infrastructure)?;
+    let path = arguments.data_directory.join("tls.pem");
+    let pem = load_or_generate_secret(&path, || Ok(generate_certificate(host_names)?))?;
+    tracing::info!("clients verify the certificate in {} with their token; a browser warns of it", path.display());
+    Ok(Some(TlsSource::Generated(pem)))
+}
+
+fn load_or_generate_secret(path: &Path, generate: impl FnOnce() -> anyhow::Result<String>) -> CommandResult<String> {
+    let load_secret = || {
+        if !path.exists() {
+            // Only its owner can read a temporary file.
+            let mut file = tempfile::NamedTempFile::new_in(path.with_file_name(""))?;
+            file.write_all(generate()?.as_bytes())?;
+            file.as_file().sync_all()?;
+            // Coordinators that start together in one directory use the first one's file.
+            if let Err(error) = file.persist_noclobber(path) {
+                ensure!(path.exists(), error);
+            }
+            fs::File::open(path.with_file_name("."))?.sync_all()?;
+        }
+        anyhow::Ok(fs::read_to_string(path)?)
+    };
+    load_secret().with_context(|| format!("cannot use {}", path.display())).map_err(CommandError::from_infrastructure)
 }

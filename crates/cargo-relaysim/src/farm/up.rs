@@ -1,11 +1,11 @@
 //! `farm up`: supervises one coordinator process and several worker processes.
 
-use super::connection::TOKEN_VARIABLE;
+use super::connection::{CA_FILE_VARIABLE, TOKEN_VARIABLE};
 use super::coordinator::{self, LEDGER_URL_VARIABLE, LOCAL_WORK_TOKEN_VARIABLE, READY_PREFIX};
 use super::service::{SUPERVISED_VARIABLE, format_process_name, prepare_service};
 use crate::exit::{CommandError, CommandResult, ExitStatus};
 use anyhow::{Context, anyhow};
-use relaysim_farm::{Token, Url};
+use relaysim_farm::{PLAIN_HTTP_VARIABLE, Token, Url};
 use std::io;
 use std::io::Write;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -54,7 +54,7 @@ pub async fn execute_command(Arguments { worker_count, worker_url, mut coordinat
     let coordinator_task =
         tokio::spawn(supervise_process("coordinator".into(), spawn_coordinator, coordinator_shutdown.clone()));
 
-    let url = worker_url.map_or_else(|| format_local_url(&scheme, coordinator.listen), String::from);
+    let url = worker_url.clone().map_or_else(|| format_local_url(&scheme, coordinator.listen), String::from);
     let (name_prefix, mut worker_tasks) = (format_process_name(), JoinSet::new());
     for index in 0..worker_count.map_or(crate::run::count_cores().get(), usize::from) {
         let cache_directory = coordinator.data_directory.join("worker-cache").join(index.to_string());
@@ -66,6 +66,10 @@ pub async fn execute_command(Arguments { worker_count, worker_url, mut coordinat
         // The coordinator is on this machine, whichever address it listens on.
         for name in PROXY_VARIABLES {
             command.env_remove(name).env_remove(name.to_lowercase());
+        }
+        command.envs(coordinator.is_plain_http.then_some((PLAIN_HTTP_VARIABLE, "1")));
+        if coordinator.tls_certificate.is_none() && worker_url.is_none() {
+            command.env_remove(CA_FILE_VARIABLE);
         }
         let spawn_worker = move || {
             if cache_directory.exists() {
@@ -104,6 +108,7 @@ fn create_coordinator_command(program: &Path, arguments: &coordinator::Arguments
         public_url,
         tls_certificate,
         tls_key,
+        is_plain_http,
         lease_duration,
     } = arguments;
     let mut command = create_command(program, "coordinator");
@@ -115,6 +120,7 @@ fn create_coordinator_command(program: &Path, arguments: &coordinator::Arguments
     if let (Some(certificate), Some(key)) = (tls_certificate, tls_key) {
         command.arg("--tls-certificate").arg(certificate).arg("--tls-key").arg(key);
     }
+    command.args(is_plain_http.then_some("--plain-http"));
     command.envs(ledger_url.iter().map(|url| (LEDGER_URL_VARIABLE, url)));
     command.env(LOCAL_WORK_TOKEN_VARIABLE, work_token.expose_secret());
     command

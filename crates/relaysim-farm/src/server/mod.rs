@@ -16,6 +16,7 @@ mod tls;
 pub use authorization::Permission;
 pub use ledger_pool::LedgerLocation;
 pub use store::{StoreCopy, copy_store, open_s3_store};
+pub use tls::{TlsSource, generate_certificate};
 
 use crate::api::COORDINATOR_HEADER;
 use crate::build_archive::MAX_COMPRESSED_BUILD_BYTES;
@@ -35,7 +36,6 @@ use relaysim_campaign::{CampaignError, LeasePolicy, Store};
 use relaysim_format::MAX_BUNDLE_BYTES;
 use std::borrow::Borrow;
 use std::net::{SocketAddr, TcpListener};
-use std::path::PathBuf;
 use std::sync::Arc;
 use store::FarmStore;
 use tokio::net::TcpSocket;
@@ -52,10 +52,10 @@ pub struct ServerOptions {
     pub store: Option<Store>,
     /// The limits on leases, which should be equal on all coordinators.
     pub lease_policy: LeasePolicy,
-    /// The accepted tokens. A token can occur with several permissions.
+    /// The accepted tokens. Each of up to five can occur with several permissions, in consecutive entries.
     pub grants: Vec<(Token, Permission)>,
-    /// The PEM files of the certificate chain and the private key. Without them the server speaks plain HTTP.
-    pub tls_files: Option<(PathBuf, PathBuf)>,
+    /// Without a certificate the server speaks plain HTTP.
+    pub tls: Option<TlsSource>,
     /// The URL at which users reach the farm. Without it, pages derive the URL from the request's headers.
     pub public_url: Option<Url>,
 }
@@ -92,7 +92,9 @@ pub async fn serve_farm(
     on_ready: impl FnOnce(),
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), CampaignError> {
-    let tls_config = OptionFuture::from(options.tls_files.map(tls::watch_certificate)).await.transpose()?;
+    let tokens = options.grants.iter().map(|grant| grant.0.clone()).collect();
+    let tls = OptionFuture::from(options.tls.map(|source| tls::configure_tls(source, tokens))).await;
+    let (tls_config, proof_routes) = tls.transpose()?.unzip();
     let mut shutdown = std::pin::pin!(shutdown);
     let is_embedded = matches!(options.ledger, LedgerLocation::Sqlite(_));
     let ledger = tokio::select! {
@@ -113,7 +115,10 @@ pub async fn serve_farm(
         has_tls: tls_config.is_some(),
         public_url: options.public_url,
     };
-    let service = create_router(&options.grants).with_state(Arc::new(state)).into_make_service();
+    let service = (create_router(&options.grants).with_state(Arc::new(state)))
+        .merge(proof_routes.unwrap_or_default())
+        .layer(map_response(async |response: Response| ([(COORDINATOR_HEADER, env!("CARGO_PKG_VERSION"))], response)))
+        .into_make_service();
     let convert_error = |error| CampaignError::Unavailable(format!("the HTTP server failed: {error}"));
     let server = axum_server::from_tcp(listener).map_err(convert_error)?;
     on_ready();
@@ -173,7 +178,6 @@ fn create_router(grants: &[(Token, Permission)]) -> Router<Arc<ServerState>> {
         .merge(work_routes)
         .merge(submit_routes)
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
-        .layer(map_response(async |response: Response| ([(COORDINATOR_HEADER, env!("CARGO_PKG_VERSION"))], response)))
 }
 
 /// The status and body of a failed request.

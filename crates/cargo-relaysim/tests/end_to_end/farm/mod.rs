@@ -4,6 +4,7 @@ mod abandonment;
 mod access;
 mod commands;
 mod damaged_ledger;
+mod default_tls;
 mod faults;
 mod findings;
 pub mod fixture;

@@ -59,6 +59,7 @@ fn forward_proxy_gets_no_local_traffic_and_is_named_in_errors() {
     let _proxy = start_nginx(&farm, &proxy_address, "; return 503;");
     farm.variables
         .extend(["HTTP_PROXY", "all_proxy"].map(|name| (name, format!("http://user:password@{proxy_address}"))));
+    farm.variables.push(("RELAYSIM_PLAIN_HTTP", "1".into()));
     let _supervisor = farm.start_server(0, &["up", "--workers=1"]);
     farm.run_campaign(&["--seeds=1"]).assert_passed(1);
     let read_log = || fs::read_to_string(farm.get_path("access.log")).unwrap();
