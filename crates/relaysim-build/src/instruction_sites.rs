@@ -14,6 +14,8 @@ use crate::error::{BuildError, IoContext};
 
 /// The guard's array of sorted 32-bit addresses.
 const TABLE_SECTION: &str = ".relaysim_sites";
+/// The guard's array of the sorted addresses of the ModR/M byte of each `prefetcht0` in Rust code.
+const PREFETCH_SECTION: &str = ".relaysim_prefetch_sites";
 /// The instructions that the guard's `emulate_instruction` handles.
 const TRAPPED_MNEMONICS: &[Mnemonic] = {
     use Mnemonic::*;
@@ -45,7 +47,12 @@ fn write_table(path: &Path) -> io::Result<()> {
     if !contents[offset as usize..].starts_with(&[0; 4]) {
         return Ok(());
     }
-    let table: Vec<u8> = find_sites(&executable).into_iter().flat_map(u32::to_le_bytes).collect();
+    let [table, prefetch_table] =
+        find_sites(&executable).map(|sites| Vec::from_iter(sites.into_iter().flat_map(u32::to_le_bytes)));
+    if let Some((offset, size)) = executable.section_by_name(PREFETCH_SECTION).and_then(|section| section.file_range())
+    {
+        crate::filesystem::patch_executable(path, offset, &prefetch_table[..prefetch_table.len().min(size as usize)])?;
+    }
     if table.len() as u64 > size {
         return Err(io::Error::other(format!("{} instructions exceed the limit of {}", table.len() / 4, size / 4)));
     }
@@ -115,23 +122,38 @@ fn is_function(symbol: &object::Symbol<'_, '_>) -> bool {
         || symbol.name().is_ok_and(|name| name.ends_with(".cold"))
 }
 
+/// Returns the address of the ModR/M byte of `instruction`, if that is a `prefetcht0` in `section`.
+fn locate_prefetch_operand(section: &object::Section<'_, '_>, instruction: &Instruction) -> Option<u32> {
+    const OPCODE: [u8; 2] = [0x0f, 0x18];
+    if instruction.mnemonic() != Mnemonic::Prefetcht0 {
+        return None;
+    }
+    let bytes = section.data_range(instruction.ip(), instruction.len() as u64).ok()??;
+    Some(instruction.ip32() + (bytes.windows(2).position(|pair| pair == OPCODE)? + OPCODE.len()) as u32)
+}
+
+/// Returns the sorted entries of [`TABLE_SECTION`] and of [`PREFETCH_SECTION`].
+///
 /// Decodes from each function's symbol to its end or the next symbol. A label in assembly can precede a table of
 /// constants, so it is decoded only if other code continues at it or branches to it.
-fn find_sites(executable: &object::File<'_>) -> Vec<u32> {
+fn find_sites(executable: &object::File<'_>) -> [Vec<u32>; 2] {
     use Mnemonic::{Hlt, Int3, Jmp, Nop, Ret, Ud2};
-    let mut sites = Vec::new();
+    let (mut sites, mut prefetch_sites) = (Vec::new(), Vec::new());
     for section in executable.sections().filter(|section| section.kind() == SectionKind::Text) {
         let symbols = executable.symbols().filter(|symbol| symbol.section_index() == Some(section.index()));
         let mut symbols = Vec::from_iter(symbols);
         symbols.sort_by_cached_key(|symbol| (symbol.address(), !is_function(symbol)));
         symbols.dedup_by_key(|symbol| symbol.address());
         let ends = symbols.iter().skip(1).map(ObjectSymbol::address).chain([section.address() + section.size()]);
+        let mut rust_addresses = BTreeSet::new();
         // Both hold the address and the size of ranges that have not been decoded.
         let (mut code_ranges, mut labels) = (Vec::new(), BTreeMap::new());
         for (symbol, end) in symbols.iter().zip(ends).filter(|(symbol, _)| symbol.name() != Ok(SIGNAL_RETURN_SYMBOL)) {
             let size = (end - symbol.address()).min(if symbol.size() == 0 { u64::MAX } else { symbol.size() });
             if is_function(symbol) {
                 code_ranges.push((symbol.address(), size));
+                rust_addresses
+                    .extend(symbol.name().is_ok_and(|name| name.starts_with("_R")).then_some(symbol.address()));
                 if symbol.name().is_ok_and(|name| name.starts_with(FLOAT_FORMATTER_PREFIX)) {
                     decode_function(&section, symbol.address(), size, |instruction| {
                         sites.extend(is_zero_count(instruction).then_some(instruction.ip32()));
@@ -142,8 +164,9 @@ fn find_sites(executable: &object::File<'_>) -> Vec<u32> {
             }
         }
         while let Some((address, size)) = code_ranges.pop() {
-            let (mut can_continue, mut end) = (true, address);
+            let (mut can_continue, mut end, is_rust) = (true, address, rust_addresses.contains(&address));
             decode_function(&section, address, size, |instruction| {
+                prefetch_sites.extend(locate_prefetch_operand(&section, instruction).filter(|_| is_rust));
                 if is_trapped(instruction) {
                     sites.push(instruction.ip32());
                 } else if let target @ 1.. = instruction.near_branch_target() {
@@ -158,5 +181,6 @@ fn find_sites(executable: &object::File<'_>) -> Vec<u32> {
         }
     }
     sites.sort_unstable();
-    sites
+    prefetch_sites.sort_unstable();
+    [sites, prefetch_sites]
 }

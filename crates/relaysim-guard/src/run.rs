@@ -60,6 +60,8 @@ fn arm_traps(options: &GuardOptions) {
     signals::install_handlers().unwrap_or_else(|error| abandon_attempt("install signal handlers", &error));
     watchdog::start_timer(options.hang_cpu_timeout);
     #[cfg(target_arch = "x86_64")]
+    crate::memory::prefetch_hint::select_prefetch_hint();
+    #[cfg(target_arch = "x86_64")]
     crate::traps::resolvers::restore_resolvers(options.static_table)
         .and_then(|()| crate::traps::instructions::arm_traps(options.static_table))
         .and_then(|()| crate::traps::resolvers::bind_indirect_functions(options.static_table))

@@ -132,6 +132,22 @@ pub(crate) fn get_paged_ranges() -> &'static [std::ops::Range<usize>] {
     with_state(|state| state.table).map_or(&[], |table| &table.paged_ranges)
 }
 
+/// Lists the variables that hosts share because of the test's declarations, once for each of their pages, whose
+/// protection this module never changes again. A thread-local, and a static in a custom section, has no page of its own.
+#[expect(dead_code)]
+pub(crate) fn list_declared_shared_statics() -> Vec<(&'static StaticSymbol, Option<std::ops::Range<usize>>)> {
+    let list_symbols = |State { table, pager, threads, .. }: &mut State| {
+        let pages = pager.pages.iter().filter(|page| page.state == PageState::Shared);
+        let statics = pages.flat_map(|page| {
+            let range = page.is_protectable.then(|| page.range.start..page.range.start + table.page_size);
+            page.symbols.iter().map(move |symbol| (symbol, range.clone()))
+        });
+        let thread_locals = threads.shared_symbols.iter().map(|&symbol| (symbol, None));
+        statics.chain(thread_locals).filter(|(symbol, _)| symbol.class != StaticClass::Shared).collect()
+    };
+    with_state(list_symbols).unwrap_or_default()
+}
+
 /// Gives the isolated statics in `range` the pager's protection again, after the code under test has replaced it.
 pub(crate) fn restore_protection(range: std::ops::Range<usize>) {
     with_state(|State { table, pager, .. }| {

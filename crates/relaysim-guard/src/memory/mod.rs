@@ -11,6 +11,8 @@ pub mod limited_processes;
 pub mod live_bytes;
 pub mod mapping_table;
 pub mod owners;
+#[cfg(target_arch = "x86_64")]
+pub mod prefetch_hint;
 pub mod prefetching;
 pub mod range_set;
 pub mod side_stack;
