@@ -330,6 +330,22 @@ impl EventKind {
         }
     }
 
+    /// Replaces each address in the fields by the result of `replace`.
+    #[inline(always)]
+    pub fn replace_addresses(&mut self, mut replace: impl FnMut(AddressId) -> AddressId) {
+        match self {
+            Self::Send { source: first, destination: second, .. }
+            | Self::NatMapping { private: first, public: second, .. }
+            | Self::TcpTimeout { local: first, remote: second } => {
+                (first.address, second.address) = (replace(first.address), replace(second.address))
+            }
+            Self::AddressDefined { address } | Self::AddressRelease { address } | Self::AddressAcquire { address } => {
+                *address = replace(*address)
+            }
+            _ => {}
+        }
+    }
+
     /// Returns the task that a `Poll`, `Timer` or `Spawn` event concerns.
     pub fn get_task(self) -> Option<TaskId> {
         match self {

@@ -156,8 +156,8 @@ impl Executor {
         kind: EventKind,
         attachment: &[u8],
     ) {
-        let record = TraceEvent { time_ns: timeline.clock.now_ns(), host, kind }.encode();
-        self.cause_index = timeline.trace.append_lifecycle(record, attachment);
+        let event = TraceEvent { time_ns: timeline.clock.now_ns(), host, kind };
+        self.cause_index = timeline.trace.append_lifecycle(event, attachment);
     }
 }
 

@@ -54,6 +54,7 @@ pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
             hooks.isolation.inspect(|&isolation| sim.apply_static_declarations(isolation));
             let timeout = sim.finish_set_up(schedule);
             let timeout_tick = with_world(|world| world.timeline.clock.round_up_to_tick(to_nanoseconds(timeout)));
+            with_world(|world| world.timeline.trace.finish_set_up());
             with_world(|world| world.schedule_stop(timeout_tick, branch));
             with_world(|world| world.hosts.list_ids()).for_each(start_process);
             if let Some(on_start) = hooks.on_start {

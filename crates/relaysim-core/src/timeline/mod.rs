@@ -57,6 +57,6 @@ impl Timeline {
     /// As [`Self::record_event`], for an attachment that is the concatenation of `parts`.
     #[inline(always)]
     pub(crate) fn record_event_with_parts(&mut self, host: HostId, kind: EventKind, parts: [&[u8]; 2]) -> u64 {
-        self.trace.append_with_parts(TraceEvent { time_ns: self.clock.now_ns(), host, kind }.encode(), parts)
+        self.trace.append(TraceEvent { time_ns: self.clock.now_ns(), host, kind }, parts)
     }
 }

@@ -10,9 +10,9 @@ const MIN_REDUCED_LENGTH: usize = 1024;
 const LANE_COUNT: usize = 8;
 const STRIPE_LENGTH: usize = 8 * LANE_COUNT;
 /// The keys of NH for a payload, whose hash has 64 bits.
-const PAYLOAD_KEY_COUNT: usize = 2;
+const KEY_COUNT: usize = 2;
 /// The keys of every stripe of the longest payload.
-static KEYS: [u64; 1024 * PAYLOAD_KEY_COUNT] = {
+static KEYS: [u64; 1024 * KEY_COUNT] = {
     let (mut keys, mut rng, mut index) = ([0; _], crate::Rng::FIXED, 0);
     while index < keys.len() {
         (keys[index], index) = (rng.next_u64(), index + 1);
@@ -66,7 +66,7 @@ pub(crate) fn hash_data(data: &[u8]) -> u64 {
 #[inline(always)]
 fn hash_stripes(data: &[u8], visit: impl FnMut(usize, &Stripe)) -> u64 {
     let (stripes, remainder) = data.as_chunks();
-    let sums = reduce_with_widest_vectors::<PAYLOAD_KEY_COUNT>(stripes, visit);
+    let sums = reduce_with_widest_vectors(stripes, visit);
     hash_payload(bytemuck::bytes_of(&[hash_payload(bytemuck::cast_slice(&sums)), hash_payload(remainder)]))
 }
 
@@ -74,10 +74,7 @@ fn hash_stripes(data: &[u8], visit: impl FnMut(usize, &Stripe)) -> u64 {
 ///
 /// Two inputs of equal length collide with a probability of at most 2^-32 per key (journal/trace-hash.md).
 #[inline(always)]
-pub(crate) fn reduce_stripes<const KEY_COUNT: usize>(
-    stripes: &[Stripe],
-    mut visit: impl FnMut(usize, &Stripe),
-) -> [LaneSums; KEY_COUNT] {
+fn reduce_stripes(stripes: &[Stripe], mut visit: impl FnMut(usize, &Stripe)) -> [LaneSums; KEY_COUNT] {
     let mut sums = [LaneSums::default(); KEY_COUNT];
     for (index, (stripe, keys)) in stripes.iter().zip(&KEYS.as_chunks::<KEY_COUNT>().0[..stripes.len()]).enumerate() {
         visit(index, stripe);
@@ -104,18 +101,12 @@ pub fn detect_vector_extensions() {
 }
 
 #[cfg(target_arch = "x86_64")]
-pub(crate) fn reduce_with_widest_vectors<const KEY_COUNT: usize>(
-    stripes: &[Stripe],
-    visit: impl FnMut(usize, &Stripe),
-) -> [LaneSums; KEY_COUNT] {
+fn reduce_with_widest_vectors(stripes: &[Stripe], visit: impl FnMut(usize, &Stripe)) -> [LaneSums; KEY_COUNT] {
     /// Defines `reduce_stripes` for one vector type. The compiler would vectorize it across stripes, with gathers.
     macro_rules! define_reduction {
         ($name:ident, $feature:literal, $vector:ty, $splat:ident, $add64:ident, $add32:ident, $shift:ident, $multiply:ident) => {
             #[target_feature(enable = $feature)]
-            fn $name<const KEY_COUNT: usize>(
-                stripes: &[Stripe],
-                mut visit: impl FnMut(usize, &Stripe),
-            ) -> [LaneSums; KEY_COUNT] {
+            fn $name(stripes: &[Stripe], mut visit: impl FnMut(usize, &Stripe)) -> [LaneSums; KEY_COUNT] {
                 use std::arch::x86_64::*;
                 type Vectors = [$vector; STRIPE_LENGTH / size_of::<$vector>()];
                 let mut sums: [Vectors; KEY_COUNT] = [bytemuck::Zeroable::zeroed(); _];
@@ -156,7 +147,7 @@ pub(crate) fn reduce_with_widest_vectors<const KEY_COUNT: usize>(
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-pub(crate) use reduce_stripes as reduce_with_widest_vectors;
+use reduce_stripes as reduce_with_widest_vectors;
 
 #[cfg(test)]
 mod tests {
@@ -177,7 +168,7 @@ mod tests {
         let mut data = [0; 4099];
         crate::Rng::from_name(1, "data").fill_bytes(&mut data);
         let source = data[3..].as_chunks().0;
-        assert_eq!(reduce_with_widest_vectors::<4>(source, |_, _| {}), reduce_stripes(source, |_, _| {}));
+        assert_eq!(reduce_with_widest_vectors(source, |_, _| {}), reduce_stripes(source, |_, _| {}));
     }
 
     #[test]
@@ -196,11 +187,11 @@ mod tests {
     /// A half of a word that cancels its key hides the other half from that key's sum.
     #[test]
     fn collision_under_one_key_is_none_under_the_others() {
-        for (key_index, &key) in KEYS[..4].iter().enumerate() {
+        for (key_index, &key) in KEYS[..KEY_COUNT].iter().enumerate() {
             let [first, second] = [1, 2].map(|high: u32| {
-                reduce_stripes::<4>(&[bytemuck::cast([[(key as u32).wrapping_neg(), high]; LANE_COUNT])], |_, _| {})
+                reduce_stripes(&[bytemuck::cast([[(key as u32).wrapping_neg(), high]; LANE_COUNT])], |_, _| {})
             });
-            assert!((0..4).all(|index| (first[index] == second[index]) == (index == key_index)));
+            assert!((0..KEY_COUNT).all(|index| (first[index] == second[index]) == (index == key_index)));
         }
     }
 

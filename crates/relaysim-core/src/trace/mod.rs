@@ -1,9 +1,11 @@
 //! The trace hash, and the bounded part of the trace that a run retains.
 //!
-//! Records are hashed in blocks: each is reduced with NH and chained with XXH3-128, from 0. The buffer holds
-//! the whole trace until it is full; from then on its last `RING_LENGTH` records are a ring that stays in cache.
+//! The buffer holds the whole trace until it is full; from then on its last `RING_LENGTH` records are a ring that stays
+//! in cache.
 
+mod digest;
 mod hashing_copy;
+mod lifecycle;
 #[cfg(target_arch = "x86_64")]
 mod publication;
 
@@ -11,25 +13,32 @@ pub use hashing_copy::detect_vector_extensions;
 pub(crate) use hashing_copy::{concatenate_and_hash, copy_and_hash, hash_data, hash_payload};
 
 use crate::hooks::{Hooks, Observation};
-use hashing_copy::reduce_with_widest_vectors;
-use relaysim_model::{Checkpoint, EventKind, TraceEvent, TraceExcerpt, TraceHash, TraceRecord};
-use std::collections::{BTreeMap, VecDeque};
+use digest::{Digest, HashState};
+use lifecycle::LifecycleLog;
+use relaysim_model::{Checkpoint, TraceEvent, TraceExcerpt, TraceHash, TraceRecord};
 use std::sync::atomic::{AtomicU64, Ordering};
-use xxhash_rust::xxh3::xxh3_128;
 
+/// The events between two streamed checkpoints.
 const BLOCK_LENGTH: u64 = 128;
-/// Each key of NH contributes 32 bits.
-const KEY_COUNT: usize = 4;
 const RING_LENGTH: u64 = 1024;
-const RING_BLOCK_COUNT: usize = (RING_LENGTH / BLOCK_LENGTH) as usize;
 /// 256 KiB.
 const BUFFER_LENGTH: usize = 8192;
 const RING_START: usize = BUFFER_LENGTH - RING_LENGTH as usize;
 const MAX_CHECKPOINT_COUNT: usize = 512;
-const MAX_LIFECYCLE_RECORD_COUNT: usize = 4096;
 
 /// `Trace::step_start` of the latest step, for the watchdog's signal handler.
 pub(crate) static PROGRESS: AtomicU64 = AtomicU64::new(0);
+
+/// Where the trace of a run ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum TraceEnd {
+    /// Every host is idle.
+    AfterInstant,
+    /// The host of the latest event has failed.
+    WithinInstant,
+    /// The current step hangs, and its own events do not count.
+    BeforeStep,
+}
 
 /// The end of a trace prefix.
 #[derive(Clone, Default)]
@@ -50,18 +59,21 @@ pub(crate) struct Trace {
     #[cfg(target_arch = "x86_64")]
     publication_stack_end: usize,
     buffer: Box<[[u64; 4]; BUFFER_LENGTH]>,
-    /// For each block in the ring, the hash of all events before it.
-    block_start_hashes: [TraceHash; RING_BLOCK_COUNT],
+    digest: Digest,
+    /// The event count when the clock last advanced.
+    instant_start: u64,
+    /// The digest's sum at the previous value of `instant_start`, and at the current one.
+    instant_sums: [HashState; 2],
     checkpoints: Vec<Checkpoint>,
     checkpoint_interval: u64,
     requested_checkpoint: Option<Checkpoint>,
     /// `Observation::ends_after_checkpoint` forbids the next poll.
     pub(crate) is_end_due: bool,
-    lifecycle_records: VecDeque<(u64, TraceRecord)>,
-    /// By the index of the fault.
-    earlier_fault_starts: BTreeMap<u32, Vec<(u64, TraceEvent)>>,
+    lifecycle_log: LifecycleLog,
     /// The event count when code under test was last entered. The trace of a hang ends there.
     step_start: u64,
+    /// `Digest::latest_chain` at `step_start`.
+    step_chain: HashState,
     /// The prefix that ends at `step_start`, if that step has since filled half of the ring.
     saved_prefix: Option<TracePrefix>,
 }
@@ -77,14 +89,16 @@ impl Trace {
             #[cfg(target_arch = "x86_64")]
             publication_stack_end: hooks.publication_stack.map_or(0, |stack| stack.end_address),
             buffer: vec![[0; 4]; BUFFER_LENGTH].try_into().expect("the length is BUFFER_LENGTH"),
-            block_start_hashes: Default::default(),
+            digest: Digest::new(),
+            instant_start: 0,
+            instant_sums: Default::default(),
             checkpoints: Vec::new(),
             checkpoint_interval: BLOCK_LENGTH,
             requested_checkpoint: None,
             is_end_due: false,
-            lifecycle_records: VecDeque::new(),
-            earlier_fault_starts: BTreeMap::new(),
+            lifecycle_log: LifecycleLog::default(),
             step_start: 0,
+            step_chain: HashState::default(),
             saved_prefix: None,
         }
     }
@@ -103,16 +117,17 @@ impl Trace {
         (self.observation, self.publish_count) = (observation, self.event_count + 1);
     }
 
-    #[inline(always)]
-    pub(crate) fn append(&mut self, record: TraceRecord, attachment: &[u8]) -> u64 {
-        self.append_with_parts(record, [attachment, &[]])
+    pub(crate) fn finish_set_up(&mut self) {
+        self.digest.finish_set_up();
+        self.start_instant();
     }
 
-    /// As [`Self::append`], for an attachment that is the concatenation of `parts`.
+    /// Returns the index of `event`, whose attachment is the concatenation of `parts`.
     #[inline(always)]
-    pub(crate) fn append_with_parts(&mut self, record: TraceRecord, parts: [&[u8]; 2]) -> u64 {
+    pub(crate) fn append(&mut self, event: TraceEvent, parts: [&[u8]; 2]) -> u64 {
         let index = self.event_count;
-        self.buffer[(index as usize | self.position_bits) % BUFFER_LENGTH] = record.0;
+        self.buffer[(index as usize | self.position_bits) % BUFFER_LENGTH] = event.encode().0;
+        self.digest.add_event(event, parts[0]);
         self.event_count = index + 1;
         #[cfg(target_arch = "x86_64")]
         publication::publish_if_due(self, parts);
@@ -123,35 +138,26 @@ impl Trace {
         index
     }
 
-    fn evict_lifecycle_record(&mut self) {
-        let Some((index, Some(event))) =
-            self.lifecycle_records.pop_front().map(|(index, record)| (index, record.decode()))
-        else {
-            return;
-        };
-        if let EventKind::FaultStart { fault_index } = event.kind {
-            self.earlier_fault_starts.entry(fault_index).or_default().push((index, event));
-        } else if let EventKind::FaultEnd { fault_index } = event.kind
-            && let Some(starts) = self.earlier_fault_starts.get_mut(&fault_index).filter(|starts| starts.len() > 1)
-        {
-            starts.retain(|(_, start)| start.host != event.host);
-        }
-    }
-
-    pub(crate) fn append_lifecycle(&mut self, record: TraceRecord, attachment: &[u8]) -> u64 {
-        let index = self.append(record, attachment);
-        if self.lifecycle_records.len() == MAX_LIFECYCLE_RECORD_COUNT {
-            self.evict_lifecycle_record();
-        }
-        self.lifecycle_records.push_back((index, record));
+    pub(crate) fn append_lifecycle(&mut self, event: TraceEvent, attachment: &[u8]) -> u64 {
+        let index = self.append(event, [attachment, &[]]);
+        self.lifecycle_log.push_record(index, event.encode());
         self.start_step();
         index
+    }
+
+    /// Marks that the clock has advanced.
+    #[inline]
+    pub(crate) fn start_instant(&mut self) {
+        if self.event_count > self.instant_start {
+            (self.instant_start, self.instant_sums) = (self.event_count, [self.instant_sums[1], self.digest.sum]);
+            self.start_step();
+        }
     }
 
     /// Marks that code under test is about to run.
     #[inline(always)]
     pub(crate) fn start_step(&mut self) {
-        self.step_start = self.event_count;
+        (self.step_start, self.step_chain) = (self.event_count, self.digest.latest_chain);
         PROGRESS.store(self.event_count, Ordering::Relaxed);
     }
 
@@ -169,7 +175,7 @@ impl Trace {
         }
         match self.observation.checkpoint_event_count {
             Some(event_count) if event_count == self.event_count => {
-                let hash = self.hash_prefix(event_count);
+                let hash = self.hash_partial_instant(event_count, self.digest.latest_chain);
                 self.requested_checkpoint = Some(Checkpoint { event_count, time_ns: record.0[0], hash });
                 self.is_end_due = self.observation.ends_after_checkpoint;
             }
@@ -181,78 +187,59 @@ impl Trace {
     }
 
     fn finish_block(&mut self, time_ns: u64) {
-        let hash = self.hash_block(self.event_count - BLOCK_LENGTH, BLOCK_LENGTH);
-        self.block_start_hashes[get_block_index(self.event_count)] = hash;
         if self.event_count == BUFFER_LENGTH as u64 {
             self.position_bits = RING_START;
         }
 
-        let checkpoint = Checkpoint { event_count: self.event_count, time_ns, hash };
+        let create_checkpoint =
+            || Checkpoint { event_count: self.event_count, time_ns, hash: self.digest.sum.hash_sum() };
         if let Some(on_checkpoint) = self.observation.on_checkpoint {
-            on_checkpoint(checkpoint);
+            on_checkpoint(create_checkpoint());
         }
         if self.event_count.is_multiple_of(self.checkpoint_interval) {
-            self.checkpoints.push(checkpoint);
+            self.checkpoints.push(create_checkpoint());
             if self.checkpoints.len() == MAX_CHECKPOINT_COUNT {
                 self.checkpoint_interval *= 2;
                 self.checkpoints.retain(|checkpoint| checkpoint.event_count.is_multiple_of(self.checkpoint_interval));
             }
         }
         if (RING_LENGTH / 2..RING_LENGTH / 2 + BLOCK_LENGTH).contains(&(self.event_count - self.step_start)) {
-            self.saved_prefix = Some(self.get_prefix(self.step_start));
+            self.saved_prefix = Some(self.get_prefix(TraceEnd::BeforeStep));
         }
     }
 
-    /// The hash of all events up to `start + length`, where `start` begins a block in the ring.
-    fn hash_block(&self, start: u64, length: u64) -> TraceHash {
-        let previous_hash = self.block_start_hashes[get_block_index(start)];
-        if length == 0 {
-            return previous_hash;
-        }
-        let block = &self.buffer[get_position(start)..][..length as usize];
-        let (stripes, last_record) = bytemuck::cast_slice(block).as_chunks();
-        // Above 240 bytes, XXH3 itself reduces its input with 32-bit products.
-        let sums: [[u8; 128]; 2] = bytemuck::cast(reduce_with_widest_vectors::<KEY_COUNT>(stripes, |_, _| {}));
-        let [first_hash, second_hash, last_hash] = [&sums[0], &sums[1], last_record].map(xxh3_128);
-        TraceHash(xxh3_128(bytemuck::bytes_of(&[previous_hash.0, first_hash, second_hash, last_hash, length.into()])))
+    /// Returns the hash of a trace that ends within an instant, after `event_count` events, the last of which gave `chain`.
+    fn hash_partial_instant(&self, event_count: u64, chain: HashState) -> TraceHash {
+        self.instant_sums[usize::from(event_count > self.instant_start)].hash_with_chain(chain)
     }
 
-    fn hash_prefix(&self, event_count: u64) -> TraceHash {
-        let partial_length = event_count % BLOCK_LENGTH;
-        self.hash_block(event_count - partial_length, partial_length)
-    }
-
-    fn get_prefix(&self, event_count: u64) -> TracePrefix {
+    fn list_final_records(&self, event_count: u64) -> Vec<TraceRecord> {
         let first_index = if self.event_count <= BUFFER_LENGTH as u64 { 0 } else { self.event_count - RING_LENGTH };
-        TracePrefix {
+        (first_index..event_count).map(|index| TraceRecord(self.buffer[get_position(index)])).collect()
+    }
+
+    pub(crate) fn get_prefix(&self, end: TraceEnd) -> TracePrefix {
+        let (event_count, hash) = match end {
+            TraceEnd::AfterInstant => (self.event_count, self.digest.sum.hash_sum()),
+            TraceEnd::WithinInstant => {
+                (self.event_count, self.hash_partial_instant(self.event_count, self.digest.latest_chain))
+            }
+            TraceEnd::BeforeStep => (self.step_start, self.hash_partial_instant(self.step_start, self.step_chain)),
+        };
+        let saved_prefix = self.saved_prefix.as_ref().filter(|prefix| prefix.event_count == event_count);
+        saved_prefix.cloned().unwrap_or_else(|| TracePrefix {
             event_count,
-            hash: self.hash_prefix(event_count),
-            final_records: (first_index..event_count)
-                .map(|index| TraceRecord(self.buffer[get_position(index)]))
-                .collect(),
-        }
-    }
-
-    pub(crate) fn get_complete_prefix(&self) -> TracePrefix {
-        self.get_prefix(self.event_count)
-    }
-
-    pub(crate) fn get_prefix_before_step(&self) -> TracePrefix {
-        let saved_prefix = self.saved_prefix.as_ref().filter(|prefix| prefix.event_count == self.step_start);
-        saved_prefix.cloned().unwrap_or_else(|| self.get_prefix(self.step_start))
+            hash,
+            final_records: self.list_final_records(event_count),
+        })
     }
 
     pub(crate) fn create_excerpt(&self, prefix: TracePrefix) -> TraceExcerpt {
         let end = prefix.event_count;
         TraceExcerpt {
             checkpoints: self.checkpoints.iter().copied().filter(|checkpoint| checkpoint.event_count <= end).collect(),
-            lifecycle_records: self.lifecycle_records.iter().copied().filter(|&(index, _)| index < end).collect(),
-            earlier_fault_starts: self
-                .earlier_fault_starts
-                .values()
-                .flatten()
-                .map(|&(index, event)| (index, event.encode()))
-                .collect(),
+            lifecycle_records: self.lifecycle_log.list_records(end),
+            earlier_fault_starts: self.lifecycle_log.list_earlier_fault_starts(),
             final_start_index: end - prefix.final_records.len() as u64,
             final_records: prefix.final_records,
             divergent_event: None,
@@ -269,17 +256,15 @@ fn get_position(event_index: u64) -> usize {
     }
 }
 
-fn get_block_index(event_index: u64) -> usize {
-    (event_index / BLOCK_LENGTH) as usize % RING_BLOCK_COUNT
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use relaysim_model::{EventKind, HostId};
 
     fn append_records(trace: &mut Trace, count: u64) {
         for _ in 0..count {
-            trace.append(TraceRecord([trace.event_count; 4]), &[]);
+            let kind = if trace.event_count == 0 { EventKind::HostDefined {} } else { EventKind::ProcessPause {} };
+            trace.append(TraceEvent { time_ns: trace.event_count, host: HostId(0), kind }, [&[], &[]]);
         }
     }
 
@@ -288,7 +273,7 @@ mod tests {
         for (count, expected_start) in [(0, 0), (129, 0), (8192, 0), (8193, 7169), (100_000, 98_976)] {
             let mut trace = Trace::new(Hooks::default());
             append_records(&mut trace, count);
-            let excerpt = trace.create_excerpt(trace.get_complete_prefix());
+            let excerpt = trace.create_excerpt(trace.get_prefix(TraceEnd::AfterInstant));
             assert_eq!(excerpt.final_start_index, expected_start);
             assert!(excerpt.final_records.iter().map(|record| record.0[0]).eq(expected_start..count));
             assert!(excerpt.checkpoints.len() < MAX_CHECKPOINT_COUNT);
@@ -301,11 +286,12 @@ mod tests {
             for step_length in [0, 100, 511, 512, 640, 30_000] {
                 let mut trace = Trace::new(Hooks::default());
                 append_records(&mut trace, prefix_length);
-                let expected = trace.get_complete_prefix().hash;
+                let expected = trace.get_prefix(TraceEnd::WithinInstant).hash;
+                trace.start_instant();
                 trace.start_step();
                 append_records(&mut trace, step_length);
-                assert_eq!(trace.get_prefix_before_step().hash, expected);
-                assert_eq!(trace.get_complete_prefix().hash == expected, step_length == 0);
+                assert_eq!(trace.get_prefix(TraceEnd::BeforeStep).hash, expected);
+                assert_eq!(trace.get_prefix(TraceEnd::WithinInstant).hash == expected, step_length == 0);
             }
         }
     }

@@ -122,6 +122,7 @@ impl World {
         executor.reschedule_deadline_checks(timeline);
         let packet_tick = network.arrivals.find_next_tick(timeline.clock.get_current_tick()).unwrap_or(u64::MAX);
         timeline.clock.advance_to_tick(timeline.events.advance_tick(limit_tick.min(packet_tick)));
+        timeline.trace.start_instant();
         if timeline.trace.observation.task_listing.is_some_and(|(time_ns, _)| timeline.clock.now_ns() > time_ns) {
             self.report_tasks();
             self.timeline.trace.observation.task_listing = None;

@@ -3,6 +3,7 @@
 use super::World;
 use crate::executor::IncarnationId;
 use crate::fault::Topology;
+use crate::trace::TraceEnd;
 use relaysim_model::{Failure, FailureKind, RunCounters, RunResult, RunSummary, TraceNames};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,11 +29,18 @@ pub(crate) fn describe_stall(world: &World, kind: FailureKind, reason: &str) -> 
     Failure { waiting_tasks, unfinished_clients, ..Failure::new(kind, message) }
 }
 
+fn get_trace_end(world: &World, result: &RunResult) -> TraceEnd {
+    let RunResult::Failed(failure) = result else { return TraceEnd::AfterInstant };
+    match (failure.kind, world.executor.current_task) {
+        (FailureKind::Hang, _) => TraceEnd::BeforeStep,
+        (FailureKind::Deadlock | FailureKind::Timeout | FailureKind::Invariant, None) => TraceEnd::AfterInstant,
+        _ => TraceEnd::WithinInstant,
+    }
+}
+
 pub(crate) fn summarize_run(world: &World, mut result: RunResult) -> RunSummary {
     world.report_tasks();
-    let mut is_hang = false;
     if let RunResult::Failed(failure) = &mut result {
-        is_hang = failure.kind == FailureKind::Hang;
         failure.task = world.executor.current_task.map(|task| world.hosts.describe_task(&world.executor, task));
         failure.notes.extend(world.network.describe_stale_deliveries(&world.executor));
         failure.notes.extend(world.hosts.file_loss_notes.iter().cloned());
@@ -48,11 +56,7 @@ pub(crate) fn summarize_run(world: &World, mut result: RunResult) -> RunSummary 
         world.executor.annotate_lock_wait(failure, |task| world.hosts.describe_task(&world.executor, task));
         failure.truncate_message();
     }
-    let prefix = if is_hang {
-        world.timeline.trace.get_prefix_before_step()
-    } else {
-        world.timeline.trace.get_complete_prefix()
-    };
+    let prefix = world.timeline.trace.get_prefix(get_trace_end(world, &result));
     let topology =
         Topology { seed: world.seed, timeline: &world.timeline, hosts: &world.hosts, network: &world.network };
     let (schedule, unfired_fault_count) = world.faults.summarize_faults(&topology);
