@@ -58,7 +58,7 @@ impl CampaignSpec {
             seed,
             parameters: self.parameters.clone(),
             schedule: self.schedule.clone(),
-            branch: None,
+            ..RunSpec::default()
         }
     }
 }

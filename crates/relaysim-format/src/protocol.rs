@@ -44,6 +44,8 @@ pub(crate) enum Tag {
     Profile = 16,
     /// A build without branches would ignore the field in a `Request`, but it rejects this tag.
     BranchRequest = 17,
+    /// As `BranchRequest`, for a build without shards.
+    ShardedRequest = 18,
     Snapshot = 24,
     Tasks = 25,
     TlsSecret = 26,
@@ -173,7 +175,7 @@ impl<'a> Frame<'a> {
             Tag::Tasks => Self::Tasks(decode_json(payload)?),
             Tag::TlsSecret => Self::TlsSecret(decode_json(payload)?),
             Tag::Summary => Self::Summary(Box::new(decode_summary(payload)?)),
-            Tag::Request | Tag::BranchRequest | Tag::BundleHeader => {
+            Tag::Request | Tag::BranchRequest | Tag::ShardedRequest | Tag::BundleHeader => {
                 return Err(create_data_error(format!("unexpected {tag:?} frame")));
             }
         })
@@ -207,7 +209,12 @@ pub fn read_preamble(input: &mut impl BufRead) -> io::Result<()> {
 /// Writes the whole standard input of a run.
 pub fn write_request(output: &mut impl Write, request: &RunRequest) -> io::Result<()> {
     output.write_all(PREAMBLE.as_bytes())?;
-    write_json(output, if request.spec.branch.is_some() { Tag::BranchRequest } else { Tag::Request }, request)
+    let tag = match request.spec.branch {
+        _ if !request.spec.shard_count.is_one() => Tag::ShardedRequest,
+        Some(_) => Tag::BranchRequest,
+        None => Tag::Request,
+    };
+    write_json(output, tag, request)
 }
 
 /// Reads the output of [`write_request`].
@@ -215,7 +222,7 @@ pub fn read_request(input: &mut impl BufRead) -> io::Result<RunRequest> {
     read_preamble(input)?;
     let mut payload = Vec::new();
     match read_payload(input, &mut payload)? {
-        Tag::Request | Tag::BranchRequest => decode_json(&payload),
+        Tag::Request | Tag::BranchRequest | Tag::ShardedRequest => decode_json(&payload),
         tag => Err(create_data_error(format!("expected a Request frame, found {tag:?}"))),
     }
 }

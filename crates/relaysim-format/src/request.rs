@@ -1,7 +1,7 @@
 //! The input of a run.
 
 use crate::protocol::CapturedEvent;
-use crate::{Branch, EventFilter, FaultSchedule};
+use crate::{Branch, EventFilter, FaultSchedule, ShardCount};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,6 +21,9 @@ pub struct RunSpec {
     /// If set, the run draws differently from a virtual time. The faults of `schedule` stay as they are.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub branch: Option<Branch>,
+    /// The number of processes among which the hosts are divided.
+    #[serde(default, skip_serializing_if = "ShardCount::is_one")]
+    pub shard_count: ShardCount,
 }
 
 /// One execution of a [`RunSpec`]. Only `spec` affects the trace.

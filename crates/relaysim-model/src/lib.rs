@@ -27,6 +27,7 @@ mod network_fault;
 mod process_memory;
 mod record;
 mod segment;
+mod shard_count;
 mod static_table;
 mod summary;
 mod traffic;
@@ -53,6 +54,7 @@ pub use link::{Link, check_bandwidth, check_probability};
 pub use process_memory::ProcessMemory;
 pub use record::TraceRecord;
 pub use segment::SegmentHeader;
+pub use shard_count::ShardCount;
 pub use static_table::{
     ProgramSlice, Resolver, ResolverKind, StaticClass, StaticSymbol, StaticTable, is_runtime_library,
 };

@@ -43,7 +43,7 @@ pub fn build_campaign_tests(
             seed: 0,
             parameters: parameters.clone(),
             schedule: schedule.cloned(),
-            branch: None,
+            ..RunSpec::default()
         };
         let profile_path = instrumented.add_training_run(test.build_id, &spec);
         if !profile_path.exists() {

@@ -159,7 +159,8 @@ mod tests {
     #[test]
     fn opposite_shifts_of_two_drops_do_not_cancel() {
         let kind = EventKind::Drop { reason: DropReason::LinkLoss, send_index: 0, source_host: HostId(1) };
-        let hash_shift = |shift: u64| hash_events(&[1_000 - shift, 1_000 + shift].map(|time| create_event(time, 0, kind)));
+        let hash_shift =
+            |shift: u64| hash_events(&[1_000 - shift, 1_000 + shift].map(|time| create_event(time, 0, kind)));
         assert_eq!(HashSet::<_>::from_iter((0..1_000).map(hash_shift)).len(), 1_000);
     }
 

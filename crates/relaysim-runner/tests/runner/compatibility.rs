@@ -86,7 +86,13 @@ fn bundle_has_its_inputs_outcome_log_and_every_event() {
     assert_eq!((&summary.schedule, summary.unfired_fault_count), (&schedule, 1));
     assert_eq!(
         spec,
-        RunSpec { test: "echo_replies".into(), seed: u64::MAX, parameters, schedule: Some(schedule), branch: None }
+        RunSpec {
+            test: "echo_replies".into(),
+            seed: u64::MAX,
+            parameters,
+            schedule: Some(schedule),
+            ..RunSpec::default()
+        }
     );
     let RunResult::Failed(failure) = &summary.result else { panic!("expected a failure: {:?}", summary.result) };
     assert_eq!((failure.kind, failure.message.as_str()), (FailureKind::Panic, "a reply is missing"));

@@ -52,7 +52,7 @@ pub fn create_bundle() -> Bundle {
             seed: u64::MAX,
             parameters: [("session_count".into(), "50".into())].into(),
             schedule: Some(create_schedule()),
-            branch: None,
+            ..RunSpec::default()
         },
         summary: create_summary(),
         log_tail: vec![create_log_line("reconnecting")],
