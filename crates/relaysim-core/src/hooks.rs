@@ -72,6 +72,8 @@ pub struct Hooks {
     pub with_side_heap: Option<ScopeHook>,
     /// Calls its argument so that a panic inside it, even an abandoned one, has no effect on other code.
     pub with_hidden_panics: Option<ScopeHook>,
+    /// Returns the code addresses of the caller's stack, innermost frame first. Without it, a stall has no `stack_samples`.
+    pub capture_backtrace: Option<fn() -> Vec<u64>>,
     /// Whether the caller's stack can be suspended. That of a signal handler or a log statement cannot.
     pub can_suspend_stack: Option<fn() -> bool>,
     /// Gives each incarnation its own statics and thread-locals. Without it, all are shared.

@@ -2,7 +2,7 @@
 
 use crate::run_local::run_local;
 use crate::world::{is_run_active, summarize_run, with_world};
-use relaysim_model::{Failure, FailureKind, Isolation, RunResult};
+use relaysim_model::{Failure, FailureKind, Isolation, RunResult, RunSummary};
 use std::any::Any;
 use std::cell::Cell;
 use std::fmt::Display;
@@ -21,6 +21,7 @@ run_local! {
 pub(crate) struct EndCallbacks {
     pub(crate) find_unfinished_panic: fn() -> Option<Failure>,
     pub(crate) release_std_locks: fn(&dyn Isolation),
+    pub(crate) sample_stalled_clients: fn(RunSummary) -> RunSummary,
 }
 
 pub(crate) fn set_end_callbacks(callbacks: EndCallbacks) {
@@ -45,12 +46,12 @@ pub(crate) fn end_run(result: RunResult) -> ! {
 
 /// Records `result`, unless the run already has one.
 pub(crate) fn record_result(result: RunResult) {
-    let EndCallbacks { find_unfinished_panic, release_std_locks } =
+    let EndCallbacks { find_unfinished_panic, release_std_locks, sample_stalled_clients } =
         with_world(|_| END_CALLBACKS.get().expect("each run sets the callbacks"));
     let is_usage_error = matches!(result, RunResult::UsageError(_));
     let result = find_unfinished_panic().filter(|_| !is_usage_error).map_or(result, RunResult::from);
     let summary = with_world(|world| world.summary.is_none().then(|| summarize_run(world, result)));
-    let Some(summary) = summary else { return };
+    let Some(summary) = summary.map(sample_stalled_clients) else { return };
     if let Some(on_finish) = with_world(|world| world.hooks.on_finish) {
         with_world(|world| world.hooks.isolation).into_iter().for_each(release_std_locks);
         on_finish(&summary);

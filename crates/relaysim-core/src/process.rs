@@ -216,6 +216,7 @@ pub fn get_progress() -> u64 {
 #[allow(unsafe_code)]
 pub unsafe fn summarize_interrupted_run(failure: Failure) -> RunSummary {
     let summarize = |world: Option<&World>| match world {
+        Some(World { summary: Some(summary), .. }) => RunSummary::clone(summary),
         Some(world) => summarize_run(world, failure.into()),
         None => summarize_run(&World::new(0, crate::Hooks::default()), failure.into()),
     };

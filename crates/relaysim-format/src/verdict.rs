@@ -26,6 +26,9 @@ pub struct FailureCause {
     /// Identifies the cause instead of `location`, if the failure has no line of its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub task_digest: Option<u32>,
+    /// Identifies where the task waits or loops, or whose memory exceeded a limit. A build of 0.1.1 reports neither.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site_digest: Option<u32>,
 }
 
 impl FailureCause {
@@ -42,6 +45,7 @@ impl From<&crate::Failure> for FailureCause {
             dependency_location: failure.dependency_location.clone(),
             fingerprint: failure.fingerprint,
             task_digest: failure.task_digest,
+            site_digest: failure.site_digest,
         }
     }
 }

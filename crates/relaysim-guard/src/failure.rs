@@ -18,6 +18,7 @@ const MAX_FRAME_COUNT: usize = 4 * INNER_FRAME_COUNT;
 
 /// The first failure, until it is passed to the harness.
 static PENDING_FAILURE: Mutex<Option<Failure>> = Mutex::new(None);
+static FAILURE_OVERRIDE: Mutex<Option<fn() -> Failure>> = Mutex::new(None);
 static HAS_FAILED: SignalFlag = SignalFlag::new();
 /// The latest backtrace. It is static so that its frames survive a fault of the unwinder on a corrupt stack.
 static FRAMES: [AtomicU64; MAX_FRAME_COUNT] = [const { AtomicU64::new(0) }; MAX_FRAME_COUNT];
@@ -47,6 +48,13 @@ pub(crate) fn stop_run() {
     heaps::release_side_heap_reserve();
 }
 
+/// Until a call with `None`, any failure that the guard detects is reported as the result of `describe` instead.
+pub(crate) fn override_failures(describe: Option<fn() -> Failure>) {
+    if let Ok(mut failure_override) = FAILURE_OVERRIDE.try_lock() {
+        *failure_override = describe;
+    }
+}
+
 /// Ends the run with the failure that `describe` creates on the side heap.
 #[cold]
 pub(crate) fn fail_run(describe: impl FnOnce() -> Failure) -> ! {
@@ -54,7 +62,10 @@ pub(crate) fn fail_run(describe: impl FnOnce() -> Failure) -> ! {
     if !HAS_FAILED.replace(true) {
         let mut is_hang = false;
         if let Ok(mut pending_failure) = PENDING_FAILURE.try_lock() {
-            let failure = Failure { required_layer: TRAPPING_LAYER.get().map(String::from), ..describe() };
+            let failure = match FAILURE_OVERRIDE.try_lock().ok().and_then(|describe| *describe) {
+                Some(describe) => describe(),
+                None => Failure { required_layer: TRAPPING_LAYER.get().map(String::from), ..describe() },
+            };
             is_hang = pending_failure.insert(failure).kind == FailureKind::Hang;
         }
         if is_hang {
@@ -95,6 +106,12 @@ fn report_pending_failure() -> ! {
 /// Returns an address inside the current instruction of each stack frame, innermost first.
 pub fn capture_backtrace() -> Vec<u64> {
     record_frames::<false>();
+    copy_frames()
+}
+
+/// As [`capture_backtrace`], but a deep stack also keeps its outermost frames.
+pub fn capture_whole_backtrace() -> Vec<u64> {
+    record_frames::<true>();
     copy_frames()
 }
 

@@ -38,7 +38,7 @@ mod sys;
 mod traps;
 
 pub use entropy::select_side_stream;
-pub use failure::capture_backtrace;
+pub use failure::{capture_backtrace, capture_whole_backtrace};
 pub use isolation::{ProcessIsolation, add_library_statics, describe_foreign_reference, exit_print_scope};
 pub use memory::address_space::SIGNAL_STACK_MIDPOINT;
 pub use memory::heaps::{can_suspend_stack, enter_print_scope, restart_side_heap, with_side_heap};

@@ -1,6 +1,6 @@
 //! Why a run failed.
 
-use crate::TaskId;
+use crate::{StackSamples, TaskId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -117,6 +117,9 @@ pub struct Failure {
     /// Identifies the cause instead of `location`, if the failure has no line of its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub task_digest: Option<u32>,
+    /// Identifies where the task waits or loops, or whose memory exceeded a limit. A build of 0.1.1 reports neither.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site_digest: Option<u32>,
     /// What to do about it.
     pub help: Option<String>,
     /// Circumstances of the run that may have contributed.
@@ -130,6 +133,12 @@ pub struct Failure {
     /// added it among those that added such a name.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unfinished_clients: BTreeSet<(String, usize)>,
+    /// For a hang: the frames that do not return. For a deadlock or timeout: those of each client task that has stalled.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stack_samples: Option<Vec<StackSamples>>,
+    /// For `memory_limit`: the owner of the most memory, without any size.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub memory_owner: Option<String>,
     /// Code addresses in the build, innermost frame first.
     pub backtrace: Vec<u64>,
     /// The kernel layer of the guard that detected the failure. Without that layer, the failure does not recur.
@@ -160,11 +169,14 @@ impl Failure {
             dependency_location: None,
             fingerprint: None,
             task_digest: None,
+            site_digest: None,
             help: None,
             notes: Vec::new(),
             task: None,
             waiting_tasks: Vec::new(),
             unfinished_clients: BTreeSet::new(),
+            stack_samples: None,
+            memory_owner: None,
             backtrace: Vec::new(),
             required_layer: None,
         }

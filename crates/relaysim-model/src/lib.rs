@@ -28,6 +28,7 @@ mod process_memory;
 mod record;
 mod segment;
 mod shard_count;
+mod stack_samples;
 mod static_table;
 mod summary;
 mod traffic;
@@ -55,6 +56,7 @@ pub use process_memory::ProcessMemory;
 pub use record::TraceRecord;
 pub use segment::SegmentHeader;
 pub use shard_count::ShardCount;
+pub use stack_samples::StackSamples;
 pub use static_table::{
     ProgramSlice, Resolver, ResolverKind, StaticClass, StaticSymbol, StaticTable, is_runtime_library,
 };

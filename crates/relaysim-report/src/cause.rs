@@ -9,6 +9,11 @@ use std::sync::LazyLock;
 const MAX_PATTERN_BYTES: usize = 1024;
 /// The rest of such a message names workers, in an order that load decides.
 const NONDETERMINISM_PATTERN: &str = "two executions of the seed differ";
+/// The patterns of `memory_limit` in 0.1.1, whose causes have no site.
+const EARLIER_MEMORY_PATTERNS: [&str; 2] = [
+    "an allocation of # bytes exceeded the memory limit of # MiB",
+    "a request for # more bytes exceeded RLIMIT_AS or RLIMIT_DATA",
+];
 
 /// Matches a list of values. A value is a UUID or a word that contains a digit, so numbers, durations, hexadecimal
 /// identifiers, socket addresses and byte arrays of any length each give one match.
@@ -33,6 +38,9 @@ pub struct CauseKey {
     /// Identifies the cause instead of `location`, if the failure has no line of its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub task_digest: Option<u32>,
+    /// Identifies where the task waits or loops, or whose memory exceeded a limit. A build of 0.1.1 reports neither.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site_digest: Option<u32>,
     /// The first line of the message and its root error, with `#` in place of each variable part.
     pub message_pattern: String,
 }
@@ -40,9 +48,18 @@ pub struct CauseKey {
 impl CauseKey {
     /// Returns the key of a verdict's failure.
     pub fn new(cause: &FailureCause) -> Self {
-        let FailureCause { kind, message, location, dependency_location, fingerprint, task_digest } = cause.clone();
-        Self { kind, location, dependency_location, fingerprint, task_digest, message_pattern: String::new() }
-            .with_message(&message)
+        let FailureCause { kind, message, location, dependency_location, fingerprint, task_digest, site_digest } =
+            cause.clone();
+        Self {
+            kind,
+            location,
+            dependency_location,
+            fingerprint,
+            task_digest,
+            site_digest,
+            message_pattern: String::new(),
+        }
+        .with_message(&message)
     }
 
     /// Returns the key of a run's failure.
@@ -51,8 +68,10 @@ impl CauseKey {
     }
 
     pub(crate) fn with_message(self, message: &str) -> Self {
-        let message_pattern =
-            if self.kind == FailureKind::Nondeterminism { NONDETERMINISM_PATTERN.into() } else { mask_values(message) };
+        let message_pattern = match self.kind {
+            FailureKind::Nondeterminism => NONDETERMINISM_PATTERN.into(),
+            _ => mask_values(message),
+        };
         Self { message_pattern, ..self }
     }
 
@@ -69,6 +88,18 @@ impl CauseKey {
     /// Returns the ID that the cause has while another line of the build has the same text.
     pub(crate) fn compute_qualified_id(&self) -> String {
         self.compute_digest(true)
+    }
+
+    /// Returns the IDs that 0.1.1, which knew no site, can have given this failure.
+    pub(crate) fn list_predecessor_ids(&self) -> Vec<String> {
+        let patterns = match self.kind {
+            _ if self.site_digest.is_none() => &[][..],
+            FailureKind::MemoryLimit => &EARLIER_MEMORY_PATTERNS,
+            _ => &[self.message_pattern.as_str()],
+        };
+        let keys =
+            patterns.iter().map(|&pattern| Self { site_digest: None, message_pattern: pattern.into(), ..self.clone() });
+        keys.flat_map(|key| [key.compute_id(), key.compute_qualified_id()]).collect()
     }
 
     pub(crate) fn compute_nondeterminism_id() -> String {
@@ -89,7 +120,12 @@ impl CauseKey {
                 includes_context.then_some(fingerprint.context_hash)
             ])
         });
-        compute_short_digest(&json!([self.kind, self.task_digest.map_or(site, Into::into), self.message_pattern]))
+        let site = match (self.task_digest.map_or(site, Into::into), self.site_digest) {
+            (_, Some(digest)) if self.kind == FailureKind::MemoryLimit => json!([digest]),
+            (site, Some(digest)) => json!([site, digest]),
+            (site, None) => site,
+        };
+        compute_short_digest(&json!([self.kind, site, self.message_pattern]))
     }
 
     /// Returns whether `failure`, which is from the same build, has this cause.
@@ -99,19 +135,41 @@ impl CauseKey {
         if self.kind == FailureKind::Hang && self.task_digest.is_none() && other.task_digest.is_none() {
             return other.kind == self.kind && other.message_pattern == self.message_pattern;
         }
-        if other.task_digest.is_some() { self.matches_cause(&other) } else { *self == other }
+        if other.task_digest.or(other.site_digest).is_some() { self.matches_cause(&other) } else { *self == other }
     }
 
     /// Returns whether `other`, which can be from another build, is the same cause.
     pub fn matches_cause(&self, other: &Self) -> bool {
-        self.kind == other.kind
-            && self.message_pattern == other.message_pattern
-            && self.compute_distance(other).is_some()
+        self.get_class() == other.get_class() && self.compute_distance(other).is_some()
     }
 
-    /// Returns `None` if `other`, which has the same kind and pattern in another build, is a different cause. Of several
+    /// Returns a value that is equal for matching causes.
+    pub(crate) fn get_class(&self) -> (FailureKind, &str) {
+        (self.kind, if self.kind == FailureKind::MemoryLimit { "" } else { &self.message_pattern })
+    }
+
+    /// Returns whether `earlier` is a cause of 0.1.1 that contained this one, and possibly others.
+    pub(crate) fn is_successor_of(&self, earlier: &Self) -> bool {
+        self.site_digest.is_some() && earlier.site_digest.is_none() && self.matches_cause(earlier)
+    }
+
+    /// Returns `None` if `other`, which has the same class in another build, is a different cause. Of several
     /// candidates, the one with the lowest distance is the same cause.
     pub(crate) fn compute_distance(&self, other: &Self) -> Option<u64> {
+        let is_memory_limit = self.kind == FailureKind::MemoryLimit;
+        match (self.site_digest, other.site_digest) {
+            (Some(first), Some(second)) if first != second => None,
+            (Some(_), Some(_)) if is_memory_limit => Some(0),
+            (Some(_), None) | (None, Some(_)) if is_memory_limit => Some(1),
+            // A stall without a site has no location either.
+            (Some(_), None) if other.task_digest.is_none() && other.location.is_none() => Some(1),
+            (None, Some(_)) => other.compute_distance(self),
+            (Some(_), None) => self.compute_task_distance(other).map(|distance| distance + 1),
+            _ => self.compute_task_distance(other).filter(|_| self.message_pattern == other.message_pattern),
+        }
+    }
+
+    fn compute_task_distance(&self, other: &Self) -> Option<u64> {
         match (self.task_digest, other.task_digest) {
             (Some(first), Some(second)) => (first == second).then_some(0),
             // An earlier release stored no digest, and the line of its hang is random.
@@ -175,6 +233,7 @@ mod tests {
                 dependency_location: None,
                 fingerprint: None,
                 task_digest: None,
+                site_digest: None,
             })
         });
         assert_eq!(first, second);

@@ -1,6 +1,6 @@
 //! The causes that a campaign tolerates up to a rate.
 
-use crate::CauseKey;
+use crate::{CauseKey, FailureGroup};
 use relaysim_format::FailureKind;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -38,6 +38,23 @@ impl KnownFailures {
         }
         let ids = [cause.compute_id(), cause.compute_qualified_id()];
         self.causes.iter().position(|entry| ids.contains(&entry.id))
+    }
+
+    /// Returns an error message for each entry whose ID is a predecessor of some of `groups`.
+    pub(crate) fn list_replaced_entries(&self, groups: &[FailureGroup]) -> Vec<String> {
+        let describe_entry = |KnownFailure { id, .. }: &KnownFailure| {
+            let successors = groups.iter().filter(|group| group.predecessor_ids.contains(id)).map(|group| {
+                let location =
+                    group.cause.format_location().map(|location| format!(", {location}")).unwrap_or_default();
+                format!("{} ({}{location})", group.id, crate::format_seed_count(group.seed_count))
+            });
+            let successors = successors.reduce(|list, successor| format!("{list}; {successor}"))?;
+            Some(format!(
+                "cause {id} of --known-failures is an ID of relaysim 0.1.1, and tolerates no seed of this build. \
+                 Replace it with those of its successors that are known: {successors}"
+            ))
+        };
+        self.causes.iter().filter_map(describe_entry).collect()
     }
 }
 

@@ -8,6 +8,7 @@ mod explanation;
 mod history;
 mod known_failures;
 mod page;
+mod variation;
 
 pub use campaign::{
     CampaignReport, CampaignSummary, FailedSeed, FailureGroup, FaultReport, MarkerCoverage, NotRunSeed,
@@ -24,6 +25,7 @@ pub use history::{
 };
 pub use known_failures::{KnownFailure, KnownFailures};
 pub use page::{render_explanation_page, render_failure_section, render_farm_findings, render_report_page};
+pub use variation::SeedVariation;
 
 /// The CSS of all pages.
 pub const STYLE_SHEET: &str = include_str!("../templates/style.css");

@@ -18,6 +18,12 @@ fn create_verdict(seed: u64) -> Verdict {
         7..=60 => create_failure(FailureKind::Panic, "a.rs:1", "stalled"),
         _ => RunResult::Passed,
     };
+    summary.counters.delivery_count = seed * seed;
+    summary.values.entry("stall_ms".into()).or_default().add_value(seed as f64);
+    summary.fault_statistics.kind_counts.insert("restart".into(), seed % 3);
+    summary.fault_statistics.host_faulted_ms.insert(format!("edge-{}", seed % 2), seed);
+    summary.markers.insert("reconnect".into(), seed % 2);
+    summary.missing_files.push(format!("{}.toml", seed % 5));
     let outcome = Outcome::from_summary(&summary, Duration::from_secs(seed), "worker").unwrap();
     Verdict {
         seed,
@@ -28,10 +34,32 @@ fn create_verdict(seed: u64) -> Verdict {
     }
 }
 
-fn create_report(seeds: impl Iterator<Item = u64>) -> CampaignReport {
+fn create_summary(seeds: impl Iterator<Item = u64>) -> CampaignSummary {
     let mut summary = CampaignSummary::default();
     seeds.for_each(|seed| _ = summary.add_verdict(&create_verdict(seed)));
-    summary.create_report("test", BuildId::compute(b""), 103, |key| format!("/output/{key}"))
+    summary
+}
+
+fn create_report(seeds: impl Iterator<Item = u64>) -> CampaignReport {
+    create_summary(seeds).create_report("test", BuildId::compute(b""), 103, |key| format!("/output/{key}"))
+}
+
+#[test]
+fn merged_summaries_equal_the_summary_of_all_their_seeds() {
+    let mut summary = create_summary((1..=100).step_by(2));
+    summary.merge(&create_summary((2..=100).step_by(2)));
+    assert_eq!(summary, create_summary(1..=100));
+}
+
+#[test]
+fn summary_of_passes_is_small_and_reads_the_lists_of_an_earlier_release() {
+    let summary = create_summary(61..1000);
+    let mut document = serde_json::json!(summary);
+    assert!(document.to_string().len() < 8000, "{document}");
+    assert_eq!(serde_json::from_str::<CampaignSummary>(&document.to_string()).unwrap(), summary);
+    document["wall_seconds"] = (61..1000).map(f64::from).collect();
+    document["delivery_counts"] = (61..1000).map(|seed| vec![seed * seed, seed]).collect();
+    assert_eq!(serde_json::from_str::<CampaignSummary>(&document.to_string()).unwrap(), summary);
 }
 
 #[test]
@@ -43,7 +71,7 @@ fn groups_by_kind_location_and_pattern_with_the_quickest_seed_first() {
     assert_eq!((report.passed_count, report.failed_count, report.not_run_count), (40, 60, 3));
     assert_eq!(
         report.wall_seconds,
-        Some(RunTimePercentiles { mean: 50.5, p50: 50.0, p90: 90.0, p99: 99.0, max: 100.0 })
+        Some(RunTimePercentiles { mean: 50.5, p50: 50.0, p90: 92.0, p99: 100.0, max: 100.0 })
     );
     assert!(report.to_string().contains("replay: relaysim replay /output/60.bundle"));
     assert_eq!(report.to_string(), create_report((1..=100).rev()).to_string());

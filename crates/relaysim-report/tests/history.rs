@@ -164,3 +164,38 @@ fn mismatches_of_a_first_release_baseline_are_one_cause() {
     assert_eq!((report.failure_groups[0].trend.status, report.absent_causes.len()), (Ongoing, 0));
     assert!(report.to_string().contains("10%, 1%"), "{report}");
 }
+
+#[test]
+fn each_successor_of_a_stall_continues_its_history_and_a_later_site_is_new() {
+    let create_stall =
+        |site_digest| Failure { task_digest: Some(7), site_digest, ..Failure::new(FailureKind::Timeout, "stall") };
+    let mut history = TestHistory::default();
+    history.add_campaign(create_report("a", 10, &[create_stall(None)]).to_record());
+    for (build, sites, expected) in [("b", &[1, 2][..], &[Ongoing; 2][..]), ("c", &[1, 2, 3], &[New, Ongoing, Ongoing])]
+    {
+        let mut report = create_report(build, 10, &Vec::from_iter(sites.iter().map(|&site| create_stall(Some(site)))));
+        report.apply_history(history.clone());
+        assert_eq!(Vec::from_iter(report.failure_groups.iter().map(|group| group.trend.status)), expected);
+        assert_eq!(report.absent_causes.len(), 0);
+        history.add_campaign(report.to_record());
+    }
+}
+
+#[test]
+fn allocations_of_one_owner_have_one_cause_that_continues_the_earlier_ones() {
+    let create_leaks = |site_digest| {
+        [1, 2, 3].map(|line| Failure {
+            kind: FailureKind::MemoryLimit,
+            message: "an allocation of 24 bytes exceeded the memory limit of 32 MiB".into(),
+            site_digest,
+            ..create_failure(&format!("a.rs:{line}"), Some(line))
+        })
+    };
+    let (earlier_report, mut history) = (create_report("a", 10, &create_leaks(None)), TestHistory::default());
+    history.add_campaign(earlier_report.to_record());
+    let mut report = create_report("b", 10, &create_leaks(Some(5)));
+    report.apply_history(history);
+    let [group] = &report.failure_groups[..] else { panic!("{report}") };
+    assert_eq!((group.trend.status, report.absent_causes.len(), earlier_report.failure_groups.len()), (Ongoing, 0, 3));
+    assert!(earlier_report.failure_groups.iter().all(|earlier| group.predecessor_ids.contains(&earlier.id)));
+}

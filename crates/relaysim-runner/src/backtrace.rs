@@ -1,14 +1,16 @@
 //! Resolves code addresses to source locations with the build's DWARF line tables.
 
+use crate::site_digest::{compute_site_digest, find_common_frames};
 use crate::source_origin::{SourceOrigin, classify_source, read_source_roots};
 use crate::task_digest::compute_task_digest;
 use addr2line::Context;
 use addr2line::gimli::{DwarfSections, EndianSlice, LittleEndian, SectionId};
 use object::{Object, ObjectSection, ReadCache};
-use relaysim_format::{Failure, SourceRoots, SourceTable};
+use relaysim_format::{Failure, FailureKind, SourceRoots, SourceTable, StackSamples};
 use std::borrow::Cow;
 use std::collections::HashMap;
 use std::fs::File;
+use std::hash::Hash;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
@@ -29,15 +31,39 @@ pub struct SourceFrame {
 
 /// Returns the frames that have line information, innermost first and including inlined calls.
 pub fn resolve_backtrace(build_path: &Path, addresses: &[u64]) -> io::Result<Vec<SourceFrame>> {
+    Ok(resolve_addresses(build_path, addresses)?.concat())
+}
+
+/// Returns the frames of each address, innermost first.
+fn resolve_addresses(build_path: &Path, addresses: &[u64]) -> io::Result<Vec<Vec<SourceFrame>>> {
     if addresses.is_empty() {
         return Ok(Vec::new());
     }
     let contents = ReadCache::new(File::open(build_path)?);
     let sections = load_sections(&contents).map_err(io::Error::other)?;
     let dwarf = sections.borrow(|section| EndianSlice::new(section, LittleEndian));
-    let Ok(context) = Context::from_dwarf(dwarf) else { return Ok(Vec::new()) };
+    let Ok(context) = Context::from_dwarf(dwarf) else { return Ok(vec![Vec::new(); addresses.len()]) };
     let roots = read_source_roots(build_path)?;
-    Ok(addresses.iter().filter_map(|&address| resolve_address(&context, roots.as_ref(), address)).flatten().collect())
+    Ok(addresses
+        .iter()
+        .map(|&address| resolve_address(&context, roots.as_ref(), address).unwrap_or_default())
+        .collect())
+}
+
+/// Returns, for each of `samples`, the frames in the user's code that all its backtraces have, outermost first.
+fn resolve_samples(build_path: &Path, samples: &[StackSamples], is_hang: bool) -> io::Result<Vec<Vec<SourceFrame>>> {
+    let addresses = samples.iter().flat_map(|stack| stack.outer_frames.iter().chain(&stack.inner_addresses));
+    let resolved = resolve_addresses(build_path, &Vec::from_iter(addresses.copied()))?;
+    let mut resolved = resolved.into_iter().map(|frames| Vec::from_iter(frames.into_iter().rev()));
+    Ok(Vec::from_iter(samples.iter().map(|stack| {
+        let mut frames = Vec::from_iter(resolved.by_ref().take(stack.outer_frames.len()).flatten());
+        let mut inner_frames = find_common_frames(resolved.by_ref().take(stack.inner_addresses.len()));
+        inner_frames.retain(|frame| frame.is_user_code);
+        // A hang has one address, and the calls that are inlined there are a matter of chance.
+        frames.extend(inner_frames.into_iter().take(if is_hang { 1 } else { usize::MAX }));
+        frames.retain(|frame| frame.is_user_code);
+        frames
+    })))
 }
 
 fn load_sections(contents: &ReadCache<File>) -> object::Result<DwarfSections<Cow<'_, [u8]>>> {
@@ -86,7 +112,30 @@ fn resolve_address(
 /// The call sites for each backtrace of one build, so that equal failures parse its DWARF sections once.
 /// Clones share the entries.
 #[derive(Clone, Debug, Default)]
-pub struct LocationCache(Arc<Mutex<HashMap<Vec<u64>, CallSites>>>);
+pub struct LocationCache {
+    call_sites: Cache<Vec<u64>, CallSites>,
+    stacks: Cache<Vec<StackSamples>, Vec<Vec<SourceFrame>>>,
+}
+
+type Cache<K, V> = Arc<Mutex<HashMap<K, V>>>;
+
+/// Returns the entry of `key`, or else the result of `compute_value`, which it stores unless that is an error.
+fn get_or_compute<K: Eq + Hash, V: Clone>(
+    cache: &Cache<K, V>,
+    key: K,
+    compute_value: impl FnOnce() -> io::Result<V>,
+) -> io::Result<V> {
+    let lock_entries = || cache.lock().expect("no holder of the lock panics");
+    if let Some(value) = lock_entries().get(&key) {
+        return Ok(value.clone());
+    }
+    let value = compute_value()?;
+    let mut entries = lock_entries();
+    if entries.len() < MAX_CACHED_BACKTRACE_COUNT {
+        entries.insert(key, value.clone());
+    }
+    Ok(value)
+}
 
 #[derive(Clone, Debug, Default)]
 struct CallSites {
@@ -120,7 +169,7 @@ fn move_to_user_location(roots: Option<&SourceRoots>, sites: CallSites, failure:
 
 impl LocationCache {
     /// Sets the fields that identify the cause of `failure`: its location in the user's code, its fingerprint and its
-    /// task digest.
+    /// digests.
     pub(crate) fn identify_failure(&self, build_path: &Path, test: &str, failure: &mut Failure) -> io::Result<()> {
         let (roots, table) =
             (read_source_roots(build_path)?, SourceTable::read_from_build(&mut File::open(build_path)?)?);
@@ -133,28 +182,43 @@ impl LocationCache {
         }
         failure.fingerprint = failure.location.as_ref().and_then(|location| table.find_fingerprint(location));
         failure.task_digest = compute_task_digest(roots.as_ref(), &table, test, entry_function.as_deref(), failure);
+        let samples = failure.stack_samples.as_deref().unwrap_or_default();
+        let stacks = get_or_compute(&self.stacks, samples.to_vec(), || {
+            resolve_samples(build_path, samples, failure.kind == FailureKind::Hang)
+        })?;
+        failure.site_digest = compute_site_digest(&table, test, &stacks, failure);
+        if failure.memory_owner.is_some() {
+            // Without a task, the allocation was not the owner's. The fingerprint gives the ID that 0.1.1 reported.
+            failure.location.take_if(|_| failure.task.is_none());
+        } else if failure.kind != FailureKind::Hang {
+            locate_stall(&stacks, failure);
+        }
         Ok(())
     }
 
     fn find_call_sites(&self, build_path: &Path, backtrace: &[u64]) -> io::Result<CallSites> {
-        let lock_entries = || self.0.lock().expect("no holder of the lock panics");
-        if let Some(sites) = lock_entries().get(backtrace) {
-            return Ok(sites.clone());
-        }
-        let frames = resolve_backtrace(build_path, backtrace)?;
-        let (roots, mut callees) =
-            (read_source_roots(build_path)?, frames.iter().take_while(|frame| !frame.is_user_code));
-        let sites = CallSites {
-            user_location: frames.iter().find(|frame| frame.is_user_code).map(|frame| frame.location.clone()),
-            dependency_location: callees.find_map(|frame| locate_in_dependency(roots.as_ref(), &frame.location)),
-            entry_function: frames.iter().rfind(|frame| frame.is_user_code).map(|frame| frame.function.clone()),
-        };
-        let mut entries = lock_entries();
-        if entries.len() < MAX_CACHED_BACKTRACE_COUNT {
-            entries.insert(backtrace.to_vec(), sites.clone());
-        }
-        Ok(sites)
+        get_or_compute(&self.call_sites, backtrace.to_vec(), || {
+            let frames = resolve_backtrace(build_path, backtrace)?;
+            let (roots, mut callees) =
+                (read_source_roots(build_path)?, frames.iter().take_while(|frame| !frame.is_user_code));
+            Ok(CallSites {
+                user_location: frames.iter().find(|frame| frame.is_user_code).map(|frame| frame.location.clone()),
+                dependency_location: callees.find_map(|frame| locate_in_dependency(roots.as_ref(), &frame.location)),
+                entry_function: frames.iter().rfind(|frame| frame.is_user_code).map(|frame| frame.function.clone()),
+            })
+        })
     }
+}
+
+/// Adds the lines at which the tasks of a deadlock or timeout wait.
+fn locate_stall(stacks: &[Vec<SourceFrame>], failure: &mut Failure) {
+    for stack in stacks.iter().filter(|stack| !stack.is_empty()) {
+        let mut locations = Vec::from_iter(stack.iter().rev().map(|frame| frame.location.as_str()));
+        locations.dedup();
+        failure.notes.push(format!("a client's task has stalled at {}", locations.join(", called from ")));
+    }
+    let last_frame = stacks.iter().flatten().last();
+    failure.location = failure.location.take().or(last_frame.map(|frame| frame.location.clone()));
 }
 
 #[cfg(test)]

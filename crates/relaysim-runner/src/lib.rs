@@ -20,6 +20,7 @@ mod program_directory;
 mod render;
 mod run_timeout;
 mod seed_resolution;
+mod site_digest;
 mod snapshot;
 mod source_origin;
 mod storage;

@@ -143,8 +143,16 @@ pub fn merge_mismatch([mut first, second]: [SeedExecution; 2]) -> SeedExecution 
 fn reconstruct_bundle(outcome: &Outcome, other: &Bundle) -> Bundle {
     let result = outcome.failure.clone().map_or(
         RunResult::Passed,
-        |FailureCause { kind, message, location, dependency_location, fingerprint, task_digest }| {
-            Failure { location, dependency_location, fingerprint, task_digest, ..Failure::new(kind, message) }.into()
+        |FailureCause { kind, message, location, dependency_location, fingerprint, task_digest, site_digest }| {
+            Failure {
+                location,
+                dependency_location,
+                fingerprint,
+                task_digest,
+                site_digest,
+                ..Failure::new(kind, message)
+            }
+            .into()
         },
     );
     let summary = RunSummary {

@@ -123,6 +123,7 @@ pub fn describe_nondeterminism(first: &Outcome, second: &Outcome) -> FailureCaus
         dependency_location: None,
         fingerprint: None,
         task_digest: None,
+        site_digest: None,
     }
 }
 
@@ -141,6 +142,7 @@ mod tests {
                 dependency_location: None,
                 fingerprint: None,
                 task_digest: None,
+                site_digest: None,
             }),
             trace_hash: TraceHash(hash),
             end_time_ns: 0,

@@ -79,6 +79,7 @@ impl CampaignResults {
         }
         let severity = if report.is_vacuous { "error" } else { "warning" };
         report.unmet_expectations.iter().for_each(|message| self.print_message(severity, &report.test, message));
+        report.replaced_known_failures.iter().for_each(|message| self.print_message("error", &report.test, message));
         self.exit_statuses.push(get_exit_status(&report, state));
         self.reports.push(report);
         Ok(())
@@ -129,6 +130,8 @@ fn get_exit_status(report: &CampaignReport, state: Option<SubmissionState>) -> E
         || report.failure_groups.iter().any(|group| group.cause.kind == FailureKind::Nondeterminism)
     {
         ExitStatus::HashMismatch
+    } else if !report.replaced_known_failures.is_empty() {
+        ExitStatus::Usage
     } else if report.failed_count > report.tolerated_count {
         ExitStatus::SeedFailed
     } else if report.is_vacuous {

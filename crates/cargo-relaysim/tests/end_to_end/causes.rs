@@ -77,17 +77,40 @@ fn hang_in_a_deep_recursion_has_one_cause() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG timeouts-of-one-client:")]
 fn timeouts_at_different_lines_of_one_client_have_different_causes() {
-    let groups = group_ids(&list_cause_ids(&["two_bugs", "--seeds=0..2"]));
-    assert!(groups != [0, 0], "KNOWN BUG timeouts-of-one-client: they have one ID");
+    assert_eq!(group_ids(&list_cause_ids(&["two_bugs", "--seeds=0..2"])), [0, 1]);
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG hangs-below-one-function:")]
 fn hangs_in_different_callees_of_one_task_have_different_causes() {
-    let groups = group_ids(&list_cause_ids(&["two_bugs", "--seeds=2..4", "--hang-timeout=200ms"]));
-    assert!(groups != [0, 0], "KNOWN BUG hangs-below-one-function: they have one ID");
+    assert_eq!(group_ids(&list_cause_ids(&["two_bugs", "--seeds=2..4", "--hang-timeout=200ms"])), [0, 1]);
+}
+
+#[test]
+fn loop_has_one_cause_wherever_it_spends_its_time() {
+    assert_eq!(group_ids(&list_cause_ids(&["two_bugs", "--seeds=4..10", "--hang-timeout=200ms"])), [0; 6]);
+}
+
+#[test]
+fn each_stall_of_a_session_has_one_cause() {
+    let ids = list_cause_ids(&["session_bugs", "--seeds=0..48"]);
+    assert_eq!(group_ids(&ids), Vec::from_iter((0..48).map(|seed| seed % 8)));
+}
+
+#[test]
+fn replaced_id_of_a_known_failure_is_an_error_that_lists_its_successors() {
+    let directory = create_temporary_directory();
+    let arguments = ["two_bugs", "--seeds=0..2"];
+    let verdicts = run_campaign(directory.path(), &arguments).assert_exit_code(1).parse_verdicts();
+    // The ID of both timeouts in 0.1.1.
+    fs::write(directory.path().join("known.toml"), "[[cause]]\nid = '726eba82ac84d116'\nnote = ''\nmax_rate = 1")
+        .unwrap();
+    let output = run_campaign(directory.path(), &[&arguments[..], &["--known-failures=known.toml"]].concat());
+    let mut output = output.assert_exit_code(2).assert_contains("is an ID of relaysim 0.1.1");
+    for verdict in verdicts {
+        let (id, location) = (verdict["cause_id"].as_str().unwrap(), verdict["location"].as_str().unwrap());
+        output = output.assert_contains(&format!("{id} (1 seed, {location})"));
+    }
 }
 
 /// Runs a job in a new output directory. Returns the status and the number of rates of the first cause of `playback`.
@@ -103,6 +126,7 @@ fn run_nightly_job(directory: &Path, arguments: &[&str], expected_exit_code: i32
                 "--skip=deep_recursion",
                 "--skip=lock_deadlock",
                 "--skip=two_bugs",
+                "--skip=session_bugs",
                 "--report=last.json",
             ],
             arguments,

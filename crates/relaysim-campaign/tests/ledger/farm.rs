@@ -12,6 +12,7 @@ pub(super) fn create_failure(seed: u64, worker: &str, kind: FailureKind) -> Verd
         dependency_location: None,
         fingerprint: None,
         task_digest: None,
+        site_digest: None,
     });
     let outcome = Outcome { failure, ..create_outcome(worker) };
     Verdict {

@@ -12,6 +12,7 @@ mod join;
 mod local_queue;
 mod preemption;
 mod prefetch;
+mod probe;
 mod reactor;
 mod run_queue;
 mod scheduler;

@@ -66,7 +66,7 @@ impl Executor {
     }
 
     /// Returns the tick and task of each pending timer, earliest first.
-    fn list_timers(&self, timeline: &Timeline) -> Vec<(u64, TaskId)> {
+    pub(super) fn list_timers(&self, timeline: &Timeline) -> Vec<(u64, TaskId)> {
         let current_tick = timeline.clock.get_current_tick();
         let mut timers = Vec::from_iter(timeline.events.list_timers(current_tick).map(|(tick, target)| match target {
             TimerTarget::Task(task) => (tick, task),

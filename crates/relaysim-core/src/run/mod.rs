@@ -10,6 +10,7 @@ use crate::duration::to_nanoseconds;
 use crate::hooks::Hooks;
 use crate::outcome::{EndCallbacks, describe_panic, install_panic_hook, record_result, set_end_callbacks};
 use crate::sim::{ProgramEntry, Sim};
+use crate::task::probe::sample_stalled_clients;
 use crate::task::release_std_locks;
 use crate::task::unwinding::find_waiting_hook;
 use crate::task::{poll_runnable_tasks, run_workers};
@@ -43,7 +44,11 @@ pub struct RunOptions {
 pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
     let RunOptions { seed, parameters, schedule, branch, programs, hooks } = options;
     install_panic_hook();
-    set_end_callbacks(EndCallbacks { find_unfinished_panic: || find_waiting_hook(None), release_std_locks });
+    set_end_callbacks(EndCallbacks {
+        find_unfinished_panic: || find_waiting_hook(None),
+        release_std_locks,
+        sample_stalled_clients,
+    });
     enter_world(World::new(seed, hooks), || {
         if let Some(create_observation) = hooks.create_observation {
             hooks.call_on_side_heap(|| with_world(|world| world.timeline.trace.set_observation(create_observation())));

@@ -10,6 +10,7 @@ mod local_queue;
 mod panics;
 mod polling;
 mod preemption;
+pub(crate) mod probe;
 mod readiness;
 mod thread;
 mod thread_limit;

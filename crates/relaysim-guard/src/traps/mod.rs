@@ -13,6 +13,7 @@ mod missing_extensions;
 mod reciprocals;
 #[cfg(target_arch = "x86_64")]
 pub mod resolvers;
+mod return_probe;
 #[cfg(target_arch = "x86_64")]
 mod sha_emulation;
 pub mod signals;

@@ -1,6 +1,7 @@
 //! Ends a run that is stuck inside one poll. It counts CPU time, so load and `SIGSTOP` cannot trigger it.
 
-use crate::failure::fail_run;
+use super::return_probe::{install_probes, list_remaining_frames, remove_probes};
+use crate::failure::{fail_run, override_failures};
 use crate::memory::heaps::{HeapKind, get_selected_heap};
 use crate::options::Hooks;
 use crate::state;
@@ -20,11 +21,15 @@ const CHECKS_PER_TIMEOUT: u32 = 8;
 /// The side heap stays selected this long only if a log statement's argument never returns.
 const MAX_DEFERRED_CHECK_COUNT: u32 = 2000;
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
+/// After the timeout, the run continues for this long, to show which of its frames return.
+const MIN_PROBE_DURATION: Duration = Duration::from_millis(50);
 
 static IS_INTERRUPTED: AtomicBool = AtomicBool::new(false);
 static CPU_TIMEOUT_NS: AtomicU64 = AtomicU64::new(0);
 static LAST_PROGRESS: AtomicU64 = AtomicU64::new(u64::MAX);
 static DEFERRED_CHECK_COUNT: AtomicU32 = AtomicU32::new(0);
+/// The duration of the stall at which the probes have been installed long enough, or 0 without probes.
+static PROBE_END_NS: AtomicU64 = AtomicU64::new(0);
 /// Each clock, with its reading at the last check that saw progress.
 ///
 /// Signals can arrive in a burst, and a virtual machine's CPU clock can jump, so a stall must show on both clocks.
@@ -70,10 +75,10 @@ fn read_clock_ns(clock: libc::clockid_t) -> u64 {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32).as_nanos() as u64
 }
 
-fn has_stall_exceeded_timeout() -> bool {
-    PROGRESS_TIMES_NS.iter().all(|(clock, time_ns)| {
-        Duration::from_nanos(read_clock_ns(*clock).saturating_sub(time_ns.load(Relaxed))) >= get_cpu_timeout()
-    })
+fn measure_stall() -> Duration {
+    let durations_ns =
+        PROGRESS_TIMES_NS.iter().map(|(clock, time_ns)| read_clock_ns(*clock).saturating_sub(time_ns.load(Relaxed)));
+    Duration::from_nanos(durations_ns.min().unwrap_or_default())
 }
 
 /// A failure's report needs the side heap, and the state of the hooks and the simulator.
@@ -85,24 +90,54 @@ fn is_interruptible(hooks: &Hooks) -> bool {
 pub fn check_progress() {
     let Some(hooks) = state::get_active_hooks() else { return };
     if IS_INTERRUPTED.load(Relaxed) && is_interruptible(hooks) {
+        stop_probing();
         fail_run(|| Failure::new(FailureKind::Hang, INTERRUPTION_MESSAGE));
     }
     let progress = (hooks.get_progress)().wrapping_add(state::get_progress_count());
     if LAST_PROGRESS.swap(progress, Relaxed) != progress {
         PROGRESS_TIMES_NS.iter().for_each(|(clock, time_ns)| time_ns.store(read_clock_ns(*clock), Relaxed));
-        if DEFERRED_CHECK_COUNT.swap(0, Relaxed) > 0 {
+        if DEFERRED_CHECK_COUNT.swap(0, Relaxed) > 0 || PROBE_END_NS.load(Relaxed) > 0 {
+            stop_probing();
             restart_timer();
         }
-    } else if has_stall_exceeded_timeout() {
+    } else if measure_stall() >= get_cpu_timeout().max(Duration::from_nanos(PROBE_END_NS.load(Relaxed))) {
         if !is_interruptible(hooks) && DEFERRED_CHECK_COUNT.fetch_add(1, Relaxed) < MAX_DEFERRED_CHECK_COUNT {
             return set_interval(MIN_INTERVAL);
         }
-        // The message omits the timeout, which differs between the attempts of one seed.
-        fail_run(|| {
-            Failure::new(FailureKind::Hang, "the code under test exceeded the CPU timeout without yielding")
-                .with_help("look for a loop that never reaches an `.await`")
+        // A nested check must not interrupt the unwinder.
+        stop_timer();
+        let is_probing = PROBE_END_NS.load(Relaxed) > 0;
+        if !is_probing && is_interruptible(hooks) {
+            return start_probing();
+        }
+        stop_probing();
+        fail_run(|| Failure {
+            stack_samples: Some(Vec::from_iter(is_probing.then(list_remaining_frames).flatten())),
+            ..describe_hang()
         });
     }
+}
+
+fn start_probing() {
+    // The unwinder can fault on a corrupt stack, and a panic aborts at a probe.
+    override_failures(Some(describe_hang));
+    install_probes();
+    let end = measure_stall() + (get_cpu_timeout() / CHECKS_PER_TIMEOUT).max(MIN_PROBE_DURATION);
+    PROBE_END_NS.store(end.as_nanos() as u64, Relaxed);
+    set_interval(MIN_INTERVAL);
+}
+
+fn stop_probing() {
+    if PROBE_END_NS.swap(0, Relaxed) > 0 {
+        remove_probes();
+        override_failures(None);
+    }
+}
+
+/// The message omits the timeout, which differs between the attempts of one seed.
+fn describe_hang() -> Failure {
+    let failure = Failure::new(FailureKind::Hang, "the code under test exceeded the CPU timeout without yielding");
+    Failure { stack_samples: Some(Vec::new()), ..failure.with_help("look for a loop that never reaches an `.await`") }
 }
 
 /// Handles [`INTERRUPTION_SIGNAL`]. The run ends at the next check at which it is interruptible.

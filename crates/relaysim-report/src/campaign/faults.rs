@@ -1,15 +1,16 @@
 //! What the faults of a campaign affected, and what they did not.
 
-use relaysim_format::{Compressed, Outcome};
+use relaysim_format::FaultStatistics;
 use relaysim_runner::format_count;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::AddAssign;
 
 /// The length of the lists of the most and of the least faulted hosts.
 const LISTED_HOST_COUNT: usize = 3;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct FaultSummary {
     virtual_ms: u128,
     faulted_ms: u128,
@@ -28,17 +29,30 @@ pub struct FaultReport {
     pub host_faulted_fractions: BTreeMap<String, f64>,
 }
 
+pub(super) fn add_counts<K: Ord, V: AddAssign + Default>(
+    totals: &mut BTreeMap<K, V>,
+    counts: impl IntoIterator<Item = (K, V)>,
+) {
+    counts.into_iter().for_each(|(key, count)| *totals.entry(key).or_default() += count);
+}
+
 impl FaultSummary {
-    pub(super) fn add_outcome(&mut self, outcome: &Outcome) {
-        let statistics = outcome.fault_statistics.as_ref().and_then(Compressed::decode).unwrap_or_default();
-        self.virtual_ms += u128::from(outcome.end_time_ns / 1_000_000);
-        self.faulted_ms += u128::from(statistics.faulted_ms);
-        for (kind, count) in statistics.kind_counts {
-            *self.kind_counts.entry(kind).or_default() += count;
-        }
-        for (host, faulted_ms) in statistics.host_faulted_ms {
-            *self.host_faulted_ms.entry(host).or_default() += u128::from(faulted_ms);
-        }
+    pub(super) fn add_seed(&mut self, statistics: FaultStatistics, end_time_ns: u64) {
+        let FaultStatistics { faulted_ms, kind_counts, host_faulted_ms } = statistics;
+        self.virtual_ms += u128::from(end_time_ns / 1_000_000);
+        self.faulted_ms += u128::from(faulted_ms);
+        add_counts(&mut self.kind_counts, kind_counts);
+        add_counts(
+            &mut self.host_faulted_ms,
+            host_faulted_ms.into_iter().map(|(host, time_ms)| (host, time_ms.into())),
+        );
+    }
+
+    pub(super) fn merge(&mut self, other: &Self) {
+        self.virtual_ms += other.virtual_ms;
+        self.faulted_ms += other.faulted_ms;
+        add_counts(&mut self.kind_counts, other.kind_counts.clone());
+        add_counts(&mut self.host_faulted_ms, other.host_faulted_ms.clone());
     }
 
     /// Returns `None` if no fault started.

@@ -1,5 +1,6 @@
 //! The report of a campaign. Its serialization is the JSON format.
 
+mod comparison;
 mod faults;
 mod junit;
 mod not_run;
@@ -17,8 +18,10 @@ pub use text::format_seed_count;
 pub use values::{SeedValue, ValueBaseline, ValueReport, ValueStatistics};
 pub(crate) use values::{format_number, format_rate};
 
-use crate::{CampaignContext, CampaignRecord, CauseKey, CauseTrend, KnownFailure, TestHistory, TrackedCause};
-use relaysim_format::BuildId;
+use crate::{
+    CampaignContext, CampaignRecord, CauseKey, CauseTrend, KnownFailure, SeedVariation, TestHistory, TrackedCause,
+};
+use relaysim_format::{BuildId, Distribution};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -67,6 +70,8 @@ pub struct CampaignReport {
     pub is_vacuous: bool,
     /// The failures by cause: new, returned and ongoing ones, each most frequent first.
     pub failure_groups: Vec<FailureGroup>,
+    /// An error for each ID in `--known-failures` that the causes of this campaign have replaced.
+    pub replaced_known_failures: Vec<String>,
     /// The seeds that were attempted and have no verdict, those with an unconfirmed failure first.
     pub not_run_seeds: Vec<NotRunSeed>,
     /// A message for each seed that an overlapping campaign executed with another result than its verdict.
@@ -77,6 +82,8 @@ pub struct CampaignReport {
     pub earlier_campaigns: TestHistory,
     /// The values of `record_value`, by name.
     pub values: Vec<ValueReport>,
+    /// How the values and faults vary between seeds, for its use as a baseline.
+    pub seed_variation: SeedVariation,
     /// The seeds with the highest wall seconds.
     pub slowest_seeds: Vec<SeedValue>,
     /// The median number of deliveries of the passing seeds.
@@ -94,6 +101,7 @@ impl CampaignReport {
             verdict_count: self.passed_count + self.failed_count,
             causes: self.failure_groups.iter().map(|group| (group.cause.clone(), group.seed_count)).collect(),
             values: self.values.iter().map(|value| (value.name.clone(), value.statistics.histogram.clone())).collect(),
+            seed_variation: Some(self.seed_variation.clone()),
         }
     }
 
@@ -101,15 +109,7 @@ impl CampaignReport {
     pub fn apply_history(&mut self, mut history: TestHistory) {
         let record = self.to_record();
         self.earlier_campaigns = history.clone();
-        history
-            .values
-            .sort_by_key(|(campaign, _)| campaign.configuration_digest == record.campaign.configuration_digest);
-        for value in &mut self.values {
-            value.baseline = history.values.iter().rev().find_map(|(campaign, values)| {
-                let distribution = values.get(&value.name).filter(|distribution| distribution.count > 0)?;
-                Some(ValueBaseline { campaign: campaign.clone(), statistics: distribution.clone().into() })
-            });
-        }
+        self.compare_values(&history, &record.campaign);
         history.add_campaign(record);
         self.absent_causes = history.causes.split_off(self.failure_groups.len());
         self.failure_groups.iter_mut().zip(history.causes).for_each(|(group, cause)| group.trend = cause.trend);
@@ -137,10 +137,13 @@ pub(crate) fn describe_comparability(is_comparable: bool) -> &'static str {
 }
 
 /// The failures with one cause.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FailureGroup {
     /// See [`CauseKey::compute_id`].
     pub id: String,
+    /// Up to 64 of the IDs that 0.1.1 can have given its failures, if they differ from `id`.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub predecessor_ids: BTreeSet<String>,
     /// The cause.
     #[serde(flatten)]
     pub cause: CauseKey,
@@ -160,7 +163,7 @@ pub struct FailureGroup {
 }
 
 /// One failure of a group.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FailedSeed {
     /// The seed.
     pub seed: u64,
@@ -195,7 +198,7 @@ pub struct MissingFile {
     pub seed_count: u64,
 }
 
-/// The distribution of wall seconds per execution. Percentiles use the nearest rank.
+/// The distribution of wall seconds per execution. The percentiles are within 3.2%.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[expect(missing_docs, reason = "each field is named for its statistic")]
 pub struct RunTimePercentiles {
@@ -207,11 +210,9 @@ pub struct RunTimePercentiles {
 }
 
 impl RunTimePercentiles {
-    fn from_samples(mut samples: Vec<f64>) -> Option<Self> {
-        samples.sort_unstable_by(f64::total_cmp);
-        let max = *samples.last()?;
-        let [p50, p90, p99] = [50, 90, 99].map(|percent| samples[(samples.len() * percent).div_ceil(100) - 1]);
-        Some(Self { mean: samples.iter().sum::<f64>() / samples.len() as f64, p50, p90, p99, max })
+    fn from_distribution(distribution: &Distribution) -> Option<Self> {
+        let ValueStatistics { count, mean, p50, p90, p99, max, .. } = distribution.clone().into();
+        (count > 0).then_some(Self { mean, p50, p90, p99, max })
     }
 
     /// Returns the name and the formatted value of each statistic.

@@ -1,19 +1,21 @@
 //! Accumulates verdicts. The result does not depend on their order.
 
-use super::faults::FaultSummary;
-use super::values::{SeedValue, ValueSummary, find_unusual_seeds, insert_ranked};
+use super::faults::{FaultSummary, add_counts};
+use super::values::{SeedValue, ValueSummary, insert_ranked};
 use super::{CampaignReport, FailedSeed, FailureGroup, MarkerCoverage, MissingFile, RunTimePercentiles};
-use crate::{CauseKey, KnownFailures};
-use relaysim_format::{BuildId, Expectations, FailureCause, Verdict};
+use crate::{CauseKey, KnownFailures, SeedVariation};
+use relaysim_format::{BuildId, Compressed, Distribution, Expectations, FailureCause, Verdict};
+use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_SEEDS_PER_GROUP: usize = 10;
+const MAX_PREDECESSOR_COUNT: usize = 64;
 const MAX_MISSING_FILE_COUNT: usize = 1000;
 
-/// The running totals of a campaign. It retains 24 bytes per verdict, and the details of ten seeds per cause.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// The running totals of a campaign. Only its lists of failed seeds grow with the number of verdicts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CampaignSummary {
     /// The failures that its reports tolerate.
     pub known_failures: KnownFailures,
@@ -22,7 +24,8 @@ pub struct CampaignSummary {
     fault_count: u64,
     unfired_fault_count: u64,
     faults: FaultSummary,
-    wall_seconds: Vec<f64>,
+    #[serde(deserialize_with = "deserialize_wall_seconds")]
+    wall_seconds: Distribution,
     missing_guard_layers: BTreeSet<String>,
     marker_seed_counts: BTreeMap<String, u64>,
     /// The seed counts of the shortest paths, by length and path. Generated names, which can be many, are usually long.
@@ -32,9 +35,12 @@ pub struct CampaignSummary {
     /// By the cause's ID.
     failure_groups: BTreeMap<String, FailureGroup>,
     values: BTreeMap<String, ValueSummary>,
+    #[serde(default)]
+    seed_variation: SeedVariation,
     slowest_seeds: Vec<SeedValue>,
-    /// The number of deliveries and the seed of each pass.
-    delivery_counts: Vec<(u64, u64)>,
+    /// The number of deliveries of each pass.
+    #[serde(deserialize_with = "deserialize_delivery_counts")]
+    delivery_counts: ValueSummary,
 }
 
 type PathCounts = BTreeMap<(usize, String), u64>;
@@ -48,6 +54,46 @@ fn deserialize_entries<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Pat
     Vec::deserialize(deserializer).map(PathCounts::from_iter)
 }
 
+/// Reads a total, or the list of samples that 0.1.1 stored instead.
+fn deserialize_total<'de, D: Deserializer<'de>, T: DeserializeOwned + Default, S: DeserializeOwned>(
+    deserializer: D,
+    add_sample: fn(&mut T, S),
+) -> Result<T, D::Error> {
+    let value = serde_json::Value::deserialize(deserializer)?;
+    if !value.is_array() {
+        return T::deserialize(value).map_err(D::Error::custom);
+    }
+    let mut total = T::default();
+    Vec::deserialize(value).map_err(D::Error::custom)?.into_iter().for_each(|sample| add_sample(&mut total, sample));
+    Ok(total)
+}
+
+fn deserialize_wall_seconds<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Distribution, D::Error> {
+    deserialize_total(deserializer, Distribution::add_value)
+}
+
+fn deserialize_delivery_counts<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ValueSummary, D::Error> {
+    deserialize_total(deserializer, |total: &mut ValueSummary, (count, seed)| total.add_value(seed, count))
+}
+
+impl FailureGroup {
+    fn merge(&mut self, other: &Self) {
+        self.predecessor_ids.extend(other.predecessor_ids.iter().cloned());
+        while self.predecessor_ids.len() > MAX_PREDECESSOR_COUNT {
+            self.predecessor_ids.pop_last();
+        }
+        // Equal declarations of two hosts give their errors one ID.
+        if other.cause < self.cause {
+            self.cause = other.cause.clone();
+        }
+        self.seed_count += other.seed_count;
+        self.seeds.extend(&other.seeds);
+        self.quickest_seeds.extend_from_slice(&other.quickest_seeds);
+        self.quickest_seeds.sort_by_key(|seed| (seed.event_count, seed.seed));
+        self.quickest_seeds.truncate(MAX_SEEDS_PER_GROUP);
+    }
+}
+
 impl CampaignSummary {
     /// Adds `verdict` to the totals. Returns whether it is the first failure with its cause.
     pub fn add_verdict(&mut self, verdict: &Verdict) -> bool {
@@ -55,18 +101,15 @@ impl CampaignSummary {
         self.verified_count += u64::from(verdict.is_verified());
         self.fault_count += outcome.fault_count;
         self.unfired_fault_count += outcome.unfired_fault_count;
-        self.faults.add_outcome(outcome);
-        self.wall_seconds.push(outcome.wall_seconds);
+        let fault_statistics = outcome.fault_statistics.as_ref().and_then(Compressed::decode).unwrap_or_default();
+        self.seed_variation.add_seed(&outcome.values, &fault_statistics, outcome.end_time_ns);
+        self.faults.add_seed(fault_statistics, outcome.end_time_ns);
+        self.wall_seconds.add_value(outcome.wall_seconds);
         self.missing_guard_layers.extend(outcome.missing_guard_layers.iter().cloned());
         for (name, &reach_count) in &outcome.markers {
             *self.marker_seed_counts.entry(name.clone()).or_default() += u64::from(reach_count > 0);
         }
-        for path in &outcome.missing_files {
-            *self.missing_files.entry((path.len(), path.clone())).or_default() += 1;
-            if self.missing_files.len() > MAX_MISSING_FILE_COUNT {
-                self.missing_files.pop_last();
-            }
-        }
+        self.add_missing_files(outcome.missing_files.iter().map(|path| ((path.len(), path.clone()), 1)));
         self.expectations.add_run(&outcome.expectations);
         for (name, distribution) in &outcome.values {
             self.values.entry(name.clone()).or_default().add_seed(verdict.seed, distribution);
@@ -76,47 +119,71 @@ impl CampaignSummary {
             SeedValue { seed: verdict.seed, value: outcome.wall_seconds },
             |value| -value,
         );
-        self.delivery_counts
-            .extend(outcome.failure.is_none().then_some((outcome.counters.delivery_count, verdict.seed)));
+        if outcome.failure.is_none() {
+            self.delivery_counts.add_value(verdict.seed, outcome.counters.delivery_count as f64);
+        }
         outcome.failure.as_ref().is_some_and(|failure| self.add_failure(verdict, failure))
     }
 
-    fn add_failure(&mut self, verdict: &Verdict, failure: &FailureCause) -> bool {
-        self.failed_count += 1;
+    /// Adds the totals of `other`, whose seeds are not in these. `known_failures` stays.
+    pub fn merge(&mut self, other: &Self) {
+        self.verified_count += other.verified_count;
+        self.fault_count += other.fault_count;
+        self.unfired_fault_count += other.unfired_fault_count;
+        self.faults.merge(&other.faults);
+        self.wall_seconds.add_distribution(&other.wall_seconds);
+        self.missing_guard_layers.extend(other.missing_guard_layers.iter().cloned());
+        add_counts(&mut self.marker_seed_counts, other.marker_seed_counts.clone());
+        self.add_missing_files(other.missing_files.clone());
+        self.expectations.add_run(&other.expectations);
+        other.failure_groups.values().for_each(|group| _ = self.add_group(group.clone()));
+        other.values.iter().for_each(|(name, summary)| self.values.entry(name.clone()).or_default().merge(summary));
+        self.seed_variation.merge(&other.seed_variation);
+        other.slowest_seeds.iter().for_each(|&entry| insert_ranked(&mut self.slowest_seeds, entry, |value| -value));
+        self.delivery_counts.merge(&other.delivery_counts);
+    }
+
+    fn add_missing_files(&mut self, counts: impl IntoIterator<Item = ((usize, String), u64)>) {
+        add_counts(&mut self.missing_files, counts);
+        while self.missing_files.len() > MAX_MISSING_FILE_COUNT {
+            self.missing_files.pop_last();
+        }
+    }
+
+    fn add_failure(&mut self, Verdict { seed, outcome, bundle_key, .. }: &Verdict, failure: &FailureCause) -> bool {
         let cause = CauseKey::new(failure);
-        let group = self.failure_groups.entry(cause.compute_id()).or_insert_with_key(|id| FailureGroup {
-            id: id.clone(),
-            cause: cause.clone(),
-            seed_count: 0,
-            quickest_seeds: Vec::new(),
-            seeds: BTreeSet::new(),
+        let failed_seed = FailedSeed {
+            seed: *seed,
+            event_count: outcome.counters.event_count,
+            end_time_ns: outcome.end_time_ns,
+            message: failure.message.clone(),
+            bundle: String::new(),
+            bundle_key: bundle_key.clone().unwrap_or_default(),
+        };
+        self.add_group(FailureGroup {
+            id: cause.compute_id(),
+            predecessor_ids: BTreeSet::from_iter(cause.list_predecessor_ids()),
+            cause,
+            seed_count: 1,
+            quickest_seeds: vec![failed_seed],
+            seeds: [*seed].into(),
             trend: Default::default(),
             known_failure: None,
             tolerated_count: 0,
-        });
-        // Equal declarations of two hosts give their errors one ID.
-        if cause < group.cause {
-            group.cause = cause;
-        }
-        group.seeds.insert(verdict.seed);
-        let (seed, event_count) = (verdict.seed, verdict.outcome.counters.event_count);
-        let rank = group.quickest_seeds.partition_point(|other| (other.event_count, other.seed) < (event_count, seed));
-        if rank < MAX_SEEDS_PER_GROUP {
-            let (message, bundle_key) = (failure.message.clone(), verdict.bundle_key.clone().unwrap_or_default());
-            let end_time_ns = verdict.outcome.end_time_ns;
-            group.quickest_seeds.insert(
-                rank,
-                FailedSeed { seed, event_count, end_time_ns, message, bundle: String::new(), bundle_key },
-            );
-            group.quickest_seeds.truncate(MAX_SEEDS_PER_GROUP);
-        }
-        group.seed_count += 1;
-        group.seed_count == 1
+        })
+    }
+
+    /// Returns whether the cause of `group` is new.
+    fn add_group(&mut self, group: FailureGroup) -> bool {
+        self.failed_count += group.seed_count;
+        let cause_count = self.count_causes();
+        self.failure_groups.entry(group.id.clone()).and_modify(|existing| existing.merge(&group)).or_insert(group);
+        self.count_causes() > cause_count
     }
 
     /// Returns the number of verdicts.
     pub fn count_verdicts(&self) -> u64 {
-        self.wall_seconds.len() as u64
+        self.wall_seconds.count + self.wall_seconds.non_finite_count
     }
 
     /// Returns the number of failed seeds.
@@ -147,7 +214,7 @@ impl CampaignSummary {
             }
         }
         let tolerated_count = failure_groups.iter().map(|group| group.tolerated_count).sum();
-        let (median_delivery_count, unusual_seeds) = find_unusual_seeds(self.delivery_counts.clone());
+        let (median_delivery_count, unusual_seeds) = self.delivery_counts.find_unusual_seeds();
         let mut markers: Vec<_> = (self.marker_seed_counts.iter())
             .map(|(name, &seed_count)| MarkerCoverage { name: name.clone(), seed_count })
             .collect();
@@ -169,11 +236,12 @@ impl CampaignSummary {
             unfired_fault_count: self.unfired_fault_count,
             faults: self.faults.create_report(),
             missing_guard_layers: self.missing_guard_layers.iter().cloned().collect(),
-            wall_seconds: RunTimePercentiles::from_samples(self.wall_seconds.clone()),
+            wall_seconds: RunTimePercentiles::from_distribution(&self.wall_seconds),
             markers,
             missing_files,
             unmet_expectations: if passed_count > 0 { self.expectations.list_unmet() } else { Vec::new() },
             is_vacuous: has_passed && self.expectations.is_vacuous(passed_count),
+            replaced_known_failures: self.known_failures.list_replaced_entries(&failure_groups),
             failure_groups,
             not_run_seeds: Vec::new(),
             verdict_conflicts: Vec::new(),
@@ -184,6 +252,7 @@ impl CampaignSummary {
             absent_causes: Vec::new(),
             earlier_campaigns: Default::default(),
             values: self.values.iter().map(|(name, summary)| summary.create_report(name)).collect(),
+            seed_variation: self.seed_variation.clone(),
             slowest_seeds: self.slowest_seeds.clone(),
             median_delivery_count,
             unusual_seeds,

@@ -42,17 +42,17 @@ impl Display for TrackedCause {
     }
 }
 
-impl CampaignReport {
-    fn format_value(&self, value: &ValueReport) -> String {
-        let (statistics, histogram) = (value.format_statistics(), &value.statistics.histogram);
-        let mut lines = vec![format!("{}: count {}", value.name, format_count(histogram.count))];
+impl ValueReport {
+    fn format_lines(&self) -> String {
+        let (statistics, histogram) = (self.format_statistics(), &self.statistics.histogram);
+        let mut lines = vec![format!("{}: count {}", self.name, format_count(histogram.count))];
         if histogram.count > 0 {
             lines[0].extend(statistics.iter().map(|(name, value, _)| format!(", {name} {value}")));
             let earlier_values = statistics.map(|(name, _, earlier)| format!("{name} {earlier}"))[1..].join(", ");
-            let campaign = value.baseline.as_ref().map(|baseline| self.describe_campaign(&baseline.campaign));
-            lines.extend(campaign.map(|campaign| format!("in {campaign}: {earlier_values}")));
-            lines.push(format!("highest seeds: {}", format_seed_values(&value.highest_seeds, "")));
-            lines.push(format!("lowest seeds: {}", format_seed_values(&value.lowest_seeds, "")));
+            lines.extend(self.baseline.iter().map(|baseline| format!("in {}: {earlier_values}", baseline.campaign)));
+            lines.extend(self.describe_comparison());
+            lines.push(format!("highest seeds: {}", format_seed_values(&self.highest_seeds, "")));
+            lines.push(format!("lowest seeds: {}", format_seed_values(&self.lowest_seeds, "")));
         }
         if histogram.non_finite_count > 0 {
             lines.push(format!("warning: {} further values were infinite or NaN", histogram.non_finite_count));
@@ -94,7 +94,7 @@ impl Display for CampaignReport {
         }
         if !self.values.is_empty() {
             lines.push("Recorded values:".to_owned());
-            append_list(&mut lines, self.values.iter().map(|value| self.format_value(value)));
+            append_list(&mut lines, self.values.iter().map(ValueReport::format_lines));
         }
         if !self.markers.is_empty() {
             lines.push("Coverage markers:".to_owned());

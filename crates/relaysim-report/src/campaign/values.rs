@@ -3,6 +3,7 @@
 use crate::CampaignReference;
 use relaysim_format::Distribution;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 const MAX_SEED_COUNT: usize = 5;
 /// A passing seed is unusual if its deliveries differ from the median by this factor.
@@ -42,8 +43,10 @@ pub struct ValueReport {
     pub highest_seeds: Vec<SeedValue>,
     /// The seeds with the lowest minimum.
     pub lowest_seeds: Vec<SeedValue>,
-    /// The same name in an earlier campaign.
+    /// The same name in the last campaign with the same parameters and schedule.
     pub baseline: Option<ValueBaseline>,
+    /// Why no change can be stated, although an earlier campaign has the name.
+    pub incomparable_reason: Option<String>,
 }
 
 /// The values that an earlier campaign recorded under one name.
@@ -53,10 +56,12 @@ pub struct ValueBaseline {
     pub campaign: CampaignReference,
     #[serde(flatten)]
     pub statistics: ValueStatistics,
+    /// By the name of each statistic that has changed beyond chance: the current value minus this one.
+    pub changes: BTreeMap<&'static str, f64>,
 }
 
-/// The running totals of one name.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// The running totals of one figure.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct ValueSummary {
     distribution: Distribution,
     highest_seeds: Vec<SeedValue>,
@@ -72,9 +77,35 @@ impl ValueSummary {
         }
     }
 
+    pub fn add_value(&mut self, seed: u64, value: f64) {
+        let mut distribution = Distribution::default();
+        distribution.add_value(value);
+        self.add_seed(seed, &distribution);
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.distribution.add_distribution(&other.distribution);
+        other.highest_seeds.iter().for_each(|&entry| insert_ranked(&mut self.highest_seeds, entry, |value| -value));
+        other.lowest_seeds.iter().for_each(|&entry| insert_ranked(&mut self.lowest_seeds, entry, |value| value));
+    }
+
     pub fn create_report(&self, name: &str) -> ValueReport {
         let Self { distribution, highest_seeds, lowest_seeds } = self.clone();
-        ValueReport { name: name.into(), statistics: distribution.into(), highest_seeds, lowest_seeds, baseline: None }
+        let (name, statistics) = (name.into(), distribution.into());
+        ValueReport { name, statistics, highest_seeds, lowest_seeds, baseline: None, incomparable_reason: None }
+    }
+
+    /// Returns the median of these counts, and the unusual seeds.
+    pub fn find_unusual_seeds(&self) -> (u64, Vec<SeedValue>) {
+        let median = self.distribution.compute_percentile(50).round();
+        let get_factor = |count: f64| count.max(median) / count.min(median).max(1.0);
+        let high_seeds = self.highest_seeds.iter().filter(|entry| entry.value > median);
+        let extremes = high_seeds.chain(self.lowest_seeds.iter().filter(|entry| entry.value < median));
+        let mut seeds = Vec::new();
+        for &entry in extremes.filter(|entry| get_factor(entry.value) >= UNUSUAL_FACTOR) {
+            insert_ranked(&mut seeds, entry, |count| -get_factor(count));
+        }
+        (median as u64, seeds)
     }
 }
 
@@ -83,18 +114,6 @@ pub(super) fn insert_ranked(seeds: &mut Vec<SeedValue>, entry: SeedValue, get_ra
     let get_key = |entry: &SeedValue| (get_rank(entry.value), entry.seed);
     seeds.insert(seeds.partition_point(|other| get_key(other) < get_key(&entry)), entry);
     seeds.truncate(MAX_SEED_COUNT);
-}
-
-/// Returns the median of the counts in `samples`, which are pairs of a count and a seed, and the unusual seeds.
-pub(super) fn find_unusual_seeds(mut samples: Vec<(u64, u64)>) -> (u64, Vec<SeedValue>) {
-    samples.sort_unstable();
-    let median = samples.get(samples.len().saturating_sub(1) / 2).map_or(0, |sample| sample.0);
-    let get_factor = |count: f64| count.max(median as f64) / count.min(median as f64).max(1.0);
-    let mut seeds = Vec::new();
-    for (count, seed) in samples.into_iter().filter(|(count, _)| get_factor(*count as f64) >= UNUSUAL_FACTOR) {
-        insert_ranked(&mut seeds, SeedValue { seed, value: count as f64 }, |count| -get_factor(count));
-    }
-    (median, seeds)
 }
 
 impl From<Distribution> for ValueStatistics {
@@ -113,19 +132,30 @@ impl ValueStatistics {
 }
 
 impl ValueReport {
-    /// Returns the name and the value of each statistic, and the baseline's value with the change since then.
+    /// Returns the name and the value of each statistic, and the baseline's value with any change since then.
     pub(crate) fn format_statistics(&self) -> [(&'static str, String, String); 6] {
         std::array::from_fn(|index| {
             let (name, value) = self.statistics.list_statistics()[index];
-            let baseline =
-                self.baseline.as_ref().map(|baseline| match baseline.statistics.list_statistics()[index].1 {
-                    0.0 => "0".to_owned(),
-                    earlier => {
-                        format!("{} (now {:+.0}%)", format_number(earlier), 100.0 * (value - earlier) / earlier.abs())
+            let baseline = self.baseline.as_ref().map(|baseline| {
+                let earlier = baseline.statistics.list_statistics()[index].1;
+                match baseline.changes.get(name) {
+                    None => format_number(earlier),
+                    Some(_) if earlier == 0.0 => format!("0 (now {})", format_number(value)),
+                    Some(change) => {
+                        let sign = if *change > 0.0 { "+" } else { "" };
+                        format!("{} (now {sign}{})", format_number(earlier), format_rate(change / earlier.abs()))
                     }
-                });
+                }
+            });
             (name, format_number(value), baseline.unwrap_or_default())
         })
+    }
+
+    /// Says why no change is stated, if an earlier campaign has the value.
+    pub(crate) fn describe_comparison(&self) -> Option<String> {
+        let is_unchanged = self.baseline.as_ref().is_some_and(|baseline| baseline.changes.is_empty());
+        let reason = self.incomparable_reason.as_ref().map(|reason| format!("not compared: {reason}"));
+        reason.or(is_unchanged.then(|| "no change beyond chance".into()))
     }
 }
 

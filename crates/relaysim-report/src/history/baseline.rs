@@ -1,7 +1,7 @@
 //! The history that a JSON report contains.
 
 use super::{CampaignContext, CampaignRecord, CauseTrend, TestHistory, TrackedCause};
-use crate::{CampaignReport, CauseKey};
+use crate::{CampaignReport, CauseKey, SeedVariation};
 use relaysim_format::{BuildId, Distribution};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
@@ -28,6 +28,8 @@ pub struct BaselineCampaign {
     absent_causes: Option<Vec<TrackedCause>>,
     #[serde(default)]
     values: Vec<Value>,
+    /// `None` in a report of 0.1.1.
+    seed_variation: Option<SeedVariation>,
     /// `None` in the report of an earlier release.
     earlier_campaigns: Option<TestHistory>,
 }
@@ -119,6 +121,7 @@ impl BaselineCampaign {
             verdict_count: self.passed_count.saturating_add(self.failed_count),
             causes: self.merge_groups().into_iter().map(|group| (group.cause, group.seed_count)).collect(),
             values: self.values.iter().map(|value| (value.name.clone(), value.distribution.clone())).collect(),
+            seed_variation: self.seed_variation.clone(),
         }
     }
 

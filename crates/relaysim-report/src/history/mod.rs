@@ -6,10 +6,10 @@ mod trend;
 pub use baseline::{Baseline, BaselineCampaign};
 pub use trend::{CauseRate, CauseStatus, CauseTrend};
 
-use crate::CauseKey;
+use crate::{CauseKey, SeedVariation};
 use relaysim_format::{BuildId, Distribution, SeedRange};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt::{self, Display, Formatter};
 
 /// Beyond this number, the causes that have been absent longest are forgotten.
@@ -104,6 +104,8 @@ pub struct CampaignRecord {
     /// The number of seeds of each cause.
     pub(crate) causes: Vec<(CauseKey, u64)>,
     pub(crate) values: BTreeMap<String, Distribution>,
+    /// `None` in a record of 0.1.1.
+    pub(crate) seed_variation: Option<SeedVariation>,
 }
 
 /// A cause that some campaign of a test had.
@@ -126,6 +128,9 @@ pub struct TestHistory {
     pub(crate) causes: Vec<TrackedCause>,
     /// For each configuration, the last campaign that recorded values, oldest first.
     pub(crate) values: Vec<(CampaignReference, BTreeMap<String, Distribution>)>,
+    /// The variation of those campaigns, by configuration digest.
+    #[serde(default)]
+    pub(crate) variations: BTreeMap<String, SeedVariation>,
 }
 
 impl TestHistory {
@@ -135,45 +140,57 @@ impl TestHistory {
     /// Adds the next campaign.
     pub fn add_campaign(&mut self, record: CampaignRecord) {
         let matches = self.match_causes(&record);
-        let mut earlier_causes = Vec::from_iter(self.causes.drain(..).map(Some));
+        let earlier_causes = std::mem::take(&mut self.causes);
+        let continued_indices = HashSet::<usize>::from_iter(matches.iter().flatten().copied());
         for ((cause, seed_count), earlier_index) in record.causes.iter().zip(matches) {
-            let earlier_trend = earlier_index.and_then(|index| earlier_causes[index].take()).map(|cause| cause.trend);
+            let earlier_trend = earlier_index.map(|index| earlier_causes[index].trend.clone());
             let trend = CauseTrend::from_occurrence(earlier_trend, &record, *seed_count);
             self.causes.push(TrackedCause { id: cause.compute_id(), cause: cause.clone(), trend });
         }
-        // An earlier release stored one hang as several causes, of which only one has been continued.
+        // An earlier release stored one hang or leak as several causes, of which only one has been continued.
         let is_duplicate = |earlier: &CauseKey| {
-            record.causes.iter().any(|(cause, _)| cause.task_digest.is_some() && cause.matches_cause(earlier))
+            record
+                .causes
+                .iter()
+                .any(|(cause, _)| cause.task_digest.or(cause.site_digest).is_some() && cause.matches_cause(earlier))
         };
-        let absent_causes = earlier_causes.into_iter().flatten().filter(|earlier| !is_duplicate(&earlier.cause));
+        let absent_causes = earlier_causes.into_iter().enumerate().filter_map(|(index, earlier)| {
+            (!continued_indices.contains(&index) && !is_duplicate(&earlier.cause)).then_some(earlier)
+        });
         for mut absent_cause in absent_causes.take(MAX_ABSENT_CAUSE_COUNT) {
             absent_cause.trend.add_absence(&record);
             self.causes.push(absent_cause);
         }
         if !record.values.is_empty() {
             self.values.retain(|(campaign, _)| campaign.configuration_digest != record.campaign.configuration_digest);
+            self.variations.remove(&record.campaign.configuration_digest);
+            self.variations.extend(
+                record.seed_variation.map(|variation| (record.campaign.configuration_digest.clone(), variation)),
+            );
             self.values.push((record.campaign, record.values));
             self.values.drain(..self.values.len().saturating_sub(Self::MAX_VALUE_SET_COUNT));
+            self.variations
+                .retain(|digest, _| self.values.iter().any(|(campaign, _)| campaign.configuration_digest == *digest));
         }
     }
 
-    /// Returns the index in `self.causes` of each cause of `record`. No index occurs twice.
+    /// Returns the index in `self.causes` of each cause of `record`. Only the successors of a cause share one.
     fn match_causes(&self, record: &CampaignRecord) -> Vec<Option<usize>> {
         let mut candidates = HashMap::<_, Vec<_>>::new();
         for (earlier_index, TrackedCause { cause, .. }) in self.causes.iter().enumerate() {
-            candidates.entry((cause.kind, &cause.message_pattern)).or_default().push((earlier_index, cause));
+            candidates.entry(cause.get_class()).or_default().push((earlier_index, cause));
         }
         let mut pairs = Vec::new();
         for (index, (cause, _)) in record.causes.iter().enumerate() {
-            for &(earlier_index, earlier) in candidates.get(&(cause.kind, &cause.message_pattern)).into_iter().flatten()
-            {
+            for &(earlier_index, earlier) in candidates.get(&cause.get_class()).into_iter().flatten() {
                 pairs.extend(cause.compute_distance(earlier).map(|distance| (distance, index, earlier_index)));
             }
         }
         pairs.sort_unstable();
         let (mut matches, mut is_matched) = (vec![None; record.causes.len()], vec![false; self.causes.len()]);
         for (_, index, earlier_index) in pairs {
-            if matches[index].is_none() && !is_matched[earlier_index] {
+            let is_successor = || record.causes[index].0.is_successor_of(&self.causes[earlier_index].cause);
+            if matches[index].is_none() && (!is_matched[earlier_index] || is_successor()) {
                 (matches[index], is_matched[earlier_index]) = (Some(earlier_index), true);
             }
         }

@@ -29,7 +29,7 @@ pub enum CauseStatus {
 }
 
 /// How often one campaign had a cause. `Display` gives the percentage.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CauseRate {
     /// The campaign.
     #[serde(flatten)]
@@ -41,7 +41,7 @@ pub struct CauseRate {
 }
 
 /// The status and the past of a cause. `Display` gives one line about its past.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct CauseTrend {
     /// Its status in the last campaign.

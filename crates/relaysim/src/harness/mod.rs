@@ -137,6 +137,7 @@ fn create_run_options(encoded_spec: &[u8]) -> RunOptions {
         process_memory: Some(&guard::MemoryReclaimer),
         with_side_heap: Some(|body| guard::with_side_heap(body)),
         with_hidden_panics: Some(guard::with_hidden_panics),
+        capture_backtrace: Some(guard::capture_whole_backtrace),
         can_suspend_stack: Some(guard::can_suspend_stack),
         heap_scanner: Some(relaysim_core::task::HeapScanner {
             get_heap_range: guard::get_heap_range,

@@ -1,5 +1,6 @@
 use relaysim::Sim;
 use std::hint::black_box;
+use std::task::Poll;
 use std::time::Duration;
 
 /// Bit N of the seed stalls client N. All clients are added on one line.
@@ -95,7 +96,8 @@ fn deep_recursion(sim: &mut Sim) {
     sim.add_client("client", async move { Ok::<(), ()>(parse_list(depth)) });
 }
 
-/// The seed selects one of two bugs of one client, each on its own line.
+/// The seed selects one of two bugs of one client, each on its own line. From seed 4, one loop spends more and more
+/// of its time in one callee.
 #[relaysim::test]
 fn two_bugs(sim: &mut Sim) {
     #[inline(never)]
@@ -105,6 +107,10 @@ fn two_bugs(sim: &mut Sim) {
     #[inline(never)]
     fn parse_body(is_endless: bool) {
         while !black_box(!is_endless) {}
+    }
+    #[inline(never)]
+    fn compute_checksum(length: u64) {
+        (0..length).for_each(|index| _ = black_box(index));
     }
     let seed = sim.seed();
     sim.add_client("client", async move {
@@ -116,6 +122,83 @@ fn two_bugs(sim: &mut Sim) {
         }
         parse_header(seed == 2);
         parse_body(seed == 3);
+        while black_box(seed >= 4) {
+            parse_header(false);
+            compute_checksum(10_u64.pow(seed as u32 - 4));
+        }
         Ok::<(), ()>(())
     });
+}
+
+/// The seed modulo 8 selects a bug that stalls some of the viewers. The seed also varies the timing.
+#[relaysim::test]
+fn session_bugs(sim: &mut Sim) {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+    use tokio::time::sleep;
+
+    async fn send_request(stream: &mut TcpStream, request: u8) -> std::io::Result<u8> {
+        stream.write_u8(request).await?;
+        stream.read_u8().await
+    }
+    async fn run_session(bug: u8) -> std::io::Result<()> {
+        let mut stream = TcpStream::connect("server:80").await?;
+        send_request(&mut stream, 0).await?;
+        send_request(&mut stream, 1).await?;
+        let (_sender, mut receiver) = tokio::sync::mpsc::channel::<()>(1);
+        let notify = tokio::sync::Notify::new();
+        if bug == 2 {
+            receiver.recv().await;
+        }
+        if bug == 3 {
+            tokio::select! {
+                _ = notify.notified() => {}
+                _ = send_request(&mut stream, 3) => {}
+            }
+        }
+        // This retry loop is at any of its lines when the run ends.
+        while bug == 4 {
+            let mut stream = TcpStream::connect("server:80").await?;
+            send_request(&mut stream, 9).await?;
+            sleep(Duration::from_millis(100)).await;
+        }
+        let mut tasks = tokio::task::JoinSet::new();
+        tasks.spawn(async move {
+            send_request(&mut stream, 5).await?;
+            send_request(&mut stream, 6).await
+        });
+        tasks.join_next().await;
+        // A poll without a wake continues, and panics.
+        let mut is_polled = bug != 7;
+        std::future::poll_fn(|_| if std::mem::replace(&mut is_polled, true) { Poll::Ready(()) } else { Poll::Pending }).await;
+        assert_ne!(bug, 7);
+        Ok(())
+    }
+
+    let (bug, seed) = ((sim.seed() % 8) as u8, sim.seed());
+    sim.set_timeout(Duration::from_secs(20));
+    sim.set_link("*", "*", relaysim::Link::new().latency(Duration::from_millis(10)..=Duration::from_millis(60)));
+    sim.add_host("server", move || async move {
+        let listener = TcpListener::bind("0.0.0.0:80").await?;
+        loop {
+            let Ok(Ok((mut stream, _))) = tokio::time::timeout(Duration::from_secs(1), listener.accept()).await else {
+                continue;
+            };
+            tokio::spawn(async move {
+                while let Ok(request) = stream.read_u8().await {
+                    if request != bug {
+                        _ = stream.write_u8(request).await;
+                    }
+                }
+            });
+        }
+        #[allow(unreachable_code)]
+        std::io::Result::Ok(())
+    });
+    for index in 0..=seed % 3 {
+        sim.add_client(format!("viewer-{index}"), async move {
+            sleep(Duration::from_millis(100 + seed * 97 % 5000)).await;
+            run_session(bug).await
+        });
+    }
 }

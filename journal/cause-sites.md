@@ -1,0 +1,64 @@
+# The site of a stall, a hang or a leak
+
+## Problem
+
+All timeouts of one client had one cause ID, and so had all hangs below one function: a known failure tolerated every new bug of that
+kind. [An earlier attempt](bug-causes-without-a-line.md) had failed, because "a suspended future has no stack" and one sample cannot tell a loop from
+its callees. One leak had three IDs (109, 2 and 1 seeds), by the allocation that crossed the limit.
+
+## Stalls
+
+| Option | Result |
+| --- | --- |
+| Spawn sites and kinds of waits | Tried before: two sleeps, or two requests on one socket, stay equal |
+| `#[track_caller]` on each leaf future | Not built. It costs every poll a store, and tokio's channels are not ours |
+| The discriminants of the future's state machine | Not built. It needs full debug information |
+| **One more poll, with a waker whose `clone` takes a backtrace** | Every pending leaf clones a new waker, tokio's channels too. A passing run pays nothing |
+
+The summary is complete before that poll, and the trace's observers are off. So a task that continues, as after a lost wake, and then
+panics or hangs still gives the timeout. `select!` clones the waker once per branch in random order, so only the common frames count.
+
+A retry loop is at any of its lines when time ends. Its line must not count, or one bug gets an ID per `.await`. The time of a task's last poll would
+decide that exactly, but costs a store per poll. Two free signs replace it: a poll among the retained final events, which finds the short
+phases of a loop, and a timer that is due soon, which finds the long ones.
+
+`session_bugs` plants 8 stalls in 1 to 3 viewers with random start times and latencies: two calls of one request function, a channel, a `select!`, a retry
+loop, two lines of a task in a `JoinSet`, and a lost wake. Over 800 seeds of an optimized build:
+
+| | IDs | Bugs with more than one ID |
+| --- | --- | --- |
+| Before | 1 | 0 |
+| After | 8 | 0 |
+
+The first version gave the lost wake the ID of the retry loop, since neither has a frame. A stalled task now counts even without one.
+
+## Hangs
+
+The first design sampled the stack 32 to 1,024 times after the timeout, and took the innermost function of all samples. It passed every test,
+and failed a measurement: a loop that calls one function with N iterations, 12 seeds, a timeout of 200 ms.
+
+| N | 10 | 1,000 | 10,000 | 100,000 | 10,000,000 |
+| --- | --- | --- | --- | --- | --- |
+| Seeds per ID | 12 | 10 and 2 | 2 and 10 | 12 | 1 and 11 |
+
+More samples only move that range, and so would single-stepping. A random ID also breaks `shrink` and `recheck`.
+
+The watchdog now replaces every return address on the stack with a stub that counts the return, and lets the run continue for an eighth of the
+timeout, at least 50 ms. The innermost frame that has not returned contains the loop. That is exact unless one iteration takes about that long.
+It sees only physical frames, so two loops that the optimizer inlines into one function keep one ID; inlined calls would be random again.
+A panic cannot unwind through a stub, so any failure meanwhile is reported as the hang. If the poll ends, the addresses are restored and the run goes on.
+
+## Leaks
+
+The guard names the owner of the most memory, and the ID covers only that and the test. Two leaks of one host therefore have one ID.
+
+## Old IDs
+
+The old digests are still computed, so each failure knows the ID that it would have had. That gives the error for `--known-failures` without any
+history. All successors of a cause continue its history, because nothing says which of them it had been. Archived builds report no samples, and keep their IDs.
+
+## Open work
+
+- Two bugs that leave a client running, such as in a retry loop or a `select!` with a heartbeat, have one ID. The frames that all polls of
+  the last tenth of the run share would separate most of them, at the price of a second execution.
+- A client that is blocked in `block_on` has no future to poll, and no site.
