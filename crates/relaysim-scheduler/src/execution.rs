@@ -1,0 +1,95 @@
+//! What the verdict policy knows about one execution of a seed.
+
+use crate::batch::round_seconds;
+use crate::get_machine_name;
+use relaysim_format::{FailureKind, Outcome, TraceHash, Verdict};
+use relaysim_runner::verdict_policy::is_hang;
+use serde::{Deserialize, Serialize};
+
+/// One execution of a seed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Execution {
+    /// Its result, without the statistics, which no comparison reads.
+    pub outcome: Outcome,
+    /// The number of the seed's executions that its worker knew at its start. Above 0, it had the long hang timeout.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub generation: u32,
+    /// The key of its bundle, if that is durable.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub bundle_key: Option<String>,
+    /// Its worker's comparisons with the traces of earlier executions.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub prefix_checks: Vec<PrefixCheck>,
+    /// Whether it stands for the seed's committed verdict.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_verdict: bool,
+}
+
+/// The comparison of two traces, of which the shorter one ends in a hang.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrefixCheck {
+    /// The trace hash of the other execution.
+    pub other_hash: TraceHash,
+    /// Whether the hang is a prefix of the longer trace, as it is if only load caused it.
+    pub is_prefix: bool,
+}
+
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+impl Execution {
+    /// Describes a first execution without a bundle.
+    pub fn new(outcome: Outcome) -> Self {
+        let (fault_statistics, coverage_counts, markers, values, missing_files, expectations) = Default::default();
+        let outcome =
+            Outcome { fault_statistics, coverage_counts, markers, values, missing_files, expectations, ..outcome };
+        let outcome = Outcome { wall_seconds: round_seconds(outcome.wall_seconds), ..outcome };
+        Self { outcome, generation: 0, bundle_key: None, prefix_checks: Vec::new(), is_verdict: false }
+    }
+
+    /// Describes the execution of a `verdict` that was not accepted.
+    pub fn from_rejected_verdict(Verdict { outcome, bundle_key, compared_worker, .. }: Verdict) -> Self {
+        Self { bundle_key, generation: compared_worker.is_some().into(), ..Self::new(outcome) }
+    }
+
+    /// Describes a committed `verdict`.
+    pub fn from_verdict(verdict: Verdict) -> Self {
+        Self { is_verdict: true, ..Self::from_rejected_verdict(verdict) }
+    }
+
+    /// Returns whether the watchdog ended it.
+    pub fn is_hang(&self) -> bool {
+        is_hang(&self.outcome)
+    }
+
+    /// Returns whether it failed.
+    pub fn is_failure(&self) -> bool {
+        self.outcome.failure.is_some()
+    }
+
+    /// Returns whether it stands for two executions that differ.
+    pub fn is_nondeterminism(&self) -> bool {
+        self.outcome.get_failure_kind() == Some(FailureKind::Nondeterminism)
+    }
+
+    pub(crate) fn get_machine_name(&self) -> &str {
+        get_machine_name(&self.outcome.worker)
+    }
+
+    /// Two reports of one execution have equal identities. If two executions do, the seed only runs once more.
+    pub fn get_identity(&self) -> impl Ord + use<'_> {
+        let Outcome { worker, wall_seconds, trace_hash, failure, .. } = &self.outcome;
+        (worker, wall_seconds.to_bits(), trace_hash.0, failure.as_ref().map(|failure| (failure.kind, &failure.message)))
+    }
+
+    /// Returns the result of a comparison of the two traces, if the worker of either has made one.
+    pub(crate) fn find_prefix_check(&self, other: &Self) -> Option<bool> {
+        [(self, other), (other, self)].into_iter().filter_map(|(own, other)| own.find_own_prefix_check(other)).min()
+    }
+
+    pub(crate) fn find_own_prefix_check(&self, other: &Self) -> Option<bool> {
+        let checks = self.prefix_checks.iter().filter(|check| check.other_hash == other.outcome.trace_hash);
+        checks.map(|check| check.is_prefix).min()
+    }
+}

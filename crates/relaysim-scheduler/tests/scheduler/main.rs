@@ -1,0 +1,12 @@
+//! The scheduler's guarantees, on the model of a ledger.
+
+mod abandonment;
+mod batches;
+mod canary;
+mod executions;
+mod faults;
+mod fencing;
+mod fixture;
+mod quarantine;
+mod resolution;
+mod scheduling;
