@@ -19,6 +19,8 @@ mod executor;
 mod fault;
 mod hooks;
 mod host;
+#[cfg(test)]
+mod host_independence_tests;
 mod marker;
 pub mod net;
 mod network;
@@ -31,6 +33,7 @@ mod run_local;
 pub mod signal;
 mod sim;
 pub mod task;
+mod task_key;
 pub mod time;
 mod timed_wait;
 mod timeline;

@@ -116,7 +116,7 @@ pub fn get_context() -> Option<RunContext> {
         event_count: world.timeline.trace.event_count(),
         host: world.executor.get_current_host(),
         incarnation: world.executor.get_incarnation(world.executor.get_current_incarnation()).number,
-        task: world.executor.current_task,
+        task: world.executor.get_current_task_id(),
     })
 }
 
@@ -201,6 +201,11 @@ pub fn call_as_kernel<T>(operation: impl FnOnce() -> T) -> T {
     let mut operation = Some(operation);
     let mut call_operation = || operation.take().expect("it is called once")();
     with_idle_world(|_| call_operation()).unwrap_or_else(call_operation)
+}
+
+/// Returns a small index for the task of the latest poll, which later tasks reuse. An observer of events can call it.
+pub fn get_polled_slot_index() -> usize {
+    crate::executor::POLLED_SLOT_INDEX.load(Ordering::Relaxed) as usize
 }
 
 /// Returns a value that changes whenever a poll starts. It is async-signal-safe.

@@ -1,7 +1,7 @@
 //! Selects the events that a run streams. Filtering inside the run keeps gigabytes of events out of the pipe.
 
 use crate::protocol::CapturedEvent;
-use crate::{AddressId, Endpoint, EventKind, HostId, Protocol, SegmentHeader, TaskId, TraceEvent};
+use crate::{AddressId, Endpoint, EventKind, HostId, Protocol, SegmentHeader, TaskId};
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 
@@ -30,8 +30,6 @@ pub struct EventSelector {
     selected_sends: FixedBitSet,
     /// The time and the host of the current poll, if its task is selected.
     selected_poll: Option<(u64, HostId)>,
-    /// The host of the latest task in each slot. A `Timer` does not name its host.
-    slot_hosts: Vec<HostId>,
 }
 
 impl EventSelector {
@@ -50,19 +48,10 @@ impl EventSelector {
         (self.selected_sends, self.selected_poll, self.filter) = (FixedBitSet::default(), None, filter);
     }
 
-    #[inline]
-    fn record_host(&mut self, event: &TraceEvent) {
-        if let EventKind::Spawn { task, .. } = event.kind {
-            self.slot_hosts.resize(self.slot_hosts.len().max(task.index() + 1), HostId::NONE);
-            self.slot_hosts[task.index()] = event.host;
-        }
-    }
-
     /// Returns whether the filter selects the event.
     #[inline]
     pub fn select_event(&mut self, &CapturedEvent { index, record, attachment }: &CapturedEvent<'_>) -> bool {
         let Some(event) = record.decode() else { return true };
-        self.record_host(&event);
         let EventFilter { hosts, tasks, endpoints, payload, omits_scheduling } = &self.filter;
         let selects_all_packets = tasks.is_empty() && endpoints.is_empty() && payload.is_empty();
         if let Some(send_index) = event.kind.get_send_index() {
@@ -71,13 +60,9 @@ impl EventSelector {
         let subject_task = event.kind.get_task();
         let is_subject_selected = subject_task.is_some_and(|task| tasks.contains(&task));
         let is_host_selected = |host: &HostId| self.selected_hosts.contains(host.0 as usize);
-        let mut matches_host = hosts.is_empty() || is_host_selected(&event.host);
-        match event.kind {
-            EventKind::Poll { .. } => self.selected_poll = is_subject_selected.then_some((event.time_ns, event.host)),
-            EventKind::Timer { task } => {
-                matches_host = matches_host || self.slot_hosts.get(task.index()).is_some_and(is_host_selected);
-            }
-            _ => {}
+        let matches_host = hosts.is_empty() || is_host_selected(&event.host);
+        if let EventKind::Poll { .. } = event.kind {
+            self.selected_poll = is_subject_selected.then_some((event.time_ns, event.host));
         }
         let matches_task =
             tasks.is_empty() || is_subject_selected || self.selected_poll == Some((event.time_ns, event.host));

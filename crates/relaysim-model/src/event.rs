@@ -199,6 +199,8 @@ define_event_kinds! {
         site: SiteId = 34,
         /// The new task.
         task: TaskId = 64,
+        /// The line of `site`, which unlike that index does not depend on other hosts. It is 0 up to version 0.1.1.
+        line: u32 = 32,
     }
     /// A poll began. `Spawn` and UDP `Send` events that follow on the same host were caused by it.
     Poll = 7 {
@@ -211,7 +213,7 @@ define_event_kinds! {
         /// Index of the event that woke the task: a poll, timer, delivery, fault or process start.
         cause_index: u64 = 44,
     }
-    /// A timer expired. The event has no host; the task's next poll names it.
+    /// A timer expired. Up to version 0.1.1, the event has no host.
     Timer = 8 {
         /// The task that last polled the timer.
         task: TaskId = 64,

@@ -29,36 +29,23 @@ pub struct Endpoint {
     pub port: u16,
 }
 
-/// A task's slot index (low 32 bits) and slot generation (next 28 bits). Unique within a run.
+/// The index of a task's host (low 32 bits) and the number of earlier tasks of that host. Unique within a run.
+///
+/// Builds of version 0.1.1 and earlier have a slot index and a slot generation instead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TaskId(pub u64);
 
 impl TaskId {
-    /// The largest generation.
-    pub const MAX_GENERATION: u32 = (1 << 28) - 1;
-
-    /// Combines a slot index and a generation.
+    /// Combines the two parts of the text form.
     #[inline]
-    pub const fn new(index: u32, generation: u32) -> Self {
-        Self((generation as u64) << 32 | index as u64)
-    }
-
-    /// The slot index, which later tasks reuse.
-    #[inline]
-    pub const fn index(self) -> usize {
-        self.0 as u32 as usize
-    }
-
-    /// The number of earlier tasks in the same slot.
-    #[inline]
-    pub const fn generation(self) -> u32 {
-        (self.0 >> 32) as u32
+    pub const fn new(host_index: u32, number: u32) -> Self {
+        Self((number as u64) << 32 | host_index as u64)
     }
 }
 
 impl fmt::Display for TaskId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}.{}", self.index(), self.generation())
+        write!(formatter, "{}.{}", self.0 as u32, self.0 >> 32)
     }
 }
 

@@ -197,7 +197,7 @@ impl EventEntry {
             EventKind::Poll { task, site, cause_index, .. } => {
                 format!("task {task} ({}), woken by #{cause_index}", get_site_name(names, site))
             }
-            EventKind::Spawn { task, site } => format!("task {task} ({})", get_site_name(names, site)),
+            EventKind::Spawn { task, site, .. } => format!("task {task} ({})", get_site_name(names, site)),
             EventKind::Send { .. } => self.describe_packet(names),
             EventKind::Delivery { source_host, send_index, .. } => describe_origin(source_host, send_index),
             EventKind::Drop { reason, source_host, send_index } => {

@@ -7,11 +7,11 @@ use super::group::TaskGroup;
 use super::incarnation::IncarnationId;
 use super::local_queue::LocalQueue;
 use super::table::{Affinity, BoxedFuture};
+use crate::task_key::TaskKey;
 use corosensei::stack::DefaultStack;
 use relaysim_model::{Failure, FailureKind, HostId, TaskId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::any::Any;
-use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 /// The kind of code that is running.
@@ -58,11 +58,11 @@ pub(crate) type SuspendedWorker = Box<dyn Any>;
 
 #[derive(Default)]
 pub(crate) struct WorkerTable {
-    blocked: BTreeMap<TaskId, SuspendedWorker>,
+    blocked: FxHashMap<TaskKey, (TaskId, SuspendedWorker)>,
     /// The blocked worker to which the running one yields.
     pub(crate) successor: Option<SuspendedWorker>,
     /// Tasks that were aborted while blocked. As in tokio, the poll finishes first.
-    deferred_aborts: BTreeSet<TaskId>,
+    deferred_aborts: FxHashSet<TaskKey>,
 }
 
 #[derive(Default)]
@@ -70,11 +70,11 @@ pub(crate) struct BlockingState {
     pub(crate) thread: ThreadState,
     pub(crate) free_stacks: StackPool,
     /// The tasks that have their own coroutine. Like a thread, such a task cannot be aborted.
-    pub(crate) tasks: FxHashSet<TaskId>,
+    pub(crate) tasks: FxHashSet<TaskKey>,
     pub(crate) drivers: DriverTable,
     pub(crate) blocked_groups: BlockedGroups,
     /// The tasks in the LIFO slots of the workers that are blocked.
-    pub(super) held_tasks: FxHashSet<TaskId>,
+    pub(super) held_tasks: FxHashSet<TaskKey>,
     pub(crate) workers: WorkerTable,
     pub(crate) futexes: FutexTable,
     /// The names of the threads that runtimes have started, by the indexes of the incarnation and the thread.
@@ -82,10 +82,9 @@ pub(crate) struct BlockingState {
     /// The names of the workers of the groups that have no threads of their own.
     pub(crate) worker_names: FxHashMap<TaskGroup, &'static str>,
     /// The tasks that are in the hook of a panic that fails the run, oldest first.
-    pub(crate) fatal_panic_hooks: Vec<(IncarnationId, TaskId)>,
+    pub(crate) fatal_panic_hooks: Vec<(IncarnationId, TaskKey)>,
     /// The number of unfinished operations of `tokio::fs`.
     pub(crate) file_operation_counts: FxHashMap<TaskGroup, usize>,
-    pub(crate) started_file_operation_count: u64,
     /// Destructors of a dead process are running.
     pub(crate) is_in_teardown: bool,
     /// The process that is being torn down has ended by itself.
@@ -101,7 +100,7 @@ impl BlockingState {
     }
 
     /// Whether `task` is in the middle of a poll, so that its future cannot be dropped.
-    pub(crate) fn is_blocked(&self, task: TaskId) -> bool {
+    pub(crate) fn is_blocked(&self, task: TaskKey) -> bool {
         self.tasks.contains(&task) || self.workers.blocked.contains_key(&task)
     }
 }
@@ -113,7 +112,7 @@ impl Executor {
         task.and_then(|task| self.get_live_slot(task)).is_some_and(|slot| slot.future.is_none())
     }
 
-    pub(crate) fn get_affinity(&self, task: TaskId) -> Affinity {
+    pub(crate) fn get_affinity(&self, task: TaskKey) -> Affinity {
         self.slot_tags[task.index()].get_affinity()
     }
 
@@ -140,25 +139,27 @@ impl Executor {
     pub(crate) fn store_blocked_worker(&mut self, worker: SuspendedWorker, placeholder: BoxedFuture) {
         let task = self.current_task.expect("only a task can wait");
         self.store_future(task, placeholder);
-        self.blocking.workers.blocked.insert(task, worker);
+        self.blocking.workers.blocked.insert(task, (self.get_task_id(task), worker));
     }
 
     /// Makes the blocked worker of the current task the `successor`.
     pub(crate) fn select_blocked_worker(&mut self, is_aborted: bool) {
         let task = self.current_task.expect("the scheduler has selected the blocked task");
         let workers = &mut self.blocking.workers;
-        workers.successor = Some(workers.blocked.remove(&task).expect("a placeholder has a worker"));
+        workers.successor = Some(workers.blocked.remove(&task).expect("a placeholder has a worker").1);
         workers.deferred_aborts.extend(is_aborted.then_some(task));
     }
 
     /// Removes the workers whose tasks have ended with their process.
     pub(crate) fn take_dead_workers(&mut self) -> Vec<SuspendedWorker> {
-        let is_dead = |task: &TaskId, _: &mut _| self.slots[task.index()].generation != task.generation();
-        self.blocking.workers.blocked.extract_if(.., is_dead).map(|(_, worker)| worker).collect()
+        let is_dead = |task: &TaskKey, _: &mut _| self.slots[task.index()].generation != task.generation();
+        let mut workers = Vec::from_iter(self.blocking.workers.blocked.extract_if(is_dead).map(|(_, entry)| entry));
+        workers.sort_unstable_by_key(|&(id, _)| id);
+        workers.into_iter().map(|(_, worker)| worker).collect()
     }
 
     /// Repeats what a wait of `task` may have consumed: an abort, or a wake that was meant for an enclosing future.
-    pub(crate) fn finish_blocking_wait(&mut self, task: TaskId, has_waited: bool) {
+    pub(crate) fn finish_blocking_wait(&mut self, task: TaskKey, has_waited: bool) {
         if self.blocking.workers.deferred_aborts.remove(&task) {
             self.abort_task(task);
         } else if has_waited {

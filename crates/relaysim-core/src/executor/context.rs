@@ -1,6 +1,7 @@
 //! What tokio keeps per thread, and the drivers and threads that a suspended poll occupies.
 
 use super::group::TaskGroup;
+use crate::task_key::TaskKey;
 use relaysim_model::TaskId;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::fmt::Debug;
@@ -35,14 +36,14 @@ impl TaskContext {
 /// Identifies a [`TaskGroupGuard`] among those of its thread.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Scope {
-    pub(crate) task: Option<TaskId>,
+    pub(crate) task: Option<TaskKey>,
     pub(crate) depth: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum DriverId {
     /// A task that polls a `LocalSet` outside any `block_on` call.
-    Task(TaskId),
+    Task(TaskKey),
     /// The sequence number of a `block_on` call. The executor selects its thread for no other task.
     BlockOn(u64),
 }

@@ -6,8 +6,8 @@
 //! Invariant: between instants, a slot with timers has a pending deadline check at or before the earliest of them.
 
 use super::Executor;
+use crate::task_key::TaskKey;
 use crate::timeline::{EntryHandle, Event, Timeline, TimerTarget};
-use relaysim_model::TaskId;
 use relaysim_prefetch::prefetch_slot;
 use std::hint::select_unpredictable;
 
@@ -16,7 +16,7 @@ const CAPACITY: usize = 4;
 const PREFETCH_DISTANCE: usize = 32;
 const NO_CHECK: u64 = u64::MAX;
 
-#[repr(C, packed(4))]
+#[repr(C, packed(2))]
 pub(super) struct Deadlines {
     /// From the deadline check's expiry to the end of that instant, this is the current tick.
     check_tick: u64,
@@ -24,7 +24,7 @@ pub(super) struct Deadlines {
     /// The low bits of each timer's tick. 0 marks an unused element.
     ticks: [u32; CAPACITY],
     /// Reading all of `ticks` after a store to one element would defeat store forwarding.
-    timer_count: u32,
+    timer_count: u16,
 }
 
 impl Deadlines {
@@ -51,7 +51,7 @@ impl Deadlines {
 impl Executor {
     /// Returns the index of the new timer, or `None` if the slot cannot store it.
     #[inline(always)]
-    pub(crate) fn add_deadline(&mut self, timeline: &mut Timeline, task: TaskId, tick: u64) -> Option<u8> {
+    pub(crate) fn add_deadline(&mut self, timeline: &mut Timeline, task: TaskKey, tick: u64) -> Option<u8> {
         if tick as u32 == 0 || tick - timeline.clock.get_current_tick() > u32::MAX.into() {
             return None;
         }
@@ -59,7 +59,7 @@ impl Executor {
         if deadlines.timer_count as usize == CAPACITY {
             return None;
         }
-        let index = deadlines.ticks.iter().position(|&tick| tick == 0)?;
+        let index = deadlines.ticks.into_iter().position(|tick| tick == 0)?;
         deadlines.ticks[index] = tick as u32;
         deadlines.timer_count += 1;
         if tick < deadlines.check_tick {
@@ -70,7 +70,7 @@ impl Executor {
     }
 
     #[inline(always)]
-    pub(crate) fn remove_deadline(&mut self, task: TaskId, index: u8) {
+    pub(crate) fn remove_deadline(&mut self, task: TaskKey, index: u8) {
         if let Some(slot) = self.get_live_slot(task) {
             slot.deadlines.ticks[usize::from(index) % CAPACITY] = 0;
             slot.deadlines.timer_count -= 1;
@@ -106,13 +106,21 @@ impl Executor {
             }
             let slot_index = self.due_deadline_checks[position];
             let slot = &mut self.slots[slot_index as usize];
-            let (task, ticks) = (TaskId::new(slot_index, slot.generation), slot.deadlines.ticks);
+            let ticks = slot.deadlines.ticks;
             slot.deadlines.ticks = ticks.map(|tick| select_unpredictable(tick == current_tick, 0, tick));
             let due_count = ticks.into_iter().filter(|&tick| tick == current_tick && tick != 0).count();
-            slot.deadlines.timer_count -= due_count as u32;
+            slot.deadlines.timer_count -= due_count as u16;
             self.deadline_count -= due_count;
-            (0..due_count).for_each(|_| self.expire_timer(timeline, TimerTarget::Task(task)));
+            (0..due_count).for_each(|_| self.due_deadlines.push(u64::from(slot.number) << 32 | u64::from(slot_index)));
         }
+        // A check can stem from an earlier task of its slot, so the order of the checks depends on other hosts.
+        self.due_deadlines.sort_unstable();
+        for position in 0..self.due_deadlines.len() {
+            let slot_index = self.due_deadlines[position] as u32;
+            let task = TaskKey::new(slot_index, self.slots[slot_index as usize].generation);
+            self.expire_timer(timeline, TimerTarget::Task(task));
+        }
+        self.due_deadlines.clear();
     }
 
     /// Called after the instant's tasks have run, because they usually add the timer that expires next.

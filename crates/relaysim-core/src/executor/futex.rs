@@ -1,7 +1,8 @@
 //! The wait queues behind contended locks and condition variables.
 
 use super::{CallContext, Executor};
-use relaysim_model::{Failure, FailureKind, TaskDescription, TaskId};
+use crate::task_key::TaskKey;
+use relaysim_model::{Failure, FailureKind, TaskDescription};
 use std::collections::BTreeMap;
 
 /// The address of a futex, and the sequence number of a wait.
@@ -14,7 +15,7 @@ pub(crate) struct FutexTable {
 }
 
 struct Waiter {
-    task: TaskId,
+    task: TaskKey,
     /// Present if the wait is expected to be short. An idle thread can wait on a condition variable forever.
     backtrace: Option<Vec<u64>>,
     /// Present in a wait for a lock without a timeout. It differs from the futex's address for parking_lot.
@@ -24,7 +25,7 @@ struct Waiter {
 }
 
 impl FutexTable {
-    pub(super) fn list_tasks(&self) -> impl Iterator<Item = TaskId> {
+    pub(super) fn list_tasks(&self) -> impl Iterator<Item = TaskKey> {
         self.waiters.values().map(|waiter| waiter.task)
     }
 
@@ -86,7 +87,7 @@ impl Executor {
     pub(crate) fn annotate_lock_wait(
         &self,
         failure: &mut Failure,
-        describe_task: impl FnOnce(TaskId) -> TaskDescription,
+        describe_task: impl FnOnce(TaskKey) -> TaskDescription,
     ) {
         let is_stall =
             matches!(failure.kind, FailureKind::Deadlock | FailureKind::Timeout) && failure.backtrace.is_empty();

@@ -36,11 +36,47 @@ pub(crate) struct Incarnation {
     pub(super) idle_worker: Option<ThreadSlot>,
     /// The lowest and highest slot index that its tasks have had.
     pub(super) slot_bounds: (u32, u32),
+    /// The number of tasks that it and the earlier incarnations of its host have spawned.
+    pub(crate) spawn_count: u32,
+    /// The low bits of the number of operations of `tokio::fs` that it has started.
+    pub(crate) file_operation_count: u16,
+    pub(super) task_count: u32,
+    pub(super) peak_task_count: u32,
+    /// The `RunQueue::get_instant_index` of its latest poll.
+    pub(super) poll_instant_index: u32,
+    /// Its polls at that instant, as the livelock limit counts them.
+    pub(crate) instant_poll_count: u64,
 }
 
+const _: () = assert!(size_of::<Incarnation>() == 64);
+
 impl Incarnation {
-    pub(crate) fn new(host: HostId, number: u32, entropy: Rng) -> Self {
-        Self { host, number, is_alive: true, is_paused: false, entropy, idle_worker: None, slot_bounds: (u32::MAX, 0) }
+    pub(crate) fn new(host: HostId, number: u32, spawn_count: u32, entropy: Rng) -> Self {
+        Self {
+            host,
+            number,
+            is_alive: true,
+            is_paused: false,
+            entropy,
+            idle_worker: None,
+            slot_bounds: (u32::MAX, 0),
+            spawn_count,
+            file_operation_count: 0,
+            task_count: 0,
+            peak_task_count: 0,
+            instant_poll_count: 0,
+            poll_instant_index: 0,
+        }
+    }
+
+    /// Counts a new task in the slot `slot_index`, and returns its number.
+    #[inline]
+    pub(super) fn add_task(&mut self, slot_index: u32) -> u32 {
+        self.slot_bounds = (self.slot_bounds.0.min(slot_index), self.slot_bounds.1.max(slot_index));
+        self.task_count += 1;
+        self.peak_task_count = self.peak_task_count.max(self.task_count);
+        let next_number = self.spawn_count.checked_add(1).expect("a host can spawn at most 2^32 - 1 tasks in a run");
+        std::mem::replace(&mut self.spawn_count, next_number)
     }
 }
 
@@ -85,6 +121,7 @@ impl Executor {
         self.hooks.process_memory.inspect(|memory| memory.end_process(self.current_incarnation.0));
         self.incarnations[self.current_incarnation.index()].is_alive = false;
         self.blocking.fatal_panic_hooks.retain(|(owner, _)| *owner != self.current_incarnation);
+        self.preemption.remove_polls(self.current_incarnation);
         self.run_queue.end_process(self.current_incarnation.index());
     }
 

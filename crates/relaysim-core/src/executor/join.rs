@@ -5,6 +5,7 @@
 use super::Executor;
 use super::table::{Affinity, BoxedFuture};
 use super::waker::OwnedWaker;
+use crate::task_key::TaskKey;
 use crate::timeline::Timeline;
 use relaysim_model::TaskId;
 use std::any::Any;
@@ -28,7 +29,7 @@ pub(crate) struct JoinEntry {
 impl Executor {
     /// Returns the entry of a live task that has a handle.
     #[inline]
-    pub(crate) fn register_join(&mut self, task: TaskId) -> Option<&mut JoinEntry> {
+    pub(crate) fn register_join(&mut self, task: TaskKey) -> Option<&mut JoinEntry> {
         let slot = self.get_live_slot(task).filter(|slot| slot.join_interest != JoinInterest::Detached)?;
         slot.join_interest = JoinInterest::Registered;
         Some(self.joins.entry(task).or_default())
@@ -36,13 +37,13 @@ impl Executor {
 
     /// The caller drops the returned entry once the world is not borrowed.
     #[inline]
-    pub(crate) fn detach_task(&mut self, task: TaskId) -> Option<JoinEntry> {
+    pub(crate) fn detach_task(&mut self, task: TaskKey) -> Option<JoinEntry> {
         let interest =
             self.get_live_slot(task).map(|slot| std::mem::replace(&mut slot.join_interest, JoinInterest::Detached));
         if interest == Some(JoinInterest::Attached) { None } else { self.joins.remove(&task) }
     }
 
-    pub(super) fn wake_joiner(&mut self, task: TaskId) {
+    pub(super) fn wake_joiner(&mut self, task: TaskKey) {
         if let Some(waker) = self.joins.get_mut(&task).and_then(|entry| entry.waker.take()) {
             self.wake(waker);
         }
@@ -56,9 +57,9 @@ impl Executor {
         future: BoxedFuture,
         location: &'static Location<'static>,
         affinity: Affinity,
-    ) -> TaskId {
-        let task = self.spawn_task(timeline, self.current_incarnation, future, location, affinity);
+    ) -> (TaskKey, TaskId) {
+        let (task, id) = self.spawn_task(timeline, self.current_incarnation, future, location, affinity);
         self.slots[task.index()].join_interest = JoinInterest::Attached;
-        task
+        (task, id)
     }
 }

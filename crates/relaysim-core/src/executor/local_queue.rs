@@ -4,14 +4,14 @@
 //! empties it, because it may stand for one of tokio's I/O driver, which another worker would make.
 
 use super::Executor;
-use relaysim_model::TaskId;
+use crate::task_key::TaskKey;
 use std::task::Waker;
 
 #[derive(Default)]
 pub(crate) struct LocalQueue {
     /// The thread is a worker in the poll of a task.
     pub(crate) is_open: bool,
-    pub(crate) lifo_task: Option<TaskId>,
+    pub(crate) lifo_task: Option<TaskKey>,
     pub(crate) deferred_wakers: Vec<Waker>,
 }
 

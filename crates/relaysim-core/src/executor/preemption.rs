@@ -7,7 +7,7 @@ use super::Executor;
 use super::incarnation::IncarnationId;
 use super::scheduler::POLL_BUDGET;
 use super::table::Affinity;
-use relaysim_model::TaskId;
+use crate::task_key::TaskKey;
 
 /// Bounds the stacks and thread-locals of one incarnation.
 const MAX_PARALLEL_POLLS: usize = 256;
@@ -34,7 +34,7 @@ impl Suspension {
 
 struct SuspendedPoll {
     owner: IncarnationId,
-    task: TaskId,
+    task: TaskKey,
     state: Suspension,
 }
 
@@ -42,7 +42,7 @@ struct SuspendedPoll {
 pub(crate) struct Preemption {
     suspended_polls: Vec<SuspendedPoll>,
     /// The task whose poll has most recently resumed as [`Suspension::Cancelled`].
-    cancelled_task: Option<TaskId>,
+    cancelled_task: Option<TaskKey>,
     /// The value of `RunCounters::poll_count` when `lock_count` was last changed.
     poll_count: u64,
     lock_count: u64,
@@ -61,27 +61,26 @@ impl Preemption {
         self.suspended_polls.iter().any(|poll| poll.state.delays_interruption())
     }
 
-    fn get_state(&self, task: TaskId) -> Option<Suspension> {
+    fn get_state(&self, task: TaskKey) -> Option<Suspension> {
         Some(self.suspended_polls.iter().find(|poll| poll.task == task)?.state)
     }
 
-    pub(super) fn is_cancelled(&self, task: TaskId) -> bool {
+    fn is_cancelled(&self, task: TaskKey) -> bool {
         self.get_state(task) == Some(Suspension::Cancelled)
     }
 
-    /// Whether `task` of `owner` must wait for a suspended poll. `is_fault_due` stops all but those that delay it.
+    pub(super) fn find_delaying_task(&self) -> Option<TaskKey> {
+        self.suspended_polls.iter().find(|poll| poll.state.delays_interruption()).map(|poll| poll.task)
+    }
+
+    /// Whether `task` of `owner` must wait for a suspended poll.
     #[cold]
-    pub(super) fn must_defer(
-        &self,
-        owner: IncarnationId,
-        task: TaskId,
-        affinity: Affinity,
-        is_fault_due: bool,
-    ) -> bool {
-        match self.get_state(task) {
-            state if is_fault_due => !state.is_some_and(Suspension::delays_interruption),
-            state => state.is_none() && affinity == Affinity::Pinned && self.count_polls(owner) > 0,
-        }
+    pub(super) fn must_defer(&self, owner: IncarnationId, task: TaskKey, affinity: Affinity) -> bool {
+        self.get_state(task).is_none() && affinity == Affinity::Pinned && self.count_polls(owner) > 0
+    }
+
+    pub(super) fn remove_polls(&mut self, owner: IncarnationId) {
+        self.suspended_polls.retain(|poll| poll.owner != owner);
     }
 
     fn count_polls(&self, owner: IncarnationId) -> usize {
@@ -113,7 +112,9 @@ impl Executor {
     #[inline]
     pub(crate) fn draw_preemption(&mut self, poll_count: u64) -> bool {
         let interval = self.preemption.count_lock(poll_count);
-        self.run_queue.draw_switch(interval) && self.deferred_tasks.is_empty() && !self.is_interrupted
+        !self.is_interrupted
+            && self.run_queue.draw_switch(self.current_incarnation.index(), interval)
+            && !self.has_deferred_task()
     }
 
     /// Whether the runtime of the current poll could poll another task at the same time.
@@ -135,14 +136,14 @@ impl Executor {
     }
 
     /// Counts the current poll as suspended, until [`Self::end_suspension`] receives the result.
-    pub(crate) fn start_suspension(&mut self, state: Suspension) -> (IncarnationId, TaskId) {
+    pub(crate) fn start_suspension(&mut self, state: Suspension) -> (IncarnationId, TaskKey) {
         let (owner, task) = (self.current_incarnation, self.current_task.expect("only a task can be suspended"));
         self.preemption.suspension_ns = Some(self.instant_ns);
         self.preemption.suspended_polls.push(SuspendedPoll { owner, task, state });
         (owner, task)
     }
 
-    pub(crate) fn end_suspension(&mut self, (owner, task): (IncarnationId, TaskId)) {
+    pub(crate) fn end_suspension(&mut self, (owner, task): (IncarnationId, TaskKey)) {
         if self.preemption.is_cancelled(task) {
             self.preemption.cancelled_task = Some(task);
             // The other branches of the task then make no progress. A thread has no budget, and would poll them forever.
@@ -152,7 +153,7 @@ impl Executor {
         }
         self.preemption.suspended_polls.retain(|poll| poll.task != task);
         if self.preemption.count_polls(owner) == 0 {
-            self.release_deferred_tasks();
+            self.release_deferred_tasks(Some(owner));
         }
     }
 

@@ -2,8 +2,9 @@
 
 use super::Executor;
 use super::table::TaskSlot;
+use crate::task_key::TaskKey;
 use crate::trace::PROGRESS;
-use relaysim_model::{HostId, TaskId};
+use relaysim_model::HostId;
 use relaysim_prefetch::{FlowKey, PrefetchedSlot, SlotHint, WorkingSet};
 use std::ops::Range;
 use std::sync::atomic::Ordering;
@@ -37,7 +38,7 @@ impl Executor {
 
     /// Prefetches `task`, which the current task has woken and no prediction has covered.
     #[inline(never)]
-    pub(super) fn prefetch_unexpected_task(&mut self, task: TaskId) {
+    pub(super) fn prefetch_unexpected_task(&mut self, task: TaskKey) {
         self.prefetcher.prefetch_task(&mut self.slots, task.index(), false);
         if let Some(current_task) = self.current_task {
             self.prefetcher.record_successor(&mut self.slots, current_task.index(), task.index());
@@ -68,7 +69,7 @@ impl Executor {
 
     /// Selects the block log of `task`, and prefetches the logged blocks of the tasks that will probably follow.
     #[inline(never)]
-    pub(super) fn select_block_log(&mut self, task: TaskId) {
+    pub(super) fn select_block_log(&mut self, task: TaskKey) {
         let next_indices = self.run_queue.list_entries().map(|entry| entry.get_task().index());
         self.prefetcher.block_logs.start_poll(&self.slots, task.index(), next_indices);
     }
@@ -106,7 +107,7 @@ impl Executor {
     /// Prefetches the large objects of `task`, which is polled next, and of the tasks that will probably follow.
     #[cold]
     #[inline(never)]
-    pub(super) fn prefetch_objects(&self, task: TaskId) {
+    pub(super) fn prefetch_objects(&self, task: TaskKey) {
         let tasks = std::iter::once(task).chain(self.list_next_tasks());
         self.prefetcher.prefetch_objects(tasks.map(|task| &self.slots[task.index()]));
     }

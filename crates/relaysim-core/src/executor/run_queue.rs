@@ -1,12 +1,16 @@
 //! The seeded order in which runnable tasks are polled. See journal/run-queue.md.
 //!
-//! Processes take turns in random order. In a turn, each runnable task of the process is next with equal probability,
-//! including one that was just woken. A process has its own random stream, so no other process affects that order.
+//! Processes take turns. In a turn, each runnable task of the process is next with equal probability, including one that
+//! was just woken. A process has its own random stream, so no other process affects that order.
+//!
+//! The processes that have tasks form a batch, whose turns are sorted by a rank that each process draws. One that gets a
+//! task meanwhile joins the next batch. So no third process affects the order of two.
 //!
 //! Each queue is kept as a uniformly random permutation, instead of being drawn from at each step. The distribution is
 //! the same, but the next entries are known early enough to be prefetched.
 //!
-//! Invariant: `turns` lists exactly the processes with queued tasks, except `current_process`.
+//! Invariant: `batch` from `turn_index`, and `next_batch`, list exactly the processes with queued tasks, except
+//! `current_process`.
 
 use crate::rng::Rng;
 use relaysim_prefetch::prefetch_lines;
@@ -17,8 +21,12 @@ const TURN_LOOKAHEAD: usize = 3;
 /// A turn has at most this many polls per initial task, so that a task can spin until another process has run.
 const TURN_POLLS_PER_TASK: usize = 32;
 const WOKEN_CAPACITY: usize = 128;
-/// Bounds the memory of an instant in which processes keep waking each other.
-const MAX_FINISHED_TURN_COUNT: usize = 1 << 16;
+/// From this batch, the first turn is as long as all others together. Of many processes in a livelock, one then reaches
+/// the limit of polls early.
+const FIRST_UNEVEN_BATCH_INDEX: u32 = 64;
+
+#[cfg(test)]
+thread_local!(pub(crate) static REVERSES_TURNS: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
 
 /// The owner of a queue, which knows its entries.
 pub(super) trait TaskTable<T> {
@@ -114,17 +122,36 @@ impl<T: Copy + Default> WaitingQueue<T> {
     }
 }
 
+/// A rank (high 32 bits) and the index of a process.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Turn(u64);
+
+impl Turn {
+    /// `rng` is the stream of `process`. It does not advance, so that the ends of turns do not affect the order of tasks.
+    #[inline(always)]
+    fn new(process: usize, rng: &Rng) -> Self {
+        Self(rng.derive_stream(1).next_u64() << 32 | process as u64)
+    }
+
+    #[inline(always)]
+    fn get_process(self) -> usize {
+        self.0 as u32 as usize
+    }
+}
+
 pub(super) struct RunQueue<T> {
     /// Entries that are not yet in the queue of their process, because finding that waits for memory.
     woken: [T; WOKEN_CAPACITY],
     woken_count: usize,
-    /// Whether the first of `turns` may not have been prefetched.
-    has_new_turn: bool,
     processes: Vec<WaitingQueue<T>>,
     /// The entries and the stream of `current_process`. All turns use this buffer, so it stays in the cache.
     current: ShuffledQueue<T>,
-    turns: ShuffledQueue<u32>,
-    root_turn_rng: Rng,
+    batch: Vec<Turn>,
+    /// The index in `batch` of the next turn.
+    turn_index: usize,
+    next_batch: Vec<Turn>,
+    /// The number of batches that have started since the queue was last empty.
+    batch_count: u32,
     /// The processes that have ended in this instant. Their queues can still hold outdated entries.
     ended_processes: Vec<usize>,
     current_process: usize,
@@ -135,16 +162,17 @@ pub(super) struct RunQueue<T> {
 }
 
 impl<T: Copy + Default> RunQueue<T> {
-    /// Creates a queue with process 0. `rng` orders the processes.
-    pub(super) fn new(rng: Rng) -> Self {
+    /// Creates a queue with process 0, which has no tasks.
+    pub(super) fn new() -> Self {
         Self {
             woken: [T::default(); _],
             woken_count: 0,
-            has_new_turn: false,
-            processes: vec![WaitingQueue::new(rng.clone())],
-            current: ShuffledQueue::new(rng.derive_stream(0)),
-            turns: ShuffledQueue::new(rng.derive_stream(0)),
-            root_turn_rng: rng,
+            processes: vec![WaitingQueue::new(Rng::FIXED)],
+            current: ShuffledQueue::new(Rng::FIXED),
+            batch: Vec::new(),
+            turn_index: 0,
+            next_batch: Vec::new(),
+            batch_count: 0,
             ended_processes: Vec::new(),
             current_process: 0,
             turn_poll_limit: 0,
@@ -165,9 +193,7 @@ impl<T: Copy + Default> RunQueue<T> {
 
     pub(super) fn apply_branch_key(&mut self, branch_key: u64) {
         let streams = self.processes.iter_mut().flat_map(|queue| [&mut queue.root_rng, &mut queue.rng]);
-        streams
-            .chain([&mut self.root_turn_rng, &mut self.turns.rng, &mut self.current.rng])
-            .for_each(|rng| rng.apply_branch_key(branch_key));
+        streams.chain([&mut self.current.rng]).for_each(|rng| rng.apply_branch_key(branch_key));
     }
 
     /// Frees the queue of `process` when the next instant starts.
@@ -176,21 +202,40 @@ impl<T: Copy + Default> RunQueue<T> {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.woken_count == 0 && self.turns.len() == 0 && self.current.len() == 0
+        self.woken_count == 0 && self.find_turn(0).is_none() && self.next_batch.is_empty() && self.current.len() == 0
     }
 
     /// The queue must be empty.
     pub(super) fn start_instant(&mut self, instant_ns: u64) {
         self.current.discard_popped_entries();
-        self.turns.discard_popped_entries();
-        if self.instant_ns != instant_ns {
-            (self.instant_ns, self.instant_index) = (instant_ns, self.instant_index.wrapping_add(1));
-            self.turns.rng = self.root_turn_rng.derive_stream(instant_ns);
-        }
-        self.switch_process(0);
+        (self.instant_ns, self.instant_index) = (instant_ns, self.instant_index.wrapping_add(1));
+        self.finish_batches();
         while let Some(process) = self.ended_processes.pop() {
             self.processes[process].later_entries = Vec::new();
         }
+    }
+
+    #[inline(always)]
+    pub(super) fn get_instant_index(&self) -> u32 {
+        self.instant_index
+    }
+
+    /// Returns the number of batches since the queue was last empty, and the rank of the current turn in the latest.
+    pub(super) fn get_turn_position(&self) -> (u32, u32) {
+        (self.batch_count, self.batch[..self.turn_index].last().map_or(0, |turn| (turn.0 >> 32) as u32))
+    }
+
+    /// Ends the last turn, so that a later wake does not depend on which process had it. The queue must be empty.
+    fn finish_batches(&mut self) {
+        self.switch_process(0);
+        self.batch.clear();
+        (self.turn_index, self.batch_count) = (0, 0);
+    }
+
+    /// Returns the process that has a turn after `distance` others of the current batch.
+    #[inline(always)]
+    fn find_turn(&self, distance: usize) -> Option<usize> {
+        self.batch.get(self.turn_index + distance).map(|turn| turn.get_process())
     }
 
     /// Moves the entries and the stream of `process` to `current`, which must be empty.
@@ -214,7 +259,7 @@ impl<T: Copy + Default> RunQueue<T> {
         let (queue, mut entries) = (&mut self.processes[self.current_process], self.current.entries.drain(..));
         (queue.has_entries, queue.first_entry) = (true, entries.next().expect("the turn has entries"));
         queue.later_entries.extend(entries);
-        self.turns.insert_entry(self.current_process as u32);
+        self.next_batch.push(Turn::new(self.current_process, &self.current.rng));
     }
 
     #[inline(always)]
@@ -261,16 +306,18 @@ impl<T: Copy + Default> RunQueue<T> {
         }
     }
 
-    /// Returns true once in `interval` calls at which the current process may have a queued task.
+    /// Returns true once in `interval` calls at which `process` has its turn, and may have a queued task.
     #[inline]
-    pub(super) fn draw_switch(&mut self, interval: u64) -> bool {
+    pub(super) fn draw_switch(&mut self, process: usize, interval: u64) -> bool {
         let queue = &mut self.current;
-        !(queue.len() == 0 && self.woken_count == 0) && queue.rng.draw_below(interval) == 0
+        process == self.current_process
+            && !(queue.len() == 0 && self.woken_count == 0)
+            && queue.rng.draw_below(interval) == 0
     }
 
-    /// Whether the latest entry that was popped is the first of its turn.
+    /// Whether the latest entry that was popped is the first of its process since the queue was empty.
     pub(super) fn is_turn_new(&self) -> bool {
-        self.current.popped_count == 1
+        self.current.popped_count == 1 && self.batch_count == 1
     }
 
     /// Returns the entries of the current process in their order, which a wake can still change.
@@ -281,8 +328,7 @@ impl<T: Copy + Default> RunQueue<T> {
     /// As [`Self::get_next_entries`], followed by the entries of the later turns.
     #[inline]
     pub(super) fn list_entries(&self) -> impl Iterator<Item = &T> {
-        let turns = self.turns.entries[self.turns.popped_count..].iter();
-        let queues = turns.map(|&process| &self.processes[process as usize]);
+        let queues = self.batch[self.turn_index..].iter().map(|turn| &self.processes[turn.get_process()]);
         let entries = queues.flat_map(|queue| std::iter::once(&queue.first_entry).chain(&queue.later_entries));
         self.get_next_entries().iter().chain(entries)
     }
@@ -309,8 +355,7 @@ impl<T: Copy + Default> RunQueue<T> {
                     (queue.root_rng.derive_stream(this.instant_ns), this.instant_index);
             }
             (queue.has_entries, queue.first_entry) = (true, entry);
-            this.turns.insert_entry(process as u32);
-            this.has_new_turn = true;
+            this.next_batch.push(Turn::new(process, &queue.rng));
         }
     }
 
@@ -322,34 +367,53 @@ impl<T: Copy + Default> RunQueue<T> {
         if this.current.len() > 0 {
             this.postpone_turn();
         }
-        if this.turns.popped_count == MAX_FINISHED_TURN_COUNT {
-            this.turns.discard_popped_entries();
-        }
-        if this.has_new_turn {
-            this.has_new_turn = false;
-            (0..TURN_LOOKAHEAD).for_each(|turn_index| Self::prefetch_turn(table, turn_index));
+        if this.find_turn(0).is_none() {
+            Self::start_batch(table)?;
         }
         let this = table.get_queue();
-        let process = this.turns.pop_entry()?;
-        this.switch_process(process as usize);
-        if let Some(process) = this.turns.get_entry(TURN_LOOKAHEAD) {
-            prefetch_lines(this.processes.as_ptr().wrapping_add(process as usize), 1);
+        this.switch_process(this.find_turn(0)?);
+        this.turn_index += 1;
+        if this.batch_count > FIRST_UNEVEN_BATCH_INDEX && this.turn_index == 1 {
+            this.turn_poll_limit *= this.batch.len();
         }
-        if let Some(process) = this.turns.get_entry(0) {
-            table.prefetch_process(process as usize);
+        if let Some(process) = this.find_turn(TURN_LOOKAHEAD) {
+            prefetch_lines(this.processes.as_ptr().wrapping_add(process), 1);
+        }
+        if let Some(process) = this.find_turn(0) {
+            table.prefetch_process(process);
         }
         Self::prefetch_turn(table, TURN_LOOKAHEAD - 1);
         Some(())
     }
 
+    /// Returns `None` if no task is queued.
+    #[inline(never)]
+    fn start_batch(table: &mut impl TaskTable<T>) -> Option<()> {
+        let this = table.get_queue();
+        if this.next_batch.is_empty() {
+            this.finish_batches();
+            return None;
+        }
+        this.batch.clear();
+        std::mem::swap(&mut this.batch, &mut this.next_batch);
+        this.batch.sort_unstable();
+        #[cfg(test)]
+        if REVERSES_TURNS.get() {
+            this.batch.reverse();
+        }
+        (this.turn_index, this.batch_count) = (0, this.batch_count.saturating_add(1));
+        (0..TURN_LOOKAHEAD).for_each(|distance| Self::prefetch_turn(table, distance));
+        Some(())
+    }
+
     #[inline(always)]
-    fn prefetch_turn(table: &mut impl TaskTable<T>, turn_index: usize) {
-        let Some(process) = table.get_queue().turns.get_entry(turn_index) else { return };
-        let queue = &table.get_queue().processes[process as usize];
+    fn prefetch_turn(table: &mut impl TaskTable<T>, distance: usize) {
+        let Some(process) = table.get_queue().find_turn(distance) else { return };
+        let queue = &table.get_queue().processes[process];
         let (first_entry, later_count) = (queue.first_entry, queue.later_entries.len());
         table.prefetch_entry(first_entry);
         for index in 0..later_count.min(TASK_LOOKAHEAD - 1) {
-            let entry = table.get_queue().processes[process as usize].later_entries[index];
+            let entry = table.get_queue().processes[process].later_entries[index];
             table.prefetch_entry(entry);
         }
     }
@@ -389,7 +453,7 @@ mod tests {
 
     /// Runs an instant that starts with `task_counts[n]` tasks of process `n + 1`.
     fn run_instant(instant_ns: u64, task_counts: &[usize]) -> Recorder {
-        let queue = RunQueue::new(Rng::from_name(0, "turns"));
+        let queue = RunQueue::new();
         let mut recorder = Recorder { queue, order: Vec::new(), prefetch_indices: BTreeMap::new() };
         recorder.queue.start_instant(instant_ns);
         for (index, &task_count) in task_counts.iter().enumerate() {

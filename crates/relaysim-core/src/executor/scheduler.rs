@@ -1,20 +1,36 @@
 //! The seeded scheduler.
 //!
-//! Invariant: a live task has one admitted entry in the run queue if its `pending_wake` is set, and otherwise none.
+//! Invariant: a live task has an admitted entry in the run queue if its `pending_wake` is set. Other entries are skipped.
 
-use super::incarnation::IncarnationId;
+use super::incarnation::{Incarnation, IncarnationId};
 use super::run_queue::{RunQueue, TaskTable};
 use super::table::{Affinity, BoxedFuture};
 use super::{Executor, TaskGroup};
+use crate::task_key::TaskKey;
 use crate::timeline::Timeline;
 use relaysim_model::{EventKind, HostId, TaskId};
 use relaysim_prefetch::{prefetch_lines, prefetch_slot};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::task::{Poll, Waker};
 
 /// Ready socket, timer and channel operations per poll, as in tokio.
 pub(crate) const POLL_BUDGET: u32 = 128;
-/// Added to the livelock limit per task slot, so that the limit scales with the scenario.
+/// Added to the livelock limit per task that a process has had at one time, so that the limit scales with the scenario.
 const LIVELOCK_POLLS_PER_TASK: u64 = 100;
+
+/// The slot of the latest poll, for an observer of events, which cannot borrow the world.
+pub(crate) static POLLED_SLOT_INDEX: AtomicU32 = AtomicU32::new(0);
+
+impl Incarnation {
+    /// Counts a poll, and returns whether the process has exceeded `poll_limit` at this instant.
+    #[inline(always)]
+    fn count_poll(&mut self, instant_index: u32, poll_limit: u64) -> bool {
+        let is_same_instant = std::mem::replace(&mut self.poll_instant_index, instant_index) == instant_index;
+        self.instant_poll_count = std::hint::select_unpredictable(is_same_instant, self.instant_poll_count, 0) + 1;
+        (self.instant_poll_count.checked_sub(poll_limit))
+            .is_some_and(|excess_count| excess_count > LIVELOCK_POLLS_PER_TASK * u64::from(self.peak_task_count))
+    }
+}
 
 /// Why a task is runnable.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,7 +53,7 @@ impl Runnable {
     const ABORT_BIT: u64 = 1 << 63;
 
     #[inline(always)]
-    fn new(task: TaskId, wake: PendingWake, cause_bits: u32) -> Self {
+    fn new(task: TaskKey, wake: PendingWake, cause_bits: u32) -> Self {
         Self { bits: task.0 | if wake == PendingWake::Abort { Self::ABORT_BIT } else { 0 }, cause_bits }
     }
 
@@ -53,8 +69,8 @@ impl Runnable {
     }
 
     #[inline(always)]
-    pub(crate) fn get_task(self) -> TaskId {
-        TaskId(self.bits & !Self::ABORT_BIT)
+    pub(crate) fn get_task(self) -> TaskKey {
+        TaskKey(self.bits & !Self::ABORT_BIT)
     }
 
     #[inline(always)]
@@ -90,7 +106,7 @@ impl TaskTable<Runnable> for Executor {
 
 /// The task that the caller polls next, or drops if it `is_aborted`.
 pub(crate) struct StartedPoll {
-    pub(crate) task: TaskId,
+    pub(crate) task: TaskKey,
     pub(crate) is_aborted: bool,
     pub(crate) future: BoxedFuture,
 }
@@ -104,22 +120,30 @@ pub(crate) enum Interruption {
 }
 
 impl Executor {
-    pub(crate) fn start_instant(&mut self, time_ns: u64) {
+    pub(crate) fn start_instant(&mut self, timeline: &Timeline) {
+        let (time_ns, poll_count) = (timeline.clock.now_ns(), timeline.counters.poll_count);
         assert!(self.run_queue.is_empty() && self.deferred_calls.is_empty(), "time advanced while a task was runnable");
         self.instant_ns = time_ns;
         self.run_queue.start_instant(time_ns);
-        self.prefetcher.start_instant(std::mem::take(&mut self.instant_poll_count), self.slots.len());
+        let earlier_poll_count = std::mem::replace(&mut self.instant_start_poll_count, poll_count);
+        self.prefetcher.start_instant(poll_count - earlier_poll_count, self.slots.len());
+    }
+
+    /// Orders the turns since the run queue was last empty. The value does not depend on the other processes.
+    #[expect(dead_code)]
+    pub(crate) fn get_turn_position(&self) -> (u32, u32) {
+        self.run_queue.get_turn_position()
     }
 
     #[inline(always)]
-    pub(crate) fn wake_task(&mut self, task: TaskId) {
+    pub(crate) fn wake_task(&mut self, task: TaskKey) {
         self.prefetcher.record_wake(task.index() as u32);
         self.enqueue_task(task);
     }
 
     /// Reads the slot only if the task may run next, because that waits for memory.
     #[inline(always)]
-    pub(super) fn enqueue_task(&mut self, task: TaskId) {
+    pub(super) fn enqueue_task(&mut self, task: TaskKey) {
         let entry = Runnable::new(task, PendingWake::Poll, self.cause_index as u32);
         if let Some(process) = self.run_queue.find_short_turn()
             && let Some(slot) = self.get_live_slot(task)
@@ -149,12 +173,12 @@ impl Executor {
         Poll::Ready(())
     }
 
-    pub(crate) fn abort_task(&mut self, task: TaskId) {
+    pub(crate) fn abort_task(&mut self, task: TaskKey) {
         prefetch_slot(&self.slots, task.index());
         RunQueue::push(self, Runnable::new(task, PendingWake::Abort, self.cause_index as u32));
     }
 
-    pub(super) fn list_next_tasks(&self) -> impl Iterator<Item = TaskId> {
+    pub(super) fn list_next_tasks(&self) -> impl Iterator<Item = TaskKey> {
         self.run_queue.get_next_entries().iter().map(|entry| entry.get_task())
     }
 
@@ -164,7 +188,7 @@ impl Executor {
     pub(crate) fn has_overtaken_task(&self) -> bool {
         self.omitted_yield_index == self.cause_index
             || !self.run_queue.is_turn_new()
-            || !self.deferred_tasks.is_empty()
+            || self.has_deferred_task()
             || self.run_queue.get_next_entries().iter().any(|entry| entry.cause_bits != self.cause_index as u32)
     }
 
@@ -184,8 +208,14 @@ impl Executor {
         self.current_task.map_or(IncarnationId::NONE, |task| self.slots[task.index()].owner)
     }
 
-    pub(super) fn release_deferred_tasks(&mut self) {
-        while let Some(runnable) = self.deferred_tasks.pop() {
+    pub(super) fn has_deferred_task(&self) -> bool {
+        self.deferred_tasks.iter().any(|&(owner, _)| owner == self.current_incarnation)
+    }
+
+    /// Queues the deferred tasks of `owner`, or else of all processes.
+    pub(super) fn release_deferred_tasks(&mut self, owner: Option<IncarnationId>) {
+        let tasks = self.deferred_tasks.extract_if(.., |task| owner.is_none_or(|owner| owner == task.0));
+        for (_, runnable) in Vec::from_iter(tasks) {
             RunQueue::push(self, runnable);
         }
     }
@@ -194,7 +224,7 @@ impl Executor {
     #[inline(never)]
     fn wake_idle_waiters(&mut self) -> bool {
         self.clear_suspended_polls();
-        self.release_deferred_tasks();
+        self.release_deferred_tasks(None);
         if self.run_queue.is_empty() {
             while let Some(task) = self.idle_waiters.pop() {
                 self.wake_task(task);
@@ -203,20 +233,12 @@ impl Executor {
         !self.run_queue.is_empty()
     }
 
-    /// Counts a poll, and returns whether this instant has exceeded its limit.
-    #[inline(always)]
-    fn check_livelock(&mut self) -> bool {
-        self.instant_poll_count += 1;
-        (self.instant_poll_count.checked_sub(self.livelock_poll_limit))
-            .is_some_and(|excess_count| excess_count > LIVELOCK_POLLS_PER_TASK * self.slots.len() as u64)
-    }
-
     /// Enters the next task, and returns its future. `park_task` receives the tasks of paused processes.
     #[inline(always)]
     pub(crate) fn start_next_poll(
         &mut self,
         timeline: &mut Timeline,
-        mut park_task: impl FnMut(HostId, Runnable),
+        mut park_task: impl FnMut(HostId, Runnable, TaskId),
     ) -> Result<StartedPoll, Interruption> {
         if timeline.has_ended || self.is_interrupted && !self.preemption.delays_interruption() {
             return Err(Interruption::Idle);
@@ -224,11 +246,21 @@ impl Executor {
         if !self.deferred_calls.is_empty() {
             return Err(Interruption::DeferredCall);
         }
+        let instant_index = self.run_queue.get_instant_index();
         let (entry, wake, slot, owner) = loop {
-            let Some(entry) = RunQueue::pop(self) else {
+            let entry = if self.is_interrupted {
+                std::hint::cold_path();
+                // No other task runs before the interruption, and their order must not change.
+                let task = self.preemption.find_delaying_task().expect("a poll delays the interruption");
+                let slot = &mut self.slots[task.index()];
+                slot.pending_wake = slot.pending_wake.max(PendingWake::Poll);
+                Runnable::new(task, PendingWake::Poll, self.cause_index as u32)
+            } else if let Some(entry) = RunQueue::pop(self) {
+                entry
+            } else {
                 std::hint::cold_path();
                 self.current_task = None;
-                if self.wake_idle_waiters() && !self.is_interrupted {
+                if self.wake_idle_waiters() {
                     continue;
                 }
                 return Err(Interruption::Idle);
@@ -238,24 +270,19 @@ impl Executor {
             }
             let index = entry.get_task().index();
             let slot = &mut self.slots[index];
-            if slot.generation == entry.get_task().generation() {
+            if slot.generation == entry.get_task().generation() && slot.pending_wake != PendingWake::None {
                 let wake = std::mem::replace(&mut slot.pending_wake, PendingWake::None);
                 let get_runnable = || Runnable::new(entry.get_task(), wake, entry.cause_bits);
-                let (owner_id, owner) = (slot.owner, &self.incarnations[slot.owner.index()]);
+                let (owner_id, owner) = (slot.owner, &mut self.incarnations[slot.owner.index()]);
                 let task = entry.get_task();
-                if owner.is_paused && !self.preemption.is_cancelled(task) {
+                if owner.is_paused && !self.is_interrupted {
                     std::hint::cold_path();
-                    park_task(owner.host, get_runnable());
+                    park_task(owner.host, get_runnable(), TaskId::new(owner.host.0, slot.number));
                 } else if self.preemption.is_active()
-                    && self.preemption.must_defer(
-                        owner_id,
-                        task,
-                        self.slot_tags[index].get_affinity(),
-                        self.is_interrupted,
-                    )
+                    && self.preemption.must_defer(owner_id, task, self.slot_tags[index].get_affinity())
                 {
                     std::hint::cold_path();
-                    self.deferred_tasks.push(get_runnable());
+                    self.deferred_tasks.push((owner_id, get_runnable()));
                 } else {
                     break (entry, wake, slot, owner);
                 }
@@ -266,13 +293,16 @@ impl Executor {
             return Err(Interruption::RequestedEnd);
         }
         let (task, cause_index, host) = (entry.get_task(), entry.get_cause_index(timeline), owner.host);
-        let event = EventKind::Poll { incarnation: owner.number, task, site: slot.site, cause_index };
+        let id = TaskId::new(host.0, slot.number);
+        let event = EventKind::Poll { incarnation: owner.number, task: id, site: slot.get_site(), cause_index };
+        let is_livelock = owner.count_poll(instant_index, self.livelock_poll_limit);
         let (owner, has_object) = (slot.owner, slot.hint.has_object());
         let future = slot.future.take().expect("a runnable task has a future");
         self.prefetcher.start_poll();
         self.current_task = Some(task);
+        POLLED_SLOT_INDEX.store(task.index() as u32, Ordering::Relaxed);
         self.budget = POLL_BUDGET;
-        if self.check_livelock() {
+        if is_livelock {
             std::hint::cold_path();
             self.store_future(task, future);
             return Err(Interruption::Livelock);

@@ -6,7 +6,9 @@
 
 use super::Executor;
 use super::incarnation::IncarnationId;
-use relaysim_model::{HostId, Isolation, ProcessSlot, TaskId, ThreadSlot};
+use crate::task_key::TaskKey;
+use relaysim_model::{HostId, Isolation, ProcessSlot, ThreadSlot};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -23,7 +25,7 @@ pub(crate) struct Statics {
     processes: Vec<Process>,
     pub(super) has_pinned_thread: bool,
     /// The tasks that wait inside `with_host`, and the thread that each occupies.
-    waiting_inspectors: BTreeMap<TaskId, (IncarnationId, ThreadSlot)>,
+    waiting_inspectors: FxHashMap<TaskKey, (IncarnationId, ThreadSlot)>,
     /// For each host: the thread on which `with_host` runs after the end of the incarnation with that number.
     placeholder_threads: BTreeMap<HostId, (u32, ThreadSlot)>,
 }

@@ -7,8 +7,9 @@ use super::deadlines::Deadlines;
 use super::incarnation::{Incarnation, IncarnationId};
 use super::join::JoinInterest;
 use super::scheduler::PendingWake;
+use crate::task_key::TaskKey;
 use crate::timeline::Timeline;
-use relaysim_model::{EventKind, HostId, SiteId, TaskId};
+use relaysim_model::{EventKind, SiteId, TaskId};
 use relaysim_prefetch::{MIN_TASK_COUNT, SlotHint, WorkingSet};
 use std::fmt::Debug;
 use std::panic::Location;
@@ -56,19 +57,28 @@ pub(super) struct TaskSlot {
     pub(super) generation: u32,
     /// `NONE` if the slot is free.
     pub(super) owner: IncarnationId,
-    pub(super) site: SiteId,
+    /// The second part of the task's `TaskId`.
+    pub(super) number: u32,
+    site_index: u16,
     pub(super) pending_wake: PendingWake,
     pub(super) join_interest: JoinInterest,
-    pub(super) hint: SlotHint,
     pub(super) deadlines: Deadlines,
+    pub(super) hint: SlotHint,
     pub(super) working_set: WorkingSet,
 }
 
 const _: () = assert!(size_of::<TaskSlot>() == 128 && std::mem::offset_of!(TaskSlot, working_set) <= 64);
 
+impl TaskSlot {
+    #[inline(always)]
+    pub(super) fn get_site(&self) -> SiteId {
+        SiteId(self.site_index.into())
+    }
+}
+
 impl Executor {
     #[inline]
-    pub(super) fn get_live_slot(&mut self, task: TaskId) -> Option<&mut TaskSlot> {
+    pub(super) fn get_live_slot(&mut self, task: TaskKey) -> Option<&mut TaskSlot> {
         self.slots.get_mut(task.index()).filter(|slot| slot.generation == task.generation())
     }
 
@@ -77,7 +87,7 @@ impl Executor {
     fn add_slots(&mut self, site: SiteId) -> u32 {
         while self.slots.len() >= MIN_TASK_COUNT && !(self.slots.len() + 1).is_multiple_of(SLOTS_PER_PAGE) {
             let index = self.add_slot();
-            self.free_slots[site.0 as usize].push(index);
+            self.sites.get_site(site).free_slots.push(index);
         }
         self.add_slot()
     }
@@ -87,7 +97,8 @@ impl Executor {
             future: None,
             generation: 0,
             owner: IncarnationId::NONE,
-            site: SiteId(0),
+            number: 0,
+            site_index: 0,
             pending_wake: PendingWake::None,
             join_interest: JoinInterest::Detached,
             hint: SlotHint::default(),
@@ -99,13 +110,13 @@ impl Executor {
     }
 
     #[inline]
-    pub(crate) fn is_task_alive(&self, task: TaskId) -> bool {
+    pub(crate) fn is_task_alive(&self, task: TaskKey) -> bool {
         self.slots.get(task.index()).is_some_and(|slot| slot.generation == task.generation())
     }
 
     /// Fills the slot of `task`, which `start_next_poll` has emptied.
     #[inline(always)]
-    pub(crate) fn store_future(&mut self, task: TaskId, future: BoxedFuture) {
+    pub(crate) fn store_future(&mut self, task: TaskKey, future: BoxedFuture) {
         std::mem::forget(self.slots[task.index()].future.replace(future));
     }
 
@@ -117,66 +128,51 @@ impl Executor {
         future: BoxedFuture,
         location: &'static Location<'static>,
         affinity: Affinity,
-    ) -> TaskId {
-        if !std::ptr::eq(self.latest_site.0, location) {
-            let site = self.site_ids.get(location).copied();
-            self.latest_site = (location, site.unwrap_or_else(|| self.define_site(timeline, location)));
-        }
-        let site = self.latest_site.1;
-        let index = self.free_slots[site.0 as usize].pop().unwrap_or_else(|| self.add_slots(site));
-        let slot = &mut self.slots[index as usize];
+    ) -> (TaskKey, TaskId) {
+        let site = self.sites.intern_location(timeline, location);
+        let index = self.sites.get_site(site).free_slots.pop().unwrap_or_else(|| self.add_slots(site));
+        let (slot, owner) = (&mut self.slots[index as usize], &mut self.incarnations[owner_id.index()]);
         // A free slot has no future.
         std::mem::forget(slot.future.replace(future));
-        (slot.owner, slot.site) = (owner_id, site);
+        (slot.owner, slot.site_index, slot.number) = (owner_id, site.0 as u16, owner.add_task(index));
         self.prefetcher.record_spawn(slot, index as usize);
         self.slot_tags[index as usize] = SlotTag::new(owner_id, affinity);
-        let task = TaskId::new(index, slot.generation);
+        let (task, id, host) =
+            (TaskKey::new(index, slot.generation), TaskId::new(owner.host.0, slot.number), owner.host);
         self.enqueue_task(task);
-        let owner = &mut self.incarnations[owner_id.index()];
-        owner.slot_bounds = (owner.slot_bounds.0.min(index), owner.slot_bounds.1.max(index));
-        let host = owner.host;
-        timeline.record_event(host, EventKind::Spawn { site, task }, &[]);
-        task
-    }
-
-    #[cold]
-    fn define_site(&mut self, timeline: &mut Timeline, location: &'static Location<'static>) -> SiteId {
-        let site = SiteId(self.site_names.len() as u32);
-        let (file, line) = (location.file(), location.line());
-        self.site_ids.insert(location, site);
-        self.free_slots.push(Vec::new());
-        self.site_names.push(format!("{file}:{line}"));
-        timeline.record_event(HostId::NONE, EventKind::SiteDefined { site, line }, file.as_bytes());
-        site
+        timeline.record_event(host, EventKind::Spawn { site, task: id, line: location.line() }, &[]);
+        (task, id)
     }
 
     /// Frees the slot of `task`. The caller drops the returned future once the world is not borrowed.
     #[inline]
-    pub(crate) fn remove_task(&mut self, task: TaskId) -> Option<BoxedFuture> {
+    pub(crate) fn remove_task(&mut self, task: TaskKey) -> Option<BoxedFuture> {
         let slot = self.get_live_slot(task)?;
         slot.generation += 1;
-        (slot.owner, slot.pending_wake) = (IncarnationId::NONE, PendingWake::None);
-        let (future, site, deadline_count) = (slot.future.take(), slot.site, slot.deadlines.clear());
+        slot.pending_wake = PendingWake::None;
+        let owner = std::mem::replace(&mut slot.owner, IncarnationId::NONE);
+        let (future, site, deadline_count) = (slot.future.take(), slot.get_site(), slot.deadlines.clear());
         if std::mem::replace(&mut slot.join_interest, JoinInterest::Detached) == JoinInterest::Registered {
             self.wake_joiner(task);
         }
         self.deadline_count -= deadline_count;
-        if task.generation() + 1 < TaskId::MAX_GENERATION {
-            self.free_slots[site.0 as usize].push(task.index() as u32);
+        self.incarnations[owner.index()].task_count -= 1;
+        if task.generation() + 1 < TaskKey::MAX_GENERATION {
+            self.sites.get_site(site).free_slots.push(task.index() as u32);
         }
         future
     }
 
     /// Removes `task`, whose future the scheduler has dropped, unless the destructor has postponed an abort.
     #[inline]
-    pub(crate) fn finish_task(&mut self, task: TaskId) {
+    pub(crate) fn finish_task(&mut self, task: TaskKey) {
         if self.slots[task.index()].future.is_none() {
             self.remove_task(task);
         }
     }
 
     /// As `remove_task`, unless `task` is being polled, is in a blocking call, or belongs to another incarnation.
-    pub(crate) fn remove_idle_task(&mut self, task: TaskId) -> Option<BoxedFuture> {
+    pub(crate) fn remove_idle_task(&mut self, task: TaskKey) -> Option<BoxedFuture> {
         let is_running = self.current_task == Some(task) || self.blocking.is_blocked(task);
         if is_running || !self.is_task_alive(task) || self.slots[task.index()].owner != self.current_incarnation {
             return None;
@@ -184,20 +180,38 @@ impl Executor {
         self.remove_task(task)
     }
 
+    /// Returns the identifier of a live task, or of the current one.
+    #[inline]
+    pub(crate) fn get_task_id(&self, task: TaskKey) -> TaskId {
+        TaskId::new(self.get_task_owner(task).host.0, self.slots[task.index()].number)
+    }
+
+    pub(crate) fn get_current_task_id(&self) -> Option<TaskId> {
+        self.current_task.map(|task| self.get_task_id(task))
+    }
+
+    /// Returns the tasks of `owner` in the order of their spawns.
+    ///
     /// Scans the slots: a list per incarnation would cost every spawn and exit several cache misses.
-    pub(crate) fn list_tasks(&self, owner: IncarnationId) -> Vec<TaskId> {
+    pub(crate) fn list_tasks(&self, owner: IncarnationId) -> Vec<TaskKey> {
         let (first_index, last_index) = self.get_incarnation(owner).slot_bounds;
         let indices =
             (first_index..last_index + 1).filter(|&index| self.slot_tags[index as usize].may_have_owner(owner));
         let slots = indices.map(|index| (index, &self.slots[index as usize]));
-        slots.filter(|(_, slot)| slot.owner == owner).map(|(index, slot)| TaskId::new(index, slot.generation)).collect()
+        let mut slots = Vec::from_iter(slots.filter(|(_, slot)| slot.owner == owner));
+        slots.sort_unstable_by_key(|(_, slot)| slot.number);
+        slots.into_iter().map(|(index, slot)| TaskKey::new(index, slot.generation)).collect()
     }
 
-    /// Returns the owner and the spawn location of a live task, or of the current one.
-    pub(crate) fn get_task_origin(&self, task: TaskId) -> (&Incarnation, &str) {
-        let slot = &self.slots[task.index()];
-        let owner =
-            self.get_incarnation(if slot.owner == IncarnationId::NONE { self.current_incarnation } else { slot.owner });
-        (owner, &self.site_names[slot.site.0 as usize])
+    /// Returns the owner of a live task, or of the current one.
+    #[inline]
+    pub(crate) fn get_task_owner(&self, task: TaskKey) -> &Incarnation {
+        let owner = self.slots[task.index()].owner;
+        self.get_incarnation(if owner == IncarnationId::NONE { self.current_incarnation } else { owner })
+    }
+
+    /// Returns the spawn location of a live task, or of the current one.
+    pub(crate) fn get_spawn_location(&self, task: TaskKey) -> &str {
+        self.sites.get_name(self.slots[task.index()].get_site())
     }
 }

@@ -10,8 +10,9 @@ use super::Executor;
 use super::group::TaskGroup;
 use super::incarnation::IncarnationId;
 use super::waker::OwnedWaker;
+use crate::task_key::TaskKey;
 use crate::timeline::{EntryHandle, Event, Timeline, TimerTarget};
-use relaysim_model::{EventKind, HostId, TaskId};
+use relaysim_model::{EventKind, TaskId};
 use std::fmt::Debug;
 use std::num::NonZeroU64;
 use std::task::{Poll, Waker};
@@ -35,10 +36,19 @@ impl PackedTarget {
     #[inline]
     fn to_target(self) -> TimerTarget {
         match self.0.get().checked_sub(Self::TASK_TAG.get()) {
-            Some(task) => TimerTarget::Task(TaskId(task)),
+            Some(task) => TimerTarget::Task(TaskKey(task)),
             None => TimerTarget::Foreign(self.0.get() as u32),
         }
     }
+}
+
+/// A timer whose waker is not that of a task.
+pub(super) struct ForeignTimer {
+    pub(super) waker: OwnedWaker,
+    /// The task that passed the waker. It may have ended.
+    task: TaskId,
+    /// Orders the timers. Their indices depend on other hosts.
+    sequence_number: u64,
 }
 
 /// The owner must call [`Self::deregister_waker`] before it drops the state.
@@ -106,7 +116,8 @@ impl TimerState {
             None if let Some(task) = task => self.set_target(timeline, executor, TimerTarget::Task(task)),
             _ if self.is_event_misplaced(timeline, executor) => self.register_waker(timeline, executor, waker),
             Some(TimerTarget::Task(registered)) if task == Some(registered) => {}
-            Some(TimerTarget::Foreign(index)) if executor.foreign_timers[index as usize].inner.will_wake(waker) => {}
+            Some(TimerTarget::Foreign(index))
+                if executor.foreign_timers[index as usize].waker.inner.will_wake(waker) => {}
             _ => self.register_waker(timeline, executor, waker),
         }
         Poll::Pending
@@ -129,8 +140,11 @@ impl TimerState {
         self.deregister_waker(timeline, executor);
         let target = executor.get_waker_task(waker).map(TimerTarget::Task).unwrap_or_else(|| {
             let reactor_group = Some(self.group).filter(|group| !group.is_default());
-            let timer =
+            let waker =
                 OwnedWaker { owner: executor.current_incarnation, reactor_group, ..executor.clone_waker(waker) };
+            let task = executor.get_current_task_id().unwrap_or(TaskId::new(executor.get_current_host().0, 0));
+            let timer = ForeignTimer { waker, task, sequence_number: executor.foreign_timer_count };
+            executor.foreign_timer_count += 1;
             TimerTarget::Foreign(executor.foreign_timers.insert(timer) as u32)
         });
         self.set_target(timeline, executor, target);
@@ -190,31 +204,33 @@ impl Executor {
     #[inline(never)]
     fn remove_foreign_timer(&mut self, index: u32) {
         let timer = self.foreign_timers.remove(index as usize);
-        self.defer_drop(timer);
+        self.defer_drop(timer.waker);
     }
 
     /// Wakes everything that may wait for a timer of `owner`.
     pub(crate) fn wake_timer_waiters(&mut self, owner: IncarnationId) {
         self.list_tasks(owner).into_iter().for_each(|task| self.wake_task(task));
-        let wakers = self.foreign_timers.iter().map(|(_, waker)| waker).filter(|waker| waker.owner == owner);
-        for waker in Vec::from_iter(wakers.cloned()) {
-            self.wake(waker);
-        }
+        let timers = self.foreign_timers.iter().map(|(_, timer)| timer).filter(|timer| timer.waker.owner == owner);
+        let mut wakers = Vec::from_iter(timers.map(|timer| (timer.sequence_number, timer.waker.clone())));
+        wakers.sort_unstable_by_key(|&(sequence_number, _)| sequence_number);
+        wakers.into_iter().for_each(|(_, waker)| self.wake(waker));
     }
 
+    /// Has no effect if the task or the process of `target` has ended.
     #[inline]
     pub(crate) fn expire_timer(&mut self, timeline: &mut Timeline, target: TimerTarget) {
-        let task = match target {
-            TimerTarget::Task(task) => task,
+        let (owner, task) = match target {
+            TimerTarget::Task(task) if self.is_task_alive(task) => (self.get_task_owner(task), self.get_task_id(task)),
+            TimerTarget::Task(_) => return,
             TimerTarget::Foreign(index) => {
                 let timer = &self.foreign_timers[index as usize];
-                if !self.get_incarnation(timer.owner).is_alive {
-                    return;
-                }
-                timer.task
+                (self.get_incarnation(timer.waker.owner), timer.task)
             }
         };
-        self.cause_index = timeline.record_event(HostId::NONE, EventKind::Timer { task }, &[]);
+        if !owner.is_alive {
+            return;
+        }
+        self.cause_index = timeline.record_event(owner.host, EventKind::Timer { task }, &[]);
         self.wake_timer_target(target);
     }
 
@@ -222,7 +238,7 @@ impl Executor {
     fn wake_timer_target(&mut self, target: TimerTarget) {
         match target {
             TimerTarget::Task(task) => self.wake_task(task),
-            TimerTarget::Foreign(index) => self.wake(self.foreign_timers[index as usize].clone()),
+            TimerTarget::Foreign(index) => self.wake(self.foreign_timers[index as usize].waker.clone()),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::waker::OwnedWaker;
 use super::{Executor, TaskGroup};
-use relaysim_model::TaskId;
+use crate::task_key::TaskKey;
 use relaysim_prefetch::prefetch_lines;
 use std::num::NonZeroU32;
 use std::task::Waker;
@@ -31,7 +31,7 @@ impl WakerKey {
 
 #[derive(Default)]
 pub(crate) struct WaiterList {
-    first_task: Option<(TaskId, WakerKey)>,
+    first_task: Option<(TaskKey, WakerKey)>,
     overflow: Option<Box<Overflow>>,
 }
 
@@ -93,11 +93,11 @@ impl WaiterList {
     }
 
     #[inline(always)]
-    pub(crate) fn get_first_task(&self) -> Option<TaskId> {
+    pub(crate) fn get_first_task(&self) -> Option<TaskKey> {
         self.first_task.map(|(task, _)| task)
     }
 
-    pub(super) fn list_tasks(&self) -> impl Iterator<Item = TaskId> {
+    pub(super) fn list_tasks(&self) -> impl Iterator<Item = TaskKey> {
         let wakers = self.overflow.iter().flat_map(|overflow| overflow.first_waker.iter().chain(&overflow.wakers));
         self.get_first_task().into_iter().chain(wakers.map(|waker| waker.task))
     }

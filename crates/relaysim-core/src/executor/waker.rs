@@ -2,7 +2,7 @@
 
 use super::incarnation::IncarnationId;
 use super::{Executor, TaskGroup, WakerKey};
-use relaysim_model::TaskId;
+use crate::task_key::TaskKey;
 use std::task::Waker;
 
 /// A waker, and the incarnation whose statics its code expects.
@@ -11,7 +11,7 @@ pub(crate) struct OwnedWaker {
     pub(super) inner: Waker,
     pub(super) owner: IncarnationId,
     /// The task that passed the waker.
-    pub(super) task: TaskId,
+    pub(super) task: TaskKey,
     /// The next waker with this key replaces it in a `WaiterList`.
     pub(super) key: WakerKey,
     /// The created group to whose socket, timer or listener the waker was passed.
@@ -27,8 +27,8 @@ pub(super) enum DeferredCall {
 impl Executor {
     /// Returns the task that `waker` wakes, or `None` for a foreign waker.
     #[inline]
-    pub(super) fn get_waker_task(&self, waker: &Waker) -> Option<TaskId> {
-        std::ptr::eq(waker.vtable(), self.waker_vtable).then(|| TaskId(waker.data().addr() as u64))
+    pub(super) fn get_waker_task(&self, waker: &Waker) -> Option<TaskKey> {
+        std::ptr::eq(waker.vtable(), self.waker_vtable).then(|| TaskKey(waker.data().addr() as u64))
     }
 
     /// Clones a waker that the current task has passed.
@@ -36,7 +36,7 @@ impl Executor {
         OwnedWaker {
             inner: waker.clone(),
             owner: self.get_current_owner(),
-            task: self.current_task.unwrap_or(TaskId(0)),
+            task: self.current_task.unwrap_or(TaskKey::NONE),
             key: self.waker_key,
             reactor_group: self.reactor_group,
         }

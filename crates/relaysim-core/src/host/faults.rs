@@ -4,6 +4,7 @@ use super::signal::SignalHandlers;
 use super::{Host, Hosts, RunningProgram};
 use crate::executor::{Executor, IncarnationId, WaiterList};
 use crate::network::Network;
+use crate::task_key::TaskKey;
 use crate::timeline::{MAX_DRIFT_PPM, Timeline};
 use relaysim_model::{ClockDirection, EventKind, FaultKind, HostId, Signal, TaskId};
 use std::collections::BTreeMap;
@@ -17,7 +18,7 @@ pub(crate) struct ProcessState {
     pause_count: u32,
     suspend_count: u32,
     /// Tasks that were woken while the process was paused or the host was suspended, and whether each was aborted.
-    parked_tasks: BTreeMap<TaskId, bool>,
+    parked_tasks: BTreeMap<TaskId, (TaskKey, bool)>,
     /// A signal that found no handler. As on Linux, it ends a paused process only when that continues.
     fatal_signal: Option<Signal>,
     pub(crate) program: Option<RunningProgram>,
@@ -25,7 +26,7 @@ pub(crate) struct ProcessState {
     pub(crate) has_exited_in_panic_hook: bool,
     /// When the program restarts after its latest exit.
     pub(super) restart_tick: Option<u64>,
-    pub(crate) main_task: Option<TaskId>,
+    pub(crate) main_task: Option<TaskKey>,
     pub(crate) signal_handlers: SignalHandlers,
     pub(crate) signal_masks: super::SignalMasks,
     /// Woken when the wall clock or the boot clock moves against the monotonic one.
@@ -188,7 +189,7 @@ impl Hosts {
             executor.incarnations[host.incarnation.index()].is_paused = is_paused;
         }
         if !is_paused {
-            for (task, is_aborted) in std::mem::take(&mut host.process.parked_tasks) {
+            for (task, is_aborted) in std::mem::take(&mut host.process.parked_tasks).into_values() {
                 if is_aborted { executor.abort_task(task) } else { executor.wake_task(task) }
             }
         }
@@ -197,17 +198,17 @@ impl Hosts {
     /// Defers the poll of `task` until the process of `host` continues.
     #[cold]
     #[inline(never)]
-    pub(crate) fn park_task(&mut self, host: HostId, task: TaskId, is_aborted: bool) {
+    pub(crate) fn park_task(&mut self, host: HostId, task: TaskKey, id: TaskId, is_aborted: bool) {
         if !is_aborted && self.cpus.is_behind(host) {
             return self.cpus.enqueue_task(host, task);
         }
-        *self.get_host_mut(host).process.parked_tasks.entry(task).or_default() |= is_aborted;
+        self.get_host_mut(host).process.parked_tasks.entry(id).or_insert((task, false)).1 |= is_aborted;
     }
 
     /// Adds the tasks that wait for a signal, or that were woken and cannot run yet.
     pub(crate) fn collect_waits(&self, waits: &mut crate::executor::TaskWaits) {
         self.collect_signal_waits(waits);
-        let parked_tasks = self.iter().flat_map(|host| host.process.parked_tasks.keys().copied());
+        let parked_tasks = self.iter().flat_map(|host| host.process.parked_tasks.values().map(|&(task, _)| task));
         waits.add_woken_tasks(parked_tasks, "the end of its host's pause");
         waits.add_woken_tasks(self.cpus.list_queued_tasks(), "its host's CPU");
     }

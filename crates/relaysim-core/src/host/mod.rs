@@ -14,10 +14,11 @@ pub(crate) use signal_masks::{InterruptibleCall, SignalMasks, ThreadKey, get_sig
 use crate::executor::{Affinity, BoxedFuture, Executor, Incarnation, IncarnationId};
 use crate::network::Network;
 use crate::rng::Rng;
+use crate::task_key::TaskKey;
 use crate::timeline::Timeline;
 use faults::ProcessState;
 use packet_cost::CpuTable;
-use relaysim_model::{EventKind, HostId, TaskDescription, TaskId};
+use relaysim_model::{EventKind, HostId, TaskDescription};
 use std::collections::VecDeque;
 use std::panic::Location;
 use std::rc::Rc;
@@ -29,6 +30,8 @@ pub(crate) struct Host {
     /// The live incarnation, or `NONE`.
     pub(crate) incarnation: IncarnationId,
     pub(crate) incarnation_count: u32,
+    /// The number of tasks of the incarnations that have ended.
+    spawn_count: u32,
     /// When the latest incarnation ended.
     pub(crate) exit_ns: Option<u64>,
     pub(crate) name: String,
@@ -54,6 +57,7 @@ impl Host {
         Self {
             incarnation,
             incarnation_count: 0,
+            spawn_count: 0,
             exit_ns: None,
             name,
             is_client,
@@ -129,13 +133,13 @@ impl Hosts {
         self.running_client_count += usize::from(host.is_client);
         let number = host.incarnation_count;
         let create_rng = |purpose| Rng::from_name(self.seed, &format!("{purpose}/{}/{number}", host.name));
-        let mut incarnation = Incarnation::new(host_id, number, create_rng("entropy"));
+        let mut incarnation = Incarnation::new(host_id, number, host.spawn_count, create_rng("entropy"));
         incarnation.is_paused = host.process.is_paused();
         host.incarnation = executor.add_incarnation(incarnation, create_rng("scheduler"));
         network.attach_process(timeline, executor, host.incarnation);
         executor.record_lifecycle_event(timeline, host_id, EventKind::ProcessStart { incarnation: number }, &[]);
         host.process.main_task =
-            Some(executor.spawn_task(timeline, host.incarnation, main, host.location, Affinity::Pinned));
+            Some(executor.spawn_task(timeline, host.incarnation, main, host.location, Affinity::Pinned).0);
     }
 
     /// Redraws the streams of later incarnations and power losses.
@@ -160,6 +164,7 @@ impl Hosts {
         }
         executor.enter_code_under_test(timeline, id);
         executor.mark_current_dead();
+        self.get_host_mut(host).spawn_count = executor.get_incarnation(id).spawn_count;
         self.get_host_mut(host).exit_ns = Some(timeline.clock.now_ns());
         self.running_client_count -= usize::from(self.get_host(host).is_client);
         let event = EventKind::ProcessExit { incarnation: self.get_host(host).incarnation_count };
@@ -176,14 +181,14 @@ impl Hosts {
     }
 
     /// Describes a live task, or the current one.
-    pub(crate) fn describe_task(&self, executor: &Executor, task: TaskId) -> TaskDescription {
-        let (owner, spawn_location) = executor.get_task_origin(task);
+    pub(crate) fn describe_task(&self, executor: &Executor, task: TaskKey) -> TaskDescription {
+        let owner = executor.get_task_owner(task);
         let host = self.get_host(owner.host).name.clone();
         TaskDescription {
-            id: task,
+            id: executor.get_task_id(task),
             host,
             incarnation: owner.number,
-            spawn_location: spawn_location.to_owned(),
+            spawn_location: executor.get_spawn_location(task).to_owned(),
             waits: Vec::new(),
         }
     }

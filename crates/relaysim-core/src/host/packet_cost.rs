@@ -6,8 +6,9 @@
 use super::Hosts;
 use crate::duration::to_nanoseconds;
 use crate::executor::Executor;
+use crate::task_key::TaskKey;
 use crate::timeline::{Event, Timeline};
-use relaysim_model::{HostId, TaskId};
+use relaysim_model::HostId;
 use rustc_hash::FxHashSet;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -29,8 +30,8 @@ struct Cpu {
     /// The tick of the latest `Event::CpuIdle`.
     event_tick: u64,
     /// The tasks that were woken while the process was behind, oldest first, and their set.
-    task_queue: VecDeque<TaskId>,
-    queued_tasks: FxHashSet<TaskId>,
+    task_queue: VecDeque<TaskKey>,
+    queued_tasks: FxHashSet<TaskKey>,
 }
 
 impl CpuTable {
@@ -39,14 +40,14 @@ impl CpuTable {
     }
 
     /// Defers a task of `host`, which is behind.
-    pub(crate) fn enqueue_task(&mut self, host: HostId, task: TaskId) {
+    pub(crate) fn enqueue_task(&mut self, host: HostId, task: TaskKey) {
         let cpu = &mut self.cpus[host.0 as usize];
         if cpu.queued_tasks.insert(task) {
             cpu.task_queue.push_back(task);
         }
     }
 
-    pub(super) fn list_queued_tasks(&self) -> impl Iterator<Item = TaskId> {
+    pub(super) fn list_queued_tasks(&self) -> impl Iterator<Item = TaskKey> {
         self.cpus.iter().flat_map(|cpu| cpu.task_queue.iter().copied())
     }
 

@@ -1,6 +1,7 @@
 //! Which thread of a process receives a signal, and the system call that this interrupts.
 
 use crate::executor::{Executor, TaskGroup};
+use crate::task_key::TaskKey;
 use relaysim_model::TaskId;
 use std::collections::BTreeMap;
 
@@ -17,7 +18,7 @@ pub(crate) enum ThreadKey {
 
 /// A system call that a handler can interrupt.
 pub(crate) struct InterruptibleCall {
-    pub(crate) task: TaskId,
+    pub(crate) task: TaskKey,
     /// `SA_RESTART` continues it.
     pub(crate) is_restartable: bool,
 }

@@ -3,8 +3,9 @@
 use super::require_host;
 use crate::executor::IncarnationId;
 use crate::outcome::reject_usage;
+use crate::task_key::TaskKey;
 use crate::world::with_world;
-use relaysim_model::{HostId, TaskId};
+use relaysim_model::HostId;
 use std::collections::BTreeMap;
 use std::panic::Location;
 use std::sync::{Arc, Mutex, PoisonError, RwLock, TryLockError};
@@ -38,7 +39,7 @@ struct HostValue<T> {
     /// The number of the incarnation that the value belongs to.
     incarnation_number: u32,
     /// The address of the `World`, and the task, that started the latest access.
-    accessor: (usize, Option<TaskId>),
+    accessor: (usize, Option<TaskKey>),
 }
 
 // SAFETY: `get_cell` gives clones of `cell` to one run at a time, so `T` is never shared between threads.

@@ -53,7 +53,7 @@ pub(super) fn with_visible_id<R>(task: TaskId, function: impl FnOnce() -> R) -> 
 /// Returns the result of tokio's `task::try_id`.
 pub fn get_visible_id() -> Option<TaskId> {
     match try_with_world(|world| world.executor.blocking.get_task_context().task)? {
-        Selection::Default => super::get_current_id(),
+        Selection::Default => with_world(|world| world.executor.get_current_task_id()),
         Selection::None => None,
         Selection::Some(task) => Some(task),
     }

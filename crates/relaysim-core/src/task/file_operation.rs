@@ -10,9 +10,9 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-/// Operations take no virtual time, so all hosts read their files in the first instant. Only one in this many counts
+/// Operations take no virtual time, so a process reads all its files in one instant. Only one in this many counts
 /// towards the livelock limit, which still ends an endless loop.
-const LIVELOCK_SAMPLING_INTERVAL: u64 = 16;
+const LIVELOCK_SAMPLING_INTERVAL: u16 = 16;
 
 /// The output of an operation. Dropping it does not cancel the operation.
 #[derive(Debug)]
@@ -59,10 +59,12 @@ pub fn start_file_operation<T: 'static>(is_inline: bool, operation: impl FnOnce(
 
 fn spawn_operation<T: 'static>(future: impl Future<Output = T> + 'static) -> FileOperation<T> {
     with_world(|World { executor, .. }| {
-        executor.blocking.started_file_operation_count += 1;
-        if !executor.blocking.started_file_operation_count.is_multiple_of(LIVELOCK_SAMPLING_INTERVAL) {
+        let process = executor.get_current_incarnation().index();
+        let process = &mut executor.incarnations[process];
+        process.file_operation_count = process.file_operation_count.wrapping_add(1);
+        if !process.file_operation_count.is_multiple_of(LIVELOCK_SAMPLING_INTERVAL) {
             // The poll of the operation, and that of its caller.
-            executor.instant_poll_count = executor.instant_poll_count.saturating_sub(2);
+            process.instant_poll_count = process.instant_poll_count.saturating_sub(2);
         }
     });
     FileOperation::Spawned(spawn_parallel(future))

@@ -3,8 +3,8 @@
 use crate::executor::{BoxedFuture, GroupOptions, PoolCallback, Scope, Selection, TaskGroup};
 use crate::host::ThreadKey;
 use crate::ownership::with_owner;
+use crate::task_key::TaskKey;
 use crate::world::{World, try_with_world, update_world, with_world};
-use relaysim_model::TaskId;
 use std::any::Any;
 use std::fmt::Debug;
 use std::io;
@@ -238,7 +238,7 @@ impl TaskGroup {
     pub fn count_process_tasks(self) -> usize {
         with_world(|world| {
             let owner = world.executor.task_groups.get_owner(self);
-            let is_spawned = |task: &&TaskId| {
+            let is_spawned = |task: &&TaskKey| {
                 Some(**task) != world.hosts.get_host(world.executor.get_incarnation(owner).host).process.main_task
             };
             world

@@ -2,11 +2,12 @@
 
 use super::blocking::can_suspend;
 use super::context::with_visible_id;
-use super::get_current_id;
+use super::get_current_key;
 use super::panics::{PanicPayload, TaskPanic, drop_task_value, store_panic};
 use super::unwinding::{catch_unwind, has_fatal_panic};
 use crate::executor::{Affinity, BoxedFuture, IncarnationId};
 use crate::outcome::reject_usage;
+use crate::task_key::TaskKey;
 use crate::world::{create_waker, try_with_world, update_world, with_world};
 use relaysim_model::TaskId;
 use std::any::Any;
@@ -36,7 +37,7 @@ impl<F: Future<Output: 'static>> Future for JoinableTask<F> {
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
         let poll = || self.project().future.poll(context).map(|output| store_output(Box::new(output)));
         catch_unwind(AssertUnwindSafe(poll)).unwrap_or_else(|payload| {
-            store_panic(get_current_id(), payload);
+            store_panic(get_current_key(), payload);
             Poll::Ready(())
         })
     }
@@ -88,26 +89,28 @@ pub fn spawn_boxed(future: BoxedFuture, location: &'static Location<'static>, af
         reject_usage(location, "the set-up function spawned a task; spawn it inside a host or client");
     }
     if !is_alive {
-        return AbortHandle(TaskId::new(u32::MAX, 0));
+        return AbortHandle { key: TaskKey::NONE, id: TaskId::new(u32::MAX, 0) };
     }
-    AbortHandle(with_world(|world| world.executor.spawn_joinable_task(&mut world.timeline, future, location, affinity)))
+    let (key, id) =
+        with_world(|world| world.executor.spawn_joinable_task(&mut world.timeline, future, location, affinity));
+    AbortHandle { key, id }
 }
 
 /// Returns the waker of `task` if the scheduler is polling or dropping it, rather than another task or a teardown.
-pub fn find_running_waker(task: TaskId) -> Option<Waker> {
-    (can_suspend() && get_current_id() == Some(task)).then(|| Waker::clone(&create_waker(task)))
+pub fn find_running_waker(task: TaskKey) -> Option<Waker> {
+    (can_suspend() && get_current_key() == Some(task)).then(|| Waker::clone(&create_waker(task)))
 }
 
 /// Keeps the aborted task alive whose future the scheduler is dropping. `future` replaces that one.
 pub fn postpone_abort(future: BoxedFuture) {
-    let task = get_current_id().expect("the scheduler is dropping a task");
+    let task = get_current_key().expect("the scheduler is dropping a task");
     with_world(|world| world.executor.store_future(task, future));
 }
 
 /// Drops the future or the output of `task`.
 #[inline(never)]
-fn drop_as_task<T>(task: TaskId, value: T) {
-    with_visible_id(task, || drop_task_value(task, value));
+fn drop_as_task<T>(task: &AbortHandle, value: T) {
+    with_visible_id(task.id, || drop_task_value(task.key, value));
 }
 
 type Downcast<T> = fn(Box<dyn Any>) -> T;
@@ -124,14 +127,15 @@ pub struct JoinHandle<T> {
 impl<T> Drop for JoinHandle<T> {
     #[inline]
     fn drop(&mut self) {
-        detach_task(self.id());
+        detach_task(self.abort_handle());
     }
 }
 
-fn detach_task(task: TaskId) {
+fn detach_task(task: AbortHandle) {
+    let key = task.key;
     // `update_world` drops the guard once the world is not borrowed.
-    let guard_entry = move |entry| scopeguard::guard(entry, move |entry| drop_as_task(task, entry));
-    update_world(move |world| world.executor.detach_task(task).map(guard_entry));
+    let guard_entry = move |entry| scopeguard::guard(entry, move |entry| drop_as_task(&task, entry));
+    update_world(move |world| world.executor.detach_task(key).map(guard_entry));
 }
 
 impl<T> JoinHandle<T> {
@@ -159,11 +163,11 @@ impl<T> JoinHandle<T> {
     pub fn poll_result(&mut self, context: &mut Context<'_>) -> Poll<Result<T, Option<PanicPayload>>> {
         if !self.is_finished() {
             let waker = with_world(|world| world.executor.clone_waker(context.waker()));
-            with_world(|world| world.executor.register_join(self.id())?.waker.replace(waker));
+            with_world(|world| world.executor.register_join(self.abort_handle.key)?.waker.replace(waker));
             return Poll::Pending;
         }
         ready!(super::poll_budget(context));
-        let entry = with_world(|world| world.executor.detach_task(self.id()));
+        let entry = with_world(|world| world.executor.detach_task(self.abort_handle.key));
         let downcast = self.downcast.take().expect("JoinHandle polled after completion");
         Poll::Ready(match entry.and_then(|entry| entry.output).map(|output| output.downcast::<TaskPanic>()) {
             Some(Ok(panic)) => Err(Some(panic.0)),
@@ -190,13 +194,22 @@ impl<T> std::fmt::Debug for JoinHandle<T> {
 /// Permission to cancel a task.
 ///
 /// [Example](../../relaysim/runtime/index.html#name-lookup-tcp-and-tasks).
-#[derive(Clone, Debug)]
-pub struct AbortHandle(pub(super) TaskId);
+#[derive(Clone)]
+pub struct AbortHandle {
+    key: TaskKey,
+    id: TaskId,
+}
+
+impl Debug for AbortHandle {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("AbortHandle").field(&self.id).finish()
+    }
+}
 
 impl AbortHandle {
     /// Makes the scheduler drop the task's future instead of polling it again. A started blocking call continues.
     pub fn abort(&self) {
-        let task = self.0;
+        let task = self.key;
         update_world(move |world| {
             if !world.executor.blocking.tasks.contains(&task) {
                 world.executor.clear_lifo_slot();
@@ -209,20 +222,25 @@ impl AbortHandle {
     pub fn abort_immediately(&self) {
         // The task's destructors must not turn a fatal panic into an abort of the process.
         if !has_fatal_panic()
-            && let Some(future) = try_with_world(|world| world.executor.remove_idle_task(self.0)).flatten()
+            && let Some(future) = try_with_world(|world| world.executor.remove_idle_task(self.key)).flatten()
         {
-            drop_as_task(self.0, future);
+            drop_as_task(self, future);
         }
         self.abort();
     }
 
     /// Whether the task has completed or been cancelled.
     pub fn is_finished(&self) -> bool {
-        try_with_world(|world| !world.executor.is_task_alive(self.0)).unwrap_or(true)
+        try_with_world(|world| !world.executor.is_task_alive(self.key)).unwrap_or(true)
     }
 
     /// The task's identifier.
     pub fn id(&self) -> TaskId {
-        self.0
+        self.id
+    }
+
+    /// The executor's handle of the task.
+    pub fn key(&self) -> TaskKey {
+        self.key
     }
 }

@@ -1,7 +1,7 @@
 //! The operations on the local queue of a worker that a tokio runtime calls.
 
+use crate::task_key::TaskKey;
 use crate::world::{try_with_world, with_world};
-use relaysim_model::TaskId;
 use std::task::Waker;
 
 /// Calls `poll` as a worker calls that of a task. [`defer_wake`] and [`fill_lifo_slot`] take effect until it returns.
@@ -21,7 +21,7 @@ pub fn close_local_queue() {
 }
 
 /// Makes `task`, which the current poll has just spawned, wait while that poll blocks.
-pub fn fill_lifo_slot(task: TaskId) {
+pub fn fill_lifo_slot(task: TaskKey) {
     with_world(|world| {
         let queue = &mut world.executor.blocking.thread.local_queue;
         queue.lifo_task = queue.is_open.then_some(task);

@@ -18,6 +18,7 @@ mod thread_name;
 pub(crate) mod unwinding;
 
 pub use crate::executor::{Affinity, BoxedFuture, GroupOptions, PoolCallback, TaskGroup};
+pub use crate::task_key::TaskKey;
 pub use blocking::{
     block_in_place, block_on, call_blocking, can_block, is_in_async_code, is_on_worker_thread, replace_local_set,
     yield_as_driver,
@@ -46,11 +47,10 @@ pub use unwinding::has_fatal_panic;
 
 use crate::executor::WakerKey;
 use crate::world::{try_with_world, with_world};
-use relaysim_model::TaskId;
 use std::task::{Context, Poll};
 
 /// Returns the task that is being polled.
-pub fn get_current_id() -> Option<TaskId> {
+pub fn get_current_key() -> Option<TaskKey> {
     try_with_world(|world| world.executor.current_task).flatten()
 }
 

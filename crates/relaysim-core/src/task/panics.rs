@@ -2,8 +2,9 @@
 
 use crate::outcome::describe_panic;
 use crate::task::unwinding::catch_unwind;
+use crate::task_key::TaskKey;
 use crate::world::{World, with_world};
-use relaysim_model::{HostId, TaskId};
+use relaysim_model::HostId;
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, resume_unwind};
 
@@ -30,7 +31,7 @@ pub(super) fn accept_panic(payload: &(dyn Any + Send)) -> bool {
 
 /// Makes `payload` the output of `task`, or continues to unwind if the panic fails the run.
 #[cold]
-pub(super) fn store_panic(task: Option<TaskId>, payload: PanicPayload) {
+pub(super) fn store_panic(task: Option<TaskKey>, payload: PanicPayload) {
     let Some(task) = task.filter(|_| accept_panic(&*payload)) else { resume_unwind(payload) };
     let mut output: Option<Box<dyn Any>> = Some(Box::new(TaskPanic(payload)));
     with_world(|world| {
@@ -49,6 +50,6 @@ pub fn has_task_panicked() -> bool {
 
 /// Drops the future or the output of `task`.
 #[inline]
-pub(super) fn drop_task_value<T>(task: TaskId, value: T) {
+pub(super) fn drop_task_value<T>(task: TaskKey, value: T) {
     catch_unwind(AssertUnwindSafe(|| drop(value))).unwrap_or_else(|payload| store_panic(Some(task), payload));
 }

@@ -3,8 +3,9 @@
 use super::thread::call_outlined;
 use crate::executor::{BoxedFuture, Interruption, StartedPoll};
 use crate::outcome::fail_run;
+use crate::task_key::TaskKey;
 use crate::world::{World, create_waker, with_world};
-use relaysim_model::{Failure, FailureKind, TaskId};
+use relaysim_model::{Failure, FailureKind};
 use std::task::{Context, Poll};
 
 /// Polls tasks until none is runnable, or the run has a result.
@@ -38,7 +39,7 @@ pub(crate) fn poll_runnable_tasks() {
 
 /// Not inlined, for the reason of [`call_outlined`].
 #[inline(never)]
-fn poll_future(future: &mut BoxedFuture, task: TaskId) -> Poll<()> {
+fn poll_future(future: &mut BoxedFuture, task: TaskKey) -> Poll<()> {
     future.as_mut().poll(&mut Context::from_waker(&create_waker(task)))
 }
 
@@ -58,11 +59,12 @@ fn report_requested_end() -> ! {
 fn report_livelock() -> ! {
     let (poll_count, task) = with_world(|world| {
         (
-            world.executor.instant_poll_count,
+            world.executor.current_task.map_or(0, |task| world.executor.get_task_owner(task).instant_poll_count),
             world.executor.current_task.map(|task| world.hosts.describe_task(&world.executor, task)),
         )
     });
-    let message = format!("tasks were polled {poll_count} times at one instant, so virtual time cannot advance");
+    let message =
+        format!("the tasks of a process were polled {poll_count} times at one instant, so virtual time cannot advance");
     let help = "wait for a timer or a message in the loop; for finite work, raise Sim::set_livelock_poll_limit";
     let failure = Failure::new(FailureKind::Livelock, message).with_help(help);
     fail_run(Failure { location: task.map(|task| task.spawn_location), ..failure })

@@ -5,8 +5,9 @@
 
 use crate::hooks::Observation;
 use crate::run_local::run_local;
+use crate::task_key::TaskKey;
 use crate::world::{World, with_world};
-use relaysim_model::{EventKind, RunResult, RunSummary, StackSamples, TaskId};
+use relaysim_model::{EventKind, RunResult, RunSummary, StackSamples};
 use rustc_hash::FxHashSet;
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -54,7 +55,7 @@ pub(crate) fn sample_stalled_clients(mut summary: RunSummary) -> RunSummary {
 }
 
 /// Of the clients whose names differ only in digits, the first stalled one represents all.
-fn list_stalled_tasks(world: &World, summary: &RunSummary) -> Vec<TaskId> {
+fn list_stalled_tasks(world: &World, summary: &RunSummary) -> Vec<TaskKey> {
     let World { timeline, executor, hosts, .. } = world;
     let is_deadlock =
         summary.get_failure().is_some_and(|failure| failure.kind == relaysim_model::FailureKind::Deadlock);
@@ -82,7 +83,7 @@ fn list_stalled_tasks(world: &World, summary: &RunSummary) -> Vec<TaskId> {
 
 /// Returns `None` if the task continued, as it does after a lost wake.
 #[expect(unsafe_code)]
-fn probe_task(task: TaskId, capture_backtrace: fn() -> Vec<u64>) -> Option<StackSamples> {
+fn probe_task(task: TaskKey, capture_backtrace: fn() -> Vec<u64>) -> Option<StackSamples> {
     let mut future = with_world(|world| world.executor.start_probe(&mut world.timeline, task))?;
     CURRENT_PROBE.set(Some(Probe { capture_backtrace, samples: StackSamples::default() }));
     // SAFETY: no function of the vtable uses the data pointer, and they access only the state of their own thread.

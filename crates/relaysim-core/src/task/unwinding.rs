@@ -139,7 +139,8 @@ pub(crate) fn find_waiting_hook(process: Option<IncarnationId>) -> Option<Failur
 
 #[cold]
 fn describe_unfinished_panic(note: &str) -> Option<Failure> {
-    let failure = (RECORDER.get()?.find_latest_panic)(super::get_current_id());
+    let failure =
+        (RECORDER.get()?.find_latest_panic)(with_idle_world(|world| world.executor.get_current_task_id()).flatten());
     let mut failure = failure.unwrap_or_else(|| Failure::new(FailureKind::Panic, "resume_unwind started a panic"));
     failure.notes.push(note.into());
     Some(failure)

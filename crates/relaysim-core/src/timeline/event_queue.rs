@@ -1,7 +1,8 @@
 //! The queue of future events. Each is one tagged word in the timer wheel.
 
 use super::wheel::{EntryHandle, TimerWheel};
-use relaysim_model::{HostId, TaskId};
+use crate::task_key::TaskKey;
+use relaysim_model::HostId;
 use std::fmt::Debug;
 
 const TAG_MASK: u64 = 15 << 60;
@@ -17,7 +18,7 @@ const PROGRAM_RESTART_TAG: u64 = 7 << 60;
 /// What an expiry wakes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum TimerTarget {
-    Task(TaskId),
+    Task(TaskKey),
     /// An index into `Executor::foreign_timers`. The timer owns the entry.
     Foreign(u32),
 }
@@ -93,6 +94,13 @@ impl EventQueue {
         self.wheel.insert(tick, OVERFLOW_PACKET_TAG | packet_index as u64);
     }
 
+    /// Returns a lower bound of the next event's tick. It exceeds the current tick.
+    #[inline]
+    #[expect(dead_code)]
+    pub(crate) fn find_next_tick(&self) -> Option<u64> {
+        self.wheel.find_next_slot().map(|(_, start_tick)| start_tick)
+    }
+
     /// Advances to the next tick with events, or to `limit_tick` if that is earlier.
     #[inline]
     pub(crate) fn advance_tick(&mut self, limit_tick: u64) -> u64 {
@@ -119,7 +127,7 @@ impl EventQueue {
     pub(crate) fn list_timers(&self, current_tick: u64) -> impl Iterator<Item = (u64, TimerTarget)> {
         let due_entries = self.due_entries[self.next_due_index..].iter().map(move |&entry| (current_tick, entry));
         due_entries.chain(self.wheel.list_entries()).filter_map(|(tick, entry)| match entry & TAG_MASK {
-            TASK_TIMER_TAG => Some((tick, TimerTarget::Task(TaskId(entry & !TAG_MASK)))),
+            TASK_TIMER_TAG => Some((tick, TimerTarget::Task(TaskKey(entry & !TAG_MASK)))),
             FOREIGN_TIMER_TAG => Some((tick, TimerTarget::Foreign(entry as u32))),
             _ => None,
         })
@@ -135,7 +143,7 @@ impl EventQueue {
         }
         self.non_deadline_event_count -= 1;
         Some(match entry & TAG_MASK {
-            TASK_TIMER_TAG => Event::Timer(TimerTarget::Task(TaskId(entry & !TAG_MASK))),
+            TASK_TIMER_TAG => Event::Timer(TimerTarget::Task(TaskKey(entry & !TAG_MASK))),
             FOREIGN_TIMER_TAG => Event::Timer(TimerTarget::Foreign(entry as u32)),
             TCP_TIMER_TAG => Event::TcpTimer(entry as u32),
             NETWORK_TAG => Event::Network(entry as u32),

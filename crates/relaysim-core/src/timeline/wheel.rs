@@ -145,14 +145,12 @@ impl TimerWheel {
 
     /// Advances to the first tick that has entries, or to `limit_tick` if that is earlier, and returns that tick.
     pub(crate) fn advance_tick(&mut self, limit_tick: u64) -> u64 {
-        while let Some(slot) = self.find_first_slot() {
-            let shift = (slot / SLOTS_PER_LEVEL) as u32 * LEVEL_BITS;
-            let slot_start = self.chunks[self.heads[slot] as usize].tick >> shift << shift;
+        while let Some((slot, slot_start)) = self.find_next_slot() {
             if slot_start > limit_tick {
                 break;
             }
             self.tick = slot_start;
-            if shift == 0 {
+            if slot < SLOTS_PER_LEVEL {
                 return slot_start;
             }
             while let chunk_index @ 1.. = self.heads[slot] {
@@ -225,10 +223,13 @@ impl TimerWheel {
         level as usize * SLOTS_PER_LEVEL + (tick >> (level * LEVEL_BITS)) as usize % SLOTS_PER_LEVEL
     }
 
-    fn find_first_slot(&self) -> Option<usize> {
+    /// Returns the earliest slot that has entries, and the first tick that it covers.
+    #[inline]
+    pub(crate) fn find_next_slot(&self) -> Option<(usize, u64)> {
         let level = self.word_bitmap.iter().position(|&words| words != 0)?;
         let word = level * 64 + self.word_bitmap[level].trailing_zeros() as usize;
-        Some(word * 64 + self.slot_bitmap[word].trailing_zeros() as usize)
+        let (slot, shift) = (word * 64 + self.slot_bitmap[word].trailing_zeros() as usize, level as u32 * LEVEL_BITS);
+        Some((slot, self.chunks[self.heads[slot] as usize].tick >> shift << shift))
     }
 
     #[cold]

@@ -88,8 +88,8 @@ impl World {
         if self.has_fired_trigger {
             self.run_trigger_actions();
         }
-        self.executor.start_next_poll(&mut self.timeline, |host, runnable| {
-            self.hosts.park_task(host, runnable.get_task(), runnable.is_aborted());
+        self.executor.start_next_poll(&mut self.timeline, |host, runnable, id| {
+            self.hosts.park_task(host, runnable.get_task(), id, runnable.is_aborted());
         })
     }
 
@@ -129,7 +129,7 @@ impl World {
         }
         let Self { timeline, executor, network, hosts, .. } = self;
         network.arrivals.collect_due_packets(timeline);
-        executor.start_instant(timeline.clock.now_ns());
+        executor.start_instant(timeline);
         while let Some(event) = timeline.events.pop_due() {
             match event {
                 Event::DeadlineCheck(slot_index) => executor.record_due_deadline_check(slot_index),

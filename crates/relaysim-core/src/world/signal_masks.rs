@@ -14,7 +14,7 @@ impl World {
             Some(task) => group
                 .filter(|_| !self.executor.blocking.tasks.contains(&task))
                 .and_then(|group| process.signal_masks.drivers.get(&group).copied())
-                .unwrap_or(ThreadKey::Task(task)),
+                .unwrap_or(ThreadKey::Task(self.executor.get_task_id(task))),
         };
         Some((&mut process.signal_masks, thread))
     }

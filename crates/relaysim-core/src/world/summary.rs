@@ -78,7 +78,7 @@ pub(crate) fn summarize_run(world: &World, mut result: RunResult) -> RunSummary 
         names: TraceNames {
             hosts: world.hosts.iter().map(|host| host.name.clone()).collect(),
             addresses: world.network.addresses.list_addresses(),
-            sites: world.executor.site_names.clone(),
+            sites: world.executor.sites.list_names(),
         },
         trace: world.timeline.trace.create_excerpt(prefix),
     }

@@ -2,7 +2,7 @@
 #![allow(unsafe_code)]
 
 use super::access::update_world;
-use relaysim_model::TaskId;
+use crate::task_key::TaskKey;
 use std::mem::ManuallyDrop;
 use std::task::{RawWaker, RawWakerVTable, Waker};
 
@@ -14,12 +14,12 @@ pub(super) static TASK_WAKER_VTABLE: RawWakerVTable =
 fn wake(data: *const ()) {
     update_world(move |world| {
         world.executor.clear_lifo_slot();
-        world.executor.wake_task(TaskId(data.addr() as u64));
+        world.executor.wake_task(TaskKey(data.addr() as u64));
     });
 }
 
 #[inline]
-pub(crate) fn create_waker(task: TaskId) -> ManuallyDrop<Waker> {
+pub(crate) fn create_waker(task: TaskKey) -> ManuallyDrop<Waker> {
     // SAFETY: the data is never dereferenced, and the functions of TASK_WAKER_VTABLE access only thread-local state.
     ManuallyDrop::new(unsafe { Waker::new(std::ptr::without_provenance(task.0 as usize), &TASK_WAKER_VTABLE) })
 }

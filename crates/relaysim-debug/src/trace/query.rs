@@ -3,7 +3,9 @@
 use super::TraceFormat;
 use regex::Regex;
 use relaysim_format::protocol::LogLine;
-use relaysim_format::{Capture, EventFilter, EventKind, EventWindow, FaultKind, RunSummary, TraceEvent, TraceNames};
+use relaysim_format::{
+    Capture, EventFilter, EventKind, EventWindow, FaultKind, HostId, RunSummary, TraceEvent, TraceNames,
+};
 use relaysim_report::{TraceEntry, get_host_name};
 use std::ops::Range;
 
@@ -71,8 +73,8 @@ impl TraceQuery {
         let matches_host = match event.kind {
             _ if hosts.is_empty() || hosts.contains(&event.host) => true,
             EventKind::Drop { source_host, .. } => hosts.contains(&source_host),
-            // A timer has no host, and the run has selected it by its task.
-            kind => matches!(kind, EventKind::Timer { .. }),
+            // A timer of an older build has no host, and the run has selected it by its task.
+            kind => matches!(kind, EventKind::Timer { .. }) && event.host == HostId::NONE,
         };
         matches_host && self.times_ns.contains(&event.time_ns) && self.includes_type(event.kind.into())
     }

@@ -105,7 +105,7 @@ impl RuntimeState {
         let affinity = if self.identity.is_multi_thread { Affinity::Parallel } else { Affinity::Pinned };
         let handle = self.spawn_member(future, location, affinity);
         if self.has_lifo_slot && TaskGroup::get_polling().is_some_and(|group| Rc::ptr_eq(self, &group.get_state())) {
-            core_task::fill_lifo_slot(handle.id());
+            core_task::fill_lifo_slot(handle.key());
         }
         self.spawn_count.update(|count| count + 1);
         call_task_hook(&self.hooks.on_task_spawn, &TaskMeta::new(task::Id(handle.id()), location));

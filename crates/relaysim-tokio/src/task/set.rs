@@ -5,11 +5,10 @@
 
 use super::{Id, TaskMeta};
 use relaysim_core::task::{
-    AbortHandle, Affinity, BoxedFuture, Driver, ThreadPin, find_running_waker, get_current_id, has_fatal_panic,
-    has_task_panicked, is_in_blocked_lifo_slot, postpone_abort, spawn_boxed, yield_as_driver,
+    AbortHandle, Affinity, BoxedFuture, Driver, TaskKey, ThreadPin, find_running_waker, get_current_key,
+    has_fatal_panic, has_task_panicked, is_in_blocked_lifo_slot, postpone_abort, spawn_boxed, yield_as_driver,
 };
 use relaysim_core::time::get_monotonic_ns;
-use relaysim_model::TaskId;
 use slab::Slab;
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
@@ -204,7 +203,7 @@ impl<S: Scheduler> DriverGuard<S> {
             {
                 yield_as_driver(|driver| tasks.replace_driver(index, driver));
             }
-            let task_waker = get_current_id().and_then(find_running_waker);
+            let task_waker = get_current_key().and_then(find_running_waker);
             tasks
                 .foreign_waker
                 .set(task_waker.filter(|waker| !waker.will_wake(cx.waker())).map(|_| cx.waker().clone()));
@@ -236,11 +235,11 @@ struct Entry<S: Scheduler> {
 impl<S: Scheduler> Entry<S> {
     /// Returns `None` if a dead process tried to spawn this task.
     fn get_meta(&self) -> Option<TaskMeta<'static>> {
-        Some(TaskMeta::new(Id(self.get_task_id()?), self.location))
+        Some(TaskMeta::new(Id(self.scheduler.get_tasks().members.borrow()[self.index].as_ref()?.id()), self.location))
     }
 
-    fn get_task_id(&self) -> Option<TaskId> {
-        self.scheduler.get_tasks().members.borrow()[self.index].as_ref().map(AbortHandle::id)
+    fn get_task_key(&self) -> Option<TaskKey> {
+        self.scheduler.get_tasks().members.borrow()[self.index].as_ref().map(AbortHandle::key)
     }
 
     /// Calls `poll` on the thread of a driver, or waits until one is free.
@@ -317,7 +316,7 @@ impl<S: Scheduler> Drop for Member<S> {
     fn drop(&mut self) {
         let (future, entry) = (self.future.take(), self.entry.take().expect("a member is dropped once"));
         let mut driver = None;
-        if let Some(waker) = entry.get_task_id().and_then(find_running_waker) {
+        if let Some(waker) = entry.get_task_key().and_then(find_running_waker) {
             if self.state != MemberState::Finished
                 && !has_fatal_panic()
                 && entry.poll_on_driver(&mut Context::from_waker(&waker), |_| Poll::Ready(())).is_pending()

@@ -21,7 +21,7 @@ use super::context::{Driver, ThreadPin, poll_driver_unblocked, with_context_fiel
 use super::thread::call_on_thread;
 use super::thread_limit::poll_free_thread;
 use super::unwinding::{catch_unwind, report_waiting_destructor};
-use super::{get_current_id, with_unconstrained_budget};
+use super::{get_current_key, with_unconstrained_budget};
 use crate::executor::{BoxedFuture, CallContext, DriverId, Driving, POLL_BUDGET, TaskContext, TaskGroup};
 use crate::outcome::fail_run;
 use crate::world::{World, create_waker, try_with_world, update_world, with_idle_world, with_world};
@@ -56,7 +56,7 @@ pub fn call_blocking<R: 'static>(function: impl FnOnce() -> R + 'static) -> impl
 }
 
 async fn call_on_coroutine<R: 'static>(stack_kind: StackKind, function: impl FnOnce() -> R + 'static) -> R {
-    let task = get_current_id().expect("a blocking call is polled by a task");
+    let task = get_current_key().expect("a blocking call is polled by a task");
     let is_outermost = with_world(|world| world.executor.blocking.tasks.insert(task));
     let mut call = BlockingCall(Coroutine::new(stack_kind, function));
     let output = poll_fn(|_| call.0.resume_execution(ResumeReason::Wake).map_or(Poll::Pending, Poll::Ready)).await;
@@ -121,7 +121,7 @@ fn copy_task_context() -> TaskContext {
 }
 
 fn get_current_waker() -> ManuallyDrop<Waker> {
-    get_current_id().map_or_else(|| ManuallyDrop::new(Waker::noop().clone()), create_waker)
+    get_current_key().map_or_else(|| ManuallyDrop::new(Waker::noop().clone()), create_waker)
 }
 
 /// Whether [`block_on`] can wait here.
@@ -190,7 +190,7 @@ fn wait_as_driver<F: Future>(future: F, driver: Option<DriverId>) -> F::Output {
     let outer_driving = copy_task_context().driving;
     let _guard = outer_driving.id.map(block_driver);
     let driving = Driving { id: driver, is_exclusive: false, ..outer_driving };
-    let task = get_current_id().expect("only a task can wait");
+    let task = get_current_key().expect("only a task can wait");
     let outer_budget = with_world(|world| replace(&mut world.executor.budget, POLL_BUDGET));
     let (mut future, mut has_waited) = (pin!(Some(future)), false);
     loop {

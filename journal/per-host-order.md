@@ -1,0 +1,49 @@
+# Task order that no other host affects
+
+## Problem
+
+A run on several cores divides its hosts among executors, and must give each host the same events for any division. Each process
+already had its own random stream, but the executor still coupled hosts:
+
+| Coupling | Change |
+| --- | --- |
+| A `TaskId` was a slot index and a generation, and all hosts share the slots. Events and tokio's `Id` showed it | It is the host's index and the number of the host's earlier tasks. The slot's handle is an internal `TaskKey`, which has no `Ord` |
+| A slot keeps its deadline check for its next task, so the order of a tick's timers depended on the slot's earlier owner | The due timers are sorted by task number |
+| A kill, a resume and a change of the clock's rate visited tasks and timers by index | By task number, or sequence number |
+| A `Timer` event had no host, and a site's index depends on which host spawns first | It has one, and a `Spawn` has the site's line |
+| A wake after the last turn went into that turn's buffer, if it was for the same process | The last turn ends when the queue is empty |
+| One list held the tasks that wait for a preempted poll. Any process's release requeued all, and a fault deferred all | A list per process. A poll that must finish before a fault bypasses the queue |
+| One livelock count, with an allowance per slot | A count per process, with an allowance per task that it has had at one time |
+| The order of turns came from one stream | Each process draws a rank, and a batch of turns is sorted |
+
+## Options for the slots
+
+| Option | Verdict |
+| --- | --- |
+| Slots and free lists per host, as in the prototype of shards | Not built. It needs no sort and no second identifier, but a short-lived task would get a slot that its host last used ticks ago instead of the one just freed. That prototype took 1.14 times as long on `relay-chain` with one shard, for all its changes together |
+| **Shared slots, and nothing observable depends on them** | Chosen. A handle grows from 8 to 16 bytes, because `id()` works after the task's end |
+
+## Traps
+
+- With a count per process, 12,000 hosts in a livelock would need 12,000 times as many polls before one reaches the limit, because turns rotate. After 64
+  batches, the first turn is therefore as long as all others together. That needed the ends of turns to be unobservable: a rank does not advance the stream.
+- A process that another wakes through shared state now runs after the rest of the batch. Before, it could run at any position.
+- `relaysim tasks` kept the last poll of each task in a table by slot, which bounded its memory. Events no longer name the slot, so the executor publishes it in a static.
+
+## Cost by itself
+
+Full-size `relay-chain` for 40 virtual seconds, `--release`, against 7153d485. Instructions are cachegrind's, with 2,500 sessions. Times are user time per delivery of
+variants that alternate on one core in slices of 50 ms, on a busy machine, as the median (range) of 4 rounds.
+
+| | Instructions per delivery | Speed |
+| --- | --- | --- |
+| Before | 5,693 | 1 |
+| After | 5,817 | 0.969 (0.950-0.978) |
+
+The poll loop has 69 of the 124 instructions, the two sorts about 40, and the spawn 9.
+
+## Tests
+
+`host_independence_tests.rs` runs random spawns, timers, aborts, preemptions and blocking calls under pauses, drift and restarts. It compares each host's events
+with those of a run in which the other hosts are idle, and with those of a run whose turns are reversed. Both tests fail without the sort of the timers, the sort of
+a process's tasks, the end of the last turn, or the separate lists. They do not notice a missing sort of the timers with foreign wakers.
