@@ -39,6 +39,7 @@ jobs:
     steps:
       - uses: actions/checkout@v4
       - run: rustup toolchain install "$RUSTUP_TOOLCHAIN" --profile minimal
+      - uses: taiki-e/install-action@nextest
       - run: cargo update tokio
       - run: cargo update --manifest-path crates/cargo-relaysim/tests/fixtures/dependencies/Cargo.toml
       - run: cargo xtask test

@@ -15,7 +15,17 @@ pub fn get_repository_root() -> &'static Path {
 
 /// Returns a `cargo` command that runs in `directory`, which is relative to the repository root.
 pub fn create_command(directory: &str) -> Command {
-    let mut command = Command::new(env!("CARGO"));
+    configure_command(Command::new(env!("CARGO")), directory)
+}
+
+/// As [`create_command`], for a build beside tests that have timeouts.
+pub fn create_low_priority_command(directory: &str) -> Command {
+    let mut command = Command::new("nice");
+    command.arg(env!("CARGO"));
+    configure_command(command, directory)
+}
+
+fn configure_command(mut command: Command, directory: &str) -> Command {
     // These commands compile each crate once, so incremental state would only cost time and disk space.
     command.current_dir(get_repository_root().join(directory)).env("CARGO_PROFILE_DEV_INCREMENTAL", "false");
     command

@@ -3,30 +3,52 @@
 use std::env;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Deserializer, Value};
 
+use self::Check::{Fails, Passes, RunsNatively};
 use crate::cargo;
 use crate::process::{capture_stdout, run_command};
 
-const PASSING_EXAMPLES: &[&str] = &[
-    "turn-relay",
-    "quic-relay",
-    "control-plane",
-    "deployed-relay",
-    "process-state",
-    "quinn-mtu-panic/fixed",
-    "../benchmarks/programs",
-];
+/// A check of the example in the first field.
+enum Check {
+    /// Every seed passes.
+    Passes(&'static str),
+    /// The named test target passes without the simulator.
+    RunsNatively(&'static str, &'static str),
+    /// With these seeds and further arguments, a planted bug or one of a third-party crate fails with this message.
+    Fails(&'static str, &'static str, &'static str),
+}
 
-/// Examples that expose a planted bug or one of a third-party crate, each with its seeds and further arguments, and the
-/// failure's message.
-const FAILING_EXAMPLES: &[[&str; 3]] = &[
-    ["quinn-mtu-panic", "0..1000", "ACKs are delivered in order"],
-    ["hyper-keepalive", "0..16", "no keepalive timeout within 8 s"],
-    ["compatibility", "0..1000", "the SRT handshake failed: timed out"],
-    ["deployed-relay", "0..150 frames_increase_under_faults --parameter=planted_bug=true", "an epoch was reused"],
+/// The groups run concurrently. The examples of each have similar dependencies, and share a target directory.
+const GROUPS: &[(&str, &[Check])] = &[
+    ("media", &[Passes("quic-relay"), Passes("turn-relay")]),
+    (
+        "quinn",
+        &[
+            Passes("../benchmarks/programs"),
+            Passes("quinn-mtu-panic/fixed"),
+            Fails("quinn-mtu-panic", "0..1000", "ACKs are delivered in order"),
+            Fails("hyper-keepalive", "0..16", "no keepalive timeout within 8 s"),
+        ],
+    ),
+    (
+        "processes",
+        &[
+            Passes("deployed-relay"),
+            Fails(
+                "deployed-relay",
+                "0..150 frames_increase_under_faults --parameter=planted_bug=true",
+                "an epoch was reused",
+            ),
+            RunsNatively("deployed-relay", "loopback"),
+            Passes("process-state"),
+            RunsNatively("process-state", "real"),
+        ],
+    ),
+    ("services", &[Passes("control-plane"), Fails("compatibility", "0..1000", "the SRT handshake failed: timed out")]),
 ];
 
 #[derive(clap::Args)]
@@ -38,54 +60,75 @@ pub struct Arguments {
 
 pub fn run_examples(arguments: &Arguments) -> Result<()> {
     let cli_path = cargo::build_cli()?.with_file_name("relaysim");
-    for example in PASSING_EXAMPLES {
-        run_command(&mut create_campaign_command(&cli_path, example, &arguments.seeds))?;
-    }
-    for (directory, test) in [("examples/process-state", "real"), ("examples/deployed-relay", "loopback")] {
-        let mut command = cargo::create_command(directory);
-        cargo::minimize_build_time(&mut command, 1).env("CARGO_TARGET_DIR", get_target_directory());
-        run_command(command.args(["test", "--workspace", "--test", test]))?;
-    }
-    FAILING_EXAMPLES.iter().try_for_each(|&example| check_known_failure(&cli_path, example))
+    let run_group = |&(name, checks): &(&str, &[Check])| {
+        let runner =
+            Runner { cli_path: &cli_path, target_directory: get_target_directory().join("ecosystem").join(name) };
+        checks.iter().try_for_each(|check| runner.run_check(check, &arguments.seeds))
+    };
+    thread::scope(|scope| {
+        let threads = Vec::from_iter(GROUPS.iter().map(|group| scope.spawn(move || run_group(group))));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("the thread panicked"))
+    })
 }
 
 /// Compiling takes far longer than the runs, so nothing is optimized.
 pub fn run_published_crates(feature: &str, arguments: &Arguments) -> Result<()> {
     let cli_path = cargo::build_cli()?.with_file_name("relaysim");
-    let mut command = create_campaign_command(&cli_path, "published-crates", &arguments.seeds);
-    cargo::minimize_build_time(&mut command, 0)
-        .env("CARGO_TARGET_DIR", get_target_directory().join("published-crates"));
-    run_command(command.args(["--features", feature]))
+    let runner = Runner { cli_path: &cli_path, target_directory: get_target_directory().join("published-crates") };
+    let mut command = runner.create_campaign_command("published-crates", &arguments.seeds);
+    run_command(cargo::minimize_build_time(&mut command, 0).args(["--features", feature]))
 }
 
 fn get_target_directory() -> PathBuf {
-    env::var_os("CARGO_TARGET_DIR").map_or(cargo::get_repository_root().join("target/ecosystem"), PathBuf::from)
+    env::var_os("CARGO_TARGET_DIR").map_or(cargo::get_repository_root().join("target"), PathBuf::from)
 }
 
-/// `arguments` starts with the seeds.
-fn create_campaign_command(cli_path: &Path, example: &str, arguments: &str) -> Command {
-    let root = cargo::get_repository_root();
-    let mut command = Command::new(cli_path);
-    command.current_dir(root.join("examples").join(example)).env("CARGO_TARGET_DIR", get_target_directory());
-    // No check needs a backtrace, and line tables take a seventh of the CPU time.
-    cargo::minimize_build_time(&mut command, 1).env("CARGO_PROFILE_RELAYSIM_DEBUG", "false");
-    command.args(["run", "--test=sim", "--fresh", "--verify=all", "--seeds"]).args(arguments.split(' '));
-    command
+struct Runner<'a> {
+    cli_path: &'a Path,
+    target_directory: PathBuf,
 }
 
-/// The campaign must find the failure with `expected_message` and no other, and its first bundle must replay.
-fn check_known_failure(cli_path: &Path, [example, arguments, expected_message]: [&str; 3]) -> Result<()> {
-    let mut command = create_campaign_command(cli_path, example, arguments);
-    let output = command.arg("--message-format=json").stderr(Stdio::inherit()).output()?;
-    ensure!(output.status.code() == Some(1), "{example} ended with {}, expected exit code 1", output.status);
-    let mut failures: Vec<Value> = Deserializer::from_slice(&output.stdout).into_iter().collect::<Result<_, _>>()?;
-    failures.retain(|line| line["type"] == "verdict" && line["status"] == "failed");
-    for failure in &failures {
-        ensure!(failure["message"] == expected_message, "{example} has an unexpected failure: {failure}");
+impl Runner<'_> {
+    fn run_check(&self, check: &Check, seeds: &str) -> Result<()> {
+        match *check {
+            Passes(example) => run_command(&mut self.create_campaign_command(example, seeds)),
+            RunsNatively(example, test) => {
+                let mut command = cargo::create_command(&format!("examples/{example}"));
+                cargo::minimize_build_time(&mut command, 1).env("CARGO_TARGET_DIR", &self.target_directory);
+                run_command(command.args(["test", "--workspace", "--test", test]))
+            }
+            Fails(example, arguments, expected_message) => {
+                self.check_known_failure(example, arguments, expected_message)
+            }
+        }
     }
-    let bundle_path = failures.first().and_then(|failure| failure["bundle"].as_str());
-    let bundle_path = bundle_path.with_context(|| format!("{example} saved no bundle"))?;
-    capture_stdout(Command::new(cli_path).args(["replay", bundle_path]))?;
-    println!("{example}: {} seeds failed with {expected_message:?}, and the first one replayed", failures.len());
-    Ok(())
+
+    /// `arguments` starts with the seeds.
+    fn create_campaign_command(&self, example: &str, arguments: &str) -> Command {
+        let root = cargo::get_repository_root();
+        let mut command = Command::new(self.cli_path);
+        command.current_dir(root.join("examples").join(example)).env("CARGO_TARGET_DIR", &self.target_directory);
+        // No check needs a backtrace, and line tables take a seventh of the CPU time.
+        cargo::minimize_build_time(&mut command, 1).env("CARGO_PROFILE_RELAYSIM_DEBUG", "false");
+        command.args(["run", "--test=sim", "--fresh", "--verify=all", "--seeds"]).args(arguments.split(' '));
+        command
+    }
+
+    /// The campaign must find the failure with `expected_message` and no other, and its first bundle must replay.
+    fn check_known_failure(&self, example: &str, arguments: &str, expected_message: &str) -> Result<()> {
+        let mut command = self.create_campaign_command(example, arguments);
+        let output = command.arg("--message-format=json").stderr(Stdio::inherit()).output()?;
+        ensure!(output.status.code() == Some(1), "{example} ended with {}, expected exit code 1", output.status);
+        let mut failures: Vec<Value> =
+            Deserializer::from_slice(&output.stdout).into_iter().collect::<Result<_, _>>()?;
+        failures.retain(|line| line["type"] == "verdict" && line["status"] == "failed");
+        for failure in &failures {
+            ensure!(failure["message"] == expected_message, "{example} has an unexpected failure: {failure}");
+        }
+        let bundle_path = failures.first().and_then(|failure| failure["bundle"].as_str());
+        let bundle_path = bundle_path.with_context(|| format!("{example} saved no bundle"))?;
+        capture_stdout(Command::new(self.cli_path).args(["replay", bundle_path]))?;
+        println!("{example}: {} seeds failed with {expected_message:?}, and the first one replayed", failures.len());
+        Ok(())
+    }
 }

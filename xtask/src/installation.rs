@@ -5,6 +5,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::thread;
 
 use anyhow::{Result, ensure};
 
@@ -26,13 +27,19 @@ const ESCAPE_LOCATION: &str = "tests/escape.rs:7";
 
 pub fn test_installation() -> Result<()> {
     let directory = tempfile::TempDir::with_prefix("relaysim-installation-")?;
-    let environment = Environment { root: directory.path().to_owned() };
-    environment.create_registry()?;
+    let registry = create_registry(directory.path())?;
+    let create_environment = |name| Environment::create(directory.path().join(name), &registry);
+    thread::scope(|scope| {
+        let git_thread = scope.spawn(|| test_git_installation(&create_environment("git")?));
+        let environment = create_environment("registry")?;
+        environment.install_cli(&[])?;
+        environment.test_new_crate("from-registry", "relaysim = \"=")?;
+        git_thread.join().expect("the thread panicked")
+    })
+}
 
-    environment.install_cli(&[])?;
-    environment.test_new_crate("from-registry", "relaysim = \"=")?;
-
-    // This installs the last commit, not the working tree.
+/// This installs the last commit, not the working tree.
+fn test_git_installation(environment: &Environment) -> Result<()> {
     let repository = environment.root.join("relaysim.git");
     run_command(Command::new("git").args(["clone", "--bare"]).args([cargo::get_repository_root(), &repository]))?;
     environment.install_cli(&["--git", &format!("file://{}", repository.display())])?;
@@ -41,32 +48,37 @@ pub fn test_installation() -> Result<()> {
     environment.test_new_crate("from-deleted-repository", "home/git/checkouts/")
 }
 
+/// Returns the path of a new directory source in `root`.
+fn create_registry(root: &Path) -> Result<PathBuf> {
+    let registry = root.join("vendor");
+    capture_stdout(cargo::create_command(".").args(["vendor", "--locked", "--respect-source-config"]).arg(&registry))?;
+    let mut command = cargo::create_command(".");
+    command.args(["package", "--workspace"]);
+    command.args(["--exclude=xtask", "--exclude=relaysim-farm-check", "--exclude=relaysim-shared-fixture"]);
+    capture_stdout(command.args(["--no-verify", "--allow-dirty", "--target-dir"]).arg(root))?;
+    for entry in fs::read_dir(root.join("package"))? {
+        let entry = entry?;
+        let file_name = entry.file_name();
+        let Some(name) = file_name.to_str().and_then(|name| name.strip_suffix(".crate")) else { continue };
+        run_command(Command::new("tar").arg("-xf").arg(entry.path()).current_dir(&registry))?;
+        fs::write(registry.join(name).join(".cargo-checksum.json"), r#"{"files": {}}"#)?;
+        for license in ["LICENSE-APACHE", "LICENSE-MIT"] {
+            ensure!(registry.join(name).join(license).is_file(), "package {name} lacks a symlink to {license}");
+        }
+    }
+    Ok(registry)
+}
+
 struct Environment {
     root: PathBuf,
 }
 
 impl Environment {
-    fn create_registry(&self) -> Result<()> {
-        let registry = self.root.join("vendor");
-        capture_stdout(
-            cargo::create_command(".").args(["vendor", "--locked", "--respect-source-config"]).arg(&registry),
-        )?;
-        let mut command = cargo::create_command(".");
-        command.args(["package", "--workspace", "--exclude=xtask", "--exclude=relaysim-farm-check"]);
-        capture_stdout(command.args(["--no-verify", "--allow-dirty", "--target-dir"]).arg(&self.root))?;
-        for entry in fs::read_dir(self.root.join("package"))? {
-            let entry = entry?;
-            let file_name = entry.file_name();
-            let Some(name) = file_name.to_str().and_then(|name| name.strip_suffix(".crate")) else { continue };
-            run_command(Command::new("tar").arg("-xf").arg(entry.path()).current_dir(&registry))?;
-            fs::write(registry.join(name).join(".cargo-checksum.json"), r#"{"files": {}}"#)?;
-            for license in ["LICENSE-APACHE", "LICENSE-MIT"] {
-                ensure!(registry.join(name).join(license).is_file(), "package {name} lacks a symlink to {license}");
-            }
-        }
+    fn create(root: PathBuf, registry: &Path) -> Result<Self> {
         let config = format!("[source]\ncrates-io.replace-with = \"vendor\"\nvendor.directory = {registry:?}\n");
-        fs::create_dir(self.root.join("home"))?;
-        Ok(fs::write(self.root.join("home/config.toml"), config)?)
+        fs::create_dir_all(root.join("home"))?;
+        fs::write(root.join("home/config.toml"), config)?;
+        Ok(Self { root })
     }
 
     fn create_cargo_command(&self, directory: &Path, arguments: &[&str]) -> Result<Command> {

@@ -19,12 +19,12 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask", about)]
 enum Task {
-    /// Run the tests that need only Rust, a C compiler, git and curl
+    /// Run the tests that need only Rust, cargo-nextest, a C compiler, git and curl
     Test {
-        /// Also run `test --ignored`, `test-ecosystem` and `test-crates`
+        /// As `--ignored`, and also run `test-ecosystem` and `test-crates`
         #[arg(long)]
         all: bool,
-        /// Instead, install servers, a browser, debuggers and an emulator, and run the tests that need them
+        /// Install servers, a browser, debuggers and an emulator, and also run the tests that need them
         #[arg(long, conflicts_with = "all")]
         ignored: bool,
         #[command(flatten)]
@@ -53,16 +53,16 @@ enum Task {
 }
 
 fn main() -> ExitCode {
+    let run_all_tests = || prerequisites::install_prerequisites().and_then(|()| test_suite::run_tests(true));
     let result = match Task::parse() {
-        Task::Test { ignored: true, .. } => test_suite::run_ignored_tests(),
-        Task::Test { all: false, .. } => test_suite::run_basic_tests().inspect(|()| {
+        Task::Test { ignored: true, .. } => run_all_tests(),
+        Task::Test { all: false, .. } => test_suite::run_tests(false).inspect(|()| {
             println!(
-                "Left out: the tests marked `ignored` above, which need servers, a browser, debuggers, an emulator or \
+                "Left out: the skipped tests, which need servers, a browser, debuggers, an emulator or \
                  namespaces, and the examples of third-party crates. `cargo xtask test --all` runs them too."
             );
         }),
-        Task::Test { ecosystem_arguments, .. } => test_suite::run_basic_tests()
-            .and(test_suite::run_ignored_tests())
+        Task::Test { ecosystem_arguments, .. } => run_all_tests()
             .and(ecosystem::run_examples(&ecosystem_arguments))
             .and(ecosystem::run_published_crates("extended", &ecosystem_arguments)),
         Task::TestCrates { selection, arguments } => ecosystem::run_published_crates(&selection, &arguments),

@@ -2,8 +2,10 @@
 
 use std::env;
 use std::ffi::OsString;
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
 
@@ -37,4 +39,25 @@ pub fn capture_stdout(command: &mut Command) -> Result<String> {
         stdout.lines().last().unwrap_or_default(),
     );
     Ok(stdout.into_owned())
+}
+
+/// Runs `foreground` and each sequence of `background` concurrently. The output of the latter is printed afterwards.
+pub fn run_concurrently<const N: usize>(mut foreground: Command, background: [Vec<Command>; N]) -> Result<()> {
+    thread::scope(|scope| {
+        let run_sequence = |commands: Vec<Command>| {
+            Vec::from_iter(commands.into_iter().map(|mut command| (command.output(), command)))
+        };
+        let threads = background.map(|commands| scope.spawn(move || run_sequence(commands)));
+        let mut statuses = vec![(foreground.status()?, foreground)];
+        for (output, command) in threads.into_iter().flat_map(|thread| thread.join().expect("the thread panicked")) {
+            let output = output?;
+            io::stderr().write_all(&output.stderr)?;
+            io::stdout().write_all(&output.stdout)?;
+            statuses.push((output.status, command));
+        }
+        let failures = statuses.iter().filter(|(status, _)| !status.success());
+        let commands = String::from_iter(failures.map(|(_, command)| format!("\n{command:?}")));
+        ensure!(commands.is_empty(), "these test commands failed:{commands}");
+        Ok(())
+    })
 }

@@ -2,6 +2,7 @@
 #![cfg(all(target_os = "linux", target_arch = "x86_64"))]
 
 use relaysim_format::{Failure, FailureKind};
+use relaysim_shared_fixture::share_fixture;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -11,12 +12,15 @@ const TARGET: &str = "x86_64-unknown-linux-gnu";
 const GUARD_FLAGS: &str = "--cfg relaysim --cfg getrandom_backend=\"linux_getrandom\" -Ctarget-feature=+crt-static \
     -Crelocation-model=static -Clink-arg=-Wl,--allow-multiple-definition -Cpasses=lower-atomic";
 
-static GUARDED: LazyLock<PathBuf> = LazyLock::new(|| {
+static GUARDED: LazyLock<PathBuf> = LazyLock::new(|| share_fixture!("guarded-probes", build_guarded_probes));
+static UNGUARDED: LazyLock<PathBuf> =
+    LazyLock::new(|| share_fixture!("unguarded-probes", || build_probes("unguarded", "")));
+
+fn build_guarded_probes() -> PathBuf {
     let path = build_probes("guarded", GUARD_FLAGS);
     relaysim_build::record_instruction_sites(&path).unwrap();
     path
-});
-static UNGUARDED: LazyLock<PathBuf> = LazyLock::new(|| build_probes("unguarded", ""));
+}
 
 fn build_probes(variant: &str, flags: &str) -> PathBuf {
     let target_directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("guard-probes").join(variant);

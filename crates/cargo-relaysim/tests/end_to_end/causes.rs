@@ -1,6 +1,7 @@
 //! The identity of failures that have no line of their own, and the history in a chain of baselines.
 
 use crate::fixture::{CommandOutput, Project, create_temporary_directory, run_command};
+use relaysim_shared_fixture::share_fixture;
 use serde_json::Value;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -11,17 +12,19 @@ use std::sync::LazyLock;
 const INTERRUPTING_RUNNER: &str =
     r#"--runner=sh -c '[ "$2" = --relaysim-run ] || exec "$@"; kill $PPID; exec sleep 600' sh"#;
 
-static BUILD: LazyLock<(Project, PathBuf)> = LazyLock::new(|| {
+static BUILD: LazyLock<PathBuf> = LazyLock::new(|| share_fixture!("causes", build_tests));
+
+fn build_tests() -> PathBuf {
     let project = Project::new("causes");
     project.write_file("tests/sim.rs", include_str!("sources/causes_test.rs"));
     let verdicts = project.run_campaign(&["playback", "--seeds=0"]).assert_passed(1).parse_verdicts();
     let path = project.root.join(".relaysim/builds").join(verdicts[0]["build_id"].as_str().unwrap());
-    (project, path)
-});
+    relaysim_runner::archive_build(&path, &Path::new(env!("CARGO_TARGET_TMPDIR")).join("causes")).unwrap().1
+}
 
 pub fn run_campaign(directory: &Path, arguments: &[&str]) -> CommandOutput {
     let mut command = Command::new(env!("CARGO_BIN_EXE_relaysim"));
-    command.args(["run", "--message-format=json", "--jobs=2", "--executable"]).arg(&BUILD.1);
+    command.args(["run", "--message-format=json", "--jobs=2", "--executable"]).arg(&*BUILD);
     run_command(command.args(arguments).current_dir(directory))
 }
 
@@ -190,7 +193,7 @@ fn overlapping_range_keeps_the_earlier_campaigns() {
 #[test]
 fn older_build_refuses_the_schedule_keys_that_it_would_ignore() {
     let directory = create_temporary_directory();
-    let mut build = fs::read(&BUILD.1).unwrap();
+    let mut build = fs::read(&*BUILD).unwrap();
     let offset = build.windows(8).rposition(|bytes| bytes == b"RSIMDESC").unwrap();
     build[offset] = 0;
     fs::write(directory.path().join("contents"), build).unwrap();

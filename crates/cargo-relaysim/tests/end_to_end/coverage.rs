@@ -4,11 +4,14 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use crate::fixture::{Project, TRACING_DEPENDENCY, format_client_test, run_command};
+use relaysim_shared_fixture::share_fixture;
 
 const PROGRAM: &str = "fn main() {\n    std::thread::park();\n    println!(\"stopping\");\n}\n";
 
 /// The line numbers and counts of `PROGRAM`.
-static LINE_COUNTS: LazyLock<Vec<[u64; 2]>> = LazyLock::new(|| {
+static LINE_COUNTS: LazyLock<Vec<[u64; 2]>> = LazyLock::new(|| share_fixture!("coverage", measure_line_counts));
+
+fn measure_line_counts() -> Vec<[u64; 2]> {
     let project = Project::new("program-coverage");
     project.append_to_file("Cargo.toml", TRACING_DEPENDENCY);
     project.append_to_file("Cargo.toml", "[package.metadata.relaysim]\nprograms = ['server']\n");
@@ -27,7 +30,7 @@ static LINE_COUNTS: LazyLock<Vec<[u64; 2]>> = LazyLock::new(|| {
     let record = lcov.split("end_of_record").find(|record| record.contains("src/bin/server.rs\n")).expect(&lcov);
     let entries = record.lines().filter_map(|line| line.strip_prefix("DA:")?.split_once(','));
     entries.map(|(line_number, count)| [line_number, count].map(|number| number.parse().unwrap())).collect()
-});
+}
 
 #[test]
 #[ignore = "needs llvm-cov-22"]

@@ -4,14 +4,19 @@
 //! dependencies compile once. Other flags, or other features of a dependency such as `syn`, compile the simulator again.
 
 use std::fs;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use memchr::memmem;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tempfile::TempDir;
 
 /// The rustflags in each project's `.cargo/config.toml`.
 pub const RUSTFLAGS: &str = "--cfg fixture_rustflag";
+
+const PRIVATE_TARGET_PREFIX: &str = "private fixture target";
 
 /// A line for `[dependencies]`. The default features would change those of `syn`.
 pub const TRACING_DEPENDENCY: &str =
@@ -61,10 +66,33 @@ pub fn format_client_test(name: &str, statements: &str) -> String {
 }
 
 /// A package in a temporary directory whose path contains a space.
+#[derive(Serialize, Deserialize)]
 pub struct Project {
     pub root: PathBuf,
     pub target_directory: PathBuf,
-    _directory: TempDir,
+    /// `None` after [`Self::persist`].
+    #[serde(skip)]
+    directory: Option<TempDir>,
+}
+
+impl Drop for Project {
+    /// Deletes the project's artifacts. Cargo names them after the temporary path, so no later build replaces them.
+    fn drop(&mut self) {
+        let Some(directory) = &self.directory else { return };
+        if self.target_directory.to_string_lossy().contains(PRIVATE_TARGET_PREFIX) {
+            let _ = fs::remove_dir_all(&self.target_directory);
+        }
+        let pattern = directory.path().file_name().unwrap().as_encoded_bytes();
+        let triple = format!("{}-unknown-linux-gnu", std::env::consts::ARCH);
+        let artifact_directory = self.target_directory.join("relaysim/cargo").join(triple).join("relaysim/deps");
+        for path in fs::read_dir(artifact_directory).into_iter().flatten().flatten().map(|entry| entry.path()) {
+            // An executable contains the directory of its compilation.
+            if path.extension().is_none() && fs::read(&path).is_ok_and(|bytes| memmem::find(&bytes, pattern).is_some())
+            {
+                let _ = [path.with_extension("build"), path].map(fs::remove_file);
+            }
+        }
+    }
 }
 
 impl Project {
@@ -80,17 +108,35 @@ impl Project {
 
     /// For fat LTO, which occupies one core for minutes. In a shared target directory, such builds would run in sequence.
     pub fn new_for_lto(name: &str) -> Self {
-        let mut project = Self::new_optimized(name);
-        project.target_directory.set_file_name(format!("fixture target lto {name}"));
-        project
+        Self::new_optimized(name).use_private_target_directory()
+    }
+
+    /// Selects a target directory that is deleted with the project.
+    pub fn use_private_target_directory(mut self) -> Self {
+        self.target_directory
+            .set_file_name(format!("{PRIVATE_TARGET_PREFIX} {}", self.root.file_name().unwrap().display()));
+        self
+    }
+
+    /// Moves the project to a directory that outlives this process, for `share_fixture!`. The next run replaces it.
+    pub fn persist(mut self, key: &str) -> Self {
+        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one((env!("CARGO_TARGET_TMPDIR"), key));
+        let destination = std::env::temp_dir().canonicalize().unwrap().join(format!("relaysim-fixture-{hash:016x}"));
+        let _ = fs::remove_dir_all(&destination);
+        let source = self.directory.take().unwrap().keep().canonicalize().unwrap();
+        self.root = destination.join(self.root.strip_prefix(&source).unwrap());
+        fs::rename(source, destination).unwrap();
+        self
     }
 
     fn with_optimization_level(name: &str, level: u8) -> Self {
         let directory = create_temporary_directory();
         let root = directory.path().canonicalize().unwrap().join("with space").join(name);
         // Builds in one directory wait for each other, and two levels share only the crates for the host.
-        let target_directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("fixture target {level}"));
-        let project = Self { root, target_directory, _directory: directory };
+        let group = std::env::var("NEXTEST_TEST_GROUP").ok().filter(|_| level == 0).unwrap_or_default();
+        let directory_name = format!("fixture target {level}{}", group.split('-').next().unwrap());
+        let target_directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join(directory_name);
+        let project = Self { root, target_directory, directory: Some(directory) };
         project.write_file("Cargo.toml", format_manifest(name)).write_file("src/lib.rs", "");
         project.write_file("Cargo.lock", include_str!("../fixtures/dependencies/Cargo.lock"));
         // With `--release`, link-time optimization would compile the dependencies again for each project; `tests/harness`
@@ -105,8 +151,9 @@ impl Project {
     }
 
     /// For a test that changes the rustflags or the linking. Its long build then does not delay the other projects.
-    pub fn separate_target_directory(self) -> Self {
-        Self { target_directory: self.target_directory.with_file_name("fixture target flags"), ..self }
+    pub fn separate_target_directory(mut self) -> Self {
+        self.target_directory.set_file_name("fixture target flags");
+        self
     }
 
     /// Writes the file at `path`, relative to the root. One leading `..` stays inside the temporary directory.

@@ -14,7 +14,7 @@ tracing-subscriber = "0.3"
 
 #[test]
 fn process_state_follows_the_seed_and_the_incarnation() {
-    let project = Project::new_optimized("hosts");
+    let project = Project::new_optimized("hosts").use_private_target_directory();
     project.append_to_file("Cargo.toml", DEPENDENCIES).append_to_file("Cargo.toml", TRACING_DEPENDENCY);
     project.write_file("src/lib.rs", include_str!("sources/hosts_library.rs"));
     project.write_file("tests/sim.rs", include_str!("sources/hosts_test.rs"));

@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 use serde_json::Value;
 
 use crate::fixture::{CommandOutput, Project, create_temporary_directory, run_command};
+use relaysim_shared_fixture::share_fixture;
 
 const DEPENDENCIES: &str = r#"ahash = "0.8"
 fastrand = "2"
@@ -15,16 +16,26 @@ hashbrown = "0.16"
 libc = "0.2"
 "#;
 
-static STATIC_PROJECT: LazyLock<Project> = LazyLock::new(|| {
-    let project = write_sources(Project::new("native-code"), &["-c"]);
+static STATIC_PROJECT: LazyLock<Project> =
+    LazyLock::new(|| share_fixture!("static-native-code", create_static_project));
+
+fn create_static_project() -> Project {
+    let project = write_sources(Project::new("native-code").persist("static"), &["-c"]);
     run_command(&mut project.create_command("ar", &["rc", "libcodec.a", "codec.o"])).assert_exit_code(0);
     project
-});
-static DYNAMIC_PROJECT: LazyLock<Project> = LazyLock::new(|| {
-    let project = write_sources(Project::new("native-code").separate_target_directory(), &["-shared", "-olibcodec.so"]);
+}
+
+static DYNAMIC_PROJECT: LazyLock<Project> =
+    LazyLock::new(|| share_fixture!("dynamic-native-code", create_dynamic_project));
+
+fn create_dynamic_project() -> Project {
+    let project = write_sources(
+        Project::new("native-code").separate_target_directory().persist("dynamic"),
+        &["-shared", "-olibcodec.so"],
+    );
     project.append_to_file("Cargo.toml", "[package.metadata.relaysim]\ndynamic-linking = true\n");
     project
-});
+}
 
 fn write_sources(project: Project, compiler_flags: &[&str]) -> Project {
     let root = project.root.display();

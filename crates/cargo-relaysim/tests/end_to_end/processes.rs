@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 use serde_json::Value;
 
 use crate::fixture::Project;
+use relaysim_shared_fixture::share_fixture;
 
 const SEED_COUNT: usize = 40;
 const MANIFEST_SUFFIX: &str = r#"libc = "0.2"
@@ -49,7 +50,10 @@ fn list_expected_outcomes(test: &str) -> &'static [&'static str] {
 }
 
 /// The outcomes of each test whose seeds do not have the expected ones.
-static UNEXPECTED_OUTCOMES: LazyLock<BTreeMap<String, BTreeSet<String>>> = LazyLock::new(|| {
+static UNEXPECTED_OUTCOMES: LazyLock<BTreeMap<String, BTreeSet<String>>> =
+    LazyLock::new(|| share_fixture!("processes", list_unexpected_outcomes));
+
+fn list_unexpected_outcomes() -> BTreeMap<String, BTreeSet<String>> {
     let project = Project::new("processes");
     let manifest = project.read_file("Cargo.toml").replace("\"full\"", "\"full\", \"test-util\"");
     project.write_file("Cargo.toml", manifest + MANIFEST_SUFFIX);
@@ -64,7 +68,7 @@ static UNEXPECTED_OUTCOMES: LazyLock<BTreeMap<String, BTreeSet<String>>> = LazyL
     }
     outcomes.retain(|test, outcomes| !outcomes.iter().eq(list_expected_outcomes(test)));
     outcomes
-});
+}
 
 #[test]
 fn each_test_has_the_verdict_in_its_name() {

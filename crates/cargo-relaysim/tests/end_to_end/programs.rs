@@ -243,15 +243,11 @@ fn check_entry_count(output: CommandOutput) {
     output.assert_passed(1);
 }
 
-/// Runs one seed with fat LTO, in a target directory that is then removed.
-fn run_with_lto(mut project: Project) -> CommandOutput {
-    project
-        .target_directory
-        .set_file_name(format!("fixture target lto {}", project.root.file_name().unwrap().display()));
+/// Runs one seed with fat LTO.
+fn run_with_lto(project: Project) -> CommandOutput {
+    let project = project.use_private_target_directory();
     let mut command = project.create_relaysim_command(&["run", "--seeds=0", "--message-format=json"]);
-    let output = run_command(command.env("CARGO_PROFILE_RELAYSIM_LTO", "fat").env("CARGO_PROFILE_RELAYSIM_DEBUG", "0"));
-    fs::remove_dir_all(&project.target_directory).unwrap();
-    output
+    run_command(command.env("CARGO_PROFILE_RELAYSIM_LTO", "fat").env("CARGO_PROFILE_RELAYSIM_DEBUG", "0"))
 }
 
 #[test]

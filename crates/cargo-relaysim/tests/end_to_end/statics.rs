@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use crate::fixture::{CommandOutput, Project, run_command};
+use relaysim_shared_fixture::share_fixture;
 
 const SEED_COUNT: usize = 3;
 const CAMPAIGN_ARGUMENTS: [&str; 4] = ["run", "--message-format=json", "--seeds=0..3", "--verify=all"];
@@ -123,14 +124,16 @@ fn check_verdicts(output: CommandOutput) -> BTreeSet<String> {
         .collect()
 }
 
+fn create_dynamic_project() -> Project {
+    let project = Project::new("statics").separate_target_directory().persist("statics");
+    write_sources(&project);
+    project.append_to_file("Cargo.toml", "[package.metadata.relaysim]\ndynamic-linking = true\n");
+    project.append_to_file(".cargo/config.toml", "strip = true\n");
+    project
+}
+
 fn run_quick_dynamic_build(arguments: &[&str]) -> CommandOutput {
-    static PROJECT: LazyLock<Project> = LazyLock::new(|| {
-        let project = Project::new("statics").separate_target_directory();
-        write_sources(&project);
-        project.append_to_file("Cargo.toml", "[package.metadata.relaysim]\ndynamic-linking = true\n");
-        project.append_to_file(".cargo/config.toml", "strip = true\n");
-        project
-    });
+    static PROJECT: LazyLock<Project> = LazyLock::new(|| share_fixture!("statics", create_dynamic_project));
     run_command(PROJECT.create_relaysim_command(&CAMPAIGN_ARGUMENTS).args(arguments).env("RUSTFLAGS", "-Cdebuginfo=0"))
 }
 

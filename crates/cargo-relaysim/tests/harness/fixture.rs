@@ -1,10 +1,14 @@
 use relaysim_build::BuildOptions;
 use relaysim_format::{RunRequest, RunSpec};
 use relaysim_runner::{Cancellation, Executable, Execution};
-use std::path::Path;
+use relaysim_shared_fixture::share_fixture;
+use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
-pub static EXECUTABLE: LazyLock<Executable> = LazyLock::new(|| {
+pub static EXECUTABLE: LazyLock<Executable> =
+    LazyLock::new(|| Executable::new(share_fixture!("harness", build_executable)));
+
+fn build_executable() -> PathBuf {
     let options = BuildOptions {
         manifest_path: Some(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/harness/Cargo.toml")),
         target_directory: Some(env!("CARGO_TARGET_TMPDIR").into()),
@@ -13,8 +17,8 @@ pub static EXECUTABLE: LazyLock<Executable> = LazyLock::new(|| {
     };
     let build = relaysim_build::build_tests(&options).unwrap();
     let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join("harness-fixture");
-    Executable::new(relaysim_runner::archive_build(&build.executables[0].path, &path).unwrap().1)
-});
+    relaysim_runner::archive_build(&build.executables[0].path, &path).unwrap().1
+}
 
 pub fn create_request(test: &str) -> RunRequest {
     RunRequest::new(RunSpec { test: test.into(), seed: u64::MAX, ..RunSpec::default() })

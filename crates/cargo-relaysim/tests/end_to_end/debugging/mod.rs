@@ -10,6 +10,7 @@ mod tasks;
 mod trace;
 
 use crate::fixture::{CommandOutput, Project, TRACING_DEPENDENCY, run_command};
+use relaysim_shared_fixture::share_fixture;
 use serde_json::Value;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -18,6 +19,7 @@ use std::sync::LazyLock;
 const PROXY_NAME: &str = "<img src=x>proxy";
 
 /// The output directory and the bundles of one campaign.
+#[derive(serde::Serialize, serde::Deserialize)]
 struct Recording {
     directory: PathBuf,
     counter_bundle: String,
@@ -35,7 +37,9 @@ struct Recording {
     long_lived_bundles: [String; 3],
 }
 
-static RECORDING: LazyLock<Recording> = LazyLock::new(|| {
+static RECORDING: LazyLock<Recording> = LazyLock::new(|| share_fixture!("debugging", record_campaigns));
+
+fn record_campaigns() -> Recording {
     let project = create_project("debugging");
     let directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("debugging");
     let _ = std::fs::remove_dir_all(&directory);
@@ -72,10 +76,12 @@ static RECORDING: LazyLock<Recording> = LazyLock::new(|| {
         silent_bundles,
         long_lived_bundles,
     }
-});
+}
 
 fn create_project(name: &str) -> Project {
-    let project = Project::new_optimized(name);
+    let mut project = Project::new_optimized(name);
+    // With tracing, the simulator compiles again, which would delay the other optimized projects.
+    project.target_directory.set_file_name("fixture target debugging");
     project.append_to_file("Cargo.toml", TRACING_DEPENDENCY);
     project.write_file("tests/sim.rs", include_str!("../sources/debugging_test.rs"));
     project

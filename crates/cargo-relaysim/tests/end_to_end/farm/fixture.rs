@@ -2,6 +2,7 @@
 
 use super::postgresql::find_free_port;
 use crate::fixture::{CommandOutput, Project, create_temporary_directory, run_command};
+use relaysim_shared_fixture::share_fixture;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::fs;
@@ -18,21 +19,23 @@ pub const REFERENCE_OPTIONS: [&str; 2] = ["--seeds=0..200", "--parameter=failure
 pub const REFERENCE_PATH_VARIABLE: &str = "RELAYSIM_TEST_REFERENCE_PATH";
 
 /// The archived build, and the verdicts of a local campaign with [`REFERENCE_OPTIONS`].
-pub static REFERENCE: LazyLock<(PathBuf, Vec<Value>)> = LazyLock::new(|| {
-    if let Some(path) = std::env::var_os(REFERENCE_PATH_VARIABLE) {
-        return serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
-    }
+pub static REFERENCE: LazyLock<(PathBuf, Vec<Value>)> =
+    LazyLock::new(|| match std::env::var_os(REFERENCE_PATH_VARIABLE) {
+        Some(path) => serde_json::from_slice(&fs::read(path).unwrap()).unwrap(),
+        None => share_fixture!("farm", run_reference_campaign),
+    });
+
+fn run_reference_campaign() -> (PathBuf, Vec<Value>) {
     let project = Project::new("farm");
     project.write_file("tests/sim.rs", include_str!("../sources/farm_test.rs"));
     let verdicts = project.run_campaign(&REFERENCE_OPTIONS).assert_exit_code(1).parse_verdicts();
     let build =
         fs::read(project.root.join(".relaysim/builds").join(verdicts[0]["build_id"].as_str().unwrap())).unwrap();
-    let path = Path::new(env!("CARGO_TARGET_TMPDIR"))
-        .join(format!("farm-build{}", std::env::var("NEXTEST_TEST_GLOBAL_SLOT").unwrap_or_default()));
+    let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join("farm-build");
     relaysim_runner::write_durably(&path, &build).unwrap();
     relaysim_runner::verify_build(&path, relaysim_format::BuildId::compute(&build)).unwrap();
     (path, verdicts)
-});
+}
 
 /// Asserts that each seed has one verdict, with the status and hash of the local campaign. Returns the verdicts.
 #[track_caller]

@@ -2,11 +2,14 @@
 
 use super::fixture::{Farm, Process, TOKEN};
 use crate::fixture::Project;
+use relaysim_shared_fixture::share_fixture;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
-static BUILD_PATH: LazyLock<PathBuf> = LazyLock::new(|| {
+static BUILD_PATH: LazyLock<PathBuf> = LazyLock::new(|| share_fixture!("several-tests", build_two_tests));
+
+fn build_two_tests() -> PathBuf {
     let project = Project::new("farm_several_tests");
     let source = include_str!("../sources/farm_test.rs");
     project.write_file("tests/sim.rs", format!("mod first {{ {source} }} mod second {{ {source} }}"));
@@ -14,7 +17,7 @@ static BUILD_PATH: LazyLock<PathBuf> = LazyLock::new(|| {
     let path = project.root.join(".relaysim/builds").join(verdicts[0]["build_id"].as_str().unwrap());
     let directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("several-tests");
     relaysim_runner::archive_build(&path, &directory).unwrap().1
-});
+}
 
 impl Farm {
     /// Returns a worker and a client whose first test has ended. The second waits until the file `resume` exists.

@@ -18,7 +18,6 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::{Condvar, Mutex};
 
 const MEMBER_INDEXES: [u16; 3] = [0, 1, 2];
 const MEMBER_ADDRESS: &str = "192.0.2.1";
@@ -29,28 +28,6 @@ const POSTGRESQL_PORT_OFFSET: u16 = 2;
 const PATRONI_PORT_OFFSET: u16 = 3;
 const PASSWORD: &str = "passwordOfTheTest";
 const LOG_COMPARISON_MESSAGE: &str = "or for every member's log position";
-const CORES_PER_STACK: usize = 4;
-
-static RUNNING_STACK_COUNT: Mutex<usize> = Mutex::new(0);
-static STACK_EXIT: Condvar = Condvar::new();
-
-/// Limits the number of concurrent stacks, whose timeouts are in wall-clock time.
-struct StackPermit;
-
-impl StackPermit {
-    fn acquire() -> Self {
-        let max_count = std::thread::available_parallelism().unwrap().get().div_ceil(CORES_PER_STACK);
-        *STACK_EXIT.wait_while(RUNNING_STACK_COUNT.lock().unwrap(), |count| *count >= max_count).unwrap() += 1;
-        Self
-    }
-}
-
-impl Drop for StackPermit {
-    fn drop(&mut self) {
-        *RUNNING_STACK_COUNT.lock().unwrap() -= 1;
-        STACK_EXIT.notify_one();
-    }
-}
 
 /// Restarts the current test in new namespaces, and calls `run_test` there. When it ends, the kernel kills every process
 /// of its PID namespace, and frees the shared memory of killed PostgreSQL servers.
@@ -61,7 +38,6 @@ pub(super) fn run_in_namespaces(run_test: impl FnOnce(Farm)) {
     let directory = create_temporary_directory();
     let reference_path = directory.path().join("reference.json");
     fs::write(&reference_path, serde_json::to_vec(&*REFERENCE).unwrap()).unwrap();
-    let _permit = StackPermit::acquire();
     let mut command = Command::new("unshare");
     if !rustix::process::geteuid().is_root() {
         command.args(["--map-current-user", "--keep-caps"]);
