@@ -335,6 +335,12 @@ fn escapes_end_the_run_with_their_kind_and_call_site() {
 }
 
 #[test]
+fn hot_counter_beside_generated_code_is_a_named_limit() {
+    let failure = read_failure(None, "loop_with_counter_beside_code");
+    assert!(failure.kind == FailureKind::Unsupported && failure.message.contains("generated code"), "{failure:?}");
+}
+
+#[test]
 #[ignore = "needs qemu-user"]
 fn escapes_are_equal_without_the_kernel_layers() {
     for &(probe, kind, _) in ESCAPES.iter().filter(|(probe, ..)| *probe != "inline_vdso") {

@@ -21,12 +21,14 @@ const MAX_INSTRUCTION_LENGTH: usize = 15;
 const TRAP_FLAG: i64 = 1 << 8;
 /// A step takes microseconds.
 const MAX_STEP_COUNT: u32 = 250_000;
-/// Later signals count as the time of the code under test, so that an endless loop is a hang.
-const MAX_EXEMPT_SIGNAL_COUNT: u64 = 1_000_000;
+/// In one poll. The time of a signal is the guard's, so it never counts towards a hang.
+const MAX_SIGNAL_COUNT: u64 = 1_000_000;
 
 /// The steps since the last trapped instruction.
 static STEP_COUNT: AtomicU32 = AtomicU32::new(0);
+/// The signals since [`Hooks::get_progress`](crate::Hooks) first returned `POLL_PROGRESS`.
 static SIGNAL_COUNT: AtomicU64 = AtomicU64::new(0);
+static POLL_PROGRESS: AtomicU64 = AtomicU64::new(0);
 /// The pages that have their requested protection while the trap flag is set.
 static STEPPED_PAGES: Mutex<Vec<SteppedPage>> = Mutex::new(Vec::new());
 
@@ -169,8 +171,20 @@ pub fn handle_step(registers: &mut mcontext_t) -> bool {
 }
 
 fn count_signal() {
-    if SIGNAL_COUNT.fetch_add(1, Relaxed) < MAX_EXEMPT_SIGNAL_COUNT {
-        crate::state::report_progress();
+    crate::state::report_progress();
+    let Some(progress) = crate::state::get_active_hooks().map(|hooks| (hooks.get_progress)()) else { return };
+    if POLL_PROGRESS.swap(progress, Relaxed) != progress {
+        SIGNAL_COUNT.store(0, Relaxed);
+    }
+    if SIGNAL_COUNT.fetch_add(1, Relaxed) == MAX_SIGNAL_COUNT {
+        fail_run(|| {
+            let message = format!(
+                "one poll made the guard inspect generated code over {MAX_SIGNAL_COUNT} times, \
+                 by writing to a page that it executes or by running an instruction such as cpuid there"
+            );
+            Failure::new(FailureKind::Unsupported, message)
+                .with_help("keep the data on a page of its own, or turn the JIT off under cfg(relaysim)")
+        });
     }
 }
 

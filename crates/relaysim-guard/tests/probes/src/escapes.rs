@@ -139,6 +139,16 @@ pub fn attempt_escape(name: &str) {
             black_box(vec![1u8; 10_000]);
             relaysim_guard::with_side_heap(|| black_box(vec![1u8; 10_000]));
         },
+        "loop_with_counter_beside_code" => unsafe {
+            let (protection, flags) = (libc::PROT_WRITE | libc::PROT_EXEC, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+            let page = libc::mmap(std::ptr::null_mut(), 4096, protection, flags, -1, 0).cast::<u8>();
+            // ret
+            page.write_volatile(0xc3);
+            for count in 0..u32::MAX {
+                std::mem::transmute::<*mut u8, extern "C" fn()>(page)();
+                page.add(64).cast::<u32>().write_volatile(count);
+            }
+        },
         _ => panic!("unknown probe {name}"),
     }
     println!("the run continued after {name}");
