@@ -9,6 +9,8 @@ pub use crate::task::unwinding::{PanicRecorder, call_panic_hook, change_catch_de
 pub use crate::timed_wait::{block_thread, wait_for_next_tick, wait_on_futex};
 pub use crate::trace::detect_vector_extensions;
 pub use crate::world::is_world_borrowed;
+#[cfg(relaysim)]
+pub use crate::world::locate_idle_flag;
 pub use relaysim_crypto::is_enabled as uses_fast_crypto;
 
 use crate::duration::to_nanoseconds;

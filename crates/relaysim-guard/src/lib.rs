@@ -42,6 +42,7 @@ pub use failure::{capture_backtrace, capture_whole_backtrace};
 pub use isolation::{ProcessIsolation, add_library_statics, describe_foreign_reference, exit_print_scope};
 pub use memory::address_space::SIGNAL_STACK_MIDPOINT;
 pub use memory::heaps::{can_suspend_stack, enter_print_scope, restart_side_heap, with_side_heap};
+pub use memory::owners::set_idle_flag;
 pub use memory::prefetching::{
     count_moved_entries, find_first_pointer, find_working_sets, get_heap_range, logs_blocks, prefetch_objects,
     refresh_table_entries,

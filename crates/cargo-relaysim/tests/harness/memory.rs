@@ -103,6 +103,26 @@ fn a_leak_of_a_live_host_keeps_counting() {
 }
 
 #[test]
+fn memory_limit_names_the_largest_holder_and_no_task_of_another_host() {
+    for (holder, expected_owner) in [
+        ("heap", "host edge-"),
+        ("mapping", "host edge-"),
+        ("socket", "the socket buffers of edge-"),
+        ("packets", "the simulator"),
+    ] {
+        let request = create_request_with("scenarios::memory::accumulated_memory", &[("holder", holder)]);
+        let summary = execute_request(&request).summary;
+        let failure = summary.get_failure().unwrap();
+        assert!(failure.kind == FailureKind::MemoryLimit && failure.message.contains(expected_owner), "{failure:?}");
+        assert!(failure.memory_owner.as_ref().unwrap().starts_with(expected_owner), "{failure:?}");
+        assert_eq!(failure.task, None, "{holder}");
+    }
+    let request = create_request_with("scenarios::memory::leak_of_live_host", &[("restart_count", "50")]);
+    let failure = execute_request(&request).summary.get_failure().unwrap().clone();
+    assert_eq!(failure.memory_owner.unwrap(), "host leaking");
+}
+
+#[test]
 fn volatile_state_that_an_invariant_has_created_stops_counting() {
     let request =
         create_request_with("scenarios::memory::invariant_creates_volatile_state", &[("restart_count", "50")]);

@@ -120,6 +120,11 @@ impl Network {
         self.address_watchers.values().for_each(|waiters| waits.add_waiters(waiters, || "an address change".into()));
     }
 
+    /// Returns the bytes in the send and receive buffers of the sockets of `host`.
+    pub(crate) fn get_socket_buffer_size(&self, host: HostId) -> usize {
+        self.udp.get_buffer_size(host) + self.tcp.get_buffer_size(host)
+    }
+
     pub(crate) fn new(seed: u64) -> Self {
         Self {
             seed,

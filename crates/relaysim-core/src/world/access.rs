@@ -47,6 +47,12 @@ pub fn is_world_borrowed() -> bool {
     is_run_active() && UNBORROWED_WORLD.get().is_none()
 }
 
+/// Returns the address of a word that is zero while the world is borrowed, and outside a run. It stays valid.
+#[cfg(relaysim)]
+pub fn locate_idle_flag() -> *const usize {
+    UNBORROWED_WORLD.as_ptr().cast()
+}
+
 /// Borrows the world. Returns `None` outside a run, and panics if it is already borrowed.
 #[inline(always)]
 pub(crate) fn try_with_world<T>(operation: impl FnOnce(&mut World) -> T) -> Option<T> {

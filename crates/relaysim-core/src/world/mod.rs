@@ -4,12 +4,15 @@ mod access;
 mod branch;
 mod invariant;
 mod marker;
+mod memory_usage;
 mod signal_masks;
 mod summary;
 mod task_list;
 mod waker;
 
 pub use access::is_world_borrowed;
+#[cfg(relaysim)]
+pub use access::locate_idle_flag;
 pub(crate) use access::{
     apply_deferred_updates, enter_world, inspect_interrupted_world, is_run_active, try_with_world, update_world,
     with_idle_world, with_world,

@@ -52,6 +52,7 @@ pub(crate) fn summarize_run(world: &World, mut result: RunResult) -> RunSummary 
                  relaysim::with_host reads the copy of a host"
             ));
         }
+        world.annotate_memory_limit(failure);
         world.executor.annotate_teardown_failure(failure);
         world.executor.annotate_lock_wait(failure, |task| world.hosts.describe_task(&world.executor, task));
         failure.truncate_message();

@@ -256,7 +256,7 @@ impl Heap {
             if alignment_index == ALIGNMENT_COUNT - 1 && class >= SEGMENT_SIZE / MIN_BLOCK_SIZE {
                 prefetch_lines(head.wrapping_add(CACHE_LINE_SIZE), SEGMENT_SIZE / CACHE_LINE_SIZE);
             }
-            locate_entry(block.addr().get()).write(Owner::get_current());
+            locate_entry(block.addr().get()).write(Owner::get_allocating());
         }
         Some(block)
     }
@@ -360,7 +360,7 @@ impl Heap {
             spare_address -= block_size;
         }
         // SAFETY: the table covers the chunk.
-        unsafe { locate_entry(start).write(Owner::get_current()) };
+        unsafe { locate_entry(start).write(Owner::get_allocating()) };
         self.count_new_blocks(Layout::from_size_align(block_size, 1 << alignment_index).ok()?, unit_count * unit_size);
         NonNull::new(start as *mut u8)
     }
@@ -439,7 +439,7 @@ impl Heap {
         let (address, layout, region) = (block.addr().get(), pad_large_layout(layout), &mut self.talc.oom_handler);
         region.zeroed_start = region.zeroed_start.max(address + layout.size() + TRAILING_METADATA_SIZE);
         // SAFETY: the block is allocated, and padded to the minimum size.
-        unsafe { LargeBlock { address, layout, owner: Owner::get_current() }.write_record() };
+        unsafe { LargeBlock { address, layout, owner: Owner::get_allocating() }.write_record() };
         block
     }
 }

@@ -31,6 +31,11 @@ pub fn get_total() -> usize {
     TOTAL_BYTES.load(Relaxed)
 }
 
+/// Returns the bytes of each owner, by its index.
+pub fn list_owner_bytes() -> Vec<usize> {
+    OWNER_BYTES.iter().map(|bytes| bytes.load(Relaxed)).collect()
+}
+
 pub fn add_block((owner, size): (Owner, usize)) {
     if !owner.is_dead() {
         OWNER_BYTES[owner.get_index()].fetch_add(size, Relaxed);

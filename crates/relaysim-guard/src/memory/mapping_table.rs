@@ -144,6 +144,16 @@ impl MappingTable {
         self.uncounted_dead_bytes += counted_bytes - self.counted_pages.get_address_count();
     }
 
+    /// Returns the bytes of `counted_pages` that each owner has, by its index.
+    pub fn list_owner_bytes(&self) -> Vec<usize> {
+        let mut owner_bytes = vec![0; Owner::COUNT];
+        for mapping in self.mappings.values() {
+            let ranges = self.counted_pages.list_ranges(mapping.get_pages());
+            owner_bytes[mapping.owner.get_index()] += ranges.map(|range| range.len()).sum::<usize>();
+        }
+        owner_bytes
+    }
+
     /// Lists the mappings of dead processes that can move to a file.
     pub fn list_swappable_ranges(&self) -> impl Iterator<Item = Range<usize>> {
         self.mappings.values().filter(|mapping| mapping.can_swap_out()).map(Mapping::get_pages)

@@ -8,7 +8,7 @@ use crate::sys::signal_flag::clobber_memory;
 use std::alloc::Layout;
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{AtomicPtr, AtomicU16, Ordering::Relaxed};
 
 pub const GRANULE_SIZE: usize = 32;
 /// A large block covers all entries of its record.
@@ -16,6 +16,8 @@ pub const MIN_LARGE_SIZE: usize = (size_of::<Record>() / size_of::<Owner>() + 1)
 const TABLE_ALIGNMENT: usize = 2 << 20;
 
 static CURRENT_OWNER: AtomicU16 = AtomicU16::new(Owner::TEST.0);
+/// Points to a word that is zero while the simulator is in the middle of an operation.
+static IDLE_FLAG: AtomicPtr<usize> = AtomicPtr::new(std::ptr::from_ref::<usize>(&1).cast_mut());
 /// The live processes of each owner.
 static LIVE_COUNTS: [AtomicU16; Owner::COUNT] = [const { AtomicU16::new(0) }; _];
 
@@ -32,7 +34,9 @@ impl Owner {
     /// A large block that is divided into small ones.
     pub const CHUNK: Self = Self(2);
     const RECORD_MARKER: Self = Self(3);
-    const FIRST_PROCESS: u16 = 4;
+    /// The simulator's tables, packets and socket buffers, whichever process has caused them.
+    pub const SIMULATOR: Self = Self(4);
+    const FIRST_PROCESS: u16 = 5;
     pub const COUNT: usize = 1 << u16::BITS;
 
     /// Returns a distinct number below [`Self::COUNT`].
@@ -51,6 +55,14 @@ impl Owner {
         Self(CURRENT_OWNER.load(Relaxed))
     }
 
+    /// Returns the owner of a block that is allocated now.
+    #[inline(always)]
+    pub fn get_allocating() -> Self {
+        // SAFETY: the caller of `set_idle_flag` guarantees the pointer.
+        let is_idle = unsafe { IDLE_FLAG.load(Relaxed).read() } != 0;
+        std::hint::select_unpredictable(is_idle, Self::get_current(), Self::SIMULATOR)
+    }
+
     #[inline]
     pub fn make_current(self) {
         // As in `select_heap`, no allocation may move across the store.
@@ -67,6 +79,14 @@ impl Owner {
     pub fn is_dead(self) -> bool {
         self.0 >= Self::FIRST_PROCESS && LIVE_COUNTS[usize::from(self.0)].load(Relaxed) == 0
     }
+}
+
+/// Makes [`Owner::SIMULATOR`] the owner of the blocks that are allocated while the word at `flag` is zero.
+///
+/// # Safety
+/// `flag` must stay valid for reads.
+pub unsafe fn set_idle_flag(flag: *const usize) {
+    IDLE_FLAG.store(flag.cast_mut(), Relaxed);
 }
 
 /// Returns the entry of `address`, which must be a multiple of [`GRANULE_SIZE`].

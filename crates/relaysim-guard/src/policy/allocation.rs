@@ -5,7 +5,7 @@ use crate::memory::address_space::RUN_HEAP;
 use crate::memory::heap::Heap;
 use crate::memory::heaps::{
     HeapKind, borrow_run_heap, find_block_heap, get_memory_limit, get_selected_heap, is_memory_counted, is_run_heap,
-    locate_selected_heap, set_run_heap_capacity,
+    locate_selected_heap, set_run_heap_capacity, with_side_heap,
 };
 use crate::memory::owners::Owner;
 use crate::memory::{limited_processes, live_bytes};
@@ -13,6 +13,28 @@ use crate::state;
 use relaysim_format::{Failure, FailureKind};
 use std::alloc::{GlobalAlloc, Layout};
 use std::ptr::NonNull;
+use std::sync::OnceLock;
+
+/// The bytes of each owner, by its index, when the limit was exceeded.
+static FINAL_OWNER_BYTES: OnceLock<Vec<usize>> = OnceLock::new();
+
+/// Returns the bytes that `owner` had or requested, if the run has ended at the memory limit.
+pub(super) fn get_final_bytes(owner: Owner) -> Option<usize> {
+    FINAL_OWNER_BYTES.get().map(|owner_bytes| owner_bytes[owner.get_index()])
+}
+
+/// As [`fail_allocation`], if `list_owner_bytes` tells whose memory has filled the limit. It lacks `uncounted_size` bytes
+/// of the request.
+#[cold]
+pub fn fail_accumulation(size: usize, uncounted_size: usize, list_owner_bytes: fn() -> Vec<usize>) -> ! {
+    let requester = Owner::get_allocating();
+    with_side_heap(|| {
+        let mut owner_bytes = list_owner_bytes();
+        owner_bytes[requester.get_index()] += uncounted_size;
+        _ = FINAL_OWNER_BYTES.set(owner_bytes);
+    });
+    fail_allocation(size)
+}
 
 /// Ends the run because a request for `size` bytes exceeds the memory limit.
 #[cold]
@@ -79,8 +101,13 @@ unsafe fn retry_allocation(
         // SAFETY: the caller guarantees the block.
         unsafe { stop_counting_block(block, layout) };
     }
-    if live_bytes::get_total() + layout.size() > get_memory_limit().min(RUN_HEAP.len()) {
+    let limit_bytes = get_memory_limit().min(RUN_HEAP.len());
+    // A request that could never succeed is a bug at its own line.
+    if added_bytes > limit_bytes {
         fail_allocation(layout.size());
+    }
+    if live_bytes::get_total() + layout.size() > limit_bytes {
+        fail_accumulation(layout.size(), layout.size(), live_bytes::list_owner_bytes);
     }
     let block = try_allocate().unwrap_or_else(|| fail_for_dead_memory("heap blocks", RUN_HEAP.len()));
     // SAFETY: the block has just been allocated with `layout`.

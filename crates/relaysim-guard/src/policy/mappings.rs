@@ -1,7 +1,7 @@
 //! Memory mappings of the code under test, at reproducible addresses.
 
 use super::CallResult;
-use super::allocation::{fail_allocation, fail_for_dead_memory, is_limited_caller};
+use super::allocation::{fail_accumulation, fail_allocation, fail_for_dead_memory, is_limited_caller};
 use super::escape::Escape;
 use super::files::{attach_file, prepare_mapping_call};
 use super::protection::{record_protection, restrict_protection};
@@ -40,9 +40,18 @@ pub fn create_mapping(arguments: [usize; 6]) -> CallResult {
             fail_for_dead_memory("stacks and mappings", MAPPINGS.len());
         }
         fail_run(|| {
-            let message = format!("a mapping of {size} bytes exceeded {} GiB of address space", MAPPINGS.len() >> 30);
+            let size_gib = MAPPINGS.len() >> 30;
+            if is_stack {
+                let message =
+                    format!("the simulator's stacks for waiting threads exceeded {size_gib} GiB of address space");
+                let help = "each add_process or add_program host, thread and blocked call has a stack; \
+                            use add_host for numerous hosts, or run fewer blocking calls at once";
+                let memory_owner = Some("the stacks of threads".into());
+                return Failure { memory_owner, ..Failure::new(FailureKind::MemoryLimit, message) }.with_help(help);
+            }
+            let message = format!("a mapping of {size} bytes exceeded {size_gib} GiB of address space");
             Failure::new(FailureKind::MemoryLimit, message)
-                .with_help("an address is reused only for an equal size; map less, or run fewer blocking calls at once")
+                .with_help("an address is reused only for an equal size; map less")
         })
     };
     let is_anonymous = flags & libc::MAP_ANONYMOUS != 0;
@@ -106,7 +115,7 @@ fn charge_pages(start: usize, size: usize, is_accessible: bool) {
     if is_counted && count_bytes() > get_memory_limit() {
         edit_mapping_table(|table| table.stop_counting_dead_mappings());
         if count_bytes() > get_memory_limit() {
-            fail_allocation(size);
+            fail_accumulation(size, 0, || lock_mapping_table().list_owner_bytes());
         }
     }
 }

@@ -35,6 +35,10 @@ impl ProcessMemory for MemoryReclaimer {
         }
     }
 
+    fn get_final_bytes(&self, process_index: Option<u32>) -> Option<usize> {
+        super::allocation::get_final_bytes(process_index.map_or(Owner::SIMULATOR, Owner::from_process_index))
+    }
+
     fn find_foreign_use(&self, uses: &BTreeSet<(usize, u32)>) -> Option<(usize, u32)> {
         let find_use = |(range, owner): (Range<usize>, Owner)| {
             let mut block_uses = uses.range((range.start, 0)..(range.end, 0)).copied();
@@ -43,7 +47,9 @@ impl ProcessMemory for MemoryReclaimer {
         // The key of a futex in an isolated static is outside these ranges.
         let statics = isolation::get_paged_ranges().iter().map(|range| (range.clone(), Owner::TEST));
         borrow_run_heap(|heap| {
-            statics.chain(heap.list_blocks().filter(|(_, owner)| *owner != Owner::CHUNK)).find_map(find_use)
+            statics
+                .chain(heap.list_blocks().filter(|(_, owner)| ![Owner::CHUNK, Owner::SIMULATOR].contains(owner)))
+                .find_map(find_use)
         })
     }
 

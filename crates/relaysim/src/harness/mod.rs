@@ -109,6 +109,11 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
     };
     relaysim_libc::install_std_backend(guard::register_allocator);
     process::detect_vector_extensions();
+    // SAFETY: the flag is a static.
+    #[expect(unsafe_code)]
+    unsafe {
+        guard::set_idle_flag(process::locate_idle_flag())
+    };
     guard::enter(guard_options, move || {
         let run_options = guard::with_side_heap(|| create_run_options(&encoded_spec));
         finish_run(&relaysim_core::run(RunOptions { programs: test.programs, ..run_options }, set_up))

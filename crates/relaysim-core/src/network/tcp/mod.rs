@@ -137,6 +137,10 @@ impl TcpTable {
         }
     }
 
+    pub(super) fn get_buffer_size(&self, host: HostId) -> usize {
+        self.list_sockets(host).map(|id| self.socket(id).connection.get_buffered_length()).sum()
+    }
+
     pub(super) fn iterate_waiters(&mut self) -> impl Iterator<Item = &mut WaiterList> {
         self.sockets.iter_mut().flat_map(|(_, socket)| [&mut socket.readers, &mut socket.writers])
     }

@@ -167,6 +167,11 @@ impl UdpTable {
         }
     }
 
+    pub(super) fn get_buffer_size(&self, host: HostId) -> usize {
+        let sockets = self.host_sockets.range((host, SocketId(0))..=(host, SocketId(u32::MAX)));
+        sockets.map(|&(_, id)| self.sockets[id.0 as usize].queued_size as usize).sum()
+    }
+
     pub(super) fn iterate_waiters(&mut self) -> impl Iterator<Item = &mut WaiterList> {
         self.sockets.iter_mut().flat_map(|socket| {
             socket.send_buffer.iter_mut().map(|buffer| &mut buffer.writers).chain([&mut socket.readers])

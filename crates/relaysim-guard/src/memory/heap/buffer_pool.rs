@@ -186,7 +186,7 @@ impl Heap {
         }
         let block = NonNull::new(pool.latest?.to_pointer::<u8>())?;
         // SAFETY: the table covers every block.
-        unsafe { locate_entry(block.addr().get()).write(Owner::get_current()) };
+        unsafe { locate_entry(block.addr().get()).write(Owner::get_allocating()) };
         Some(block)
     }
 

@@ -111,6 +111,11 @@ pub(super) struct Counters {
 }
 
 impl Connection {
+    /// The bytes in both buffers.
+    pub(in crate::network::tcp) fn get_buffered_length(&self) -> usize {
+        self.sender.get_buffered_length() + self.receiver.get_queued_length()
+    }
+
     pub(in crate::network::tcp) fn get_info(&self, now_ns: u64) -> TcpInfo {
         let (sender, receiver, scoreboard) = (&self.sender, &self.receiver, &self.sender.recovery.scoreboard);
         let mut sent_segments = self.counters.sent;
