@@ -84,6 +84,8 @@ pub struct Hooks {
     pub file_systems: Option<&'static dyn relaysim_model::FileSystems>,
     /// Attributes memory to processes.
     pub process_memory: Option<&'static dyn relaysim_model::ProcessMemory>,
+    /// Finds memory that hosts of different shards share. A run with one shard has none.
+    pub shared_state: Option<&'static dyn relaysim_model::SharedStateDetection>,
     /// Lets the executor prefetch what futures point to. It needs `with_side_heap`.
     pub heap_scanner: Option<HeapScanner>,
 }

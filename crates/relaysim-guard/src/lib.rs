@@ -9,6 +9,7 @@
 //!    `filesystem`: the files of a simulated host.
 //! 3. `failure` ends the run, and `entropy` seeds it.
 //! 4. `isolation`: the statics of each simulated process, and the thread-locals of each simulated thread.
+//!    `shared_state` then finds memory that hosts of different shards share.
 //! 5. `policy`: which allocations and system calls are served or denied.
 //! 6. `symbols` replaces libc's functions, and `traps` catches code that bypasses them. Both call `policy`.
 //! 7. `run` arms the guard, and `snapshot` forks the guarded process.
@@ -30,6 +31,7 @@ mod memory;
 mod options;
 mod policy;
 mod run;
+mod shared_state;
 mod snapshot;
 mod state;
 #[cfg(relaysim)]
@@ -39,7 +41,7 @@ mod traps;
 
 pub use entropy::select_side_stream;
 pub use failure::{capture_backtrace, capture_whole_backtrace};
-pub use isolation::{ProcessIsolation, add_library_statics, describe_foreign_reference, exit_print_scope};
+pub use isolation::{ProcessIsolation, add_library_statics, describe_foreign_reference};
 pub use memory::address_space::SIGNAL_STACK_MIDPOINT;
 pub use memory::heaps::{can_suspend_stack, enter_print_scope, restart_side_heap, with_side_heap};
 pub use memory::owners::set_idle_flag;
@@ -51,7 +53,8 @@ pub use options::{GuardOptions, Hooks, HostNameCallback, OutputStream};
 pub use policy::files::HostFileSystems;
 pub use policy::program_allocator::register_allocator;
 pub use policy::reclamation::MemoryReclaimer;
-pub use run::{enter, finish_run};
+pub use run::{enter, exit_print_scope, finish_run};
+pub use shared_state::{SharedStateDetector, enable_shared_state_detection};
 pub use snapshot::{allow_debugger, restore_huge_pages, serve_forks, wait_for_debugger};
 pub use sys::entry_point::set_command_line;
 #[doc(hidden)]

@@ -4,6 +4,7 @@ use crate::failure::{fail_run, stop_run};
 use crate::memory::heaps::{self, HeapKind};
 use crate::memory::{side_stack, stack};
 use crate::options::GuardOptions;
+use crate::shared_state::{self, set_up_heap};
 use crate::sys::float_mode::FloatMode;
 use crate::sys::stdio::abandon_attempt;
 use crate::sys::{entry_point, kernel};
@@ -49,7 +50,9 @@ pub fn enter(options: GuardOptions, body: impl FnOnce() + Send) -> ! {
                     .with_help("move it to .init_array, or exclude it with cfg(not(relaysim))")
             });
         }
+        set_up_heap::set_tracking(true);
         isolation::run_first_constructors(&constructors);
+        set_up_heap::set_tracking(false);
         body();
         finish_run();
         kernel::exit(0)
@@ -81,6 +84,12 @@ pub fn finish_run() {
     // The write goes to `Hooks::on_output`, which cannot fail.
     let _ = io::stdout().flush();
     stop_run();
+}
+
+/// Reverts a call of [`enter_print_scope`](crate::enter_print_scope) that returned true.
+pub fn exit_print_scope() {
+    isolation::exit_print_scope();
+    shared_state::close_printed_regions();
 }
 
 fn replace_environment(variables: &[(String, String)]) {

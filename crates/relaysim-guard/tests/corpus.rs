@@ -373,3 +373,44 @@ fn a_run_exits_without_a_verdict_when_its_reader_closes() {
     drop(reader);
     read_output(create_command(&GUARDED, None, "spin").stdout(writer), 70);
 }
+
+fn check_shared_state_probes(cpu_model: Option<&str>) {
+    // A conflict is the shard and tick of the write, and those of the other access.
+    for (probe, expected) in [
+        ("order", "none; (0, 10) (2, 20); (0, 10) (2, 20); Some(20)"),
+        ("reverse_order", "none; (0, 10) (2, 20); (0, 10) (2, 20); Some(20)"),
+        ("constant", "none; (0, 3) (1, 3); (2, 2) (0, 1) constant"),
+        ("mapping", "(1, 5) (0, 1); (2, 3) (0, 1)"),
+        ("log_statement", "none; (0, 1) (1, 3)"),
+    ] {
+        let output = read_output(&mut create_command(&GUARDED, cpu_model, &format!("shared_state_{probe}")), 0);
+        assert_eq!(output, expected, "{probe}");
+    }
+}
+
+#[test]
+fn earliest_conflict_of_shards_up_to_the_end_tick_is_found() {
+    check_shared_state_probes(None);
+}
+
+#[test]
+#[ignore = "needs qemu-user"]
+fn conflicts_of_shards_are_equal_under_an_emulator() {
+    check_shared_state_probes(Some("Nehalem"));
+}
+
+#[test]
+fn private_blocks_of_shards_never_conflict_and_can_outnumber_the_mappings_of_a_process() {
+    let output = read_output(&mut create_command(&GUARDED, None, "shared_state_private_blocks"), 0);
+    assert_eq!(output, "none; (0, 1) (1, 2)");
+}
+
+#[test]
+fn conflict_of_shards_has_the_allocation_site_of_its_block() {
+    let addresses = read_output(&mut create_command(&GUARDED, None, "shared_state_sites"), 0);
+    let locations =
+        read_output(Command::new("addr2line").arg("-ie").arg(&*GUARDED).args(addresses.split_whitespace()), 0);
+    let mut lines = include_str!("probes/src/shared_state.rs").lines();
+    let line_number = lines.position(|line| line.contains("The site of the conflict")).unwrap() + 1;
+    assert!(locations.contains(&format!("src/shared_state.rs:{line_number}")), "{locations}");
+}

@@ -48,6 +48,8 @@ pub enum FailureKind {
     StaleHandle,
     /// A dead incarnation changed a static that the next one can read.
     SharedStatic,
+    /// Hosts of different shards share memory. It is no verdict: the runner locates it, and makes it a usage error.
+    SharedState,
     /// The code under test called an API that cannot be simulated.
     Unsupported,
     /// Two executions of one seed gave different hashes.

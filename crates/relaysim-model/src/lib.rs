@@ -28,6 +28,7 @@ mod process_memory;
 mod record;
 mod segment;
 mod shard_count;
+mod shared_state;
 mod stack_samples;
 mod static_table;
 mod summary;
@@ -56,6 +57,7 @@ pub use process_memory::ProcessMemory;
 pub use record::TraceRecord;
 pub use segment::SegmentHeader;
 pub use shard_count::ShardCount;
+pub use shared_state::{MemoryAccess, SharedStateDetection, StateConflict};
 pub use stack_samples::StackSamples;
 pub use static_table::{
     ProgramSlice, Resolver, ResolverKind, StaticClass, StaticSymbol, StaticTable, is_runtime_library,

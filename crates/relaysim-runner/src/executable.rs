@@ -389,6 +389,11 @@ impl Executable {
                 .map_err(|error| AttemptError::UnreadableBuild { path: self.path.clone(), error })?;
             // The failures of an older build keep the causes that its stored verdicts have.
             failure.task_digest.take_if(|_| is_older_build);
+            if failure.kind == relaysim_format::FailureKind::SharedState {
+                let location = failure.location.as_ref().map_or(String::new(), |location| format!("{location}: "));
+                let message = format!("{location}{}; {}", failure.message, failure.help.as_deref().unwrap_or_default());
+                execution.summary.result = RunResult::UsageError(message);
+            }
         }
         Ok(execution)
     }

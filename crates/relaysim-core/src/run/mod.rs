@@ -55,7 +55,7 @@ pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
         }
         let result = catch_unwind(AssertUnwindSafe(|| {
             let mut sim = Sim::new(parameters, programs);
-            set_up(&mut sim);
+            sim.call_set_up(set_up);
             hooks.isolation.inspect(|&isolation| sim.apply_static_declarations(isolation));
             let timeout = sim.finish_set_up(schedule);
             let timeout_tick = with_world(|world| world.timeline.clock.round_up_to_tick(to_nanoseconds(timeout)));

@@ -1,6 +1,6 @@
 //! Test state with one value per host.
 
-use super::require_host;
+use super::{allocate_unshared, require_host};
 use crate::executor::IncarnationId;
 use crate::outcome::reject_usage;
 use crate::task_key::TaskKey;
@@ -55,12 +55,12 @@ impl<T> Clone for HostState<T> {
 impl<T: Default> HostState<T> {
     /// Creates state that is reset when the host's process ends, like its memory.
     pub fn new_volatile() -> Self {
-        Self { is_persistent: false, values: Arc::default() }
+        Self { is_persistent: false, values: allocate_unshared(Arc::default) }
     }
 
     /// Creates state that survives restarts and power losses, like a synchronously written disk.
     pub fn new_persistent() -> Self {
-        Self { is_persistent: true, values: Arc::default() }
+        Self { is_persistent: true, values: allocate_unshared(Arc::default) }
     }
 
     /// Calls `update` with the current host's value. `update` must not access that value through this `HostState`.

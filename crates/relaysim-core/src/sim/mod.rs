@@ -1,5 +1,6 @@
 //! The interface of a test: set-up, and what its checks call during the run.
 
+mod constant;
 mod crypto;
 mod files;
 mod host_state;
@@ -29,6 +30,7 @@ use crate::outcome::{end_run, reject_usage};
 use crate::rng::Rng;
 use crate::task::call_outside_runtime;
 use crate::world::with_world;
+use constant::{ConstantCloner, allocate_unshared};
 use network::SetUpStep;
 use relaysim_model::{Fault, FaultSchedule, HostId, RunResult, ScheduledFault, Trigger};
 use statics::Declaration;
@@ -60,6 +62,7 @@ pub struct Sim {
     deferred_steps: Vec<SetUpStep>,
     fault_declarations: FaultDeclarations,
     static_declarations: Vec<Declaration>,
+    constants: RefCell<Vec<ConstantCloner>>,
     programs: &'static [ProgramEntry],
     /// By host name.
     program_versions: BTreeMap<String, program::ProgramVersions>,
@@ -96,6 +99,7 @@ impl Sim {
             deferred_steps: Vec::new(),
             fault_declarations: FaultDeclarations::default(),
             static_declarations: Vec::new(),
+            constants: RefCell::default(),
             programs,
             program_versions: BTreeMap::new(),
         }
@@ -195,7 +199,7 @@ impl Sim {
         // SAFETY: each incarnation makes one call, and the frames of a killed incarnation never resume.
         #[expect(unsafe_code)]
         let create_main = move || erase_main(unsafe { (*create_main.get())() });
-        define_host(name.into(), false, Rc::new(create_main));
+        define_host(name.into(), false, create_main);
     }
 
     /// Adds a host whose entry point is a synchronous function, such as one with `#[tokio::main]`.
@@ -207,7 +211,7 @@ impl Sim {
         name: impl Into<String>,
         main: impl Fn() -> Result<(), E> + 'static,
     ) {
-        let main = Rc::new(main);
+        let main = allocate_unshared(|| Rc::new(main));
         self.add_host(name, move || {
             let main = main.clone();
             async move {
@@ -226,8 +230,8 @@ impl Sim {
         name: impl Into<String>,
         main: impl Future<Output = Result<(), E>> + 'static,
     ) {
-        let main = Cell::new(Some(erase_main(main)));
-        define_host(name.into(), true, Rc::new(move || main.take().expect("a client starts once")));
+        let main = Cell::new(Some(allocate_unshared(|| erase_main(main))));
+        define_host(name.into(), true, move || main.take().expect("a client starts once"));
     }
 
     /// Starts `fault` at virtual time `at`.
@@ -314,7 +318,13 @@ impl<F: Future> Future for MainFuture<F> {
 }
 
 #[track_caller]
-fn define_host(name: String, is_client: bool, create_main: MainFactory) {
+fn define_host(name: String, is_client: bool, create_main: impl Fn() -> BoxedFuture<Result<(), String>> + 'static) {
+    let (name, create_main) = allocate_unshared(|| (name.clone(), Rc::new(create_main) as MainFactory));
+    add_host_entry(name, is_client, create_main);
+}
+
+#[track_caller]
+fn add_host_entry(name: String, is_client: bool, create_main: MainFactory) {
     let location = Location::caller();
     let id = with_world(|world| world.network.add_interface(&mut world.timeline, &name))
         .unwrap_or_else(|message| reject_usage(location, message));

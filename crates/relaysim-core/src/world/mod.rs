@@ -5,6 +5,7 @@ mod branch;
 mod invariant;
 mod marker;
 mod memory_usage;
+mod shared_state;
 mod signal_masks;
 mod summary;
 mod task_list;

@@ -134,7 +134,6 @@ pub(crate) fn get_paged_ranges() -> &'static [std::ops::Range<usize>] {
 
 /// Lists the variables that hosts share because of the test's declarations, once for each of their pages, whose
 /// protection this module never changes again. A thread-local, and a static in a custom section, has no page of its own.
-#[expect(dead_code)]
 pub(crate) fn list_declared_shared_statics() -> Vec<(&'static StaticSymbol, Option<std::ops::Range<usize>>)> {
     let list_symbols = |State { table, pager, threads, .. }: &mut State| {
         let pages = pager.pages.iter().filter(|page| page.state == PageState::Shared);

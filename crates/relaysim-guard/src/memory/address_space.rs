@@ -15,6 +15,8 @@ const GIB: usize = 1 << 30;
 /// The owner of the heap address `a` is at this offset plus `a / 16`, which is between 3 and 12 GiB. The offset fits in an
 /// instruction, and puts a huge page boundary 8 MiB into the run heap.
 pub const OWNER_TABLE_OFFSET: usize = 2 * GIB - MIB / 2;
+/// The blocks of the set-up function, if the run has several shards.
+pub const SET_UP_HEAP: Range<usize> = 12 * GIB + 2 * MIB..16 * GIB;
 pub const SIGNAL_STACK: Range<usize> = 16 * GIB..16 * GIB + MIB;
 /// A stack that starts here can be used both inside and outside a signal handler. The kernel takes it for the alternate
 /// stack, and so puts the frame of the next signal below it.
@@ -31,12 +33,23 @@ pub const SIDE_HEAP_RESTART_ADDRESS: usize = 17 * GIB + MIB;
 pub const RUN_HEAP: Range<usize> = 32 * GIB + MIB..160 * GIB;
 /// Anonymous mappings of the code under test.
 pub const MAPPINGS: Range<usize> = 160 * GIB..330 * GIB;
+/// Which shards have used the set-up function's memory.
+pub const ACCESS_TABLE: Range<usize> = 331 * GIB..336 * GIB;
 
 pub const READ_WRITE: c_int = libc::PROT_READ | libc::PROT_WRITE;
 
 /// Maps zeroed memory at exactly `range`.
 pub fn map_range(range: Range<usize>, protection: c_int) -> io::Result<()> {
-    let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_FIXED_NOREPLACE;
+    map_anonymous_range(range, protection, libc::MAP_PRIVATE)
+}
+
+/// Maps zeroed memory at exactly `range`, which later forks share.
+pub fn map_shared_range(range: Range<usize>) -> io::Result<()> {
+    map_anonymous_range(range, READ_WRITE, libc::MAP_SHARED)
+}
+
+fn map_anonymous_range(range: Range<usize>, protection: c_int, visibility: c_int) -> io::Result<()> {
+    let flags = visibility | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_FIXED_NOREPLACE;
     let arguments = [range.start, range.len(), protection as usize, flags as usize, usize::MAX, 0];
     // SAFETY: `MAP_FIXED_NOREPLACE` never alters an existing mapping.
     let address = unsafe { call_kernel(libc::SYS_mmap, arguments) }?;

@@ -8,7 +8,7 @@ use super::heap::Heap;
 use super::side_stack::with_side_stack;
 use crate::sys::signal_flag::clobber_memory;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicPtr, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize};
 
 /// The rest of the side heap is reserved for the report of a failure.
 const SIDE_HEAP_END: usize = SIDE_HEAP.end - (64 << 20);
@@ -16,6 +16,7 @@ const SIDE_HEAP_END: usize = SIDE_HEAP.end - (64 << 20);
 static mut RUN: Heap = Heap::new(RUN_HEAP);
 static mut SIDE: Heap = Heap::new(SIDE_HEAP.start..SIDE_HEAP_END);
 static SELECTED_HEAP: AtomicPtr<Heap> = AtomicPtr::new(&raw mut SIDE);
+static NEEDS_SLOW_PATH: AtomicBool = AtomicBool::new(false);
 static MEMORY_LIMIT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 /// The end of the side heap's mapped range when the current print scope started, or 0 outside one.
 static PRINT_START_ADDRESS: AtomicUsize = AtomicUsize::new(0);
@@ -61,6 +62,19 @@ pub fn with_side_heap<T>(body: impl FnOnce() -> T) -> T {
     with_side_stack(body)
 }
 
+/// Whether each allocation must be counted, or can belong to the set-up function of a sharded run.
+#[inline(always)]
+pub fn needs_slow_path() -> bool {
+    NEEDS_SLOW_PATH.load(Relaxed)
+}
+
+pub fn set_slow_path(is_needed: bool) {
+    // As in `select_heap`, no allocation may move across the store.
+    clobber_memory();
+    NEEDS_SLOW_PATH.store(is_needed, Relaxed);
+    clobber_memory();
+}
+
 /// Makes later addresses on the side heap independent of start-up, unless an earlier block is freed.
 pub fn restart_side_heap() {
     borrow_side_heap(|heap| heap.restart_at(SIDE_HEAP_RESTART_ADDRESS));
@@ -101,7 +115,11 @@ pub fn exit_print_scope() {
 
 /// Returns whether the running code is under test, and not the simulator's own work on the side heap.
 pub fn is_memory_counted() -> bool {
-    get_selected_heap() == HeapKind::Run || PRINT_START_ADDRESS.load(Relaxed) != 0
+    get_selected_heap() == HeapKind::Run || is_in_print_scope()
+}
+
+pub fn is_in_print_scope() -> bool {
+    PRINT_START_ADDRESS.load(Relaxed) != 0
 }
 
 /// Lets the side heap grow into the part that is reserved for the end of the run.

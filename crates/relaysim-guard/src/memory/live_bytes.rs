@@ -19,6 +19,7 @@ pub fn is_counting() -> bool {
 /// Counts the present blocks. The caller must report every later allocation and deallocation.
 pub fn start_counting(heap: &mut Heap, report_progress: fn()) {
     IS_COUNTING.store(true, Relaxed);
+    super::heaps::set_slow_path(true);
     heap.mark_free_blocks(report_progress);
     for (range, owner) in heap.list_blocks_without_dead_chunks().inspect(|_| report_progress()) {
         if owner != Owner::FREE && owner != Owner::CHUNK {

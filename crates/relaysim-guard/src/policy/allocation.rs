@@ -5,10 +5,11 @@ use crate::memory::address_space::RUN_HEAP;
 use crate::memory::heap::Heap;
 use crate::memory::heaps::{
     HeapKind, borrow_run_heap, find_block_heap, get_memory_limit, get_selected_heap, is_memory_counted, is_run_heap,
-    locate_selected_heap, set_run_heap_capacity, with_side_heap,
+    locate_selected_heap, needs_slow_path, set_run_heap_capacity, with_side_heap,
 };
 use crate::memory::owners::Owner;
 use crate::memory::{limited_processes, live_bytes};
+use crate::shared_state::set_up_heap;
 use crate::state;
 use relaysim_format::{Failure, FailureKind};
 use std::alloc::{GlobalAlloc, Layout};
@@ -86,6 +87,9 @@ unsafe fn retry_allocation(
     if !is_run_heap(heap) {
         return try_allocate().unwrap_or_else(|| fail_side_allocation(layout.size()));
     }
+    if old_block.is_none() && set_up_heap::is_tracked_caller() {
+        return allocate_set_up_block(layout);
+    }
     if !live_bytes::is_counting() {
         if let Some(block) = try_allocate() {
             return block;
@@ -117,6 +121,13 @@ unsafe fn retry_allocation(
         limited_processes::add_range(owner, block.addr()..block.addr() + layout.size());
     }
     block
+}
+
+fn allocate_set_up_block(layout: Layout) -> *mut u8 {
+    if set_up_heap::get_live_bytes() + layout.size() > get_memory_limit() {
+        fail_allocation(layout.size());
+    }
+    set_up_heap::allocate_block(layout)
 }
 
 /// Precedes an abort. Ends the run if the limit of the current process has refused its latest allocation.
@@ -173,7 +184,7 @@ unsafe fn allocate_or_retry(
 ) -> *mut u8 {
     // SAFETY: the caller guarantees that the reference is the only one, and it ends before the retry.
     unsafe {
-        let block = if live_bytes::is_counting() { None } else { allocate(&mut *heap) };
+        let block = if needs_slow_path() { None } else { allocate(&mut *heap) };
         block.map_or_else(move || retry_allocation(heap, old_block, layout, &allocate), NonNull::as_ptr)
     }
 }
@@ -191,10 +202,28 @@ unsafe fn allocate_new_block(layout: Layout) -> *mut u8 {
 unsafe fn free_side_or_counted_block(heap: *mut Heap, block: *mut u8, layout: Layout) {
     // SAFETY: the caller guarantees that `block` is live in `heap` with `layout`.
     unsafe {
-        if is_run_heap(heap) {
+        if set_up_heap::contains_address(block.addr()) {
+            return set_up_heap::free_block(block.addr());
+        }
+        if is_run_heap(heap) && live_bytes::is_counting() {
             stop_counting_block(block, layout);
         }
         (*heap).deallocate(NonNull::new_unchecked(block), layout);
+    }
+}
+
+/// Serves `realloc` for a block of the set-up heap.
+#[cold]
+#[inline(never)]
+unsafe fn move_set_up_block(block: *mut u8, layout: Layout, new_layout: Layout) -> *mut u8 {
+    // SAFETY: the caller guarantees `new_layout`, and that `block` is live with `layout`.
+    unsafe {
+        let new_block = allocate_new_block(new_layout);
+        if !new_block.is_null() {
+            new_block.copy_from_nonoverlapping(block, layout.size().min(new_layout.size()));
+            set_up_heap::free_block(block.addr());
+        }
+        new_block
     }
 }
 
@@ -208,7 +237,7 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller guarantees that the size is not zero.
         unsafe {
-            let block = if live_bytes::is_counting() { None } else { (*locate_selected_heap()).pop_free_block(layout) };
+            let block = if needs_slow_path() { None } else { (*locate_selected_heap()).pop_free_block(layout) };
             let Some(block) = block else {
                 std::hint::cold_path();
                 return allocate_new_block(layout);
@@ -228,7 +257,7 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the caller guarantees that `block` is live with `layout`.
         unsafe {
             match find_block_heap(block) {
-                heap if is_run_heap(heap) && !live_bytes::is_counting() => {
+                heap if is_run_heap(heap) && !needs_slow_path() => {
                     (*heap).deallocate(NonNull::new_unchecked(block), layout)
                 }
                 heap => free_side_or_counted_block(heap, block, layout),
@@ -242,6 +271,9 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             let reallocate = move |heap: &mut Heap| heap.reallocate(NonNull::new_unchecked(block), layout, new_size);
             let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
+            if set_up_heap::contains_address(block.addr()) {
+                return move_set_up_block(block, layout, new_layout);
+            }
             allocate_or_retry(find_block_heap(block), Some((block, layout)), new_layout, reallocate)
         }
     }

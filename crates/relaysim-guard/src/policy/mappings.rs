@@ -11,6 +11,7 @@ use crate::memory::heaps::{get_memory_limit, is_memory_counted};
 use crate::memory::limited_processes;
 use crate::memory::mapping_table::{edit_mapping_table, lock_mapping_table};
 use crate::memory::owners::Owner;
+use crate::shared_state::{self, set_up_heap};
 use crate::sys::kernel::call_kernel;
 use crate::sys::stdio::abandon_attempt;
 use relaysim_format::{Failure, FailureKind};
@@ -60,6 +61,7 @@ pub fn create_mapping(arguments: [usize; 6]) -> CallResult {
     }
     let kernel_protection = record_protection(start, size, protection);
     map_range(start..start + size, kernel_protection).unwrap_or_else(|error| abandon_attempt("map memory", &error));
+    set_up_heap::add_mapping(start..start + size, protection);
     if !is_anonymous {
         // SAFETY: after an error, nothing has the address of the new mapping.
         let remove_mapping = || unsafe { change_mapping(libc::SYS_munmap, [start, size, 0, 0]) };
@@ -78,6 +80,9 @@ pub fn create_mapping(arguments: [usize; 6]) -> CallResult {
 /// `arguments` must be valid for the system call `number`.
 pub unsafe fn change_mapping(number: c_long, arguments: [usize; 4]) -> CallResult {
     let [start, size, protection, _] = arguments;
+    if number != libc::SYS_msync {
+        shared_state::prepare_mapping_change(start..start.saturating_add(size));
+    }
     let is_file = prepare_mapping_call(number, arguments)? > 0;
     if is_file && number == libc::SYS_madvise {
         return Ok(0);
@@ -93,6 +98,7 @@ pub unsafe fn change_mapping(number: c_long, arguments: [usize; 4]) -> CallResul
     })?;
     if number == libc::SYS_munmap || number == libc::SYS_mprotect {
         limited_processes::remove_range(Owner::get_current(), start..start.saturating_add(size));
+        set_up_heap::record_mapping_change(start..start.saturating_add(size), number == libc::SYS_munmap);
     }
     if number == libc::SYS_munmap {
         record_protection(start, size, libc::PROT_NONE);

@@ -1,7 +1,7 @@
 //! The protection that the kernel gets for pages of the code under test, so that the guard sees their first execution.
 
 use crate::isolation;
-use crate::memory::address_space::{MAPPINGS, RUN_HEAP};
+use crate::memory::address_space::{MAPPINGS, RUN_HEAP, SET_UP_HEAP};
 #[cfg(target_arch = "x86_64")]
 use crate::memory::code_pages::{self, PAGE_SIZE};
 use crate::sys::kernel::call_kernel;
@@ -18,7 +18,7 @@ pub(super) fn record_protection(start: usize, size: usize, protection: c_int) ->
 
 /// Follows an `mprotect` of the code under test, which the kernel has applied unchanged.
 pub(super) fn restrict_protection(start: usize, size: usize, protection: c_int) {
-    let kernel_protection = if (RUN_HEAP.start..MAPPINGS.end).contains(&start) {
+    let kernel_protection = if (RUN_HEAP.start..MAPPINGS.end).contains(&start) || SET_UP_HEAP.contains(&start) {
         record_protection(start, size, protection)
     } else {
         record_fixed_memory(start, size, protection)

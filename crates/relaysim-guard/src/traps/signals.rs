@@ -119,6 +119,9 @@ extern "C" fn handle_signal(signal: c_int, info: &libc::siginfo_t, context: &mut
 
 /// Returns whether the access to `address` can be repeated.
 fn handle_page_fault(address: usize, registers: &mut libc::mcontext_t) -> bool {
+    if crate::shared_state::handle_fault(address) {
+        return true;
+    }
     // The pager makes a static writable before its code is inspected. A write to a verified page can be the pager's own.
     #[cfg(target_arch = "x86_64")]
     return !crate::memory::code_pages::is_verified_address(address) && isolation::handle_fault(address, registers)

@@ -8,6 +8,7 @@ mod escapes;
 mod leaks;
 mod processor;
 mod sha;
+mod shared_state;
 
 use relaysim_guard::{GuardOptions, Hooks};
 use relaysim_model::ClockReading;
@@ -77,11 +78,15 @@ fn run_harness(_argument: &str) -> ! {
     let name = PROBE_NAME.get_or_init(|| env::var("PROBE").unwrap());
     let run_probe = || match leaks::observe_leak(name) {
         Some(value) => print!("{value}"),
+        None if name.starts_with("shared_state") => print!("{}", shared_state::run_probe(name)),
         None => escapes::attempt_escape(name),
     };
     if !cfg!(relaysim) {
         run_probe();
         std::process::exit(0);
+    }
+    if name.starts_with("shared_state") {
+        relaysim_guard::enable_shared_state_detection();
     }
     let options = GuardOptions {
         seed: env::var("SEED").unwrap().parse().unwrap(),
