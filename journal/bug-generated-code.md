@@ -27,6 +27,10 @@ Ending the run at the limit without a disassembly was rejected: a jump by 15 byt
 
 **Cost.** Each write to a page that has run always costs two signals. After a million signals their time counts towards a `hang`.
 
+That made a correct loop with a counter beside its code a `hang`, after 55 s on a loaded machine. Signals now never count towards a hang, and
+the millionth in one poll is `unsupported`, with the remedy. Leaving such a page writable and executable was rejected, because later code on it would be
+unguarded. Emulating the write would still cost a signal. `hot_counter_beside_generated_code_is_a_named_limit` gave `hang` before.
+
 ## Statics, stacks and file mappings
 
 These were left out at first, because the pager and the file system change their protection too. Testing that gap showed a second bug: an `mprotect` made a

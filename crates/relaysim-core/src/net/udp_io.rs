@@ -27,10 +27,11 @@ impl UdpSocket {
             cold_path();
             return self.try_send_from(payload, (ip, port).into(), None);
         }
-        let datagram = Packet::create_datagram(payload);
         let is_sent = self.with_open_socket(
             #[inline(always)]
             |world| {
+                // Inside the borrow, its memory is the simulator's and not the sender's.
+                let datagram = Packet::create_datagram(payload);
                 let is_sent = world.network.send_on_direct_route(
                     &mut world.timeline,
                     &world.executor,
