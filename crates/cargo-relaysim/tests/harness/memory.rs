@@ -115,7 +115,7 @@ fn memory_limit_names_the_largest_holder_and_no_task_of_another_host() {
         let failure = summary.get_failure().unwrap();
         assert!(failure.kind == FailureKind::MemoryLimit && failure.message.contains(expected_owner), "{failure:?}");
         assert!(failure.memory_owner.as_ref().unwrap().starts_with(expected_owner), "{failure:?}");
-        assert_eq!(failure.task, None, "{holder}");
+        assert_eq!((&failure.location, &failure.task), (&None, &None), "{holder}");
     }
     let request = create_request_with("scenarios::memory::leak_of_live_host", &[("restart_count", "50")]);
     let failure = execute_request(&request).summary.get_failure().unwrap().clone();
