@@ -1,7 +1,8 @@
 //! The messages between a worker and its coordinator, independent of the transport.
 
 use crate::{CampaignError, CampaignId, CampaignSpec, SubmissionId, VerifiedBuild};
-use relaysim_format::{BuildId, Outcome, RunSummary, TimedOutRun, Verdict};
+use relaysim_format::{BuildId, Outcome, RunRequest, RunSummary, TimedOutRun, Verdict};
+use relaysim_runner::Execution;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -236,6 +237,15 @@ pub trait Coordinator: Send + Sync + 'static {
     /// Returns whether the bundles of passing seeds are saved too.
     fn saves_passes(&self) -> bool {
         false
+    }
+
+    /// Wraps the `execution` of `request`, which starts when it is polled. A load generator returns a recording instead.
+    fn intercept_execution<E: Send>(
+        &self,
+        _request: &RunRequest,
+        execution: impl Future<Output = Result<Execution, E>> + Send,
+    ) -> impl Future<Output = Result<Execution, E>> + Send {
+        execution
     }
 
     /// Commits the results of `request`, renews its leases and grants new ones. An error stops the worker.

@@ -1,121 +1,158 @@
-//! Loads a farm with many workers in one process. Each has its own connection and holds one lease at a time.
+//! Loads a scratch farm with many instances of the product's worker, each with its own connection.
 //!
-//! Use a scratch farm, and submit one passing test with `--verify 0%`. docs/farm.md has the commands.
+//! Only a run's process is replaced: a timer elapses, and one of a few recorded executions is returned. The verdicts are
+//! therefore false. docs/farm.md has the commands.
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::Context;
 use clap::Parser;
-use relaysim_campaign::CampaignSpec;
-use relaysim_campaign::protocol::{AttemptResult, ExchangeRequest, Lease};
-use relaysim_farm::{FarmClient, Token, Url};
-use relaysim_format::{Outcome, RunRequest, Verdict};
-use relaysim_runner::{Cancellation, Executable};
-use std::sync::Arc;
-use tempfile::TempDir;
+use relaysim_campaign::protocol::{ExchangeRequest, ExchangeResponse, FailureOrigin};
+use relaysim_campaign::{CampaignError, CampaignId, CampaignSpec, Coordinator, VerifiedBuild, Worker, WorkerOptions};
+use relaysim_farm::{FarmClient, RemoteCoordinator, Token, Url};
+use relaysim_format::{BuildId, RunRequest};
+use relaysim_runner::Execution;
+use std::collections::HashMap;
+use std::num::NonZeroUsize;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+/// The number of real executions of each test.
+const RECORDING_COUNT: u64 = 16;
+const START_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Parser)]
 struct Arguments {
     /// The URLs of the coordinators. The token is read from RELAYSIM_TOKEN
     #[arg(long = "farm", value_delimiter = ',', required = true)]
     urls: Vec<Url>,
-    #[arg(long, default_value_t = 10_000)]
-    worker_count: usize,
-    /// The number of concurrent runs of all workers together
-    #[arg(long, default_value_t = 8)]
-    job_count: usize,
-    /// Report the first seed's outcome for every seed. The verdicts are false, and only the coordinator is measured
-    #[arg(long)]
-    reuse_outcome: bool,
-    /// Hold each lease for 0.5 to 1.5 times this duration, and report that as its wall time
-    #[arg(long, requires = "reuse_outcome")]
-    run_duration: Option<humantime::Duration>,
+    #[arg(long, default_value_t = 1000)]
+    worker_count: u32,
+    /// Each run takes 0.8 to 1.2 times this duration
+    #[arg(long, default_value = "15ms")]
+    run_duration: humantime::Duration,
+    /// The time between two lines of statistics
+    #[arg(long, default_value = "10s")]
+    interval: humantime::Duration,
+    #[arg(long, default_value_t = 9)]
+    interval_count: u32,
 }
 
+/// What all workers share.
 struct Workload {
     arguments: Arguments,
-    cache_directory: TempDir,
-    campaign: OnceCell<(CampaignSpec, Executable)>,
-    first_outcome: OnceCell<Outcome>,
+    /// Keeps one copy of each build.
+    remote: RemoteCoordinator,
+    /// By test and `seed % RECORDING_COUNT`.
+    recordings: Mutex<HashMap<(String, u64), Arc<OnceCell<Execution>>>>,
+    busy_us: AtomicU64,
+    exchange_durations: Mutex<Vec<Duration>>,
 }
 
-fn main() -> anyhow::Result<()> {
+struct MockCoordinator {
+    client: FarmClient,
+    workload: Arc<Workload>,
+}
+
+impl Coordinator for MockCoordinator {
+    async fn intercept_execution<E: Send>(
+        &self,
+        request: &RunRequest,
+        execution: impl Future<Output = Result<Execution, E>> + Send,
+    ) -> Result<Execution, E> {
+        let (workload, spec) = (&self.workload, &request.spec);
+        let key = (spec.test.clone(), spec.seed % RECORDING_COUNT);
+        let cell = workload.recordings.lock().expect("no holder of the lock panics").entry(key).or_default().clone();
+        let recording = cell.get_or_try_init(|| execution).await?;
+        let wall_time = workload.arguments.run_duration.mul_f64(0.8 + 0.4 * fastrand::Rng::with_seed(spec.seed).f64());
+        // tokio rounds a deadline up to the next millisecond.
+        sleep(wall_time.saturating_sub(Duration::from_millis(1))).await;
+        workload.busy_us.fetch_add(wall_time.as_micros() as u64, Relaxed);
+        Ok(Execution { wall_time, ..recording.clone() })
+    }
+
+    async fn exchange_leases(&self, request: ExchangeRequest) -> Result<ExchangeResponse, CampaignError> {
+        let start_time = Instant::now();
+        let response = self.client.exchange_leases(&request).await;
+        self.workload.exchange_durations.lock().expect("no holder of the lock panics").push(start_time.elapsed());
+        response
+    }
+
+    async fn fetch_spec(&self, campaign_id: CampaignId) -> Result<CampaignSpec, CampaignError> {
+        self.client.read_spec(campaign_id).await
+    }
+
+    async fn fetch_build(&self, build_id: BuildId) -> Result<Arc<VerifiedBuild>, CampaignError> {
+        self.workload.remote.fetch_build(build_id).await
+    }
+
+    fn format_failure_prefix(&self, campaign_id: CampaignId) -> String {
+        self.workload.remote.format_failure_prefix(campaign_id)
+    }
+
+    async fn save_bundle(&self, key: &str, bytes: Vec<u8>, origin: Option<FailureOrigin>) -> Result<(), CampaignError> {
+        self.client.save_bundle(key, bytes.into(), origin).await
+    }
+
+    async fn load_bundle(&self, key: &str) -> Result<Option<Vec<u8>>, CampaignError> {
+        self.workload.remote.load_bundle(key).await
+    }
+}
+
+#[tokio::main]
+async fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
     let token: Token = std::env::var("RELAYSIM_TOKEN").context("set RELAYSIM_TOKEN")?.parse()?;
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().max_blocking_threads(arguments.job_count).enable_all().build()?;
-    let (campaign, first_outcome) = Default::default();
-    let workload = Arc::new(Workload { arguments, cache_directory: TempDir::new()?, campaign, first_outcome });
-    runtime.block_on(async {
-        let mut workers = JoinSet::new();
-        for index in 0..workload.arguments.worker_count {
-            let client = FarmClient::new(workload.arguments.urls.clone(), token.clone(), &Default::default())?;
-            client.select_random_coordinator();
-            workers.spawn(run_worker(workload.clone(), client, format!("load-{}-{index}", std::process::id())));
-        }
-        workers.join_next().await.context("--worker-count is 0")??
-    })
-}
-
-async fn run_worker(workload: Arc<Workload>, client: FarmClient, worker: String) -> anyhow::Result<()> {
-    let mut request = ExchangeRequest { worker, requested_lease_count: 1, ..ExchangeRequest::default() };
-    loop {
-        let response = client.exchange_leases(&request).await?;
-        request.results.clear();
-        match response.leases.first() {
-            // An ordinary worker must run the canary.
-            Some(lease) if lease.id.submission_id.is_canary() => {
-                request.results.push((lease.id, AttemptResult::Released))
-            }
-            Some(lease) => {
-                let renewal =
-                    ExchangeRequest { held_leases: vec![lease.id], requested_lease_count: 0, ..request.clone() };
-                let mut attempt = std::pin::pin!(workload.compute_result(&client, lease));
-                while request.results.is_empty() {
-                    match tokio::time::timeout(response.lease_duration / 3, &mut attempt).await {
-                        Ok(result) => request.results.push((lease.id, result?)),
-                        Err(_) => _ = client.exchange_leases(&renewal).await?,
-                    }
-                }
-            }
-            None => tokio::time::sleep(response.poll_interval.mul_f64(0.5 + fastrand::f64())).await,
-        }
+    let (urls, cache_directory) = (arguments.urls.clone(), tempfile::tempdir()?);
+    let create_client = || FarmClient::new(urls.clone(), token.clone(), &Default::default());
+    let remote = RemoteCoordinator::new(create_client()?, cache_directory.path())?;
+    let (recordings, busy_us, exchange_durations) = Default::default();
+    let workload = Arc::new(Workload { arguments, remote, recordings, busy_us, exchange_durations });
+    let mut workers = JoinSet::new();
+    for index in 0..workload.arguments.worker_count {
+        let name = format!("load{}x{index}", std::process::id());
+        let options = WorkerOptions { name, job_count: NonZeroUsize::MIN, runner: None, is_local: false };
+        let client = create_client()?;
+        client.select_random_coordinator();
+        let worker = Worker::new(MockCoordinator { client, workload: workload.clone() }, options);
+        workers.spawn(async move {
+            sleep(START_DURATION.mul_f64(fastrand::f64())).await;
+            worker.run_seeds(Default::default()).await
+        });
+    }
+    let client = create_client()?;
+    tokio::select! {
+        result = print_statistics(&workload, &client) => result,
+        Some(result) = workers.join_next() => Ok(result??),
     }
 }
 
-impl Workload {
-    async fn compute_result(&self, client: &FarmClient, lease: &Lease) -> anyhow::Result<AttemptResult> {
-        let mut outcome = if self.arguments.reuse_outcome {
-            self.first_outcome.get_or_try_init(|| self.execute_seed(client, lease)).await?.clone()
-        } else {
-            self.execute_seed(client, lease).await?
-        };
-        if let Some(mean_duration) = self.arguments.run_duration {
-            let duration = mean_duration.mul_f64(0.5 + fastrand::f64());
-            tokio::time::sleep(duration).await;
-            outcome.wall_seconds = duration.as_secs_f64();
-        }
-        ensure!(outcome.failure.is_none() && !lease.is_sampled, "the test must pass, and --verify must be 0%");
-        let (seed, total_wall_seconds) = (lease.id.seed, outcome.wall_seconds);
-        Ok(AttemptResult::Verdict(Verdict {
-            seed,
-            outcome,
-            total_wall_seconds,
-            compared_worker: None,
-            bundle_key: None,
-        }))
+async fn print_statistics(workload: &Workload, client: &FarmClient) -> anyhow::Result<()> {
+    let count_verdicts = async || {
+        let campaigns = client.list_submissions(1000).await?;
+        let count: u64 = campaigns.iter().map(|progress| progress.passed_count + progress.failed_count).sum();
+        anyhow::Ok((Instant::now(), count))
+    };
+    let (mut start_time, mut start_count) = count_verdicts().await?;
+    for _ in 0..workload.arguments.interval_count {
+        sleep(*workload.arguments.interval).await;
+        let (end_time, end_count) = count_verdicts().await?;
+        let seconds = (end_time - start_time).as_secs_f64();
+        let busy_seconds = workload.busy_us.swap(0, Relaxed) as f64 / 1e6;
+        let mut durations = std::mem::take(&mut *workload.exchange_durations.lock().expect("no holder panics"));
+        durations.sort_unstable();
+        let get_percentile = |percent| durations.get(durations.len() * percent / 100).copied().unwrap_or_default();
+        println!(
+            "{:.0} verdicts/s, workers {:.1}% busy, {:.0} exchanges/s: median {:.2?}, p99 {:.2?}",
+            end_count.saturating_sub(start_count) as f64 / seconds,
+            100.0 * busy_seconds / seconds / f64::from(workload.arguments.worker_count),
+            durations.len() as f64 / seconds,
+            get_percentile(50),
+            get_percentile(99),
+        );
+        (start_time, start_count) = (end_time, end_count);
     }
-
-    async fn execute_seed(&self, client: &FarmClient, lease: &Lease) -> anyhow::Result<Outcome> {
-        let fetch_campaign = || async {
-            let spec = client.read_spec(lease.campaign_id).await?;
-            let path = client.download_build(spec.build_id, self.cache_directory.path()).await?;
-            anyhow::Ok((spec, Executable::new(path)))
-        };
-        let (spec, executable) = self.campaign.get_or_try_init(fetch_campaign).await?;
-        let (request, executable) = (RunRequest::new(spec.to_run_spec(lease.id.seed)), executable.clone());
-        let execution =
-            tokio::task::spawn_blocking(move || executable.execute(&request, &Cancellation::new())).await??;
-        Outcome::from_summary(&execution.summary, execution.wall_time, "load").map_err(|message| anyhow!(message))
-    }
+    Ok(())
 }

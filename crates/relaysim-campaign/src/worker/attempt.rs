@@ -333,8 +333,10 @@ impl<C: Coordinator> Attempt<C> {
     }
 
     async fn execute_seed(&self, request: RunRequest, build: &VerifiedBuild) -> Result<Execution, InfrastructureError> {
-        let execute = move |executable: &Executable, cancellation: &_| executable.execute_seed(&request, cancellation);
-        Ok(self.with_executable(build, execute).await??)
+        let copy = request.clone();
+        let execute = move |executable: &Executable, cancellation: &_| executable.execute_seed(&copy, cancellation);
+        let execution = async { Ok(self.with_executable(build, execute).await??) };
+        self.context.coordinator.intercept_execution(&request, execution).await
     }
 
     /// Returns the replay of `bundle` if that differs from it.
