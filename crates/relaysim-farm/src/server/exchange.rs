@@ -1,5 +1,6 @@
 //! Group commit: the requests that arrive during one transaction share the next.
 
+use super::admission::{ExchangeBatch, ExchangeReceiver, ExchangeSender, create_queue};
 use super::ledger_pool::LedgerPool;
 use super::metrics::ExchangeMetrics;
 use super::store::FarmStore;
@@ -14,30 +15,26 @@ use relaysim_campaign::store::{BundleKind, format_provisional_key, parse_bundle_
 use relaysim_campaign::{CampaignError, Store};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, watch};
 
-const QUEUE_CAPACITY: usize = 16_384;
-/// Bounds the duration of a transaction. A request counts one row for its worker and one for each lease.
-const MAX_BATCH_ROW_COUNT: usize = 8192;
+const MAX_OBSOLETE_KEY_COUNT: usize = 16_384;
 /// A load balancer sends no exchange to a coordinator that fails `/health`, so an error must expire.
 const ERROR_LIFETIME: Duration = Duration::from_secs(10);
 const MAX_WALL_SECONDS: f64 = 1e7;
-
-type PendingExchange = (ExchangeRequest, oneshot::Sender<Result<ExchangeResponse, CampaignError>>);
 
 /// The time and message of the last transaction's error, if it failed.
 type LastError = Option<(Instant, String)>;
 
 pub(super) struct ExchangeQueue {
-    sender: mpsc::Sender<PendingExchange>,
+    sender: ExchangeSender,
     last_error: watch::Receiver<LastError>,
 }
 
 impl ExchangeQueue {
     /// Starts the tasks that serve the queue until it is dropped.
     pub fn start(ledger: Arc<LedgerPool>, store: FarmStore, metrics: ExchangeMetrics) -> Self {
-        let (sender, receiver) = mpsc::channel(QUEUE_CAPACITY);
-        let (key_sender, key_receiver) = mpsc::channel(QUEUE_CAPACITY);
+        let (sender, receiver) = create_queue();
+        let (key_sender, key_receiver) = mpsc::channel(MAX_OBSOLETE_KEY_COUNT);
         let (error_sender, last_error) = watch::channel(None);
         tokio::spawn(commit_batches(receiver, ledger, store.clone(), key_sender, error_sender, metrics));
         tokio::spawn(delete_obsolete_bundles(key_receiver, store));
@@ -61,10 +58,7 @@ pub(super) async fn exchange_leases(
 ) -> Result<Json<ExchangeResponse>, HttpError> {
     validate_request(&request)?;
     state.store.check_separate_bundles(&mut request).await;
-    let (sender, receiver) = oneshot::channel();
-    let create_error = || CampaignError::Unavailable("the coordinator's exchange queue is full or closed".into());
-    state.exchange_queue.sender.try_send((request, sender)).map_err(|_| create_error())?;
-    receiver.await.map_err(|_| create_error())?.map(Json).map_err(HttpError::from)
+    Ok(Json(state.exchange_queue.sender.exchange_leases(request).await?))
 }
 
 /// Rejects what would fail the whole batch, or make the ledger refer to an object of another kind.
@@ -95,7 +89,7 @@ fn validate_request(request: &ExchangeRequest) -> Result<(), CampaignError> {
 }
 
 async fn commit_batches(
-    mut receiver: mpsc::Receiver<PendingExchange>,
+    mut receiver: ExchangeReceiver,
     ledger: Arc<LedgerPool>,
     store: FarmStore,
     key_sender: mpsc::Sender<String>,
@@ -104,22 +98,9 @@ async fn commit_batches(
 ) {
     // A bucket is backed up after its running ledger, whose dump can name an unconfirmed failure.
     let keeps_failures = matches!((&*ledger, &store), (LedgerPool::Postgresql { .. }, FarmStore::Separate(_)));
-    while let Some(first_exchange) = receiver.recv().await {
-        let (mut requests, mut senders, mut row_count) = (Vec::new(), Vec::new(), 0);
-        let pending = std::iter::once(first_exchange).chain(std::iter::from_fn(|| receiver.try_recv().ok()));
-        // Leases for a worker that has disconnected would only expire.
-        for (request, sender) in pending.filter(|(_, sender)| !sender.is_closed()) {
-            let requested_count = request.requested_lease_count.min(MAX_LEASES_PER_WORKER);
-            row_count += 1 + request.results.len() + request.held_leases.len() + requested_count;
-            requests.push(request);
-            senders.push(sender);
-            if row_count >= MAX_BATCH_ROW_COUNT {
-                break;
-            }
-        }
-        if requests.is_empty() {
-            continue;
-        }
+    while let Some(batch) = receiver.receive_batch().await {
+        let ExchangeBatch { mut requests, response_senders: senders, throttled_count } = batch;
+        metrics.throttled_count.inc_by(throttled_count);
         let start_time = Instant::now();
         let store = &store;
         let result = ledger

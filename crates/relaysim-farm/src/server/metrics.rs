@@ -20,13 +20,15 @@ type GaugeFamily = Family<Vec<(&'static str, String)>, Gauge>;
 pub(super) struct ExchangeMetrics {
     pub request_count: Counter,
     pub error_count: Counter,
+    pub throttled_count: Counter,
     pub commit_seconds: Histogram,
 }
 
 impl Default for ExchangeMetrics {
     fn default() -> Self {
         let commit_seconds = Histogram::new(exponential_buckets(0.001, 4.0, 8));
-        Self { request_count: Counter::default(), error_count: Counter::default(), commit_seconds }
+        let (request_count, error_count, throttled_count) = Default::default();
+        Self { request_count, error_count, throttled_count, commit_seconds }
     }
 }
 
@@ -49,13 +51,19 @@ pub(super) async fn render_metrics(state: State) -> Result<impl IntoResponse, Ht
         worker_gauges.get_or_create(&vec![("state", worker_state.to_string())]).set(count as i64);
     }
 
-    let ExchangeMetrics { request_count, error_count, commit_seconds } = state.exchange_metrics.clone();
+    let ExchangeMetrics { request_count, error_count, throttled_count, commit_seconds } =
+        state.exchange_metrics.clone();
     let mut registry = Registry::with_prefix("relaysim");
     registry.register("campaign_state", "1 for the current state of each recent campaign", state_gauges);
     registry.register("campaign_seeds", "The seeds of each recent campaign", seed_gauges);
     registry.register("workers", "The workers of the last 24 hours", worker_gauges);
     registry.register("exchange_requests", "The worker requests that this coordinator committed", request_count);
     registry.register("exchange_errors", "The exchange transactions that failed on this coordinator", error_count);
+    registry.register(
+        "exchange_throttled",
+        "The worker requests that an overload left without leases",
+        throttled_count,
+    );
     registry.register("exchange_commit_seconds", "The duration of its exchange transactions", commit_seconds);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a String succeeds");

@@ -1,5 +1,6 @@
 //! The coordinator: a stateless HTTP server in front of the ledger and the store.
 
+mod admission;
 mod authorization;
 mod campaigns;
 mod client_version;
