@@ -57,8 +57,8 @@ require_programs() {
 
 readonly ETCD_CLIENT_OFFSET=0 ETCD_PEER_OFFSET=1 POSTGRESQL_OFFSET=2 PATRONI_OFFSET=3
 readonly MIN_FREE_MIB=32 MAX_POSITION=FFFFFFFF:FFFFFFFFFFFFFFFF
-# After a partition, an earlier version can overwrite the new primary's leader key, which discards confirmed commits.
-readonly MIN_PATRONI_VERSION='patroni 3.0.3'
+# Earlier releases can promote a standby that lacks confirmed commits, or act on stale data of etcd. Later series are untested.
+readonly MIN_PATRONI_VERSION=4.1.6 MAX_PATRONI_VERSION=4.1.999
 readonly PROBE_TIMEOUT_SECONDS=20 COLD_START_DELAY_SECONDS=23
 readonly LEADER_KEY=/service/relaysim/leader SYNC_KEY=/service/relaysim/sync SETTINGS_KEY=/service/relaysim/config
 readonly SYSTEM_ID_KEY=/service/relaysim/initialize
@@ -265,9 +265,28 @@ probe_quorum_and_disk() {
     probe_quorum && echo | dd of="$directory/disk-probe" conv=notrunc,fsync status=none
 }
 
+# Requests URL $1 from an etcd. Further arguments go to curl. On the peer port, HTTP/2 selects gRPC.
+read_etcd_url() {
+    curl --silent --max-time 5 --http1.1 --cacert "$tls_directory/ca.pem" --cert "$tls_directory/certificate.pem" \
+        --key "$tls_directory/key.pem" "${@:2}" "$1"
+}
+
+# Prints the smallest token of the clusters at the peer addresses $1... that have had no quorum yet. In those, no member has
+# published a client URL. The previous release used etcd's default token.
+find_pending_token() {
+    local address
+    for address in "$@"; do
+        read_etcd_url "https://$address/members" --max-time 1 |
+            jq --raw-output 'select(all(.clientURLs == null)) | .[0].name | values | split(".")[1] // "etcd-cluster"' 2>/dev/null &
+    done | sort | sed --quiet 1p
+}
+
 # The disk may be an old copy that has forgotten its votes, so etcd always starts empty. It joins the other members' quorum
 # under a new ID. If they have none for COLD_START_DELAY_SECONDS, it starts a new cluster.
+# Each cluster has a new token, and therefore new IDs, so that etcd ignores a member of an earlier one that resumes from a pause.
+# The members' names publish it. Members adopt the smallest pending token, and a lower index proposes one sooner.
 run_etcd() {
+    local token=etcd-cluster pending_token peer_addresses etcd_name=$name san_option=--peer-skip-client-san-verification
     local peer_url cluster_state=existing initial_cluster member_id deadline prefix tls_options=() process_id
     deadline=$(($(get_uptime) + COLD_START_DELAY_SECONDS))
     log_message "etcd starts a new cluster unless it finds a quorum within $COLD_START_DELAY_SECONDS s"
@@ -277,7 +296,6 @@ run_etcd() {
     done
     rm --recursive --force "$directory/etcd"
     peer_url=$etcd_scheme://$(format_address "$index" $ETCD_PEER_OFFSET)
-    initial_cluster=$(format_member_list $ETCD_PEER_OFFSET member-INDEX=https://ADDRESS)
     for prefix in -- --peer-; do
         [[ $etcd_scheme == http ]] || tls_options+=("${prefix}client-cert-auth" "${prefix}trusted-ca-file=$tls_directory/ca.pem"
             "${prefix}cert-file=$tls_directory/certificate.pem" "${prefix}key-file=$tls_directory/key.pem")
@@ -288,37 +306,49 @@ run_etcd() {
         initial_cluster=$(call_etcd member add "$name" --peer-urls "$peer_url" --write-out json |
             jq --raw-output --arg url "$peer_url" --arg name "$name" '[.members[].peerURLs[0]] | to_entries |
                 map("\(if .value == $url then $name else .key end)=\(.value)") | join(",")')
+    else
+        IFS=, read -ra peer_addresses <<<"$(format_member_list $ETCD_PEER_OFFSET ADDRESS)"
+        deadline=$(($(get_uptime) + 2 * index))
+        until token=$(find_pending_token "${peer_addresses[@]}") && [[ -n $token ]]; do
+            (($(get_uptime) < deadline)) || { token=relaysim-$(openssl rand -hex 16) && break; }
+            sleep 0.2
+        done
+        etcd_name=$name.$token
+        initial_cluster=$(format_member_list $ETCD_PEER_OFFSET "member-INDEX.$token=https://ADDRESS")
     fi
-    # The strict check would refuse a member of five while another one is down. A peer's source address can differ from HOST.
-    ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION=true \
-        etcd --name "$name" --data-dir "$directory/etcd" --logger zap --log-level error --auto-compaction-retention 1h \
-        --pre-vote --strict-reconfig-check=false "${tls_options[@]}" \
+    # A peer's source address can differ from HOST. Before etcd 3.6, the option has only its experimental name.
+    [[ $(etcd --help 2>&1) == *" $san_option"* ]] || san_option=--experimental-${san_option#--}
+    # The strict check would refuse a member of five while another one is down.
+    etcd --name "$etcd_name" --data-dir "$directory/etcd" --logger zap --log-level error --auto-compaction-retention 1h \
+        --pre-vote --strict-reconfig-check=false "$san_option" "${tls_options[@]}" \
         --listen-client-urls "$etcd_scheme://$(format_bind_address $ETCD_CLIENT_OFFSET)" \
         --advertise-client-urls "$etcd_scheme://$(format_address "$index" $ETCD_CLIENT_OFFSET)" \
         --listen-peer-urls "$etcd_scheme://$(format_bind_address $ETCD_PEER_OFFSET)" --initial-advertise-peer-urls "$peer_url" \
-        --initial-cluster "$initial_cluster" --initial-cluster-state "$cluster_state" &
+        --initial-cluster "$initial_cluster" --initial-cluster-state "$cluster_state" --initial-cluster-token "$token" &
     process_id=$!
     # A shutdown transfers etcd's leadership, but does not end while a connection of a dead peer is open.
     trap 'kill $process_id; sleep 2; ! is_process_running $process_id || kill -KILL $process_id; exit 0' TERM INT
     # A new cluster has no state that could become stale before its first quorum.
-    while [[ $cluster_state == new ]] && is_process_running $process_id && ! (find_quorum); do sleep 0.1; done
+    while [[ $cluster_state == new ]] && is_process_running $process_id && ! (find_quorum); do
+        pending_token=$(find_pending_token "${peer_addresses[@]}")
+        if [[ -n $pending_token && $pending_token < $token && -n $(find_pending_token "$(format_bind_address $ETCD_PEER_OFFSET)") ]]; then
+            kill -KILL $process_id
+            log_message "etcd restarts to join the new cluster $pending_token"
+            return 1
+        fi
+        sleep 0.1
+    done
     watch_process $process_id probe_local_etcd
-}
-
-# Prints the versions that the etcd at URL $1 reports. On the peer port, HTTP/2 selects gRPC.
-read_etcd_version() {
-    curl --silent --max-time 5 --http1.1 --cacert "$tls_directory/ca.pem" --cert "$tls_directory/certificate.pem" \
-        --key "$tls_directory/key.pem" "$1/version"
 }
 
 # A new cluster has version 3.0, which Patroni cannot use, until all of its members have answered. Fails in that state,
 # and removes the members that are down. They rejoin at their next start.
 settle_etcd_version() {
     local version member_id peer_url
-    version=$(read_etcd_version "$etcd_scheme://$(format_bind_address $ETCD_CLIENT_OFFSET)") || return
+    version=$(read_etcd_url "$etcd_scheme://$(format_bind_address $ETCD_CLIENT_OFFSET)/version") || return
     [[ $version =~ \"etcdcluster\":\"(3\.0\.|not_decided) ]] || return 0
     call_etcd member list | awk -F ', ' '{ print $1, $4 }' | while read -r member_id peer_url; do
-        read_etcd_version "$peer_url" >/dev/null || call_etcd member remove "$member_id"
+        read_etcd_url "$peer_url/version" >/dev/null || call_etcd member remove "$member_id"
     done
     return 1
 }
@@ -908,13 +938,14 @@ check_index() {
 }
 
 run_member() {
-    local host path etcd_supervisor_id patroni_supervisor_id
+    local host path version etcd_supervisor_id patroni_supervisor_id
     check_index
     [[ $data_directory =~ ^/[[:alnum:]/._-]+$ ]] ||
         exit_with_error "--data-directory must be an absolute path of letters, digits and /._-"
     require_programs curl jq etcd etcdctl openssl patroni postgres pg_controldata pg_isready pg_waldump psql
-    printf '%s\n' "$MIN_PATRONI_VERSION" "$(patroni --version)" | sort --version-sort --check=quiet ||
-        exit_with_error "$(patroni --version) can lose confirmed commits; install $MIN_PATRONI_VERSION or later"
+    version=$(patroni --version)
+    printf 'patroni %s\n' $MIN_PATRONI_VERSION "${version#patroni }" $MAX_PATRONI_VERSION | sort --version-sort --check=quiet ||
+        exit_with_error "$version can lose confirmed commits or is untested; install 'patroni[etcd3,psycopg2-binary]~=$MIN_PATRONI_VERSION'"
     if [[ -z $bind_address ]]; then
         bind_address=$(resolve_host "${hosts[index]}") || exit_with_error "cannot resolve ${hosts[index]}; pass --bind-address"
         for host in "${hosts[@]}"; do

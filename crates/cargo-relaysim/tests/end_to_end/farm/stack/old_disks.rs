@@ -165,6 +165,11 @@ fn synchronous_standby_with_an_old_disk_waits_for_the_primary() {
     assert_scenario_loses_no_verdict(|farm, stack| {
         let [primary_index, standby_index, other_standby_index] = stack.find_members();
         stack.call_etcd(standby_index, &["put", "old-state", "present"]);
+        let read_cluster_id = |stack: &Stack| {
+            let response = stack.call_etcd(standby_index, &["get", "--write-out=json", "old-state"]);
+            serde_json::from_str::<serde_json::Value>(&response).unwrap()["header"]["cluster_id"].as_u64().unwrap()
+        };
+        let old_cluster_id = read_cluster_id(stack);
         stack.save_snapshot(standby_index);
         let campaign_id = run_reference_campaign(farm);
         stack.kill_members(&[primary_index, standby_index]);
@@ -182,6 +187,7 @@ fn synchronous_standby_with_an_old_disk_waits_for_the_primary() {
         stack.assert_member_waits(other_standby_index, &expected_message);
         stack.assert_member_waits(standby_index, &expected_message);
         assert_eq!(stack.call_etcd(standby_index, &["get", "old-state"]), "");
+        assert_ne!(read_cluster_id(stack), old_cluster_id);
         stack.start_member(primary_index);
         campaign_id
     });

@@ -6,21 +6,78 @@ use super::{
 };
 use crate::farm::fixture::{Process, REFERENCE_OPTIONS, assert_reference_verdicts, wait_until};
 use crate::fixture::{get_repository_root, run_command};
+use rustix::process::Signal;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
+/// Makes the stack's members find the shell script `text` as the program `name`.
+fn install_mock_program(stack: &Stack, name: &str, text: &str) {
+    // A process that another thread starts must not inherit a writable descriptor of the script.
+    let script = r#"mkdir -p patroni/bin && printf '#!/bin/sh\n%s\n' "$2" > patroni/bin/$1 && chmod +x patroni/bin/$1"#;
+    run_command(Command::new("sh").args(["-c", script, "sh", name, text]).current_dir(&stack.directory))
+        .assert_exit_code(0);
+}
+
 #[test]
 #[ignore = "needs the replicated stack"]
-fn patroni_that_can_overwrite_the_leader_key_is_refused() {
+fn patroni_with_replication_bugs_or_of_an_untested_series_is_refused() {
     run_in_namespaces(|farm| {
         let stack = Stack::new(&farm);
-        let script =
-            "mkdir -p patroni/bin && cd patroni/bin && echo 'echo patroni 3.0.2' > patroni && chmod +x patroni";
-        run_command(Command::new("sh").args(["-c", script]).current_dir(&farm.directory)).assert_exit_code(0);
-        let mut command = stack.create_command("run");
-        let output = run_command(command.args(["--index", "0", "--data-directory"]).arg(&stack.directory));
-        output.assert_exit_code(2).assert_contains("install patroni 3.0.3 or later");
+        for version in ["4.1.5", "4.0.10", "3.0.3", "5.0.0"] {
+            install_mock_program(&stack, "patroni", &format!("echo patroni {version}"));
+            let mut command = stack.create_command("run");
+            let process = Process::spawn(command.args(["--index", "0", "--data-directory"]).arg(&stack.directory));
+            wait_until(|| !process.read_output()[1].is_empty());
+            assert!(process.read_output()[1].contains("~=4.1.6"), "{version} was accepted");
+            process.wait_for_exit().assert_exit_code(2).assert_contains(version);
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs the replicated stack"]
+fn etcd_gets_the_name_that_its_release_has_for_an_option() {
+    run_in_namespaces(|farm| {
+        let mut stack = Stack::new(&farm);
+        install_mock_program(&stack, "patroni", "echo patroni 4.1.10");
+        // The help of etcd 3.5, 3.6 and 3.7, one per member. 3.6 refuses to get both names.
+        let script = r#"old=--experimental-peer-skip-client-san-verification new=--peer-skip-client-san-verification
+            case "$1 $PWD" in
+                --help*0) echo "  $old 'false'" ;;
+                --help*1) echo "  $old 'false'"; echo "  $new 'false'" ;;
+                --help*2) echo "  $new 'false'" >&2 ;;
+                *) echo "etcd $* $(env | grep ETCD_) started"; exec sleep 1000 ;;
+            esac"#;
+        install_mock_program(&stack, "etcd", script);
+        MEMBER_INDEXES.into_iter().for_each(|index| stack.start_member(index));
+        for (process, prefix) in stack.processes.values().zip(["--experimental-", "--", "--"]) {
+            process.wait_for_text(" started");
+            let output = process.read_output()[0].clone();
+            assert!(output.contains(&format!(" {prefix}peer-skip-client-san-verification ")), "{output}");
+            assert_eq!(output.to_lowercase().matches("verification").count(), 1, "{output}");
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs the replicated stack"]
+fn members_that_start_new_etcd_clusters_separately_agree_on_one() {
+    run_in_namespaces(|farm| {
+        let mut stack = Stack::new(&farm);
+        install_mock_program(&stack, "patroni", "echo patroni 4.1.6");
+        let wait_for_etcd = |stack: &Stack, index| {
+            wait_until(|| stack.get_member_directory(index).join("etcd/member/wal").exists());
+        };
+        stack.start_member(0);
+        wait_for_etcd(&stack, 0);
+        stack.signal_member(0, Signal::STOP);
+        stack.start_member(1);
+        wait_for_etcd(&stack, 1);
+        stack.signal_member(0, Signal::CONT);
+        wait_until(|| stack.processes.values().any(|process| process.read_output()[1].contains("restarts to join")));
+        stack.call_etcd(0, &["put", "key", "value"]);
+        assert_eq!(stack.call_etcd(1, &["get", "--print-value-only", "key"]), "value\n");
     });
 }
 
@@ -29,9 +86,7 @@ fn patroni_that_can_overwrite_the_leader_key_is_refused() {
 fn member_is_reachable_despite_a_loopback_name_or_a_strict_umask() {
     run_in_namespaces(|farm| {
         let stack = Stack::new(&farm);
-        let script =
-            "mkdir -p patroni/bin && cd patroni/bin && echo 'echo patroni 4.1.0' > patroni && chmod +x patroni";
-        run_command(Command::new("sh").args(["-c", script]).current_dir(&farm.directory)).assert_exit_code(0);
+        install_mock_program(&stack, "patroni", "echo patroni 4.1.6");
         let create_command = || {
             let mut command = stack.create_command("run");
             command.args(["--user", "nobody", "--index", "0", "--data-directory"]).arg(stack.directory.join("new"));
