@@ -23,6 +23,8 @@ use tokio::time::{Instant, sleep};
 const RECORDING_COUNT: u64 = 16;
 const START_DURATION: Duration = Duration::from_secs(2);
 
+type Recording = Arc<OnceCell<Execution>>;
+
 #[derive(Parser)]
 struct Arguments {
     /// The URLs of the coordinators. The token is read from RELAYSIM_TOKEN
@@ -46,7 +48,7 @@ struct Workload {
     /// Keeps one copy of each build.
     remote: RemoteCoordinator,
     /// By test and `seed % RECORDING_COUNT`.
-    recordings: Mutex<HashMap<(String, u64), Arc<OnceCell<Execution>>>>,
+    recordings: Mutex<HashMap<(String, u64), Recording>>,
     busy_us: AtomicU64,
     exchange_durations: Mutex<Vec<Duration>>,
 }
