@@ -31,7 +31,7 @@ impl Topology<'_> {
                 }
                 FaultType::ResetConnections => self.network.has_tcp_connection(host),
                 FaultType::ClockSet => self.timeline.has_virtual_std_clocks,
-                FaultType::DnsFailure | FaultType::DnsDelay => self.network.resolver.has_served(host),
+                FaultType::DnsFailure | FaultType::DnsDelay => self.network.has_looked_up_name(host),
                 _ => true,
             }
     }

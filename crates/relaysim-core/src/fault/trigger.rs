@@ -89,7 +89,7 @@ mod tests {
 
     #[test]
     fn fault_starts_after_the_selected_occurrence_of_its_trigger() {
-        let (hooks, network) = (&Hooks::default(), &mut Network::new(0));
+        let (hooks, network) = (&Hooks::default(), &mut Network::new(0, Default::default()));
         let timeline = &mut Timeline::new(*hooks);
         let [client, relay] = ["client", "relay"].map(|name| network.add_interface(timeline, name).unwrap());
         let context = &mut FaultContext {

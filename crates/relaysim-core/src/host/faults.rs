@@ -233,7 +233,8 @@ mod tests {
 
     #[test]
     fn fatal_signal_ends_a_paused_process_when_its_last_pause_ends() {
-        let ((timeline, executor), network, mut hosts) = (&mut create_executor(), &mut Network::new(0), Hosts::new(0));
+        let ((timeline, executor), network, mut hosts) =
+            (&mut create_executor(), &mut Network::new(0, Default::default()), Hosts::new(0));
         let host = network.add_interface(timeline, "relay").unwrap();
         hosts.add_host(host, Host::new("relay".into(), false, Rc::new(|| unreachable!()), Location::caller()));
         hosts.start_incarnation(timeline, executor, network, host, Box::pin(async {}));

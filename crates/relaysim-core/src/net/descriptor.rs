@@ -3,7 +3,9 @@
 use super::tcp::{TcpSocket, with_live_owner};
 use super::udp::UdpSocket;
 use crate::executor::IncarnationId;
-use crate::network::{DescriptorSettings, Device, Errno, FIRST_DESCRIPTOR, OwnedDescriptor, SocketKey, TcpReadiness};
+use crate::network::{
+    DescriptorSettings, Device, Errno, FIRST_DESCRIPTOR, HostDescriptor, OwnedDescriptor, SocketKey, TcpReadiness,
+};
 use crate::outcome::fail_run;
 use crate::task::can_block;
 use crate::timed_wait::wait_for_next_tick;
@@ -43,9 +45,12 @@ impl Socket {
             return None;
         }
         let (key, owner) = with_idle_world(|world| {
-            let table =
-                Some(&mut world.network.descriptors).filter(|table| accepts_closed || !table.is_closed(descriptor))?;
-            table.add_references(descriptor, (owned == OwnedDescriptor::NONE).into())
+            world.network.add_descriptor_references(
+                &world.executor,
+                descriptor,
+                accepts_closed,
+                (owned == OwnedDescriptor::NONE).into(),
+            )
         })??;
         Some(match key {
             SocketKey::Udp(id) => Self::Udp(UdpSocket { id, owner, descriptor: owned }),
@@ -130,15 +135,15 @@ impl Socket {
         }
     }
 
-    fn get_original_descriptor(&self) -> RawFd {
+    fn get_original_descriptor(&self) -> HostDescriptor {
         let (key, owner) = self.get_identity();
-        with_world(|world| world.network.descriptors.get_or_create(key, owner))
+        with_world(|world| world.network.get_or_create_descriptor(&world.executor, key, owner))
     }
 
     /// Calls `access`, which must not use sockets, with the settings that all references share.
     pub fn with_settings<T>(&self, access: impl FnOnce(&mut DescriptorSettings) -> T) -> T {
         let descriptor = self.get_original_descriptor();
-        with_world(|world| access(world.network.descriptors.get_settings_mut(descriptor)))
+        with_world(|world| access(world.network.get_descriptor_settings(descriptor)))
     }
 }
 
@@ -176,6 +181,13 @@ impl SocketHandle for TcpSocket {
     }
 }
 
+/// Returns a number in `LOCAL_DESCRIPTORS` that the current host has not used. It does not depend on other hosts.
+pub fn allocate_local_descriptor() -> RawFd {
+    with_world(|world| world.network.allocate_local_descriptor(world.executor.get_current_host()))
+}
+
 fn get_or_create_descriptor(owned: OwnedDescriptor, key: SocketKey, owner: IncarnationId) -> RawFd {
-    owned.get_number().unwrap_or_else(|| with_world(|world| world.network.descriptors.get_or_create(key, owner)))
+    owned
+        .get_number()
+        .unwrap_or_else(|| with_world(|world| world.network.get_or_create_descriptor(&world.executor, key, owner)).1)
 }

@@ -8,10 +8,11 @@ mod udp;
 mod udp_io;
 
 pub use crate::network::{
-    Datagram, DescriptorSettings, FIRST_DESCRIPTOR, FilterAction, FilteredPacket, MulticastInterface, Nat, NatType,
-    ReceiveMode, Routing, SegmentCounts, SendOptions, SocketOption, TcpInfo, TcpOption, TcpReadiness,
+    Datagram, DescriptorSettings, FIRST_DESCRIPTOR, FilterAction, FilteredPacket, LOCAL_DESCRIPTORS,
+    MulticastInterface, Nat, NatType, ReceiveMode, Routing, SegmentCounts, SendOptions, SocketOption, TcpInfo,
+    TcpOption, TcpReadiness,
 };
-pub use descriptor::{Socket, SocketHandle};
+pub use descriptor::{Socket, SocketHandle, allocate_local_descriptor};
 pub use lookup::{lookup_host, lookup_socket_addresses, parse_zoned_address};
 pub use relaysim_model::Link;
 #[doc(hidden)]

@@ -3,17 +3,12 @@
 use super::Network;
 use super::address::{AddressTable, is_group_address};
 use super::errno::Errno;
-use crate::executor::{Executor, IncarnationId};
 use crate::timeline::Timeline;
 use relaysim_model::{AddressId, Endpoint, HostId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::fmt::Debug;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::ops::Range;
-
-/// Linux's default `ip_local_port_range`.
-const EPHEMERAL_PORTS: Range<u16> = 32768..61000;
 
 /// The value of `SO_BINDTODEVICE`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,7 +26,7 @@ impl Device {
 }
 
 /// The addresses on which a socket receives.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct LocalAddress {
     /// `None` for the wildcard address.
     pub(super) address: Option<AddressId>,
@@ -89,8 +84,8 @@ impl LocalAddress {
     }
 }
 
-/// The sockets of one protocol that are bound to each port of each host, oldest first.
-pub(super) struct PortTable<S>(FxHashMap<u64, SmallVec<[S; 4]>>);
+/// The sockets of one protocol that are bound to each port of one host, oldest first.
+pub(super) struct PortTable<S>(FxHashMap<u16, SmallVec<[S; 4]>>);
 
 impl<S> Default for PortTable<S> {
     fn default() -> Self {
@@ -98,28 +93,22 @@ impl<S> Default for PortTable<S> {
     }
 }
 
-#[inline]
-fn get_port_key(host: HostId, port: u16) -> u64 {
-    u64::from(host.0) << 16 | u64::from(port)
-}
-
 impl<S: PartialEq> PortTable<S> {
     #[inline]
-    pub(super) fn get_sockets(&self, host: HostId, port: u16) -> &[S] {
-        self.0.get(&get_port_key(host, port)).map_or(&[], |sockets| sockets)
+    pub(super) fn get_sockets(&self, port: u16) -> &[S] {
+        self.0.get(&port).map_or(&[], |sockets| sockets)
     }
 
-    pub(super) fn insert(&mut self, host: HostId, port: u16, socket: S) {
-        self.0.entry(get_port_key(host, port)).or_default().push(socket);
+    pub(super) fn insert(&mut self, port: u16, socket: S) {
+        self.0.entry(port).or_default().push(socket);
     }
 
     /// Removes `socket` if it is bound.
-    pub(super) fn remove(&mut self, host: HostId, port: u16, socket: S) {
-        let key = get_port_key(host, port);
-        let Some(sockets) = self.0.get_mut(&key) else { return };
-        sockets.retain(|bound| *bound != socket);
+    pub(super) fn remove(&mut self, port: u16, socket: S) {
+        let Some(sockets) = self.0.get_mut(&port) else { return };
+        sockets.iter().position(|bound| *bound == socket).map(|index| sockets.remove(index));
         if sockets.is_empty() {
-            self.0.remove(&key);
+            self.0.remove(&port);
         }
     }
 }
@@ -142,27 +131,11 @@ impl Network {
         if ip.is_unspecified() {
             return Ok(LocalAddress { accepts_ipv6: ip.is_ipv6(), ..wildcard });
         }
-        let interned = self.intern_address(timeline, ip);
+        let interned = self.addresses.intern_address(timeline, ip);
         if !is_free_bind && !self.has_address(host, interned.id) {
             return Err(Errno::AddressNotAvailable);
         }
         Ok(wildcard.with_address(interned.id, &self.addresses))
-    }
-
-    /// Returns `requested_port` if it is free. For port 0, returns a free ephemeral port, drawn for `owner`.
-    pub(super) fn choose_port(
-        &mut self,
-        executor: &mut Executor,
-        owner: IncarnationId,
-        requested_port: u16,
-        is_free: impl Fn(&Self, u16) -> bool,
-    ) -> Option<u16> {
-        if requested_port != 0 {
-            return is_free(self, requested_port).then_some(requested_port);
-        }
-        let offset = executor.incarnations[owner.index()].entropy.draw_below(EPHEMERAL_PORTS.len() as u64);
-        let first_port = EPHEMERAL_PORTS.start + offset as u16;
-        (first_port..EPHEMERAL_PORTS.end).chain(EPHEMERAL_PORTS.start..first_port).find(|&port| is_free(self, port))
     }
 
     /// The result of `getsockname`.

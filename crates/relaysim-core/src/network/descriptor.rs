@@ -1,13 +1,17 @@
 //! File descriptors of simulated sockets, for code that passes a socket through `socket2` or a `std::net` type.
 //!
-//! A socket gets its descriptor on first request and keeps it. Each duplicate has another number. Numbers are never
-//! reused. Each socket value and each owned descriptor is one reference, and the socket closes with the last one.
+//! A socket gets its descriptor on first request and keeps it. Each duplicate has another number. A host never
+//! reuses a number. Each socket value and each owned descriptor is one reference, and the socket closes with the last one.
+//!
+//! Each host counts from the start of its own range, so that its numbers do not depend on other hosts. One that exhausts its
+//! range continues in those of the next hosts, and its own descriptors then hide theirs.
 
 use super::Network;
 use super::errno::Errno;
 use super::tcp::TcpSocketId;
 use super::udp::SocketId;
 use crate::executor::{Executor, IncarnationId};
+use relaysim_model::HostId;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 use std::fmt::Debug;
@@ -15,6 +19,8 @@ use std::os::fd::RawFd;
 
 /// Exceeds the kernel's default limit on descriptors, so no number names a real file.
 pub const FIRST_DESCRIPTOR: RawFd = 1 << 30;
+/// The numbers of the descriptors that do not use the network, such as pipes.
+pub const LOCAL_DESCRIPTORS: std::ops::Range<RawFd> = FIRST_DESCRIPTOR / 2..FIRST_DESCRIPTOR;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum SocketKey {
@@ -59,6 +65,12 @@ pub struct DescriptorSettings {
     pub options: BTreeMap<(i32, i32), Vec<u8>>,
 }
 
+/// The numbers from `FIRST_DESCRIPTOR` that are divided among the hosts. As many more follow them.
+const DIVIDED_NUMBER_COUNT: u32 = 1 << 29;
+
+/// A host, and one of its descriptor numbers.
+pub(crate) type HostDescriptor = (HostId, RawFd);
+
 struct Entry {
     key: SocketKey,
     owner: IncarnationId,
@@ -71,58 +83,98 @@ struct Entry {
 }
 
 #[derive(Default)]
-pub(crate) struct DescriptorTable {
-    entries: FxHashMap<RawFd, Entry>,
+pub(super) struct DescriptorTable {
+    entries: FxHashMap<HostDescriptor, Entry>,
     /// A dead incarnation's socket index can be reused while its references exist, so the owner is part of the key.
-    descriptors: FxHashMap<(SocketKey, usize), RawFd>,
+    descriptors: FxHashMap<(SocketKey, usize), HostDescriptor>,
     /// The key in `entries` for each alias.
-    originals: FxHashMap<RawFd, RawFd>,
+    originals: FxHashMap<HostDescriptor, HostDescriptor>,
     /// The closed numbers of the sockets that are still open.
-    closed_descriptors: FxHashSet<RawFd>,
-    created_count: RawFd,
+    closed_descriptors: FxHashSet<HostDescriptor>,
+    /// The `local_number_count` of the code that runs on no host.
+    set_up_local_count: u32,
 }
 
 impl DescriptorTable {
-    pub(crate) fn get_or_create(&mut self, key: SocketKey, owner: IncarnationId) -> RawFd {
-        *self.descriptors.entry((key, owner.index())).or_insert_with(|| {
-            let descriptor = FIRST_DESCRIPTOR + self.created_count;
-            self.created_count += 1;
-            self.entries.insert(
-                descriptor,
-                Entry {
-                    key,
-                    owner,
-                    reference_count: 1,
-                    duplicate_count: 0,
-                    aliases: Vec::new(),
-                    settings: Default::default(),
-                },
-            );
-            descriptor
-        })
-    }
-
-    pub(crate) fn is_closed(&self, descriptor: RawFd) -> bool {
-        self.closed_descriptors.contains(&descriptor)
-    }
-
-    /// Returns the socket that `descriptor` names or has named, and its owner.
-    pub(crate) fn add_references(&mut self, descriptor: RawFd, added_count: u32) -> Option<(SocketKey, IncarnationId)> {
-        let entry = self.entries.get_mut(self.originals.get(&descriptor).unwrap_or(&descriptor))?;
-        entry.reference_count += added_count;
-        Some((entry.key, entry.owner))
-    }
-
-    pub(crate) fn get_settings_mut(&mut self, descriptor: RawFd) -> &mut DescriptorSettings {
-        &mut self.get_entry_mut(descriptor).settings
-    }
-
-    fn get_entry_mut(&mut self, descriptor: RawFd) -> &mut Entry {
+    fn get_entry_mut(&mut self, descriptor: HostDescriptor) -> &mut Entry {
         self.entries.get_mut(&descriptor).expect("every descriptor has an entry")
+    }
+
+    fn find_original(&self, descriptor: HostDescriptor) -> Option<HostDescriptor> {
+        if self.entries.contains_key(&descriptor) { Some(descriptor) } else { self.originals.get(&descriptor).copied() }
     }
 }
 
 impl Network {
+    fn get_descriptor_range_length(&self) -> u32 {
+        DIVIDED_NUMBER_COUNT / (self.hosts.len() as u32).max(1)
+    }
+
+    fn allocate_descriptor(&mut self, host: HostId) -> HostDescriptor {
+        let (offset, usage) = (host.0 * self.get_descriptor_range_length(), &mut self.get_host_mut(host).descriptors);
+        usage.number_count += 1;
+        (host, FIRST_DESCRIPTOR + (offset + usage.number_count - 1) as RawFd)
+    }
+
+    /// Returns a number in `LOCAL_DESCRIPTORS` that `host` has not used.
+    pub(crate) fn allocate_local_descriptor(&mut self, host: HostId) -> RawFd {
+        let offset = host.0.min(self.hosts.len() as u32) * (self.get_descriptor_range_length() / 4);
+        let count = match self.hosts.get_mut(host.0 as usize) {
+            Some(host) => &mut host.descriptors.local_number_count,
+            None => &mut self.descriptors.set_up_local_count,
+        };
+        *count += 1;
+        LOCAL_DESCRIPTORS.start + (offset + *count - 1) as RawFd
+    }
+
+    pub(crate) fn get_or_create_descriptor(
+        &mut self,
+        executor: &Executor,
+        key: SocketKey,
+        owner: IncarnationId,
+    ) -> HostDescriptor {
+        if let Some(&descriptor) = self.descriptors.descriptors.get(&(key, owner.index())) {
+            return descriptor;
+        }
+        let descriptor = self.allocate_descriptor(executor.get_incarnation(owner).host);
+        let (aliases, settings) = Default::default();
+        let entry = Entry { key, owner, reference_count: 1, duplicate_count: 0, aliases, settings };
+        self.descriptors.entries.insert(descriptor, entry);
+        self.descriptors.descriptors.insert((key, owner.index()), descriptor);
+        descriptor
+    }
+
+    pub(crate) fn get_descriptor_settings(&mut self, descriptor: HostDescriptor) -> &mut DescriptorSettings {
+        &mut self.descriptors.get_entry_mut(descriptor).settings
+    }
+
+    /// Returns the socket that `number` names or, with `accepts_closed`, has named, and its owner.
+    ///
+    /// A number of another host is found too, so that its use is reported.
+    pub(crate) fn add_descriptor_references(
+        &mut self,
+        executor: &Executor,
+        number: RawFd,
+        accepts_closed: bool,
+        added_count: u32,
+    ) -> Option<(SocketKey, IncarnationId)> {
+        let find_original = |host| Some((host, self.descriptors.find_original((host, number))?));
+        let (host, original) = find_original(executor.get_current_host()).or_else(|| {
+            let offset = (number - FIRST_DESCRIPTOR) as u32;
+            let own_count =
+                self.hosts.get(executor.get_current_host().0 as usize).map_or(0, |host| host.descriptors.number_count);
+            let own_offset = executor.get_current_host().0.wrapping_mul(self.get_descriptor_range_length());
+            let is_foreign = offset.wrapping_sub(own_offset) >= own_count;
+            is_foreign.then(|| find_original(HostId(offset / self.get_descriptor_range_length())))?
+        })?;
+        if !accepts_closed && self.descriptors.closed_descriptors.contains(&(host, number)) {
+            return None;
+        }
+        let entry = self.descriptors.get_entry_mut(original);
+        entry.reference_count += added_count;
+        Some((entry.key, entry.owner))
+    }
+
     /// Releases one reference to a socket, and returns whether the socket must now be closed.
     pub(crate) fn release_socket(
         &mut self,
@@ -132,45 +184,45 @@ impl Network {
         owned: OwnedDescriptor,
     ) -> bool {
         let (table, incarnation) = (&mut self.descriptors, executor.get_incarnation(owner));
-        if let Some(&descriptor) = table.descriptors.get(&(key, owner.index())) {
+        if let Some(&descriptor @ (host, number)) = table.descriptors.get(&(key, owner.index())) {
             let entry = table.get_entry_mut(descriptor);
             entry.reference_count -= 1;
             if entry.reference_count > 0 {
-                if entry.reference_count == entry.duplicate_count {
-                    entry.duplicate_count -= 1;
-                    self.descriptor_limits.release_descriptor(incarnation);
-                }
+                let is_duplicate = entry.reference_count == entry.duplicate_count;
+                entry.duplicate_count -= u32::from(is_duplicate);
                 if owned != OwnedDescriptor::NONE {
-                    table.closed_descriptors.insert(owned.get_number().unwrap_or(descriptor));
+                    table.closed_descriptors.insert((host, owned.get_number().unwrap_or(number)));
+                }
+                if is_duplicate {
+                    self.release_descriptor(incarnation);
                 }
                 return false;
             }
             for alias in table.entries.remove(&descriptor).into_iter().flat_map(|entry| entry.aliases) {
-                table.originals.remove(&alias);
-                table.closed_descriptors.remove(&alias);
+                table.originals.remove(&(host, alias));
+                table.closed_descriptors.remove(&(host, alias));
             }
             table.closed_descriptors.remove(&descriptor);
             table.descriptors.remove(&(key, owner.index()));
         }
-        self.descriptor_limits.release_descriptor(incarnation);
+        self.release_descriptor(incarnation);
         // The socket of a dead incarnation is already closed.
         incarnation.is_alive
     }
 
-    /// Counts a new socket towards the limit of `owner`.
-    pub(crate) fn acquire_descriptor(&mut self, executor: &Executor, owner: IncarnationId) -> Result<(), Errno> {
-        self.descriptor_limits.acquire_descriptor(executor, executor.get_incarnation(owner))
-    }
-
     /// Counts a reference to `descriptor` towards the limit of its owner, for `dup`. Returns its new number.
-    pub(crate) fn duplicate_descriptor(&mut self, executor: &Executor, descriptor: RawFd) -> Result<RawFd, Errno> {
-        let alias = FIRST_DESCRIPTOR + self.descriptors.created_count;
+    pub(crate) fn duplicate_descriptor(
+        &mut self,
+        executor: &Executor,
+        descriptor: HostDescriptor,
+    ) -> Result<RawFd, Errno> {
+        let owner = self.descriptors.get_entry_mut(descriptor).owner;
+        self.acquire_descriptor(executor, owner)?;
+        let alias = self.allocate_descriptor(descriptor.0);
         let entry = self.descriptors.get_entry_mut(descriptor);
-        self.descriptor_limits.acquire_descriptor(executor, executor.get_incarnation(entry.owner))?;
         entry.duplicate_count += 1;
-        entry.aliases.push(alias);
+        entry.aliases.push(alias.1);
         self.descriptors.originals.insert(alias, descriptor);
-        self.descriptors.created_count += 1;
-        Ok(alias)
+        Ok(alias.1)
     }
 }

@@ -3,8 +3,9 @@
 use super::Network;
 use super::bandwidth::Bandwidth;
 use super::errno::Errno;
-use super::flow::Flow;
+use super::flow::{Flow, StartOrder};
 use super::link::LinkModel;
+use super::link_table::LinkId;
 use super::packet::{Packet, PacketHeader};
 use super::route::Route;
 use super::set_up::refine_resolution;
@@ -21,8 +22,7 @@ use std::time::Duration;
 /// A fault on one of its hosts. It is not stored with its peers.
 pub(super) struct ActiveFault {
     index: u32,
-    /// The number of trace events before its start.
-    start_index: u64,
+    start_order: StartOrder,
     traffic: Vec<Traffic>,
     /// `None` if it affects every path of the host.
     paths: Option<PathSet>,
@@ -41,13 +41,21 @@ pub(super) enum Effect {
     Loss(f64),
     Delay(Duration),
     Hold(Vec<Packet>),
-    Link(Box<LinkModel>),
+    /// With the number of `link` faults that have started before it.
+    Link(LinkId, u64),
     Bandwidth(Bandwidth),
     SendError(Errno),
     NoAddress,
     NatOutage,
     DnsFailure,
     DnsDelay(Duration),
+}
+
+/// The host that evaluates the faults of a packet.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PacketEnd {
+    Source,
+    Destination,
 }
 
 /// The paths between the host of a fault and its peers.
@@ -67,17 +75,30 @@ impl PathSet {
 }
 
 /// Totals over all faults that have peers.
-#[derive(Default)]
 pub(super) struct PathFaults {
     active_count: u32,
-    /// The latest peer pattern and its hosts, which all hosts of one fault share.
-    latest_peers: Option<(String, Rc<[HostId]>)>,
+    /// Of the `link` faults that have started: their number, and their least latency.
+    link_fault_count: u64,
+    pub(super) min_link_latency_ns: u64,
+    has_tracked_flows: bool,
+}
+
+impl Default for PathFaults {
+    fn default() -> Self {
+        Self { active_count: 0, link_fault_count: 0, min_link_latency_ns: u64::MAX, has_tracked_flows: false }
+    }
 }
 
 impl PathFaults {
     #[inline(always)]
     pub(super) fn is_any_active(&self) -> bool {
         self.active_count > 0
+    }
+
+    /// Whether the arrival of a packet can depend on the settings of its source.
+    #[inline(always)]
+    pub(super) fn can_source_affect_arrival(&self) -> bool {
+        self.is_any_active() | self.has_tracked_flows
     }
 }
 
@@ -98,7 +119,7 @@ impl Network {
     pub(crate) fn check_network_fault(&self, fault: &Fault, hosts: &[HostId]) -> Result<(), String> {
         check_traffic(fault)?;
         if let Some(peer) = fault.kind.get_peer()
-            && self.match_hosts(peer)? == hosts
+            && *self.match_shared_hosts(peer)? == *hosts
             && hosts.len() == 1
         {
             return Err(format!("peer {peer:?} is the host itself, and faults do not affect loopback"));
@@ -109,7 +130,7 @@ impl Network {
             FaultKind::Bandwidth { bits_per_second, .. } => check_bandwidth(*bits_per_second),
             FaultKind::NatRebind => match hosts.iter().find(|&&host| !self.is_behind_nat(host)) {
                 Some(&host) => {
-                    Err(format!("{} is not behind a NAT gateway; call Sim::add_nat", self.get_interface(host).name))
+                    Err(format!("{} is not behind a NAT gateway; call Sim::add_nat", self.get_host(host).name))
                 }
                 None => Ok(()),
             },
@@ -131,8 +152,9 @@ impl Network {
 
     /// Lets faults on the hosts that match `pattern` select `Traffic::ExistingFlows`. It retains no allocation.
     pub(crate) fn track_flows(&mut self, pattern: &str) {
+        self.path_faults.has_tracked_flows = true;
         for host in self.match_hosts(pattern).unwrap_or_default() {
-            self.update_extensions(host, |extensions| extensions.tracks_flows = true);
+            self.update_settings(host, |settings| settings.tracks_flows = true);
         }
     }
 
@@ -151,7 +173,12 @@ impl Network {
             FaultKind::Loss { probability } => Effect::Loss(probability),
             FaultKind::Delay { delay } => Effect::Delay(delay),
             FaultKind::Hold { .. } => Effect::Hold(Vec::new()),
-            FaultKind::Link { ref link, .. } => Effect::Link(Box::new(LinkModel::new(link))),
+            FaultKind::Link { ref link, .. } => {
+                let (id, totals) = (self.links.intern_link(**link), &mut self.path_faults);
+                totals.min_link_latency_ns = totals.min_link_latency_ns.min(self.links.get_model(id).min_latency_ns);
+                totals.link_fault_count += 1;
+                Effect::Link(id, totals.link_fault_count)
+            }
             FaultKind::Bandwidth { bits_per_second, queue_size } => {
                 Effect::Bandwidth(Bandwidth::new(bits_per_second, queue_size))
             }
@@ -166,8 +193,8 @@ impl Network {
                 Effect::NoAddress
             }
             FaultKind::NatRebind => {
-                let gateway = self.get_extensions(host).gateway.expect("the fault was checked");
-                self.nat.get_gateway_mut(gateway).delete_mappings(host);
+                let gateway = self.find_host_gateway(host).expect("the fault was checked");
+                self.nat.delete_mappings(gateway, host, timeline.clock.now_ns());
                 Effect::NatOutage
             }
             FaultKind::ResetConnections => return self.reset_tcp_connections(timeline, executor, host),
@@ -177,24 +204,17 @@ impl Network {
         };
         let is_one_way =
             matches!(fault.kind, FaultKind::Partition { one_way: true, .. } | FaultKind::Hold { one_way: true, .. });
-        let paths = fault.kind.get_peer().map(|peer| self.start_path_fault(peer, is_one_way));
-        let (start_index, traffic) = (timeline.trace.event_count(), fault.traffic.clone());
-        let active_fault = ActiveFault { index, start_index, traffic, paths, effect };
-        self.update_extensions(host, |extensions| extensions.faults.push(active_fault));
+        let peers = fault.kind.get_peer().map(|peer| self.match_shared_hosts(peer).expect("the fault was checked"));
+        let paths = peers.map(|peers| PathSet { peers, is_one_way });
+        self.path_faults.active_count += u32::from(paths.is_some());
+        let (start_order, traffic) = ((self.arrivals.moment, timeline.trace.event_count()), fault.traffic.clone());
+        let active_fault = ActiveFault { index, start_order, traffic, paths, effect };
+        self.update_settings(host, |settings| settings.faults.push(active_fault));
         match fault.kind {
             FaultKind::Link { .. } => self.queues.outdated_links.push(host),
             FaultKind::Bandwidth { .. } => self.queues.outdated_hosts.push(host),
             _ => {}
         }
-    }
-
-    fn start_path_fault(&mut self, pattern: &str, is_one_way: bool) -> PathSet {
-        let latest = self.path_faults.latest_peers.take().filter(|(latest, _)| latest == pattern);
-        let (pattern, peers) = latest
-            .unwrap_or_else(|| (pattern.to_owned(), self.match_hosts(pattern).expect("the fault was checked").into()));
-        self.path_faults.latest_peers = Some((pattern, peers.clone()));
-        self.path_faults.active_count += 1;
-        PathSet { peers, is_one_way }
     }
 
     pub(crate) fn end_network_fault(
@@ -204,23 +224,23 @@ impl Network {
         index: u32,
         host: HostId,
     ) {
-        let Some(fault) = self.update_extensions(host, |extensions| {
-            extensions.faults.extract_if(.., |fault| fault.index == index).next()
-        }) else {
+        let Some(fault) =
+            self.update_settings(host, |settings| settings.faults.extract_if(.., |fault| fault.index == index).next())
+        else {
             return;
         };
         self.path_faults.active_count -= u32::from(fault.paths.is_some());
         match fault.effect {
             Effect::Hold(mut packets) => {
                 // An overlapping hold that ended earlier has appended older packets.
-                packets.sort_by_key(|packet| (packet.scheduled_ns, packet.send_index));
+                packets.sort_by_key(|packet| (packet.scheduled_ns, packet.send_moment));
                 // They arrive now, not at the next tick, where packets that were never held would precede them.
                 for packet in packets {
                     self.receive_on_slow_path(timeline, executor, timeline.clock.now_ns(), packet);
                 }
                 self.enqueue_ingress_packets(timeline, executor);
             }
-            Effect::Link(_) => self.queues.outdated_links.push(host),
+            Effect::Link(..) => self.queues.outdated_links.push(host),
             Effect::Bandwidth(_) => self.queues.outdated_hosts.push(host),
             Effect::NoAddress if self.has_primary_address(host) => {
                 self.acquire_primary_addresses(timeline, executor, host)
@@ -231,15 +251,15 @@ impl Network {
 
     /// Starts or ends one power loss or suspension, during which `host` neither sends nor receives.
     pub(crate) fn set_interface_down(&mut self, host: HostId, is_down: bool) {
-        self.update_extensions(host, |extensions| {
-            extensions.down_count = if is_down { extensions.down_count + 1 } else { extensions.down_count - 1 };
+        self.update_settings(host, |settings| {
+            settings.down_count = if is_down { settings.down_count + 1 } else { settings.down_count - 1 };
         });
     }
 
     /// Lists the effects of the faults of `host` that have no peers and select no traffic. `host` may be `NONE`.
     #[inline]
     pub(super) fn list_host_effects(&self, host: HostId) -> impl Iterator<Item = &Effect> {
-        let faults = self.extensions.get(host.0 as usize).map_or(&[][..], |extensions| &extensions.faults);
+        let faults = self.hosts.get(host.0 as usize).map_or(&[][..], |host| &host.settings.faults);
         faults.iter().filter(|fault| fault.paths.is_none() && fault.traffic.is_empty()).map(|fault| &fault.effect)
     }
 
@@ -248,29 +268,29 @@ impl Network {
     }
 
     #[cold]
-    fn selects_flow(&self, fault: &ActiveFault, flow: Flow) -> bool {
-        fault.traffic.iter().all(|&traffic| self.flows.is_selected(traffic, fault.start_index, flow, &self.addresses))
+    fn selects_flow(&self, fault: &ActiveFault, observer: HostId, flow: Flow) -> bool {
+        fault.traffic.iter().all(|&traffic| self.is_flow_selected(observer, flow, traffic, fault.start_order))
     }
 
     /// Lists the faults of `host`, which is the source or the destination, that affect a packet.
     #[inline]
-    fn list_packet_faults(&self, host: HostId, header: &PacketHeader) -> impl Iterator<Item = &ActiveFault> {
-        self.get_extensions(host).faults.iter().filter(move |fault| {
+    fn list_packet_faults(
+        &self,
+        host: HostId,
+        header: &PacketHeader,
+        end: PacketEnd,
+    ) -> impl Iterator<Item = &ActiveFault> {
+        let observer = if end == PacketEnd::Source { header.source_host } else { header.destination_host };
+        self.get_settings(host).faults.iter().filter(move |fault| {
             fault.paths.as_ref().is_none_or(|paths| paths.contains(host, header))
-                && (fault.traffic.is_empty() || self.selects_flow(fault, header.get_flow()))
+                && (fault.traffic.is_empty() || self.selects_flow(fault, observer, header.get_flow()))
         })
-    }
-
-    /// Whether either host of a packet has a fault. If not, the methods below that take a packet have no effect.
-    #[inline]
-    pub(super) fn has_faults(&self, header: &PacketHeader) -> bool {
-        [header.source_host, header.destination_host].iter().any(|&host| !self.get_extensions(host).faults.is_empty())
     }
 
     /// Checks that `host` is neither down nor wholly isolated.
     #[inline]
     pub(super) fn check_interface(&self, host: HostId) -> Result<(), DropReason> {
-        if self.get_extensions(host).down_count > 0 {
+        if self.get_settings(host).down_count > 0 {
             return Err(DropReason::HostDown);
         }
         self.list_host_effects(host).try_for_each(|effect| match *effect {
@@ -280,11 +300,13 @@ impl Network {
     }
 
     /// Applies the faults that drop a packet at its source or on arrival. Only a partition acts at both times.
-    pub(super) fn check_path(&self, header: &PacketHeader, is_arrival: bool) -> Result<(), DropReason> {
-        for (host, is_destination) in [(header.source_host, false), (header.destination_host, true)] {
-            for fault in self.list_packet_faults(host, header) {
+    pub(super) fn check_path(&self, header: &PacketHeader, end: PacketEnd) -> Result<(), DropReason> {
+        for (host, host_end) in
+            [(header.source_host, PacketEnd::Source), (header.destination_host, PacketEnd::Destination)]
+        {
+            for fault in self.list_packet_faults(host, header, end) {
                 match fault.effect {
-                    Effect::Drop(reason) if fault.paths.is_some() || is_destination == is_arrival => {
+                    Effect::Drop(reason) if fault.paths.is_some() || host_end == end => {
                         return Err(reason);
                     }
                     _ => {}
@@ -297,8 +319,9 @@ impl Network {
     /// Returns the error of a `send_error` fault that affects a packet on `route`.
     #[inline]
     pub(super) fn find_send_error(&self, protocol: Protocol, route: Route) -> Option<Errno> {
-        let is_selected = |fault| self.selects_flow(fault, Flow::new(protocol, route.source, route.destination));
-        self.get_extensions(route.source_host).faults.iter().find_map(|fault| match fault.effect {
+        let is_selected =
+            |fault| self.selects_flow(fault, route.source_host, Flow::new(protocol, route.source, route.destination));
+        self.get_settings(route.source_host).faults.iter().find_map(|fault| match fault.effect {
             Effect::SendError(errno) if !self.is_local_route(route) && is_selected(fault) => Some(errno),
             _ => None,
         })
@@ -307,7 +330,7 @@ impl Network {
     /// Returns the lowest bandwidth limit of `host`.
     #[inline]
     pub(super) fn find_host_bandwidth(&self, host: HostId) -> Option<Bandwidth> {
-        self.list_host_effects(host).fold(self.get_extensions(host).bandwidth, |lowest, effect| match *effect {
+        self.list_host_effects(host).fold(self.get_settings(host).bandwidth, |lowest, effect| match *effect {
             Effect::Bandwidth(limit) => Some(lowest.map_or(limit, |lowest| lowest.min(limit))),
             _ => lowest,
         })
@@ -315,36 +338,36 @@ impl Network {
 
     /// Returns the link of the latest `link` fault that affects a packet. If the fault selects traffic, it has its own
     /// bandwidth queues, and the second value is its index.
-    pub(super) fn find_fault_link(&self, header: &PacketHeader) -> Option<(LinkModel, Option<u32>)> {
+    pub(super) fn find_fault_link(&self, header: &PacketHeader, end: PacketEnd) -> Option<(LinkId, Option<u32>)> {
         let hosts = [header.source_host, header.destination_host].into_iter();
         let links =
-            hosts.flat_map(|host| self.list_packet_faults(host, header)).filter_map(|fault| match &fault.effect {
-                Effect::Link(link) => Some((fault, link)),
+            hosts.flat_map(|host| self.list_packet_faults(host, header, end)).filter_map(|fault| match fault.effect {
+                Effect::Link(link, number) => Some((number, link, (!fault.traffic.is_empty()).then_some(fault.index))),
                 _ => None,
             });
-        let (fault, link) = links.max_by_key(|(fault, _)| fault.start_index)?;
-        Some((**link, (!fault.traffic.is_empty()).then_some(fault.index)))
+        links.max().map(|(_, link, fault_index)| (link, fault_index))
     }
 
     /// Returns the bandwidth from `source` to `destination` for the traffic that no `link` fault selects specifically.
     pub(super) fn find_link_bandwidth(&mut self, source: HostId, destination: HostId) -> Option<Bandwidth> {
         let links = [(source, destination), (destination, source)].into_iter().flat_map(|(host, peer)| {
-            self.get_extensions(host).faults.iter().filter_map(move |fault| match (&fault.effect, &fault.paths) {
-                (Effect::Link(link), Some(paths))
+            self.get_settings(host).faults.iter().filter_map(move |fault| match (&fault.effect, &fault.paths) {
+                (&Effect::Link(link, number), Some(paths))
                     if fault.traffic.is_empty() && paths.peers.binary_search(&peer).is_ok() =>
                 {
-                    Some((fault.start_index, link.bandwidth))
+                    Some((number, link))
                 }
                 _ => None,
             })
         });
-        links.max().map_or_else(|| self.get_configured_link(source, destination).bandwidth, |(_, bandwidth)| bandwidth)
+        let link = links.max().map_or_else(|| self.get_configured_link(source, destination), |(_, link)| link);
+        self.links.get_model(link).bandwidth
     }
 
     /// Whether a packet was sent before an active `bandwidth` fault of its destination started.
     pub(super) fn precedes_bandwidth_fault(&self, header: &PacketHeader) -> bool {
-        let mut faults = self.get_extensions(header.destination_host).faults.iter();
-        faults.any(|fault| matches!(fault.effect, Effect::Bandwidth(_)) && header.send_index < fault.start_index)
+        let mut faults = self.get_settings(header.destination_host).faults.iter();
+        faults.any(|fault| matches!(fault.effect, Effect::Bandwidth(_)) && header.send_moment <= fault.start_order.0)
     }
 
     /// Applies the destination's `isolate` faults to a packet that leaves its ingress queue.
@@ -353,14 +376,16 @@ impl Network {
         let is_comparable = |traffic: &Traffic| {
             !(matches!(traffic, Traffic::FlowFraction(_)) && self.is_behind_nat(header.destination_host))
         };
-        self.list_packet_faults(header.destination_host, header).try_for_each(|fault| match fault.effect {
-            Effect::Drop(reason) if fault.paths.is_none() && fault.traffic.iter().all(is_comparable) => Err(reason),
-            _ => Ok(()),
+        self.list_packet_faults(header.destination_host, header, PacketEnd::Destination).try_for_each(|fault| {
+            match fault.effect {
+                Effect::Drop(reason) if fault.paths.is_none() && fault.traffic.iter().all(is_comparable) => Err(reason),
+                _ => Ok(()),
+            }
         })
     }
 
     pub(super) fn has_fault(&self, host: HostId, index: u32) -> bool {
-        self.get_extensions(host).faults.iter().any(|fault| fault.index == index)
+        self.get_settings(host).faults.iter().any(|fault| fault.index == index)
     }
 
     /// Applies the `loss` faults of both hosts to each fragment, and returns the sum of their `delay` faults in nanoseconds.
@@ -373,7 +398,7 @@ impl Network {
         let mut total_delay = Duration::ZERO;
         for host in [header.source_host, header.destination_host] {
             let mut delivery_probability = 1.0;
-            for fault in self.list_packet_faults(host, header) {
+            for fault in self.list_packet_faults(host, header, PacketEnd::Source) {
                 match fault.effect {
                     Effect::Loss(probability) => delivery_probability *= 1.0 - probability,
                     Effect::Delay(delay) => total_delay = total_delay.saturating_add(delay),
@@ -390,11 +415,13 @@ impl Network {
     /// Queues an arriving packet in the first `hold` fault on its path, or returns it if there is none.
     pub(super) fn hold_packet(&mut self, packet: Packet) -> Option<Packet> {
         let hold = [packet.source_host, packet.destination_host].into_iter().find_map(|host| {
-            let fault = self.list_packet_faults(host, &packet).find(|fault| matches!(fault.effect, Effect::Hold(_)))?;
+            let fault = self
+                .list_packet_faults(host, &packet, PacketEnd::Destination)
+                .find(|fault| matches!(fault.effect, Effect::Hold(_)))?;
             Some((host, fault.index))
         });
         let Some((host, index)) = hold else { return Some(packet) };
-        match self.extensions[host.0 as usize].faults.iter_mut().find(|fault| fault.index == index) {
+        match self.get_host_mut(host).settings.faults.iter_mut().find(|fault| fault.index == index) {
             Some(ActiveFault { effect: Effect::Hold(packets), .. }) => packets.push(packet),
             _ => unreachable!("fault {index} is an active hold"),
         }

@@ -5,12 +5,12 @@
 
 use super::Network;
 use super::packet::{Packet, PacketHeader};
-use super::path_rules::{PathRules, PatternId};
+use super::path_rules::{HostClass, PathRules, PatternId};
 use super::transit::record_drop;
 use crate::duration::to_nanoseconds;
 use crate::timeline::Timeline;
 use relaysim_model::{DropReason, HostId, Protocol};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -65,28 +65,43 @@ pub(crate) type FilterFunction = Rc<RefCell<dyn FnMut(&FilteredPacket<'_>) -> Fi
 pub(crate) struct FilterTable {
     functions: Vec<FilterFunction>,
     /// The indices in `functions` for each pair of patterns.
-    pub(super) paths: PathRules<Vec<usize>>,
-    source_patterns: FxHashSet<PatternId>,
+    pub(super) paths: PathRules<Vec<u32>>,
+    /// Those indices in ascending order, for each pair of host classes that has had a packet.
+    resolved_paths: FxHashMap<[HostClass; 2], SmallVec<[u32; 4]>>,
     /// The packets that wait for their filters.
     pub(crate) queue: Vec<Packet>,
     /// The first packet on the path of each filter, by its index in `functions`.
-    first_packets: BTreeMap<usize, Packet>,
+    first_packets: BTreeMap<u32, Packet>,
 }
 
 impl FilterTable {
-    pub(super) fn add_filter(&mut self, patterns: [PatternId; 2], function: FilterFunction) {
-        self.source_patterns.insert(patterns[0]);
-        self.paths.rules.entry(patterns).or_default().push(self.functions.len());
+    pub(super) fn add_filter(&mut self, [source, destination]: [PatternId; 2], function: FilterFunction) {
+        self.paths.get_rules_mut(source).entry(destination).or_default().push(self.functions.len() as u32);
         self.functions.push(function);
     }
 
     pub(super) fn is_source(&self, host: HostId) -> bool {
-        self.paths.list_patterns(self.paths.get_class(host)).any(|pattern| self.source_patterns.contains(&pattern))
+        self.paths.list_source_rules(host).next().is_some()
+    }
+
+    fn get_classes(&self, header: &PacketHeader) -> [HostClass; 2] {
+        [header.source_host, header.destination_host].map(|host| self.paths.get_class(host))
+    }
+
+    /// Whether a packet has a filter. It must precede the other uses of that packet.
+    pub(super) fn has_match(&mut self, header: &PacketHeader) -> bool {
+        let indices = self.resolved_paths.entry(self.get_classes(header)).or_insert_with(|| {
+            let mut indices = SmallVec::new();
+            self.paths.visit_rules(header.source_host, header.destination_host, |rule| indices.extend_from_slice(rule));
+            indices.sort_unstable();
+            indices
+        });
+        !indices.is_empty()
     }
 
     pub(super) fn enqueue_packet(&mut self, packet: Packet) {
         if self.first_packets.len() < self.functions.len() {
-            for index in SmallVec::<[usize; 4]>::from_iter(self.list_indices(&packet)) {
+            for &index in &self.resolved_paths[&self.get_classes(&packet)] {
                 self.first_packets.entry(index).or_insert_with(|| packet.clone());
             }
         }
@@ -95,28 +110,22 @@ impl FilterTable {
 
     /// Lists each filter whose path has had a packet, with the first one.
     pub(crate) fn list_first_packets(&self) -> Vec<(FilterFunction, Packet)> {
-        self.first_packets.iter().map(|(&index, packet)| (self.functions[index].clone(), packet.clone())).collect()
-    }
-
-    fn list_indices(&self, header: &PacketHeader) -> impl Iterator<Item = usize> {
-        let classes = [header.source_host, header.destination_host].map(|host| self.paths.get_class(host));
-        self.paths.list_rules(classes).flatten().copied()
+        self.first_packets
+            .iter()
+            .map(|(&index, packet)| (self.functions[index as usize].clone(), packet.clone()))
+            .collect()
     }
 
     /// Returns the filters of a packet, in the order in which they were added.
     fn list_functions(&self, header: &PacketHeader) -> SmallVec<[FilterFunction; 4]> {
-        let mut indices: SmallVec<[usize; 4]> = self.list_indices(header).collect();
-        indices.sort_unstable();
-        indices.into_iter().map(|index| self.functions[index].clone()).collect()
+        self.resolved_paths[&self.get_classes(header)]
+            .iter()
+            .map(|&index| self.functions[index as usize].clone())
+            .collect()
     }
 }
 
 impl Network {
-    #[inline]
-    pub(super) fn has_matching_filter(&self, header: &PacketHeader) -> bool {
-        self.get_extensions(header.source_host).has_filters && self.filters.list_indices(header).next().is_some()
-    }
-
     /// Returns the filters of `packet`, in the order in which they were added, and their argument.
     pub(crate) fn prepare_filters<'a>(
         &self,

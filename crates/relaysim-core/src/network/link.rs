@@ -25,9 +25,8 @@ pub(super) struct Transit {
 }
 
 /// A valid [`Link`], in the form that packets read.
-#[derive(Clone, Copy)]
 pub(super) struct LinkModel {
-    min_latency_ns: u64,
+    pub(super) min_latency_ns: u64,
     max_latency_ns: u64,
     max_reorder_delay_ns: u64,
     duplicate_probability: f64,

@@ -1,116 +1,161 @@
-//! The link between each pair of hosts, and its random stream.
+//! The link between each pair of hosts.
 //!
 //! No state is stored per host pair. A pair's settings come from the classes of its hosts, and its draws are a
-//! function of the two host names, the time and the packet's position within the tick.
+//! function of the two host names and the time.
 
 use super::interface::Interface;
 use super::link::LinkModel;
 use super::path_rules::{HostClass, PathRules};
 use crate::rng::Rng;
-use relaysim_model::Link;
+use relaysim_model::{HostId, Link};
+use rustc_hash::FxHashMap;
 
-const SEQUENCE_COUNTER_COUNT: usize = 256;
-const RECENT_RULE_COUNT: usize = 64;
+const RECENT_LINK_COUNT: usize = 64;
+/// About 6 MiB.
+const MAX_RESOLVED_LINK_COUNT: usize = 400_000;
 
-pub(super) struct LinkTable {
-    /// One entry per call of the test, after the default at index 0.
-    settings: Vec<Link>,
-    /// The model of each entry of `settings`.
-    models: Vec<LinkModel>,
-    /// The index of the latest link for each pair of patterns.
-    pub(super) paths: PathRules<u32>,
-    /// A direct-mapped cache of the link index, by the classes of both hosts.
-    recent_rules: [(u64, u32); RECENT_RULE_COUNT],
-    latency_rng: Rng,
+/// An index in `LinkTable::models`. Equal links have one, so that a rule per host leaves the models in the cache.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct LinkId(u32);
+
+/// The links of a host to and from the hosts of one class.
+#[derive(Clone, Copy)]
+pub(super) struct RecentPeer {
+    class: HostClass,
+    outbound: LinkId,
+    inbound: LinkId,
 }
 
-pub(super) struct PacketStreams {
-    pub(super) packet_rng: Rng,
-    /// By a hash of the link, the time of its last packet plus the packets since then. Links that collide only skip
-    /// sequence numbers.
-    sequence_counters: [u64; SEQUENCE_COUNTER_COUNT],
+impl RecentPeer {
+    pub(super) const NONE: Self = Self { class: HostClass(u32::MAX), outbound: LinkId(0), inbound: LinkId(0) };
+}
+
+pub(super) struct LinkTable {
+    /// The link of each call of the test, after the default at index 0.
+    definitions: Vec<LinkId>,
+    /// The index in `definitions` of the latest call for each pair of patterns.
+    pub(super) paths: PathRules<u32>,
+    models: Vec<LinkModel>,
+    /// The source of each entry of `models`.
+    settings: Vec<Link>,
+    /// By the text form of the settings, which have floating-point fields.
+    link_ids: FxHashMap<String, LinkId>,
+    /// By the classes of both hosts: a direct-mapped cache, and all pairs that have been used.
+    recent_links: [(u64, LinkId); RECENT_LINK_COUNT],
+    resolved_links: FxHashMap<[HostClass; 2], [LinkId; 2]>,
+    latency_rng: Rng,
 }
 
 impl LinkTable {
     pub(super) fn new(seed: u64) -> Self {
-        Self {
-            settings: vec![Link::new()],
-            models: vec![LinkModel::new(&Link::new())],
-            paths: PathRules::default(),
-            recent_rules: [(u64::MAX, 0); RECENT_RULE_COUNT],
-            latency_rng: Rng::from_name(seed, "latency"),
+        let (definitions, paths, models, settings, link_ids, resolved_links) = Default::default();
+        let (recent_links, latency_rng) = ([(u64::MAX, LinkId(0)); _], Rng::from_name(seed, "latency"));
+        let mut table =
+            Self { definitions, paths, models, settings, link_ids, recent_links, resolved_links, latency_rng };
+        table.define_link(Link::new());
+        table
+    }
+
+    /// Adds a valid link of the set-up function, and returns its index in `definitions`.
+    pub(super) fn define_link(&mut self, link: Link) -> u32 {
+        let id = self.intern_link(link);
+        self.definitions.push(id);
+        self.definitions.len() as u32 - 1
+    }
+
+    /// `link` must be valid.
+    pub(super) fn intern_link(&mut self, link: Link) -> LinkId {
+        *self.link_ids.entry(format!("{link:?}")).or_insert_with(|| {
+            self.settings.push(link);
+            self.models.push(LinkModel::new(&link));
+            LinkId(self.models.len() as u32 - 1)
+        })
+    }
+
+    #[inline(always)]
+    pub(super) fn get_model(&self, id: LinkId) -> &LinkModel {
+        &self.models[id.0 as usize]
+    }
+
+    /// Returns the link that the test has set from the first of `hosts` to the second. `interfaces` are theirs.
+    #[inline(always)]
+    pub(super) fn get_link_id(&mut self, hosts: [HostId; 2], interfaces: [&Interface; 2]) -> LinkId {
+        let classes = interfaces.map(|interface| interface.link_class.0);
+        let key = u64::from(classes[0]) << 32 | u64::from(classes[1]);
+        let position = (classes[0] as usize * 8 + classes[1] as usize) % RECENT_LINK_COUNT;
+        if self.recent_links[position].0 != key {
+            let id = self.resolve_link(hosts[0], hosts[1], interfaces[0], interfaces[1]);
+            self.recent_links[position] = (key, id);
         }
+        self.recent_links[position].1
     }
 
-    /// Returns the model and the latency of the path between two hosts.
-    #[inline(always)]
-    pub(super) fn get_link(&mut self, source: &Interface, destination: &Interface) -> (&LinkModel, u64) {
-        let link_index = self.get_link_index(source, destination);
-        let link = self.get_model(link_index);
-        (link, link.draw_latency_ns(self.create_pair_rng(source, destination)))
-    }
-
-    #[inline(always)]
-    pub(super) fn get_model(&self, link_index: u32) -> &LinkModel {
-        &self.models[link_index as usize]
-    }
-
-    #[inline(always)]
-    pub(super) fn get_link_index(&mut self, source: &Interface, destination: &Interface) -> u32 {
+    /// A host with a rule of its own is a class of its own, but its peers usually share one.
+    #[cold]
+    #[inline(never)]
+    fn resolve_link(
+        &mut self,
+        source_host: HostId,
+        destination_host: HostId,
+        source: &Interface,
+        destination: &Interface,
+    ) -> LinkId {
+        if source.recent_peer.get().class == destination.link_class {
+            return source.recent_peer.get().outbound;
+        }
+        if destination.recent_peer.get().class == source.link_class {
+            return destination.recent_peer.get().inbound;
+        }
         let classes = [source.link_class, destination.link_class];
-        let key = u64::from(classes[0].0) << 32 | u64::from(classes[1].0);
-        let position = (classes[0].0 as usize * 8 + classes[1].0 as usize) % RECENT_RULE_COUNT;
-        if self.recent_rules[position].0 != key {
-            self.recent_rules[position] = (key, self.find_link_index(classes));
-        }
-        self.recent_rules[position].1
+        let [outbound, inbound] = self.resolved_links.get(&classes).copied().unwrap_or_else(|| {
+            if self.resolved_links.len() == MAX_RESOLVED_LINK_COUNT {
+                self.resolved_links.clear();
+            }
+            let links = [self.find_link(source_host, destination_host), self.find_link(destination_host, source_host)];
+            self.resolved_links.insert(classes, links);
+            links
+        });
+        source.recent_peer.set(RecentPeer { class: destination.link_class, outbound, inbound });
+        destination.recent_peer.set(RecentPeer { class: source.link_class, outbound: inbound, inbound: outbound });
+        outbound
     }
 
-    pub(super) fn get_settings(&self, source: &Interface, destination: &Interface) -> Link {
-        self.settings[self.find_link_index([source.link_class, destination.link_class]) as usize]
+    /// As [`Self::get_link_id`], without the caches.
+    pub(super) fn find_link(&self, source: HostId, destination: HostId) -> LinkId {
+        let mut latest_index = 0;
+        self.paths.visit_rules(source, destination, |&index| latest_index = latest_index.max(index));
+        self.definitions[latest_index as usize]
     }
 
-    /// Returns every link, without the default if a rule from `*` to `*` replaces it.
-    pub(super) fn list_models(&self) -> &[LinkModel] {
-        let is_replaced = self.paths.find_pattern("*").is_some_and(|all| self.paths.rules.contains_key(&[all; 2]));
-        &self.models[usize::from(is_replaced)..]
+    pub(super) fn get_settings(&self, id: LinkId) -> Link {
+        self.settings[id.0 as usize]
     }
 
-    /// Adds a valid link, and returns its index.
-    pub(super) fn add_link(&mut self, link: Link) -> u32 {
-        self.settings.push(link);
-        self.models.push(LinkModel::new(&link));
-        self.models.len() as u32 - 1
+    /// Lists the links of the set-up function, and the default unless a rule from `*` to `*` replaces it.
+    pub(super) fn list_defined_models(&self) -> impl Iterator<Item = &LinkModel> {
+        let is_replaced = self.paths.find_pattern("*").is_some_and(|all| self.paths.get_rules(all).contains_key(&all));
+        self.definitions[usize::from(is_replaced)..].iter().map(|&id| self.get_model(id))
+    }
+
+    /// Returns a lower bound for the latency from `source` to the hosts outside `excluded_hosts`, which is ascending.
+    pub(super) fn get_min_latency_ns(&self, source: HostId, excluded_hosts: &[HostId], host_count: usize) -> u64 {
+        let list_rules = || self.paths.list_source_rules(source);
+        // A rule to all hosts replaces the earlier ones.
+        let first_index = list_rules().filter(|(hosts, _)| hosts.len() == host_count).map(|(_, &index)| index).max();
+        let first_index = first_index.unwrap_or(0);
+        let has_other_host = |hosts: &[HostId]| {
+            hosts.len() > excluded_hosts.len() || hosts.iter().any(|host| excluded_hosts.binary_search(host).is_err())
+        };
+        let get_latency_ns = |index: u32| self.get_model(self.definitions[index as usize]).min_latency_ns;
+        list_rules().fold(get_latency_ns(first_index), |min_ns, (hosts, &index)| {
+            let is_lower = index > first_index && get_latency_ns(index) < min_ns && has_other_host(hosts);
+            if is_lower { get_latency_ns(index) } else { min_ns }
+        })
     }
 
     /// Returns the stream that both directions between two hosts share.
     #[inline]
     pub(super) fn create_pair_rng(&self, first: &Interface, second: &Interface) -> Rng {
         self.latency_rng.derive_stream(first.link_key.wrapping_add(second.link_key))
-    }
-
-    #[cold]
-    #[inline(never)]
-    fn find_link_index(&self, classes: [HostClass; 2]) -> u32 {
-        self.paths.list_rules(classes).copied().max().unwrap_or(0)
-    }
-}
-
-#[inline(always)]
-pub(super) fn get_direction_key(source: &Interface, destination: &Interface) -> u64 {
-    source.link_key ^ destination.link_key.rotate_left(31)
-}
-
-impl PacketStreams {
-    pub(super) fn new(seed: u64) -> Self {
-        Self { packet_rng: Rng::from_name(seed, "packets"), sequence_counters: [0; _] }
-    }
-
-    /// Returns the random stream of the next packet in the direction with `direction_key`.
-    #[inline(always)]
-    pub(super) fn create_packet_rng(&mut self, direction_key: u64, now_ns: u64) -> Rng {
-        let counter = &mut self.sequence_counters[direction_key as usize % SEQUENCE_COUNTER_COUNT];
-        *counter = now_ns.max(*counter + 1);
-        self.packet_rng.derive_stream(direction_key.wrapping_add(*counter))
     }
 }

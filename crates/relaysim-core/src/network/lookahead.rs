@@ -5,6 +5,8 @@
 //! Segments have more steps, and a pipeline of their own.
 
 use super::Network;
+use super::arrivals::Arrival;
+use super::moment::Phase;
 use super::packet::Packet;
 use crate::executor::Executor;
 use crate::timeline::Timeline;
@@ -25,10 +27,12 @@ impl Network {
         if !self.arrivals.due_packets.is_empty() {
             self.receive_packet_batches(timeline, executor);
         }
+        self.arrivals.start_phase(Phase::Faults);
     }
 
     #[inline(never)]
     fn receive_packet_batches(&mut self, timeline: &mut Timeline, executor: &mut Executor) {
+        self.arrivals.sort_due_packets();
         let mut packets = std::mem::take(&mut self.arrivals.due_packets);
         let (tick, packet_count) = (timeline.clock.get_current_tick(), packets.len());
         if tick > self.arrivals.prefetched_tick
@@ -41,12 +45,13 @@ impl Network {
         let mut remaining = packets.drain(..);
         while remaining.len() > 0 {
             if !is_prefetched {
-                self.prefetch_packet_batch(executor, remaining.as_slice().iter().take(PREDICTION_BATCH_LENGTH));
+                let batch = remaining.as_slice().iter().take(PREDICTION_BATCH_LENGTH);
+                self.prefetch_packet_batch(executor, batch.map(|arrival| &arrival.packet));
             }
             for _ in 0..PREDICTION_BATCH_LENGTH {
                 self.advance_tcp_lookahead(executor, tick, packet_count - remaining.len(), remaining.as_slice());
-                let Some(mut packet) = remaining.next() else { break };
-                remaining.as_slice().get(HEADER_PREFETCH_DISTANCE).inspect(|packet| packet.prefetch_header());
+                let Some(Arrival { mut packet, .. }) = remaining.next() else { break };
+                remaining.as_slice().get(HEADER_PREFETCH_DISTANCE).inspect(|arrival| arrival.packet.prefetch_header());
                 executor.prefetch_predicted_task();
                 if packet.is_burst() {
                     self.receive_leading_segments(timeline, executor, &mut packet);
@@ -63,15 +68,16 @@ impl Network {
 
     /// Prefetches for `due_packets` and for the packets of the following ticks. Returns the last of those ticks.
     #[inline(never)]
-    fn prefetch_next_ticks(&self, executor: &mut Executor, due_packets: &[Packet], current_tick: u64) -> u64 {
+    fn prefetch_next_ticks(&self, executor: &mut Executor, due_packets: &[Arrival], current_tick: u64) -> u64 {
         let (calendar, mut tick) = (&self.arrivals.near_packets, current_tick);
-        let mut batch = SmallVec::<[_; MAX_LOOKAHEAD_LENGTH]>::from_iter(due_packets);
+        let mut batch =
+            SmallVec::<[_; MAX_LOOKAHEAD_LENGTH]>::from_iter(due_packets.iter().map(|arrival| &arrival.packet));
         while batch.len() < MIN_LOOKAHEAD_LENGTH
             && let Some(next_tick) = calendar.find_tick_after(tick, current_tick)
             && let packets = calendar.get_entries(next_tick)
             && batch.len() + packets.len() <= MAX_LOOKAHEAD_LENGTH
         {
-            packets.iter().for_each(|packet| batch.push(packet));
+            packets.iter().for_each(|arrival| batch.push(&arrival.packet));
             tick = next_tick;
         }
         self.prefetch_packet_batch(executor, batch.iter().copied());
@@ -92,7 +98,9 @@ impl Network {
         self.prefetch_udp_sockets(executor, packets.clone());
         if predicts_tasks {
             executor.predict_woken_tasks(packets.map(|packet| {
-                self.prefetch_primary_socket(self.get_interface(packet.destination_host));
+                let interface = self.get_interface(packet.destination_host);
+                self.prefetch_primary_socket(interface);
+                self.nat.prefetch_mapping(interface.recent_mapping);
                 packet.flow
             }));
         }

@@ -2,6 +2,9 @@
 //!
 //! A packet between two plain hosts over a plain link touches only `transit` and `link_table`. Every other feature
 //! is a stage of `slow_path`.
+//!
+//! What a host observes depends only on its own history and on the packets that reach it. Of another host, it reads only
+//! what the set-up function and the faults have decided. So the hosts can run in any order within a tick, and in any shard.
 
 mod address;
 mod arrivals;
@@ -13,23 +16,28 @@ mod data_block;
 mod descriptor;
 mod descriptor_limit;
 mod errno;
-mod extensions;
+mod exchange;
 mod faults;
 mod filter;
 mod flow;
 mod hop_limit;
+mod host;
+mod host_groups;
 mod host_pattern;
+mod incarnations;
 mod interface;
 mod jitter;
 mod link;
 mod link_table;
 mod lookahead;
+mod moment;
 mod nat;
-mod nat_flows;
 mod overflow;
 mod packet;
 mod packet_observer;
+mod packet_streams;
 mod path_rules;
+mod port_search;
 mod queues;
 mod readiness;
 mod resolver;
@@ -37,7 +45,7 @@ mod route;
 mod service;
 mod set_up;
 mod slow_path;
-mod stale_delivery;
+mod sweep;
 mod tcp;
 mod transit;
 mod translated_flows;
@@ -46,8 +54,8 @@ mod udp;
 pub(crate) use address::is_in_subnet;
 pub(crate) use binding::Device;
 pub use descriptor::DescriptorSettings;
-pub use descriptor::FIRST_DESCRIPTOR;
-pub(crate) use descriptor::{OwnedDescriptor, SocketKey};
+pub use descriptor::{FIRST_DESCRIPTOR, LOCAL_DESCRIPTORS};
+pub(crate) use descriptor::{HostDescriptor, OwnedDescriptor, SocketKey};
 pub(crate) use errno::Errno;
 pub use filter::{FilterAction, FilteredPacket};
 pub use nat::{Nat, NatType};
@@ -61,15 +69,12 @@ pub use udp::{Datagram, MulticastInterface, ReceiveMode, SendOptions, SocketOpti
 pub(crate) use udp::{MAX_IPV4_PAYLOAD_LENGTH, SocketId};
 
 use crate::executor::Executor;
-use crate::timeline::{EntryHandle, Event, Timeline};
-use relaysim_model::HostId;
-use rustc_hash::FxHashMap;
+use crate::hooks::Hooks;
+use crate::timeline::{Event, Timeline};
 use slab::Slab;
 
-/// The argument of an `Event::Network`.
+/// What an `Event::Network` does, unless it is the departure of a packet from a queue.
 enum NetworkEvent {
-    /// A packet may have left this bandwidth queue.
-    Departure(queues::QueueKey),
     /// A record, by its name and the time of its version, takes effect.
     RecordChange(Box<str>, u64),
     /// The name server sends its response to the query with this header.
@@ -80,111 +85,119 @@ pub(crate) struct Network {
     seed: u64,
     /// 0 until a branch starts.
     branch_key: u64,
-    /// By host.
+    hooks: Hooks,
+    /// Both by host.
     interfaces: Vec<interface::Interface>,
-    pub(crate) arrivals: arrivals::ArrivalQueue,
-    pub(crate) packet_observer: PacketObserver,
+    hosts: Vec<host::Host>,
+    pattern_cache: host_pattern::PatternCache,
     pub(crate) addresses: address::AddressTable,
     pub(crate) resolver: resolver::Resolver,
-    pub(crate) stale_deliveries: stale_delivery::StaleDeliveryLog,
+
     links: link_table::LinkTable,
-    packet_streams: link_table::PacketStreams,
-    queues: queues::QueueTable,
-    overflow: overflow::OverflowTable,
-    overflow_counts: overflow::OverflowCounts,
-    /// By host.
-    extensions: Vec<extensions::HostExtensions>,
-    services: service::ServiceTable,
-    translated_flows: translated_flows::TranslatedFlows,
-    flows: flow::FlowTable,
-    pending_events: Slab<NetworkEvent>,
     path_faults: faults::PathFaults,
     pub(crate) filters: filter::FilterTable,
     nat: nat::NatTable,
-    pub(crate) descriptors: descriptor::DescriptorTable,
-    descriptor_limits: descriptor_limit::DescriptorLimits,
+    services: service::ServiceTable,
+    translated_flows: translated_flows::TranslatedFlows,
     /// Whether the bandwidth queues of this seed signal congestion with ECN.
     marks_congestion: bool,
     /// Whether a socket has had a TTL that can expire.
     has_low_hop_limit: bool,
-    /// The netlink sockets of each host that wait for a change of its addresses.
-    address_watchers: FxHashMap<HostId, crate::executor::WaiterList>,
+
+    packet_streams: packet_streams::PacketStreams,
+    queues: queues::QueueTable,
+    pub(crate) arrivals: arrivals::ArrivalQueue,
+    exchange: exchange::Exchange,
+    overflow: overflow::OverflowTable,
+    pending_events: Slab<NetworkEvent>,
+    pub(crate) packet_observer: PacketObserver,
+    pub(crate) stale_deliveries: incarnations::StaleDeliveryLog,
+
+    /// The storage of all hosts' sockets.
     udp: udp::UdpTable,
     tcp: tcp::TcpTable,
+    descriptors: descriptor::DescriptorTable,
 }
 
 impl Network {
-    pub(crate) fn collect_waits(&self, waits: &mut crate::executor::TaskWaits) {
-        self.udp.collect_waits(waits);
-        self.tcp.collect_waits(&self.addresses, waits);
-        self.address_watchers.values().for_each(|waiters| waits.add_waiters(waiters, || "an address change".into()));
-    }
-
-    /// Returns the bytes in the send and receive buffers of the sockets of `host`.
-    pub(crate) fn get_socket_buffer_size(&self, host: HostId) -> usize {
-        self.udp.get_buffer_size(host) + self.tcp.get_buffer_size(host)
-    }
-
-    pub(crate) fn new(seed: u64) -> Self {
+    pub(crate) fn new(seed: u64, hooks: Hooks) -> Self {
         Self {
             seed,
             branch_key: 0,
-            has_low_hop_limit: false,
-            overflow_counts: Default::default(),
+            hooks,
             interfaces: Vec::new(),
-            arrivals: arrivals::ArrivalQueue::new(),
-            packet_observer: Default::default(),
+            hosts: Vec::new(),
+            pattern_cache: Default::default(),
             addresses: Default::default(),
             resolver: Default::default(),
-            stale_deliveries: Default::default(),
             links: link_table::LinkTable::new(seed),
-            packet_streams: link_table::PacketStreams::new(seed),
-            queues: Default::default(),
-            overflow: Default::default(),
-            extensions: Vec::new(),
-            services: service::ServiceTable::new(seed),
-            translated_flows: Default::default(),
-            flows: flow::FlowTable::new(seed),
-            pending_events: Slab::new(),
             path_faults: Default::default(),
             filters: Default::default(),
             nat: Default::default(),
-            descriptors: Default::default(),
-            address_watchers: Default::default(),
-            descriptor_limits: Default::default(),
+            services: service::ServiceTable::new(seed),
+            translated_flows: Default::default(),
             marks_congestion: crate::Rng::from_name(seed, "ecn").draw_bool(0.5),
+            has_low_hop_limit: false,
+            packet_streams: packet_streams::PacketStreams::new(seed),
+            queues: Default::default(),
+            arrivals: arrivals::ArrivalQueue::new(seed),
+            exchange: Default::default(),
+            overflow: Default::default(),
+            pending_events: Slab::new(),
+            packet_observer: Default::default(),
+            stale_deliveries: Default::default(),
             udp: Default::default(),
             tcp: Default::default(),
+            descriptors: Default::default(),
+        }
+    }
+
+    pub(crate) fn collect_waits(&self, waits: &mut crate::executor::TaskWaits) {
+        for host in &self.hosts {
+            self.udp.collect_waits(&host.udp, waits);
+            self.tcp.collect_waits(&host.tcp, &self.addresses, waits);
+            waits.add_waiters(&host.address_watchers, || "an address change".into());
         }
     }
 
     /// Latencies, jitter and flow hashes stay: a step in them would reorder packets or move flows without a fault.
     pub(crate) fn apply_branch_key(&mut self, branch_key: u64) {
         self.branch_key = branch_key;
-        let streams =
-            self.nat.list_streams().chain(self.resolver.host_streams.values_mut()).chain(self.tcp.list_streams());
+        self.arrivals.apply_branch_key(branch_key);
+        let lookup_streams = self.hosts.iter_mut().filter_map(|host| host.lookup_rng.as_mut());
+        let streams = self.nat.list_streams().chain(lookup_streams).chain(self.tcp.list_streams());
         streams.chain([&mut self.packet_streams.packet_rng]).for_each(|rng| rng.apply_branch_key(branch_key));
     }
 
-    /// Returns the index in `pending_events`, and the entry in the event queue.
-    fn schedule_network_event(
-        &mut self,
-        timeline: &mut Timeline,
-        time_ns: u64,
-        event: NetworkEvent,
-    ) -> (usize, EntryHandle) {
+    /// Follows each advance of `timeline`, and precedes the events of the new tick.
+    #[inline]
+    pub(crate) fn start_tick(&mut self, timeline: &mut Timeline) {
+        self.arrivals.start_tick(timeline);
+        self.packet_streams.start_tick(timeline.clock.now_ns());
+        self.nat.apply_due_assignments(timeline.clock.get_current_tick());
+    }
+
+    /// Follows the faults that are due at the start of a tick, and precedes its polls.
+    #[inline]
+    pub(crate) fn start_poll_phase(&mut self) {
+        self.arrivals.start_phase(moment::Phase::Polls);
+    }
+
+    fn schedule_network_event(&mut self, timeline: &mut Timeline, time_ns: u64, event: NetworkEvent) {
         let index = self.pending_events.insert(event);
-        (index, timeline.events.schedule(timeline.clock.round_up_to_tick(time_ns), Event::Network(index as u32)))
+        timeline.events.schedule(timeline.clock.round_up_to_tick(time_ns), Event::Network(index as u32));
     }
 
     #[inline(never)]
     pub(crate) fn handle_network_event(&mut self, timeline: &mut Timeline, executor: &mut Executor, index: u32) {
+        if index & queues::DEPARTURE_EVENT_BIT != 0 {
+            return self.handle_departure_event(
+                timeline,
+                executor,
+                queues::QueueId(index ^ queues::DEPARTURE_EVENT_BIT),
+            );
+        }
         match self.pending_events.remove(index as usize) {
-            NetworkEvent::Departure(key) => {
-                self.arrivals.accepts_due_packets = true;
-                self.forward_departures(timeline, executor, key);
-                self.arrivals.accepts_due_packets = false;
-            }
             NetworkEvent::NameResponse(query, response) => self.send_name_response(timeline, &query, &response),
             NetworkEvent::RecordChange(name, time_ns) => self.trace_record_change(timeline, executor, &name, time_ns),
         }

@@ -5,7 +5,7 @@
 #![allow(unsafe_code)]
 
 use super::data_block::BlockSlice;
-use crate::executor::IncarnationId;
+use super::moment::Moment;
 use crate::trace::{concatenate_and_hash, copy_and_hash, hash_payload};
 use relaysim_model::{AddressId, Endpoint, HostId, Protocol, SegmentHeader};
 use relaysim_prefetch::{CACHE_LINE_SIZE, FlowKey, prefetch_lines};
@@ -34,6 +34,40 @@ pub(super) enum PacketMode {
     Group,
     /// As `Group`, and dropped if it exceeds the MTU.
     DontFragmentGroup,
+    /// Unicast, from a kernel to the incarnation whose packet has provoked it.
+    Reply,
+}
+
+/// The index of a packet's `Send` event in its source's shard, and the low bits of an incarnation number.
+///
+/// That is the number of the sender or, for a `Reply`, of the addressee. It is 0 for a host without a process.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Origin(u64);
+
+impl Origin {
+    /// That of the index in a trace record.
+    const INDEX_WIDTH: u32 = 40;
+
+    #[inline(always)]
+    pub(super) fn new(send_index: u64, incarnation: u32) -> Self {
+        Self(send_index << (64 - Self::INDEX_WIDTH) | u64::from(incarnation) & u64::MAX >> Self::INDEX_WIDTH)
+    }
+
+    #[inline(always)]
+    pub(super) fn get_incarnation(self) -> u32 {
+        (self.0 & u64::MAX >> Self::INDEX_WIDTH) as u32
+    }
+
+    /// Returns the incarnation number unless it is 0 or `live_incarnation`.
+    pub(super) fn find_other_incarnation(self, live_incarnation: u32) -> Option<u32> {
+        Some(self.get_incarnation())
+            .filter(|number| ![0, Self::new(0, live_incarnation).get_incarnation()].contains(number))
+    }
+
+    #[inline(always)]
+    fn get_send_index(self) -> u64 {
+        self.0 >> (64 - Self::INDEX_WIDTH)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,7 +82,8 @@ pub(super) enum PayloadStorage {
 
 #[derive(Clone, Copy)]
 pub(crate) struct PacketHeader {
-    pub(super) send_index: u64,
+    pub(super) origin: Origin,
+    pub(super) send_moment: Moment,
     pub(super) scheduled_ns: u64,
     pub(super) source_address: AddressId,
     pub(super) destination_address: AddressId,
@@ -56,11 +91,7 @@ pub(crate) struct PacketHeader {
     pub(super) destination_port: u16,
     pub(super) source_host: HostId,
     pub(crate) destination_host: HostId,
-    /// The incarnation that sent the packet, or `NONE` for a kernel.
-    pub(super) sender: IncarnationId,
-    /// The incarnation to which it was sent, or `NONE` if the destination had no process.
-    pub(super) destination_incarnation: IncarnationId,
-    /// For TCP, the index of the socket that will probably receive the packet.
+    /// For TCP, the index of the socket that will probably receive the packet or, in a SYN, that of its sender.
     pub(crate) flow: FlowKey,
     pub(super) length: u16,
     pub(super) protocol: Protocol,
@@ -82,7 +113,8 @@ impl PacketHeader {
     #[inline(always)]
     pub(super) fn new(protocol: Protocol, length: u16) -> Self {
         Self {
-            send_index: 0,
+            origin: Origin::default(),
+            send_moment: Moment::default(),
             scheduled_ns: 0,
             source_address: AddressId(0),
             destination_address: AddressId(0),
@@ -90,8 +122,6 @@ impl PacketHeader {
             destination_port: 0,
             source_host: HostId(0),
             destination_host: HostId(0),
-            sender: IncarnationId::NONE,
-            destination_incarnation: IncarnationId::NONE,
             flow: FlowKey::default(),
             length,
             protocol,
@@ -101,6 +131,11 @@ impl PacketHeader {
             is_candidate_copy: false,
             storage: PayloadStorage::Inline,
         }
+    }
+
+    #[inline(always)]
+    pub(super) fn get_send_index(&self) -> u64 {
+        self.origin.get_send_index()
     }
 
     #[inline]
@@ -325,7 +360,7 @@ impl Packet {
         // SAFETY: as above. The layout of a packet with a block does not depend on its length.
         unsafe {
             self.0.as_mut().length = (SegmentHeader::LENGTH + data.get_first_segment_length()) as u16;
-            self.0.as_mut().send_index += 1;
+            self.0.as_mut().origin = Origin::new(first.get_send_index() + 1, first.origin.get_incarnation());
             self.0.add(1).cast().write(segment_header.encode());
         }
         Some(first)
@@ -368,15 +403,54 @@ impl Packet {
         self
     }
 
-    #[inline]
-    pub(super) fn set_scheduled_time(&mut self, scheduled_ns: u64) {
+    /// # Safety
+    /// The caller must change neither `length` nor `storage`.
+    #[inline(always)]
+    unsafe fn get_header_mut(&mut self) -> &mut PacketHeader {
         // SAFETY: only `self` can read the header.
-        unsafe { self.0.as_mut() }.scheduled_ns = scheduled_ns;
+        unsafe { self.0.as_mut() }
+    }
+
+    #[inline(always)]
+    pub(super) fn set_scheduled_time(&mut self, scheduled_ns: u64) {
+        // SAFETY: the field does not describe the allocation.
+        unsafe { self.get_header_mut() }.scheduled_ns = scheduled_ns;
+    }
+
+    #[inline(always)]
+    pub(super) fn set_source(&mut self, source: Endpoint) {
+        // SAFETY: the fields do not describe the allocation.
+        let header = unsafe { self.get_header_mut() };
+        (header.source_address, header.source_port) = (source.address, source.port);
+    }
+
+    #[inline(always)]
+    pub(super) fn set_destination(&mut self, destination: Endpoint) {
+        // SAFETY: the fields do not describe the allocation.
+        let header = unsafe { self.get_header_mut() };
+        (header.destination_address, header.destination_port) = (destination.address, destination.port);
+    }
+
+    /// A reply that goes to another host is no longer addressed to a particular incarnation.
+    #[inline(always)]
+    pub(super) fn set_destination_host(&mut self, host: HostId) {
+        // SAFETY: the fields do not describe the allocation.
+        let header = unsafe { self.get_header_mut() };
+        header.destination_host = host;
+        if header.mode == PacketMode::Reply {
+            (header.mode, header.origin) = (PacketMode::Unicast, Origin::new(header.get_send_index(), 0));
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn set_hop_limit(&mut self, hop_limit: u8) {
+        // SAFETY: the field does not describe the allocation.
+        unsafe { self.get_header_mut() }.hop_limit = hop_limit;
     }
 
     pub(super) fn mark_congestion(&mut self) {
-        // SAFETY: only `self` can read the header.
-        unsafe { self.0.as_mut() }.traffic_class |= ECN_MASK;
+        // SAFETY: the field does not describe the allocation.
+        unsafe { self.get_header_mut() }.traffic_class |= ECN_MASK;
     }
 
     #[inline]

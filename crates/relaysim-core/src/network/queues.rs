@@ -3,25 +3,44 @@
 //!
 //! Invariant: a queue that has a packet has an event at or before the tick of its next departure.
 
+use super::Network;
 use super::bandwidth::{Bandwidth, BandwidthQueue};
 use super::packet::Packet;
+use super::sweep::sweep_if_full;
 use super::transit::record_drop;
 use super::udp::SocketId;
-use super::{Network, NetworkEvent};
 use crate::executor::Executor;
-use crate::timeline::{EntryHandle, Timeline};
+use crate::timeline::{EntryHandle, Event, Timeline};
 use relaysim_model::{DropReason, HostId};
 use rustc_hash::FxHashMap;
+use slab::Slab;
 
-const MIN_SPARE_CAPACITY: usize = 32;
+/// Marks the argument of an `Event::Network` that is a [`QueueId`].
+pub(super) const DEPARTURE_EVENT_BIT: u32 = 1 << 31;
+/// A smaller table of link queues would be swept too often.
+const MIN_LINK_QUEUE_CAPACITY: usize = 32;
+
+#[derive(Clone, Copy)]
+pub(super) struct QueueId(pub(super) u32);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) enum QueueKey {
-    Ingress(HostId),
-    /// The source, the destination and, for a `link` fault that selects traffic, the fault's index.
-    Link(HostId, HostId, Option<u32>),
-    Egress(HostId),
+pub(super) struct LinkQueueKey {
+    pub(super) source: HostId,
+    pub(super) destination: HostId,
+    /// The index of a `link` fault that selects traffic.
+    pub(super) fault_index: Option<u32>,
 }
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum QueueKind {
+    Egress,
+    Ingress,
+    Link,
+}
+
+/// The egress and the ingress queue of a host, once it has had a bandwidth limit.
+#[derive(Clone, Copy, Default)]
+pub(super) struct HostQueues([Option<QueueId>; 2]);
 
 pub(super) struct QueuedPacket {
     pub(super) packet: Packet,
@@ -39,17 +58,24 @@ impl From<Packet> for QueuedPacket {
 
 struct Queue {
     packets: BandwidthQueue<QueuedPacket>,
-    /// The tick of the latest `NetworkEvent::Departure` that was scheduled.
-    event_tick: u64,
-    event: (usize, EntryHandle),
-    /// The `send_index` of the latest broadcast or multicast datagram, and whether it was accepted.
+    kind: QueueKind,
+    /// Set until the event is handled or cancelled.
+    event: Option<EntryHandle>,
+    /// The send index of the latest broadcast or multicast datagram, and whether it was accepted.
     latest_group_send: Option<(u64, bool)>,
 }
 
-/// The queues that have been busy recently. An idle queue acts as a new one, so the table stays small.
+impl Queue {
+    fn new(kind: QueueKind, limit: Bandwidth) -> Self {
+        Self { packets: BandwidthQueue::new(limit), kind, event: None, latest_group_send: None }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct QueueTable {
-    queues: FxHashMap<QueueKey, Queue>,
+    queues: Slab<Queue>,
+    /// The links that have been busy recently. An idle queue acts as a new one, so the table stays in the cache.
+    link_queues: FxHashMap<LinkQueueKey, QueueId>,
     /// The arrivals of this tick that have yet to enter an ingress queue.
     pub(super) ingress_packets: Vec<Packet>,
     /// The hosts whose `link` fault has started or ended since [`Network::update_outdated_queues`].
@@ -59,47 +85,90 @@ pub(super) struct QueueTable {
 }
 
 impl QueueTable {
-    fn get_or_insert_queue(&mut self, timeline: &Timeline, key: QueueKey, limit: Bandwidth) -> &mut Queue {
-        // The table grows only if at least half of its queues are busy, so removal takes amortized constant time.
-        if self.queues.len() == self.queues.capacity() {
-            let previous_tick_ns = timeline.clock.now_ns().saturating_sub(timeline.clock.resolution_ns);
-            self.queues.retain(|_, queue| !queue.packets.is_idle(previous_tick_ns));
-            self.queues.reserve(self.queues.len().max(MIN_SPARE_CAPACITY));
-        }
-        let create_queue = || Queue {
-            packets: BandwidthQueue::new(limit),
-            event_tick: 0,
-            event: Default::default(),
-            latest_group_send: None,
+    #[inline(always)]
+    fn get_queue(&mut self, id: QueueId) -> &mut Queue {
+        &mut self.queues[id.0 as usize]
+    }
+
+    /// A new queue gets `limit`.
+    #[inline]
+    pub(super) fn get_link_queue(&mut self, timeline: &Timeline, key: LinkQueueKey, limit: Bandwidth) -> QueueId {
+        let previous_tick_ns = timeline.clock.now_ns().saturating_sub(timeline.clock.resolution_ns);
+        self.link_queues.reserve(MIN_LINK_QUEUE_CAPACITY * usize::from(self.link_queues.capacity() == 0));
+        sweep_if_full(&mut self.link_queues, |_, id| {
+            let queue = &self.queues[id.0 as usize];
+            let is_idle = queue.event.is_none() && queue.packets.is_idle(previous_tick_ns);
+            is_idle.then(|| self.queues.remove(id.0 as usize)).is_none()
+        });
+        let create_queue = || QueueId(self.queues.insert(Queue::new(QueueKind::Link, limit)) as u32);
+        *self.link_queues.entry(key).or_insert_with(create_queue)
+    }
+
+    /// Removes a packet that has left a queue, and sets its `scheduled_ns` to that time. If there is none, it schedules
+    /// the queue's next event.
+    #[inline]
+    pub(super) fn pop_departure(&mut self, timeline: &mut Timeline, id: QueueId) -> Option<QueuedPacket> {
+        let Some((departure_ns, mut entry)) = self.get_queue(id).packets.pop_packet(timeline.clock.now_ns()) else {
+            self.schedule_departure(timeline, id);
+            return None;
         };
-        self.queues.entry(key).or_insert_with(create_queue)
+        entry.packet.set_scheduled_time(departure_ns);
+        Some(entry)
+    }
+
+    /// Restores the module's invariant. A packet that is already due has an event later in this tick.
+    #[inline]
+    pub(super) fn schedule_departure(&mut self, timeline: &mut Timeline, id: QueueId) {
+        let queue = self.get_queue(id);
+        if queue.event.is_none()
+            && let Some(departure_ns) = queue.packets.get_next_departure_ns()
+            && departure_ns > timeline.clock.now_ns()
+        {
+            let tick = timeline.clock.round_up_to_tick(departure_ns);
+            queue.event = Some(timeline.events.schedule(tick, Event::Network(id.0 | DEPARTURE_EVENT_BIT)));
+        }
+    }
+
+    /// The events of the current tick must have been handled.
+    fn set_limit(&mut self, timeline: &mut Timeline, id: QueueId, limit: Option<Bandwidth>) {
+        let queue = self.get_queue(id);
+        queue.packets.set_limit(limit, timeline.clock.now_ns());
+        // An outdated event would postpone the detection of a deadlock.
+        queue.event.take().inspect(|&event| timeline.events.cancel(event));
     }
 }
 
 impl Network {
+    /// Returns the `Egress` or the `Ingress` queue of `host`. A new one gets `limit`.
+    pub(super) fn get_host_queue(&mut self, host: HostId, kind: QueueKind, limit: Bandwidth) -> QueueId {
+        let create_queue = || QueueId(self.queues.queues.insert(Queue::new(kind, limit)) as u32);
+        *self.hosts[host.0 as usize].queues.0[kind as usize].get_or_insert_with(create_queue)
+    }
+
     /// Adds `packet` to a queue at its `scheduled_ns`, or drops it. Returns whether it was added, in which case the caller
-    /// must call [`Self::schedule_departure`], or [`Self::pop_departure`] until that returns `None`.
+    /// must call `schedule_departure`, or `pop_departure` until that returns `None`.
+    #[inline]
     pub(super) fn enqueue_packet(
         &mut self,
         timeline: &mut Timeline,
-        (key, limit): (QueueKey, Bandwidth),
+        id: QueueId,
         mut entry: QueuedPacket,
         mut size: u32,
     ) -> bool {
         let packet = &mut entry.packet;
-        let (queue, time_ns) = (self.queues.get_or_insert_queue(timeline, key, limit), packet.scheduled_ns);
+        let (queue, time_ns) = (self.queues.get_queue(id), packet.scheduled_ns);
         let mut is_accepted = queue.packets.has_capacity(size, time_ns);
         // A host transmits a broadcast once for all of its copies.
-        if packet.is_group() && matches!(key, QueueKey::Egress(_)) {
+        if packet.is_group() && queue.kind == QueueKind::Egress {
             match queue.latest_group_send {
-                Some((send_index, was_accepted)) if send_index == packet.send_index => {
+                Some((send_index, was_accepted)) if send_index == packet.get_send_index() => {
                     (size, is_accepted) = (0, was_accepted)
                 }
-                _ => queue.latest_group_send = Some((packet.send_index, is_accepted)),
+                _ => queue.latest_group_send = Some((packet.get_send_index(), is_accepted)),
             }
         }
         if !is_accepted {
-            let is_link = matches!(key, QueueKey::Link(..));
+            let is_link = queue.kind == QueueKind::Link;
             record_drop(timeline, packet, if is_link { DropReason::QueueFull } else { DropReason::HostQueueFull });
             return false;
         }
@@ -110,41 +179,22 @@ impl Network {
         true
     }
 
-    /// Removes a packet that has left a queue, and sets its `scheduled_ns` to that time. If there is none, it schedules
-    /// the queue's next event.
-    pub(super) fn pop_departure(&mut self, timeline: &mut Timeline, key: QueueKey) -> Option<QueuedPacket> {
-        let queue = self.queues.queues.get_mut(&key)?;
-        if let Some((departure_ns, mut entry)) = queue.packets.pop_packet(timeline.clock.now_ns()) {
-            entry.packet.set_scheduled_time(departure_ns);
-            return Some(entry);
-        }
-        if queue.packets.get_next_departure_ns().is_some() {
-            self.schedule_departure(timeline, key);
-        }
-        None
-    }
-
-    /// Restores the module's invariant. A packet that is already due has an event later in this tick.
-    pub(super) fn schedule_departure(&mut self, timeline: &mut Timeline, key: QueueKey) {
-        let queue = self.queues.queues.get_mut(&key).expect("the queue exists");
-        let departure_ns = queue.packets.get_next_departure_ns().expect("the queue has a packet");
-        let tick = timeline.clock.round_up_to_tick(departure_ns);
-        let early_ticks = timeline.clock.get_current_tick() + 1..=tick;
-        if !early_ticks.is_empty() && !early_ticks.contains(&queue.event_tick) {
-            queue.event_tick = tick;
-            let event = self.schedule_network_event(timeline, departure_ns, NetworkEvent::Departure(key));
-            self.queues.queues.get_mut(&key).expect("the queue exists").event = event;
-        }
+    /// The packets that have left the queue since the previous tick can arrive in this one.
+    pub(super) fn handle_departure_event(&mut self, timeline: &mut Timeline, executor: &mut Executor, id: QueueId) {
+        (self.queues.get_queue(id).event, self.arrivals.accepts_due_packets) = (None, true);
+        self.forward_departures(timeline, executor, id);
+        self.arrivals.accepts_due_packets = false;
     }
 
     /// Passes the packets that have left a queue to their next stage.
-    pub(super) fn forward_departures(&mut self, timeline: &mut Timeline, executor: &mut Executor, key: QueueKey) {
-        while let Some(QueuedPacket { packet, socket, added_delay_ns }) = self.pop_departure(timeline, key) {
+    fn forward_departures(&mut self, timeline: &mut Timeline, executor: &mut Executor, id: QueueId) {
+        let kind = self.queues.get_queue(id).kind;
+        while let Some(QueuedPacket { packet, socket, added_delay_ns }) = self.queues.pop_departure(timeline, id) {
             socket.inspect(|&socket| self.release_send_buffer(executor, socket, &packet));
-            match key {
-                QueueKey::Egress(_) => self.transmit_from_interface(timeline, packet),
-                QueueKey::Link(..) => self.propagate_packet(timeline, packet, added_delay_ns),
-                QueueKey::Ingress(_) => self.receive_from_ingress_queue(timeline, executor, packet),
+            match kind {
+                QueueKind::Egress => self.transmit_from_interface(timeline, packet),
+                QueueKind::Link => self.propagate_queued_packet(timeline, packet, added_delay_ns),
+                QueueKind::Ingress => self.receive_from_ingress_queue(timeline, executor, packet),
             }
         }
     }
@@ -156,9 +206,10 @@ impl Network {
         packets.sort_by_key(|packet| packet.scheduled_ns);
         for packet in packets.drain(..) {
             let (host, size) = (packet.destination_host, packet.get_wire_size(&self.addresses));
-            let (key, limit) = (QueueKey::Ingress(host), self.find_host_bandwidth(host).expect("the host has a limit"));
-            if self.enqueue_packet(timeline, (key, limit), packet.into(), size) {
-                self.forward_departures(timeline, executor, key);
+            let limit = self.find_host_bandwidth(host).expect("the host has a limit");
+            let id = self.get_host_queue(host, QueueKind::Ingress, limit);
+            if self.enqueue_packet(timeline, id, packet.into(), size) {
+                self.forward_departures(timeline, executor, id);
             }
         }
         self.queues.ingress_packets = packets;
@@ -174,63 +225,48 @@ impl Network {
     #[cold]
     pub(crate) fn update_outdated_queues(&mut self, timeline: &mut Timeline, executor: &mut Executor) {
         // Links come first, so that the backlog of a host does not overtake theirs.
-        for host in std::mem::take(&mut self.queues.outdated_links) {
-            self.update_link_queues(timeline, executor, host);
-        }
-        for host in std::mem::take(&mut self.queues.outdated_hosts) {
-            self.update_host_queues(timeline, executor, host);
-        }
-    }
-
-    /// Applies the start or the end of a `bandwidth` fault to the queues of `host`.
-    fn update_host_queues(&mut self, timeline: &mut Timeline, executor: &mut Executor, host: HostId) {
-        for key in [QueueKey::Egress(host), QueueKey::Ingress(host)] {
-            self.set_queue_limit(timeline, key, self.find_host_bandwidth(host));
-            self.forward_departures(timeline, executor, key);
-        }
-    }
-
-    /// Applies the start or the end of a `link` fault to the queues of the links of `host`.
-    fn update_link_queues(&mut self, timeline: &mut Timeline, executor: &mut Executor, host: HostId) {
-        let is_affected = |key: &QueueKey| matches!(*key, QueueKey::Link(source, destination, _) if [source, destination].contains(&host));
-        let mut keys = Vec::from_iter(self.queues.queues.keys().copied().filter(is_affected));
+        let mut hosts = std::mem::take(&mut self.queues.outdated_links);
+        hosts.sort_unstable();
+        let is_outdated =
+            |key: &LinkQueueKey| [key.source, key.destination].iter().any(|host| hosts.binary_search(host).is_ok());
+        let mut keys = Vec::from_iter(self.queues.link_queues.keys().copied().filter(is_outdated));
         keys.sort_unstable();
         for key in keys {
-            let QueueKey::Link(source, destination, fault_index) = key else { continue };
-            match fault_index {
-                None => {
-                    let limit = self.find_link_bandwidth(source, destination);
-                    self.set_queue_limit(timeline, key, limit);
-                    self.forward_departures(timeline, executor, key);
-                }
-                Some(index) if [source, destination].iter().any(|&host| self.has_fault(host, index)) => {}
-                // The packets of a fault that has ended join the other traffic of their link.
-                Some(_) => {
-                    self.set_queue_limit(timeline, key, None);
-                    while let Some(QueuedPacket { packet, added_delay_ns, .. }) = self.pop_departure(timeline, key) {
-                        self.transmit_over_link(timeline, packet, added_delay_ns);
-                    }
-                }
+            self.update_link_queue(timeline, executor, key);
+        }
+        for host in std::mem::take(&mut self.queues.outdated_hosts) {
+            for id in self.get_host(host).queues.0.into_iter().flatten() {
+                self.queues.set_limit(timeline, id, self.find_host_bandwidth(host));
+                self.forward_departures(timeline, executor, id);
             }
         }
     }
 
-    fn set_queue_limit(&mut self, timeline: &mut Timeline, key: QueueKey, limit: Option<Bandwidth>) {
-        if let Some(queue) = self.queues.queues.get_mut(&key) {
-            queue.packets.set_limit(limit, timeline.clock.now_ns());
-            // An outdated event would postpone the detection of a deadlock.
-            if std::mem::take(&mut queue.event_tick) > timeline.clock.get_current_tick() {
-                self.pending_events.remove(queue.event.0);
-                timeline.events.cancel(queue.event.1);
+    /// Applies the start or the end of a `link` fault to a queue of one of its hosts.
+    fn update_link_queue(&mut self, timeline: &mut Timeline, executor: &mut Executor, key: LinkQueueKey) {
+        let Some(&id) = self.queues.link_queues.get(&key) else { return };
+        match key.fault_index {
+            None => {
+                let limit = self.find_link_bandwidth(key.source, key.destination);
+                self.queues.set_limit(timeline, id, limit);
+                self.forward_departures(timeline, executor, id);
+            }
+            Some(index) if [key.source, key.destination].iter().any(|&host| self.has_fault(host, index)) => {}
+            // The packets of a fault that has ended join the other traffic of their link.
+            Some(_) => {
+                self.queues.set_limit(timeline, id, None);
+                while let Some(QueuedPacket { packet, added_delay_ns, .. }) = self.queues.pop_departure(timeline, id) {
+                    self.transmit_over_link(timeline, packet, added_delay_ns);
+                }
             }
         }
     }
 
     /// Drops the packets in the queues of `host`, whose interface has gone down.
     pub(crate) fn discard_host_queues(&mut self, timeline: &mut Timeline, executor: &mut Executor, host: HostId) {
-        for key in [QueueKey::Egress(host), QueueKey::Ingress(host)] {
-            self.set_queue_limit(timeline, key, None);
-            while let Some(QueuedPacket { packet, socket, .. }) = self.pop_departure(timeline, key) {
+        for id in self.get_host(host).queues.0.into_iter().flatten() {
+            self.queues.set_limit(timeline, id, None);
+            while let Some(QueuedPacket { packet, socket, .. }) = self.queues.pop_departure(timeline, id) {
                 socket.inspect(|&socket| self.release_send_buffer(executor, socket, &packet));
                 record_drop(timeline, &packet, DropReason::HostDown);
             }
@@ -254,7 +290,9 @@ mod tests {
                 timeline.clock.advance_to_tick(timeline.clock.round_up_to_tick(time_ns));
             }
             let index = rng.draw_below(1024) >> rng.draw_below(10);
-            let queue = table.get_or_insert_queue(&timeline, QueueKey::Ingress(HostId(index as u32)), limit);
+            let key = LinkQueueKey { source: HostId(index as u32), destination: HostId(0), fault_index: None };
+            let id = table.get_link_queue(&timeline, key, limit);
+            let queue = table.get_queue(id);
             let [actual, expected] = [&mut queue.packets, &mut model[index as usize]].map(|queue| {
                 let is_congested = queue.is_congested(time_ns);
                 if queue.has_capacity(1000, time_ns) {
@@ -264,6 +302,6 @@ mod tests {
             });
             assert_eq!(actual, expected);
         }
-        assert!(table.queues.capacity() < 256);
+        assert!(table.queues.capacity() <= 256);
     }
 }

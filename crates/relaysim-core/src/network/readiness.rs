@@ -13,7 +13,7 @@ impl Network {
     pub(crate) fn awaits_current_poll(&self, timeline: &crate::timeline::Timeline, key: SocketKey) -> bool {
         match key {
             SocketKey::Udp(id) => self.udp.awaits_current_poll(timeline, id),
-            SocketKey::Tcp(id) => self.tcp.awaits_current_poll(timeline, id),
+            SocketKey::Tcp(id) => self.awaits_tcp_segment_of_current_poll(timeline, id),
         }
     }
 
@@ -34,11 +34,16 @@ impl Network {
 
     /// Wakes the foreign wakers that wait for a socket of `group`.
     pub(crate) fn wake_group_waiters(&mut self, executor: &mut Executor, group: TaskGroup) {
-        self.udp.iterate_waiters().chain(self.tcp.iterate_waiters()).for_each(|list| list.wake_group(executor, group));
+        let host = executor.get_incarnation(executor.task_groups.get_owner(group)).host;
+        let Some(host) = self.hosts.get(host.0 as usize) else { return };
+        self.udp.visit_waiters(&host.udp, |waiters| waiters.wake_group(executor, group));
+        self.tcp.visit_waiters(&host.tcp, |waiters| waiters.wake_group(executor, group));
     }
 
     pub(crate) fn watch_addresses(&mut self, executor: &mut Executor, waker: &Waker) {
-        self.address_watchers.entry(executor.get_current_host()).or_default().register(executor, waker);
+        if let Some(host) = self.hosts.get_mut(executor.get_current_host().0 as usize) {
+            host.address_watchers.register(executor, waker);
+        }
     }
 
     /// Records that `host` has acquired or released an address.
@@ -50,8 +55,6 @@ impl Network {
         event: EventKind,
     ) {
         executor.record_lifecycle_event(timeline, host, event, &[]);
-        if let Some(watchers) = self.address_watchers.get_mut(&host) {
-            watchers.wake_all(executor);
-        }
+        self.get_host_mut(host).address_watchers.wake_all(executor);
     }
 }

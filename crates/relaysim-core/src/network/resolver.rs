@@ -25,17 +25,13 @@ pub(crate) struct Resolver {
     reservations: BTreeMap<String, (u32, &'static Location<'static>)>,
     /// The versions of each record, by the virtual time from which they apply.
     records: FxHashMap<String, BTreeMap<u64, Vec<IpAddr>>>,
-    pub(super) host_streams: FxHashMap<HostId, Rng>,
+    /// Serves the lookups of code that runs on no host.
+    set_up_rng: Option<Rng>,
     pub(crate) delay_range: Option<RangeInclusive<Duration>>,
     pub(crate) failure_probability: f64,
 }
 
 impl Resolver {
-    /// Whether `host` has looked up a name.
-    pub(crate) fn has_served(&self, host: HostId) -> bool {
-        self.host_streams.contains_key(&host)
-    }
-
     pub(crate) fn add_host(&mut self, name: &str, host: HostId) -> Result<(), String> {
         let key = validate_name(name)?;
         if self.hosts.len() == MAX_HOST_COUNT {
@@ -109,6 +105,10 @@ pub(crate) fn parse_numeric_host(name: &str) -> Option<IpAddr> {
 }
 
 impl Network {
+    pub(crate) fn has_looked_up_name(&self, host: HostId) -> bool {
+        self.get_host(host).lookup_rng.is_some()
+    }
+
     /// Schedules a trace event for each change of a record after the start of the run.
     pub(crate) fn schedule_record_changes(&mut self, timeline: &mut Timeline) {
         let mut changes = Vec::new();
@@ -167,10 +167,12 @@ impl Network {
         key: &str,
     ) -> (u64, Option<Vec<IpAddr>>) {
         let resolver = &mut self.resolver;
-        let rng = resolver.host_streams.entry(host).or_insert_with(|| {
-            let host_name = self.interfaces.get(host.0 as usize).map_or("", |interface| &interface.name);
-            Rng::from_name(self.seed ^ self.branch_key, &format!("dns/{host_name}"))
-        });
+        let (host_name, stream) = match self.hosts.get_mut(host.0 as usize) {
+            Some(host) => (&*host.name, &mut host.lookup_rng),
+            None => ("", &mut resolver.set_up_rng),
+        };
+        let rng =
+            stream.get_or_insert_with(|| Rng::from_name(self.seed ^ self.branch_key, &format!("dns/{host_name}")));
         let mut delay = resolver.delay_range.clone().map_or(Duration::ZERO, |range| rng.draw_duration(range));
         let mut is_failure = rng.draw_bool(resolver.failure_probability);
         for effect in self.list_host_effects(host) {

@@ -4,6 +4,7 @@ use super::Network;
 use super::address::{AddressTable, InternedAddress, is_broadcast, is_group_address};
 use super::binding::{Device, LocalAddress};
 use super::errno::Errno;
+use super::faults::PacketEnd;
 use super::packet::PacketHeader;
 use super::tcp::WIRE_HEADER_LENGTH;
 use crate::timeline::Timeline;
@@ -53,7 +54,7 @@ impl Network {
     /// Whether the destination of `route` is its source host now.
     #[inline]
     pub(super) fn is_local_route(&self, route: Route) -> bool {
-        if self.get_extensions(route.source_host).can_lose_address() {
+        if self.get_settings(route.source_host).can_lose_address() {
             let address = route.destination.address;
             return self.is_assigned(route.source_host, address)
                 || route.source_host == route.destination_host && self.has_address(route.source_host, address);
@@ -63,7 +64,7 @@ impl Network {
 
     /// Fails, as Linux's route lookup does, if the host no longer has the source address of `route`.
     pub(super) fn check_source_address(&self, route: Route) -> Result<(), Errno> {
-        let is_lost = self.get_extensions(route.source_host).can_lose_address()
+        let is_lost = self.get_settings(route.source_host).can_lose_address()
             && !self.has_address(route.source_host, route.source.address);
         if is_lost { Err(Errno::NetworkUnreachable) } else { Ok(()) }
     }
@@ -77,7 +78,7 @@ impl Network {
     /// Returns the error of a system call that sends a packet on `route`.
     #[inline(always)]
     pub(super) fn check_send(&self, protocol: Protocol, route: Route) -> Result<(), Errno> {
-        if self.get_interface(route.source_host).has_extensions {
+        if self.get_interface(route.source_host).is_extended() {
             cold_path();
             return self.check_extended_send(protocol, route);
         }
@@ -91,20 +92,21 @@ impl Network {
         (header.destination_address, header.destination_port) = (route.destination.address, route.destination.port);
         header.source_host = route.source_host;
         self.predict_public_source(&mut header);
-        header.destination_host = self.find_destination_host(&header).ok().filter(|_| !self.is_local_route(route))?;
+        header.destination_host = self.predict_destination_host(&header).filter(|_| !self.is_local_route(route))?;
         Some(header)
     }
 
     /// The MTU of the link that the TCP segments on `route` cross now or after its fault, if it has one.
     pub(super) fn get_path_mtu(&mut self, route: Route, now_ns: u64) -> Option<u16> {
         let header = self.create_routed_header(Protocol::Tcp, route, now_ns)?;
-        let fault_mtu = self.find_fault_link(&header).and_then(|(link, _)| link.mtu);
-        fault_mtu.into_iter().chain(self.get_link_settings(header.source_host, header.destination_host).mtu).min()
+        let (current_link, _) = self.find_packet_link(&header, PacketEnd::Source);
+        let links = [current_link, self.get_configured_link(header.source_host, header.destination_host)];
+        links.into_iter().filter_map(|link| self.links.get_model(link).mtu).min()
     }
 
     /// The link that the test has set from `source` to `destination`.
     pub(crate) fn get_link_settings(&self, source: HostId, destination: HostId) -> Link {
-        self.links.get_settings(self.get_interface(source), self.get_interface(destination))
+        self.links.get_settings(self.links.find_link(source, destination))
     }
 
     /// Hosts of one class have equal link settings towards every other host.
@@ -112,7 +114,7 @@ impl Network {
         self.get_interface(host).link_class.0
     }
 
-    /// Routes from a socket of `host` to `destination`, as `connect` and `sendto` do.
+    /// Routes from a socket of `host` to `destination`, as `connect` does or, for a single datagram, `sendto`.
     #[inline(always)]
     pub(super) fn find_route(
         &mut self,
@@ -121,6 +123,7 @@ impl Network {
         local: LocalAddress,
         local_port: u16,
         destination: SocketAddr,
+        is_connect: bool,
     ) -> Result<Route, Errno> {
         let ip = destination.ip().to_canonical();
         if destination.is_ipv6() && (!local.is_ipv6 || ip.is_ipv6() && !local.accepts_ipv6) {
@@ -132,8 +135,8 @@ impl Network {
             return Err(Errno::NetworkUnreachable);
         }
         // A broadcast or multicast address cannot be a source.
-        let bound_address = local.address.filter(|&address| !is_group_address(self.addresses.get_ip(address)));
-        let is_bound_to_loopback = bound_address.is_some_and(|address| self.addresses.get_ip(address).is_loopback());
+        let bound_address = local.address.filter(|&address| !self.addresses.is_group(address));
+        let is_bound_to_loopback = bound_address.is_some_and(|address| self.addresses.is_loopback(address));
         let (source_address, target) = if let Some(device) = local.device
             && !ip.is_unspecified()
             && !device.carries_address(ip)
@@ -146,7 +149,11 @@ impl Network {
             let interface = self.get_interface(host);
             (
                 bound_address.unwrap_or(if ip.is_ipv4() { interface.ipv4 } else { interface.ipv6 }),
-                self.intern_address(timeline, ip),
+                if is_connect {
+                    self.addresses.intern_address(timeline, ip)
+                } else {
+                    self.intern_destination(timeline, host, ip)
+                },
             )
         };
         Ok(Route {
@@ -169,7 +176,7 @@ impl Network {
         destination_port: u16,
     ) -> Option<Route> {
         let (addresses, interface) = (&self.addresses, self.get_interface(host));
-        let target = addresses.find_subnet_entry(destination_ip)?;
+        let target = addresses.find_consecutive_address(destination_ip)?;
         if !local.accepts_ipv4
             || local.address.is_some_and(|address| address != interface.ipv4)
             || local.device == Some(Device::Loopback)
@@ -199,7 +206,7 @@ impl Network {
         if ip.is_ipv6() && !(device == Device::Loopback && ip.is_multicast()) {
             return Err(Errno::NetworkUnreachable);
         }
-        let [source, id] = [get_localhost(ip), ip].map(|ip| self.intern_address(timeline, ip).id);
+        let [source, id] = [get_localhost(ip), ip].map(|ip| self.addresses.intern_address(timeline, ip).id);
         Ok((source, InternedAddress { id, owner: HostId::NONE }))
     }
 
@@ -213,13 +220,13 @@ impl Network {
         ip: IpAddr,
     ) -> Result<(AddressId, InternedAddress), Errno> {
         let localhost = get_localhost(ip);
-        let source_address = bound_address.unwrap_or_else(|| self.intern_address(timeline, localhost).id);
+        let source_address = bound_address.unwrap_or_else(|| self.addresses.intern_address(timeline, localhost).id);
         let ip = match ip {
             IpAddr::V4(Ipv4Addr::UNSPECIFIED) => self.addresses.get_ip(source_address),
             IpAddr::V6(Ipv6Addr::UNSPECIFIED) => localhost,
             ip => ip,
         };
-        let InternedAddress { id, owner } = self.intern_address(timeline, ip);
+        let InternedAddress { id, owner } = self.addresses.intern_address(timeline, ip);
         let is_local = owner == host || ip.is_loopback() && !is_broadcast(ip);
         if !is_local && ip.is_ipv4() && !is_group_address(ip) {
             return Err(Errno::InvalidArgument);

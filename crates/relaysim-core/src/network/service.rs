@@ -120,6 +120,11 @@ impl ServiceTable {
         })
     }
 
+    /// Lists the members of each service that has one table of flows for all of them.
+    pub(super) fn list_coupled_members(&self) -> impl Iterator<Item = &[HostId]> {
+        self.services.values().filter(|service| service.routing == Routing::Translated).map(|service| &*service.members)
+    }
+
     pub(super) fn is_translated(&self, address: AddressId) -> bool {
         self.services.get(&address).is_some_and(|service| service.routing == Routing::Translated)
     }

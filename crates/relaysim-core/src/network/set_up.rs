@@ -11,6 +11,7 @@ use super::service::Routing;
 use crate::rng::Rng;
 use crate::timeline::{Clock, Timeline};
 use relaysim_model::{HostId, Link, check_bandwidth};
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::panic::Location;
 
@@ -29,16 +30,16 @@ impl Network {
     ) -> Result<[PatternId; 2], String> {
         let mut intern_pattern = |pattern| match get_rules(self).find_pattern(pattern) {
             Some(pattern_id) => Ok(pattern_id),
-            None => self.match_hosts(pattern).map(|hosts| get_rules(self).add_pattern(pattern, &hosts)),
+            None => self.match_shared_hosts(pattern).map(|hosts| get_rules(self).add_pattern(pattern, hosts)),
         };
         Ok([intern_pattern(sources)?, intern_pattern(destinations)?])
     }
 
     fn check_service_member(&self, host: HostId) -> Result<(), String> {
-        if self.is_behind_nat(host) && !self.get_extensions(host).services.is_empty() {
+        if self.is_behind_nat(host) && !self.get_settings(host).services.is_empty() {
             return Err(format!(
                 "{} cannot be both behind a NAT gateway and a member of a service",
-                self.get_interface(host).name
+                self.get_host(host).name
             ));
         }
         Ok(())
@@ -65,12 +66,13 @@ impl Network {
     }
 
     pub(crate) fn add_host_address(&mut self, timeline: &mut Timeline, name: &str, ip: IpAddr) -> Result<(), String> {
-        self.configure_address(timeline, ip, self.find_added_host(name)?).map(drop)
+        let host = self.find_added_host(name)?;
+        self.addresses.add_host_address(timeline, ip, host).map(drop)
     }
 
     /// Returns the `link_index` for [`Self::assign_link`]. Of the links that match a path, the last defined applies.
     pub(crate) fn define_link(&mut self, link: Link) -> Result<u32, String> {
-        link.validate().map(|()| self.links.add_link(link))
+        link.validate().map(|()| self.links.define_link(link))
     }
 
     pub(crate) fn assign_link(
@@ -80,9 +82,9 @@ impl Network {
         is_one_way: bool,
     ) -> Result<(), String> {
         let [first, second] = self.intern_patterns(patterns, |network| &mut network.links.paths)?;
-        self.links.paths.rules.insert([first, second], link_index);
+        self.links.paths.get_rules_mut(first).insert(second, link_index);
         if !is_one_way {
-            self.links.paths.rules.insert([second, first], link_index);
+            self.links.paths.get_rules_mut(second).insert(first, link_index);
         }
         Ok(())
     }
@@ -96,7 +98,7 @@ impl Network {
         check_bandwidth(bits_per_second)?;
         let bandwidth = Some(Bandwidth::new(bits_per_second.min(i64::MAX as u64), queue_size));
         for host in self.match_hosts(pattern)? {
-            self.update_extensions(host, |extensions| extensions.bandwidth = bandwidth);
+            self.update_settings(host, |settings| settings.bandwidth = bandwidth);
         }
         Ok(())
     }
@@ -108,9 +110,10 @@ impl Network {
         pattern: &str,
         routing: Routing,
     ) -> Result<(), String> {
-        let (address, members) = (self.configure_address(timeline, ip, HostId::NONE)?, self.match_hosts(pattern)?);
+        let (address, members) =
+            (self.addresses.add_host_address(timeline, ip, HostId::NONE)?, self.match_hosts(pattern)?);
         for &host in &members {
-            self.update_extensions(host, |extensions| extensions.services.push(address));
+            self.update_settings(host, |settings| settings.services.push(address));
             self.check_service_member(host)?;
         }
         self.services.add_service(address, members, routing);
@@ -118,24 +121,21 @@ impl Network {
     }
 
     /// Returns the `gateway` for [`Self::assign_gateway`], and its public address.
-    pub(crate) fn define_gateway(
-        &mut self,
-        timeline: &mut Timeline,
-        pattern: &str,
-        nat: Nat,
-    ) -> Result<(GatewayId, IpAddr), String> {
+    pub(crate) fn define_gateway(&mut self, timeline: &mut Timeline, nat: Nat) -> Result<(GatewayId, IpAddr), String> {
         nat.validate()?;
-        let (ip, rng) = (self.nat.get_next_public_ip(), Rng::from_name(self.seed, &format!("nat/{pattern}")));
-        let address = self.configure_address(timeline, ip, HostId::NONE)?;
-        Ok((self.nat.add_gateway(nat, address, rng), ip))
+        let address = self.addresses.add_gateway_address(timeline)?;
+        Ok((self.nat.add_gateway(nat, address), self.addresses.get_ip(address)))
     }
 
     pub(crate) fn assign_gateway(&mut self, pattern: &str, gateway: GatewayId) -> Result<(), String> {
-        self.match_hosts(pattern)?.into_iter().try_for_each(|host| {
-            if self.update_extensions(host, |extensions| extensions.gateway.replace(gateway)).is_some() {
-                return Err(format!("{} is already behind a NAT gateway", self.get_interface(host).name));
+        let hosts = self.match_shared_hosts(pattern)?;
+        hosts.iter().try_for_each(|&host| {
+            if self.get_interface_mut(host).gateway.replace(gateway).is_some() {
+                return Err(format!("{} is already behind a NAT gateway", self.get_host(host).name));
             }
-            self.nat.get_gateway_mut(gateway).hosts.push(host);
+            let address =
+                self.nat.add_private_host(gateway, host, Rng::from_name(self.get_interface(host).link_key, "nat"));
+            self.addresses.set_host(address, if hosts.len() == 1 { host } else { HostId::NONE });
             self.check_service_member(host)
         })
     }
@@ -148,15 +148,21 @@ impl Network {
 
     /// Copies the final link and filter rules to the interfaces, and lowers the resolution to what the links need.
     pub(crate) fn apply_path_rules(&mut self, timeline: &mut Timeline) {
-        for host in (0..self.interfaces.len() as u32).map(HostId) {
+        for host in self.list_hosts() {
             self.get_interface_mut(host).link_class = self.links.paths.get_class(host);
             let has_filters = self.filters.is_source(host);
-            self.update_extensions(host, |extensions| extensions.has_filters = has_filters);
+            self.update_settings(host, |settings| settings.has_filters = has_filters);
         }
-        let links = self.links.list_models();
-        refine_resolution(&mut timeline.clock, links.iter().flat_map(LinkModel::list_resolution_limits));
-        let min_latency_ns = links.iter().map(LinkModel::get_reference_latency_ns).min().unwrap_or_default();
-        for bandwidth in self.extensions.iter().filter_map(|extensions| extensions.bandwidth) {
+        self.distribute_receive_offload();
+        self.nat.set_assignment_delays(|hosts| {
+            let classes = BTreeMap::from_iter(hosts.iter().map(|&host| (self.links.paths.get_class(host), host)));
+            let get_latency_ns = |source| self.links.get_min_latency_ns(source, hosts, self.hosts.len());
+            classes.into_values().map(get_latency_ns).min().unwrap_or_default()
+        });
+        let list_links = || self.links.list_defined_models();
+        refine_resolution(&mut timeline.clock, list_links().flat_map(LinkModel::list_resolution_limits));
+        let min_latency_ns = list_links().map(LinkModel::get_reference_latency_ns).min().unwrap_or_default();
+        for bandwidth in self.hosts.iter().filter_map(|host| host.settings.bandwidth) {
             refine_resolution(&mut timeline.clock, list_bandwidth_resolution_limits(bandwidth, min_latency_ns));
         }
     }

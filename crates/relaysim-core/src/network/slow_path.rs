@@ -1,78 +1,159 @@
-//! The stages that a packet passes if either host has extensions, or its link has impairments.
+//! The stages that a packet passes if either host is not plain, or its link has impairments.
 //!
 //! Sending: the source's faults, its service address, its queue, its gateway, routing, partitions, filters, the link's
 //! queue, the link, loss and delay faults. Arrival: the destination incarnation, blocking faults, holds, the gateway, the
 //! destination's queue, its service address.
+//!
+//! A stage that needs a host's settings is skipped unless its interface is extended, so a gateway or a link with impairments
+//! reads no `Host`.
 
 use super::Network;
-use super::faults::Effect;
-use super::link::{LinkContext, LinkModel};
-use super::link_table::get_direction_key;
-use super::nat::GatewayId;
+use super::address::AddressTarget;
+use super::faults::{Effect, PacketEnd};
+use super::link::LinkContext;
+use super::link_table::LinkId;
+use super::nat::{FlowPacket, GatewayId, Translation};
 use super::packet::{Packet, PacketHeader};
-use super::queues::{QueueKey, QueuedPacket};
+use super::packet_streams::get_direction_key;
+use super::queues::{LinkQueueKey, QueueKind, QueuedPacket};
 use super::transit::record_drop;
 use crate::executor::Executor;
 use crate::timeline::Timeline;
 use relaysim_model::{DropReason, EventKind, HostId, Protocol};
 
+/// The hosts whose links carry a packet.
+enum Receivers {
+    One(HostId),
+    /// Those that `list_candidate_hosts` returns.
+    BehindSharedGateway,
+}
+
+impl Packet {
+    #[inline(always)]
+    fn describe_for_gateway(&self, is_outbound: bool, now_ns: u64) -> FlowPacket {
+        let (peer, tcp_flags) = (if is_outbound { self.destination() } else { self.source() }, self.get_tcp_flags());
+        FlowPacket { protocol: self.protocol, peer, is_outbound, tcp_flags, send_moment: self.send_moment, now_ns }
+    }
+}
+
 impl Network {
     /// Whether a packet stays on its host. One that a NAT gateway returns to its sender does not.
     #[inline]
     fn is_loopback(&self, header: &PacketHeader) -> bool {
-        header.source_host == header.destination_host && self.nat.find_gateway(header.destination_address).is_none()
+        header.source_host == header.destination_host && !self.addresses.is_gateway(header.destination_address)
     }
 
-    /// Applies the stages before the source's queue to `header`, a copy of that of `packet`. Returns whether the packet
-    /// stays on its host.
-    fn admit_outbound(&mut self, header: &mut PacketHeader, packet: &Packet) -> Result<bool, DropReason> {
-        let (source, route) = (header.source_host, header.get_route());
-        let extensions = &self.extensions[source.0 as usize];
-        if extensions.can_lose_address() && !self.has_address(source, header.source_address) {
+    /// Whether either host of a routed packet has settings.
+    #[inline(always)]
+    pub(super) fn is_path_extended(&self, header: &PacketHeader) -> bool {
+        self.get_interface(header.source_host).is_extended() | self.get_interface(header.destination_host).is_extended()
+    }
+
+    /// Returns the gateway in front of `host`, which may be `NONE`.
+    #[inline]
+    pub(super) fn find_host_gateway(&self, host: HostId) -> Option<GatewayId> {
+        self.interfaces.get(host.0 as usize)?.gateway
+    }
+
+    pub(crate) fn is_behind_nat(&self, host: HostId) -> bool {
+        self.find_host_gateway(host).is_some()
+    }
+
+    #[inline(always)]
+    fn redirect_packet(&mut self, packet: &mut Packet, host: HostId) {
+        if packet.destination_host != host {
+            packet.set_destination_host(host);
+            self.packet_observer.record_path(packet.source_host, host);
+        }
+    }
+
+    #[inline(never)]
+    pub(super) fn transmit_on_slow_path(&mut self, timeline: &mut Timeline, mut packet: Packet) {
+        let source = packet.source_host;
+        packet.set_scheduled_time(timeline.clock.now_ns());
+        if self.get_interface(source).is_extended() {
+            return self.transmit_from_extended_host(timeline, packet);
+        }
+        if source == packet.destination_host {
+            return self.schedule_arrival(timeline, packet, 0);
+        }
+        self.apply_hop_limit(&mut packet);
+        self.transmit_from_interface(timeline, packet);
+    }
+
+    #[inline(never)]
+    fn transmit_from_extended_host(&mut self, timeline: &mut Timeline, mut packet: Packet) {
+        let source = packet.source_host;
+        match (self.admit_outbound(&mut packet), self.find_host_bandwidth(source)) {
+            (Err(reason), _) => record_drop(timeline, &packet, reason),
+            (Ok(true), _) => self.schedule_arrival(timeline, packet, 0),
+            (Ok(false), None) => self.transmit_from_interface(timeline, packet),
+            (Ok(false), Some(limit)) => {
+                let (socket, header) = (self.udp.sending_socket.take_if(|_| packet.protocol == Protocol::Udp), *packet);
+                let (id, size) =
+                    (self.get_host_queue(source, QueueKind::Egress, limit), header.get_wire_size(&self.addresses));
+                if self.enqueue_packet(timeline, id, QueuedPacket { socket, ..packet.into() }, size) {
+                    socket.inspect(|&socket| self.charge_send_buffer(socket, &header));
+                    self.queues.schedule_departure(timeline, id);
+                }
+            }
+        }
+    }
+
+    /// Applies the stages before the source's queue. Returns whether the packet stays on its host.
+    fn admit_outbound(&mut self, packet: &mut Packet) -> Result<bool, DropReason> {
+        let (source, route) = (packet.source_host, packet.get_route());
+        let settings = self.get_settings(source);
+        if settings.can_lose_address() && !self.has_address(source, packet.source_address) {
             return Err(DropReason::AddressMoved);
         }
-        let (is_local, is_member) = (self.is_local_route(route), !extensions.services.is_empty());
+        let (is_local, is_member) = (self.is_local_route(route), !settings.services.is_empty());
         if is_local {
-            self.redirect_packet(header, source);
+            self.redirect_packet(packet, source);
         } else {
-            if extensions.tracks_flows {
-                self.flows.record_packet(header.get_flow(), packet);
+            if settings.tracks_flows {
+                let now_ns = self.arrivals.now_ns;
+                self.get_host_mut(source).flows.record_packet(packet, true, now_ns);
             }
             self.check_interface(source)?;
-            if self.has_low_hop_limit {
-                header.hop_limit = self.find_hop_limit(header);
-            }
-            if self.find_send_error(header.get_flow_protocol(), route).is_some() {
+            self.apply_hop_limit(packet);
+            if self.find_send_error(packet.get_flow_protocol(), route).is_some() {
                 return Err(DropReason::SendError);
             }
         }
-        if is_member && !header.is_group() {
-            self.translate_member_source(header, packet.get_tcp_flags(), is_local);
+        if is_member && !packet.is_group() {
+            self.translate_member_source(packet, is_local);
         }
         Ok(is_local)
     }
 
-    /// Applies the source's gateway and routing, and sets `destination_host` to an existing host.
-    fn route_packet(
-        &mut self,
-        timeline: &mut Timeline,
-        header: &mut PacketHeader,
-        packet: &Packet,
-    ) -> Result<(), DropReason> {
-        let source = header.source_host;
-        self.check_interface(source)?;
-        if !header.is_group() {
-            if let Some(event) = self.pass_source_gateway(header, packet.get_tcp_flags(), timeline.clock.now_ns())? {
-                timeline.record_event(source, event, &[]);
-            }
-            self.redirect_packet(header, self.find_destination_host(header)?);
+    /// Continues with a packet that leaves its host at its `scheduled_ns`.
+    pub(super) fn transmit_from_interface(&mut self, timeline: &mut Timeline, mut packet: Packet) {
+        match self.route_packet(timeline, &mut packet) {
+            Ok(Receivers::One(host)) => self.transmit_to_host(timeline, packet, host),
+            Ok(Receivers::BehindSharedGateway) => self.transmit_to_shared_gateway(timeline, packet),
+            Err(reason) => record_drop(timeline, &packet, reason),
         }
-        Ok(())
+    }
+
+    /// Applies the source's gateway, and routing.
+    #[inline(always)]
+    fn route_packet(&mut self, timeline: &mut Timeline, packet: &mut Packet) -> Result<Receivers, DropReason> {
+        if self.get_interface(packet.source_host).is_extended() {
+            self.check_interface(packet.source_host)?;
+        }
+        if packet.is_group() {
+            return Ok(Receivers::One(packet.destination_host));
+        }
+        if let Some(gateway) = self.find_crossed_gateway(packet) {
+            self.pass_source_gateway(timeline, gateway, packet)?;
+        }
+        self.find_receivers(packet)
     }
 
     /// Gives `header` the source with which it would leave its host and gateway, if that is already decided.
     pub(super) fn predict_public_source(&self, header: &mut PacketHeader) {
-        let services = &self.get_extensions(header.source_host).services;
+        let services = &self.get_settings(header.source_host).services;
         if let Some(address) = self.services.find_public_address(services, header.source_address, &self.addresses) {
             header.source_address = address;
         } else if let Some(gateway) = self.find_crossed_gateway(header)
@@ -84,168 +165,196 @@ impl Network {
     }
 
     /// Returns the gateway of the source of a packet, if that leaves the gateway's private network.
-    #[inline]
+    #[inline(always)]
     fn find_crossed_gateway(&self, header: &PacketHeader) -> Option<GatewayId> {
-        let gateway = self.find_host_gateway(header.source_host)?;
+        let gateway = self.get_interface(header.source_host).gateway?;
         (self.find_host_gateway(self.addresses.get_owner(header.destination_address)) != Some(gateway))
             .then_some(gateway)
     }
 
-    /// Passes a packet through the gateway of its source, if it leaves that gateway's private network.
-    #[inline]
+    #[inline(always)]
     fn pass_source_gateway(
         &mut self,
-        header: &mut PacketHeader,
-        tcp_flags: u8,
-        now_ns: u64,
-    ) -> Result<Option<EventKind>, DropReason> {
-        let Some(gateway) = self.find_crossed_gateway(header) else { return Ok(None) };
-        if self.list_host_effects(header.source_host).any(|effect| matches!(effect, Effect::NatOutage)) {
+        timeline: &mut Timeline,
+        gateway: GatewayId,
+        packet: &mut Packet,
+    ) -> Result<(), DropReason> {
+        let source = packet.source_host;
+        if self.get_interface(source).is_extended()
+            && self.list_host_effects(source).any(|effect| matches!(effect, Effect::NatOutage))
+        {
             return Err(DropReason::NoNatMapping);
         }
-        header.decrement_hop_limit()?;
-        let is_ipv4 = self.addresses.is_ipv4(header.source_address);
-        self.nat.get_gateway_mut(gateway).translate_source(header, is_ipv4, tcp_flags, now_ns)
+        packet.decrement_hop_limit()?;
+        let (interface, flow_packet) =
+            (&mut self.interfaces[source.0 as usize], packet.describe_for_gateway(true, timeline.clock.now_ns()));
+        let is_ipv4 = || self.addresses.is_ipv4(packet.source_address);
+        let public = match self.nat.translate_source(interface, packet, &flow_packet, is_ipv4)? {
+            Translation::Existing(public) => public,
+            Translation::Created(public) => {
+                let event =
+                    EventKind::NatMapping { protocol: packet.get_flow_protocol(), private: packet.source(), public };
+                timeline.record_event(source, event, &[]);
+                self.announce_mapping(timeline, gateway, packet, public);
+                public
+            }
+        };
+        packet.set_source(public);
+        Ok(())
     }
 
-    /// Finds the host that receives a unicast packet for another host. The route that its socket holds may be outdated.
-    #[inline]
-    pub(super) fn find_destination_host(&self, header: &PacketHeader) -> Result<HostId, DropReason> {
+    /// Routes a unicast packet for another host. The route that its socket holds may be outdated.
+    #[inline(always)]
+    fn find_receivers(&self, header: &PacketHeader) -> Result<Receivers, DropReason> {
         let address = header.destination_address;
         // Linux sends an IPv6 packet from ::1 to another host, which discards it.
-        if header.destination_host == HostId::NONE && self.addresses.get_ip(header.source_address).is_loopback() {
+        if header.destination_host == HostId::NONE && self.addresses.is_loopback(header.source_address) {
             return Err(DropReason::NoRoute);
         }
-        let owner = self.addresses.get_owner(address);
-        let Some(extensions) = self.extensions.get(owner.0 as usize) else {
-            return match self.nat.find_gateway(address) {
-                Some(gateway) => self.predict_private_host(gateway, header).ok_or(DropReason::NoNatMapping),
-                None => self.services.select_member(header, &self.addresses).ok_or(DropReason::NoRoute),
-            };
-        };
-        let is_private = extensions.gateway.is_some_and(|gateway| {
-            self.addresses.is_ipv4(address) && self.find_host_gateway(header.source_host) != Some(gateway)
-        });
-        if is_private || self.services.find_public_address(&extensions.services, address, &self.addresses).is_some() {
-            return Err(DropReason::NoRoute);
+        match self.addresses.get_target(address) {
+            AddressTarget::Host(owner) => {
+                let interface = self.get_interface(owner);
+                let is_private = interface.gateway.is_some()
+                    && self.addresses.is_ipv4(address)
+                    && self.get_interface(header.source_host).gateway != interface.gateway;
+                let is_translated = interface.is_extended()
+                    && (self.services.find_public_address(
+                        &self.get_settings(owner).services,
+                        address,
+                        &self.addresses,
+                    ))
+                    .is_some();
+                if is_private || is_translated { Err(DropReason::NoRoute) } else { Ok(Receivers::One(owner)) }
+            }
+            AddressTarget::Gateway(host) => Ok(Receivers::One(host)),
+            AddressTarget::SharedGateway => Ok(Receivers::BehindSharedGateway),
+            AddressTarget::None => {
+                self.services.select_member(header, &self.addresses).map(Receivers::One).ok_or(DropReason::NoRoute)
+            }
         }
-        Ok(owner)
     }
 
+    /// Returns the host that is likely to receive a unicast packet for another host.
+    pub(super) fn predict_destination_host(&self, header: &PacketHeader) -> Option<HostId> {
+        match self.find_receivers(header).ok()? {
+            Receivers::One(host) => Some(host),
+            Receivers::BehindSharedGateway => self.list_candidate_hosts(header).first().copied(),
+        }
+    }
+
+    /// The mapping can appear while the packet is in flight, so each host that can get it gets a copy.
     #[inline(never)]
-    pub(super) fn transmit_on_slow_path(&mut self, timeline: &mut Timeline, packet: Packet) {
-        let mut header = PacketHeader { scheduled_ns: timeline.clock.now_ns(), ..*packet };
-        let result = self.admit_outbound(&mut header, &packet);
-        let (source, packet) = (header.source_host, packet.with_header(header));
-        match (result, self.find_host_bandwidth(source)) {
-            (Err(reason), _) => record_drop(timeline, &header, reason),
-            (Ok(true), _) => self.schedule_transit(timeline, packet, Default::default()),
-            (Ok(false), None) => self.transmit_from_interface(timeline, packet),
-            (Ok(false), Some(limit)) => {
-                let socket = self.udp.sending_socket.take_if(|_| header.protocol == Protocol::Udp);
-                let (key, size) = (QueueKey::Egress(source), header.get_wire_size(&self.addresses));
-                if self.enqueue_packet(timeline, (key, limit), QueuedPacket { socket, ..packet.into() }, size) {
-                    socket.inspect(|&socket| self.charge_send_buffer(socket, &header));
-                    self.schedule_departure(timeline, key);
-                }
+    fn transmit_to_shared_gateway(&mut self, timeline: &mut Timeline, packet: Packet) {
+        match self.list_candidate_hosts(&packet)[..] {
+            [] => record_drop(timeline, &packet, DropReason::NoNatMapping),
+            [host] => self.transmit_to_host(timeline, packet, host),
+            ref hosts => {
+                let header = PacketHeader { is_candidate_copy: true, ..*packet };
+                hosts
+                    .iter()
+                    .for_each(|&host| self.transmit_to_host(timeline, packet.clone().with_header(header), host));
             }
         }
     }
 
-    /// Continues with a packet that leaves its host at its `scheduled_ns`.
-    pub(super) fn transmit_from_interface(&mut self, timeline: &mut Timeline, packet: Packet) {
-        let mut header = *packet;
-        let result = self.route_packet(timeline, &mut header, &packet);
-        let packet = packet.with_header(header);
-        match result {
-            Ok(()) if let Some(hosts) = self.list_candidate_hosts(&header) => {
-                header.is_candidate_copy = true;
-                for host in hosts {
-                    self.redirect_packet(&mut header, host);
-                    self.transmit_to_host(timeline, packet.clone().with_header(header));
-                }
+    /// Continues with a packet that has been routed to `host`.
+    #[inline]
+    fn transmit_to_host(&mut self, timeline: &mut Timeline, mut packet: Packet, host: HostId) {
+        self.redirect_packet(&mut packet, host);
+        let is_extended = self.is_path_extended(&packet);
+        if is_extended {
+            self.track_flow(&packet, true);
+            if let Err(reason) = self.check_path(&packet, PacketEnd::Source) {
+                return record_drop(timeline, &packet, reason);
             }
-            Ok(()) => self.transmit_to_host(timeline, packet),
-            Err(reason) => record_drop(timeline, &header, reason),
+        }
+        if self.is_loopback(&packet) {
+            self.schedule_arrival(timeline, packet, 0);
+        } else if is_extended && self.get_settings(packet.source_host).has_filters && self.filters.has_match(&packet) {
+            self.filters.enqueue_packet(packet);
+        } else {
+            self.transmit_over_link(timeline, packet, 0);
         }
     }
 
-    /// Continues with a packet that has been routed.
-    fn transmit_to_host(&mut self, timeline: &mut Timeline, packet: Packet) {
-        let header = *packet;
-        if [header.source_host, header.destination_host].iter().any(|&host| self.get_extensions(host).tracks_flows) {
-            self.flows.record_packet(header.get_flow(), &packet);
-        }
-        match if self.has_faults(&header) { self.check_path(&header, false) } else { Ok(()) } {
-            Ok(()) if self.is_loopback(&header) => self.schedule_transit(timeline, packet, Default::default()),
-            Ok(()) if self.has_matching_filter(&header) => self.filters.enqueue_packet(packet),
-            Ok(()) => self.transmit_over_link(timeline, packet, 0),
-            Err(reason) => record_drop(timeline, &header, reason),
-        }
+    /// Returns the link that a packet crosses now, as its `end` knows it, and the index of a fault that has its own queues.
+    #[inline(always)]
+    pub(super) fn find_packet_link(&mut self, header: &PacketHeader, end: PacketEnd) -> (LinkId, Option<u32>) {
+        let can_have_fault = self.path_faults.is_any_active() && self.is_path_extended(header);
+        let fault_link = can_have_fault.then(|| self.find_fault_link(header, end)).flatten();
+        fault_link.unwrap_or_else(|| (self.get_configured_link(header.source_host, header.destination_host), None))
     }
 
-    /// Returns the link that a packet crosses now, and the index of a fault that has its own queues.
-    #[inline]
-    pub(super) fn find_packet_link(&mut self, header: &PacketHeader) -> (LinkModel, Option<u32>) {
-        let fault_link = self.path_faults.is_any_active().then(|| self.find_fault_link(header)).flatten();
-        fault_link.unwrap_or_else(|| (*self.get_configured_link(header.source_host, header.destination_host), None))
+    #[inline(always)]
+    pub(super) fn get_configured_link(&mut self, source: HostId, destination: HostId) -> LinkId {
+        self.links
+            .get_link_id([source, destination], [source, destination].map(|host| &self.interfaces[host.0 as usize]))
     }
 
-    #[inline]
-    pub(super) fn get_configured_link(&mut self, source: HostId, destination: HostId) -> &LinkModel {
-        let [source, destination] = [source, destination].map(|host| &self.interfaces[host.0 as usize]);
-        let link_index = self.links.get_link_index(source, destination);
-        self.links.get_model(link_index)
-    }
-
-    pub(super) fn get_latency_ns(&mut self, header: &PacketHeader) -> u64 {
-        let pair_rng = self
-            .links
-            .create_pair_rng(self.get_interface(header.source_host), self.get_interface(header.destination_host));
-        self.find_packet_link(header).0.draw_latency_ns(pair_rng)
+    pub(super) fn get_latency_ns(&mut self, header: &PacketHeader, end: PacketEnd) -> u64 {
+        let (link, _) = self.find_packet_link(header, end);
+        let [source, destination] = [header.source_host, header.destination_host].map(|host| self.get_interface(host));
+        self.links.get_model(link).draw_latency_ns(self.links.create_pair_rng(source, destination))
     }
 
     /// Continues with a packet that reaches its link at its `scheduled_ns`.
     pub(super) fn transmit_over_link(&mut self, timeline: &mut Timeline, packet: Packet, added_delay_ns: u64) {
-        let (link, fault_index) = self.find_packet_link(&packet);
-        let Some(limit) = link.bandwidth else { return self.propagate_packet(timeline, packet, added_delay_ns) };
+        let (link_id, fault_index) = self.find_packet_link(&packet, PacketEnd::Source);
+        let link = self.links.get_model(link_id);
+        let Some(limit) = link.bandwidth else {
+            return self.propagate_packet(timeline, packet, link_id, added_delay_ns);
+        };
         let size = match link.fragment_packet(&packet, &self.addresses) {
             // A stream to a dead port must not fill the links of unrelated hosts.
             Ok(_) if packet.is_candidate_copy => 0,
             Ok((_, size)) => size,
             Err(reason) => return record_drop(timeline, &packet, reason),
         };
-        let key = QueueKey::Link(packet.source_host, packet.destination_host, fault_index);
-        self.enqueue_packet(timeline, (key, limit), QueuedPacket { added_delay_ns, ..packet.into() }, size);
-        while let Some(QueuedPacket { packet, added_delay_ns, .. }) = self.pop_departure(timeline, key) {
-            self.propagate_packet(timeline, packet, added_delay_ns);
+        let key = LinkQueueKey { source: packet.source_host, destination: packet.destination_host, fault_index };
+        let id = self.queues.get_link_queue(timeline, key, limit);
+        self.enqueue_packet(timeline, id, QueuedPacket { added_delay_ns, ..packet.into() }, size);
+        while let Some(QueuedPacket { packet, added_delay_ns, .. }) = self.queues.pop_departure(timeline, id) {
+            self.propagate_queued_packet(timeline, packet, added_delay_ns);
         }
     }
 
-    /// Continues with a packet that leaves the queue of its link, if there is one, at its `scheduled_ns`.
-    pub(super) fn propagate_packet(&mut self, timeline: &mut Timeline, packet: Packet, added_delay_ns: u64) {
-        let header = *packet;
-        if let Err(reason) = self.try_transmit_over_link(timeline, packet, added_delay_ns) {
-            record_drop(timeline, &header, reason);
+    /// Continues with a packet that leaves the queue of its link at its `scheduled_ns`.
+    pub(super) fn propagate_queued_packet(&mut self, timeline: &mut Timeline, packet: Packet, added_delay_ns: u64) {
+        let (link_id, _) = self.find_packet_link(&packet, PacketEnd::Source);
+        self.propagate_packet(timeline, packet, link_id, added_delay_ns);
+    }
+
+    fn propagate_packet(&mut self, timeline: &mut Timeline, mut packet: Packet, link_id: LinkId, added_delay_ns: u64) {
+        match self.draw_arrival(timeline, &mut packet, link_id) {
+            Ok((arrival_ns, duplicate_offset_ns)) => {
+                let arrival_ns = arrival_ns + added_delay_ns;
+                if duplicate_offset_ns.is_some() {
+                    self.schedule_arrival_at(timeline, packet.clone(), arrival_ns);
+                }
+                self.schedule_arrival_at(timeline, packet, arrival_ns + duplicate_offset_ns.unwrap_or(0));
+            }
+            Err(reason) => record_drop(timeline, &packet, reason),
         }
     }
 
-    fn try_transmit_over_link(
+    /// Applies the link and the `loss` and `delay` faults. Returns the time of arrival, and the offset of a duplicate.
+    #[inline(always)]
+    fn draw_arrival(
         &mut self,
         timeline: &mut Timeline,
-        mut packet: Packet,
-        added_delay_ns: u64,
-    ) -> Result<(), DropReason> {
-        let (now_ns, (link, _)) = (timeline.clock.now_ns(), self.find_packet_link(&packet));
+        packet: &mut Packet,
+        link_id: LinkId,
+    ) -> Result<(u64, Option<u64>), DropReason> {
+        let link = self.links.get_model(link_id);
         let [source, destination] =
             [packet.source_host, packet.destination_host].map(|host| &self.interfaces[host.0 as usize]);
-        let mut rng = self.packet_streams.create_packet_rng(get_direction_key(source, destination), now_ns);
+        let mut rng = self.packet_streams.create_packet_rng(get_direction_key(source, destination));
         let pair_rng = self.links.create_pair_rng(source, destination);
         let latency_ns = link.draw_latency_ns(pair_rng.clone());
-        let (fragment_count, _) = link.fragment_packet(&packet, &self.addresses)?;
+        let fragment_count = if link.mtu.is_some() { link.fragment_packet(packet, &self.addresses)?.0 } else { 1 };
         // Impairments have their own stream, and faults draw last, so that neither changes the link's other draws.
         let (departure_ns, corrupted_bit) = link.apply_impairments(
-            &packet,
+            packet,
             LinkContext {
                 fragment_count,
                 packet_rng: rng.derive_stream(1),
@@ -255,29 +364,23 @@ impl Network {
             },
         )?;
         let transit = link.draw_transit(latency_ns, &mut rng)?;
-        let mut arrival_ns = departure_ns + transit.delay_ns + added_delay_ns;
-        if self.has_faults(&packet) {
-            arrival_ns += self.draw_fault_delay(&packet, fragment_count, &mut rng)?;
+        let mut arrival_ns = departure_ns + transit.delay_ns;
+        if self.is_path_extended(packet) {
+            arrival_ns += self.draw_fault_delay(packet, fragment_count, &mut rng)?;
         }
         if let Some(bit_index) = corrupted_bit {
-            let mut payload = packet.payload().to_vec();
-            payload[bit_index as usize / 8] ^= 1 << (bit_index % 8);
-            packet = Packet::new(*packet, &payload);
-            let event = EventKind::Corruption { send_index: packet.send_index, bit_index };
-            timeline.record_event(packet.destination_host, event, &[]);
+            corrupt_packet(timeline, packet, bit_index);
         }
-        if transit.duplicate_offset_ns.is_some() {
-            self.schedule_arrival_at(timeline, packet.clone(), arrival_ns);
-        }
-        self.schedule_arrival_at(timeline, packet, arrival_ns + transit.duplicate_offset_ns.unwrap_or(0));
-        Ok(())
+        Ok((arrival_ns, transit.duplicate_offset_ns))
     }
 
+    #[inline]
     fn schedule_arrival_at(&mut self, timeline: &mut Timeline, mut packet: Packet, arrival_ns: u64) {
         match arrival_ns.saturating_sub(timeline.clock.now_ns()) {
             0 if self.arrivals.accepts_due_packets => {
+                assert!(!self.is_remote(packet.destination_host), "a packet crossed shards within one tick");
                 packet.set_scheduled_time(arrival_ns);
-                self.arrivals.due_packets.push(packet);
+                self.arrivals.add_due_packet(packet);
             }
             delay_ns => self.schedule_arrival(timeline, packet, delay_ns),
         }
@@ -290,29 +393,88 @@ impl Network {
         timeline: &mut Timeline,
         executor: &mut Executor,
         arrival_ns: u64,
-        packet: Packet,
+        mut packet: Packet,
     ) {
-        let mut header = *packet;
-        if let Some(host) = self
-            .nat
-            .find_gateway(header.destination_address)
-            .and_then(|gateway| gateway.find_mapped_host(&header, arrival_ns))
-            && host != header.destination_host
+        if self.addresses.get_target(packet.destination_address) == AddressTarget::SharedGateway {
+            let Some(same_packet) = self.redirect_to_mapped_host(timeline, arrival_ns, packet) else { return };
+            packet = same_packet;
+        }
+        let (is_loopback, is_extended) = (self.is_loopback(&packet), self.is_path_extended(&packet));
+        if is_extended && !is_loopback {
+            self.track_flow(&packet, false);
+        }
+        if let Err(reason) = self.check_destination(&packet, is_loopback) {
+            return record_drop(timeline, &packet, reason);
+        }
+        if is_extended && !is_loopback {
+            if let Err(reason) = self.check_path(&packet, PacketEnd::Destination) {
+                return record_drop(timeline, &packet, reason);
+            }
+            let Some(unheld_packet) = self.hold_packet(packet) else { return };
+            packet = unheld_packet;
+        }
+        if let Err(reason) = self.pass_destination_gateway(&mut packet, timeline.clock.now_ns()) {
+            return record_drop(timeline, &packet, reason);
+        }
+        if !self.get_interface(packet.destination_host).is_extended() {
+            return self.dispatch_any_packet(timeline, executor, packet);
+        }
+        let Some(limit) = self.find_host_bandwidth(packet.destination_host).filter(|_| !is_loopback) else {
+            return self.deliver_packet(timeline, executor, packet);
+        };
+        // An idle queue accepts one packet of any size, but a segment that precedes the fault can be an aggregate of many.
+        if packet.protocol == Protocol::Tcp
+            && packet.get_wire_size(&self.addresses) > limit.queue_size
+            && self.precedes_bandwidth_fault(&packet)
         {
-            if header.is_candidate_copy {
-                return record_drop(timeline, &header, DropReason::NoNatMapping);
-            }
-            let elapsed_ns = self.get_latency_ns(&header);
-            self.redirect_packet(&mut header, host);
-            if let remaining_ns @ 1.. =
-                (arrival_ns + self.get_latency_ns(&header)).saturating_sub(timeline.clock.now_ns() + elapsed_ns)
-            {
-                return self.schedule_arrival(timeline, packet.with_header(header), remaining_ns);
-            }
+            return record_drop(timeline, &packet, DropReason::HostQueueFull);
         }
-        if let Err(reason) = self.admit_inbound(timeline, executor, arrival_ns, packet.with_header(header)) {
-            record_drop(timeline, &header, reason);
+        packet.set_scheduled_time(arrival_ns);
+        self.queues.ingress_packets.push(packet);
+    }
+
+    /// Returns a packet that has reached a gateway with several hosts, unless it was dropped or has a longer way to go.
+    #[inline(never)]
+    fn redirect_to_mapped_host(
+        &mut self,
+        timeline: &mut Timeline,
+        arrival_ns: u64,
+        mut packet: Packet,
+    ) -> Option<Packet> {
+        let mapped_host = self.nat.find_mapped_host(&packet, timeline.clock.now_ns());
+        let Some(host) = mapped_host.filter(|&host| host != packet.destination_host) else { return Some(packet) };
+        if packet.is_candidate_copy {
+            record_drop(timeline, &packet, DropReason::NoNatMapping);
+            return None;
         }
+        let elapsed_ns = self.get_latency_ns(&packet, PacketEnd::Destination);
+        self.redirect_packet(&mut packet, host);
+        let scheduled_ns =
+            (arrival_ns + self.get_latency_ns(&packet, PacketEnd::Destination)).saturating_sub(elapsed_ns);
+        if scheduled_ns <= timeline.clock.now_ns() {
+            return Some(packet);
+        }
+        packet.set_scheduled_time(scheduled_ns);
+        let (arrival, tick) =
+            (self.arrivals.create_arrival(packet, host), timeline.clock.round_up_to_tick(scheduled_ns));
+        self.arrivals.schedule_arrival(timeline, tick, arrival);
+        None
+    }
+
+    #[inline(always)]
+    fn pass_destination_gateway(&mut self, packet: &mut Packet, now_ns: u64) -> Result<(), DropReason> {
+        let gateway @ Some(_) = self.get_interface(packet.destination_host).gateway else { return Ok(()) };
+        if self.get_interface(packet.source_host).gateway != gateway {
+            packet.decrement_hop_limit()?;
+        } else if !self.addresses.is_gateway(packet.destination_address) {
+            return Ok(());
+        }
+        let (interface, flow_packet) =
+            (&mut self.interfaces[packet.destination_host.0 as usize], packet.describe_for_gateway(false, now_ns));
+        let is_ipv4 = || self.addresses.is_ipv4(packet.destination_address);
+        let private = self.nat.translate_destination(interface, packet, &flow_packet, is_ipv4)?;
+        packet.set_destination(private);
+        Ok(())
     }
 
     /// Delivers a packet that has passed the ingress queue of its destination.
@@ -322,82 +484,39 @@ impl Network {
         executor: &mut Executor,
         packet: Packet,
     ) {
-        let header = *packet;
-        if let Err(reason) = self
-            .check_destination(&header, false)
-            .and_then(|()| self.check_isolation(&header))
-            .and_then(|()| self.deliver_packet(timeline, executor, packet))
-        {
-            record_drop(timeline, &header, reason);
+        match self.check_destination(&packet, false).and_then(|()| self.check_isolation(&packet)) {
+            Ok(()) => self.deliver_packet(timeline, executor, packet),
+            Err(reason) => record_drop(timeline, &packet, reason),
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn check_destination(&self, header: &PacketHeader, is_loopback: bool) -> Result<(), DropReason> {
         // Linux delivers over loopback inside the sending call, so no such packet is in flight across a restart.
         if self.is_stale(header) && (is_loopback || !self.stale_deliveries.is_enabled) {
             return Err(DropReason::StaleIncarnation);
         }
-        if is_loopback { Ok(()) } else { self.check_interface(header.destination_host) }
+        let can_be_down = !is_loopback && self.get_interface(header.destination_host).is_extended();
+        if can_be_down { self.check_interface(header.destination_host) } else { Ok(()) }
     }
 
-    fn admit_inbound(
-        &mut self,
-        timeline: &mut Timeline,
-        executor: &mut Executor,
-        arrival_ns: u64,
-        mut packet: Packet,
-    ) -> Result<(), DropReason> {
-        let (mut header, now_ns, is_loopback) = (*packet, timeline.clock.now_ns(), self.is_loopback(&packet));
-        self.check_destination(&header, is_loopback)?;
-        let host = header.destination_host;
-        if !is_loopback && self.has_faults(&header) {
-            self.check_path(&header, true)?;
-            let Some(unheld_packet) = self.hold_packet(packet) else { return Ok(()) };
-            packet = unheld_packet;
-        }
-        if let Some(gateway) = self.find_host_gateway(host)
-            && (self.find_host_gateway(header.source_host) != Some(gateway)
-                || self.nat.find_gateway(header.destination_address).is_some())
-        {
-            if self.find_host_gateway(header.source_host) != Some(gateway) {
-                header.decrement_hop_limit()?;
-            }
-            self.nat.get_gateway_mut(gateway).translate_destination(&mut header, packet.get_tcp_flags(), now_ns)?;
-        }
-        let Some(limit) = self.find_host_bandwidth(host).filter(|_| !is_loopback) else {
-            return self.deliver_packet(timeline, executor, packet.with_header(header));
-        };
-        // An idle queue accepts one packet of any size, but a segment that precedes the fault can be an aggregate of many.
-        if header.protocol == Protocol::Tcp
-            && header.get_wire_size(&self.addresses) > limit.queue_size
-            && self.precedes_bandwidth_fault(&header)
-        {
-            return Err(DropReason::HostQueueFull);
-        }
-        self.queues.ingress_packets.push(packet.with_header(PacketHeader { scheduled_ns: arrival_ns, ..header }));
-        Ok(())
-    }
-
-    fn deliver_packet(
-        &mut self,
-        timeline: &mut Timeline,
-        executor: &mut Executor,
-        mut packet: Packet,
-    ) -> Result<(), DropReason> {
+    fn deliver_packet(&mut self, timeline: &mut Timeline, executor: &mut Executor, mut packet: Packet) {
         let host = packet.destination_host;
-        if !self.get_extensions(host).services.is_empty() {
-            let header = self.translate_member_destination(*packet, timeline.clock.now_ns());
-            packet = packet.with_header(header);
+        if !self.get_settings(host).services.is_empty() {
+            self.translate_member_destination(&mut packet, timeline.clock.now_ns());
         }
-        if self.get_extensions(host).can_lose_address() && !self.has_address(host, packet.destination_address) {
-            return Err(DropReason::AddressMoved);
+        if self.get_settings(host).can_lose_address() && !self.has_address(host, packet.destination_address) {
+            return record_drop(timeline, &packet, DropReason::AddressMoved);
         }
-        if self.is_stale(&packet) {
-            self.dispatch_stale_packet(timeline, executor, packet);
-        } else {
-            self.dispatch_packet(timeline, executor, packet);
-        }
-        Ok(())
+        self.dispatch_any_packet(timeline, executor, packet);
     }
+}
+
+#[cold]
+fn corrupt_packet(timeline: &mut Timeline, packet: &mut Packet, bit_index: u32) {
+    let mut payload = packet.payload().to_vec();
+    payload[bit_index as usize / 8] ^= 1 << (bit_index % 8);
+    *packet = Packet::new(**packet, &payload);
+    let event = EventKind::Corruption { send_index: packet.get_send_index(), bit_index };
+    timeline.record_event(packet.destination_host, event, &[]);
 }

@@ -2,10 +2,11 @@
 
 use super::Network;
 use super::link::Transit;
-use super::link_table::get_direction_key;
-use super::packet::{Packet, PacketHeader, PacketMode, PayloadStorage};
+use super::link_table::LinkId;
+use super::packet::{Origin, Packet, PacketHeader, PacketMode, PayloadStorage};
+use super::packet_streams::get_direction_key;
 use super::route::Route;
-use crate::executor::{Executor, IncarnationId};
+use crate::executor::Executor;
 use crate::timeline::Timeline;
 use crate::trace::hash_payload;
 use relaysim_model::{DropReason, EventKind, HostId, Protocol};
@@ -14,28 +15,39 @@ use relaysim_prefetch::FlowKey;
 /// What the packets from one plain host to another have in common at one instant.
 pub(super) enum FastPath {
     Loopback,
-    Link { link_index: u32, direction_key: u64, latency_ns: u64, jitter_ns: u64 },
+    Link { link_id: LinkId, direction_key: u64, latency_ns: u64, jitter_ns: u64 },
 }
 
+/// The incarnation number and the mode of a packet.
+#[derive(Clone, Copy)]
+pub(super) struct Addressing(u32, PacketMode);
+
 impl Network {
-    /// The live incarnation of `host`, to which a packet sent now is addressed.
-    #[inline]
-    pub(super) fn get_live_incarnation(&self, host: HostId) -> IncarnationId {
-        self.interfaces.get(host.0 as usize).map_or(IncarnationId::NONE, |interface| interface.incarnation)
+    /// Addresses a packet of `host` to the incarnation that its destination has now.
+    #[inline(always)]
+    pub(super) fn address_packet(&self, host: HostId, mode: PacketMode) -> Addressing {
+        Addressing(self.get_interface(host).get_live_incarnation(), mode)
     }
 
-    /// Sends at most 65,535 bytes from the first of `incarnations` to the second, unless that dies before they arrive.
-    #[inline(always)]
-    pub(super) fn send_packet(
+    /// Addresses a packet to the incarnation that sent `cause`, so that a later one never receives it.
+    pub(super) fn address_reply(&self, cause: &PacketHeader) -> Addressing {
+        match cause.origin.get_incarnation() {
+            0 => self.address_packet(cause.destination_host, PacketMode::Unicast),
+            incarnation => Addressing(incarnation, PacketMode::Reply),
+        }
+    }
+
+    /// Answers `cause` with at most 65,535 bytes.
+    pub(super) fn send_reply(
         &mut self,
         timeline: &mut Timeline,
         protocol: Protocol,
-        route: Route,
-        incarnations: [IncarnationId; 2],
+        cause: &PacketHeader,
         payload: &[u8],
     ) {
+        let (route, addressing) = (cause.reverse_route(), self.address_reply(cause));
         let header =
-            self.record_hashed_send(timeline, protocol, route, incarnations, [payload, &[]], hash_payload(payload));
+            self.record_hashed_send(timeline, protocol, route, addressing, [payload, &[]], hash_payload(payload));
         self.transmit_packet(timeline, header, payload);
     }
 
@@ -45,7 +57,7 @@ impl Network {
         timeline: &mut Timeline,
         protocol: Protocol,
         route: Route,
-        [sender, destination_incarnation]: [IncarnationId; 2],
+        Addressing(incarnation, mode): Addressing,
         payload_parts: [&[u8]; 2],
         payload_hash: u64,
     ) -> PacketHeader {
@@ -54,7 +66,8 @@ impl Network {
         let length = (payload_parts[0].len() + payload_parts[1].len()) as u16;
         let event = EventKind::Send { protocol, length, source, destination, payload_hash };
         PacketHeader {
-            send_index: timeline.record_event_with_parts(source_host, event, payload_parts),
+            origin: Origin::new(timeline.record_event_with_parts(source_host, event, payload_parts), incarnation),
+            send_moment: self.arrivals.moment,
             scheduled_ns: 0,
             source_address: source.address,
             destination_address: destination.address,
@@ -62,12 +75,10 @@ impl Network {
             destination_port: destination.port,
             source_host,
             destination_host,
-            sender,
-            destination_incarnation,
             flow: FlowKey::default(),
             length,
             protocol,
-            mode: PacketMode::Unicast,
+            mode,
             traffic_class: 0,
             hop_limit: u8::MAX,
             is_candidate_copy: false,
@@ -91,7 +102,7 @@ impl Network {
     pub(super) fn transmit_on_path(&mut self, timeline: &mut Timeline, path: Option<&FastPath>, packet: Packet) {
         match path.map(
             #[inline(always)]
-            |path| self.draw_fast_path_transit(timeline, path),
+            |path| self.draw_fast_path_transit(path),
         ) {
             Some(Ok(Transit { delay_ns, duplicate_offset_ns: None })) => {
                 self.schedule_arrival(timeline, packet, delay_ns)
@@ -117,12 +128,15 @@ impl Network {
 
     /// Whether all packets that `source` sends to `destination` at this instant share one fate.
     pub(super) fn is_path_lossless_and_ordered(&mut self, source: HostId, destination: HostId) -> bool {
-        let Some(destination_interface) = self.interfaces.get(destination.0 as usize) else { return false };
-        let interfaces = [&self.interfaces[source.0 as usize], destination_interface];
-        source == destination
-            || (interfaces.iter().all(|interface| !interface.has_extensions)
-                || [source, destination].iter().all(|&host| self.get_extensions(host).is_transparent()))
-                && self.links.get_link(interfaces[0], interfaces[1]).0.is_lossless_and_ordered()
+        if source == destination || destination == HostId::NONE {
+            return source == destination;
+        }
+        let is_transparent =
+            |&host: &HostId| !self.get_interface(host).is_extended() || self.get_settings(host).is_transparent();
+        [source, destination].iter().all(is_transparent) && {
+            let link_id = self.get_configured_link(source, destination);
+            self.links.get_model(link_id).is_lossless_and_ordered()
+        }
     }
 
     /// Returns `None` unless both hosts and their link are plain.
@@ -133,38 +147,38 @@ impl Network {
         source: HostId,
         destination: HostId,
     ) -> Option<FastPath> {
-        let (is_loopback, source) = (source == destination, &self.interfaces[source.0 as usize]);
-        if is_loopback {
-            return (!source.has_extensions).then_some(FastPath::Loopback);
+        let (hosts, source) = ([source, destination], &self.interfaces[source.0 as usize]);
+        if hosts[0] == hosts[1] {
+            return (!source.is_extended()).then_some(FastPath::Loopback);
         }
         let destination = self.interfaces.get(destination.0 as usize)?;
+        if !(source.is_plain() & destination.is_plain()) {
+            std::hint::cold_path();
+            return None;
+        }
         let pair_rng = self.links.create_pair_rng(source, destination);
-        let link_index = self.links.get_link_index(source, destination);
-        let link = self.links.get_model(link_index);
-        if source.has_extensions | destination.has_extensions | link.has_impairments {
+        let link_id = self.links.get_link_id(hosts, [source, destination]);
+        let link = self.links.get_model(link_id);
+        if link.has_impairments {
             std::hint::cold_path();
             return None;
         }
         let jitter_ns = link.get_jitter_ns(|| pair_rng.clone(), source.link_key, timeline.clock.now_ns());
         let direction_key = get_direction_key(source, destination);
-        Some(FastPath::Link { link_index, direction_key, latency_ns: link.draw_latency_ns(pair_rng), jitter_ns })
+        Some(FastPath::Link { link_id, direction_key, latency_ns: link.draw_latency_ns(pair_rng), jitter_ns })
     }
 
     #[inline(always)]
-    pub(super) fn draw_fast_path_transit(
-        &mut self,
-        timeline: &Timeline,
-        path: &FastPath,
-    ) -> Result<Transit, DropReason> {
-        let &FastPath::Link { link_index, direction_key, latency_ns, jitter_ns } = path else {
+    pub(super) fn draw_fast_path_transit(&mut self, path: &FastPath) -> Result<Transit, DropReason> {
+        let &FastPath::Link { link_id, direction_key, latency_ns, jitter_ns } = path else {
             return Ok(Transit::default());
         };
-        let mut rng = self.packet_streams.create_packet_rng(direction_key, timeline.clock.now_ns());
-        let transit = self.links.get_model(link_index).draw_transit(latency_ns, &mut rng)?;
+        let mut rng = self.packet_streams.create_packet_rng(direction_key);
+        let transit = self.links.get_model(link_id).draw_transit(latency_ns, &mut rng)?;
         Ok(Transit { delay_ns: transit.delay_ns + jitter_ns, ..transit })
     }
 
-    pub(super) fn schedule_transit(&mut self, timeline: &mut Timeline, packet: Packet, transit: Transit) {
+    fn schedule_transit(&mut self, timeline: &mut Timeline, packet: Packet, transit: Transit) {
         if transit.duplicate_offset_ns.is_some() {
             self.schedule_arrival(timeline, packet.clone(), transit.delay_ns);
         }
@@ -176,27 +190,24 @@ impl Network {
     pub(super) fn schedule_arrival(&mut self, timeline: &mut Timeline, mut packet: Packet, delay_ns: u64) {
         let scheduled_ns = timeline.clock.now_ns() + delay_ns.max(1);
         packet.set_scheduled_time(scheduled_ns);
-        let tick = timeline.clock.round_up_to_tick(scheduled_ns);
-        self.arrivals.schedule_packet(timeline, tick, packet);
+        let (source, destination) = (packet.source_host, packet.destination_host);
+        let arrival = self.arrivals.create_arrival(packet, source);
+        if self.is_remote(destination) {
+            return self.exchange.add_arrival(self.get_interface(destination).shard, arrival);
+        }
+        self.arrivals.schedule_arrival(timeline, timeline.clock.round_up_to_tick(scheduled_ns), arrival);
     }
 
     #[inline]
     pub(super) fn receive_packet(&mut self, timeline: &mut Timeline, executor: &mut Executor, packet: Packet) {
         assert!(timeline.clock.now_ns() >= packet.scheduled_ns, "a packet arrived before its scheduled time");
-        let has_extensions = |host| self.get_interface(host).has_extensions;
-        let may_have_path_fault = self.path_faults.is_any_active() && has_extensions(packet.source_host);
-        if self.is_stale(&packet) | has_extensions(packet.destination_host) | may_have_path_fault {
+        let is_source_relevant =
+            self.path_faults.can_source_affect_arrival() && self.get_interface(packet.source_host).is_extended();
+        if self.can_be_stale(&packet) | !self.get_interface(packet.destination_host).is_plain() | is_source_relevant {
             std::hint::cold_path();
             return self.receive_on_slow_path(timeline, executor, packet.scheduled_ns, packet);
         }
         self.dispatch_packet(timeline, executor, packet);
-    }
-
-    /// Whether the incarnation to which the packet was sent has died.
-    #[inline(always)]
-    pub(super) fn is_stale(&self, header: &PacketHeader) -> bool {
-        header.destination_incarnation != self.get_interface(header.destination_host).incarnation
-            && header.destination_incarnation != IncarnationId::NONE
     }
 
     #[inline(always)]
@@ -211,7 +222,8 @@ impl Network {
     /// Records that a socket accepted the packet, which becomes the cause of the wakes that follow.
     #[inline(always)]
     pub(super) fn record_delivery(&mut self, timeline: &mut Timeline, executor: &mut Executor, header: &PacketHeader) {
-        let &PacketHeader { send_index, source_host, destination_host, scheduled_ns, .. } = header;
+        let (&PacketHeader { source_host, destination_host, scheduled_ns, .. }, send_index) =
+            (header, header.get_send_index());
         let incarnation = self.get_interface(destination_host).incarnation_count;
         timeline.counters.delivery_count += 1;
         let event = EventKind::Delivery { incarnation, send_index, source_host, scheduled_ns };
@@ -221,7 +233,7 @@ impl Network {
 
 #[inline]
 pub(super) fn record_drop(timeline: &mut Timeline, header: &PacketHeader, reason: DropReason) {
-    let &PacketHeader { send_index, source_host, destination_host, .. } = header;
+    let (&PacketHeader { source_host, destination_host, .. }, send_index) = (header, header.get_send_index());
     timeline.counters.drop_count += 1;
     timeline.record_event(destination_host, EventKind::Drop { reason, send_index, source_host }, &[]);
 }

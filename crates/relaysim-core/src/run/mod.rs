@@ -99,6 +99,7 @@ fn get_current_tick() -> u64 {
 fn run_event_loop(timeout: Duration, timeout_tick: u64) -> RunResult {
     loop {
         apply_due_faults(get_current_tick());
+        with_world(|world| world.network.start_poll_phase());
         run_until_idle();
         if with_world(|world| !world.invariants.is_empty()) {
             invariants::check_instant(timeout_tick);

@@ -117,7 +117,7 @@ impl Sim {
     pub fn add_nat(&mut self, hosts: impl Into<String>, nat: Nat) -> IpAddr {
         let hosts = hosts.into();
         let (gateway, public_address) =
-            apply_step(Location::caller(), |world| world.network.define_gateway(&mut world.timeline, &hosts, nat));
+            apply_step(Location::caller(), |world| world.network.define_gateway(&mut world.timeline, nat));
         self.defer_step(move |world| world.network.assign_gateway(&hosts, gateway));
         public_address
     }

@@ -62,7 +62,7 @@ impl World {
             pending_branch_key: None,
             timeline: Timeline::new(hooks),
             executor: Executor::new(seed, hooks, &TASK_WAKER_VTABLE),
-            network: Network::new(seed),
+            network: Network::new(seed, hooks),
             hosts: Hosts::new(seed),
             faults: FaultInjector::default(),
             has_fired_trigger: false,
@@ -132,7 +132,7 @@ impl World {
             self.timeline.trace.observation.task_listing = None;
         }
         let Self { timeline, executor, network, hosts, .. } = self;
-        network.arrivals.collect_due_packets(timeline);
+        network.start_tick(timeline);
         executor.start_instant(timeline);
         while let Some(event) = timeline.events.pop_due() {
             match event {

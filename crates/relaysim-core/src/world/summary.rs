@@ -42,7 +42,7 @@ pub(crate) fn summarize_run(world: &World, mut result: RunResult) -> RunSummary 
     world.report_tasks();
     if let RunResult::Failed(failure) = &mut result {
         failure.task = world.executor.current_task.map(|task| world.hosts.describe_task(&world.executor, task));
-        failure.notes.extend(world.network.describe_stale_deliveries(&world.executor));
+        failure.notes.extend(world.network.describe_stale_deliveries());
         failure.notes.extend(world.hosts.file_loss_notes.iter().cloned());
         if matches!(failure.kind, FailureKind::Panic | FailureKind::Error | FailureKind::Invariant)
             && let Some(name) = world.hooks.isolation.and_then(|isolation| isolation.find_unmodified_copy())

@@ -18,7 +18,7 @@ pub(crate) use unix::UnixSocket;
 use crate::descriptor::{Target, with_target};
 use crate::errors::create_error;
 use libc::{EINVAL, ENOTSOCK, EOPNOTSUPP, O_NONBLOCK, c_int};
-use relaysim_core::net::{DescriptorSettings, FIRST_DESCRIPTOR, ReceiveMode};
+use relaysim_core::net::{DescriptorSettings, LOCAL_DESCRIPTORS, ReceiveMode, allocate_local_descriptor};
 use relaysim_core::process::get_kernel_state;
 use std::any::Any;
 use std::cell::RefCell;
@@ -27,11 +27,10 @@ use std::io::{IoSlice, Result};
 use std::net::Shutdown;
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Wake, Waker};
 
-pub(crate) const DESCRIPTORS: Range<c_int> = FIRST_DESCRIPTOR / 2..FIRST_DESCRIPTOR;
+pub(crate) const DESCRIPTORS: Range<c_int> = LOCAL_DESCRIPTORS;
 /// Linux's `net.core.wmem_default`.
 pub(crate) const BUFFER_SIZE: usize = 212_992;
 
@@ -172,9 +171,8 @@ pub(crate) fn open_file(file: Rc<dyn LocalFile>, flags: c_int) -> c_int {
 }
 
 pub(crate) fn add_descriptor(file: Rc<OpenFile>) -> c_int {
-    // No two processes use one number, so a descriptor that leaves its process names nothing.
-    static NEXT_DESCRIPTOR: AtomicI32 = AtomicI32::new(DESCRIPTORS.start);
-    let descriptor = NEXT_DESCRIPTOR.fetch_add(1, Relaxed);
+    // A later process gets other numbers, so a descriptor that outlives its process names nothing.
+    let descriptor = allocate_local_descriptor();
     get_tables().descriptors.borrow_mut().insert(descriptor, file);
     descriptor
 }

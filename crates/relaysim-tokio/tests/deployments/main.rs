@@ -14,6 +14,7 @@ mod queues;
 mod recovery;
 mod services;
 mod socket_options;
+mod table_growth;
 mod tcp_under_faults;
 mod traffic;
 mod transfers;

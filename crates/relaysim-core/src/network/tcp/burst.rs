@@ -2,12 +2,12 @@
 //! run is the same as with separate packets (journal/tcp-data-blocks.md).
 
 use super::TcpSocketId;
-use crate::executor::{Executor, IncarnationId};
+use crate::executor::Executor;
 use crate::network::Network;
 use crate::network::link::Transit;
 use crate::network::packet::{Packet, PacketHeader, combine_hashes, hash_segment_header};
 use crate::network::route::Route;
-use crate::network::transit::FastPath;
+use crate::network::transit::{Addressing, FastPath};
 use crate::timeline::Timeline;
 use relaysim_model::{Protocol, SegmentHeader};
 use relaysim_prefetch::FlowKey;
@@ -29,7 +29,7 @@ impl Network {
         path: Option<&FastPath>,
         route: Route,
         peer_hint: TcpSocketId,
-        incarnations: [IncarnationId; 2],
+        addressing: Addressing,
         burst: &Packet,
     ) {
         let (first_header, data) = (burst.decode_segment_header(), burst.get_block().expect("the packet has a block"));
@@ -43,8 +43,8 @@ impl Network {
             let (segment_header, length) = (SegmentHeader { sequence, ..first_header }, segment.len());
             let hash = combine_hashes(hash_segment_header(&segment_header), data_hash);
             let parts = [&segment_header.encode(), segment];
-            let header = self.record_hashed_send(timeline, Protocol::Tcp, route, incarnations, parts, hash);
-            let transit = path.map(|path| self.draw_fast_path_transit(timeline, path));
+            let header = self.record_hashed_send(timeline, Protocol::Tcp, route, addressing, parts, hash);
+            let transit = path.map(|path| self.draw_fast_path_transit(path));
             let single_delay_ns = match transit {
                 Some(Ok(Transit { delay_ns, duplicate_offset_ns: None })) => Some(delay_ns),
                 _ => None,

@@ -1,7 +1,7 @@
 //! Opening, closing and freeing sockets, and what a host's kernel does to them when the host's state changes.
 
 use super::connection::{Connection, Effects, MAX_SEGMENT_LENGTH, ReadSplitter, State};
-use super::{ConnectionKey, INITIAL_SEQUENCE_SHIFT, TcpSocketId, WIRE_HEADER_LENGTH};
+use super::{ConnectionKey, TcpSocketId, WIRE_HEADER_LENGTH};
 use crate::executor::{Executor, IncarnationId};
 use crate::network::Network;
 use crate::network::address::is_group_address;
@@ -14,6 +14,9 @@ use std::net::{Shutdown, SocketAddr};
 
 /// The MTU from which the segment size is derived if the link sets none.
 const ETHERNET_MTU: u16 = 1500;
+/// Initial sequence numbers follow a clock that is faster than a transfer, so that a new connection supersedes one in
+/// `TimeWait` even if another host had its address.
+const SEQUENCE_NUMBERS_PER_MICROSECOND: u64 = 1 << 16;
 
 type CloseOperation = fn(&mut Connection, &mut Effects);
 
@@ -42,7 +45,7 @@ impl Network {
             return Err(Errno::NetworkUnreachable);
         }
         let route =
-            self.find_route(timeline, socket.route.source_host, socket.local, socket.route.source.port, peer)?;
+            self.find_route(timeline, socket.route.source_host, socket.local, socket.route.source.port, peer, true)?;
         self.check_send(Protocol::Tcp, route).map_err(|_| Errno::NetworkUnreachable)?;
         let route = self.reserve_four_tuple(timeline, executor, id, route)?;
         // Linux looks for a loopback listener inside the call. A task that the seed has delayed may bind until the SYN arrives.
@@ -68,12 +71,13 @@ impl Network {
             rng.apply_branch_key(self.branch_key);
             (self.get_segment_size(timeline, route), ReadSplitter::new(rng))
         };
-        let initial_sequence = timeline.trace.event_count() << INITIAL_SEQUENCE_SHIFT;
+        let host = &mut self.hosts[route.source_host.0 as usize].tcp;
+        let clock_sequence = (timeline.clock.now_ns() / 1000 + 1).wrapping_mul(SEQUENCE_NUMBERS_PER_MICROSECOND);
+        let initial_sequence = host.next_sequence.max(clock_sequence);
         let socket = self.tcp.socket_mut(id);
         socket.route = route;
         socket.local = socket.local.with_address(route.source.address, &self.addresses);
-        self.tcp.connections.insert(ConnectionKey::new(route), id);
-        self.tcp.exchange_peer_hints(id);
+        host.connections.insert(ConnectionKey::new(route), id);
         self.update_connection(timeline, executor, id, |connection, effects| {
             connection.set_initial_state(initial_sequence, segment_size, splitter);
             connection.start_handshake(peer_syn, effects);
@@ -102,11 +106,6 @@ impl Network {
         }
     }
 
-    /// Whether the source host of `route` has a connection with its four-tuple.
-    pub(in crate::network) fn has_four_tuple(&self, route: Route) -> bool {
-        self.tcp.connections.contains_key(&ConnectionKey::new(route))
-    }
-
     pub(super) fn create_connection_rng(&self, route: Route, name: &str) -> Rng {
         let ports = u64::from(route.source.port) << 16 | u64::from(route.destination.port);
         Rng::from_name(self.get_interface(route.source_host).link_key, name).derive_stream(ports)
@@ -128,19 +127,24 @@ impl Network {
         if let Some(listener) = socket.parent.take_if(|_| !socket.connection.is_connecting()) {
             self.finish_passive_open(timeline, executor, id, listener);
         }
-        let tcp = &mut self.tcp;
-        let socket = tcp.socket(id);
-        let (route, is_orphan) = (socket.route, socket.connection.is_orphan);
+        let socket = self.tcp.socket_mut(id);
+        let (route, host) = (socket.route, &mut self.hosts[socket.route.source_host.0 as usize]);
+        if matches!(socket.connection.state, State::TimeWait | State::Closed) {
+            host.port_search.release_port(route.source.port);
+        }
         if socket.connection.state != State::Closed {
             return;
         }
+        let host = &mut host.tcp;
         if !matches!(previous_state, State::Unconnected | State::Closed) {
-            tcp.connections.remove(&ConnectionKey::new(route));
+            host.connections.remove(&ConnectionKey::new(route));
+            host.next_sequence =
+                host.next_sequence.max(socket.connection.get_next_sequence() + SEQUENCE_NUMBERS_PER_MICROSECOND);
         }
-        tcp.release_binding(id);
-        if is_orphan {
-            tcp.sockets.remove(id.0 as usize);
-            tcp.host_sockets.remove(&(route.source_host, id));
+        host.bindings.release_binding(socket);
+        if socket.connection.is_orphan {
+            host.sockets.remove(socket.slot_index as usize);
+            self.tcp.sockets.remove(id.0 as usize);
         }
     }
 
@@ -197,12 +201,18 @@ impl Network {
     }
 
     fn list_tcp_sockets(&self, host: HostId) -> Vec<TcpSocketId> {
-        self.tcp.list_sockets(host).collect()
+        self.get_host(host).tcp.list_sockets().collect()
+    }
+
+    fn list_remote_connections(&self, host: HostId) -> impl Iterator<Item = TcpSocketId> {
+        let is_remote =
+            move |socket: &super::SocketState| socket.connection.has_peer() && socket.route.destination_host != host;
+        self.get_host(host).tcp.list_sockets().filter(move |&id| is_remote(self.tcp.socket(id)))
     }
 
     /// Whether [`Self::reset_tcp_connections`] would have an effect.
     pub(crate) fn has_tcp_connection(&self, host: HostId) -> bool {
-        self.tcp.list_remote_connections(host).next().is_some()
+        self.list_remote_connections(host).next().is_some()
     }
 
     /// Resets both ends of each connection between `host` and another host.
@@ -212,7 +222,7 @@ impl Network {
         executor: &mut Executor,
         host: HostId,
     ) {
-        for id in Vec::from_iter(self.tcp.list_remote_connections(host)) {
+        for id in Vec::from_iter(self.list_remote_connections(host)) {
             self.update_connection(timeline, executor, id, |connection, effects| {
                 connection.abort(connection.get_reset_error(), effects)
             });

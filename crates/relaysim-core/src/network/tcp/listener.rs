@@ -2,14 +2,14 @@
 
 use super::connection::{Connection, State, create_reset};
 use super::{TcpSocketId, TcpTable};
-use crate::executor::{Executor, IncarnationId};
+use crate::executor::Executor;
+use crate::network::Network;
 use crate::network::errno::Errno;
 use crate::network::packet::Packet;
 use crate::network::transit::record_drop;
-use crate::network::{Network, SocketKey};
 use crate::timeline::Timeline;
 use relaysim_model::{DropReason, SegmentHeader};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 /// `somaxconn`.
 const MAX_BACKLOG: u32 = 4096;
@@ -17,7 +17,8 @@ const MAX_BACKLOG: u32 = 4096;
 #[derive(Default)]
 pub(super) struct Listener {
     pub(super) backlog: u32,
-    handshakes: BTreeSet<TcpSocketId>,
+    /// By the slot index.
+    handshakes: BTreeMap<u32, TcpSocketId>,
     pub(super) accept_queue: VecDeque<TcpSocketId>,
     /// When a waiting acceptor was last woken.
     acceptor_wake_ns: u64,
@@ -29,7 +30,7 @@ impl TcpTable {
         listener.is_some_and(|listener| listener.accept_queue.len() > listener.backlog as usize)
     }
 
-    fn listener_mut(&mut self, id: TcpSocketId) -> &mut Listener {
+    pub(super) fn listener_mut(&mut self, id: TcpSocketId) -> &mut Listener {
         self.socket_mut(id).listener.as_mut().expect("the socket listens")
     }
 }
@@ -49,7 +50,8 @@ impl Network {
         if socket.binding.is_none() {
             self.bind_tcp_socket(timeline, executor, id, self.get_bound_address(socket.local, 0))?;
         }
-        self.tcp.register_listener(id)?;
+        let socket = self.tcp.socket(id);
+        self.hosts[socket.route.source_host.0 as usize].tcp.bindings.register_listener(id, socket)?;
         self.tcp.socket_mut(id).listener.get_or_insert_default().backlog = backlog.min(MAX_BACKLOG);
         Ok(())
     }
@@ -63,20 +65,16 @@ impl Network {
         packet: &Packet,
     ) {
         let (header, route) = (packet.decode_segment_header(), packet.reverse_route());
-        let is_refused = self.tcp.find_peer(route).is_some_and(|peer| self.tcp.socket(peer).is_refused);
+        let is_refused = self
+            .get_host(route.source_host)
+            .tcp
+            .find_local_peer(route)
+            .is_some_and(|peer| self.tcp.socket(peer).is_refused);
         let Some(listener) = self.find_listener(route).filter(|_| header.flags == SegmentHeader::SYN && !is_refused)
         else {
             record_drop(timeline, packet, DropReason::PortClosed);
             if let Some(reset) = create_reset(&header) {
-                // The reset is addressed to the segment's sender, so that a later incarnation never receives it.
-                let destination_incarnation = self.resolve_incarnation(packet.sender, route.destination_host);
-                self.send_segments(
-                    timeline,
-                    route,
-                    TcpSocketId(0),
-                    [IncarnationId::NONE, destination_incarnation],
-                    [reset],
-                );
+                self.send_segments(timeline, route, TcpSocketId(0), self.address_reply(packet), [reset]);
             }
             return;
         };
@@ -91,10 +89,12 @@ impl Network {
             parent.local,
             Connection::new(parent.connection.options.clone()),
         );
-        let tcp = &mut self.tcp;
-        tcp.inherit_binding(id, listener);
-        tcp.socket_mut(id).parent = Some(listener);
-        tcp.listener_mut(listener).handshakes.insert(id);
+        let binding = self.tcp.socket(listener).binding.expect("a listener is bound");
+        self.get_host_mut(route.source_host).tcp.bindings.share_binding(binding);
+        let socket = self.tcp.socket_mut(id);
+        (socket.binding, socket.parent, socket.peer_hint) = (Some(binding), Some(listener), TcpSocketId(packet.flow.0));
+        let slot_index = socket.slot_index;
+        self.tcp.listener_mut(listener).handshakes.insert(slot_index, id);
         self.open_connection(timeline, executor, id, route, Some(&header));
     }
 
@@ -112,7 +112,7 @@ impl Network {
         }
         let is_paused = executor.get_incarnation(self.tcp.socket(listener).owner).is_paused;
         if !is_paused && self.tcp.listener_mut(listener).acceptor_wake_ns == timeline.clock.now_ns() {
-            self.defer_overflow(SocketKey::Tcp(listener), packet.clone());
+            self.overflow.defer_packet(self.tcp.socket(listener).get_slot(), packet.clone());
         } else {
             record_drop(timeline, packet, DropReason::BacklogFull);
         }
@@ -128,7 +128,8 @@ impl Network {
         listener: TcpSocketId,
     ) {
         let tcp = &mut self.tcp;
-        tcp.listener_mut(listener).handshakes.remove(&id);
+        let slot_index = tcp.socket(id).slot_index;
+        tcp.listener_mut(listener).handshakes.remove(&slot_index);
         let connection = &mut tcp.socket_mut(id).connection;
         if connection.state == State::Closed {
             connection.is_orphan = true;
@@ -144,8 +145,8 @@ impl Network {
     pub(super) fn remove_listener(&mut self, id: TcpSocketId) -> Vec<TcpSocketId> {
         let tcp = &mut self.tcp;
         let Some(listener) = tcp.socket_mut(id).listener.take() else { return Vec::new() };
-        tcp.unregister_listener(id);
-        listener.handshakes.iter().for_each(|&child| tcp.socket_mut(child).parent = None);
-        listener.handshakes.into_iter().chain(listener.accept_queue).collect()
+        self.hosts[tcp.socket(id).route.source_host.0 as usize].tcp.bindings.unregister_listener(tcp.socket(id));
+        listener.handshakes.values().for_each(|&child| tcp.socket_mut(child).parent = None);
+        listener.handshakes.into_values().chain(listener.accept_queue).collect()
     }
 }

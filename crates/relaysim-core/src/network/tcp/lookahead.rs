@@ -8,6 +8,7 @@ use super::hints::NO_INDEX;
 use super::{HOT_LINE_COUNT, SocketState, TcpSocketId, TcpTable};
 use crate::executor::Executor;
 use crate::network::Network;
+use crate::network::arrivals::Arrival;
 use crate::network::packet::Packet;
 use relaysim_model::Protocol;
 use relaysim_prefetch::{CACHE_LINE_SIZE, prefetch_lines};
@@ -32,7 +33,7 @@ struct Position {
 #[derive(Clone, Copy)]
 struct DuePackets<'a> {
     start: Position,
-    packets: &'a [Packet],
+    packets: &'a [Arrival],
 }
 
 /// What the later stages need to know about a segment.
@@ -104,7 +105,7 @@ impl Network {
         executor: &mut Executor,
         tick: u64,
         index: usize,
-        packets: &[Packet],
+        packets: &[Arrival],
     ) {
         if self.tcp.is_prefetched() {
             self.run_stages(executor, DuePackets { start: Position { tick, index }, packets });
@@ -113,7 +114,11 @@ impl Network {
 
     #[inline(never)]
     fn run_stages(&mut self, executor: &mut Executor, due: DuePackets<'_>) {
-        let Some(packet) = due.packets.first().filter(|packet| packet.protocol == Protocol::Tcp) else { return };
+        let Some(packet) =
+            due.packets.first().map(|arrival| &arrival.packet).filter(|packet| packet.protocol == Protocol::Tcp)
+        else {
+            return;
+        };
         // Keeps the delivery one stage behind the last, also if packets are scheduled before the cursor.
         let step_count = match self.tcp.lookahead.positions[self.tcp.lookahead.get_pipeline_index(4)].cmp(&due.start) {
             Ordering::Less => 2,
@@ -132,11 +137,12 @@ impl Network {
 
     #[inline(always)]
     fn find_packet<'a>(&'a self, due: DuePackets<'a>, position: Position) -> Option<&'a Packet> {
-        if position.tick > due.start.tick {
+        let arrival = if position.tick > due.start.tick {
             self.arrivals.near_packets.get_entries(position.tick).get(position.index)
         } else {
             due.packets.get(position.index.wrapping_sub(due.start.index)).filter(|_| position.tick == due.start.tick)
-        }
+        };
+        arrival.map(|arrival| &arrival.packet)
     }
 
     #[inline(always)]
@@ -146,7 +152,8 @@ impl Network {
         if packet.is_none()
             && let Some(tick) = calendar.find_tick_after(position.tick, due.start.tick)
         {
-            (position, packet) = (Position { tick, index: 0 }, calendar.get_entries(tick).first());
+            (position, packet) =
+                (Position { tick, index: 0 }, calendar.get_entries(tick).first().map(|arrival| &arrival.packet));
             prefetch_lines(calendar.get_entries(tick + 2), 2);
         }
         let index = position.index + usize::from(packet.inspect(|&packet| prefetch_lines(&**packet, 2)).is_some());

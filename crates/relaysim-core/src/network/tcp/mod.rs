@@ -23,24 +23,22 @@ pub use options::TcpOption;
 
 use super::Network;
 use super::binding::LocalAddress;
-use super::packet::{OutgoingSegment, Packet, PacketHeader};
+use super::overflow::SocketSlot;
+use super::packet::{OutgoingSegment, Packet, PacketHeader, PacketMode};
 use super::route::Route;
+use super::transit::Addressing;
 use crate::executor::{Executor, IncarnationId, TaskWaits, WaiterList};
 use crate::timeline::{EntryHandle, Event, Timeline};
 use connection::{Connection, Effects, NEVER, State};
-use relaysim_model::{Endpoint, EventKind, HostId, Protocol};
+use relaysim_model::{Endpoint, EventKind, Protocol, SegmentHeader};
 use relaysim_prefetch::{CACHE_LINE_SIZE, FlowKey};
 use rustc_hash::FxHashMap;
 use slab::Slab;
-use std::collections::BTreeSet;
 use std::fmt::Debug;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct TcpSocketId(pub(crate) u32);
 
-/// An initial sequence number is the number of trace events, shifted by this. Each packet is an event and takes fewer than
-/// 2^16 sequence numbers, so it exceeds all that were used.
-pub(super) const INITIAL_SEQUENCE_SHIFT: u32 = 16;
 /// The length of a TCP header with timestamps on the wire. A [`relaysim_model::SegmentHeader`] is longer.
 pub(super) const WIRE_HEADER_LENGTH: u32 = 32;
 
@@ -50,7 +48,7 @@ struct SocketState {
     connection: Connection,
     /// Until the socket connects, only the source host and port are valid.
     route: Route,
-    /// A guess of the socket at the other end, which saves that host a lookup in `TcpTable::connections`.
+    /// A guess of the socket at the other end, which saves that host a lookup in `HostTcp::connections`.
     peer_hint: TcpSocketId,
     hints: hints::UsageHints,
     readers: WaiterList,
@@ -61,6 +59,8 @@ struct SocketState {
     /// `NONE` once the process has closed the socket.
     owner: IncarnationId,
     local: LocalAddress,
+    /// The index in `HostTcp::sockets`.
+    slot_index: u32,
     binding: Option<ports::BindingId>,
     /// The listener that waits for this socket's handshake.
     parent: Option<TcpSocketId>,
@@ -76,6 +76,10 @@ const HOT_LINE_COUNT: usize = std::mem::offset_of!(SocketState, local).div_ceil(
 const _: () = assert!(HOT_LINE_COUNT <= 8);
 
 impl SocketState {
+    fn get_slot(&self) -> SocketSlot {
+        SocketSlot { host: self.route.source_host, is_tcp: true, index: self.slot_index }
+    }
+
     /// Without a deadline the entry is cancelled, which costs less than loading a cold socket when it expires.
     #[inline(always)]
     fn needs_timer_update(&self, deadline_ns: u64) -> bool {
@@ -95,10 +99,39 @@ impl ConnectionKey {
     }
 }
 
+/// The TCP state of one host.
+#[derive(Default)]
+pub(super) struct HostTcp {
+    sockets: Slab<TcpSocketId>,
+    connections: FxHashMap<ConnectionKey, TcpSocketId>,
+    bindings: ports::BindingTable,
+    /// Exceeds every sequence number of the host's closed connections.
+    next_sequence: u64,
+}
+
+impl HostTcp {
+    pub(super) fn find_socket(&self, slot_index: u32) -> Option<TcpSocketId> {
+        self.sockets.get(slot_index as usize).copied()
+    }
+
+    /// Returns the socket whose outgoing route is `route`.
+    pub(super) fn find_connection(&self, route: Route) -> Option<TcpSocketId> {
+        self.connections.get(&ConnectionKey::new(route)).copied()
+    }
+
+    /// Returns the socket at the other end of `route`, if that stays on the host.
+    fn find_local_peer(&self, route: Route) -> Option<TcpSocketId> {
+        self.find_connection(reverse_route(route))
+    }
+
+    fn list_sockets(&self) -> impl Iterator<Item = TcpSocketId> {
+        self.sockets.iter().map(|(_, &id)| id)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct TcpTable {
     sockets: Slab<SocketState>,
-    connections: FxHashMap<ConnectionKey, TcpSocketId>,
     /// Reused by every operation, and empty between operations.
     effects: Effects,
     /// The sockets that deferred an acknowledgment to the end of this instant.
@@ -106,8 +139,6 @@ pub(super) struct TcpTable {
     lookahead: lookahead::Lookahead,
     /// The socket from which data was last read, unless a write has followed.
     input_socket: Option<TcpSocketId>,
-    bindings: ports::BindingTable,
-    host_sockets: BTreeSet<(HostId, TcpSocketId)>,
 }
 
 impl TcpTable {
@@ -123,8 +154,13 @@ impl TcpTable {
         }
     }
 
-    pub(super) fn collect_waits(&self, addresses: &super::address::AddressTable, waits: &mut TaskWaits) {
-        for (_, socket) in &self.sockets {
+    pub(super) fn collect_waits(
+        &self,
+        host: &HostTcp,
+        addresses: &super::address::AddressTable,
+        waits: &mut TaskWaits,
+    ) {
+        for socket in host.list_sockets().map(|id| self.socket(id)) {
             let (port, destination) = (socket.route.source.port, socket.route.destination);
             let get_peer = || std::net::SocketAddr::new(addresses.get_ip(destination.address), destination.port);
             waits.add_waiters(&socket.readers, || match socket.listener {
@@ -137,12 +173,15 @@ impl TcpTable {
         }
     }
 
-    pub(super) fn get_buffer_size(&self, host: HostId) -> usize {
-        self.list_sockets(host).map(|id| self.socket(id).connection.get_buffered_length()).sum()
+    pub(super) fn visit_waiters(&mut self, host: &HostTcp, mut visit: impl FnMut(&mut WaiterList)) {
+        for id in host.list_sockets() {
+            let socket = self.socket_mut(id);
+            [&mut socket.readers, &mut socket.writers].into_iter().for_each(&mut visit);
+        }
     }
 
-    pub(super) fn iterate_waiters(&mut self) -> impl Iterator<Item = &mut WaiterList> {
-        self.sockets.iter_mut().flat_map(|(_, socket)| [&mut socket.readers, &mut socket.writers])
+    pub(super) fn get_buffered_size(&self, host: &HostTcp) -> usize {
+        host.list_sockets().map(|id| self.socket(id).connection.get_buffered_length()).sum()
     }
 
     pub(super) fn get_waiters(&mut self, id: TcpSocketId, is_writer: bool) -> &mut WaiterList {
@@ -159,39 +198,6 @@ impl TcpTable {
     fn socket_mut(&mut self, id: TcpSocketId) -> &mut SocketState {
         &mut self.sockets[id.0 as usize]
     }
-
-    #[inline(always)]
-    fn find_connection(&self, packet: &Packet) -> Option<TcpSocketId> {
-        let (key, hint) = (ConnectionKey::new(packet.reverse_route()), TcpSocketId(packet.flow.0));
-        let socket = self.sockets.get(hint.0 as usize).filter(|socket| socket.connection.state == State::Established);
-        if socket.is_some_and(|socket| ConnectionKey::new(socket.route) == key) {
-            debug_assert_eq!(self.connections.get(&key), Some(&hint));
-            return Some(hint);
-        }
-        std::hint::cold_path();
-        self.connections.get(&key).copied()
-    }
-
-    /// Returns the socket at the other end of `route`, unless an address is translated.
-    fn find_peer(&self, route: Route) -> Option<TcpSocketId> {
-        self.connections.get(&ConnectionKey::new(reverse_route(route))).copied()
-    }
-
-    fn list_sockets(&self, host: HostId) -> impl Iterator<Item = TcpSocketId> {
-        self.host_sockets.range((host, TcpSocketId(0))..=(host, TcpSocketId(u32::MAX))).map(|&(_, id)| id)
-    }
-
-    fn list_remote_connections(&self, host: HostId) -> impl Iterator<Item = TcpSocketId> {
-        self.list_sockets(host)
-            .filter(move |&id| self.socket(id).connection.has_peer() && self.socket(id).route.destination_host != host)
-    }
-
-    /// Makes a new socket and its peer each other's hint. Address translation hides the peer.
-    fn exchange_peer_hints(&mut self, id: TcpSocketId) {
-        if let Some(peer) = self.find_peer(self.socket(id).route) {
-            (self.socket_mut(id).peer_hint, self.socket_mut(peer).peer_hint) = (peer, id);
-        }
-    }
 }
 
 fn reverse_route(Route { source, destination, source_host, destination_host }: Route) -> Route {
@@ -199,6 +205,19 @@ fn reverse_route(Route { source, destination, source_host, destination_host }: R
 }
 
 impl Network {
+    #[inline(always)]
+    fn find_receiving_connection(&self, packet: &Packet) -> Option<TcpSocketId> {
+        let (route, hint) = (packet.reverse_route(), TcpSocketId(packet.flow.0));
+        let socket =
+            self.tcp.sockets.get(hint.0 as usize).filter(|socket| socket.connection.state == State::Established);
+        if socket.is_some_and(|socket| ConnectionKey::new(socket.route) == ConnectionKey::new(route)) {
+            debug_assert_eq!(self.get_host(route.source_host).tcp.find_connection(route), Some(hint));
+            return Some(hint);
+        }
+        std::hint::cold_path();
+        self.get_host(route.source_host).tcp.find_connection(route)
+    }
+
     fn create_tcp_socket(
         &mut self,
         executor: &Executor,
@@ -208,6 +227,7 @@ impl Network {
     ) -> TcpSocketId {
         let host = executor.get_incarnation(owner).host;
         let endpoint = Endpoint { address: self.get_interface(host).ipv4, port: 0 };
+        let slot = self.hosts[host.0 as usize].tcp.sockets.vacant_entry();
         let id = TcpSocketId(self.tcp.sockets.insert(SocketState {
             connection,
             route: Route { source: endpoint, destination: endpoint, source_host: host, destination_host: host },
@@ -219,13 +239,14 @@ impl Network {
             timer_entry: EntryHandle::default(),
             owner,
             local,
+            slot_index: slot.key() as u32,
             binding: None,
             parent: None,
             listener: None,
             is_refused: false,
             loopback_send_poll: 0,
         }) as u32);
-        self.tcp.host_sockets.insert((host, id));
+        slot.insert(id);
         self.tcp.record_table_address(id);
         id
     }
@@ -312,10 +333,16 @@ impl Network {
         id: TcpSocketId,
         segments: impl IntoIterator<Item = OutgoingSegment>,
     ) {
-        let &SocketState { route, peer_hint, owner, .. } = self.tcp.socket(id);
-        let incarnations =
-            [self.resolve_incarnation(owner, route.source_host), self.get_live_incarnation(route.destination_host)];
-        self.send_segments(timeline, route, peer_hint, incarnations, segments);
+        let &SocketState { route, peer_hint, ref connection, .. } = self.tcp.socket(id);
+        // The peer takes its hint from the SYN.
+        let hint = if connection.is_connecting() { id } else { peer_hint };
+        self.send_segments(
+            timeline,
+            route,
+            hint,
+            self.address_packet(route.source_host, PacketMode::Unicast),
+            segments,
+        );
     }
 
     #[inline(never)]
@@ -325,32 +352,26 @@ impl Network {
         self.tcp.effects.packets = segments;
     }
 
-    /// A closed socket has no `owner`. Its segments belong to the live incarnation, so that no reset outlives that.
-    #[inline]
-    fn resolve_incarnation(&self, owner: IncarnationId, host: HostId) -> IncarnationId {
-        if owner == IncarnationId::NONE { self.get_live_incarnation(host) } else { owner }
-    }
-
     #[inline(always)]
     fn send_segments(
         &mut self,
         timeline: &mut Timeline,
         route: Route,
         peer_hint: TcpSocketId,
-        incarnations: [IncarnationId; 2],
+        addressing: Addressing,
         segments: impl IntoIterator<Item = OutgoingSegment>,
     ) {
         let path = self.find_fast_path(timeline, route.source_host, route.destination_host);
         for OutgoingSegment { packet, payload_hash } in segments {
             if packet.get_block().is_some() {
-                self.transmit_burst(timeline, path.as_ref(), route, peer_hint, incarnations, &packet);
+                self.transmit_burst(timeline, path.as_ref(), route, peer_hint, addressing, &packet);
                 continue;
             }
             let header = self.record_hashed_send(
                 timeline,
                 Protocol::Tcp,
                 route,
-                incarnations,
+                addressing,
                 [packet.payload(), &[]],
                 payload_hash,
             );
@@ -374,7 +395,7 @@ impl Network {
 
     #[inline(never)]
     pub(super) fn receive_segment(&mut self, timeline: &mut Timeline, executor: &mut Executor, packet: Packet) {
-        let Some(id) = self.tcp.find_connection(&packet) else {
+        let Some(id) = self.find_receiving_connection(&packet) else {
             return self.receive_unmatched_segment(timeline, executor, &packet);
         };
         let socket = self.tcp.socket(id);
@@ -389,6 +410,9 @@ impl Network {
                 return;
             }
             self.fit_segment_size_to_path(timeline, id);
+            if packet.get_tcp_flags() & SegmentHeader::SYN != 0 {
+                self.tcp.socket_mut(id).peer_hint = TcpSocketId(packet.flow.0);
+            }
         }
         self.record_delivery(timeline, executor, &packet);
         self.enable_aggregation(id, 0);

@@ -4,14 +4,15 @@
 
 use super::connection::State;
 use super::options::TcpOption;
-use super::{ConnectionKey, TcpSocketId, TcpTable};
+use super::{HostTcp, SocketState, TcpSocketId};
 use crate::executor::Executor;
 use crate::network::Network;
 use crate::network::binding::{Device, LocalAddress, PortTable};
 use crate::network::errno::Errno;
+use crate::network::port_search::PortRequest;
 use crate::network::route::Route;
 use crate::timeline::Timeline;
-use relaysim_model::{Endpoint, HostId};
+use relaysim_model::Endpoint;
 use slab::Slab;
 use smallvec::SmallVec;
 use std::net::SocketAddr;
@@ -30,6 +31,13 @@ struct Binding {
 }
 
 impl Binding {
+    /// Returns a binding with the current options of `socket`.
+    fn new(socket: &SocketState, local: LocalAddress, is_automatic: bool) -> Self {
+        let [reuses_address, reuses_port] =
+            [TcpOption::ReuseAddress, TcpOption::ReusePort].map(|option| socket.connection.options.is_enabled(option));
+        Self { local, reuses_address, reuses_port, is_automatic, listener: None, socket_count: 1 }
+    }
+
     fn conflicts_with(&self, existing: &Self) -> bool {
         let shares_address = self.reuses_address && existing.reuses_address && existing.listener.is_none();
         let shares_port = self.reuses_port && existing.reuses_port;
@@ -37,6 +45,7 @@ impl Binding {
     }
 }
 
+/// The bindings of one host.
 #[derive(Default)]
 pub(super) struct BindingTable {
     entries: Slab<Binding>,
@@ -44,66 +53,53 @@ pub(super) struct BindingTable {
 }
 
 impl BindingTable {
-    fn list_bindings(&self, host: HostId, port: u16) -> impl Iterator<Item = (BindingId, &Binding)> + Clone {
-        self.ports.get_sockets(host, port).iter().map(|&id| (id, &self.entries[id.0 as usize]))
-    }
-}
-
-impl TcpTable {
-    pub(in crate::network) fn is_port_bound(&self, host: HostId, port: u16) -> bool {
-        !self.bindings.ports.get_sockets(host, port).is_empty()
+    fn list_bindings(&self, port: u16) -> impl Iterator<Item = (BindingId, &Binding)> + Clone {
+        self.ports.get_sockets(port).iter().map(|&id| (id, &self.entries[id.0 as usize]))
     }
 
-    /// Returns a binding with the current options of the socket.
-    fn create_binding(&self, id: TcpSocketId, local: LocalAddress, is_automatic: bool) -> Binding {
-        let options = &self.socket(id).connection.options;
-        let [reuses_address, reuses_port] =
-            [TcpOption::ReuseAddress, TcpOption::ReusePort].map(|option| options.is_enabled(option));
-        Binding { local, reuses_address, reuses_port, is_automatic, listener: None, socket_count: 1 }
-    }
-
-    fn insert_binding(&mut self, id: TcpSocketId, binding: Binding, port: u16) {
-        let socket = &mut self.sockets[id.0 as usize];
+    fn insert_binding(&mut self, socket: &mut SocketState, binding: Binding, port: u16) {
         (socket.local, socket.route.source.port) = (binding.local, port);
-        let binding_id = BindingId(self.bindings.entries.insert(binding) as u32);
+        let binding_id = BindingId(self.entries.insert(binding) as u32);
         socket.binding = Some(binding_id);
-        self.bindings.ports.insert(socket.route.source_host, port, binding_id);
+        self.ports.insert(port, binding_id);
     }
 
-    pub(super) fn inherit_binding(&mut self, id: TcpSocketId, listener: TcpSocketId) {
-        let binding_id = self.socket(listener).binding.expect("a listener is bound");
-        self.bindings.entries[binding_id.0 as usize].socket_count += 1;
-        self.socket_mut(id).binding = Some(binding_id);
+    /// Counts a socket that the listener of a binding has created.
+    pub(super) fn share_binding(&mut self, binding_id: BindingId) {
+        self.entries[binding_id.0 as usize].socket_count += 1;
     }
 
-    pub(super) fn release_binding(&mut self, id: TcpSocketId) {
-        let socket = &mut self.sockets[id.0 as usize];
+    pub(super) fn release_binding(&mut self, socket: &mut SocketState) {
         let Some(binding_id) = socket.binding.take() else { return };
-        let binding = &mut self.bindings.entries[binding_id.0 as usize];
+        let binding = &mut self.entries[binding_id.0 as usize];
         binding.socket_count -= 1;
         if binding.socket_count == 0 {
-            self.bindings.entries.remove(binding_id.0 as usize);
-            self.bindings.ports.remove(socket.route.source_host, socket.route.source.port, binding_id);
+            self.entries.remove(binding_id.0 as usize);
+            self.ports.remove(socket.route.source.port, binding_id);
         }
     }
 
-    pub(super) fn unregister_listener(&mut self, id: TcpSocketId) {
-        let binding_id = self.socket(id).binding.expect("a listener is bound");
-        self.bindings.entries[binding_id.0 as usize].listener = None;
+    pub(super) fn unregister_listener(&mut self, socket: &SocketState) {
+        self.entries[socket.binding.expect("a listener is bound").0 as usize].listener = None;
     }
 
     /// Directs new connections to a bound socket. Sockets that could bind to one port may be unable to listen on it.
-    pub(super) fn register_listener(&mut self, id: TcpSocketId) -> Result<(), Errno> {
-        let socket = self.socket(id);
-        let binding_id = socket.binding.expect("the socket is bound");
-        let binding = self.create_binding(id, socket.local, false);
+    pub(super) fn register_listener(&mut self, id: TcpSocketId, socket: &SocketState) -> Result<(), Errno> {
+        let (binding_id, binding) =
+            (socket.binding.expect("the socket is bound"), Binding::new(socket, socket.local, false));
         let conflicts = |(other_id, other)| other_id != binding_id && binding.conflicts_with(other);
-        if self.bindings.list_bindings(socket.route.source_host, socket.route.source.port).any(conflicts) {
+        if self.list_bindings(socket.route.source.port).any(conflicts) {
             return Err(Errno::AddressInUse);
         }
-        let entry = &mut self.bindings.entries[binding_id.0 as usize];
+        let entry = &mut self.entries[binding_id.0 as usize];
         *entry = Binding { listener: Some(id), socket_count: entry.socket_count, ..binding };
         Ok(())
+    }
+}
+
+impl HostTcp {
+    pub(in crate::network) fn is_port_bound(&self, port: u16) -> bool {
+        !self.bindings.ports.get_sockets(port).is_empty()
     }
 }
 
@@ -127,15 +123,19 @@ impl Network {
         let local = self
             .resolve_local_address(timeline, host, address.ip(), !unbound.accepts_ipv4, is_free_bind)?
             .with_device_of(unbound);
-        let binding = self.tcp.create_binding(id, local, false);
+        let binding = Binding::new(self.tcp.socket(id), local, false);
         let conflicts = |other: &Binding| match address.port() {
             0 => local.overlaps(other.local),
             _ => binding.conflicts_with(other),
         };
-        let port = self.choose_port(executor, owner, address.port(), |network, port| {
-            !network.tcp.bindings.list_bindings(host, port).any(|(_, other)| conflicts(other))
+        let port = self.choose_port(executor, owner, PortRequest::TcpBind(local), address.port(), |network, port| {
+            !network.get_host(host).tcp.bindings.list_bindings(port).any(|(_, other)| conflicts(other))
         });
-        self.tcp.insert_binding(id, binding, port.ok_or(Errno::AddressInUse)?);
+        self.hosts[host.0 as usize].tcp.bindings.insert_binding(
+            self.tcp.socket_mut(id),
+            binding,
+            port.ok_or(Errno::AddressInUse)?,
+        );
         Ok(())
     }
 
@@ -153,7 +153,9 @@ impl Network {
         socket.local.device = device;
         // The binding of an accepted socket is its listener's.
         if let Some(binding_id) = socket.binding.filter(|_| socket.connection.state == State::Unconnected) {
-            self.tcp.bindings.entries[binding_id.0 as usize].local.device = device;
+            let host = &mut self.hosts[socket.route.source_host.0 as usize];
+            host.tcp.bindings.entries[binding_id.0 as usize].local.device = device;
+            host.port_search.release_port(socket.route.source.port);
         }
     }
 
@@ -170,30 +172,33 @@ impl Network {
         let local = socket.local.with_address(route.source.address, &self.addresses);
         let with_port = |port| Route { source: Endpoint { port, ..route.source }, ..route };
         // Linux reuses a four-tuple in TIME_WAIT for a bound socket, and with `tcp_tw_reuse = 2` on loopback.
-        let reuses_time_wait = is_bound || route.source_host == route.destination_host;
-        let port = self.choose_port(executor, owner, route.source.port, |network, port| {
-            let (tcp, route) = (&network.tcp, with_port(port));
-            let is_shareable = tcp.bindings.list_bindings(route.source_host, port).all(|(_, other)| other.is_automatic);
-            let is_reusable = |&other| reuses_time_wait && tcp.socket(other).connection.state == State::TimeWait;
-            (is_bound || is_shareable && route.source != route.destination)
-                && tcp.connections.get(&ConnectionKey::new(route)).is_none_or(is_reusable)
+        let is_local = route.source_host == route.destination_host;
+        let reuses_time_wait = is_bound || is_local;
+        let request =
+            PortRequest::TcpConnect { source: route.source.address, destination: route.destination, is_local };
+        let port = self.choose_port(executor, owner, request, route.source.port, |network, port| {
+            let (host, route) = (&network.get_host(route.source_host).tcp, with_port(port));
+            let is_shareable = || host.bindings.list_bindings(port).all(|(_, other)| other.is_automatic);
+            let is_reusable = |other| reuses_time_wait && network.tcp.socket(other).connection.state == State::TimeWait;
+            host.find_connection(route).is_none_or(is_reusable)
+                && (is_bound || route.source != route.destination && is_shareable())
         });
         let route = with_port(port.ok_or(Errno::AddressNotAvailable)?);
-        if let Some(&previous) = self.tcp.connections.get(&ConnectionKey::new(route)) {
+        if let Some(previous) = self.get_host(route.source_host).tcp.find_connection(route) {
             self.update_connection(timeline, executor, previous, |connection, effects| {
                 connection.enter_closed_state(None, effects)
             });
         }
-        let tcp = &mut self.tcp;
         if !is_bound {
-            tcp.insert_binding(id, tcp.create_binding(id, local, true), route.source.port);
+            let (socket, host) = (self.tcp.socket_mut(id), &mut self.hosts[route.source_host.0 as usize]);
+            host.tcp.bindings.insert_binding(socket, Binding::new(socket, local, true), route.source.port);
         }
         Ok(route)
     }
 
     /// Returns the listener for the connection whose outgoing route is `route`.
     pub(super) fn find_listener(&self, route: Route) -> Option<TcpSocketId> {
-        let bindings = self.tcp.bindings.list_bindings(route.source_host, route.source.port);
+        let bindings = self.get_host(route.source_host).tcp.bindings.list_bindings(route.source.port);
         let candidates = bindings
             .filter(|(_, binding)| binding.local.accepts(route.source.address, &self.addresses))
             .filter(|(_, binding)| {

@@ -2,7 +2,7 @@
 
 use super::connection::{Connection, State, TcpInfo, TcpReadiness};
 use super::options::TcpOption;
-use super::{ConnectionKey, TcpSocketId, TcpTable};
+use super::{TcpSocketId, TcpTable};
 use crate::executor::{Executor, IncarnationId};
 use crate::network::Network;
 use crate::network::binding::LocalAddress;
@@ -16,14 +16,6 @@ use std::net::SocketAddr;
 use std::task::{Poll, Waker, ready};
 
 impl TcpTable {
-    /// Whether data, a FIN or a reset is in flight to a socket over loopback. On Linux, a read would already find it.
-    fn awaits_loopback_segment(&self, id: TcpSocketId) -> bool {
-        let super::SocketState { connection, route, .. } = self.socket(id);
-        let key = ConnectionKey::new(Route { source: route.destination, destination: route.source, ..*route });
-        route.source_host == route.destination_host
-            && self.connections.get(&key).is_none_or(|&peer| connection.lags_behind(&self.socket(peer).connection))
-    }
-
     #[inline]
     pub(super) fn record_loopback_send(&mut self, timeline: &Timeline, id: TcpSocketId) {
         let socket = self.socket_mut(id);
@@ -31,21 +23,32 @@ impl TcpTable {
             socket.loopback_send_poll = timeline.counters.poll_count;
         }
     }
-
-    /// Whether the current poll has sent the socket data or a FIN over loopback.
-    pub(in crate::network) fn awaits_current_poll(&self, timeline: &Timeline, id: TcpSocketId) -> bool {
-        let is_sender = |peer| self.socket(peer).loopback_send_poll == timeline.counters.poll_count;
-        self.awaits_loopback_segment(id) && self.find_peer(self.socket(id).route).is_some_and(is_sender)
-    }
-
-    /// Returns the TTL of the connection whose outgoing route is `route`.
-    pub(in crate::network) fn find_hop_limit(&self, route: Route, is_ipv4: bool) -> Option<u32> {
-        let options = &self.socket(*self.connections.get(&ConnectionKey::new(route))?).connection.options;
-        Some(options.get(if is_ipv4 { TcpOption::Ttl } else { TcpOption::UnicastHops }))
-    }
 }
 
 impl Network {
+    fn find_loopback_peer(&self, route: Route) -> Option<&super::SocketState> {
+        self.get_host(route.source_host).tcp.find_local_peer(route).map(|peer| self.tcp.socket(peer))
+    }
+
+    /// Whether data, a FIN or a reset is in flight to a socket over loopback. On Linux, a read would already find it.
+    fn awaits_loopback_segment(&self, id: TcpSocketId) -> bool {
+        let super::SocketState { connection, route, .. } = self.tcp.socket(id);
+        route.source_host == route.destination_host
+            && self.find_loopback_peer(*route).is_none_or(|peer| connection.lags_behind(&peer.connection))
+    }
+
+    /// Whether the current poll has sent the socket data or a FIN over loopback.
+    pub(in crate::network) fn awaits_tcp_segment_of_current_poll(&self, timeline: &Timeline, id: TcpSocketId) -> bool {
+        let is_sender = |peer: &super::SocketState| peer.loopback_send_poll == timeline.counters.poll_count;
+        self.awaits_loopback_segment(id) && self.find_loopback_peer(self.tcp.socket(id).route).is_some_and(is_sender)
+    }
+
+    /// Returns the TTL of the connection whose outgoing route is `route`.
+    pub(in crate::network) fn find_tcp_hop_limit(&self, route: Route, is_ipv4: bool) -> Option<u32> {
+        let options = &self.tcp.socket(self.get_host(route.source_host).tcp.find_connection(route)?).connection.options;
+        Some(options.get(if is_ipv4 { TcpOption::Ttl } else { TcpOption::UnicastHops }))
+    }
+
     pub(crate) fn open_tcp_socket(&mut self, executor: &Executor, owner: IncarnationId, is_ipv6: bool) -> TcpSocketId {
         self.create_tcp_socket(executor, owner, LocalAddress::wildcard(is_ipv6, false), Connection::new(Box::default()))
     }
@@ -98,14 +101,14 @@ impl Network {
         waker: &Waker,
     ) -> Poll<io::Result<(TcpSocketId, SocketAddr)>> {
         let socket = self.tcp.socket_mut(id);
-        let queue = &mut socket.listener.as_mut().ok_or(Errno::InvalidArgument)?.accept_queue;
+        let queue = &socket.listener.as_ref().ok_or(Errno::InvalidArgument)?.accept_queue;
         let Some(&accepted_id) = queue.front() else {
             socket.readers.register(executor, waker);
             return Poll::Pending;
         };
         ready!(executor.poll_budget(waker));
-        self.descriptor_limits.acquire_descriptor(executor, executor.get_incarnation(owner))?;
-        queue.pop_front();
+        self.acquire_descriptor(executor, owner)?;
+        self.tcp.listener_mut(id).accept_queue.pop_front();
         Poll::Ready(Ok((accepted_id, self.get_peer_address(accepted_id))))
     }
 
@@ -197,7 +200,7 @@ impl Network {
 
     pub(crate) fn get_tcp_readiness(&self, id: TcpSocketId) -> TcpReadiness {
         let mut readiness = self.tcp.socket(id).connection.get_readiness();
-        readiness.is_assumed_readable = readiness.is_assumed_readable && !self.tcp.awaits_loopback_segment(id);
+        readiness.is_assumed_readable = readiness.is_assumed_readable && !self.awaits_loopback_segment(id);
         readiness
     }
 

@@ -90,13 +90,19 @@ impl Network {
             MulticastInterface::Index(index @ 0..=2) => index == 1,
             MulticastInterface::Address(ip) if ip.is_loopback() => true,
             MulticastInterface::Address(ip)
-                if ip.is_unspecified() || self.intern_address(timeline, ip.into()).owner == host =>
+                if ip.is_unspecified() || self.addresses.intern_address(timeline, ip.into()).owner == host =>
             {
                 false
             }
             _ => return Err(Errno::NoDevice),
         };
-        let group = Group { address: self.intern_address(timeline, group).id, is_on_loopback };
+        let group = Group { address: self.addresses.intern_address(timeline, group).id, is_on_loopback };
+        if !is_on_loopback {
+            let name = &self.hosts[host.0 as usize].name;
+            self.exchange.record_conflict(|| {
+                format!("{name} joined the multicast group {}", self.addresses.get_ip(group.address))
+            });
+        }
         self.udp.memberships.set_membership((group, host, socket), is_member)
     }
 
@@ -127,19 +133,14 @@ impl Network {
             let members = udp.memberships.list_members(group, HostId(0)..=HostId::NONE);
             members.filter(|&host| if host == sender { reaches_sender } else { reaches_others }).collect()
         } else {
-            (0..self.interfaces.len() as u32).map(HostId).collect()
+            self.list_hosts().collect()
         };
         hosts.dedup();
         hosts.retain(|&host| self.find_host_gateway(host) == self.find_host_gateway(sender));
         let mode =
             if header.mode == PacketMode::DontFragment { PacketMode::DontFragmentGroup } else { PacketMode::Group };
         for destination_host in hosts {
-            let destination_incarnation = self.get_live_incarnation(destination_host);
-            self.transmit_packet(
-                timeline,
-                PacketHeader { destination_host, destination_incarnation, mode, ..header },
-                payload,
-            );
+            self.transmit_packet(timeline, PacketHeader { destination_host, mode, ..header }, payload);
         }
     }
 
@@ -157,15 +158,17 @@ impl Network {
         }
     }
 
-    /// Delivers the copy that did not fit the buffer of `socket`. The other sockets of the port have their own.
+    /// Delivers the copy that did not fit the buffer of the socket with `slot_index`. The other sockets of the port have their own.
     pub(in crate::network) fn redeliver_group_datagram(
         &mut self,
         timeline: &mut Timeline,
         executor: &mut Executor,
-        socket: SocketId,
+        slot_index: u32,
         packet: Packet,
     ) {
-        if self.list_accepting_sockets(&packet).any(|other| other == socket) {
+        let socket =
+            self.list_accepting_sockets(&packet).find(|&socket| self.udp.socket(socket).slot_index == slot_index);
+        if let Some(socket) = socket {
             self.enqueue_datagram(timeline, executor, socket, packet);
         } else {
             record_drop(timeline, &packet, DropReason::PortClosed);

@@ -1,9 +1,10 @@
 //! ICMP port-unreachable errors, with Linux's default rate limits.
 
-use crate::executor::{Executor, IncarnationId};
+use crate::executor::Executor;
 use crate::network::Network;
 use crate::network::errno::Errno;
 use crate::network::packet::PacketHeader;
+use crate::network::sweep::sweep_if_full;
 use crate::network::transit::record_drop;
 use crate::timeline::Timeline;
 use relaysim_model::{AddressId, DropReason, HostId, Protocol};
@@ -16,34 +17,30 @@ const IPV6_ERROR_INTERVAL_NS: u64 = 100_000_000;
 /// `XRLIM_BURST_FACTOR`.
 const ERROR_BURST_COUNT: u64 = 6;
 
-/// For each host and peer address, when its token bucket is full again.
-pub(super) type RateLimits = FxHashMap<(HostId, AddressId), u64>;
+/// For each peer address, when its token bucket is full again.
+pub(super) type RateLimits = FxHashMap<AddressId, u64>;
 
 impl Network {
     /// The error is addressed to the datagram's sender, so that a later incarnation never receives it.
     pub(super) fn reject_datagram(&mut self, timeline: &mut Timeline, header: &PacketHeader) {
         let Network { udp, addresses, .. } = &*self;
-        let sockets = udp.ports.get_sockets(header.destination_host, header.destination_port);
+        let sockets = self.list_bound_sockets(header);
         let is_bound =
             sockets.iter().any(|&socket| udp.socket(socket).local.accepts(header.destination_address, addresses));
         record_drop(timeline, header, if is_bound { DropReason::WrongSource } else { DropReason::PortClosed });
         if header.source_host == header.destination_host
             || self.take_error_token(timeline, header.destination_host, header.source_address)
         {
-            self.send_packet(
-                timeline,
-                Protocol::Icmp,
-                header.reverse_route(),
-                [IncarnationId::NONE, header.sender],
-                &[],
-            );
+            self.send_reply(timeline, Protocol::Icmp, header, &[]);
         }
     }
 
     fn take_error_token(&mut self, timeline: &Timeline, host: HostId, peer: AddressId) -> bool {
         let is_ipv4 = self.addresses.get_ip(peer).is_ipv4();
         let interval_ns = if is_ipv4 { IPV4_ERROR_INTERVAL_NS } else { IPV6_ERROR_INTERVAL_NS };
-        let (now_ns, full_time_ns) = (timeline.clock.now_ns(), self.udp.icmp_limits.entry((host, peer)).or_default());
+        let (now_ns, limits) = (timeline.clock.now_ns(), &mut self.get_host_mut(host).udp.icmp_limits);
+        sweep_if_full(limits, |_, full_time_ns| *full_time_ns > now_ns);
+        let full_time_ns = limits.entry(peer).or_default();
         let has_token = *full_time_ns <= now_ns + (ERROR_BURST_COUNT - 1) * interval_ns;
         if has_token {
             *full_time_ns = now_ns.max(*full_time_ns) + interval_ns;

@@ -6,6 +6,7 @@ mod name_server;
 mod offload;
 mod options;
 mod path_mtu;
+mod ports;
 mod receive;
 mod send;
 mod send_buffer;
@@ -17,23 +18,23 @@ pub use receive::{Datagram, ReceiveMode};
 pub(crate) use send::MAX_IPV4_PAYLOAD_LENGTH;
 pub use send::SendOptions;
 
-use super::binding::{LocalAddress, PortTable};
+use super::Network;
+use super::binding::LocalAddress;
 use super::errno::Errno;
 use super::interface::Interface;
+use super::overflow::SocketSlot;
 use super::packet::{Packet, PacketHeader, PacketMode, PacketQueue};
 use super::route::Route;
 use super::transit::record_drop;
-use super::{Network, SocketKey};
 use crate::executor::{Executor, IncarnationId, TaskWaits, WaiterList};
 use crate::timeline::Timeline;
-use relaysim_model::{DropReason, HostId};
+use relaysim_model::{AddressId, DropReason, Endpoint, HostId};
 use relaysim_prefetch::{PREDICTION_BATCH_LENGTH, prefetch_lines};
 use rustc_hash::FxHashMap;
+use slab::Slab;
 use smallvec::SmallVec;
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::fmt::Debug;
-use std::num::NonZeroU16;
 
 /// Linux charges a receive buffer for a datagram's metadata too.
 const DATAGRAM_OVERHEAD: u32 = 768;
@@ -76,16 +77,39 @@ struct SocketState {
     /// `NONE` once the socket is closed.
     owner: IncarnationId,
     host: HostId,
+    /// The index in `HostUdp::sockets`.
+    slot_index: u32,
+    /// `SO_REUSEADDR` and `SO_REUSEPORT`.
+    reuse_options: [bool; 2],
     local: LocalAddress,
     /// 0 until the socket is bound.
     local_port: u16,
-    /// The route to the peer of a connected socket.
-    connection: Option<Route>,
+    connection: Option<Connection>,
+}
+
+/// The parts of the route of a connected socket that its binding does not give.
+#[derive(Clone, Copy)]
+struct Connection {
+    source_address: AddressId,
+    destination: Endpoint,
+    destination_host: HostId,
 }
 
 const _: () = assert!(size_of::<SocketState>() <= 128, "settings that no datagram reads belong in `UdpTable`");
 
 impl SocketState {
+    /// Returns the route to the peer of a connected socket.
+    #[inline(always)]
+    fn get_route(&self) -> Option<Route> {
+        let Connection { source_address, destination, destination_host } = self.connection?;
+        let source = Endpoint { address: source_address, port: self.local_port };
+        Some(Route { source, destination, source_host: self.host, destination_host })
+    }
+
+    fn get_slot(&self) -> SocketSlot {
+        SocketSlot { host: self.host, is_tcp: false, index: self.slot_index }
+    }
+
     #[inline]
     fn pop_datagram(&mut self) {
         if let Some(packet) = self.queue.pop_front() {
@@ -103,21 +127,36 @@ fn get_charged_size(length: u16) -> u32 {
     u32::from(length) + DATAGRAM_OVERHEAD
 }
 
+/// The UDP state of one host.
+#[derive(Default)]
+pub(super) struct HostUdp {
+    sockets: Slab<SocketId>,
+    ports: ports::UdpPorts,
+    icmp_limits: icmp::RateLimits,
+    mtu_discoveries: path_mtu::Discoveries,
+    offload: offload::OffloadPolicy,
+}
+
+impl HostUdp {
+    pub(super) fn find_socket(&self, slot_index: u32) -> Option<SocketId> {
+        self.sockets.get(slot_index as usize).copied()
+    }
+
+    pub(super) fn is_port_bound(&self, port: u16) -> bool {
+        !self.ports.sockets.get_sockets(port).is_empty()
+    }
+}
+
 #[derive(Default)]
 pub(super) struct UdpTable {
     /// The state of a closed socket stays until its identifier is reused.
     sockets: Vec<SocketState>,
     free_sockets: Vec<SocketId>,
-    ports: PortTable<SocketId>,
-    host_sockets: BTreeSet<(HostId, SocketId)>,
     /// The options that have been set.
     options: FxHashMap<SocketId, FxHashMap<SocketOption, u32>>,
     memberships: group::Memberships,
-    icmp_limits: icmp::RateLimits,
-    mtu_discoveries: path_mtu::Discoveries,
     /// The sender of the datagram that is being transmitted, until its send buffer has been charged.
     pub(super) sending_socket: Option<SocketId>,
-    offload_policy: offload::OffloadPolicy,
     /// The number of the latest poll that sent over loopback, and the charged size that it has sent to each socket.
     loopback_burst: (u64, FxHashMap<SocketId, Cell<u32>>),
 }
@@ -128,8 +167,8 @@ impl UdpTable {
         self.sockets.len() >= MIN_PREFETCHED_SOCKET_COUNT
     }
 
-    pub(super) fn is_port_bound(&self, host: HostId, port: u16) -> bool {
-        !self.ports.get_sockets(host, port).is_empty()
+    pub(super) fn get_buffered_size(&self, host: &HostUdp) -> usize {
+        host.sockets.iter().map(|(_, &id)| self.socket(id).queued_size as usize).sum()
     }
 
     pub(super) fn is_receive_buffer_full(&self, id: SocketId) -> bool {
@@ -158,8 +197,8 @@ impl UdpTable {
         }
     }
 
-    pub(super) fn collect_waits(&self, waits: &mut TaskWaits) {
-        for socket in self.sockets.iter().filter(|socket| socket.owner != IncarnationId::NONE) {
+    pub(super) fn collect_waits(&self, host: &HostUdp, waits: &mut TaskWaits) {
+        for socket in host.sockets.iter().map(|(_, &id)| self.socket(id)) {
             waits.add_waiters(&socket.readers, || format!("a datagram on UDP port {}", socket.local_port));
             if let Some(buffer) = &socket.send_buffer {
                 waits.add_waiters(&buffer.writers, || format!("send buffer space on UDP port {}", socket.local_port));
@@ -167,15 +206,16 @@ impl UdpTable {
         }
     }
 
-    pub(super) fn get_buffer_size(&self, host: HostId) -> usize {
-        let sockets = self.host_sockets.range((host, SocketId(0))..=(host, SocketId(u32::MAX)));
-        sockets.map(|&(_, id)| self.sockets[id.0 as usize].queued_size as usize).sum()
-    }
-
-    pub(super) fn iterate_waiters(&mut self) -> impl Iterator<Item = &mut WaiterList> {
-        self.sockets.iter_mut().flat_map(|socket| {
-            socket.send_buffer.iter_mut().map(|buffer| &mut buffer.writers).chain([&mut socket.readers])
-        })
+    pub(super) fn visit_waiters(&mut self, host: &HostUdp, mut visit: impl FnMut(&mut WaiterList)) {
+        for (_, &id) in &host.sockets {
+            let socket = self.socket_mut(id);
+            socket
+                .send_buffer
+                .iter_mut()
+                .map(|buffer| &mut buffer.writers)
+                .chain([&mut socket.readers])
+                .for_each(&mut visit);
+        }
     }
 
     pub(super) fn get_waiters(&mut self, id: SocketId, is_writer: bool) -> &mut WaiterList {
@@ -223,7 +263,8 @@ impl Network {
         if !incarnation.is_alive {
             return Err(Errno::AddressNotAvailable);
         }
-        self.descriptor_limits.acquire_descriptor(executor, incarnation)?;
+        self.acquire_descriptor(executor, owner)?;
+        let slot = self.hosts[incarnation.host.0 as usize].udp.sockets.vacant_entry();
         let socket = self.udp.insert_socket(SocketState {
             queue: PacketQueue::default(),
             readers: WaiterList::default(),
@@ -244,55 +285,17 @@ impl Network {
             has_automatic_port: false,
             owner,
             host: incarnation.host,
+            slot_index: slot.key() as u32,
+            reuse_options: [false; 2],
             local: LocalAddress::wildcard(is_ipv6, false),
             local_port: 0,
             connection: None,
         });
-        self.udp.host_sockets.insert((incarnation.host, socket));
-        Ok(socket)
-    }
-
-    fn bind_udp_socket(
-        &mut self,
-        executor: &mut Executor,
-        socket: SocketId,
-        local: LocalAddress,
-        requested_port: u16,
-    ) -> Result<(), Errno> {
-        let &SocketState { owner, host, .. } = self.udp.socket(socket);
-        let is_free = |network: &Self, port| {
-            let udp = &network.udp;
-            udp.ports.get_sockets(host, port).iter().all(|&other| {
-                let is_shared = |option| udp.is_enabled(socket, option) && udp.is_enabled(other, option);
-                !local.overlaps(udp.socket(other).local)
-                    || requested_port != 0
-                        && (is_shared(SocketOption::ReuseAddress) || is_shared(SocketOption::ReusePort))
-            })
-        };
-        let port = self.choose_port(executor, owner, requested_port, is_free).ok_or(Errno::AddressInUse)?;
-        self.udp.ports.insert(host, port, socket);
-        let is_exclusive = self.udp.ports.get_sockets(host, port).len() == 1;
-        let primary_binding = &mut self.get_interface_mut(host).primary_udp_binding;
-        primary_binding.take_if(|(primary_port, _)| primary_port.get() == port);
-        if is_exclusive && primary_binding.is_none() {
-            *primary_binding = NonZeroU16::new(port).zip(Some(socket));
-        }
-        let state = self.udp.socket_mut(socket);
-        (state.local, state.local_port, state.has_automatic_port) = (local, port, requested_port == 0);
-        Ok(())
-    }
-
-    fn release_udp_port(&mut self, socket: SocketId) {
-        let state = self.udp.socket_mut(socket);
-        let (host, port) = (state.host, std::mem::take(&mut state.local_port));
-        self.udp.ports.remove(host, port, socket);
-        self.get_interface_mut(host).primary_udp_binding.take_if(|(_, primary)| *primary == socket);
+        Ok(*slot.insert(socket))
     }
 
     pub(super) fn close_udp_sockets(&mut self, executor: &mut Executor, host: HostId) {
-        while let Some(&(_, socket)) =
-            self.udp.host_sockets.range((host, SocketId(0))..=(host, SocketId(u32::MAX))).next()
-        {
+        for socket in Vec::from_iter(self.get_host(host).udp.sockets.iter().map(|(_, &socket)| socket)) {
             self.close_udp_socket(executor, socket);
         }
     }
@@ -305,41 +308,12 @@ impl Network {
         state.queue = PacketQueue::default();
         state.readers.wake_all(executor);
         state.owner = IncarnationId::NONE;
-        udp.host_sockets.remove(&(state.host, socket));
+        self.hosts[state.host.0 as usize].udp.sockets.remove(state.slot_index as usize);
         if let Some(mut buffer) = state.send_buffer.take() {
             buffer.writers.wake_all(executor);
         }
         udp.options.remove(&socket);
         udp.memberships.remove_socket(socket);
-    }
-
-    #[inline(always)]
-    fn accepts_datagram(&self, socket: SocketId, header: &PacketHeader) -> bool {
-        let state = self.udp.socket(socket);
-        state.local.accepts(header.destination_address, &self.addresses)
-            && state.local.accepts_device(header.source_address, header.destination_address, &self.addresses)
-            && state.connection.is_none_or(|route| route.destination == header.source())
-    }
-
-    fn list_accepting_sockets(&self, header: &PacketHeader) -> impl Iterator<Item = SocketId> {
-        let sockets = self.udp.ports.get_sockets(header.destination_host, header.destination_port);
-        sockets.iter().copied().filter(move |&socket| self.accepts_datagram(socket, header))
-    }
-
-    /// Selects the most specific socket. Among equals: by flow with `SO_REUSEPORT`, and otherwise the newest.
-    fn find_receiving_socket(&self, header: &PacketHeader) -> Option<SocketId> {
-        let udp = &self.udp;
-        let get_score =
-            |&socket: &SocketId| (udp.socket(socket).connection.is_some(), udp.socket(socket).local.get_specificity());
-        let newest = self.list_accepting_sockets(header).max_by_key(get_score)?;
-        if !udp.is_enabled(newest, SocketOption::ReusePort) {
-            return Some(newest);
-        }
-        let list_group =
-            || self.list_accepting_sockets(header).filter(|socket| get_score(socket) == get_score(&newest));
-        let flow = [header.source_address.0, header.source_port.into(), header.destination_address.0];
-        let flow_hash = xxhash_rust::xxh3::xxh3_64_with_seed(bytemuck::bytes_of(&flow), self.seed);
-        list_group().nth(flow_hash as usize % list_group().count())
     }
 
     /// Counts a datagram that the current poll sends over loopback. Returns whether that poll alone has filled its buffer.
@@ -377,14 +351,6 @@ impl Network {
     }
 
     #[inline(always)]
-    fn list_bound_sockets(&self, header: &PacketHeader) -> &[SocketId] {
-        match &self.get_interface(header.destination_host).primary_udp_binding {
-            Some((port, socket)) if port.get() == header.destination_port => std::slice::from_ref(socket),
-            _ => self.udp.ports.get_sockets(header.destination_host, header.destination_port),
-        }
-    }
-
-    #[inline(always)]
     pub(super) fn receive_datagram(&mut self, timeline: &mut Timeline, executor: &mut Executor, packet: Packet) {
         match *self.list_bound_sockets(&packet) {
             [socket] if !packet.is_group() && self.accepts_datagram(socket, &packet) => {
@@ -409,13 +375,13 @@ impl Network {
     #[inline(always)]
     fn enqueue_datagram(&mut self, timeline: &mut Timeline, executor: &mut Executor, socket: SocketId, packet: Packet) {
         let state = self.udp.socket(socket);
-        if state.queued_size >= state.receive_buffer_size || self.overflow.contains_key(&SocketKey::Udp(socket)) {
+        if state.queued_size >= state.receive_buffer_size || self.overflow.has_packets(|| state.get_slot()) {
             std::hint::cold_path();
             if state.reader_wake_ns == timeline.clock.now_ns()
                 && !executor.get_incarnation(state.owner).is_paused
-                && self.admit_overflow(timeline, socket, &packet)
+                && self.overflow.admit_datagram(timeline, state.get_slot(), &packet)
             {
-                return self.defer_overflow(SocketKey::Udp(socket), packet);
+                return self.overflow.defer_packet(state.get_slot(), packet);
             }
             return record_drop(timeline, &packet, DropReason::ReceiveBufferFull);
         }

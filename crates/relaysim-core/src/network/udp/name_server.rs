@@ -1,6 +1,5 @@
 //! The name server of `/etc/resolv.conf`. It answers DNS queries (RFC 1035) from the simulated resolver.
 
-use crate::executor::IncarnationId;
 use crate::network::packet::{Packet, PacketHeader};
 use crate::network::{Network, NetworkEvent};
 use crate::timeline::Timeline;
@@ -76,6 +75,6 @@ impl Network {
         query: &PacketHeader,
         response: &[u8],
     ) {
-        self.send_packet(timeline, Protocol::Udp, query.reverse_route(), [IncarnationId::NONE, query.sender], response);
+        self.send_reply(timeline, Protocol::Udp, query, response);
     }
 }

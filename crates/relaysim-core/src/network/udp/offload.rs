@@ -7,7 +7,6 @@ use crate::network::Network;
 use crate::network::packet::{PacketHeader, PacketQueue};
 use crate::rng::Rng;
 use relaysim_model::HostId;
-use rustc_hash::FxHashMap;
 
 /// `UDP_GRO_CNT_MAX`.
 const MAX_COALESCED_COUNT: usize = 64;
@@ -16,9 +15,10 @@ const MAX_DRAWN_SOCKET_COUNT: u32 = 32;
 
 #[derive(Default)]
 pub(super) struct OffloadPolicy {
-    host_settings: FxHashMap<HostId, bool>,
-    /// The probes for receive offload that the seed has accepted.
-    drawn_socket_count: u32,
+    /// What the test has decided.
+    is_available: Option<bool>,
+    /// How many more sockets get receive offload otherwise.
+    remaining_socket_count: u32,
 }
 
 /// Returns how many datagrams at the front of `queue` one read combines: one flow, and one length but for the last.
@@ -36,22 +36,39 @@ pub(super) fn count_coalesced_datagrams(queue: &PacketQueue) -> usize {
 }
 
 impl Network {
+    fn draw_offload(&self, host: HostId, name: &str) -> bool {
+        Rng::from_name(self.get_interface(host).link_key, name).draw_bool(0.5)
+    }
+
+    /// Divides `MAX_DRAWN_SOCKET_COUNT` among the first hosts for which the seed draws receive offload.
+    pub(in crate::network) fn distribute_receive_offload(&mut self) {
+        let is_drawn = |&host: &HostId| {
+            self.get_host(host).udp.offload.is_available.is_none() && self.draw_offload(host, "udp/gro")
+        };
+        let hosts = Vec::from_iter(self.list_hosts().filter(is_drawn).take(MAX_DRAWN_SOCKET_COUNT as usize));
+        for &host in &hosts {
+            self.get_host_mut(host).udp.offload.remaining_socket_count = MAX_DRAWN_SOCKET_COUNT / hosts.len() as u32;
+        }
+    }
+
     pub(crate) fn probe_udp_offload(&mut self, socket: SocketId, option: SocketOption) -> bool {
         let host = self.udp.socket(socket).host;
-        let is_receive = option == SocketOption::ReceiveOffload;
-        let is_drawn =
-            Rng::from_name(self.get_interface(host).link_key, if is_receive { "udp/gro" } else { "udp/gso" })
-                .draw_bool(0.5);
-        let policy = &mut self.udp.offload_policy;
-        policy.host_settings.get(&host).copied().unwrap_or_else(|| {
-            policy.drawn_socket_count += u32::from(is_drawn && is_receive);
-            is_drawn && (!is_receive || policy.drawn_socket_count <= MAX_DRAWN_SOCKET_COUNT)
-        })
+        let policy = &mut self.get_host_mut(host).udp.offload;
+        match policy.is_available {
+            Some(is_available) => is_available,
+            None if option == SocketOption::ReceiveOffload => policy
+                .remaining_socket_count
+                .checked_sub(1)
+                .inspect(|&count| policy.remaining_socket_count = count)
+                .is_some(),
+            None => self.draw_offload(host, "udp/gso"),
+        }
     }
 
     pub(crate) fn set_udp_offload(&mut self, pattern: &str, is_available: bool) -> Result<(), String> {
-        let settings = self.match_hosts(pattern)?.into_iter().map(|host| (host, is_available));
-        self.udp.offload_policy.host_settings.extend(settings);
+        for host in self.match_hosts(pattern)? {
+            self.get_host_mut(host).udp.offload.is_available = Some(is_available);
+        }
         Ok(())
     }
 }

@@ -170,10 +170,14 @@ impl Network {
         if matches!(option, SocketOption::Ttl | SocketOption::UnicastHops) {
             self.register_hop_limit(value);
         }
+        if matches!(option, SocketOption::ReuseAddress | SocketOption::ReusePort) {
+            self.set_udp_reuse_option(socket, option, value != 0);
+        }
         self.udp.set_option(socket, option, value)
     }
 
     pub(crate) fn bind_udp_device(&mut self, socket: SocketId, device: Option<Device>) {
-        self.udp.socket_mut(socket).local.device = device;
+        let state = self.udp.socket(socket);
+        self.set_udp_addresses(socket, LocalAddress { device, ..state.local }, state.connection);
     }
 }

@@ -6,8 +6,10 @@
 use super::SocketId;
 use crate::network::Network;
 use crate::network::errno::Errno;
+use crate::network::faults::PacketEnd;
 use crate::network::packet::PacketHeader;
 use crate::network::route::Route;
+use crate::network::sweep::sweep_if_full;
 use relaysim_model::{AddressId, HostId, Protocol};
 use rustc_hash::FxHashMap;
 
@@ -15,8 +17,8 @@ const ETHERNET_MTU: u16 = 1500;
 /// `net.ipv4.route.mtu_expires`.
 const DISCOVERY_LIFETIME_NS: u64 = 600_000_000_000;
 
-/// For each host and destination, when the latest "packet too big" error arrives, and its MTU.
-pub(super) type Discoveries = FxHashMap<(HostId, AddressId), (u64, u16)>;
+/// For each destination, when the latest "packet too big" error arrives, and its MTU.
+pub(super) type Discoveries = FxHashMap<AddressId, (u64, u16)>;
 
 impl Network {
     /// Fails if the sender knows that a datagram of `length` bytes does not fit `route`.
@@ -43,15 +45,18 @@ impl Network {
             return Err(Errno::MessageTooLong);
         }
         let Some(header) = self.create_routed_header(Protocol::Udp, route, now_ns) else { return Ok(()) };
-        let link = self.find_packet_link(&header).0;
+        let (link_id, _) = self.find_packet_link(&header, PacketEnd::Source);
+        let link = self.links.get_model(link_id);
         let Some(mtu) = link.mtu.filter(|&mtu| size > u32::from(mtu)) else { return Ok(()) };
         if size > u32::from(ETHERNET_MTU) {
             return Err(Errno::MessageTooLong);
         }
         // A path that drops fragments also drops the error.
         if !link.drops_fragments {
-            let arrival_ns = now_ns + self.get_latency_ns(&header);
-            let discovery = self.udp.mtu_discoveries.entry((route.source_host, route.destination.address)).or_default();
+            let arrival_ns = now_ns + self.get_latency_ns(&header, PacketEnd::Source);
+            let discoveries = &mut self.get_host_mut(route.source_host).udp.mtu_discoveries;
+            sweep_if_full(discoveries, |_, (arrival_ns, _)| *arrival_ns + DISCOVERY_LIFETIME_NS > now_ns);
+            let discovery = discoveries.entry(route.destination.address).or_default();
             if discovery.0 <= now_ns {
                 *discovery = (arrival_ns, mtu);
             }
@@ -60,23 +65,25 @@ impl Network {
     }
 
     fn find_learned_mtu(&self, now_ns: u64, route: Route) -> Option<u16> {
-        let &(arrival_ns, mtu) = self.udp.mtu_discoveries.get(&(route.source_host, route.destination.address))?;
+        let &(arrival_ns, mtu) =
+            self.get_host(route.source_host).udp.mtu_discoveries.get(&route.destination.address)?;
         (arrival_ns..arrival_ns + DISCOVERY_LIFETIME_NS).contains(&now_ns).then_some(mtu)
     }
 
     /// Forgets the MTUs that `host`, which has lost power, has learned.
     pub(crate) fn discard_learned_mtus(&mut self, host: HostId) {
-        self.udp.mtu_discoveries.retain(|&(source, _), _| source != host);
+        self.get_host_mut(host).udp.mtu_discoveries.clear();
     }
 
     /// `IP_MTU`.
     pub(crate) fn get_known_mtu(&mut self, now_ns: u64, socket: SocketId) -> Result<u16, Errno> {
-        let route = self.udp.socket(socket).connection.ok_or(Errno::NotConnected)?;
+        let route = self.udp.socket(socket).get_route().ok_or(Errno::NotConnected)?;
         if self.addresses.get_ip(route.destination.address).is_loopback() {
             return Ok(u16::MAX);
         }
         let header = self.create_routed_header(Protocol::Udp, route, now_ns);
-        let mtu = header.and_then(|header| self.find_packet_link(&header).0.mtu).unwrap_or(ETHERNET_MTU);
+        let link = header.map(|header| self.find_packet_link(&header, PacketEnd::Source).0);
+        let mtu = link.and_then(|link| self.links.get_model(link).mtu).unwrap_or(ETHERNET_MTU);
         Ok(self.find_learned_mtu(now_ns, route).unwrap_or(mtu.max(ETHERNET_MTU)))
     }
 }

@@ -4,7 +4,7 @@ use super::options::SocketOption;
 use super::{SocketId, SocketState};
 use crate::executor::Executor;
 use crate::network::Network;
-use crate::network::address::{is_broadcast, is_group_address};
+use crate::network::address::is_broadcast;
 use crate::network::errno::Errno;
 use crate::network::packet::{Packet, PacketHeader, PacketMode};
 use crate::network::route::Route;
@@ -50,18 +50,18 @@ impl Network {
                 cold_path();
                 return Err(Errno::InvalidArgument);
             }
-            Some(destination) => self.route_datagram(timeline, executor, socket, destination, source_ip)?,
+            Some(destination) => self.route_datagram(timeline, executor, socket, destination, source_ip, false)?,
             None => match self.udp.socket(socket) {
                 SocketState { local_port: 0, .. } => {
                     return self.bind_implicitly(executor, socket).and(Err(Errno::DestinationRequired));
                 }
                 // The device can have changed since `connect`.
-                &SocketState { connection: Some(route), local, .. } if local.device.is_some() => {
+                &SocketState { connection: Some(connection), local, .. } if local.device.is_some() => {
                     cold_path();
-                    let peer = self.to_socket_address(route.destination, local.is_ipv6);
-                    self.route_datagram(timeline, executor, socket, peer, None)?
+                    let peer = self.to_socket_address(connection.destination, local.is_ipv6);
+                    self.route_datagram(timeline, executor, socket, peer, None, true)?
                 }
-                state => state.connection.ok_or(Errno::DestinationRequired)?,
+                state => state.get_route().ok_or(Errno::DestinationRequired)?,
             },
         };
         let is_ipv4 = self.addresses.is_ipv4(route.destination.address);
@@ -122,19 +122,12 @@ impl Network {
         (packet, payload_hash): (Packet, u64),
     ) {
         self.udp.sending_socket = Some(socket);
-        let incarnations = [executor.get_current_incarnation(), self.get_live_incarnation(route.destination_host)];
-        let header = self.record_hashed_send(
-            timeline,
-            Protocol::Udp,
-            route,
-            incarnations,
-            [packet.payload(), &[]],
-            payload_hash,
-        );
+        let addressing = self.address_packet(route.source_host, mode);
+        let header =
+            self.record_hashed_send(timeline, Protocol::Udp, route, addressing, [packet.payload(), &[]], payload_hash);
         let flow = executor.get_flow_key(route.destination_host, header.length);
-        let packet = packet.with_header(PacketHeader { flow, mode, traffic_class, ..header });
-        if route.destination_host == HostId::NONE && is_group_address(self.addresses.get_ip(route.destination.address))
-        {
+        let packet = packet.with_header(PacketHeader { flow, traffic_class, ..header });
+        if route.destination_host == HostId::NONE && self.addresses.is_group(route.destination.address) {
             cold_path();
             self.transmit_group_datagram(timeline, socket, *packet, packet.payload());
         } else if route.source_host == route.destination_host && self.charge_loopback_burst(timeline, &packet) {
@@ -152,6 +145,7 @@ impl Network {
         socket: SocketId,
         destination: SocketAddr,
         source_ip: Option<IpAddr>,
+        is_connect: bool,
     ) -> Result<Route, Errno> {
         let &SocketState { host, mut local, mut local_port, .. } = self.udp.socket(socket);
         if local_port == 0 {
@@ -166,7 +160,7 @@ impl Network {
                 .and_then(|source| source.address);
             local = local.with_address(address.ok_or(error)?, &self.addresses);
         }
-        let route = self.find_route(timeline, host, local, local_port, destination)?;
+        let route = self.find_route(timeline, host, local, local_port, destination, is_connect)?;
         if route.destination_host == HostId::NONE {
             self.check_broadcast_permission(socket, destination)?;
         }

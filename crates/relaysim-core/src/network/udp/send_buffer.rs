@@ -24,7 +24,7 @@ impl Network {
         let capacity = self.udp.get_option(socket, SocketOption::SendBufferSize);
         let state = self.udp.socket_mut(socket);
         let buffer = state.send_buffer.get_or_insert_default();
-        buffer.first_send_index.get_or_insert(header.send_index);
+        buffer.first_send_index.get_or_insert(header.get_send_index());
         buffer.queued_size += get_charged_size(header.length);
         if buffer.queued_size >= capacity {
             (state.send_error, buffer.is_blocked) = (Some(Errno::WouldBlock), true);
@@ -41,7 +41,7 @@ impl Network {
         let capacity = self.udp.get_option(socket, SocketOption::SendBufferSize);
         let state = self.udp.socket_mut(socket);
         if let Some(buffer) = &mut state.send_buffer
-            && buffer.first_send_index.is_some_and(|index| index <= header.send_index)
+            && buffer.first_send_index.is_some_and(|index| index <= header.get_send_index())
         {
             buffer.queued_size -= get_charged_size(header.length);
             if buffer.queued_size < capacity / 2 && std::mem::take(&mut buffer.is_blocked) {

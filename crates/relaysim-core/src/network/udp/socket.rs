@@ -1,11 +1,12 @@
 //! The system calls that create, bind and connect a UDP socket.
 
 use super::options::SocketOption;
-use super::{SocketId, SocketState};
+use super::{Connection, SocketId, SocketState};
 use crate::executor::{Executor, IncarnationId};
 use crate::network::Network;
 use crate::network::binding::LocalAddress;
 use crate::network::errno::Errno;
+use crate::network::route::Route;
 use crate::timeline::Timeline;
 use std::io;
 use std::net::{Shutdown, SocketAddr};
@@ -52,14 +53,17 @@ impl Network {
         if peer.is_ipv4() && self.udp.is_enabled(socket, SocketOption::OnlyV6) {
             return Err(Errno::AddressFamilyNotSupported.into());
         }
-        let route = self.route_datagram(timeline, executor, socket, peer, None)?;
+        let route = self.route_datagram(timeline, executor, socket, peer, None, true)?;
         self.check_source_address(route)?;
         let state = self.udp.socket_mut(socket);
-        if state.local.address.is_none() {
-            state.has_automatic_address = true;
-            state.local = state.local.with_address(route.source.address, &self.addresses);
-        }
-        state.connection = Some(route);
+        state.has_automatic_address |= state.local.address.is_none();
+        let local = state.local.with_address(state.local.address.unwrap_or(route.source.address), &self.addresses);
+        let Route { source, destination, destination_host, .. } = route;
+        self.set_udp_addresses(
+            socket,
+            local,
+            Some(Connection { source_address: source.address, destination, destination_host }),
+        );
         Ok(())
     }
 
@@ -70,11 +74,12 @@ impl Network {
     pub(crate) fn disconnect_udp_socket(&mut self, socket: SocketId) {
         let only_v6 = self.udp.get_stored_option(socket, SocketOption::OnlyV6) != 0;
         let state = self.udp.socket_mut(socket);
-        state.connection = None;
+        let (mut local, has_automatic_port) = (state.local, state.has_automatic_port);
         if std::mem::take(&mut state.has_automatic_address) {
-            state.local = LocalAddress::wildcard(state.local.is_ipv6, only_v6).with_device_of(state.local);
+            local = LocalAddress::wildcard(local.is_ipv6, only_v6).with_device_of(local);
         }
-        if state.has_automatic_port {
+        self.set_udp_addresses(socket, local, None);
+        if has_automatic_port {
             self.release_udp_port(socket);
         }
     }

@@ -6,6 +6,7 @@ mod faults;
 mod filters;
 mod groups;
 mod impairments;
+mod independence;
 mod link_timing;
 mod nat;
 mod patterns;
@@ -90,8 +91,12 @@ impl Observation {
 }
 
 fn observe_network(set_up: impl FnOnce(&mut Testbed<'_>)) -> Observation {
+    observe_seed(0, set_up)
+}
+
+fn observe_seed(seed: u64, set_up: impl FnOnce(&mut Testbed<'_>)) -> Observation {
     let arrivals = Rc::<RefCell<_>>::default();
-    let summary = run_seed(0, |sim| {
+    let summary = run_seed(seed, |sim| {
         set_up(&mut Testbed { sim, arrivals: arrivals.clone() });
         sim.add_client("timer", async {
             sleep(ms(500_000)).await;

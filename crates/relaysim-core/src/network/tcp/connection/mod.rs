@@ -273,6 +273,11 @@ impl Connection {
         }
     }
 
+    /// `SND.NXT`.
+    pub(super) fn get_next_sequence(&self) -> u64 {
+        self.sender.next
+    }
+
     /// Whether `peer` has sent a sequence number that has not arrived.
     pub(super) fn lags_behind(&self, peer: &Self) -> bool {
         peer.sender.next > self.receiver.next

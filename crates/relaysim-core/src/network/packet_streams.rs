@@ -1,0 +1,115 @@
+//! The random stream of each packet that crosses a link.
+//!
+//! It is a function of the names of both hosts, the time, and the number of packets that have preceded it in that direction
+//! and tick. So no other traffic changes it.
+
+use super::interface::Interface;
+use crate::rng::Rng;
+
+const INITIAL_COUNTER_COUNT: usize = 256;
+/// Bounds the probability that a lookup has a second probe, which is a mispredicted branch.
+const MAX_LOAD_DIVISOR: usize = 8;
+
+#[derive(Clone, Copy, Default)]
+struct Counter {
+    direction_key: u64,
+    /// Counts from the `first_number` of the tick in which the entry was created.
+    packet_number: u64,
+}
+
+pub(super) struct PacketStreams {
+    pub(super) packet_rng: Rng,
+    /// A hash table with linear probing. An entry whose `packet_number` is below `first_number` is vacant.
+    counters: Box<[Counter]>,
+    first_number: u64,
+    /// Exceeds every `packet_number`.
+    end_number: u64,
+    /// How many more directions fit in `counters` in this tick.
+    free_count: usize,
+    tick_key: u64,
+}
+
+#[inline(always)]
+pub(super) fn get_direction_key(source: &Interface, destination: &Interface) -> u64 {
+    source.link_key ^ destination.link_key.rotate_left(31)
+}
+
+impl PacketStreams {
+    pub(super) fn new(seed: u64) -> Self {
+        let counters = vec![Counter::default(); INITIAL_COUNTER_COUNT].into();
+        let packet_rng = Rng::from_name(seed, "packets");
+        let mut streams = Self { packet_rng, counters, first_number: 0, end_number: 1, free_count: 0, tick_key: 0 };
+        streams.start_tick(0);
+        streams
+    }
+
+    #[inline]
+    pub(super) fn start_tick(&mut self, now_ns: u64) {
+        (self.first_number, self.free_count) = (self.end_number, self.counters.len() / MAX_LOAD_DIVISOR);
+        self.tick_key = Rng::FIXED.derive_stream(now_ns).next_u64();
+    }
+
+    #[inline(always)]
+    fn find_index(&self, direction_key: u64) -> usize {
+        let mask = self.counters.len() - 1;
+        let mut index = direction_key as usize & mask;
+        while (self.counters[index].packet_number >= self.first_number)
+            & (self.counters[index].direction_key != direction_key)
+        {
+            std::hint::cold_path();
+            index = (index + 1) & mask;
+        }
+        index
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn grow_table(&mut self) {
+        let counters = vec![Counter::default(); 2 * self.counters.len()].into();
+        let old_counters = std::mem::replace(&mut self.counters, counters);
+        self.free_count = old_counters.len() / MAX_LOAD_DIVISOR;
+        for &counter in old_counters.iter().filter(|counter| counter.packet_number >= self.first_number) {
+            self.counters[self.find_index(counter.direction_key)] = counter;
+        }
+    }
+
+    /// Returns the random stream of the next packet in the direction with `direction_key`.
+    #[inline(always)]
+    pub(super) fn create_packet_rng(&mut self, direction_key: u64) -> Rng {
+        if self.free_count == 0 {
+            self.grow_table();
+        }
+        let counter = &mut self.counters[self.find_index(direction_key)];
+        let position = (counter.packet_number + 1).saturating_sub(self.first_number);
+        *counter = Counter { direction_key, packet_number: self.first_number + position };
+        self.free_count -= usize::from(position == 0);
+        self.end_number += 1;
+        self.packet_rng.derive_stream((direction_key ^ self.tick_key).wrapping_add(position))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::BTreeSet;
+
+    #[test]
+    fn streams_are_distinct_and_independent_of_other_directions() {
+        let (mut alone, mut shared, mut draws) = (PacketStreams::new(1), PacketStreams::new(1), BTreeSet::new());
+        let mut rng = Rng::from_name(0, "directions");
+        let keys = Vec::from_iter((0..2000).map(|_| rng.next_u64()));
+        for now_ns in 0..50 {
+            [&mut alone, &mut shared].into_iter().for_each(|streams| streams.start_tick(now_ns));
+            for _ in 0..20 {
+                let draw = alone.create_packet_rng(keys[0]).next_u64();
+                assert_eq!(shared.create_packet_rng(keys[0]).next_u64(), draw);
+                assert!(draws.insert(draw));
+                for _ in 0..now_ns {
+                    assert!(
+                        draws.insert(shared.create_packet_rng(keys[rng.draw_between(1, 1999) as usize]).next_u64())
+                    );
+                }
+            }
+        }
+    }
+}
