@@ -7,7 +7,7 @@ use super::context::Selection;
 use super::incarnation::IncarnationId;
 use super::reactor::Reactor;
 use super::table::BoxedFuture;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use std::any::Any;
 use std::fmt::Debug;
 use std::rc::Rc;
@@ -31,10 +31,21 @@ pub struct GroupOptions {
 #[derive(Default)]
 pub(crate) struct TaskGroupTable {
     created_groups: Vec<CreatedGroup>,
-    default_group_states: FxHashMap<TaskGroup, Rc<dyn Any>>,
-    unused_default_groups: FxHashSet<TaskGroup>,
-    /// By the index of each incarnation that does not use its default group, until it creates a second group with I/O.
-    only_io_groups: FxHashMap<usize, Option<TaskGroup>>,
+}
+
+/// What a process knows about its groups.
+#[derive(Default)]
+pub(crate) struct ProcessGroups {
+    default_state: Option<Rc<dyn Any>>,
+    /// Its main function starts without a runtime.
+    pub(crate) is_default_unused: bool,
+    /// The first created group with I/O, and how many there have been.
+    first_io_group: Option<TaskGroup>,
+    io_group_count: usize,
+    /// The first created multi-thread group.
+    first_worker_group: Option<TaskGroup>,
+    /// The number of unfinished operations of `tokio::fs` of each group that has one.
+    pub(crate) file_operation_counts: FxHashMap<TaskGroup, usize>,
 }
 
 /// Joins the queue of the blocking pool of a group. The output of the result occupies a thread until it is dropped.
@@ -46,6 +57,7 @@ struct CreatedGroup {
     is_closed: bool,
     reactor: Reactor,
     pool_callback: Option<PoolCallback>,
+    worker_name: Option<&'static str>,
     state: Rc<dyn Any>,
 }
 
@@ -71,24 +83,6 @@ impl TaskGroupTable {
         self.get_created_group(group).map_or(default_options, |group| group.options)
     }
 
-    pub(crate) fn disable_default_group(&mut self, owner: IncarnationId) {
-        self.only_io_groups.insert(owner.index(), None);
-        self.unused_default_groups.insert(TaskGroup::get_default(owner));
-    }
-
-    pub(crate) fn find_default_group(&self, owner: IncarnationId) -> Option<TaskGroup> {
-        Some(TaskGroup::get_default(owner)).filter(|group| !self.unused_default_groups.contains(group))
-    }
-
-    pub(crate) fn is_only_io_group(&self, group: TaskGroup) -> bool {
-        self.only_io_groups.get(&self.get_owner(group).index()) == Some(&Some(group))
-    }
-
-    pub(crate) fn has_earlier_workers(&self, group: TaskGroup) -> bool {
-        let earlier_groups = &self.created_groups[..group.get_created_index().unwrap_or(0)];
-        earlier_groups.iter().rev().any(|other| other.owner == self.get_owner(group) && !other.options.uses_main_thread)
-    }
-
     pub(crate) fn is_closed(&self, group: TaskGroup) -> bool {
         self.get_created_group(group).is_some_and(|group| group.is_closed)
     }
@@ -103,16 +97,9 @@ impl TaskGroupTable {
         group.get_created_index().map(|index| &mut self.created_groups[index].pool_callback)
     }
 
-    pub(crate) fn find_state(&self, group: TaskGroup) -> Option<Rc<dyn Any>> {
-        self.get_created_group(group)
-            .map(|group| &group.state)
-            .or_else(|| self.default_group_states.get(&group))
-            .cloned()
-    }
-
-    /// Returns the previous state, which the caller drops once the world is not borrowed.
-    pub(crate) fn set_default_state(&mut self, group: TaskGroup, state: Rc<dyn Any>) -> Option<Rc<dyn Any>> {
-        self.default_group_states.insert(group, state)
+    /// The name that the tasks of a created group see on the workers of their process.
+    pub(crate) fn get_worker_name(&mut self, group: TaskGroup) -> Option<&mut Option<&'static str>> {
+        group.get_created_index().map(|index| &mut self.created_groups[index].worker_name)
     }
 }
 
@@ -156,6 +143,42 @@ impl Executor {
         }
     }
 
+    fn find_owner_groups(&self, group: TaskGroup) -> Option<&ProcessGroups> {
+        self.find_process(self.task_groups.get_owner(group)).map(|process| &process.groups)
+    }
+
+    /// Returns `None` if the main function of `owner` starts without a runtime.
+    pub(crate) fn find_default_group(&self, owner: IncarnationId) -> Option<TaskGroup> {
+        self.find_process(owner)
+            .filter(|process| !process.groups.is_default_unused)
+            .map(|_| TaskGroup::get_default(owner))
+    }
+
+    /// Whether the process of `group` has never had another group with I/O.
+    pub(crate) fn is_only_io_group(&self, group: TaskGroup) -> bool {
+        self.find_owner_groups(group).is_some_and(|groups| {
+            groups.is_default_unused && groups.io_group_count == 1 && groups.first_io_group == Some(group)
+        })
+    }
+
+    /// Whether the process of `group` has created a multi-thread group before it.
+    pub(crate) fn has_earlier_workers(&self, group: TaskGroup) -> bool {
+        self.find_owner_groups(group).and_then(|groups| groups.first_worker_group).is_some_and(|first| first < group)
+    }
+
+    #[inline]
+    pub(crate) fn find_group_state(&self, group: TaskGroup) -> Option<Rc<dyn Any>> {
+        match self.task_groups.get_created_group(group) {
+            Some(group) => Some(group.state.clone()),
+            None => self.find_owner_groups(group)?.default_state.clone(),
+        }
+    }
+
+    /// Sets the state of the default group `group`, which has none.
+    pub(crate) fn set_default_state(&mut self, group: TaskGroup, state: Rc<dyn Any>) {
+        self.get_process(self.task_groups.get_owner(group)).groups.default_state = Some(state);
+    }
+
     pub(crate) fn create_group(&mut self, options: GroupOptions, state: Rc<dyn Any>, now_ns: u64) -> TaskGroup {
         let reactor = Reactor::new(if options.uses_main_thread { 0 } else { options.max_parallel_polls }, now_ns);
         let groups = &mut self.task_groups.created_groups;
@@ -165,15 +188,21 @@ impl Executor {
             is_closed: false,
             reactor,
             pool_callback: None,
+            worker_name: None,
             state,
         });
         let group = TaskGroup(TaskGroup::CREATED_BIT | (groups.len() as u32 - 1));
-        let (only_io_groups, owner) = (&mut self.task_groups.only_io_groups, self.current_incarnation.index());
-        match options.has_io.then(|| only_io_groups.remove(&owner)).flatten() {
-            Some(None) => _ = only_io_groups.insert(owner, Some(group)),
+        let groups = &mut self.get_current_process().groups;
+        if !options.uses_main_thread {
+            groups.first_worker_group.get_or_insert(group);
+        }
+        if options.has_io {
+            groups.io_group_count += 1;
+            let first_group = *groups.first_io_group.get_or_insert(group);
             // Its signal listeners no longer need its own driver.
-            Some(Some(first_group)) => self.wake_reactor_waiters(first_group),
-            None => {}
+            if groups.io_group_count == 2 {
+                self.wake_reactor_waiters(first_group);
+            }
         }
         group
     }

@@ -31,6 +31,8 @@ pub(crate) struct Incarnation {
     pub(crate) is_alive: bool,
     /// The process is paused or its host is suspended, so none of its tasks may be polled.
     pub(crate) is_paused: bool,
+    /// A suspended thread occupies one of its pools, so that a task may have to wait.
+    pub(super) has_occupied_pool: bool,
     pub(crate) entropy: Rng,
     /// The first worker thread that no suspended poll occupies, if it is known.
     pub(super) idle_worker: Option<ThreadSlot>,
@@ -57,6 +59,7 @@ impl Incarnation {
             number,
             is_alive: true,
             is_paused: false,
+            has_occupied_pool: false,
             entropy,
             idle_worker: None,
             slot_bounds: (u32::MAX, 0),
@@ -93,6 +96,7 @@ impl Executor {
         self.hooks.process_memory.inspect(|memory| memory.start_process(id.0));
         self.run_queue.add_process(task_order_rng);
         self.incarnations.push(incarnation);
+        self.processes.push(Some(Box::default()));
         id
     }
 
@@ -121,7 +125,7 @@ impl Executor {
         self.hooks.process_memory.inspect(|memory| memory.end_process(self.current_incarnation.0));
         self.incarnations[self.current_incarnation.index()].is_alive = false;
         self.blocking.fatal_panic_hooks.retain(|(owner, _)| *owner != self.current_incarnation);
-        self.preemption.remove_polls(self.current_incarnation);
+        self.preemption.urgent_tasks.retain(|task| self.slots[task.index()].owner != self.current_incarnation);
         self.run_queue.end_process(self.current_incarnation.index());
     }
 

@@ -21,22 +21,4 @@ impl Executor {
     pub(crate) fn clear_lifo_slot(&mut self) {
         self.blocking.thread.local_queue.lifo_task = None;
     }
-
-    /// Stops the task in the LIFO slot of the current thread, until [`Self::release_lifo_task`].
-    pub(crate) fn hold_lifo_task(&mut self) {
-        self.blocking.held_tasks.extend(self.blocking.thread.local_queue.lifo_task);
-    }
-
-    pub(crate) fn release_lifo_task(&mut self) {
-        if let Some(task) = self.blocking.thread.local_queue.lifo_task {
-            self.blocking.held_tasks.remove(&task);
-            self.wake_task(task);
-        }
-    }
-
-    #[inline]
-    pub(crate) fn is_current_task_held(&self) -> bool {
-        !self.blocking.held_tasks.is_empty()
-            && self.current_task.is_some_and(|task| self.blocking.held_tasks.contains(&task))
-    }
 }

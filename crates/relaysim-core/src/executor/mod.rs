@@ -13,18 +13,20 @@ mod local_queue;
 mod preemption;
 mod prefetch;
 mod probe;
+mod process;
 mod reactor;
 mod run_queue;
 mod scheduler;
 mod sites;
 mod statics;
 mod table;
+mod threads;
 mod timer;
 mod waiters;
 mod waits;
 mod waker;
 
-pub(crate) use blocking::{CallContext, SuspendedWorker};
+pub(crate) use blocking::CallContext;
 pub(crate) use context::{DriverId, Driving, Scope, Selection, TaskContext};
 pub(crate) use futex::WaiterKey;
 pub use group::{GroupOptions, PoolCallback, TaskGroup};
@@ -33,6 +35,7 @@ pub(crate) use incarnation::{Incarnation, IncarnationId};
 pub(crate) use run_queue::REVERSES_TURNS;
 pub(crate) use scheduler::{Interruption, POLL_BUDGET, POLLED_SLOT_INDEX, StartedPoll};
 pub use table::{Affinity, BoxedFuture};
+pub(crate) use threads::{SuspendedWorker, ThreadPool, ThreadState};
 pub(crate) use timer::TimerState;
 pub(crate) use waiters::{WaiterList, WakerKey};
 pub(crate) use waits::TaskWaits;
@@ -45,7 +48,7 @@ use blocking::BlockingState;
 use group::TaskGroupTable;
 use join::JoinEntry;
 use preemption::Preemption;
-pub(crate) use preemption::Suspension;
+use process::Process;
 use relaysim_model::{EventKind, HostId, TraceEvent};
 use relaysim_prefetch::TaskPrefetcher;
 use run_queue::RunQueue;
@@ -53,7 +56,7 @@ use rustc_hash::FxHashMap;
 use scheduler::Runnable;
 use sites::SiteTable;
 use slab::Slab;
-use statics::Statics;
+use statics::{ProcessStatics, Statics};
 use std::collections::VecDeque;
 use std::task::RawWakerVTable;
 use table::{SlotTag, TaskSlot};
@@ -64,6 +67,8 @@ pub(crate) struct Executor {
     /// The vtable of the wakers whose data is a `TaskKey`. Any other waker is foreign.
     waker_vtable: &'static RawWakerVTable,
     pub(crate) incarnations: Vec<Incarnation>,
+    /// Indexed as `incarnations`. The teardown of a process removes it.
+    processes: Vec<Option<Box<Process>>>,
     /// The incarnation whose code is running, or ran last.
     current_incarnation: IncarnationId,
     pub(crate) statics: Statics,
@@ -87,8 +92,6 @@ pub(crate) struct Executor {
     due_deadlines: Vec<u64>,
     run_queue: RunQueue<Runnable>,
     pub(crate) preemption: Preemption,
-    /// The tasks that wait for a preempted poll.
-    deferred_tasks: Vec<(IncarnationId, Runnable)>,
     /// The tasks that wait until no other is runnable.
     pub(crate) idle_waiters: Vec<TaskKey>,
     deferred_calls: VecDeque<DeferredCall>,
@@ -114,12 +117,14 @@ pub(crate) struct Executor {
 
 impl Executor {
     pub(crate) fn new(seed: u64, hooks: Hooks, waker_vtable: &'static RawWakerVTable) -> Self {
+        let test_process = Process { statics: ProcessStatics::create_for_test(), ..Process::default() };
         Self {
             hooks,
             waker_vtable,
             incarnations: vec![Incarnation::new(HostId::NONE, 0, 0, Rng::from_name(seed, "set-up"))],
+            processes: vec![Some(Box::new(test_process))],
             current_incarnation: IncarnationId::NONE,
-            statics: Statics::new(),
+            statics: Statics::default(),
             blocking: BlockingState::default(),
             task_groups: TaskGroupTable::default(),
             foreign_timers: Slab::new(),
@@ -134,7 +139,6 @@ impl Executor {
             run_queue: RunQueue::new(),
             prefetcher: TaskPrefetcher::new(hooks.with_side_heap.and(hooks.heap_scanner)),
             preemption: Preemption::default(),
-            deferred_tasks: Vec::new(),
             idle_waiters: Vec::new(),
             deferred_calls: VecDeque::new(),
             instant_ns: 0,

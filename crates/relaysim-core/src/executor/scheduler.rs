@@ -188,7 +188,7 @@ impl Executor {
     pub(crate) fn has_overtaken_task(&self) -> bool {
         self.omitted_yield_index == self.cause_index
             || !self.run_queue.is_turn_new()
-            || self.has_deferred_task()
+            || self.has_waiting_pinned_task()
             || self.run_queue.get_next_entries().iter().any(|entry| entry.cause_bits != self.cause_index as u32)
     }
 
@@ -208,23 +208,10 @@ impl Executor {
         self.current_task.map_or(IncarnationId::NONE, |task| self.slots[task.index()].owner)
     }
 
-    pub(super) fn has_deferred_task(&self) -> bool {
-        self.deferred_tasks.iter().any(|&(owner, _)| owner == self.current_incarnation)
-    }
-
-    /// Queues the deferred tasks of `owner`, or else of all processes.
-    pub(super) fn release_deferred_tasks(&mut self, owner: Option<IncarnationId>) {
-        let tasks = self.deferred_tasks.extract_if(.., |task| owner.is_none_or(|owner| owner == task.0));
-        for (_, runnable) in Vec::from_iter(tasks) {
-            RunQueue::push(self, runnable);
-        }
-    }
-
     /// Called when the run queue is empty. Returns whether that has made a task runnable.
     #[inline(never)]
     fn wake_idle_waiters(&mut self) -> bool {
-        self.clear_suspended_polls();
-        self.release_deferred_tasks(None);
+        self.block_contending_threads();
         if self.run_queue.is_empty() {
             while let Some(task) = self.idle_waiters.pop() {
                 self.wake_task(task);
@@ -247,11 +234,11 @@ impl Executor {
             return Err(Interruption::DeferredCall);
         }
         let instant_index = self.run_queue.get_instant_index();
-        let (entry, wake, slot, owner) = loop {
+        let (entry, wake) = loop {
             let entry = if self.is_interrupted {
                 std::hint::cold_path();
                 // No other task runs before the interruption, and their order must not change.
-                let task = self.preemption.find_delaying_task().expect("a poll delays the interruption");
+                let task = self.preemption.urgent_tasks[0];
                 let slot = &mut self.slots[task.index()];
                 slot.pending_wake = slot.pending_wake.max(PendingWake::Poll);
                 Runnable::new(task, PendingWake::Poll, self.cause_index as u32)
@@ -273,18 +260,15 @@ impl Executor {
             if slot.generation == entry.get_task().generation() && slot.pending_wake != PendingWake::None {
                 let wake = std::mem::replace(&mut slot.pending_wake, PendingWake::None);
                 let get_runnable = || Runnable::new(entry.get_task(), wake, entry.cause_bits);
-                let (owner_id, owner) = (slot.owner, &mut self.incarnations[slot.owner.index()]);
-                let task = entry.get_task();
+                let (owner_id, owner) = (slot.owner, &self.incarnations[slot.owner.index()]);
+                if !(owner.is_paused | owner.has_occupied_pool) {
+                    break (entry, wake);
+                }
+                std::hint::cold_path();
                 if owner.is_paused && !self.is_interrupted {
-                    std::hint::cold_path();
                     park_task(owner.host, get_runnable(), TaskId::new(owner.host.0, slot.number));
-                } else if self.preemption.is_active()
-                    && self.preemption.must_defer(owner_id, task, self.slot_tags[index].get_affinity())
-                {
-                    std::hint::cold_path();
-                    self.deferred_tasks.push((owner_id, get_runnable()));
-                } else {
-                    break (entry, wake, slot, owner);
+                } else if !self.defer_without_thread(owner_id, get_runnable()) {
+                    break (entry, wake);
                 }
             }
         };
@@ -292,6 +276,8 @@ impl Executor {
             std::hint::cold_path();
             return Err(Interruption::RequestedEnd);
         }
+        let slot = &mut self.slots[entry.get_task().index()];
+        let owner = &mut self.incarnations[slot.owner.index()];
         let (task, cause_index, host) = (entry.get_task(), entry.get_cause_index(timeline), owner.host);
         let id = TaskId::new(host.0, slot.number);
         let event = EventKind::Poll { incarnation: owner.number, task: id, site: slot.get_site(), cause_index };
@@ -310,7 +296,7 @@ impl Executor {
         timeline.counters.poll_count += 1;
         self.cause_index = timeline.record_event(host, event, &[]);
         self.enter_code_under_test(timeline, owner);
-        if self.statics.has_pinned_thread && self.slot_tags[task.index()].get_affinity() == Affinity::Pinned {
+        if self.statics.has_pinned_thread && self.get_affinity(task) != Affinity::Parallel {
             self.select_pinned_thread(0);
         }
         if has_object {

@@ -21,8 +21,6 @@ pub(crate) struct Statics {
     resident: Option<IncarnationId>,
     /// The selected thread.
     thread: ThreadSlot,
-    /// Indexed by incarnation.
-    processes: Vec<Process>,
     pub(super) has_pinned_thread: bool,
     /// The tasks that wait inside `with_host`, and the thread that each occupies.
     waiting_inspectors: FxHashMap<TaskKey, (IncarnationId, ThreadSlot)>,
@@ -31,7 +29,7 @@ pub(crate) struct Statics {
 }
 
 #[derive(Default)]
-struct Process {
+pub(super) struct ProcessStatics {
     /// `None` until the incarnation first runs.
     slot: Option<ProcessSlot>,
     started_thread_count: u64,
@@ -47,13 +45,14 @@ struct WorkerThread {
     pin_count: u32,
 }
 
-impl Statics {
-    pub(crate) fn new() -> Self {
+impl ProcessStatics {
+    pub(super) fn create_for_test() -> Self {
         let workers = smallvec::smallvec![WorkerThread { slot: ThreadSlot::TEST, ..WorkerThread::default() }];
-        let test_process = Process { slot: Some(ProcessSlot::TEST), workers, ..Process::default() };
-        Self { processes: vec![test_process], ..Self::default() }
+        Self { slot: Some(ProcessSlot::TEST), workers, ..Self::default() }
     }
+}
 
+impl Statics {
     pub(crate) fn get_thread(&self) -> ThreadSlot {
         self.thread
     }
@@ -61,18 +60,6 @@ impl Statics {
     /// Returns whether a task waits inside `with_host` on `thread`, which must then stay allocated.
     pub(crate) fn is_inspected(&self, thread: ThreadSlot) -> bool {
         self.waiting_inspectors.values().any(|&(_, inspected)| inspected == thread)
-    }
-
-    #[inline]
-    fn get_process(&mut self, incarnation: IncarnationId) -> &mut Process {
-        if self.processes.len() <= incarnation.index() {
-            self.processes.resize_with(incarnation.index() + 1, Process::default);
-        }
-        &mut self.processes[incarnation.index()]
-    }
-
-    fn find_worker(&mut self, incarnation: IncarnationId, thread: ThreadSlot) -> Option<&mut WorkerThread> {
-        self.get_process(incarnation).workers.iter_mut().find(|worker| worker.slot == thread)
     }
 }
 
@@ -111,13 +98,13 @@ impl Executor {
     #[inline(never)]
     fn select_idle_worker(&mut self, isolation: &dyn Isolation) {
         let incarnation = self.current_incarnation;
-        let workers = &self.statics.get_process(incarnation).workers;
+        let workers = &self.get_process(incarnation).statics.workers;
         let idle_worker = workers.iter().find(|worker| worker.suspended_poll_count + worker.pin_count == 0);
         if let Some(&WorkerThread { slot, .. }) = idle_worker {
             self.select_thread(slot);
         } else {
             let slot = self.start_thread(isolation);
-            self.statics.get_process(incarnation).workers.push(WorkerThread { slot, ..WorkerThread::default() });
+            self.get_process(incarnation).statics.workers.push(WorkerThread { slot, ..WorkerThread::default() });
         }
         self.incarnations[incarnation.index()].idle_worker = Some(self.statics.thread);
     }
@@ -125,10 +112,10 @@ impl Executor {
     /// Starts and selects a thread of the current incarnation.
     #[cold]
     pub(crate) fn start_thread(&mut self, isolation: &dyn Isolation) -> ThreadSlot {
-        let process = self.statics.get_process(self.current_incarnation);
+        let entropy = self.get_incarnation(self.current_incarnation).entropy.clone();
+        let process = &mut self.get_current_process().statics;
         process.started_thread_count += 1;
-        let mut stream =
-            self.incarnations[self.current_incarnation.index()].entropy.derive_stream(process.started_thread_count);
+        let mut stream = entropy.derive_stream(process.started_thread_count);
         let slot = *process.slot.get_or_insert_with(|| isolation.create_process(stream.next_u64()));
         (self.statics.thread, self.statics.resident) = (isolation.start_thread(slot, stream.next_u64()), None);
         self.statics.thread
@@ -147,7 +134,7 @@ impl Executor {
         update: fn(&mut WorkerThread),
     ) -> (IncarnationId, ThreadSlot) {
         (self.statics.resident, self.incarnations[incarnation.index()].idle_worker) = (None, None);
-        self.statics.find_worker(incarnation, thread).map(update);
+        self.get_process(incarnation).statics.workers.iter_mut().find(|worker| worker.slot == thread).map(update);
         (incarnation, thread)
     }
 
@@ -169,7 +156,7 @@ impl Executor {
     /// Lists the other workers of the current incarnation that have no suspended poll and no pin.
     pub(crate) fn list_idle_workers(&mut self) -> Vec<ThreadSlot> {
         let current_thread = self.statics.thread;
-        let workers = self.statics.get_process(self.current_incarnation).workers.iter();
+        let workers = self.get_current_process().statics.workers.iter();
         let idle_workers = workers.filter(|worker| worker.suspended_poll_count + worker.pin_count == 0);
         idle_workers.map(|worker| worker.slot).filter(|&slot| slot != current_thread).collect()
     }
@@ -194,7 +181,7 @@ impl Executor {
     /// Selects a pinned worker of the current incarnation that has at most `max_poll_count` suspended polls, if any.
     #[inline(never)]
     pub(super) fn select_pinned_thread(&mut self, max_poll_count: u32) {
-        let mut workers = self.statics.get_process(self.current_incarnation).workers.iter();
+        let mut workers = self.get_current_process().statics.workers.iter();
         let worker = workers.find(|worker| worker.pin_count > 0 && worker.suspended_poll_count <= max_poll_count);
         if let Some(&WorkerThread { slot, .. }) = worker {
             self.select_thread(slot);
@@ -202,15 +189,8 @@ impl Executor {
     }
 
     pub(crate) fn get_kernel_state(&mut self, create_state: fn() -> Rc<dyn Any>) -> Rc<dyn Any> {
-        let state = &mut self.statics.get_process(self.current_incarnation).kernel_state;
+        let state = &mut self.get_current_process().statics.kernel_state;
         Rc::clone(state.get_or_insert_with(|| ManuallyDrop::new(create_state())))
-    }
-
-    /// Forgets the threads of the current incarnation, which has been torn down. Its process stays selected.
-    pub(crate) fn discard_threads(&mut self) {
-        self.load_statics();
-        self.incarnations[self.current_incarnation.index()].idle_worker = None;
-        *self.statics.get_process(self.current_incarnation) = Process::default();
     }
 
     /// Selects the statics of `incarnation` of `host` within the current step or, for `NONE`, those of a placeholder process.

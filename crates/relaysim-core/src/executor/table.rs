@@ -20,32 +20,33 @@ const SLOTS_PER_PAGE: usize = 4096 / size_of::<TaskSlot>();
 /// The future of a task.
 pub type BoxedFuture<T = ()> = Pin<Box<dyn Future<Output = T>>>;
 
-/// Whether a task can run while a poll of its process is preempted.
+/// The threads on which a task can run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Affinity {
-    /// It may share a thread with the preempted task, so it waits.
-    Pinned,
     /// It has a thread of its own, or can run on any worker.
     Parallel,
+    /// It may share a thread with a preempted task, so it waits for that.
+    Pinned,
+    /// As `Pinned`, on the thread of the host's main future: while one of them blocks, the others wait.
+    Main,
 }
 
-/// The low bits of the latest owner of a slot, and the affinity of its task.
+/// The low bits of the latest owner of a slot, whether its task has its own coroutine, and the task's affinity.
 #[derive(Clone, Copy, Default)]
 pub(super) struct SlotTag(u16);
 
 impl SlotTag {
+    const COROUTINE_BIT: u16 = 4;
+    const OWNER_SHIFT: u32 = 3;
+
     #[inline]
     fn new(owner: IncarnationId, affinity: Affinity) -> Self {
-        Self((owner.index() as u16) << 1 | affinity as u16)
+        Self((owner.index() as u16) << Self::OWNER_SHIFT | affinity as u16)
     }
 
     #[inline]
-    pub(super) fn may_have_owner(self, owner: IncarnationId) -> bool {
-        self.0 & !1 == (owner.index() as u16) << 1
-    }
-
-    pub(super) fn get_affinity(self) -> Affinity {
-        if self.0 & 1 == Affinity::Pinned as u16 { Affinity::Pinned } else { Affinity::Parallel }
+    fn may_have_owner(self, owner: IncarnationId) -> bool {
+        (self.0 ^ Self::new(owner, Affinity::Parallel).0) >> Self::OWNER_SHIFT == 0
     }
 }
 
@@ -114,6 +115,31 @@ impl Executor {
         self.slots.get(task.index()).is_some_and(|slot| slot.generation == task.generation())
     }
 
+    #[inline]
+    pub(crate) fn get_affinity(&self, task: TaskKey) -> Affinity {
+        match self.slot_tags[task.index()].0 % SlotTag::COROUTINE_BIT {
+            bits if bits == Affinity::Parallel as u16 => Affinity::Parallel,
+            bits if bits == Affinity::Pinned as u16 => Affinity::Pinned,
+            _ => Affinity::Main,
+        }
+    }
+
+    /// Whether `task` is in a blocking call. Like a thread, it then cannot be aborted.
+    #[inline]
+    pub(crate) fn has_own_coroutine(&self, task: TaskKey) -> bool {
+        let tag = self.slot_tags.get(task.index());
+        tag.is_some_and(|tag| tag.0 & SlotTag::COROUTINE_BIT != 0) && self.is_task_alive(task)
+    }
+
+    /// Sets the result of [`Self::has_own_coroutine`], and returns the previous one.
+    pub(crate) fn set_own_coroutine(&mut self, task: TaskKey, has_own_coroutine: bool) -> bool {
+        let had_own_coroutine = self.has_own_coroutine(task);
+        if had_own_coroutine != has_own_coroutine && self.is_task_alive(task) {
+            self.slot_tags[task.index()].0 ^= SlotTag::COROUTINE_BIT;
+        }
+        had_own_coroutine
+    }
+
     /// Fills the slot of `task`, which `start_next_poll` has emptied.
     #[inline(always)]
     pub(crate) fn store_future(&mut self, task: TaskKey, future: BoxedFuture) {
@@ -173,7 +199,8 @@ impl Executor {
 
     /// As `remove_task`, unless `task` is being polled, is in a blocking call, or belongs to another incarnation.
     pub(crate) fn remove_idle_task(&mut self, task: TaskKey) -> Option<BoxedFuture> {
-        let is_running = self.current_task == Some(task) || self.blocking.is_blocked(task);
+        let is_running =
+            self.current_task == Some(task) || self.has_own_coroutine(task) || self.has_suspended_thread(task);
         if is_running || !self.is_task_alive(task) || self.slots[task.index()].owner != self.current_incarnation {
             return None;
         }

@@ -1,6 +1,7 @@
 //! Collects what each task waits for, from the wakers that are registered with the simulator.
 
 use super::scheduler::PendingWake;
+use super::threads::Threads;
 use super::{Executor, WaiterList};
 use crate::task_key::TaskKey;
 use crate::timeline::{Timeline, TimerTarget};
@@ -59,6 +60,8 @@ impl Executor {
             let time = format_virtual_time(tick.saturating_mul(timeline.clock.resolution_ns));
             waits.add_wait(task, format!("a timer at {time}"));
         }
+        let threads = self.processes.iter().flatten().map(|process| &process.threads);
+        waits.add_woken_tasks(threads.flat_map(Threads::list_waiting_tasks), "an idle thread of its runtime");
         let runnable_slots = (0..).zip(&self.slots).filter(|(_, slot)| slot.pending_wake != PendingWake::None);
         let runnable_tasks = runnable_slots.map(|(index, slot)| TaskKey::new(index, slot.generation));
         let unadmitted_tasks = self.run_queue.get_unadmitted_entries().iter().map(|entry| entry.get_task());

@@ -139,7 +139,7 @@ impl Hosts {
         network.attach_process(timeline, executor, host.incarnation);
         executor.record_lifecycle_event(timeline, host_id, EventKind::ProcessStart { incarnation: number }, &[]);
         host.process.main_task =
-            Some(executor.spawn_task(timeline, host.incarnation, main, host.location, Affinity::Pinned).0);
+            Some(executor.spawn_task(timeline, host.incarnation, main, host.location, Affinity::Main).0);
     }
 
     /// Redraws the streams of later incarnations and power losses.

@@ -76,7 +76,7 @@ impl Hosts {
         is_fatal: bool,
     ) -> bool {
         executor.record_lifecycle_event(timeline, host, EventKind::Signal { signal_number: signal as u16 }, &[]);
-        let default_group = executor.task_groups.find_default_group(self.get_host(host).incarnation);
+        let default_group = executor.find_default_group(self.get_host(host).incarnation);
         let (masks, bit) = (&mut self.get_host_mut(host).process.signal_masks, get_signal_bit(signal as i32));
         masks.fault_signals |= bit;
         let Some(receiver) = masks.select_receiver(signal as i32, default_group) else {

@@ -215,9 +215,7 @@ impl Sim {
         self.add_host(name, move || {
             let main = main.clone();
             async move {
-                with_world(|world| {
-                    world.executor.task_groups.disable_default_group(world.executor.get_current_incarnation())
-                });
+                with_world(|world| world.executor.get_current_process().groups.is_default_unused = true);
                 call_outside_runtime(|| main())
             }
         });

@@ -6,25 +6,21 @@
 //! Invariant: while one of a driver's polls is suspended, none of its others starts, and none of its tasks is dropped.
 
 use super::thread::call_outlined;
-use super::thread_limit::poll_free_thread;
+use super::thread_pool::poll_idle_thread;
 use super::unwinding::catch_unwind;
-use crate::executor::{DriverId, Driving, IncarnationId, Selection, TaskContext, TaskGroup};
+use crate::executor::{DriverId, Driving, IncarnationId, Selection, TaskContext, TaskGroup, ThreadPool};
 use crate::world::{try_with_world, update_world, with_world};
 use relaysim_model::{TaskId, ThreadSlot};
 use std::mem::replace;
 use std::task::{Context, Poll};
 
 fn is_driver_blocked(driver: Option<DriverId>) -> bool {
-    driver.is_some() && with_world(|world| world.executor.blocking.drivers.get_wakers(driver).is_some())
+    driver.is_some_and(|driver| with_world(|world| !world.executor.has_idle_thread(ThreadPool::Driver(driver))))
 }
 
+#[inline]
 pub(super) fn poll_driver_unblocked(driver: Option<DriverId>, context: &Context<'_>) -> Poll<()> {
-    if !is_driver_blocked(driver) {
-        return Poll::Ready(());
-    }
-    let waker = context.waker().clone();
-    with_world(|world| world.executor.blocking.drivers.get_wakers(driver).map(|wakers| wakers.push(waker)));
-    Poll::Pending
+    poll_idle_thread(driver.map(ThreadPool::Driver), context)
 }
 
 /// Calls `function` while the field that `get_field` selects is `value`.
@@ -135,8 +131,10 @@ impl Driver {
 
     /// Whether a task needs another driver, because a suspended poll occupies this one or its `block_on` has returned.
     pub fn is_replaceable(self) -> bool {
-        self.driving.id.is_some_and(|id| with_world(|world| world.executor.blocking.drivers.has_finished(id)))
-            || !self.driving.is_exclusive && is_driver_blocked(self.driving.id)
+        let has_finished = |id| {
+            with_world(|world| world.executor.get_process(world.executor.get_thread_owner()).threads.has_finished(id))
+        };
+        self.driving.id.is_some_and(has_finished) || !self.driving.is_exclusive && is_driver_blocked(self.driving.id)
     }
 
     /// Calls `poll` through [`Self::call_function`], or waits while a suspended poll occupies the driver or the
@@ -144,7 +142,10 @@ impl Driver {
     pub fn poll_task(self, context: &mut Context<'_>, poll: impl FnOnce(&mut Context<'_>) -> Poll<()>) -> Poll<()> {
         std::task::ready!(poll_driver_unblocked(self.driving.id, context));
         self.call_function(|| {
-            std::task::ready!(poll_free_thread(context));
+            let group = with_world(|world| world.executor.get_current_group());
+            let get_pool =
+                |group: TaskGroup| if group.is_default() { ThreadPool::Main } else { ThreadPool::Workers(group) };
+            std::task::ready!(poll_idle_thread(group.map(get_pool), context));
             poll(context)
         })
     }

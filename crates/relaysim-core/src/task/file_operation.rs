@@ -6,6 +6,7 @@ use super::blocking::can_suspend;
 use super::preemption::yield_once;
 use super::{JoinHandle, TaskGroup, spawn_parallel};
 use crate::world::{World, update_world, with_world};
+use rustc_hash::FxHashMap;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -70,17 +71,25 @@ fn spawn_operation<T: 'static>(future: impl Future<Output = T> + 'static) -> Fil
     FileOperation::Spawned(spawn_parallel(future))
 }
 
+fn get_operation_counts(World { executor, .. }: &mut World, group: TaskGroup) -> &mut FxHashMap<TaskGroup, usize> {
+    &mut executor.get_process(executor.task_groups.get_owner(group)).groups.file_operation_counts
+}
+
 fn count_operation(group: TaskGroup) -> impl Drop {
-    with_world(|world| *world.executor.blocking.file_operation_counts.entry(group).or_default() += 1);
+    with_world(|world| *get_operation_counts(world, group).entry(group).or_default() += 1);
     scopeguard::guard(group, |group| {
-        update_world(move |world| *world.executor.blocking.file_operation_counts.entry(group).or_default() -= 1);
+        update_world(move |world| {
+            get_operation_counts(world, group).retain(|&other_group, count| {
+                *count -= usize::from(other_group == group);
+                *count > 0
+            });
+        });
     })
 }
 
 /// Completes when `group` has no unfinished operation. Its blocking pool must be idle, so that each is runnable.
 pub async fn wait_for_file_operations(group: TaskGroup) {
-    while with_world(|world| world.executor.blocking.file_operation_counts.get(&group).is_some_and(|&count| count > 0))
-    {
+    while with_world(|world| get_operation_counts(world, group).contains_key(&group)) {
         yield_once().await;
     }
 }

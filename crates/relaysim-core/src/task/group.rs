@@ -140,15 +140,14 @@ impl TaskGroup {
 
     /// Whether the process has created a multi-thread group before this one.
     pub fn has_earlier_workers(self) -> bool {
-        with_world(|world| world.executor.task_groups.has_earlier_workers(self))
+        with_world(|world| world.executor.has_earlier_workers(self))
     }
 
     /// Whether the caller is a poll of a process whose default group uses its workers.
     pub fn has_host_workers(self) -> bool {
         super::blocking::can_suspend()
             && with_world(|world| {
-                let groups = &world.executor.task_groups;
-                groups.find_default_group(groups.get_owner(self)).is_some()
+                world.executor.find_default_group(world.executor.task_groups.get_owner(self)).is_some()
             })
     }
 
@@ -176,7 +175,7 @@ impl TaskGroup {
 
     /// Whether the process has never had another group with I/O.
     pub fn is_only_io_group(self) -> bool {
-        with_world(|world| world.executor.task_groups.is_only_io_group(self))
+        with_world(|world| world.executor.is_only_io_group(self))
     }
 
     /// Whether [`Self::close`] has been called.
@@ -219,10 +218,10 @@ impl TaskGroup {
 
     /// Returns the argument of [`Self::new`]. The state of a default group starts as `T::default()`.
     pub fn get_state<T: Any + Default>(self) -> Rc<T> {
-        let state = with_world(|world| world.executor.task_groups.find_state(self));
+        let state = with_world(|world| world.executor.find_group_state(self));
         let state = state.unwrap_or_else(|| {
             let state = Rc::new(T::default());
-            with_world(|world| world.executor.task_groups.set_default_state(self, state.clone()));
+            with_world(|world| world.executor.set_default_state(self, state.clone()));
             state
         });
         state.downcast().expect("the states of all groups have one type")
@@ -246,7 +245,7 @@ impl TaskGroup {
                 .list_tasks(owner)
                 .iter()
                 .filter(is_spawned)
-                .filter(|task| !world.executor.blocking.tasks.contains(task))
+                .filter(|&&task| !world.executor.has_own_coroutine(task))
                 .count()
         })
     }

@@ -68,6 +68,13 @@ pub fn spawn_parallel<F: Future + 'static>(future: F) -> JoinHandle<F::Output> {
     spawn_with(future, |future, location| spawn_boxed(future, location, Affinity::Parallel))
 }
 
+/// As [`spawn`], with [`Affinity::Main`].
+#[inline]
+#[track_caller]
+pub fn spawn_local<F: Future + 'static>(future: F) -> JoinHandle<F::Output> {
+    spawn_with(future, |future, location| spawn_boxed(future, location, Affinity::Main))
+}
+
 /// As [`spawn`]. `start_task` passes its arguments to [`spawn_boxed`], and may wrap the future first.
 #[inline]
 #[track_caller]
@@ -211,7 +218,7 @@ impl AbortHandle {
     pub fn abort(&self) {
         let task = self.key;
         update_world(move |world| {
-            if !world.executor.blocking.tasks.contains(&task) {
+            if !world.executor.has_own_coroutine(task) {
                 world.executor.clear_lifo_slot();
                 world.executor.abort_task(task);
             }

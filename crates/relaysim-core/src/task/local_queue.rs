@@ -28,12 +28,6 @@ pub fn fill_lifo_slot(task: TaskKey) {
     });
 }
 
-/// Whether the current task is in the LIFO slot of a blocked worker. It is woken when that worker resumes.
-#[inline]
-pub fn is_in_blocked_lifo_slot() -> bool {
-    try_with_world(|world| world.executor.is_current_task_held()) == Some(true)
-}
-
 /// Wakes `waker` when the poll of the caller's worker returns, or at once outside such a poll.
 pub fn defer_wake(waker: &Waker) {
     if try_with_world(|world| world.executor.blocking.thread.local_queue.is_open) != Some(true) {

@@ -13,8 +13,8 @@ mod preemption;
 pub(crate) mod probe;
 mod readiness;
 mod thread;
-mod thread_limit;
 mod thread_name;
+mod thread_pool;
 pub(crate) mod unwinding;
 
 pub use crate::executor::{Affinity, BoxedFuture, GroupOptions, PoolCallback, TaskGroup};
@@ -29,10 +29,10 @@ pub use context::{Driver, ThreadPin, get_visible_id, is_thread_exclusive};
 pub use file_operation::{FileOperation, start_file_operation, wait_for_file_operations};
 pub use group::{CLOSED_GROUP_MESSAGE, MISSING_GROUP_MESSAGE, TaskGroupGuard};
 pub use join::{
-    AbortHandle, Cancelled, JoinHandle, find_running_waker, postpone_abort, spawn, spawn_boxed, spawn_parallel,
-    spawn_with,
+    AbortHandle, Cancelled, JoinHandle, find_running_waker, postpone_abort, spawn, spawn_boxed, spawn_local,
+    spawn_parallel, spawn_with,
 };
-pub use local_queue::{close_local_queue, defer_wake, fill_lifo_slot, is_in_blocked_lifo_slot, with_local_queue};
+pub use local_queue::{close_local_queue, defer_wake, fill_lifo_slot, with_local_queue};
 pub use panics::{PanicPayload, has_task_panicked};
 pub(crate) use polling::poll_runnable_tasks;
 pub(crate) use preemption::abandon_cancelled_poll;
@@ -41,7 +41,6 @@ pub use readiness::ReadReadiness;
 pub use relaysim_prefetch::HeapScanner;
 pub(crate) use thread::call_outlined;
 pub use thread::restart_idle_workers;
-pub use thread_limit::spawn_local;
 pub use thread_name::{DEFAULT_THREAD_NAME, find_runtime_thread_name, set_thread_name};
 pub use unwinding::has_fatal_panic;
 

@@ -35,7 +35,7 @@ pub(super) fn store_panic(task: Option<TaskKey>, payload: PanicPayload) {
     let Some(task) = task.filter(|_| accept_panic(&*payload)) else { resume_unwind(payload) };
     let mut output: Option<Box<dyn Any>> = Some(Box::new(TaskPanic(payload)));
     with_world(|world| {
-        world.executor.blocking.tasks.remove(&task);
+        world.executor.set_own_coroutine(task, false);
         world.executor.panicked_task = Some(task);
         if let Some(entry) = world.executor.register_join(task) {
             std::mem::swap(&mut entry.output, &mut output);

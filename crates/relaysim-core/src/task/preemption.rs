@@ -2,7 +2,8 @@
 //! preempted future sees `Pending` only just before a kill. See journal/preemption.md.
 
 use super::blocking::{can_suspend, can_wait, wait_for_future};
-use crate::executor::Suspension;
+use super::thread_pool::occupy_runtime_thread;
+use crate::executor::ThreadState;
 use crate::world::{try_with_world, with_world};
 use std::task::Poll;
 
@@ -24,7 +25,9 @@ fn preempt_poll() -> Poll<()> {
     let lock_count = with_world(|world| world.executor.preemption.get_lock_count());
     // The races of a new task must not depend on the LIFO slot, which tokio does not always use.
     with_world(|world| world.executor.clear_lifo_slot());
-    track_suspension(Suspension::Preempted, || wait_for_future(yield_once()));
+    let thread_guard = occupy_runtime_thread();
+    with_suspension_state(ThreadState::Preempted, || wait_for_future(yield_once()));
+    drop(thread_guard);
     with_world(|world| {
         world.executor.preemption.restore_lock_count(world.timeline.counters.poll_count, lock_count);
         if world.executor.is_poll_cancelled() { Poll::Pending } else { Poll::Ready(()) }
@@ -40,24 +43,21 @@ pub(crate) fn abandon_cancelled_poll() {
 
 /// Calls `wait`. A preempted poll may hold the lock that it waits for, so it then counts as preempted too.
 pub(super) fn wait_for_lock<T>(wait: impl FnOnce() -> T) -> T {
-    if has_preempted_poll() { track_suspension(Suspension::Blocked, wait) } else { wait() }
+    with_suspension_state(ThreadState::Contending, wait)
 }
 
 /// Completes when the current incarnation has no preempted poll, whose frames a kill would leak. The task must be pinned.
 pub(super) async fn wait_for_preempted_polls() {
-    if has_preempted_poll() {
+    if with_world(|world| world.executor.has_preempted_poll()) {
         yield_once().await;
     }
 }
 
-fn has_preempted_poll() -> bool {
-    with_world(|world| world.executor.has_preempted_poll())
-}
-
-fn track_suspension<T>(state: Suspension, suspend: impl FnOnce() -> T) -> T {
-    let poll = with_world(|world| world.executor.start_suspension(state));
-    let output = suspend();
-    with_world(|world| world.executor.end_suspension(poll));
+/// Calls `wait`, which polls no code under test.
+fn with_suspension_state<T>(state: ThreadState, wait: impl FnOnce() -> T) -> T {
+    with_world(|world| world.executor.blocking.thread.suspension_state = state);
+    let output = wait();
+    with_world(|world| world.executor.blocking.thread.suspension_state = ThreadState::Blocked);
     output
 }
 

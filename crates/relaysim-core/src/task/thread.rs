@@ -27,7 +27,7 @@ pub(crate) fn create_thread<R>(initialize: fn() -> R) -> (Option<ThreadSlot>, R)
 /// It has no effect if the process has a default group, whose tasks use the same workers.
 pub fn restart_idle_workers() {
     let has_default_group =
-        |executor: &Executor| executor.task_groups.find_default_group(executor.get_current_incarnation()).is_some();
+        |executor: &Executor| executor.find_default_group(executor.get_current_incarnation()).is_some();
     let Some(isolation) = with_world(|world| world.hooks.isolation.filter(|_| !has_default_group(&world.executor)))
     else {
         return;

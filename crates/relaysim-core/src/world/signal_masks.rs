@@ -12,7 +12,7 @@ impl World {
         let thread = match self.executor.current_task.filter(|&task| Some(task) != process.main_task) {
             None => ThreadKey::Main,
             Some(task) => group
-                .filter(|_| !self.executor.blocking.tasks.contains(&task))
+                .filter(|_| !self.executor.has_own_coroutine(task))
                 .and_then(|group| process.signal_masks.drivers.get(&group).copied())
                 .unwrap_or(ThreadKey::Task(self.executor.get_task_id(task))),
         };

@@ -6,7 +6,7 @@
 use super::{Id, TaskMeta};
 use relaysim_core::task::{
     AbortHandle, Affinity, BoxedFuture, Driver, TaskKey, ThreadPin, find_running_waker, get_current_key,
-    has_fatal_panic, has_task_panicked, is_in_blocked_lifo_slot, postpone_abort, spawn_boxed, yield_as_driver,
+    has_fatal_panic, has_task_panicked, postpone_abort, spawn_boxed, yield_as_driver,
 };
 use relaysim_core::time::get_monotonic_ns;
 use slab::Slab;
@@ -246,8 +246,6 @@ impl<S: Scheduler> Entry<S> {
     fn poll_on_driver(&self, cx: &mut Context<'_>, poll: impl FnOnce(&mut Context<'_>) -> Poll<()>) -> Poll<()> {
         let tasks = self.scheduler.get_tasks();
         match tasks.find_driver() {
-            // In a shutdown, any worker can drop any task.
-            _ if is_in_blocked_lifo_slot() && !tasks.is_closed() => Poll::Pending,
             Some(driver) if driver.is_thread_unavailable() && tasks.wake_foreign_executor() || tasks.request_poll() => {
                 tasks.deferred_wakers.borrow_mut().push(cx.waker().clone());
                 Poll::Pending

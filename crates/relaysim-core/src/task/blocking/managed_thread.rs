@@ -9,7 +9,7 @@ use crate::host::ThreadKey;
 use crate::outcome::{describe_panic, fail_run, reject_usage};
 use crate::task::preemption::yield_once;
 use crate::task::thread::{call_on_thread, create_thread};
-use crate::task::thread_limit::block_group_thread;
+use crate::task::thread_pool::block_runtime_thread;
 use crate::task::{Affinity, JoinHandle, call_outside_runtime, spawn_boxed, spawn_with};
 use crate::world::with_world;
 use relaysim_model::{Failure, FailureKind};
@@ -63,7 +63,7 @@ pub(crate) fn block_until_ready<F: Future>(future: F) -> F::Output {
     if !can_wait() {
         return super::poll_once(future).unwrap_or_else(|| reject_wait());
     }
-    let thread_guard = block_group_thread();
+    let thread_guard = block_runtime_thread();
     // A kill drops only the awaited future.
     let wait = async move {
         let _thread_guard = thread_guard;

@@ -19,10 +19,10 @@ pub(crate) use worker::run_workers;
 
 use super::context::{Driver, ThreadPin, poll_driver_unblocked, with_context_field};
 use super::thread::call_on_thread;
-use super::thread_limit::poll_free_thread;
+use super::thread_pool::occupy_pool;
 use super::unwinding::{catch_unwind, report_waiting_destructor};
 use super::{get_current_key, with_unconstrained_budget};
-use crate::executor::{BoxedFuture, CallContext, DriverId, Driving, POLL_BUDGET, TaskContext, TaskGroup};
+use crate::executor::{BoxedFuture, CallContext, DriverId, Driving, POLL_BUDGET, TaskContext, TaskGroup, ThreadPool};
 use crate::outcome::fail_run;
 use crate::world::{World, create_waker, try_with_world, update_world, with_idle_world, with_world};
 use coroutine::{Coroutine, ResumeReason, suspend_coroutine};
@@ -57,11 +57,11 @@ pub fn call_blocking<R: 'static>(function: impl FnOnce() -> R + 'static) -> impl
 
 async fn call_on_coroutine<R: 'static>(stack_kind: StackKind, function: impl FnOnce() -> R + 'static) -> R {
     let task = get_current_key().expect("a blocking call is polled by a task");
-    let is_outermost = with_world(|world| world.executor.blocking.tasks.insert(task));
+    let is_outermost = with_world(|world| !world.executor.set_own_coroutine(task, true));
     let mut call = BlockingCall(Coroutine::new(stack_kind, function));
     let output = poll_fn(|_| call.0.resume_execution(ResumeReason::Wake).map_or(Poll::Pending, Poll::Ready)).await;
     if is_outermost {
-        with_world(|world| world.executor.blocking.tasks.remove(&task));
+        with_world(|world| world.executor.set_own_coroutine(task, false));
     }
     output
 }
@@ -91,7 +91,6 @@ pub(crate) async fn run_main<E: 'static>(
     let mut first_poll = Some(first_poll);
     // `main` can hold the guard of a runtime across an `await`.
     let mut poll_main = move |context: &mut Context<'_>| {
-        std::task::ready!(poll_free_thread(context));
         let has_guard = || with_world(|world| world.executor.blocking.get_task_context().has_guard());
         if !task_context.has_guard() && !has_guard() {
             let output = main.as_mut().poll(context);
@@ -174,8 +173,10 @@ pub fn yield_as_driver(add_driver: impl Fn(Driver)) {
 }
 
 fn wait_as_new_driver<F: Future>(future: F) -> F::Output {
-    let driver = with_world(|world| world.executor.blocking.drivers.start_block_on());
-    let finish_call = move |()| update_world(move |world| world.executor.blocking.drivers.finish_block_on(driver));
+    let owner = with_world(|world| world.executor.get_thread_owner());
+    let driver = with_world(|world| world.executor.get_process(owner).threads.start_block_on());
+    let finish_call =
+        move |()| update_world(move |world| world.executor.get_process(owner).threads.finish_block_on(driver));
     let _guard = scopeguard::guard((), finish_call);
     wait_as_driver(future, Some(driver))
 }
@@ -188,11 +189,11 @@ pub(super) fn wait_for_future<F: Future>(future: F) -> F::Output {
 /// As [`wait_for_future`]. `future` is polled as `driver`, and the caller's own driver is blocked until the return.
 fn wait_as_driver<F: Future>(future: F, driver: Option<DriverId>) -> F::Output {
     let outer_driving = copy_task_context().driving;
-    let _guard = outer_driving.id.map(block_driver);
+    let _guard = outer_driving.id.map(ThreadPool::Driver).map(occupy_pool);
     let driving = Driving { id: driver, is_exclusive: false, ..outer_driving };
     let task = get_current_key().expect("only a task can wait");
     let outer_budget = with_world(|world| replace(&mut world.executor.budget, POLL_BUDGET));
-    let (mut future, mut has_waited) = (pin!(Some(future)), false);
+    let (mut future, mut has_waited, mut is_aborted) = (pin!(Some(future)), false, false);
     loop {
         let pending_future = future.as_mut().as_pin_mut().expect("a killed call is never resumed");
         let waker = create_waker(task);
@@ -204,13 +205,20 @@ fn wait_as_driver<F: Future>(future: F, driver: Option<DriverId>) -> F::Output {
         let poll_future = || with_context_field(|context| &mut context.driving, driving, poll_future);
         if let Poll::Ready(output) = with_call_context(CallContext::BlockOn, poll_future) {
             with_world(|world| {
-                world.executor.budget = outer_budget;
-                world.executor.finish_blocking_wait(task, has_waited);
+                // The other branches of a cancelled poll make no progress. A thread has no budget, and would poll them forever.
+                let is_stopped = world.executor.is_poll_cancelled() && outer_budget <= POLL_BUDGET;
+                world.executor.budget = if is_stopped { 0 } else { outer_budget };
+                // The wait may have consumed an abort, or a wake that was meant for an enclosing future.
+                if is_aborted {
+                    world.executor.abort_task(task);
+                } else if has_waited {
+                    world.executor.wake_task(task);
+                }
             });
             return output;
         }
         has_waited = true;
-        if suspend_task() == ResumeReason::Kill {
+        if suspend_task(&mut is_aborted) == ResumeReason::Kill {
             with_world(|world| world.executor.blocking.has_leaked_frames = true);
             drop(catch_unwind(AssertUnwindSafe(|| future.set(None))));
             suspend_coroutine();
@@ -218,22 +226,14 @@ fn wait_as_driver<F: Future>(future: F, driver: Option<DriverId>) -> F::Output {
     }
 }
 
-/// Stops the polls of `driver` until the result is dropped.
-fn block_driver(driver: DriverId) -> impl Drop {
-    with_world(|world| world.executor.blocking.drivers.block_driver(driver));
-    scopeguard::guard(driver, |driver| {
-        with_world(|world| world.executor.blocking.drivers.release_driver(driver)).into_iter().for_each(Waker::wake);
-    })
-}
-
-/// Meanwhile, the executor selects the caller's thread for no other task.
-fn suspend_task() -> ResumeReason {
+/// Meanwhile, the executor selects the caller's thread for no other task. An abort of the task sets `is_aborted`.
+fn suspend_task(is_aborted: &mut bool) -> ResumeReason {
     report_waiting_destructor();
     let thread = with_world(|world| world.executor.occupy_thread());
-    with_world(|world| world.executor.hold_lifo_task());
+    with_world(|world| world.executor.suspend_thread());
     let reason = suspend_coroutine();
     if reason == ResumeReason::Wake {
-        with_world(|world| world.executor.release_lifo_task());
+        *is_aborted |= with_world(|world| world.executor.resume_thread());
         with_world(|world| world.executor.release_thread(thread));
     }
     reason

@@ -27,13 +27,13 @@ pub(crate) fn run_workers(run_event_loop: impl FnOnce() -> RunResult + Copy + 's
         if let Some(result) = worker.resume_execution(ResumeReason::Wake) {
             return result;
         }
-        if let Some(successor) = with_world(|world| world.executor.blocking.workers.successor.take()) {
+        if let Some(successor) = with_world(|world| world.executor.blocking.successor.take()) {
             // SAFETY: only `yield_to_blocked_worker` sets `successor`, after it has checked that the stack has no frame
             // of code under test. The event loop pins nothing, and `Placeholder` has no size.
             unsafe { std::mem::replace(&mut worker, restore_worker(successor)).recycle_stack() };
         } else {
             let blocked_worker = std::mem::replace(&mut worker, create_worker());
-            with_world(|world| world.executor.store_blocked_worker(Box::new(blocked_worker), Box::pin(Placeholder)));
+            with_world(|world| world.executor.store_suspended_worker(Box::new(blocked_worker), Box::pin(Placeholder)));
         }
     }
 }
@@ -66,7 +66,7 @@ impl Drop for Placeholder {
 /// current task is empty, and that task's poll is on another worker.
 fn yield_to_blocked_worker(is_aborted: bool) -> ! {
     assert!(is_on_event_loop_stack() && super::can_suspend(), "a placeholder was used outside the scheduler");
-    with_world(|world| world.executor.select_blocked_worker(is_aborted));
+    with_world(|world| world.executor.select_suspended_worker(is_aborted));
     suspend_coroutine();
     unreachable!("a discarded worker was resumed")
 }

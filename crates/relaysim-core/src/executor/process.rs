@@ -1,0 +1,46 @@
+//! The state that a live process owns.
+//!
+//! Its tasks and timers are in tables of the executor, where the next host reuses their memory while it is in the cache.
+
+use super::Executor;
+use super::group::ProcessGroups;
+use super::incarnation::IncarnationId;
+use super::statics::ProcessStatics;
+use super::threads::Threads;
+use rustc_hash::FxHashMap;
+
+#[derive(Default)]
+pub(crate) struct Process {
+    pub(crate) threads: Threads,
+    pub(crate) groups: ProcessGroups,
+    pub(super) statics: ProcessStatics,
+    /// The names of the threads that runtimes have started, by the index of each one's `ThreadSlot`.
+    pub(crate) thread_names: FxHashMap<u32, &'static str>,
+}
+
+impl Executor {
+    /// Returns `None` once `owner` has been torn down.
+    #[inline]
+    pub(crate) fn find_process(&self, owner: IncarnationId) -> Option<&Process> {
+        self.processes[owner.index()].as_deref()
+    }
+
+    /// A value that outlives `owner` can call this after the teardown, and then gets an empty process.
+    #[inline]
+    pub(crate) fn get_process(&mut self, owner: IncarnationId) -> &mut Process {
+        self.processes[owner.index()].get_or_insert_default()
+    }
+
+    pub(crate) fn get_current_process(&mut self) -> &mut Process {
+        self.get_process(self.current_incarnation)
+    }
+
+    /// Removes the current process, whose tasks have been dropped. Its statics stay selected.
+    ///
+    /// The caller drops the result once the world is not borrowed.
+    pub(crate) fn remove_current_process(&mut self) -> Option<Box<Process>> {
+        self.load_statics();
+        self.incarnations[self.current_incarnation.index()].idle_worker = None;
+        self.processes[self.current_incarnation.index()].take()
+    }
+}
