@@ -51,7 +51,11 @@ pub mod unix {
                 return self.listener.poll_receive(cx).map(Some);
             }
             let address = std::ptr::from_ref(self).addr();
-            self.group.poll_with_driver(address, cx, |cx| self.listener.poll_receive(cx).map(Ok)).map(Result::ok)
+            let result = std::task::ready!(
+                self.group.poll_with_driver(address, cx, |cx| self.listener.poll_receive(cx).map(Ok))
+            );
+            self.group.record_omitted_turn();
+            Poll::Ready(result.ok())
         }
     }
 }

@@ -180,12 +180,6 @@ fn block_in_place_takes_a_thread_of_the_blocking_pool() {
 }
 
 #[test]
-#[should_panic(expected = "KNOWN BUG turn-without-a-wait:")]
-fn send_that_does_not_wait_gives_the_driver_no_turn() {
-    check_known_bug("turn-without-a-wait", "send_that_does_not_wait_gives_the_driver_no_turn", "the datagram was sent");
-}
-
-#[test]
 #[should_panic(expected = "KNOWN BUG send-after-the-runtime:")]
 fn socket_can_send_after_the_drop_of_its_runtime() {
     check_known_bug("send-after-the-runtime", "socket_can_send_after_the_drop_of_its_runtime", "no datagram was sent");

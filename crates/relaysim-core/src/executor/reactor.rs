@@ -41,6 +41,17 @@ impl Reactor {
         self.driver_count <= self.poll_count
     }
 
+    /// Counts the turn that a driver has in tokio, during a call that completes at once here.
+    pub(crate) fn record_omitted_turn(&mut self) {
+        self.turn_count = self.turn_count.wrapping_add(self.has_driver().into());
+    }
+
+    /// Whether no driver has been free since before `now_ns`.
+    #[inline]
+    pub(crate) fn has_missed_instant(&self, now_ns: u64) -> bool {
+        self.is_stalled() && self.stall_start_ns < now_ns
+    }
+
     /// Whether a timer has not fired although its deadline has elapsed, because the reactor stalled before that.
     #[inline]
     pub(crate) fn has_missed_deadline(&self, deadline_ns: u64, now_ns: u64) -> bool {
@@ -113,7 +124,7 @@ impl Executor {
             return Poll::Pending;
         }
         self.reactor_group = Some(group);
-        self.record_omitted_yield(Some(group));
+        self.record_omitted_yield(None);
         Poll::Ready(Some(()))
     }
 

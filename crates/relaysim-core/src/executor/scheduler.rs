@@ -199,8 +199,7 @@ impl Executor {
     pub(crate) fn record_omitted_yield(&mut self, group: Option<TaskGroup>) {
         self.omitted_yield_index = self.cause_index;
         if let Some(group) = group.filter(|group| !group.is_default()) {
-            let reactor = self.task_groups.get_reactor(group);
-            reactor.turn_count = reactor.turn_count.wrapping_add(reactor.has_driver().into());
+            self.task_groups.get_reactor(group).record_omitted_turn();
         }
     }
 

@@ -103,6 +103,13 @@ impl TaskGroup {
         result
     }
 
+    /// Records that a call has found a resource ready, for which it would have waited for a turn of the driver in tokio.
+    pub fn record_omitted_turn(self) {
+        if !self.is_default() {
+            with_world(|world| world.executor.task_groups.get_reactor(self).record_omitted_turn());
+        }
+    }
+
     /// Returns a number that changes once a driver can have noticed a new socket. A default group notices it at once.
     pub fn get_turn(self) -> Option<NonZeroU32> {
         let get_count = |world: &mut World| {

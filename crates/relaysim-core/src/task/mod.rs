@@ -37,7 +37,7 @@ pub use panics::{PanicPayload, has_task_panicked};
 pub(crate) use polling::poll_runnable_tasks;
 pub(crate) use preemption::abandon_cancelled_poll;
 pub use preemption::offer_preemption;
-pub use readiness::ReadReadiness;
+pub use readiness::{NetworkReadiness, ReadReadiness};
 pub use relaysim_prefetch::HeapScanner;
 pub(crate) use thread::call_outlined;
 pub use thread::restart_idle_workers;

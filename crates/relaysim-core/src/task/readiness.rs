@@ -1,7 +1,7 @@
-//! tokio's cached read readiness, which only a turn of the driver can set again.
+//! tokio's cached readiness, which only a turn of the driver can set again.
 
 use crate::executor::TaskGroup;
-use crate::world::with_world;
+use crate::world::{World, with_world};
 use std::io::{self, ErrorKind::WouldBlock};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
@@ -27,6 +27,41 @@ impl ReadReadiness {
             self.0.store(0, Relaxed);
         }
     }
+}
+
+/// The instant at which a socket of the network was registered, until a poll finds it ready, and then 0.
+#[derive(Debug)]
+pub struct NetworkReadiness(AtomicU32);
+
+impl NetworkReadiness {
+    /// Registers a socket with `group`.
+    pub fn new(group: TaskGroup) -> Self {
+        Self(if group.is_default() { 0 } else { with_world(|world| get_instant_tag(world)) }.into())
+    }
+
+    /// Follows a poll that has found the socket ready. Counts a turn of the driver if tokio may have waited for one.
+    ///
+    /// Such a socket only becomes ready between instants, so a driver that was free at the start of this one has cached that.
+    #[inline(always)]
+    pub fn record_ready_poll(&self, group: TaskGroup) {
+        if !group.is_default() {
+            with_world(|world| {
+                let is_new = self.0.load(Relaxed) == get_instant_tag(world);
+                self.0.store(0, Relaxed);
+                let now_ns = world.timeline.get_monotonic_ns(|| world.executor.get_current_host());
+                let reactor = world.executor.task_groups.get_reactor(group);
+                if is_new || reactor.has_missed_instant(now_ns) {
+                    reactor.record_omitted_turn();
+                }
+            });
+        }
+    }
+}
+
+/// Returns the low bits of the current tick. The result is never 0.
+#[inline]
+fn get_instant_tag(world: &World) -> u32 {
+    world.timeline.clock.get_current_tick() as u32 | 1 << 31
 }
 
 /// Returns 0 if `group` has a free driver, or is closed.

@@ -1,7 +1,7 @@
 //! The tie between a socket and the runtime in which it was created.
 
 use relaysim_core::net::SocketHandle;
-use relaysim_core::task::{ReadReadiness, TaskGroup, with_replaceable_waker};
+use relaysim_core::task::{NetworkReadiness, ReadReadiness, TaskGroup, with_replaceable_waker};
 use std::num::NonZeroU32;
 use std::ops::Deref;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -15,18 +15,19 @@ pub(crate) struct Registered<S> {
     /// The result of [`TaskGroup::get_turn`] while the socket has no readiness yet, and otherwise 0.
     creation_turn: AtomicU32,
     read_readiness: ReadReadiness,
+    network_readiness: NetworkReadiness,
 }
 
 impl<S: SocketHandle> Registered<S> {
     /// Panics unless the caller is in a runtime with I/O.
     #[track_caller]
     pub(super) fn new(socket: S) -> io::Result<Self> {
-        Ok(Self {
-            socket,
-            group: TaskGroup::require_io()?,
-            creation_turn: 0.into(),
-            read_readiness: ReadReadiness::default(),
-        })
+        TaskGroup::require_io().map(|group| Self::create_in_group(socket, group))
+    }
+
+    fn create_in_group(socket: S, group: TaskGroup) -> Self {
+        let (read_readiness, network_readiness) = (ReadReadiness::default(), NetworkReadiness::new(group));
+        Self { socket, group, creation_turn: 0.into(), read_readiness, network_readiness }
     }
 
     /// As in tokio, makes a new socket not ready until a driver has noticed it.
@@ -86,12 +87,7 @@ impl<S: SocketHandle> Registered<S> {
     ) -> Poll<io::Result<T>> {
         ready!(self.poll_first_readiness(Some(cx.waker()), true));
         self.read_readiness.reset_turn(self.group);
-        self.group.poll_with_driver(
-            std::ptr::from_ref(self).addr(),
-            cx,
-            #[inline(always)]
-            |cx| poll(&self.socket, cx),
-        )
+        self.poll_direction(0, cx, poll)
     }
 
     /// Calls `poll`, which waits for room in the send buffer, and then for a driver of the runtime.
@@ -102,8 +98,27 @@ impl<S: SocketHandle> Registered<S> {
         poll: impl FnOnce(&S, &mut Context<'_>) -> Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
         ready!(self.poll_first_readiness(Some(cx.waker()), false));
-        // The address of `self` stands for its reading direction.
-        self.group.poll_with_driver(std::ptr::from_ref(self).addr() + 1, cx, |cx| poll(&self.socket, cx))
+        self.poll_direction(1, cx, poll)
+    }
+
+    /// The address of `self` plus `direction_index` identifies the direction to the driver.
+    #[inline(always)]
+    fn poll_direction<T>(
+        &self,
+        direction_index: usize,
+        cx: &mut Context<'_>,
+        poll: impl FnOnce(&S, &mut Context<'_>) -> Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
+        let result = self.group.poll_with_driver(
+            std::ptr::from_ref(self).addr() + direction_index,
+            cx,
+            #[inline(always)]
+            |cx| poll(&self.socket, cx),
+        );
+        if result.is_ready() {
+            self.network_readiness.record_ready_poll(self.group);
+        }
+        result
     }
 
     /// As [`Self::poll_input`] or [`Self::poll_output`], depending on `interest`.
@@ -119,7 +134,7 @@ impl<S: SocketHandle> Registered<S> {
 
     /// Ties `socket` to the runtime of `self`.
     pub(super) fn with_socket(&self, socket: S) -> Self {
-        Self { socket, group: self.group, creation_turn: 0.into(), read_readiness: ReadReadiness::default() }
+        Self::create_in_group(socket, self.group)
     }
 }
 

@@ -22,6 +22,27 @@ fn create_counter() -> (Arc<AtomicUsize>, impl Fn() + Clone + Send + Sync) {
 }
 
 test_main_on_both! {
+    fn socket_call_with_cached_readiness_gives_the_driver_no_turn() {
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+            let address = socket.local_addr().unwrap();
+            socket.send_to(b"x", address).await.and(socket.readable().await).unwrap();
+            let new_socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+            socket.recv_from(&mut [0]).await.unwrap();
+            assert!(socket.recv_from(&mut [0]).now_or_never().is_none());
+            socket.send_to(b"x", address).await.unwrap();
+            assert_eq!(new_socket.try_send_to(b"x", address).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+        });
+    }
+
+    fn first_send_of_a_socket_gives_the_driver_a_turn() {
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+            let (address, new_socket) = (socket.local_addr().unwrap(), tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap());
+            socket.send_to(b"x", address).await.and(new_socket.try_send_to(b"x", address)).unwrap();
+        });
+    }
+
     fn main_has_no_runtime() {
         assert!(tokio::runtime::Handle::try_current().unwrap_err().is_missing_context());
         assert_eq!((tokio::task::try_id(), tokio::runtime::worker_index()), (None, None));

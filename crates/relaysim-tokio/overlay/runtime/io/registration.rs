@@ -117,6 +117,7 @@ impl Registration {
     }
 
     fn poll_event(&self, cx: &mut Context<'_>, interest: Interest, slot: WakerSlot<'_>) -> Poll<io::Result<ReadyEvent>> {
+        let is_cached = !self.lock_state().create_event(interest).ready.is_empty();
         let event = self.update_readiness(interest)?;
         if event.ready.is_empty() {
             let mut waker = cx.waker().clone();
@@ -125,6 +126,9 @@ impl Registration {
             }
             relaysim_libc::watch_descriptor(self.lock_state().poll.as_raw_fd(), &waker);
             return Poll::Pending;
+        }
+        if !is_cached {
+            self.group.record_omitted_turn();
         }
         poll_budget(cx).map(|()| Ok(event))
     }

@@ -173,19 +173,6 @@ fn block_in_place_takes_a_thread_of_the_blocking_pool(sim: &mut Sim) {
 }
 
 #[relaysim::test]
-fn send_that_does_not_wait_gives_the_driver_no_turn(sim: &mut Sim) {
-    add_awaited_server(sim, || {
-        create_runtime().block_on(async {
-            let (socket, address) = (tokio::net::UdpSocket::bind("127.0.0.1:7000").await.unwrap(), ([127, 0, 0, 1], 7000).into());
-            socket.writable().await.unwrap();
-            let new_socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
-            socket.send_to(b"x", address).await.unwrap();
-            assert!(new_socket.try_send_to(b"x", address).is_err(), "the datagram was sent");
-        })
-    });
-}
-
-#[relaysim::test]
 fn socket_can_send_after_the_drop_of_its_runtime(sim: &mut Sim) {
     add_awaited_server(sim, || {
         let socket = create_runtime().block_on(async {
