@@ -26,6 +26,7 @@ fn quic_chain(sim: &mut Sim) {
     }
     sim.virtualize_std_clocks();
     let identity = Arc::new(generate_identity());
+    sim.share_constant(&identity);
     let (origin_identity, certificate) = (identity.clone(), identity.certificate.clone());
     let scenario = Scenario::new(sim);
     scenario.add_origins(sim, move |track_ids, content| run_origin(track_ids, content, origin_identity.clone()));

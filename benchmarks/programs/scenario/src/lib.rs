@@ -53,6 +53,7 @@ impl Scenario {
         set_links(sim);
         faults::schedule_faults(sim, &size, duration);
         let content = Content::generate(&mut create_rng(sim, "content"), sim.get_parameter("corrupt").unwrap_or(false));
+        sim.share_constant(&content);
         Self { size, duration, content }
     }
 
@@ -112,6 +113,7 @@ impl Scenario {
         let mut sessions = Vec::new();
         for (stream_id, member_ids) in (0..).zip(members_by_stream) {
             let member_ids = Arc::<[u32]>::from(member_ids);
+            sim.share_constant(&member_ids);
             sessions.extend(member_ids.iter().map(|&id| Session {
                 id,
                 stream_id,
