@@ -2,6 +2,7 @@
 #![forbid(unsafe_code)]
 
 mod backtrace;
+mod build_claim;
 mod bundle_key;
 mod child;
 mod confirmation;
@@ -29,6 +30,7 @@ pub mod verdict_policy;
 mod verification;
 
 pub use backtrace::{LocationCache, SourceFrame, resolve_backtrace};
+pub use build_claim::{BuildClaim, claim_build, release_builds};
 pub use bundle_key::{format_digest_suffix, format_failure_key};
 pub use child::Cancellation;
 pub use confirmation::{ReplayError, create_seed_request, replay_failure};

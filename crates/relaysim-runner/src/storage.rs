@@ -70,13 +70,20 @@ pub fn get_build_path(output_directory: &Path, build_id: BuildId) -> PathBuf {
     output_directory.join("builds").join(build_id.to_string())
 }
 
-/// Durably copies `executable` into `output_directory`, replacing a damaged copy. Returns its ID and its new path.
+/// Durably copies `executable` into `output_directory` for good, replacing a damaged copy. Returns its ID and its new path.
 pub fn archive_build(executable: &Path, output_directory: &Path) -> Result<(BuildId, PathBuf), StorageError> {
-    let contents = read_bounded(executable, MAX_BUILD_BYTES)?;
-    let build_id = BuildId::compute(&contents);
+    let (build_id, contents) = read_build(executable)?;
+    crate::build_claim::pin_build(output_directory, build_id)?;
     let path = get_build_path(output_directory, build_id);
-    replace_file(&path, &contents, 0o777).map_err(|error| StorageError::Write { path: path.clone(), error })?;
-    Ok((build_id, path))
+    write_build(&path, &contents).map(|()| (build_id, path))
+}
+
+pub(crate) fn read_build(executable: &Path) -> Result<(BuildId, Vec<u8>), StorageError> {
+    read_bounded(executable, MAX_BUILD_BYTES).map(|contents| (BuildId::compute(&contents), contents))
+}
+
+pub(crate) fn write_build(path: &Path, contents: &[u8]) -> Result<(), StorageError> {
+    replace_file(path, contents, 0o777).map_err(|error| StorageError::Write { path: path.into(), error })
 }
 
 /// Returns the path of the build in the nearest ancestor of `bundle_path` that has it. See also [`verify_build`].

@@ -16,7 +16,7 @@ pub use arguments::{Arguments, MessageFormat, count_cores, parse_job_count};
 pub use remote::{AttachArguments, attach_campaign};
 
 use crate::diagnostic::print_diagnostic;
-use crate::exit::{CommandError, CommandResult};
+use crate::exit::{CommandError, CommandResult, ExitStatus};
 use crate::farm::connection::create_client;
 use crate::farm::download::{load_schedule, resolve_build_path};
 use crate::shutdown::{defer_suspension, listen_for_shutdown};
@@ -70,7 +70,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     if arguments.output_directory.is_none() {
         relaysim_runner::create_ignored_directory(&output_directory).map_err(CommandError::from_infrastructure)?;
     }
-    let tests = selection::archive_tests(&executables, runner, &output_directory)?;
+    let (tests, build_claims) = selection::archive_tests(&executables, runner, &output_directory)?;
     if let Some(schedule) = schedule.as_ref().filter(|_| tests.iter().any(|test| test.description.is_none())) {
         check_first_release_schedule(schedule).map_err(CommandError::from_usage)?;
     }
@@ -104,7 +104,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     if optimization == Some(Optimization::Quick) {
         runtime.spawn(suggest_release_profile());
     }
-    runtime.block_on(async {
+    let status = runtime.block_on(async {
         if let Some(client) = &client {
             return remote::run_campaigns(&arguments, client, &output_directory, requests, results).await;
         }
@@ -117,7 +117,13 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
         let result = run_campaigns(&arguments, &directory, requests, results).await;
         directory.close().await;
         result
-    })
+    })?;
+    // Any other status has bundles, or a campaign to resume.
+    let released_claims = if status == ExitStatus::Success { &build_claims[..] } else { &[] };
+    if let Err(error) = relaysim_runner::release_builds(&output_directory, released_claims) {
+        print_diagnostic!("warning: cannot delete the old builds in {}: {error}", output_directory.display());
+    }
+    Ok(status)
 }
 
 /// A build of the first release, which has no description, skips the keys that it does not know.

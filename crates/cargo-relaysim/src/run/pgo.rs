@@ -36,7 +36,7 @@ pub fn build_campaign_tests(
     let runner = arguments.runner.clone();
     let mut executables = selection::list_executables(&instrumented.build);
     selection::select_tests(&mut executables, arguments)?;
-    for test in selection::archive_tests(&executables, runner.as_ref(), archive_directory.path())? {
+    for test in selection::archive_tests(&executables, runner.as_ref(), archive_directory.path())?.0 {
         let name = escape_control_characters(&test.name).to_string();
         let spec = RunSpec {
             test: test.name,

@@ -115,20 +115,21 @@ pub fn archive_tests(
     executables: &[Candidate<'_>],
     runner: Option<&RunnerCommand>,
     output_directory: &Path,
-) -> CommandResult<Vec<SelectedTest>> {
-    let mut tests = Vec::new();
+) -> CommandResult<(Vec<SelectedTest>, Vec<relaysim_runner::BuildClaim>)> {
+    let (mut tests, mut claims) = (Vec::new(), Vec::new());
     for Candidate { path, test_names, description } in executables {
-        let (build_id, path) = relaysim_runner::archive_build(path, output_directory)
+        let claim = relaysim_runner::claim_build(path, output_directory)
             .context("cannot archive the build")
             .map_err(CommandError::from_infrastructure)?;
-        check_runner(&path, runner)?;
+        check_runner(&claim.build_path, runner)?;
         tests.extend(test_names.iter().cloned().map(|name| SelectedTest {
-            build_id,
+            build_id: claim.build_id,
             name,
             description: description.clone(),
         }));
+        claims.push(claim);
     }
-    Ok(tests)
+    Ok((tests, claims))
 }
 
 /// Reads the tests and the description of the file of `--executable`.

@@ -208,3 +208,36 @@ fn older_build_refuses_the_schedule_keys_that_it_would_ignore() {
         run_command(command.current_dir(&directory)).assert_exit_code(2).assert_contains("would ignore");
     }
 }
+
+#[test]
+fn old_builds_are_deleted_unless_they_have_a_bundle_or_an_incomplete_campaign() {
+    let directory = create_temporary_directory();
+    let mut build = fs::read(&*BUILD).unwrap();
+    let mut build_paths = Vec::new();
+    // The builds differ in a padding byte of the ELF header. Seed 0 passes.
+    for (index, (option, expected_exit_code)) in [
+        ("--seeds=0", 0),
+        ("--seeds=1", 1),
+        ("--save-bundles", 0),
+        (INTERRUPTING_RUNNER, 4),
+        ("--seeds=0", 0),
+        ("--seeds=0", 0),
+        ("--seeds=0", 0),
+        ("--seeds=0", 0),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        build[15] = index as u8;
+        fs::write(directory.path().join("contents"), &build).unwrap();
+        run_command(Command::new("install").args(["contents", "build"]).current_dir(&directory)).assert_exit_code(0);
+        let mut command = Command::new(env!("CARGO_BIN_EXE_relaysim"));
+        command.args(["run", "playback", "--executable=./build", option]).current_dir(&directory);
+        run_command(command.args((!option.starts_with("--seeds")).then_some("--seeds=0")))
+            .assert_exit_code(expected_exit_code);
+        let build_id = relaysim_format::BuildId::compute(&build);
+        build_paths.push(relaysim_runner::get_build_path(&directory.path().join(".relaysim"), build_id));
+    }
+    let existing_indices = (0..build_paths.len()).filter(|&index| build_paths[index].exists());
+    assert_eq!(Vec::from_iter(existing_indices), [1, 2, 3, 5, 6, 7]);
+}

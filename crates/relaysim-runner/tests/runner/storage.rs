@@ -113,3 +113,22 @@ fn strace_shows_a_sync_of_the_file_before_its_rename_and_of_each_directory_after
         assert!(call.contains(name) && call.contains(path), "{trace}");
     }
 }
+
+#[test]
+fn build_is_kept_while_another_command_has_it_or_if_it_was_archived_without_a_claim() {
+    let directory = tempfile::tempdir().unwrap();
+    let (source, output_directory) = (directory.path().join("executable"), directory.path().join("output"));
+    let mut paths = Vec::new();
+    for index in 0..8 {
+        fs::write(&source, [index]).unwrap();
+        let archive = || archive_build(&source, &output_directory).unwrap();
+        (index == 0).then(archive);
+        let claim = claim_build(&source, &output_directory).unwrap();
+        (index == 1).then(archive);
+        let _concurrent_claim = (index == 2).then(|| claim_build(&source, &output_directory).unwrap());
+        paths.push(claim.build_path.clone());
+        release_builds(&output_directory, &[claim]).unwrap();
+    }
+    assert_eq!(paths.iter().filter(|path| path.exists()).count(), 6);
+    assert!(paths[..3].iter().all(|path| path.exists()));
+}
