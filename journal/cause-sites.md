@@ -52,6 +52,22 @@ A panic cannot unwind through a stub, so any failure meanwhile is reported as th
 
 The guard names the owner of the most memory, and the ID covers only that and the test. Two leaks of one host therefore have one ID.
 
+## The planted bugs of the relay systems
+
+Each of the 20 bugs ran at the small size, for 600 seeds or about 40 failures. All end as a panic of a checker or as an error of the monitor, so none has a site,
+and their IDs are the same as before.
+
+| | `udp-system` | `tcp-system` |
+| --- | --- | --- |
+| IDs for 10 bugs | 7 | 5 |
+| Bugs with one ID | 7 | 8 |
+| The most IDs of one bug | 4 | 2 |
+| Bugs that share an ID with another | 10 | 9 |
+
+So an ID is a symptom. Three bugs make a viewer receive the wrong picture, and the failure shows nothing else. Two bugs have three IDs because the message names the
+tier that stalled. Masking host names would merge those, but also different bugs of different tiers, and was not done. Only the faults that a failure needs,
+which shrinking finds, can tell such bugs apart.
+
 ## Old IDs
 
 The old digests are still computed, so each failure knows the ID that it would have had. That gives the error for `--known-failures` without any
