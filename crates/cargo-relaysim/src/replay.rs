@@ -19,9 +19,9 @@ pub struct Arguments {
     /// Do not print the output of the code under test.
     #[arg(long, short)]
     quiet: bool,
-    /// The levels of `tracing` and `log` events, such as "warn,relay::session=trace"
-    #[arg(long = "log", value_name = "FILTER", default_value = "info", conflicts_with = "quiet")]
-    log_filter: LogFilter,
+    /// The levels of `tracing` and `log` events, such as "warn,relay::session=trace" [default: info, without those that a host prints itself]
+    #[arg(long = "log", value_name = "FILTER", conflicts_with = "quiet")]
+    log_filter: Option<LogFilter>,
     #[command(flatten, next_help_heading = "Selection of output")]
     selection: SelectionArguments,
     #[command(flatten)]
@@ -81,7 +81,10 @@ impl OutputSelection {
         let host_ids = arguments.selection.hosts.resolve_hosts(&summary.names)?;
         let names = host_ids.iter().map(|host| summary.names.hosts[host.0 as usize].clone());
         let hosts = (!host_ids.is_empty()).then(|| names.collect());
-        let mut log_filter = arguments.log_filter.clone();
+        let mut log_filter = arguments
+            .log_filter
+            .clone()
+            .unwrap_or_else(|| LogFilter { omits_printed_events: true, .."info".parse().expect("it is a level") });
         for directive in &mut log_filter.directives {
             (directive.hosts, directive.times_ns) = (hosts.clone(), times_ns.clone());
         }
@@ -184,7 +187,7 @@ fn render_outcome(executable: &Executable, bundle: &Bundle, summary: &RunSummary
     }];
     if let Some(failure) = summary.get_failure() {
         let mut frames = relaysim_runner::resolve_backtrace(executable.path(), &failure.backtrace).unwrap_or_default();
-        frames.retain(|frame| frame.is_user_code);
+        frames.retain(|frame| frame.is_user_code || frame.is_dependency && failure.kind.is_denied_call());
         frames.dedup();
         lines.extend((!frames.is_empty()).then(|| "  backtrace:".into()));
         lines.extend(frames.iter().map(|frame| format!("    {} in {}", frame.location, frame.function)));

@@ -1,17 +1,17 @@
 //! The options that select hosts and a time window of a recorded run.
 
 use crate::duration::parse_nanoseconds;
-use anyhow::{Result, ensure};
-use relaysim_format::{HostId, TraceNames};
+use anyhow::{Result, anyhow, ensure};
+use relaysim_format::{HostId, TraceNames, match_host_pattern, normalize_name};
 use relaysim_runner::format_virtual_time;
+use std::collections::BTreeMap;
 use std::ops::Range;
-use wildmatch::WildMatch;
 
 const MAX_LISTED_HOST_COUNT: usize = 10;
 
 #[derive(clap::Args)]
 pub struct HostArguments {
-    /// Only this host: a name, or a pattern with * and ?; can be repeated
+    /// Only these hosts: comma-separated names or patterns with * and ?, where a leading ! excludes; can be repeated
     #[arg(long = "host", value_name = "NAME")]
     host_patterns: Vec<String>,
 }
@@ -46,16 +46,17 @@ impl SelectionArguments {
 impl HostArguments {
     /// Returns the selected hosts, or an empty list without `--host`.
     pub fn resolve_hosts(&self, names: &TraceNames) -> Result<Vec<HostId>> {
+        let index =
+            BTreeMap::from_iter(names.hosts.iter().zip(0..).map(|(name, id)| (normalize_name(name), HostId(id))));
         let mut hosts = Vec::new();
         for pattern in &self.host_patterns {
-            let (matcher, previous_count) = (WildMatch::new_case_insensitive(pattern), hosts.len());
-            hosts.extend((0..).zip(&names.hosts).filter(|(_, name)| matcher.matches(name)).map(|(id, _)| HostId(id)));
-            ensure!(
-                hosts.len() > previous_count,
-                "--host {pattern:?} matches none of the run's {} hosts, which begin with {:?}",
-                names.hosts.len(),
-                &names.hosts[..names.hosts.len().min(MAX_LISTED_HOST_COUNT)],
-            );
+            hosts.extend(match_host_pattern(&index, pattern).map_err(|term| {
+                anyhow!(
+                    "--host {term:?} matches none of the run's {} hosts, which begin with {:?}",
+                    names.hosts.len(),
+                    &names.hosts[..names.hosts.len().min(MAX_LISTED_HOST_COUNT)],
+                )
+            })?);
         }
         Ok(hosts)
     }

@@ -88,13 +88,15 @@ impl Cargo<'_> {
         command.stdin(keepalive).stdout(Stdio::piped()).stderr(Stdio::piped());
         let mut child = command.spawn().with_path("run", command.get_program())?;
         let stderr = BufReader::new(child.stderr.take().expect("stderr is piped"));
-        let (mut has_collision, mut has_duplicate_symbol) = (false, false);
+        let (mut has_collision, mut duplicate_symbol) = (false, None);
         let output = thread::scope(|scope| {
             scope.spawn(|| {
                 for line in stderr.split(b'\n').map_while(Result::ok) {
                     let line = String::from_utf8_lossy(&line);
                     has_collision |= line.contains("package collision in the lockfile");
-                    has_duplicate_symbol |= line.contains("symbol multiply defined");
+                    if let Some((start, _)) = line.split_once("': symbol multiply defined") {
+                        duplicate_symbol = start.rsplit('\'').next().map(str::to_owned);
+                    }
                     let _ = writeln!(std::io::stderr(), "{}", self.mirror.restore_paths(&line));
                 }
             });
@@ -103,8 +105,8 @@ impl Cargo<'_> {
         if has_collision && !output.status.success() {
             return Err(BuildError::PackageCollision);
         }
-        if has_duplicate_symbol && !output.status.success() {
-            return Err(BuildError::DuplicateSymbol);
+        if let Some(name) = duplicate_symbol.filter(|_| !output.status.success()) {
+            return Err(BuildError::DuplicateSymbol { name });
         }
         if !output.status.success() {
             let subcommand = command.get_args().next().unwrap_or_default().display().to_string();

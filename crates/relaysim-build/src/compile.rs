@@ -29,8 +29,8 @@ pub(crate) fn compile_tests(
     command.env("RELAYSIM_PROGRAMS", programs::prepare_compilation(cargo, manifest_path, patch_config, programs)?);
     let messages = match cargo.run_command(command.env("RELAYSIM_FACADE_DIRECTORY", facade_directory)) {
         // Separate binaries can each define a name. Only object files show whether the definitions differ.
-        Err(BuildError::DuplicateSymbol) if !programs.is_empty() => {
-            let _ = writeln!(io::stderr(), "note: building without LTO, because programs share a #[no_mangle] name");
+        Err(BuildError::DuplicateSymbol { name }) if !programs.is_empty() => {
+            let _ = writeln!(io::stderr(), "note: building without LTO, because `{name}` has several definitions");
             cargo.run_command(command.arg(format!("--config=profile.{PROFILE_NAME}.lto=false")))?
         }
         result => result?,

@@ -40,8 +40,11 @@ pub enum BuildError {
          move that entry to the root Cargo.toml"
     )]
     PackageCollision,
-    #[error("link-time optimization has found two definitions of one `#[no_mangle]` name; rename one")]
-    DuplicateSymbol,
+    #[error(
+        "link-time optimization has found two definitions of `{name}`, of which one can be relaysim's; rename yours, or \
+         set `lto = false` in [profile.relaysim]"
+    )]
+    DuplicateSymbol { name: String },
     #[error("the selected packages that depend on relaysim have no {requirement}; their targets are: {targets}")]
     UnknownTarget { requirement: String, targets: String },
     #[error("target `{target}` was not built; enable its `required-features` with --features")]

@@ -50,11 +50,14 @@ pub struct LogFilter {
     pub directives: Vec<LogDirective>,
     /// Enables only this many log statements, in the order of their first use. Replay bisects with it.
     pub max_statement_count: Option<usize>,
+    /// Omits an event whose message the host's own subscriber or logger has just printed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub omits_printed_events: bool,
 }
 
 impl LogFilter {
     /// The default.
-    pub const OFF: Self = Self { directives: Vec::new(), max_statement_count: None };
+    pub const OFF: Self = Self { directives: Vec::new(), max_statement_count: None, omits_printed_events: false };
 
     /// Returns the most verbose level of any directive.
     pub fn get_max_level(&self) -> LogLevel {
@@ -80,7 +83,11 @@ impl FromStr for LogFilter {
     /// Parses comma-separated directives, such as `info,relay::session=trace`.
     fn from_str(text: &str) -> Result<Self, String> {
         let directives = text.split(',').filter(|directive| !directive.trim().is_empty()).map(str::parse);
-        Ok(Self { directives: directives.collect::<Result<_, _>>()?, max_statement_count: None })
+        Ok(Self {
+            directives: directives.collect::<Result<_, _>>()?,
+            max_statement_count: None,
+            omits_printed_events: false,
+        })
     }
 }
 

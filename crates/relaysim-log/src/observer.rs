@@ -39,6 +39,9 @@ pub trait Observer: Sync {
     fn select_site(&self, site: &Site<'_>) -> bool;
     /// Prints `line`, which ends with a newline. It is called in the print scope.
     fn print_line(&self, line: &str);
+    /// Returns whether to omit the current event, because its host has just printed `message`. It is called in the print
+    /// scope, for an event that the host's subscriber or logger has enabled.
+    fn is_printed_by_host(&self, message: &str) -> bool;
     /// Returns a number that identifies the running thread of the running process.
     fn get_thread_key(&self) -> u128;
 }

@@ -10,6 +10,8 @@ use tracing_core::field::ValueSet;
 pub struct Statement<'a> {
     site: Site<'a>,
     is_selected: bool,
+    /// Whether the host has enabled it for its own subscriber or logger. It is false unless `is_selected`.
+    is_enabled: bool,
     /// Exists if the arguments are evaluated only to be printed.
     _print_scope: Option<PrintScope>,
 }
@@ -25,8 +27,9 @@ impl<'a> Statement<'a> {
             .then(PrintScope::new)
             .filter(|_| call_for_printing(|| get_observer().select_site(&site)));
         let is_selected = print_scope.is_some();
-        let _print_scope = print_scope.filter(|_| !is_watched && !is_enabled());
-        (is_watched || is_selected).then_some(Self { site, is_selected, _print_scope })
+        let is_enabled = is_selected && is_enabled();
+        let _print_scope = print_scope.filter(|_| !is_watched && !is_enabled);
+        (is_watched || is_selected).then_some(Self { site, is_selected, is_enabled, _print_scope })
     }
 
     /// Passes the message of a `tracing` event to the watchers.
@@ -41,17 +44,24 @@ impl<'a> Statement<'a> {
 
     /// Prints an event of `tracing`. Call it after the host's consumers, whose text it reuses.
     pub fn print_event(&self, values: &ValueSet<'_>) {
-        self.print_text(&|text| append_fields(text, values));
+        self.print_text(&|text| append_message(text, values), &|text| append_fields(text, values));
     }
 
     /// Prints a record of `log`. Call it after the host's logger, whose text it reuses.
     pub fn print_record(&self, message: &Message<'_>) {
-        self.print_text(&|text| _ = write!(text, " {message}"));
+        self.print_text(&|text| _ = write!(text, "{message}"), &|text| _ = write!(text, " {message}"));
     }
 
-    fn print_text(&self, append_fields: &dyn Fn(&mut String)) {
+    fn print_text(&self, append_message: &dyn Fn(&mut String), append_fields: &dyn Fn(&mut String)) {
         if self.is_selected {
             call_for_printing(|| {
+                if self.is_enabled {
+                    let mut message = String::new();
+                    append_message(&mut message);
+                    if get_observer().is_printed_by_host(&message) {
+                        return;
+                    }
+                }
                 let level = LEVELS[usize::from(self.site.verbosity) - 1];
                 let mut line = format!("{level:>5} {}{}:", PrintedSpan::get_current().format_path(), self.site.target);
                 append_fields(&mut line);

@@ -281,6 +281,9 @@ pub struct FaultSchedule {
 }
 
 impl FaultSchedule {
+    /// The limit on the faults that a test schedules. Each run's summary and bundle contain them all.
+    pub const MAX_FAULT_COUNT: usize = 100_000;
+
     /// Returns the usage error of a run that rejects the fault at `index` of its `--schedule`.
     pub fn format_rejection(index: usize, cause: &str) -> String {
         format!("fault {} of the schedule, {cause}", index + 1)

@@ -8,7 +8,7 @@ use addr2line::gimli::{DwarfSections, EndianSlice, LittleEndian, SectionId};
 use object::{Object, ObjectSection, ReadCache};
 use relaysim_format::{Failure, FailureKind, SourceRoots, SourceTable, StackSamples};
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::hash::Hash;
 use std::io;
@@ -27,6 +27,8 @@ pub struct SourceFrame {
     pub location: String,
     /// Whether the file belongs to the user's workspace or one of its path dependencies.
     pub is_user_code: bool,
+    /// Whether it belongs to another package, apart from the standard library and the simulator.
+    pub is_dependency: bool,
 }
 
 /// Returns the frames that have line information, innermost first and including inlined calls.
@@ -104,6 +106,7 @@ fn resolve_address(
             function: function.unwrap_or_else(|| "<unknown>".into()),
             location: format!("{}:{line}", path.display()),
             is_user_code,
+            is_dependency: locate_in_dependency(roots, file).is_some(),
         });
     }
     Some(resolved)
@@ -141,8 +144,8 @@ fn get_or_compute<K: Eq + Hash, V: Clone>(
 struct CallSites {
     /// The innermost frame in the user's code.
     user_location: Option<String>,
-    /// The innermost frame in a dependency that this frame called.
-    dependency_location: Option<String>,
+    /// The innermost frame of each dependency between the failure and that frame, innermost first.
+    dependency_locations: Vec<String>,
     /// The function of the outermost frame in the user's code, with its generic arguments.
     entry_function: Option<String>,
 }
@@ -162,7 +165,10 @@ fn move_to_user_location(roots: Option<&SourceRoots>, sites: CallSites, failure:
         failure.dependency_location = Some(path.display().to_string());
     }
     if failure.kind.is_denied_call() && !failure.backtrace.is_empty() {
-        failure.dependency_location = sites.dependency_location;
+        let mut locations = sites.dependency_locations.into_iter();
+        failure.dependency_location = locations.next();
+        let callers = locations.reduce(|callees, caller| format!("{callees}, called from {caller}"));
+        failure.notes.extend(callers.map(|callers| format!("the call came through {callers}")));
     }
     failure.location = sites.user_location.or_else(|| failure.dependency_location.take()).or(failure.location.take());
 }
@@ -199,11 +205,14 @@ impl LocationCache {
     fn find_call_sites(&self, build_path: &Path, backtrace: &[u64]) -> io::Result<CallSites> {
         get_or_compute(&self.call_sites, backtrace.to_vec(), || {
             let frames = resolve_backtrace(build_path, backtrace)?;
-            let (roots, mut callees) =
+            let (roots, callees) =
                 (read_source_roots(build_path)?, frames.iter().take_while(|frame| !frame.is_user_code));
+            let locations = callees.filter_map(|frame| locate_in_dependency(roots.as_ref(), &frame.location));
+            let mut packages = HashSet::new();
+            let is_new_package = |location: &String| packages.insert(location.split('/').next().map(str::to_owned));
             Ok(CallSites {
                 user_location: frames.iter().find(|frame| frame.is_user_code).map(|frame| frame.location.clone()),
-                dependency_location: callees.find_map(|frame| locate_in_dependency(roots.as_ref(), &frame.location)),
+                dependency_locations: locations.filter(is_new_package).collect(),
                 entry_function: frames.iter().rfind(|frame| frame.is_user_code).map(|frame| frame.function.clone()),
             })
         })

@@ -1,6 +1,7 @@
 //! Estimates which of a run's faults concern its failure. This orders hints and searches, and decides no verdict.
 
-use relaysim_format::{EventKind, HostId, RunSummary, match_host_pattern, normalize_name};
+use relaysim_format::{EventKind, FaultInterval, FaultKind, HostId, RunSummary, match_host_pattern, normalize_name};
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -54,6 +55,60 @@ pub fn rate_faults(summary: &RunSummary, path_hosts: &[HostId]) -> Vec<Relevance
             Relevance::Unknown
         }
     }))
+}
+
+/// Returns the last fault of each host that can have affected the failure through other hosts, likeliest cause first.
+///
+/// The end of a process loses state, so it comes before any later fault of its host and any other fault. More sessions
+/// depend on each host of a small tier, such as an origin.
+pub fn rank_last_faults(summary: &RunSummary) -> Vec<FaultInterval> {
+    let (affected_hosts, separate_hosts) = (list_affected_hosts(summary), list_separate_hosts(summary));
+    let tiers = Vec::from_iter(summary.names.hosts.iter().map(|name| name.replace(char::is_numeric, "")));
+    let mut tier_sizes = BTreeMap::<_, usize>::new();
+    tiers.iter().for_each(|tier| *tier_sizes.entry(tier).or_default() += 1);
+    let mut intervals = summary.list_fault_intervals();
+    intervals.sort_by_cached_key(|interval| {
+        let sizes = affected_hosts[interval.fault_index].iter().map(|host| tier_sizes[&tiers[host.0 as usize]]);
+        let kind = &summary.schedule.faults[interval.fault_index].fault.kind;
+        (!ends_process(kind), sizes.min(), Reverse(interval.start_ns))
+    });
+    let mut covered_hosts = separate_hosts;
+    intervals.retain(|interval| {
+        let host_count = covered_hosts.len();
+        covered_hosts.extend(&affected_hosts[interval.fault_index]);
+        covered_hosts.len() > host_count
+    });
+    intervals
+}
+
+/// Returns whether a fault of this kind always ends the process of its host.
+pub fn ends_process(kind: &FaultKind) -> bool {
+    matches!(kind, FaultKind::Restart | FaultKind::Stop { .. } | FaultKind::PowerLoss)
+}
+
+/// Returns the hosts that have packets among the final events, but no chain of deliveries to a failing host that has some.
+fn list_separate_hosts(summary: &RunSummary) -> BTreeSet<HostId> {
+    let (mut active_hosts, mut peers) = (BTreeSet::new(), BTreeMap::<_, BTreeSet<_>>::new());
+    for event in summary.trace.final_records.iter().filter_map(|record| record.decode()) {
+        match event.kind {
+            EventKind::Send { .. } => _ = active_hosts.insert(event.host),
+            EventKind::Delivery { source_host, .. } => {
+                peers.entry(source_host).or_default().insert(event.host);
+                peers.entry(event.host).or_default().insert(source_host);
+            }
+            _ => {}
+        }
+    }
+    let mut pending_hosts =
+        Vec::from_iter(list_failing_hosts(summary).into_iter().filter(|host| peers.contains_key(host)));
+    if pending_hosts.is_empty() {
+        return BTreeSet::new();
+    }
+    while let Some(host) = pending_hosts.pop() {
+        active_hosts.remove(&host);
+        pending_hosts.extend(peers.remove(&host).into_iter().flatten());
+    }
+    active_hosts
 }
 
 /// Returns the host of the failing task, and those that the failure's message names.

@@ -41,7 +41,7 @@ pub use executable::{
     AttemptError, EMULATOR_HINT, Executable, Execution, RunnerCommand, read_summary, remove_secret_variables,
 };
 pub use export::{open_build, write_export};
-pub use fault_relevance::{Relevance, list_affected_hosts, rate_faults};
+pub use fault_relevance::{Relevance, ends_process, list_affected_hosts, rank_last_faults, rate_faults};
 pub use hang_timeout::{
     create_default_replay_request, create_replay_request, find_trial_hang_timeout, has_completed_hang,
     search_hang_timeouts,

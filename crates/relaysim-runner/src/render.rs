@@ -1,6 +1,6 @@
 //! The terminal form of failures and log lines.
 
-use crate::{Relevance, rate_faults};
+use crate::{Relevance, rank_last_faults, rate_faults};
 use relaysim_format::protocol::LogLine;
 use relaysim_format::{Failure, FaultInterval, RunResult, RunSpec, RunSummary, TaskDescription, format_virtual_time};
 use std::cmp::Reverse;
@@ -10,6 +10,8 @@ const MAX_FAULT_COUNT: usize = 16;
 const MAX_UNFILTERED_FAULT_COUNT: usize = 40;
 const MAX_FAULT_COUNT_PER_RELEVANCE: usize = 4;
 const MAX_ENDED_FAULT_COUNT: usize = 3;
+/// The number of hosts whose last fault is listed, however far they are from the failure.
+const MAX_RANKED_FAULT_COUNT: usize = 6;
 const MAX_WAITING_TASK_COUNT: usize = 8;
 
 /// Describes a failed run, without a final newline. `replay_target` is the path or URL of its bundle.
@@ -74,7 +76,7 @@ fn describe_task(task: &TaskDescription) -> String {
     format!("host {} (incarnation {}), task spawned at {}", task.host, task.incarnation, task.spawn_location)
 }
 
-/// Lists the faults that are still active or ended last, latest start first.
+/// Lists the faults that are still active, ended last or are the last of an important host, latest start first.
 fn describe_last_faults(summary: &RunSummary) -> Vec<String> {
     let mut intervals = summary.list_fault_intervals();
     intervals.sort_by_key(|interval| Reverse((interval.end_ns.unwrap_or(u64::MAX), interval.start_ns)));
@@ -84,12 +86,23 @@ fn describe_last_faults(summary: &RunSummary) -> Vec<String> {
         let intervals = intervals.iter().filter(|interval| relevances[interval.fault_index] == *relevance);
         intervals.take(MAX_FAULT_COUNT_PER_RELEVANCE).cloned()
     }));
-    let omission = if intervals.len() > MAX_UNFILTERED_FAULT_COUNT && !related_intervals.is_empty() {
-        let omitted_count = std::mem::replace(&mut intervals, related_intervals).len() - intervals.len();
-        Some(format!("{} earlier or on other hosts", format_count(omitted_count as u64)))
+    let started_count = intervals.len();
+    let is_filtered = started_count > MAX_UNFILTERED_FAULT_COUNT && !related_intervals.is_empty();
+    if is_filtered {
+        intervals = related_intervals;
     } else {
         intervals.truncate(MAX_FAULT_COUNT.min(active_count + MAX_ENDED_FAULT_COUNT));
-        (active_count > MAX_FAULT_COUNT).then(|| format!("{} more [active]", active_count - MAX_FAULT_COUNT))
+    }
+    for ranked in rank_last_faults(summary).into_iter().take(MAX_RANKED_FAULT_COUNT) {
+        if intervals.iter().all(|interval| interval.fault_index != ranked.fault_index) {
+            intervals.push(ranked);
+        }
+    }
+    let omission = if is_filtered {
+        Some(format!("{} earlier or on other hosts", format_count((started_count - intervals.len()) as u64)))
+    } else {
+        let omitted_count = active_count - intervals.iter().filter(|interval| interval.end_ns.is_none()).count();
+        (omitted_count > 0).then(|| format!("{omitted_count} more [active]"))
     };
     intervals.sort_by_key(|interval| Reverse((interval.start_ns, interval.fault_index)));
     let describe_fault = |interval: &FaultInterval| {

@@ -1,6 +1,6 @@
 #![cfg(target_arch = "x86_64")]
 
-use crate::fixture::{create_request, execute_request};
+use crate::fixture::{create_action_request, create_request, execute_request};
 
 #[test]
 fn each_escape_ends_the_run_with_the_kind_that_the_scenario_announced() {
@@ -21,4 +21,9 @@ fn virtual_std_still_ends_each_escape_that_it_does_not_simulate() {
         request.spec.seed = seed;
         assert_eq!(execute_request(&request).summary.get_failure().unwrap().kind.to_string(), expected);
     }
+}
+
+#[test]
+fn function_of_the_test_replaces_a_denied_one_under_link_time_optimization() {
+    assert_eq!(execute_request(&create_action_request("inotify")).summary.get_failure(), None);
 }

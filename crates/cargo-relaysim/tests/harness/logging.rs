@@ -78,6 +78,17 @@ fn markers_and_replay_see_each_event_once_under_any_subscriber_or_logger() {
 }
 
 #[test]
+fn replay_prints_an_event_once_by_default_for_a_list_of_hosts() {
+    let (directory, _) = record_bundle(create_request("scenarios::logging::consumers"));
+    let output = run_command(&directory, &["replay", BUNDLE_PATH, "--host=none,global,s*,logger"], 0);
+    for (host, expected) in [("none", 1), ("global", 1), ("scoped", 1), ("logger", 1), ("future", 0)] {
+        for message in [format!("{host} tracing warning"), format!("{host} log warning")] {
+            assert_eq!(output.matches(&message).count(), expected, "{message}: {output}");
+        }
+    }
+}
+
+#[test]
 fn a_marker_does_not_format_a_message_a_second_time() {
     let execution = execute_request(&create_request("scenarios::logging::single_use_argument"));
     assert_eq!(list_lines(&execution, "client"), ["peers 1, 2"; 2]);

@@ -235,7 +235,7 @@ impl Sim {
     /// Starts `fault` at virtual time `at`.
     #[track_caller]
     pub fn schedule_fault(&mut self, at: Duration, fault: Fault) {
-        self.fault_declarations.faults.push((Location::caller(), ScheduledFault { at, fault, trigger: None }));
+        self.fault_declarations.add_fault(Location::caller(), ScheduledFault { at, fault, trigger: None });
     }
 
     /// Starts `fault` at `delay` after the event that `trigger` selects.
@@ -244,9 +244,7 @@ impl Sim {
     #[track_caller]
     pub fn schedule_fault_after(&mut self, trigger: Trigger, delay: Duration, fault: Fault) {
         let trigger = Some(Trigger { delay, ..trigger });
-        self.fault_declarations
-            .faults
-            .push((Location::caller(), ScheduledFault { at: Duration::ZERO, fault, trigger }));
+        self.fault_declarations.add_fault(Location::caller(), ScheduledFault { at: Duration::ZERO, fault, trigger });
     }
 
     /// Adds faults that are drawn from the seed.

@@ -25,3 +25,10 @@ fn invalid_set_up_is_never_a_verdict() {
     assert_usage_error(&[("cuont", "1")], "no parameter \"cuont\"", |sim| _ = sim.get_parameter::<u32>("count"));
     assert_usage_error(&[("count", "x")], "not a valid u32", |sim| _ = sim.get_parameter::<u32>("count"));
 }
+
+#[test]
+fn too_many_faults_are_refused_during_set_up() {
+    assert_usage_error(&[], "schedules more than 100000 faults", |sim| {
+        (0..=100_000).for_each(|index| sim.schedule_fault(ms(index), Fault::isolate("client", ms(1))));
+    });
+}

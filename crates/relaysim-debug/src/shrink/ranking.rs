@@ -2,7 +2,7 @@
 
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
-use relaysim_format::{FaultKind, HostId, RunSummary};
+use relaysim_format::{HostId, RunSummary};
 use relaysim_runner::{Relevance, list_affected_hosts, rate_faults};
 use std::cmp::Reverse;
 use std::mem::discriminant;
@@ -36,9 +36,7 @@ impl FaultOrders {
         let shares_host =
             |index: usize| last.is_some_and(|last| hosts[index].iter().any(|host| hosts[last].contains(host)));
         let get_kind = |index: usize| discriminant(&faults[index].fault.kind);
-        let ends_process = |index: usize| {
-            matches!(faults[index].fault.kind, FaultKind::Restart | FaultKind::Stop { .. } | FaultKind::PowerLoss)
-        };
+        let ends_process = |index: usize| relaysim_runner::ends_process(&faults[index].fault.kind);
         let filters: [&dyn Fn(usize) -> bool; _] = [
             &shares_host,
             &|index| shares_host(index) || relevances[index] == Relevance::FailingHost,

@@ -4,10 +4,13 @@ use crate::policy::escape::Escape;
 
 macro_rules! deny_functions {
     ($($escape:ident: $($name:ident),+;)+) => {$($(
-        #[unsafe(no_mangle)]
+        #[unsafe(export_name = concat!("__relaysim_deny_", stringify!($name)))]
         extern "C" fn $name() -> ! {
             Escape::$escape.report(concat!(stringify!($name), "()"))
         }
+        // The code under test can define the name too. Link-time optimization rejects a second function, but lets one
+        // replace an alias.
+        std::arch::global_asm!(concat!(".globl ", stringify!($name), "\n.set ", stringify!($name), ", {}"), sym $name);
     )+)+};
 }
 

@@ -1,10 +1,11 @@
 //! The layout of the fault timeline.
 
 use relaysim_format::{HostId, RunSummary};
-use relaysim_runner::{Relevance, rate_faults};
+use relaysim_runner::{Relevance, rank_last_faults, rate_faults};
 use std::cmp::Reverse;
 
 const MAX_ROW_COUNT: usize = 60;
+const MAX_RANKED_ROW_COUNT: usize = 20;
 
 /// A fault that started.
 pub(super) struct TimelineRow {
@@ -16,12 +17,15 @@ pub(super) struct TimelineRow {
     pub affects_path: bool,
 }
 
-/// Returns the faults in the order in which they started. Of too many, it keeps the last ones near the failure.
+/// Returns the faults in the order in which they started. Of too many, it keeps the last ones of important hosts, and those near the failure.
 pub(super) fn create_timeline(summary: &RunSummary, path_hosts: &[HostId]) -> Vec<TimelineRow> {
     let to_percent = |time_ns| 100.0 * time_ns as f64 / summary.end_time_ns.max(1) as f64;
     let (mut intervals, relevances) = (summary.list_fault_intervals(), rate_faults(summary, path_hosts));
-    intervals.sort_by_key(|interval| {
-        (relevances[interval.fault_index] == Relevance::Unknown, Reverse(interval.end_ns.unwrap_or(u64::MAX)))
+    let ranked_intervals = rank_last_faults(summary).into_iter().take(MAX_RANKED_ROW_COUNT);
+    let ranked_indices = Vec::from_iter(ranked_intervals.map(|interval| interval.fault_index));
+    intervals.sort_by_cached_key(|interval| {
+        let is_unrelated = relevances[interval.fault_index] == Relevance::Unknown;
+        (!ranked_indices.contains(&interval.fault_index), is_unrelated, Reverse(interval.end_ns.unwrap_or(u64::MAX)))
     });
     intervals.truncate(MAX_ROW_COUNT);
     intervals.sort_by_key(|interval| (interval.start_ns, interval.fault_index));

@@ -1,5 +1,7 @@
 use crate::sample::{create_bundle, create_log_line, create_record, create_summary};
-use relaysim_format::{Checkpoint, EventKind, Failure, FailureKind, RunResult, TraceHash};
+use relaysim_format::{
+    Checkpoint, EventKind, Failure, FailureKind, Fault, HostId, RunResult, ScheduledFault, TraceEvent, TraceHash,
+};
 use relaysim_runner::*;
 
 #[test]
@@ -83,4 +85,36 @@ fn an_earlier_divergence_is_bounded_by_checkpoints() {
     });
     let description = describe_divergence(&expected, &actual).unwrap();
     assert!(description.ends_with("between event 2,000 (at 0.000002s) and event 3,000"), "{description}");
+}
+
+/// viewer-0 fails. Its packets come from origin-0 through relay-0 and edge-0, and the others have had many faults since.
+#[test]
+fn last_restart_of_a_distant_host_is_listed() {
+    let mut bundle = create_bundle();
+    let summary = &mut bundle.summary;
+    summary.result = Failure::new(FailureKind::Error, "viewer-0 has stalled").into();
+    summary.names.hosts = ["viewer-0", "edge-0", "relay-0", "origin-0"].map(String::from).into();
+    summary.trace.final_records = Vec::from_iter((0..3).map(|host| {
+        let kind =
+            EventKind::Delivery { incarnation: 1, send_index: 0, source_host: HostId(host + 1), scheduled_ns: 0 };
+        TraceEvent { time_ns: 0, host: HostId(host), kind }.encode()
+    }));
+    let duration = std::time::Duration::from_millis(1);
+    for later_fault_count in [10, 200] {
+        let hosts = bundle.summary.names.hosts.clone();
+        let later_faults =
+            hosts.iter().cycle().take(later_fault_count).map(|host| Fault::isolate(host.as_str(), duration));
+        let summary = &mut bundle.summary;
+        (summary.schedule.faults, summary.trace.lifecycle_records) = Default::default();
+        for (fault_index, fault) in (0..).zip([Fault::power_loss("origin-0", duration)].into_iter().chain(later_faults))
+        {
+            summary.schedule.faults.push(ScheduledFault { at: duration * fault_index, fault, trigger: None });
+            for kind in [EventKind::FaultStart { fault_index }, EventKind::FaultEnd { fault_index }] {
+                summary.trace.lifecycle_records.push((0, create_record(fault_index.into(), kind)));
+            }
+        }
+        let (expected, report) =
+            (summary.schedule.faults[0].fault.to_string(), render_failure(&bundle.spec, summary, None));
+        assert!(report.contains(&expected), "{report}");
+    }
 }

@@ -12,6 +12,9 @@ const MAX_LINE_BYTES: usize = 16 << 10;
 /// The unterminated line of standard output and of standard error.
 static PARTIAL_LINES: Mutex<[Option<PartialLine>; 2]> = Mutex::new([None, None]);
 
+/// If events can be printed: the latest line of the code under test, with any others of the same write.
+static LATEST_OUTPUT: Mutex<Vec<u8>> = Mutex::new(Vec::new());
+
 struct PartialLine {
     stamp: LogLine,
     bytes: Vec<u8>,
@@ -23,7 +26,21 @@ pub(super) fn append_output(stream: OutputStream, bytes: &[u8]) {
     if slot.as_ref().is_some_and(|line| process::with_host_name(|host| host != line.stamp.host) == Some(true)) {
         flush_line(slot);
     }
+    if relaysim_log::is_printed(1)
+        && let Ok(mut latest_output) = LATEST_OUTPUT.try_lock()
+    {
+        if slot.is_none() || latest_output.len() > MAX_LINE_BYTES {
+            latest_output.clear();
+        }
+        latest_output.extend(bytes);
+    }
     append_bytes(slot, bytes);
+}
+
+/// Returns the latest line or write of the code under test, unless an earlier call has returned it.
+pub(super) fn take_latest_output() -> Option<String> {
+    let bytes = std::mem::take(&mut *LATEST_OUTPUT.try_lock().ok()?);
+    (!bytes.is_empty()).then(|| String::from_utf8_lossy(&bytes).into_owned())
 }
 
 /// Writes a log event, which ends with a newline. It does not continue an unterminated line.

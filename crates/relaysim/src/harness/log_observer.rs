@@ -126,6 +126,10 @@ impl Observer for LogObserver {
         log::write_event(line);
     }
 
+    fn is_printed_by_host(&self, message: &str) -> bool {
+        lock_state().filter.omits_printed_events && log::take_latest_output().is_some_and(|text| text.contains(message))
+    }
+
     fn get_thread_key(&self) -> u128 {
         u128::from(get_process_key()) << 32 | u128::from(process::get_thread_index())
     }

@@ -31,7 +31,9 @@ fn take_buffer() -> Vec<u8> {
 pub(super) fn write_summary(summary: &RunSummary) {
     let mut buffer = take_buffer();
     if let Err(error) = protocol::write_summary(&mut buffer, summary) {
-        let summary = RunSummary::from_usage_error(format!("the summary of the run is too large: {error}"));
+        let fault_count = summary.schedule.faults.len();
+        let message = format!("the summary of the run, which lists its {fault_count} faults, is too large: {error}");
+        let summary = RunSummary::from_usage_error(message);
         protocol::write_summary(&mut buffer, &summary).expect("an empty summary is smaller than the frame limit");
     }
     relaysim_guard::write_stdout(&buffer);
