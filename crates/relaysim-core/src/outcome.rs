@@ -46,12 +46,17 @@ pub(crate) fn end_run(result: RunResult) -> ! {
 
 /// Records `result`, unless the run already has one.
 pub(crate) fn record_result(result: RunResult) {
-    let EndCallbacks { find_unfinished_panic, release_std_locks, sample_stalled_clients } =
+    let EndCallbacks { find_unfinished_panic, sample_stalled_clients, .. } =
         with_world(|_| END_CALLBACKS.get().expect("each run sets the callbacks"));
     let is_usage_error = matches!(result, RunResult::UsageError(_));
     let result = find_unfinished_panic().filter(|_| !is_usage_error).map_or(result, RunResult::from);
     let summary = with_world(|world| world.summary.is_none().then(|| summarize_run(world, result)));
-    let Some(summary) = summary.map(sample_stalled_clients) else { return };
+    summary.map(sample_stalled_clients).into_iter().for_each(record_summary);
+}
+
+/// Ends a run that has no result yet.
+pub(crate) fn record_summary(summary: RunSummary) {
+    let release_std_locks = with_world(|_| END_CALLBACKS.get().expect("each run sets the callbacks").release_std_locks);
     if let Some(on_finish) = with_world(|world| world.hooks.on_finish) {
         with_world(|world| world.hooks.isolation).into_iter().for_each(release_std_locks);
         on_finish(&summary);

@@ -20,6 +20,13 @@ pub struct EventFilter {
     pub omits_scheduling: bool,
 }
 
+impl EventFilter {
+    /// Whether the filter selects every event of every packet. Otherwise it needs the `Send` to decide on the later ones.
+    pub fn selects_all_packets(&self) -> bool {
+        self.tasks.is_empty() && self.endpoints.is_empty() && self.payload.is_empty()
+    }
+}
+
 /// Applies an [`EventFilter`] to consecutive events. The default selects all of them.
 #[derive(Debug, Default)]
 pub struct EventSelector {
@@ -52,8 +59,8 @@ impl EventSelector {
     #[inline]
     pub fn select_event(&mut self, &CapturedEvent { index, record, attachment }: &CapturedEvent<'_>) -> bool {
         let Some(event) = record.decode() else { return true };
-        let EventFilter { hosts, tasks, endpoints, payload, omits_scheduling } = &self.filter;
-        let selects_all_packets = tasks.is_empty() && endpoints.is_empty() && payload.is_empty();
+        let EventFilter { hosts, tasks, endpoints, omits_scheduling, .. } = &self.filter;
+        let selects_all_packets = self.filter.selects_all_packets();
         if let Some(send_index) = event.kind.get_send_index() {
             return selects_all_packets || self.selected_sends.contains(send_index as usize);
         }

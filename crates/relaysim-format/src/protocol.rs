@@ -6,7 +6,7 @@
 //! the process.
 
 use crate::json::{decode_json, encode_json};
-use crate::{Checkpoint, RunRequest, RunSummary, SnapshotState, TraceRecord};
+use crate::{Checkpoint, RunRequest, RunSummary, ShardMessage, SnapshotState, TraceRecord};
 use serde::{Deserialize, Serialize};
 use std::io::{self, BufRead, Read, Write};
 
@@ -46,6 +46,7 @@ pub(crate) enum Tag {
     BranchRequest = 17,
     /// As `BranchRequest`, for a build without shards.
     ShardedRequest = 18,
+    ShardMessage = 19,
     Snapshot = 24,
     Tasks = 25,
     TlsSecret = 26,
@@ -97,6 +98,8 @@ pub enum Frame<'a> {
     Tasks(Vec<ListedTask>),
     /// A secret that [`Capture::tls_secrets`](crate::Capture::tls_secrets) requests.
     TlsSecret(TlsSecret),
+    /// Only from a shard to its supervisor, which writes the output of the run.
+    ShardMessage(Box<ShardMessage>),
     /// The last frame. Without it the attempt failed.
     Summary(Box<RunSummary>),
 }
@@ -152,6 +155,9 @@ impl<'a> Frame<'a> {
             Self::Snapshot(state) => write_json(output, Tag::Snapshot, state),
             Self::Tasks(tasks) => write_json(output, Tag::Tasks, tasks),
             Self::TlsSecret(secret) => write_json(output, Tag::TlsSecret, secret),
+            Self::ShardMessage(message) => {
+                write_json_with_bytes(output, Tag::ShardMessage, message, &message.tick_blocks)
+            }
             Self::Summary(summary) => write_summary(output, summary),
         }
     }
@@ -174,12 +180,22 @@ impl<'a> Frame<'a> {
             Tag::Snapshot => Self::Snapshot(decode_json(payload)?),
             Tag::Tasks => Self::Tasks(decode_json(payload)?),
             Tag::TlsSecret => Self::TlsSecret(decode_json(payload)?),
+            Tag::ShardMessage => {
+                let (json, tick_blocks) = split_json(payload)?;
+                Self::ShardMessage(Box::new(ShardMessage { tick_blocks: tick_blocks.to_vec(), ..decode_json(json)? }))
+            }
             Tag::Summary => Self::Summary(Box::new(decode_summary(payload)?)),
             Tag::Request | Tag::BranchRequest | Tag::ShardedRequest | Tag::BundleHeader => {
                 return Err(create_data_error(format!("unexpected {tag:?} frame")));
             }
         })
     }
+}
+
+/// Returns whether `bytes` starts with a whole frame.
+pub fn has_complete_frame(bytes: &[u8]) -> bool {
+    (bytes.split_first_chunk::<5>())
+        .is_some_and(|(&[_, length @ ..], payload)| payload.len() >= u32::from_le_bytes(length) as usize)
 }
 
 /// Parses the output of [`LIST_ARGUMENT`], in which a wrapper command or a constructor can have printed other lines.
@@ -232,16 +248,25 @@ pub fn write_summary(output: &mut impl Write, summary: &RunSummary) -> io::Resul
     let mut summary = summary.clone();
     let records = std::mem::take(&mut summary.trace.final_records);
     let records: Vec<_> = records.into_iter().map(|record| record.0.map(u64::to_le_bytes)).collect();
-    let json = encode_json(&summary)?;
-    let json_length = (json.len() as u32).to_le_bytes();
-    write_payload(output, Tag::Summary, &[&json_length, &json, records.as_flattened().as_flattened()])
+    write_json_with_bytes(output, Tag::Summary, &summary, records.as_flattened().as_flattened())
 }
 
-pub(crate) fn decode_summary(mut payload: &[u8]) -> io::Result<RunSummary> {
+fn write_json_with_bytes(output: &mut impl Write, tag: Tag, value: &impl Serialize, bytes: &[u8]) -> io::Result<()> {
+    let json = encode_json(value)?;
+    write_payload(output, tag, &[&(json.len() as u32).to_le_bytes(), &json, bytes])
+}
+
+/// Returns the JSON and the bytes of [`write_json_with_bytes`].
+fn split_json(mut payload: &[u8]) -> io::Result<(&[u8], &[u8])> {
     let json_length = u32::from_le_bytes(read_array(&mut payload)?) as usize;
-    let parts = payload.split_at_checked(json_length).map(|(json, records)| (json, records.as_chunks()));
-    let Some((json, (records, []))) = parts else {
-        return Err(create_data_error(format!("invalid JSON length {json_length} in a summary frame")));
+    let create_error = || create_data_error(format!("invalid JSON length {json_length} in a frame"));
+    payload.split_at_checked(json_length).ok_or_else(create_error)
+}
+
+pub(crate) fn decode_summary(payload: &[u8]) -> io::Result<RunSummary> {
+    let (json, bytes) = split_json(payload)?;
+    let (records, []) = bytes.as_chunks() else {
+        return Err(create_data_error(format!("invalid JSON length {} in a summary frame", json.len())));
     };
     let mut summary: RunSummary = decode_json(json)?;
     summary.trace.final_records = records.iter().map(decode_record).collect();

@@ -12,7 +12,7 @@
 //!    `shared_state` then finds memory that hosts of different shards share.
 //! 5. `policy`: which allocations and system calls are served or denied.
 //! 6. `symbols` replaces libc's functions, and `traps` catches code that bypasses them. Both call `policy`.
-//! 7. `run` arms the guard, and `snapshot` forks the guarded process.
+//! 7. `run` arms the guard, and `snapshot` and `shards` fork the guarded process.
 //!
 //! The symbols and the global allocator exist only under `cfg(relaysim)`, and [`enter`] requires that configuration.
 //!
@@ -31,6 +31,7 @@ mod memory;
 mod options;
 mod policy;
 mod run;
+mod shards;
 mod shared_state;
 mod snapshot;
 mod state;
@@ -54,6 +55,7 @@ pub use policy::files::HostFileSystems;
 pub use policy::program_allocator::register_allocator;
 pub use policy::reclamation::MemoryReclaimer;
 pub use run::{enter, exit_print_scope, finish_run};
+pub use shards::{ForkedProcess, ShardProcesses, fork_shards, wait_for_shard};
 pub use shared_state::{SharedStateDetector, enable_shared_state_detection};
 pub use snapshot::{allow_debugger, restore_huge_pages, serve_forks, wait_for_debugger};
 pub use sys::entry_point::set_command_line;

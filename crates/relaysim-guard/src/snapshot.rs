@@ -60,7 +60,7 @@ fn get_parent_id() -> io::Result<usize> {
 }
 
 /// A fork lacks the main thread, which otherwise ends the process with its runner.
-fn exit_with_parent(parent_id: usize) -> io::Result<()> {
+pub(crate) fn exit_with_parent(parent_id: usize) -> io::Result<()> {
     // SAFETY: no argument is a pointer.
     unsafe { call_kernel(libc::SYS_prctl, [libc::PR_SET_PDEATHSIG as usize, libc::SIGKILL as usize]) }?;
     if get_parent_id()? == parent_id { Ok(()) } else { kernel::exit(0) }

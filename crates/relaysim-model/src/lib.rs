@@ -28,6 +28,7 @@ mod process_memory;
 mod record;
 mod segment;
 mod shard_count;
+mod shard_message;
 mod shared_state;
 mod stack_samples;
 mod static_table;
@@ -57,6 +58,7 @@ pub use process_memory::ProcessMemory;
 pub use record::TraceRecord;
 pub use segment::SegmentHeader;
 pub use shard_count::ShardCount;
+pub use shard_message::{ShardDefinition, ShardEndReason, ShardEnding, ShardMessage, ShardObservation, ShardTotals};
 pub use shared_state::{MemoryAccess, SharedStateDetection, StateConflict};
 pub use stack_samples::StackSamples;
 pub use static_table::{

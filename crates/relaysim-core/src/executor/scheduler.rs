@@ -130,7 +130,6 @@ impl Executor {
     }
 
     /// Orders the turns since the run queue was last empty. The value does not depend on the other processes.
-    #[expect(dead_code)]
     pub(crate) fn get_turn_position(&self) -> (u32, u32) {
         self.run_queue.get_turn_position()
     }

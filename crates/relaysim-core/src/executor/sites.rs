@@ -37,6 +37,10 @@ impl SiteTable {
         &self.sites[site.0 as usize].name
     }
 
+    pub(crate) fn count_sites(&self) -> usize {
+        self.sites.len()
+    }
+
     /// Returns `file:line` for each site.
     pub(crate) fn list_names(&self) -> Vec<String> {
         self.sites.iter().map(|site| site.name.clone()).collect()

@@ -5,7 +5,7 @@
 
 use super::budget::Cycle;
 use super::distribution::{choose_item, draw_log_uniform};
-use super::edge_guard::{count_edges, enable_all_edges, enable_edge, pop_edge_hit};
+use super::edge_guard::{count_edges, enable_all_edges, enable_edge};
 use super::mix::FaultMix;
 use crate::rng::Rng;
 use relaysim_model::HostId;
@@ -34,18 +34,17 @@ impl EdgeCounter {
         Self { hit_counts: vec![0; count_edges()], max_hit_count: 64 + burst_count as u32 / 4 }
     }
 
-    /// Counts the hits since the previous call. Returns the lowest total among their edges.
-    pub(super) fn count_hits(&mut self) -> u32 {
-        let mut min_hit_count = u32::MAX;
-        while let Some(edge_index) = pop_edge_hit() {
-            let hit_count = &mut self.hit_counts[edge_index];
-            *hit_count += 1;
-            min_hit_count = min_hit_count.min(*hit_count);
-            if *hit_count < self.max_hit_count {
-                enable_edge(edge_index);
-            }
+    /// Returns the total of the edge.
+    pub(super) fn count_hit(&mut self, edge_index: usize) -> u32 {
+        self.hit_counts[edge_index] += 1;
+        self.hit_counts[edge_index]
+    }
+
+    /// Records the next hit of an edge that was hit, unless it is common.
+    pub(super) fn enable_rare_edge(&self, edge_index: usize) {
+        if self.hit_counts[edge_index] < self.max_hit_count {
+            enable_edge(edge_index);
         }
-        min_hit_count
     }
 }
 

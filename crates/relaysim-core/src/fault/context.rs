@@ -19,6 +19,8 @@ pub(crate) struct Topology<'a> {
 /// A [`Topology`] in which the injector can also watch packets, markers and log messages.
 pub(crate) struct FaultContext<'a> {
     pub(crate) seed: u64,
+    /// The time of the event to which the injector reacts. In a shard it can precede that of the clock.
+    pub(crate) time_ns: u64,
     pub(crate) hooks: &'a Hooks,
     pub(crate) timeline: &'a Timeline,
     pub(crate) hosts: &'a Hosts,
@@ -32,7 +34,7 @@ impl FaultContext<'_> {
     }
 
     pub(super) fn get_current_time(&self) -> Duration {
-        Duration::from_nanos(self.timeline.clock.now_ns())
+        Duration::from_nanos(self.time_ns)
     }
 }
 

@@ -64,6 +64,7 @@ impl FaultDeclarations {
         let window_end = self.profiles.iter().map(|(_, profile)| *profile.get_window(timeout).end()).max();
         injector.window_end_tick = context.timeline.clock.round_up_to_tick(window_end.map_or(0, to_nanoseconds));
         self.install_expectations(injector, context, timeout, replacement_schedule.as_ref());
+        injector.has_replacement_schedule = replacement_schedule.is_some();
         let (schedule, plans) = match replacement_schedule {
             Some(schedule) => (schedule, Vec::new()),
             None => {

@@ -7,7 +7,9 @@ use super::automatic_trigger::EdgeCounter;
 use super::burst::{Burst, TriggerCause};
 use super::context::{FaultContext, Topology};
 use super::distribution::{choose_item, draw_log_uniform};
+use super::edge_guard::{has_edge_hits, pop_edge_hit};
 use super::injector::FaultInjector;
+use super::observation::ObservationKind;
 use super::plan::FaultPlan;
 use super::trigger::TriggerAction;
 use crate::duration::to_nanoseconds;
@@ -31,6 +33,10 @@ pub(super) struct Generator {
 }
 
 impl Generator {
+    pub(super) fn has_plans(&self) -> bool {
+        !self.plans.is_empty()
+    }
+
     fn get_next_time(&self) -> Option<Duration> {
         self.bursts.first_key_value().map(|(&(time, _), _)| time)
     }
@@ -109,6 +115,7 @@ impl Generator {
         profile_index: usize,
         cause: TriggerCause,
         source: HostId,
+        min_delay: Duration,
     ) {
         let plan = &mut self.plans[profile_index];
         let (mix, rng) = (&plan.mix, &mut plan.rng);
@@ -122,7 +129,7 @@ impl Generator {
         let is_source_eligible = mix.contains_host(source) || latest_peer.is_some_and(|peer| mix.contains_host(peer));
         let host = if is_source_eligible { source } else { *choose_item(&mix.hosts, rng) };
         let (start_time, path) =
-            (cause.event_time + Duration::from_millis(delay_ms), mix.draw_path(topology, host, rng));
+            (cause.event_time + Duration::from_millis(delay_ms).max(min_delay), mix.draw_path(topology, host, rng));
         let mut burst = Burst::new(profile_index, start_time, path, fault_count, rng.derive_stream(1));
         plan.idle_triggers.push(cause.trigger.clone());
         burst.cause = Some(cause);
@@ -187,31 +194,61 @@ impl FaultInjector {
     }
 
     /// Counts the edges that were hit since the previous call. If a poll of `host` hit them, they can start a burst.
-    pub(crate) fn handle_edge_hits(&mut self, context: &mut FaultContext<'_>, host: Option<HostId>) {
-        let hit_count = self.edge_counter.as_mut().expect("the counter enabled the edges").count_hits();
-        let Some(host) = host else { return };
+    pub(crate) fn handle_edge_hits(&mut self, context: &mut FaultContext<'_>, host: HostId) {
+        context.hooks.call_on_side_heap(|| {
+            let (counter, mut min_hit_count) =
+                (self.edge_counter.as_mut().expect("the counter enabled the edges"), u32::MAX);
+            while let Some(edge_index) = pop_edge_hit() {
+                if let Some(shard) = &mut self.shard {
+                    let kind = ObservationKind::EdgeHit { edge_index: edge_index as u32, is_last: !has_edge_hits() };
+                    shard.add_observation(context.timeline, host, kind);
+                } else {
+                    min_hit_count = min_hit_count.min(counter.count_hit(edge_index));
+                }
+                counter.enable_rare_edge(edge_index);
+            }
+            if self.shard.is_none() {
+                self.draw_automatic_burst(context, host, min_hit_count);
+            }
+        });
+    }
+
+    /// The rarest edge of a poll of `host` has `hit_count` hits.
+    pub(super) fn draw_automatic_burst(&mut self, context: &mut FaultContext<'_>, host: HostId, hit_count: u32) {
+        if host == HostId::NONE {
+            return;
+        }
+        let reaction_time = self.get_reaction_time(context);
         self.update_generator(context, |generator, topology| {
             let burst = (generator.plans.iter_mut().enumerate())
-                .find_map(|(index, plan)| plan.draw_automatic_burst(topology, index, host, hit_count));
+                .find_map(|(index, plan)| plan.draw_automatic_burst(topology, index, host, hit_count, reaction_time));
             burst.into_iter().for_each(|burst| generator.insert_burst(burst));
         });
     }
 
-    /// Moves each burst whose packet has been sent to the next tick.
     #[cold]
     pub(super) fn complete_packet_watches(&mut self, context: &mut FaultContext<'_>) {
-        context.hooks.call_on_side_heap(|| {
-            let now = context.get_current_time();
-            let next_tick_time = now + Duration::from_nanos(context.timeline.clock.resolution_ns);
-            let keys = context.network.packet_observer.take_completed_watches(now);
-            self.update_generator(context, |generator, _| {
-                for key in keys {
-                    if let Some(mut burst) = generator.bursts.remove(&key) {
-                        burst.next_time = burst.next_time.min(next_tick_time);
-                        generator.insert_burst(burst);
-                    }
+        context.hooks.call_on_side_heap(|| match &mut self.shard {
+            Some(shard) => {
+                context.network.packet_observer.take_watched_packets().for_each(|(host, sequence_number)| {
+                    shard.add_observation(context.timeline, host, ObservationKind::WatchedPacket(sequence_number))
+                })
+            }
+            None => self.move_watching_bursts(context),
+        });
+    }
+
+    /// Starts the next fault of each burst whose packet has been sent as soon as possible. Call it on the side heap.
+    pub(super) fn move_watching_bursts(&mut self, context: &mut FaultContext<'_>) {
+        let (reaction_time, now) = (self.get_reaction_time(context), context.get_current_time());
+        let keys = context.network.packet_observer.take_completed_watches(now);
+        self.update_generator(context, |generator, _| {
+            for key in keys {
+                if let Some(mut burst) = generator.bursts.remove(&key) {
+                    burst.next_time = burst.next_time.min(reaction_time);
+                    generator.insert_burst(burst);
                 }
-            });
+            }
         });
     }
 

@@ -4,6 +4,7 @@ use super::automatic_trigger::EdgeCounter;
 use super::context::{FaultContext, Topology};
 use super::expectation::Expectation;
 use super::generator::Generator;
+use super::observation::ShardState;
 use super::plan::FaultPlan;
 use super::statistics::StatisticsRecorder;
 use super::trigger::TriggerAction;
@@ -29,7 +30,8 @@ pub(crate) struct Transition {
 
 #[derive(Default)]
 pub(crate) struct FaultInjector {
-    schedule: FaultSchedule,
+    pub(super) schedule: FaultSchedule,
+    pub(super) has_replacement_schedule: bool,
     pub(crate) started_count: u32,
     statistics: StatisticsRecorder,
     /// By tick, fault index and `is_end`.
@@ -43,6 +45,8 @@ pub(crate) struct FaultInjector {
     pub(super) edge_counter: Option<EdgeCounter>,
     pub(super) triggers: TriggerTable<TriggerAction>,
     pub(super) expectations: Vec<Expectation>,
+    /// `None` in a run with one shard.
+    pub(super) shard: Option<ShardState>,
 }
 
 impl FaultInjector {

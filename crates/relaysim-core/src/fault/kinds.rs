@@ -10,6 +10,9 @@ use std::time::Duration;
 
 const MAX_CLOCK_OFFSET_MS: u64 = 3_600_000;
 const MAX_DRIFT_PPM: u64 = 50_000;
+/// The first represents the types that every running process observes.
+const REPORTED_TYPES: [FaultType; 5] =
+    [FaultType::Pause, FaultType::Signal, FaultType::ResetConnections, FaultType::ClockSet, FaultType::DnsFailure];
 
 impl Topology<'_> {
     /// Whether a fault of `fault_type` is valid on `host`.
@@ -24,6 +27,20 @@ impl Topology<'_> {
 
     /// Whether `host` is likely to observe a fault of `fault_type` that starts now.
     pub(super) fn is_observable(&self, fault_type: FaultType, host: HostId) -> bool {
+        let Some(types) = self.network.packet_observer.get_observable_types(host) else {
+            return self.is_locally_observable(fault_type, host);
+        };
+        let fault_type = if fault_type == FaultType::DnsDelay { FaultType::DnsFailure } else { fault_type };
+        types >> REPORTED_TYPES.iter().position(|&reported| reported == fault_type).unwrap_or(0) & 1 == 1
+    }
+
+    /// Returns a bit for each of [`REPORTED_TYPES`], for the other shards.
+    pub(super) fn find_observable_types(&self, host: HostId) -> u8 {
+        let bits = REPORTED_TYPES.iter().rev().map(|&fault_type| self.is_locally_observable(fault_type, host));
+        bits.fold(0, |types, bit| types << 1 | u8::from(bit))
+    }
+
+    fn is_locally_observable(&self, fault_type: FaultType, host: HostId) -> bool {
         self.hosts.get_host(host).incarnation != IncarnationId::NONE
             && match fault_type {
                 FaultType::Signal => {

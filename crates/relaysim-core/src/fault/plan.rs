@@ -97,10 +97,10 @@ impl FaultPlan {
         profile_index: usize,
         host: HostId,
         hit_count: u32,
+        min_time: Duration,
     ) -> Option<Burst> {
-        let next_time = Duration::from_nanos(topology.timeline.clock.now_ns() + topology.timeline.clock.resolution_ns);
         let (start_time, fault_count) =
-            self.automatic_trigger.as_ref()?.draw_burst(host, hit_count, next_time, &self.mix, &mut self.rng)?;
+            self.automatic_trigger.as_ref()?.draw_burst(host, hit_count, min_time, &self.mix, &mut self.rng)?;
         let path = self.mix.draw_path(topology, host, &mut self.rng);
         path.iter().find_map(|&host| self.get_available_ms(&[host], start_time))?;
         self.automatic_trigger.as_mut()?.record_burst(host, start_time);

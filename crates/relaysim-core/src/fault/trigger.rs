@@ -3,6 +3,7 @@
 use super::burst::TriggerCause;
 use super::context::FaultContext;
 use super::injector::FaultInjector;
+use super::observation::ObservationKind;
 use super::trigger_table::EventKey;
 use crate::hooks::Hooks;
 use crate::timeline::Timeline;
@@ -58,7 +59,16 @@ impl FaultInjector {
     ) -> bool {
         self.triggers.is_watched(event)
             && hooks.call_on_side_heap(|| {
-                self.triggers.count_event(event, source, Duration::from_nanos(timeline.clock.now_ns()))
+                let index = self.triggers.get_event_index(event);
+                let Some(shard) = &mut self.shard else {
+                    return self.triggers.count_indexed_event(
+                        index,
+                        source,
+                        Duration::from_nanos(timeline.clock.now_ns()),
+                    );
+                };
+                shard.add_observation(timeline, source, ObservationKind::TriggerEvent(index));
+                false
             })
     }
 
@@ -71,8 +81,9 @@ impl FaultInjector {
                 TriggerAction::MeetExpectation(index) => self.expectations[index].has_fired = Some(true),
                 TriggerAction::StartBurst { profile_index, trigger, arm_time } => {
                     let cause = TriggerCause { trigger, arm_time, event_time: now };
+                    let min_delay = self.shard.as_ref().map_or(Duration::ZERO, |shard| shard.lookahead);
                     self.update_generator(context, |generator, topology| {
-                        generator.start_triggered_burst(topology, profile_index, cause, source)
+                        generator.start_triggered_burst(topology, profile_index, cause, source, min_delay)
                     });
                 }
             }
@@ -94,6 +105,7 @@ mod tests {
         let [client, relay] = ["client", "relay"].map(|name| network.add_interface(timeline, name).unwrap());
         let context = &mut FaultContext {
             seed: 0,
+            time_ns: 0,
             hooks,
             timeline,
             hosts: &Hosts::new(0),

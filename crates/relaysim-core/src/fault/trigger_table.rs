@@ -22,7 +22,7 @@ impl<'a> From<&'a TriggerEvent> for EventKey<'a> {
 }
 
 impl<'a> EventKey<'a> {
-    /// Returns an index into [`TriggerTable::watches`], and the key in that map.
+    /// Returns an index into [`TriggerTable::watch_indices`], and the key in that map.
     fn to_parts(self) -> (usize, &'a str) {
         match self {
             Self::Marker(name) => (0, name),
@@ -65,7 +65,9 @@ struct EventWatch {
 
 /// Its methods allocate, so a run calls them on the side heap.
 pub(super) struct TriggerTable<Action> {
-    watches: [BTreeMap<String, EventWatch>; 2],
+    watches: Vec<EventWatch>,
+    /// Indices into `watches`.
+    watch_indices: [BTreeMap<String, usize>; 2],
     /// The deadline and action of each trigger that [`Self::pop_fired_trigger`] has not returned.
     pending_triggers: BTreeMap<TriggerId, (Duration, Action)>,
     /// The host of the event that fired each trigger.
@@ -75,20 +77,32 @@ pub(super) struct TriggerTable<Action> {
 
 impl<Action> Default for TriggerTable<Action> {
     fn default() -> Self {
-        let (watches, pending_triggers, fired_triggers) = Default::default();
-        Self { watches, pending_triggers, fired_triggers, trigger_count: 0 }
+        let (watches, watch_indices, pending_triggers, fired_triggers) = Default::default();
+        Self { watches, watch_indices, pending_triggers, fired_triggers, trigger_count: 0 }
     }
 }
 
 impl<Action> TriggerTable<Action> {
     pub(super) fn is_watched(&self, event: EventKey<'_>) -> bool {
         let (index, text) = event.to_parts();
-        self.watches[index].contains_key(text)
+        self.watch_indices[index].contains_key(text)
     }
 
+    pub(super) fn has_watches(&self) -> bool {
+        !self.watches.is_empty()
+    }
+
+    /// `event` must be watched. All shards watch the same events, in the same order.
+    pub(super) fn get_event_index(&self, event: EventKey<'_>) -> usize {
+        let (index, text) = event.to_parts();
+        self.watch_indices[index][text]
+    }
+
+    /// `event` must not be watched yet.
     pub(super) fn watch_event(&mut self, event: EventKey<'_>) {
         let (index, text) = event.to_parts();
-        self.watches[index].entry(text.to_owned()).or_default();
+        self.watch_indices[index].insert(text.to_owned(), self.watches.len());
+        self.watches.push(EventWatch::default());
     }
 
     /// Counts the events of `trigger`, which must be watched, from `start_time`. `hosts` are those of its pattern.
@@ -99,8 +113,8 @@ impl<Action> TriggerTable<Action> {
         hosts: Option<Vec<HostId>>,
         action: Action,
     ) {
-        let (index, text) = EventKey::from(&trigger.event).to_parts();
-        let watch = self.watches[index].get_mut(text).expect("the event is watched");
+        let index = self.get_event_index((&trigger.event).into());
+        let watch = &mut self.watches[index];
         let counter_index = *watch.pattern_indices.entry(trigger.host.clone()).or_insert_with(|| {
             for host in hosts.map_or(vec![None], |hosts| hosts.into_iter().map(Some).collect()) {
                 watch.host_indices.entry(host).or_default().push(watch.counters.len());
@@ -115,9 +129,8 @@ impl<Action> TriggerTable<Action> {
     }
 
     /// Counts an event of the host `source`. Returns whether a trigger has fired.
-    pub(super) fn count_event(&mut self, event: EventKey<'_>, source: HostId, now: Duration) -> bool {
-        let (index, text) = event.to_parts();
-        let Some(watch) = self.watches[index].get_mut(text) else { return false };
+    pub(super) fn count_indexed_event(&mut self, index: usize, source: HostId, now: Duration) -> bool {
+        let watch = &mut self.watches[index];
         for &counter_index in [None, Some(source)].iter().filter_map(|host| watch.host_indices.get(host)).flatten() {
             watch.counters[counter_index].count_event(now, |id| {
                 if self.pending_triggers.get(&id).is_some_and(|&(deadline, _)| now <= deadline) {

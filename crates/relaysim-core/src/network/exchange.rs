@@ -3,7 +3,6 @@
 //! A batch is a sequence of records, each padded to a multiple of `RECORD_ALIGNMENT`. Only the shards of one run read it,
 //! so it has the layout of this build.
 #![allow(unsafe_code)]
-#![allow(dead_code, reason = "no run has shards yet")]
 
 use super::Network;
 use super::arrivals::Arrival;

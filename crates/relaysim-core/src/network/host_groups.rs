@@ -1,5 +1,4 @@
 //! Which hosts must share a shard.
-#![allow(dead_code, reason = "no run has shards yet")]
 
 use super::Network;
 use super::link::LinkModel;

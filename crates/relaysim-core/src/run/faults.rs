@@ -76,7 +76,8 @@ pub(super) fn apply_triggered_faults(tick: u64) -> bool {
         with_world(|world| world.executor.current_task = None);
         apply_process_changes();
         with_world(|world| {
-            if world.faults.get_next_tick().is_some_and(|next_tick| next_tick <= tick) {
+            // Another interruption occurs only in the shard of its host, so it must not affect other hosts.
+            if std::mem::take(&mut world.is_triggered_fault_due) {
                 world.network.send_deferred_acknowledgments(&mut world.timeline, &mut world.executor);
             }
         });

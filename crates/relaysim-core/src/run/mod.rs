@@ -5,20 +5,22 @@ mod filters;
 mod invariants;
 mod pause;
 mod processes;
+mod shards;
 
 use crate::duration::to_nanoseconds;
 use crate::hooks::Hooks;
 use crate::outcome::{EndCallbacks, describe_panic, install_panic_hook, record_result, set_end_callbacks};
+use crate::shard::ShardRuntime;
 use crate::sim::{ProgramEntry, Sim};
 use crate::task::probe::sample_stalled_clients;
 use crate::task::release_std_locks;
 use crate::task::unwinding::find_waiting_hook;
 use crate::task::{poll_runnable_tasks, run_workers};
-use crate::world::{World, apply_deferred_updates, describe_stall, enter_world, with_world};
+use crate::world::{Stall, World, apply_deferred_updates, describe_stall, enter_world, with_world};
 use faults::{apply_due_faults, apply_triggered_faults};
 use filters::apply_packet_filters;
 use processes::{kill_process, start_process};
-use relaysim_model::{Branch, FailureKind, FaultSchedule, RunResult, RunSummary};
+use relaysim_model::{Branch, FaultSchedule, RunResult, RunSummary, ShardCount};
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
@@ -34,6 +36,8 @@ pub struct RunOptions {
     pub schedule: Option<FaultSchedule>,
     /// Redraws the random streams and the generated faults from a virtual time.
     pub branch: Option<Branch>,
+    /// Divides the hosts among this many processes, which the runtime starts.
+    pub shards: Option<(ShardCount, &'static dyn ShardRuntime)>,
     /// The programs that [`Sim::add_program`] can run.
     pub programs: &'static [ProgramEntry],
     /// Callbacks into the process that contains the run.
@@ -42,7 +46,7 @@ pub struct RunOptions {
 
 /// Runs one simulation to its end.
 pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
-    let RunOptions { seed, parameters, schedule, branch, programs, hooks } = options;
+    let RunOptions { seed, parameters, schedule, branch, shards, programs, hooks } = options;
     install_panic_hook();
     set_end_callbacks(EndCallbacks {
         find_unfinished_panic: || find_waiting_hook(None),
@@ -61,6 +65,9 @@ pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
             let timeout_tick = with_world(|world| world.timeline.clock.round_up_to_tick(to_nanoseconds(timeout)));
             with_world(|world| world.timeline.trace.finish_set_up());
             with_world(|world| world.schedule_stop(timeout_tick, branch));
+            if shards.is_some_and(|(count, runtime)| !shards::start_shards(runtime, count, timeout)) {
+                return RunResult::Passed;
+            }
             with_world(|world| world.hosts.list_ids()).for_each(start_process);
             if let Some(on_start) = hooks.on_start {
                 on_start();
@@ -110,17 +117,17 @@ fn run_event_loop(timeout: Duration, timeout_tick: u64) -> RunResult {
             let fault_tick = injector.plan_next_fault_tick(&mut context);
             if let Some(summary) = &world.summary {
                 Some(summary.result.clone())
+            } else if world.shard.is_some() {
+                shards::advance_shard(world, timeout, timeout_tick)
             } else if world.hosts.running_client_count == 0 {
                 Some(RunResult::Passed)
             } else if invariants::is_deadlocked(world, timeout_tick) {
-                Some(describe_stall(world, FailureKind::Deadlock, "every task waits and no event is pending").into())
+                Some(describe_stall(world, Stall::Deadlock).into())
             } else if world.timeline.clock.get_current_tick() == world.stop_tick {
                 if world.start_pending_branch(timeout_tick) {
                     return None;
                 }
-                let reason = format!("the virtual time limit of {} passed", humantime::format_duration(timeout));
-                let help = "if the scenario needs more virtual time, call Sim::set_timeout";
-                Some(describe_stall(world, FailureKind::Timeout, &reason).with_help(help).into())
+                Some(describe_stall(world, Stall::Timeout(timeout)).into())
             } else {
                 let limit_tick = fault_tick.unwrap_or(u64::MAX).min(invariants::get_next_check_tick(world));
                 world.dispatch_next_tick(limit_tick.min(world.stop_tick));

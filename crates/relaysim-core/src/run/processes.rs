@@ -7,8 +7,12 @@ use crate::task::{abandon_cancelled_poll, drop_dead_futures, release_std_locks, 
 use crate::world::{World, with_world};
 use relaysim_model::{Failure, FailureKind, HostId};
 
-/// Starts the next incarnation of `host`.
+/// Starts the next incarnation of `host`, unless another shard runs it.
 pub(super) fn start_process(host: HostId) {
+    if with_world(|world| world.timeline.trace.is_remote_host(host)) {
+        return;
+    }
+    with_world(|world| world.network.packet_observer.mark_active_host(host));
     let (create_main, location) =
         with_world(|world| (world.hosts.get_host(host).create_main.clone(), world.hosts.get_host(host).location));
     let main = async move {
@@ -87,6 +91,7 @@ pub(super) fn kill_process(host: HostId) {
         hosts.end_incarnation(timeline, executor, network, host)
     });
     let Some(futures) = futures else { return };
+    with_world(|world| world.network.packet_observer.mark_active_host(host));
     // What a destructor stores in a mapped file must not reach that file.
     with_world(|world| world.hooks.file_systems).inspect(|file_systems| file_systems.end_process(host));
     with_world(|world| world.hooks.isolation).into_iter().for_each(release_std_locks);

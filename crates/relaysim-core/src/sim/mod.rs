@@ -327,9 +327,14 @@ fn add_host_entry(name: String, is_client: bool, create_main: MainFactory) {
     with_world(|world| world.hosts.add_host(id, Host::new(name, is_client, create_main, location)));
 }
 
-/// Returns the host `name`. An unknown name is a usage error.
+/// Returns the host `name`. An unknown name, or a host of another shard, is a usage error.
 #[track_caller]
 fn require_host(name: &str) -> HostId {
     let location = Location::caller();
-    with_world(|world| world.network.find_added_host(name)).unwrap_or_else(|message| reject_usage(location, message))
+    let host = with_world(|world| world.network.find_added_host(name))
+        .unwrap_or_else(|message| reject_usage(location, message));
+    if with_world(|world| world.timeline.trace.is_remote_host(host)) {
+        reject_usage(location, format!("{name} is on another shard, so its state cannot be read; omit --shards"));
+    }
+    host
 }

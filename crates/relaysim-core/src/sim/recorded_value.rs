@@ -30,12 +30,14 @@ fn add_value(world: &mut World, name: &str, value: f64) -> bool {
     if world.get_live_host().is_none() {
         return true;
     }
-    if let Some(distribution) = world.values.get_mut(name) {
-        distribution.add_value(value);
-    } else if world.values.len() < MAX_NAME_COUNT && (1..=MAX_NAME_LENGTH).contains(&name.len()) {
-        world.values.entry(name.to_owned()).or_default().add_value(value);
-    } else {
-        return false;
+    if !world.values.contains_key(name) {
+        if world.values.len() == MAX_NAME_COUNT || !(1..=MAX_NAME_LENGTH).contains(&name.len()) {
+            return false;
+        }
+        world.values.insert(name.to_owned(), Default::default());
+    }
+    if !world.defer_observation(name, Some(value)) {
+        world.values.get_mut(name).expect("the name was inserted").add_value(value);
     }
     true
 }

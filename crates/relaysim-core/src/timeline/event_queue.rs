@@ -96,7 +96,6 @@ impl EventQueue {
 
     /// Returns a lower bound of the next event's tick. It exceeds the current tick.
     #[inline]
-    #[expect(dead_code)]
     pub(crate) fn find_next_tick(&self) -> Option<u64> {
         self.wheel.find_next_slot().map(|(_, start_tick)| start_tick)
     }

@@ -91,6 +91,10 @@ impl Digest {
         self.sum = self.sum.add_state(value);
     }
 
+    pub(super) fn count_addresses(&self) -> usize {
+        self.address_hashes.len()
+    }
+
     #[cold]
     fn define_address(&mut self, address: AddressId, text: &[u8]) {
         self.address_hashes.resize(address.0 as usize, 0);

@@ -9,13 +9,14 @@ mod lifecycle;
 #[cfg(target_arch = "x86_64")]
 mod publication;
 
+pub(crate) use digest::HashState;
 pub use hashing_copy::detect_vector_extensions;
 pub(crate) use hashing_copy::{concatenate_and_hash, copy_and_hash, hash_data, hash_payload};
+pub(crate) use lifecycle::LifecycleLog;
 
 use crate::hooks::{Hooks, Observation};
-use digest::{Digest, HashState};
-use lifecycle::LifecycleLog;
-use relaysim_model::{Checkpoint, TraceEvent, TraceExcerpt, TraceHash, TraceRecord};
+use digest::Digest;
+use relaysim_model::{Checkpoint, HostId, TraceEvent, TraceExcerpt, TraceHash, TraceRecord};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 /// The events between two streamed checkpoints.
@@ -23,6 +24,8 @@ const BLOCK_LENGTH: u64 = 128;
 const RING_LENGTH: u64 = 1024;
 /// 256 KiB.
 const BUFFER_LENGTH: usize = 8192;
+/// The most records that an excerpt ends with.
+pub(crate) const MAX_FINAL_RECORD_COUNT: usize = BUFFER_LENGTH;
 const RING_START: usize = BUFFER_LENGTH - RING_LENGTH as usize;
 const MAX_CHECKPOINT_COUNT: usize = 512;
 
@@ -45,6 +48,8 @@ pub(crate) enum TraceEnd {
 pub(crate) struct TracePrefix {
     pub(crate) event_count: u64,
     pub(crate) hash: TraceHash,
+    /// The hash chain of the last event's host.
+    pub(crate) chain: HashState,
     final_records: Vec<TraceRecord>,
 }
 
@@ -60,6 +65,10 @@ pub(crate) struct Trace {
     publication_stack_end: usize,
     buffer: Box<[[u64; 4]; BUFFER_LENGTH]>,
     digest: Digest,
+    /// By host, whether another shard runs it. It is empty in a run with one shard.
+    remote_hosts: Vec<bool>,
+    /// Whether another shard records the lifecycle events without a host.
+    is_secondary_shard: bool,
     /// The event count when the clock last advanced.
     instant_start: u64,
     /// The digest's sum at the previous value of `instant_start`, and at the current one.
@@ -90,6 +99,8 @@ impl Trace {
             publication_stack_end: hooks.publication_stack.map_or(0, |stack| stack.end_address),
             buffer: vec![[0; 4]; BUFFER_LENGTH].try_into().expect("the length is BUFFER_LENGTH"),
             digest: Digest::new(),
+            remote_hosts: Vec::new(),
+            is_secondary_shard: false,
             instant_start: 0,
             instant_sums: Default::default(),
             checkpoints: Vec::new(),
@@ -122,6 +133,29 @@ impl Trace {
         self.start_instant();
     }
 
+    /// From now on, the sum of the hash chains covers only the hosts of `shard`. The supervisor creates the checkpoints.
+    pub(crate) fn enter_shard(&mut self, host_shards: &[u8], shard: u8) {
+        self.remote_hosts = host_shards.iter().map(|&host_shard| host_shard != shard).collect();
+        (self.is_secondary_shard, self.digest.sum) = (shard != 0, HashState::default());
+        let Observation { on_event, task_listing, .. } = self.observation;
+        self.set_observation(Observation { on_event, task_listing, ..Observation::default() });
+    }
+
+    /// Whether another shard runs `host`.
+    pub(crate) fn is_remote_host(&self, host: HostId) -> bool {
+        self.remote_hosts.get(host.0 as usize).copied().unwrap_or(self.is_secondary_shard)
+    }
+
+    #[inline]
+    pub(crate) fn get_hash_sum(&self) -> HashState {
+        self.digest.sum
+    }
+
+    #[inline]
+    pub(crate) fn count_addresses(&self) -> usize {
+        self.digest.count_addresses()
+    }
+
     /// Returns the index of `event`, whose attachment is the concatenation of `parts`.
     #[inline(always)]
     pub(crate) fn append(&mut self, event: TraceEvent, parts: [&[u8]; 2]) -> u64 {
@@ -138,7 +172,11 @@ impl Trace {
         index
     }
 
+    /// Every shard applies every fault, but only that of the event's host records it.
     pub(crate) fn append_lifecycle(&mut self, event: TraceEvent, attachment: &[u8]) -> u64 {
+        if self.is_remote_host(event.host) {
+            return self.event_count - 1;
+        }
         let index = self.append(event, [attachment, &[]]);
         self.lifecycle_log.push_record(index, event.encode());
         self.start_step();
@@ -219,17 +257,19 @@ impl Trace {
     }
 
     pub(crate) fn get_prefix(&self, end: TraceEnd) -> TracePrefix {
-        let (event_count, hash) = match end {
-            TraceEnd::AfterInstant => (self.event_count, self.digest.sum.hash_sum()),
-            TraceEnd::WithinInstant => {
-                (self.event_count, self.hash_partial_instant(self.event_count, self.digest.latest_chain))
-            }
-            TraceEnd::BeforeStep => (self.step_start, self.hash_partial_instant(self.step_start, self.step_chain)),
+        let (event_count, chain) = match end {
+            TraceEnd::AfterInstant | TraceEnd::WithinInstant => (self.event_count, self.digest.latest_chain),
+            TraceEnd::BeforeStep => (self.step_start, self.step_chain),
+        };
+        let hash = match end {
+            TraceEnd::AfterInstant => self.digest.sum.hash_sum(),
+            TraceEnd::WithinInstant | TraceEnd::BeforeStep => self.hash_partial_instant(event_count, chain),
         };
         let saved_prefix = self.saved_prefix.as_ref().filter(|prefix| prefix.event_count == event_count);
         saved_prefix.cloned().unwrap_or_else(|| TracePrefix {
             event_count,
             hash,
+            chain,
             final_records: self.list_final_records(event_count),
         })
     }
@@ -259,7 +299,7 @@ fn get_position(event_index: u64) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use relaysim_model::{EventKind, HostId};
+    use relaysim_model::EventKind;
 
     fn append_records(trace: &mut Trace, count: u64) {
         for _ in 0..count {

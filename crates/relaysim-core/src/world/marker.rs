@@ -21,7 +21,9 @@ impl World {
 
     pub(crate) fn record_marker(&mut self, name: &str) {
         let Some(host) = self.get_live_host() else { return };
-        *self.markers.reach_counts.get_mut(name).expect("the marker is registered") += 1;
+        if !self.defer_observation(name, None) {
+            *self.markers.reach_counts.get_mut(name).expect("the marker is registered") += 1;
+        }
         self.timeline.record_event(host, EventKind::Marker { name_hash: xxh3_64(name.as_bytes()) }, name.as_bytes());
         self.count_trigger_event(host, EventKey::Marker(name));
     }
@@ -42,7 +44,8 @@ impl World {
         let (injector, mut context) = self.borrow_injector();
         context.hooks.call_on_side_heap(|| injector.run_trigger_actions(&mut context));
         let current_tick = self.timeline.clock.get_current_tick();
-        self.executor.is_interrupted |= self.faults.get_next_tick().is_some_and(|tick| tick <= current_tick);
+        self.is_triggered_fault_due |= self.faults.get_next_tick().is_some_and(|tick| tick <= current_tick);
+        self.executor.is_interrupted |= self.is_triggered_fault_due;
         if self.executor.is_interrupted {
             self.executor.finish_current_poll();
         }

@@ -5,6 +5,7 @@ mod branch;
 mod invariant;
 mod marker;
 mod memory_usage;
+mod shard;
 mod shared_state;
 mod signal_masks;
 mod summary;
@@ -19,7 +20,7 @@ pub(crate) use access::{
     with_idle_world, with_world,
 };
 pub(crate) use invariant::Invariant;
-pub(crate) use summary::{describe_stall, summarize_run};
+pub(crate) use summary::{Stall, describe_stall, merge_stalls, summarize_run, summarize_state};
 pub(crate) use waker::create_waker;
 
 use crate::executor::{Executor, Interruption, StartedPoll};
@@ -28,6 +29,7 @@ use crate::hooks::Hooks;
 use crate::host::{Hosts, ProcessChange};
 use crate::marker::Markers;
 use crate::network::{Network, TcpSocketId};
+use crate::shard::Shard;
 use crate::timeline::{Event, Timeline};
 use relaysim_model::RunSummary;
 use std::collections::BTreeMap;
@@ -45,10 +47,14 @@ pub(crate) struct World {
     pub(crate) hosts: Hosts,
     pub(crate) faults: FaultInjector,
     has_fired_trigger: bool,
+    /// Whether a trigger has interrupted the executor, for a fault in the current tick.
+    pub(crate) is_triggered_fault_due: bool,
     pub(crate) markers: Markers,
     pub(crate) invariants: Vec<Invariant>,
     /// The arguments of `record_value`, on the side heap.
     pub(crate) values: BTreeMap<String, relaysim_model::Distribution>,
+    /// `None` in a run with one shard, and in the supervisor of several.
+    pub(crate) shard: Option<Box<Shard>>,
     /// Set by the first result. The run does not continue after it.
     pub(crate) summary: Option<Box<RunSummary>>,
 }
@@ -66,9 +72,11 @@ impl World {
             hosts: Hosts::new(seed),
             faults: FaultInjector::default(),
             has_fired_trigger: false,
+            is_triggered_fault_due: false,
             markers: Markers::default(),
             invariants: Vec::new(),
             values: BTreeMap::new(),
+            shard: None,
             summary: None,
         }
     }
@@ -81,7 +89,10 @@ impl World {
     #[inline]
     pub(crate) fn borrow_injector(&mut self) -> (&mut FaultInjector, FaultContext<'_>) {
         let Self { seed, hooks, timeline, hosts, network, markers, faults, .. } = self;
-        (faults, FaultContext { seed: *seed, hooks, timeline, hosts, network, markers })
+        (
+            faults,
+            FaultContext { seed: *seed, time_ns: timeline.clock.now_ns(), hooks, timeline, hosts, network, markers },
+        )
     }
 
     #[inline(always)]
@@ -102,7 +113,7 @@ impl World {
     fn handle_edge_hits(&mut self) {
         let host = self.executor.current_task.map(|_| self.executor.get_current_host());
         let (faults, mut context) = self.borrow_injector();
-        faults.handle_edge_hits(&mut context, host.filter(|&host| host != relaysim_model::HostId::NONE));
+        faults.handle_edge_hits(&mut context, host.unwrap_or(relaysim_model::HostId::NONE));
     }
 
     /// Charges the current process for one successful socket call.
@@ -127,10 +138,7 @@ impl World {
         let packet_tick = network.arrivals.find_next_tick(timeline.clock.get_current_tick()).unwrap_or(u64::MAX);
         timeline.clock.advance_to_tick(timeline.events.advance_tick(limit_tick.min(packet_tick)));
         timeline.trace.start_instant();
-        if timeline.trace.observation.task_listing.is_some_and(|(time_ns, _)| timeline.clock.now_ns() > time_ns) {
-            self.report_tasks();
-            self.timeline.trace.observation.task_listing = None;
-        }
+        self.report_tasks_before(self.timeline.clock.now_ns());
         let Self { timeline, executor, network, hosts, .. } = self;
         network.start_tick(timeline);
         executor.start_instant(timeline);

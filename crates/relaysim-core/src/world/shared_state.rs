@@ -16,7 +16,6 @@ fn get_memory_access() -> MemoryAccess {
     }
 }
 
-#[expect(dead_code, reason = "only sharded runs call it")]
 impl World {
     /// Makes the first uses of the set-up function's memory trap. Call it in each shard, after the fork.
     pub(crate) fn watch_shared_state(&self, shard_index: u32) {

@@ -3,15 +3,39 @@
 use super::World;
 use crate::executor::IncarnationId;
 use crate::fault::Topology;
-use crate::trace::TraceEnd;
+use crate::shard::ShardStall;
+use crate::trace::{TraceEnd, TracePrefix};
 use relaysim_model::{Failure, FailureKind, RunCounters, RunResult, RunSummary, TraceNames};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 const MAX_WAITING_TASK_COUNT: usize = 32;
 
+/// Why the clients cannot finish.
+#[derive(Clone, Copy)]
+pub(crate) enum Stall {
+    Deadlock,
+    Timeout(Duration),
+}
+
+impl Stall {
+    pub(crate) fn new(kind: FailureKind, timeout: Duration) -> Self {
+        if kind == FailureKind::Deadlock { Self::Deadlock } else { Self::Timeout(timeout) }
+    }
+
+    fn create_failure(self, client_count: usize) -> Failure {
+        let prefix = format!("{client_count} client(s) did not finish");
+        let Self::Timeout(timeout) = self else {
+            return Failure::new(FailureKind::Deadlock, format!("{prefix}: every task waits and no event is pending"));
+        };
+        let message = format!("{prefix}: the virtual time limit of {} passed", humantime::format_duration(timeout));
+        Failure::new(FailureKind::Timeout, message)
+            .with_help("if the scenario needs more virtual time, call Sim::set_timeout")
+    }
+}
+
 /// Creates a failure that lists waiting tasks: one per host and spawn location, those of clients first.
-pub(crate) fn describe_stall(world: &World, kind: FailureKind, reason: &str) -> Failure {
-    let message = format!("{} client(s) did not finish: {reason}", world.hosts.running_client_count);
+pub(crate) fn describe_stall(world: &World, stall: Stall) -> Failure {
     let mut listed = BTreeSet::new();
     let waiting_tasks = world
         .describe_tasks()
@@ -26,7 +50,34 @@ pub(crate) fn describe_stall(world: &World, kind: FailureKind, reason: &str) -> 
         let ordinal = *ordinals.entry(client.location).or_insert(next_ordinal);
         unfinished_clients.extend((client.incarnation != IncarnationId::NONE).then_some((name, ordinal)));
     }
-    Failure { waiting_tasks, unfinished_clients, ..Failure::new(kind, message) }
+    Failure { waiting_tasks, unfinished_clients, ..stall.create_failure(world.hosts.running_client_count) }
+}
+
+/// Combines the results of [`describe_stall`] in all shards.
+pub(crate) fn merge_stalls(world: &World, stall: Stall, stalls: Vec<ShardStall<'_>>) -> Failure {
+    let mut merged = stall.create_failure(stalls.iter().map(|&(_, client_count)| client_count).sum());
+    for (failure, _) in stalls {
+        // A wait for a lock can make a stall another kind of failure.
+        if !matches!(failure.kind, FailureKind::Deadlock | FailureKind::Timeout) {
+            return failure.clone();
+        }
+        merged.waiting_tasks.extend_from_slice(&failure.waiting_tasks);
+        merged.unfinished_clients.extend(failure.unfinished_clients.iter().cloned());
+        merged.notes.extend_from_slice(&failure.notes);
+        if let Some(samples) = &failure.stack_samples {
+            let merged_samples = merged.stack_samples.get_or_insert_default();
+            let new_samples = Vec::from_iter(samples.iter().filter(|sample| !merged_samples.contains(sample)).cloned());
+            merged_samples.extend(new_samples);
+        }
+        if merged.backtrace.is_empty() {
+            merged.backtrace.clone_from(&failure.backtrace);
+        }
+    }
+    let host_ranks = world.hosts.iter().enumerate().map(|(index, host)| (&host.name, (!host.is_client, index)));
+    let host_ranks = BTreeMap::from_iter(host_ranks);
+    merged.waiting_tasks.sort_by_key(|task| host_ranks[&task.host]);
+    merged.waiting_tasks.truncate(MAX_WAITING_TASK_COUNT);
+    merged
 }
 
 fn get_trace_end(world: &World, result: &RunResult) -> TraceEnd {
@@ -38,6 +89,7 @@ fn get_trace_end(world: &World, result: &RunResult) -> TraceEnd {
     }
 }
 
+/// Ends the run, or this shard of it.
 pub(crate) fn summarize_run(world: &World, mut result: RunResult) -> RunSummary {
     world.report_tasks();
     if let RunResult::Failed(failure) = &mut result {
@@ -58,6 +110,18 @@ pub(crate) fn summarize_run(world: &World, mut result: RunResult) -> RunSummary 
         failure.truncate_message();
     }
     let prefix = world.timeline.trace.get_prefix(get_trace_end(world, &result));
+    if let Some(shard) = &world.shard {
+        shard.report_end(&world.hooks, world.get_shard_view(), &prefix, world.hosts.running_client_count);
+    }
+    create_summary(world, result, prefix)
+}
+
+/// Returns the summary that the run would have if it passed at the end of this instant.
+pub(crate) fn summarize_state(world: &World) -> RunSummary {
+    create_summary(world, RunResult::Passed, world.timeline.trace.get_prefix(TraceEnd::AfterInstant))
+}
+
+fn create_summary(world: &World, result: RunResult, prefix: TracePrefix) -> RunSummary {
     let topology =
         Topology { seed: world.seed, timeline: &world.timeline, hosts: &world.hosts, network: &world.network };
     let (schedule, unfired_fault_count) = world.faults.summarize_faults(&topology);

@@ -20,6 +20,15 @@ impl World {
         })
     }
 
+    /// Lists the tasks once, if the requested time is earlier than `next_time_ns`, before which no event is left.
+    #[inline]
+    pub(crate) fn report_tasks_before(&mut self, next_time_ns: u64) {
+        if self.timeline.trace.observation.task_listing.is_some_and(|(time_ns, _)| next_time_ns > time_ns) {
+            self.report_tasks();
+            self.timeline.trace.observation.task_listing = None;
+        }
+    }
+
     /// Calls the hook of `Observation::task_listing`, if there is one.
     #[cold]
     pub(super) fn report_tasks(&self) {

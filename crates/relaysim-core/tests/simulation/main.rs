@@ -12,6 +12,7 @@ mod profiles;
 mod reentrancy;
 mod restarts;
 mod scenario;
+mod shards;
 mod task_panics;
 mod tcp_bursts;
 mod triggers;

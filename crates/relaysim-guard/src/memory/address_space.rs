@@ -35,6 +35,8 @@ pub const RUN_HEAP: Range<usize> = 32 * GIB + MIB..160 * GIB;
 pub const MAPPINGS: Range<usize> = 160 * GIB..330 * GIB;
 /// Which shards have used the set-up function's memory.
 pub const ACCESS_TABLE: Range<usize> = 331 * GIB..336 * GIB;
+/// What the shards of a run share.
+pub const SHARD_MEMORY: Range<usize> = 352 * GIB..480 * GIB;
 
 pub const READ_WRITE: c_int = libc::PROT_READ | libc::PROT_WRITE;
 

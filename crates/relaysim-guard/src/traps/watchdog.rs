@@ -39,6 +39,11 @@ static PROGRESS_TIMES_NS: [(libc::clockid_t, AtomicU64); 2] =
 /// Makes the run fail with `hang` after `cpu_timeout` without progress.
 pub fn start_timer(cpu_timeout: Duration) {
     CPU_TIMEOUT_NS.store(cpu_timeout.as_nanos().try_into().unwrap_or(u64::MAX), Relaxed);
+    resume_timer();
+}
+
+/// Continues after [`stop_timer`], or in a fork.
+pub fn resume_timer() {
     // The CPU clock of a fork starts at 0, so the next check must read the clocks anew.
     LAST_PROGRESS.store(u64::MAX, Relaxed);
     restart_timer();

@@ -25,6 +25,33 @@ pub(super) fn store_selection(capture: Capture) {
     *state = Some(CaptureState { capture, selector, snapshot_event_count });
 }
 
+fn access_state<T>(access: impl FnOnce(&mut CaptureState) -> T) -> T {
+    access(STATE.lock().expect("no event is being captured").as_mut().expect("the selection is stored first"))
+}
+
+/// Widens the selection to what a shard can decide, which knows neither merged indices nor the sends of other shards.
+/// The supervisor selects again.
+pub(super) fn enter_shard() {
+    access_state(|CaptureState { capture, selector, .. }| {
+        let Some(window) = &mut capture.events else { return };
+        window.indices = 0..u64::MAX;
+        if !capture.filter.selects_all_packets() {
+            (window.times_ns.start, capture.payloads) = (0, true);
+            selector.replace_filter(Default::default());
+        }
+    });
+}
+
+pub(super) fn get_task_list_time_ns() -> u64 {
+    access_state(|state| state.capture.task_list_time_ns.unwrap_or(0))
+}
+
+pub(super) fn write_merged_checkpoint(checkpoint: Checkpoint) {
+    if access_state(|state| state.capture.checkpoints) {
+        capture_checkpoint(checkpoint);
+    }
+}
+
 pub(super) fn create_observation() -> Observation {
     let state = STATE.lock().expect("no event is being captured");
     let capture = &state.as_ref().expect("the selection is stored first").capture;
@@ -62,7 +89,7 @@ fn capture_event(index: u64, record: TraceRecord, first_part: &[u8], second_part
     });
 }
 
-fn process_event(mut event: CapturedEvent<'_>) {
+pub(super) fn process_event(mut event: CapturedEvent<'_>) {
     let Ok(mut state) = STATE.try_lock() else { return };
     let Some(CaptureState { capture, selector, snapshot_event_count }) = &mut *state else { return };
     if capture.breakpoint.take_if(|window| window.contains_event(&event)).is_some() {

@@ -8,6 +8,7 @@ mod log_observer;
 mod output;
 mod panic_hook;
 pub(crate) mod registry;
+mod shards;
 mod snapshot;
 mod statics;
 mod task_list;
@@ -57,6 +58,9 @@ fn reject_usage(message: &str) -> ! {
 fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! {
     guard::write_stdout(protocol::PREAMBLE.as_bytes());
     let Some(test) = registry::find_test(&spec.test) else { report_unknown_test(&spec.test) };
+    if !spec.shard_count.is_one() && (capture.pause_event_count.is_some() || capture.breakpoint.is_some()) {
+        exit_with_summary(&RunSummary::from_usage_error("a run with several shards cannot pause".into()));
+    }
     log_observer::install_observer(capture.log_filter.clone());
     capture::store_selection(capture);
     // Addresses on the side heap and padding bytes reach the stack of the code under test. Only the encoded `spec`
@@ -158,7 +162,8 @@ fn create_run_options(encoded_spec: &[u8]) -> RunOptions {
             prefetch_objects: guard::prefetch_objects,
         }),
     };
-    RunOptions { seed, parameters, schedule, branch, programs: &[], hooks }
+    let shards = (!shard_count.is_one()).then_some((shard_count, &shards::ForkingRuntime as _));
+    RunOptions { seed, parameters, schedule, branch, shards, programs: &[], hooks }
 }
 
 fn finish_run(summary: &RunSummary) -> ! {
@@ -204,7 +209,11 @@ fn exit_with_summary(summary: &RunSummary) -> ! {
     #[cfg(relaysim_instrumented)]
     llvm_profile::write_profile();
     #[cfg(relaysim_coverage)]
-    let summary = &RunSummary { coverage_counts: llvm_profile::read_counters(), ..summary.clone() };
+    let summary = &match summary.coverage_counts.is_empty() {
+        true => RunSummary { coverage_counts: llvm_profile::read_counters(), ..summary.clone() },
+        // The supervisor has added up the counters of the shards.
+        false => summary.clone(),
+    };
     output::write_summary(summary);
     guard::exit(0)
 }

@@ -1,0 +1,142 @@
+//! Generated faults and triggers in a run with several shards.
+//!
+//! A shard does not react to what it observes. It sends that to all shards, itself included, each of which passes the
+//! same observations to the same injector at the start of the same epoch. No reaction starts less than one lookahead
+//! after its cause, so it is never too late.
+
+use super::context::FaultContext;
+use super::injector::FaultInjector;
+use crate::duration::to_nanoseconds;
+use crate::timeline::Timeline;
+use relaysim_model::{Fault, HostId};
+use std::time::Duration;
+
+/// Something that happened on `host` in `tick`.
+#[derive(Clone, Copy)]
+pub(crate) struct FaultObservation {
+    pub(crate) tick: u64,
+    pub(super) host: HostId,
+    pub(super) kind: ObservationKind,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum ObservationKind {
+    /// A marker or a log message, by its index in the trigger table.
+    TriggerEvent(usize),
+    /// A packet of the watch with this sequence number, whose lower end is the host.
+    WatchedPacket(u64),
+    /// A poll has hit the edge. Its other edges precede the last.
+    EdgeHit { edge_index: u32, is_last: bool },
+    /// The host's latest peer, or the faults that it would notice, have changed.
+    HostState { latest_peer: HostId, observable_types: u8 },
+}
+
+impl FaultObservation {
+    /// Whether it can make a fault start.
+    pub(crate) fn can_start_fault(&self) -> bool {
+        !matches!(self.kind, ObservationKind::HostState { .. })
+    }
+}
+
+/// What the injector of a shard keeps, on the side heap.
+pub(super) struct ShardState {
+    pub(super) lookahead: Duration,
+    /// What the shard has observed in the current epoch.
+    observations: Vec<FaultObservation>,
+}
+
+impl ShardState {
+    pub(super) fn add_observation(&mut self, timeline: &Timeline, host: HostId, kind: ObservationKind) {
+        self.observations.push(FaultObservation { tick: timeline.clock.get_current_tick(), host, kind });
+    }
+}
+
+impl FaultInjector {
+    pub(crate) fn list_faults(&self) -> Vec<&Fault> {
+        self.schedule.faults.iter().map(|scheduled| &scheduled.fault).collect()
+    }
+
+    /// Returns at most `lookahead`, so that no triggered fault starts within it, or describes a trigger that is too quick.
+    ///
+    /// A saved schedule can be from a run with another lookahead, so its triggers shorten this one.
+    pub(crate) fn limit_lookahead(&self, lookahead: u64, resolution_ns: u64) -> Result<u64, String> {
+        let min_lookahead = if self.has_replacement_schedule { 1 } else { lookahead };
+        self.schedule.faults.iter().try_fold(lookahead, |lookahead, scheduled| {
+            let Some(trigger) = &scheduled.trigger else { return Ok(lookahead) };
+            let delay = to_nanoseconds(trigger.delay).div_ceil(resolution_ns);
+            (delay >= min_lookahead).then_some(lookahead.min(delay)).ok_or_else(|| {
+                let [delay, min_delay] = [trigger.delay, Duration::from_nanos(min_lookahead * resolution_ns)]
+                    .map(humantime::format_duration);
+                format!(
+                    "{} starts {delay} after its trigger, and the least delay with shards is {min_delay}",
+                    scheduled.fault
+                )
+            })
+        })
+    }
+
+    /// Call it on the side heap.
+    pub(crate) fn enter_shard(&mut self, context: &mut FaultContext<'_>, lookahead: u64) {
+        let lookahead = Duration::from_nanos(lookahead * context.timeline.clock.resolution_ns);
+        self.shard = Some(ShardState { lookahead, observations: Vec::new() });
+        context.network.packet_observer.enter_shard();
+    }
+
+    /// Whether a shard can observe anything.
+    #[inline]
+    pub(crate) fn needs_observations(&self) -> bool {
+        self.generator.has_plans() || self.triggers.has_watches()
+    }
+
+    /// Moves the observations of the epoch to `observations`, which must be empty. Call it on the side heap.
+    pub(crate) fn take_observations(
+        &mut self,
+        context: &mut FaultContext<'_>,
+        observations: &mut Vec<FaultObservation>,
+    ) {
+        let shard = self.shard.as_mut().expect("the process is a shard");
+        while let Some((host, latest_peer)) = context.network.packet_observer.pop_active_host() {
+            let observable_types = context.get_topology().find_observable_types(host);
+            if context.network.packet_observer.replace_reported_state(host, latest_peer, observable_types) {
+                let kind = ObservationKind::HostState { latest_peer, observable_types };
+                shard.add_observation(context.timeline, host, kind);
+            }
+        }
+        std::mem::swap(&mut shard.observations, observations);
+    }
+
+    /// Reacts to the observations of all shards in one epoch, which are sorted by tick. Call it on the side heap.
+    pub(crate) fn apply_observations(&mut self, context: &mut FaultContext<'_>, observations: &[FaultObservation]) {
+        let mut min_hit_count = u32::MAX;
+        for &FaultObservation { tick, host, kind } in observations {
+            context.time_ns = tick * context.timeline.clock.resolution_ns;
+            match kind {
+                ObservationKind::TriggerEvent(index) => {
+                    self.triggers.count_indexed_event(index, host, context.get_current_time());
+                    self.run_trigger_actions(context);
+                }
+                ObservationKind::WatchedPacket(sequence_number) => {
+                    if context.network.packet_observer.count_watched_packet(host, sequence_number) {
+                        self.move_watching_bursts(context);
+                    }
+                }
+                ObservationKind::EdgeHit { edge_index, is_last } => {
+                    let counter = self.edge_counter.as_mut().expect("the counter enabled the edges");
+                    min_hit_count = min_hit_count.min(counter.count_hit(edge_index as usize));
+                    if is_last {
+                        self.draw_automatic_burst(context, host, std::mem::replace(&mut min_hit_count, u32::MAX));
+                    }
+                }
+                ObservationKind::HostState { latest_peer, observable_types } => {
+                    context.network.packet_observer.set_host_state(host, latest_peer, observable_types)
+                }
+            }
+        }
+    }
+
+    /// Returns the earliest time at which a reaction to the event of `context` can start at a later tick.
+    pub(super) fn get_reaction_time(&self, context: &FaultContext<'_>) -> Duration {
+        let tick_duration = Duration::from_nanos(context.timeline.clock.resolution_ns);
+        context.get_current_time() + self.shard.as_ref().map_or(tick_duration, |shard| shard.lookahead)
+    }
+}

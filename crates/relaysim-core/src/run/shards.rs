@@ -1,0 +1,182 @@
+//! Starts the shards of a run, and advances the clock of each.
+
+use crate::fault::FaultObservation;
+use crate::outcome::{end_run, record_summary};
+use crate::shard::{Assignment, RoundOutcome, Shard, ShardMerger, ShardRole, ShardRuntime, ShardView, assign_hosts};
+use crate::world::{Stall, World, describe_stall, merge_stalls, summarize_state, with_world};
+use relaysim_model::{RunResult, ShardCount, ShardEndReason};
+use std::time::Duration;
+
+/// Returns true in each shard, and false in the supervisor once it has recorded the summary of the run.
+pub(super) fn start_shards(runtime: &'static dyn ShardRuntime, shard_count: ShardCount, timeout: Duration) -> bool {
+    let hooks = with_world(|world| world.hooks);
+    let assignment = hooks.call_on_side_heap(|| with_world(|world| plan_shards(world, shard_count)));
+    let assignment = assignment.unwrap_or_else(|message| end_run(RunResult::UsageError(message)));
+    hooks.call_on_side_heap(|| match runtime.start_shards(shard_count) {
+        ShardRole::Shard(index, memory) => with_world(|world| {
+            world.enter_shard(&assignment, index as u8);
+            let shard =
+                Shard::new(runtime, (index, memory), shard_count.get(), assignment.lookahead, world.get_shard_view());
+            world.shard = Some(Box::new(shard));
+            true
+        }),
+        ShardRole::Supervisor => {
+            let mut merger = with_world(|world| {
+                let (set_up, timeline) = (summarize_state(world), &world.timeline);
+                ShardMerger::new(
+                    shard_count.get(),
+                    assignment.host_shards,
+                    timeline.clock.resolution_ns,
+                    set_up,
+                    timeline.trace.get_hash_sum(),
+                )
+            });
+            runtime.supervise_shards(&mut merger);
+            let conflict_limit = merger.get_conflict_limit();
+            record_summary(with_world(|world| {
+                let mut summary =
+                    merger.create_summary(|kind, stalls| merge_stalls(world, Stall::new(kind, timeout), stalls));
+                match world.describe_conflict(conflict_limit) {
+                    Some(conflict) => summary.result = conflict.into(),
+                    None => assert_ne!(conflict_limit, u64::MAX, "the shards have stopped without a result"),
+                }
+                summary
+            }));
+            false
+        }
+    })
+}
+
+/// Assigns the hosts and prepares the detection of shared state, or describes what needs one shard.
+fn plan_shards(world: &World, shard_count: ShardCount) -> Result<Assignment, String> {
+    let World { timeline, network, faults, invariants, .. } = world;
+    let invariant = invariants.first().map(|invariant| format!("the invariant {:?}", invariant.name));
+    if let Some(feature) = invariant.or_else(|| network.find_unshardable_feature()) {
+        return Err(describe_unshardable_feature(&feature));
+    }
+    let (resolution_ns, fault_list) = (timeline.clock.resolution_ns, faults.list_faults());
+    let assignment = assign_hosts(shard_count.get(), resolution_ns, |lookahead| {
+        network.group_hosts(timeline, &fault_list, lookahead)
+    });
+    let lookahead = faults.limit_lookahead(assignment.lookahead, resolution_ns)?;
+    world.hooks.shared_state.map(|detector| detector.prepare_shards(shard_count.get() as u32)).transpose()?;
+    Ok(Assignment { lookahead, ..assignment })
+}
+
+fn describe_unshardable_feature(feature: &str) -> String {
+    format!("{feature} cannot be used with several shards; omit --shards")
+}
+
+/// Calls `operation` with the shard's empty buffer of observations. The caller is on the side heap.
+fn with_observations(world: &mut World, operation: impl FnOnce(&mut World, &mut Vec<FaultObservation>)) {
+    let mut observations = std::mem::take(&mut get_shard(&mut world.shard).fault_observations);
+    operation(world, &mut observations);
+    get_shard(&mut world.shard).fault_observations = observations;
+}
+
+/// Calls `operation` on the side heap.
+fn update_shard<T>(world: &mut World, operation: impl FnOnce(&mut Shard, ShardView<'_>) -> T) -> T {
+    let World { hooks, shard, timeline, executor, network, .. } = world;
+    hooks.call_on_side_heap(|| operation(get_shard(shard), ShardView { timeline, executor, network }))
+}
+
+fn get_shard(shard: &mut Option<Box<Shard>>) -> &mut Shard {
+    shard.as_mut().expect("the process is a shard")
+}
+
+/// Call it at the end of an instant. It starts the next one, or returns the result with which the shard ends.
+#[inline(never)]
+pub(super) fn advance_shard(world: &mut World, timeout: Duration, timeout_tick: u64) -> Option<RunResult> {
+    if let Some(feature) = world.network.take_shard_conflict() {
+        return Some(RunResult::UsageError(describe_unshardable_feature(&feature)));
+    }
+    update_shard(world, Shard::record_events);
+    if world.hosts.running_client_count == 0 && get_shard(&mut world.shard).client_summary.is_none() {
+        world.with_side_heap(|world| {
+            get_shard(&mut world.shard).client_summary = Some(summarize_state(world));
+        });
+    }
+    let current_tick = world.timeline.clock.get_current_tick();
+    if current_tick == world.stop_tick {
+        world.start_pending_branch(timeout_tick);
+    }
+    loop {
+        let (next_tick, last_tick) = (world.find_next_tick(), get_shard(&mut world.shard).epochs.get_last_tick());
+        if next_tick.min(world.stop_tick) <= last_tick && current_tick < world.stop_tick {
+            world.dispatch_next_tick(
+                last_tick.min(world.stop_tick).min(world.faults.get_next_tick().unwrap_or(u64::MAX)),
+            );
+            if next_tick != u64::MAX {
+                get_shard(&mut world.shard).busy_tick = world.timeline.clock.get_current_tick();
+            }
+            return None;
+        }
+        let is_busy = match finish_round(world, next_tick) {
+            Ok(is_busy) => is_busy,
+            Err(message) => return Some(RunResult::UsageError(message)),
+        };
+        if current_tick == timeout_tick {
+            return Some(stop_shard(world, Some(Stall::Timeout(timeout)), is_busy));
+        }
+        // The tick of a conflict depends on the progress of other shards, so it must not reach the run's stack.
+        let outcome = world.with_side_heap(|world| {
+            match world.hooks.shared_state.and_then(|detector| detector.get_conflict_tick()) {
+                Some(tick) if tick <= last_tick => RoundOutcome::Stop,
+                _ => get_shard(&mut world.shard).wait_for_batches(),
+            }
+        });
+        match outcome {
+            RoundOutcome::Continue(next_tick) => start_round(world, next_tick),
+            RoundOutcome::Stop => return Some(stop_shard(world, None, is_busy)),
+            RoundOutcome::Deadlock => return Some(stop_shard(world, Some(Stall::Deadlock), is_busy)),
+        }
+    }
+}
+
+/// It runs on the side heap, because a generator has observations that its saved schedule lacks.
+fn finish_round(world: &mut World, next_tick: u64) -> Result<bool, String> {
+    world.with_side_heap(|world| {
+        if world.faults.needs_observations() {
+            with_observations(world, |world, observations| {
+                let (injector, mut context) = world.borrow_injector();
+                injector.take_observations(&mut context, observations);
+            });
+        }
+        let World { shard, timeline, network, hosts, .. } = world;
+        get_shard(shard).finish_round(timeline, network, next_tick, hosts.running_client_count)
+    })
+}
+
+fn start_round(world: &mut World, next_tick: u64) {
+    world.with_side_heap(|world| {
+        let World { shard, markers, values, stop_tick, .. } = world;
+        get_shard(shard).start_round(next_tick.min(*stop_tick), |observation| {
+            observation.add_to_totals(&mut markers.reach_counts, values)
+        });
+        let first_tick = get_shard(shard).epochs.get_first_tick();
+        world.report_tasks_before(first_tick * world.timeline.clock.resolution_ns);
+        get_shard(&mut world.shard).send_message_if_due();
+        if world.faults.needs_observations() {
+            with_observations(world, |world, observations| {
+                get_shard(&mut world.shard).import_observations(observations);
+                let (injector, mut context) = world.borrow_injector();
+                injector.apply_observations(&mut context, observations);
+                observations.clear();
+            });
+        }
+    });
+    let event_count = world.timeline.trace.event_count();
+    get_shard(&mut world.shard).import_batches(&mut world.timeline, &mut world.network);
+    if world.timeline.trace.event_count() != event_count {
+        update_shard(world, Shard::record_events);
+    }
+}
+
+/// The supervisor replaces the result by that of the run.
+#[cold]
+fn stop_shard(world: &mut World, stall: Option<Stall>, is_busy: bool) -> RunResult {
+    let shard = get_shard(&mut world.shard);
+    let idle_tick = (!is_busy).then_some(shard.busy_tick);
+    shard.end_reason = Some(if stall.is_some() { ShardEndReason::Stall { idle_tick } } else { ShardEndReason::Stop });
+    stall.map_or(RunResult::Passed, |stall| describe_stall(world, stall).into())
+}

@@ -1,0 +1,217 @@
+//! The memory that the shards share: a status and a cycle of arenas per shard.
+//!
+//! In round `r`, a shard writes its batches to arena `r % (2 * delay)`. It has then seen every shard publish round
+//! `r - delay`, before which each had read the batches of round `r - 2 * delay`. So a writer never waits for space, and
+//! the pages in use are only those of the largest round.
+//!
+//! A simulation build lowers atomic operations to plain ones, so this module uses volatile accesses and its own fences.
+#![expect(unsafe_code)]
+
+use super::runtime::{ShardRuntime, SharedMemory};
+use crate::fault::FaultObservation;
+use crate::network::Network;
+use crate::timeline::Timeline;
+use relaysim_model::ShardCount;
+use std::mem::MaybeUninit;
+
+/// Two cache lines, because the processor fetches them in pairs.
+const STATUS_SIZE: usize = 128;
+const STATUS_TABLE_SIZE: usize = 1 << 16;
+const BATCH_ALIGNMENT: usize = 64;
+const MAX_ARENA_SIZE: usize = 1 << 30;
+/// The `published_count` of a shard that has ended.
+const ENDED: u64 = u64::MAX;
+
+const _: () = assert!(ShardCount::MAX.get() * STATUS_SIZE <= STATUS_TABLE_SIZE);
+
+#[repr(C)]
+struct Status {
+    /// The number of rounds whose batches are complete, or `ENDED`.
+    published_count: u64,
+    /// The last value of `published_count` before `ENDED`.
+    final_count: u64,
+}
+
+/// What a shard tells all others at the end of a round.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub(super) struct RoundHeader {
+    /// No event of the shard, and no packet that it has exported, is earlier. `u64::MAX` means that none is pending.
+    pub(super) next_tick: u64,
+    pub(super) running_client_count: u32,
+    pub(super) observation_count: u32,
+}
+
+/// An arena starts with a [`RoundHeader`], followed by the end offset of each batch as a `u32`.
+pub(super) struct Exchange {
+    runtime: &'static dyn ShardRuntime,
+    memory: SharedMemory,
+    index: usize,
+    arena_count: u64,
+    arena_size: usize,
+    header_size: usize,
+    published_count: u64,
+    /// By shard, a lower bound of the rounds that it has published.
+    known_counts: Vec<u64>,
+}
+
+/// Keeps earlier loads and stores before later stores, and earlier loads before later loads.
+#[inline(always)]
+fn order_accesses() {
+    // SAFETY: neither instruction has an operand. x86-64 itself keeps these orders.
+    unsafe {
+        #[cfg(target_arch = "x86_64")]
+        std::arch::asm!("", options(nostack, preserves_flags));
+        #[cfg(target_arch = "aarch64")]
+        std::arch::asm!("dmb ish", options(nostack, preserves_flags));
+    }
+}
+
+impl Exchange {
+    pub(super) fn new(
+        runtime: &'static dyn ShardRuntime,
+        memory: SharedMemory,
+        index: usize,
+        shard_count: usize,
+        delay: u64,
+    ) -> Self {
+        let arena_count = 2 * delay;
+        let arena_size = ((memory.size - STATUS_TABLE_SIZE) / (shard_count * arena_count as usize)).min(MAX_ARENA_SIZE);
+        // An odd number of lines keeps the starts of the arenas in different cache sets.
+        let arena_size = ((arena_size / STATUS_SIZE - 1) | 1) * STATUS_SIZE;
+        let header_size = (size_of::<RoundHeader>() + shard_count * size_of::<u32>()).next_multiple_of(BATCH_ALIGNMENT);
+        let known_counts = vec![0; shard_count];
+        Self { runtime, memory, index, arena_count, arena_size, header_size, published_count: 0, known_counts }
+    }
+
+    pub(super) fn get_shard_count(&self) -> usize {
+        self.known_counts.len()
+    }
+
+    pub(super) fn get_published_count(&self) -> u64 {
+        self.published_count
+    }
+
+    pub(super) fn get_arena_size(&self) -> usize {
+        self.arena_size
+    }
+
+    fn locate_status(&self, shard: usize) -> *mut Status {
+        self.memory.start.wrapping_add(shard * STATUS_SIZE).cast()
+    }
+
+    fn locate_arena(&self, shard: usize, round: u64) -> *mut u8 {
+        let arena_index = shard * self.arena_count as usize + (round % self.arena_count) as usize;
+        self.memory.start.wrapping_add(STATUS_TABLE_SIZE + arena_index * self.arena_size)
+    }
+
+    fn locate_end_offset(arena: *mut u8, destination: usize) -> *mut u32 {
+        arena.wrapping_add(size_of::<RoundHeader>()).cast::<u32>().wrapping_add(destination)
+    }
+
+    /// Calls `write_batch` for each other shard, with the free space. It returns the length that it has initialized.
+    /// Instead of a batch for this shard, it writes `observations` for all.
+    ///
+    /// Returns `None` if that call does. [`Self::wait_for_round`] must have returned true for the round `delay` earlier.
+    pub(super) fn write_batches(
+        &mut self,
+        observations: &[FaultObservation],
+        mut write_batch: impl FnMut(usize, &mut [MaybeUninit<u8>]) -> Option<usize>,
+    ) -> Option<()> {
+        let (arena, mut offset) = (self.locate_arena(self.index, self.published_count), self.header_size);
+        for destination in 0..self.get_shard_count() {
+            // SAFETY: the range is inside the arena, which no other shard reads until it is published.
+            unsafe {
+                let space = std::slice::from_raw_parts_mut(arena.add(offset).cast(), self.arena_size - offset);
+                let length = if destination == self.index {
+                    let target: &mut [MaybeUninit<u8>] = space.get_mut(..size_of_val(observations))?;
+                    target.as_mut_ptr().cast::<FaultObservation>().copy_from(observations.as_ptr(), observations.len());
+                    target.len()
+                } else {
+                    write_batch(destination, space)?
+                };
+                offset += length.next_multiple_of(BATCH_ALIGNMENT);
+                assert!(offset <= self.arena_size, "a batch ends at {offset}, beyond its arena");
+                Self::locate_end_offset(arena, destination).write(offset as u32);
+            }
+        }
+        Some(())
+    }
+
+    /// Completes the round of the latest [`Self::write_batches`].
+    pub(super) fn publish_round(&mut self, header: RoundHeader) {
+        // SAFETY: no other shard reads the arena until it is published.
+        unsafe { self.locate_arena(self.index, self.published_count).cast::<RoundHeader>().write(header) };
+        self.published_count += 1;
+        self.store_published_count(self.published_count);
+    }
+
+    /// Tells the other shards that no further round follows.
+    pub(super) fn publish_end(&self) {
+        // SAFETY: only this shard writes its status.
+        unsafe { (&raw mut (*self.locate_status(self.index)).final_count).write_volatile(self.published_count) };
+        self.store_published_count(ENDED);
+    }
+
+    fn store_published_count(&self, count: u64) {
+        order_accesses();
+        // SAFETY: only this shard writes its status.
+        unsafe { (&raw mut (*self.locate_status(self.index)).published_count).write_volatile(count) };
+    }
+
+    /// Waits until every shard has published `round`, and returns true, or until one has ended without it.
+    pub(super) fn wait_for_round(&mut self, round: u64) -> bool {
+        (0..self.get_shard_count()).all(|shard| {
+            if self.known_counts[shard] <= round {
+                self.known_counts[shard] = self.wait_for_shard(shard, round);
+            }
+            self.known_counts[shard] > round
+        })
+    }
+
+    /// Returns the number of rounds that `shard` has published, once that includes `round` or is final.
+    fn wait_for_shard(&self, shard: usize, round: u64) -> u64 {
+        let status = self.locate_status(shard);
+        // SAFETY: the status is mapped, and its words are aligned.
+        let read_count = || unsafe { (&raw const (*status).published_count).read_volatile() };
+        if read_count() <= round {
+            self.runtime.wait_for_shard(&|| read_count() > round);
+        }
+        let count = read_count();
+        order_accesses();
+        // SAFETY: as above.
+        if count == ENDED { unsafe { (&raw const (*status).final_count).read_volatile() } } else { count }
+    }
+
+    /// Returns what `source` has written for `destination` in the round for which [`Self::wait_for_round`] last returned true.
+    fn read_arena(&self, source: usize, round: u64, destination: usize) -> (RoundHeader, &[u8]) {
+        assert!(self.known_counts[source] > round, "shard {source} has not published round {round}");
+        let arena = self.locate_arena(source, round);
+        // SAFETY: `source` has written the header and the batch, and rewrites them only after this shard's next
+        // `publish_round`, which the borrow precedes.
+        unsafe {
+            let read_end_offset = |destination| Self::locate_end_offset(arena, destination).read() as usize;
+            let start = destination.checked_sub(1).map_or(self.header_size, read_end_offset);
+            let batch = std::slice::from_raw_parts(arena.add(start), read_end_offset(destination) - start);
+            (arena.cast::<RoundHeader>().read(), batch)
+        }
+    }
+
+    pub(super) fn read_header(&self, source: usize, round: u64) -> RoundHeader {
+        self.read_arena(source, round, source).0
+    }
+
+    pub(super) fn read_observations(&self, source: usize, round: u64) -> &[FaultObservation] {
+        let (header, batch) = self.read_arena(source, round, source);
+        // SAFETY: `write_batches` has copied that many observations to the batch, which is aligned.
+        unsafe { std::slice::from_raw_parts(batch.as_ptr().cast(), header.observation_count as usize) }
+    }
+
+    /// Passes the packets of `round` to `network`, in the order of their shards.
+    pub(super) fn import_packets(&self, round: u64, timeline: &mut Timeline, network: &mut Network) {
+        for source in (0..self.get_shard_count()).filter(|&source| source != self.index) {
+            // SAFETY: `source` has exported the batch for this shard.
+            unsafe { network.import_packets(timeline, self.read_arena(source, round, self.index).1) };
+        }
+    }
+}

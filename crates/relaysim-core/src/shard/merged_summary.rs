@@ -1,0 +1,148 @@
+//! The summary of a sharded run. It omits what each shard has done after the end of the run.
+
+use super::history::get_checkpoint_interval;
+use super::merger::{RunEnd, ShardMerger};
+use crate::trace::{HashState, LifecycleLog, MAX_FINAL_RECORD_COUNT};
+use relaysim_model::{
+    Failure, FailureKind, RunResult, RunSummary, ShardEndReason, TraceExcerpt, TraceHash, TraceRecord,
+};
+
+/// The failure of one shard at a deadlock or timeout, and its number of unfinished clients.
+pub(crate) type ShardStall<'a> = (&'a Failure, usize);
+
+impl ShardMerger {
+    fn get_summary(&self, shard: usize) -> &RunSummary {
+        self.shards[shard].summary.as_ref().expect("every shard has ended")
+    }
+
+    fn list_summaries(&self) -> impl Iterator<Item = &RunSummary> {
+        (0..self.shards.len()).map(|shard| self.get_summary(shard))
+    }
+
+    /// `merge_stalls` describes a deadlock or a timeout. After a conflict, the caller must replace the result.
+    pub(crate) fn create_summary(
+        mut self,
+        merge_stalls: impl FnOnce(FailureKind, Vec<ShardStall<'_>>) -> Failure,
+    ) -> RunSummary {
+        let (end_tick, end) = self.end.expect("the runtime has called find_end");
+        // Every shard applies every fault, so any summary of the last tick has the faults of the run.
+        let mut summary = match end {
+            RunEnd::Failure(shard) => self.get_summary(shard).clone(),
+            RunEnd::Pass(shard) => {
+                self.shards[shard].get_ending().client_summary.clone().expect("the shard has passed")
+            }
+            RunEnd::Deadlock | RunEnd::Timeout | RunEnd::Conflict => self.get_summary(0).clone(),
+        };
+        if let RunEnd::Deadlock | RunEnd::Timeout = end {
+            let kind = if end == RunEnd::Deadlock { FailureKind::Deadlock } else { FailureKind::Timeout };
+            let client_counts = self.shards.iter().map(|record| record.get_ending().running_client_count);
+            let failures = self.list_summaries().map(|summary| summary.get_failure().expect("the shard has stalled"));
+            summary.result = merge_stalls(kind, failures.zip(client_counts).collect()).into();
+        }
+        if let Some(panic) = self.find_unfinished_panic().filter(|_| !matches!(end, RunEnd::Failure(_))) {
+            summary.result = panic.clone();
+        }
+        summary.end_time_ns = end_tick * self.resolution_ns;
+        summary.counters = self.sum_totals(|shard| self.get_unmerged_tick(shard)).counters;
+        summary.trace_hash = self.compute_trace_hash(end_tick, end);
+        summary.trace = self.merge_excerpts(end_tick, summary.counters.event_count);
+        self.merge_observations(&mut summary);
+        self.merge_process_outputs(&mut summary);
+        RunSummary { names: self.set_up.names, ..summary }
+    }
+
+    /// A panic whose hook still waits replaces the result with which its shard has stopped.
+    fn find_unfinished_panic(&self) -> Option<&RunResult> {
+        let summaries = self.list_summaries().zip(&self.shards);
+        let mut summaries =
+            summaries.filter(|(_, record)| !matches!(record.get_ending().reason, ShardEndReason::Failure { .. }));
+        let is_panic =
+            |summary: &RunSummary| summary.get_failure().is_some_and(|failure| failure.kind == FailureKind::Panic);
+        summaries.find(|(summary, _)| is_panic(summary)).map(|(summary, _)| &summary.result)
+    }
+
+    fn compute_trace_hash(&self, end_tick: u64, end: RunEnd) -> TraceHash {
+        let sum_before = |tick| HashState(self.sum_totals(|_| tick).hash_sum);
+        if let RunEnd::Failure(shard) = end
+            && let ShardEndReason::Failure { chain, .. } = self.shards[shard].get_ending().reason
+        {
+            return sum_before(end_tick).hash_with_chain(HashState(chain));
+        }
+        sum_before(end_tick + 1).hash_sum()
+    }
+
+    /// Translates those of the records that `select_records` returns for each shard that are part of the run, and sorts them.
+    fn merge_records(
+        &mut self,
+        select_records: impl Fn(&TraceExcerpt) -> Vec<(u64, TraceRecord)>,
+    ) -> Vec<(u64, TraceRecord)> {
+        let mut records = select_records(&self.set_up.trace);
+        for shard in 0..self.shards.len() {
+            for (index, record) in select_records(&self.get_summary(shard).trace) {
+                if let Some(tick) =
+                    self.find_event_tick(shard, index).filter(|&tick| tick < self.get_unmerged_tick(shard))
+                {
+                    records
+                        .push((index + self.count_foreign_events(shard, tick), self.translate_record(shard, record)));
+                }
+            }
+        }
+        records.sort_unstable_by_key(|&(index, _)| index);
+        records
+    }
+
+    fn merge_excerpts(&mut self, end_tick: u64, event_count: u64) -> TraceExcerpt {
+        let mut lifecycle_log = LifecycleLog::default();
+        for (index, record) in
+            self.merge_records(|trace| [&trace.earlier_fault_starts[..], &trace.lifecycle_records].concat())
+        {
+            lifecycle_log.push_record(index, record);
+        }
+        let records =
+            self.merge_records(|trace| (trace.final_start_index..).zip(trace.final_records.iter().copied()).collect());
+        let consecutive_records =
+            records.iter().rev().zip((0..event_count).rev()).take_while(|&(&(index, _), expected)| index == expected);
+        let final_records = &records[records.len() - consecutive_records.count().min(MAX_FINAL_RECORD_COUNT)..];
+
+        let checkpoints =
+            self.checkpoints.iter().filter(|(tick, _)| tick.is_multiple_of(get_checkpoint_interval(end_tick)));
+        let mut checkpoints = Vec::from_iter(checkpoints.map(|&(_, checkpoint)| checkpoint));
+        checkpoints.dedup();
+        TraceExcerpt {
+            checkpoints,
+            lifecycle_records: lifecycle_log.list_records(event_count),
+            earlier_fault_starts: lifecycle_log.list_earlier_fault_starts(),
+            final_start_index: event_count - final_records.len() as u64,
+            final_records: final_records.iter().map(|&(_, record)| record).collect(),
+            ..TraceExcerpt::default()
+        }
+    }
+
+    fn merge_observations(&self, summary: &mut RunSummary) {
+        let (mut markers, mut values) = (self.set_up.markers.clone(), self.set_up.values.clone());
+        for (shard, (committed, record)) in self.list_summaries().zip(&self.shards).enumerate() {
+            for (name, count) in committed.markers.iter().filter(|&(_, &count)| count > 0) {
+                *markers.entry(name.clone()).or_default() += count;
+            }
+            for (name, distribution) in committed.values.iter().filter(|(_, values)| **values != Default::default()) {
+                values.entry(name.clone()).or_default().add_distribution(distribution);
+            }
+            let observations = record.get_ending().observations.iter();
+            for observation in observations.filter(|observation| observation.tick < self.get_unmerged_tick(shard)) {
+                observation.add_to_totals(&mut markers, &mut values);
+            }
+        }
+        (summary.markers, summary.values) = (markers, values);
+    }
+
+    /// These have no ticks, so they include what a shard has done within one lookahead after the end.
+    fn merge_process_outputs(&self, summary: &mut RunSummary) {
+        summary.missing_files = self.list_summaries().flat_map(|summary| summary.missing_files.clone()).collect();
+        summary.missing_files.sort_unstable();
+        summary.missing_files.dedup();
+        summary.coverage_counts = vec![0; self.get_summary(0).coverage_counts.len()];
+        for counts in self.list_summaries().map(|summary| &summary.coverage_counts) {
+            summary.coverage_counts.iter_mut().zip(counts).for_each(|(sum, count)| *sum = sum.saturating_add(*count));
+        }
+    }
+}

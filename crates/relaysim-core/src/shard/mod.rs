@@ -1,0 +1,244 @@
+//! One run in several processes, each of which runs some of the hosts. docs/shards.md describes it for users.
+//!
+//! Invariant: what a shard computes, and what it imports between which ticks, depends only on the run's inputs. Real
+//! time decides only how long it waits.
+
+mod assignment;
+mod epoch;
+mod exchange;
+mod history;
+mod merged_summary;
+mod merger;
+mod runtime;
+mod tick_log;
+
+pub(crate) use assignment::{Assignment, assign_hosts};
+pub(crate) use merged_summary::ShardStall;
+pub use merger::ShardMerger;
+pub use runtime::{ShardRole, ShardRuntime, SharedMemory};
+
+use crate::executor::Executor;
+use crate::fault::FaultObservation;
+use crate::hooks::Hooks;
+use crate::network::Network;
+use crate::timeline::Timeline;
+use crate::trace::TracePrefix;
+use epoch::EpochSchedule;
+use exchange::{Exchange, RoundHeader};
+use history::History;
+use relaysim_model::{
+    RunCounters, RunSummary, ShardDefinition, ShardEndReason, ShardEnding, ShardMessage, ShardObservation, ShardTotals,
+};
+
+/// The supervisor holds the output of all shards until each has sent a message, and each message wakes it.
+const ROUNDS_PER_MESSAGE: u64 = 512;
+
+/// What the headers of a round say about the run.
+pub(crate) enum RoundOutcome {
+    /// No shard has an event before this tick.
+    Continue(u64),
+    /// Every client has returned, or a shard has ended.
+    Stop,
+    /// No shard has a pending event.
+    Deadlock,
+}
+
+/// The state of the shard that this process runs. It is on the side heap.
+pub(crate) struct Shard {
+    runtime: &'static dyn ShardRuntime,
+    exchange: Exchange,
+    pub(crate) epochs: EpochSchedule,
+    lookahead: u64,
+    history: History,
+    /// What the shard is about to send to all shards. It is otherwise empty.
+    pub(crate) fault_observations: Vec<FaultObservation>,
+    set_up_event_count: u64,
+    /// The numbers of sites and addresses that `history` or the supervisor has.
+    definition_counts: [usize; 2],
+    /// The latest tick that started while an event was pending.
+    pub(crate) busy_tick: u64,
+    pub(crate) client_summary: Option<RunSummary>,
+    /// `None` while the shard runs, and if it fails.
+    pub(crate) end_reason: Option<ShardEndReason>,
+}
+
+/// The components whose identifiers and totals a shard records.
+#[derive(Clone, Copy)]
+pub(crate) struct ShardView<'a> {
+    pub(crate) timeline: &'a Timeline,
+    pub(crate) executor: &'a Executor,
+    pub(crate) network: &'a Network,
+}
+
+impl ShardView<'_> {
+    fn count_definitions(&self) -> [usize; 2] {
+        [self.executor.sites.count_sites(), self.timeline.trace.count_addresses()]
+    }
+}
+
+impl Shard {
+    pub(crate) fn new(
+        runtime: &'static dyn ShardRuntime,
+        (index, memory): (usize, SharedMemory),
+        shard_count: usize,
+        lookahead: u64,
+        view: ShardView<'_>,
+    ) -> Self {
+        let epochs = EpochSchedule::new(lookahead);
+        Self {
+            runtime,
+            exchange: Exchange::new(runtime, memory, index, shard_count, epochs.get_delay()),
+            epochs,
+            lookahead,
+            history: History::default(),
+            fault_observations: Vec::new(),
+            set_up_event_count: view.timeline.trace.event_count(),
+            definition_counts: view.count_definitions(),
+            busy_tick: 0,
+            client_summary: None,
+            end_reason: None,
+        }
+    }
+
+    /// An import belongs to the first tick of its epoch, although the clock has not reached that.
+    fn get_tick(&self, timeline: &Timeline) -> u64 {
+        timeline.clock.get_current_tick().max(self.epochs.get_first_tick())
+    }
+
+    fn get_totals(&self, timeline: &Timeline, event_count: u64) -> ShardTotals {
+        let counters = RunCounters { event_count: event_count - self.set_up_event_count, ..timeline.counters };
+        ShardTotals { tick: self.get_tick(timeline), hash_sum: timeline.trace.get_hash_sum().0, counters }
+    }
+
+    #[cold]
+    fn list_new_definitions(&self, view: ShardView<'_>) -> Vec<ShardDefinition> {
+        let [site_count, address_count] = self.definition_counts;
+        let mut definitions =
+            Vec::from_iter(view.executor.sites.list_names().into_iter().skip(site_count).map(ShardDefinition::Site));
+        if view.timeline.trace.count_addresses() > address_count {
+            let addresses = view.network.addresses.list_addresses();
+            definitions.extend(addresses[address_count..].iter().copied().map(ShardDefinition::Address));
+        }
+        definitions
+    }
+
+    /// Records the events since the previous call. Call it on the side heap, before the tick or the epoch changes.
+    pub(crate) fn record_events(&mut self, view: ShardView<'_>) {
+        let totals = self.get_totals(view.timeline, view.timeline.trace.event_count());
+        self.history.record_totals(totals);
+        if view.count_definitions() != self.definition_counts {
+            for definition in self.list_new_definitions(view) {
+                self.history.record_definition(totals.tick, definition);
+            }
+            self.definition_counts = view.count_definitions();
+        }
+    }
+
+    /// Keeps a marker or a value until its tick is known to be part of the run. Call it on the side heap.
+    pub(crate) fn record_observation(&mut self, timeline: &Timeline, name: &str, value: Option<f64>) {
+        let (tick, name, value_bits) = (self.get_tick(timeline), name.to_owned(), value.map(f64::to_bits));
+        self.history.record_observation(ShardObservation { tick, name, value_bits });
+    }
+
+    /// Exports the packets and `fault_observations`. `next_tick` is that of the shard's own next event, or `u64::MAX`.
+    ///
+    /// Returns whether anything is pending, including exported packets, or why they cannot be exported.
+    pub(crate) fn finish_round(
+        &mut self,
+        timeline: &Timeline,
+        network: &mut Network,
+        next_tick: u64,
+        running_client_count: usize,
+    ) -> Result<bool, String> {
+        let first_cause = self.fault_observations.iter().find(|observation| observation.can_start_fault());
+        let mut arrival_tick = first_cause.map_or(u64::MAX, |observation| observation.tick + self.lookahead);
+        let result = self.exchange.write_batches(&self.fault_observations, |destination, space| {
+            let (length, first_tick) = network.export_packets(timeline, destination as u8, space)?;
+            arrival_tick = arrival_tick.min(first_tick);
+            Some(length)
+        });
+        result.ok_or_else(|| {
+            let size_mib = self.exchange.get_arena_size() >> 20;
+            format!(
+                "the hosts of one shard sent over {size_mib} MiB to other shards at once; run the test on one shard"
+            )
+        })?;
+        let next_tick = next_tick.min(self.epochs.record_exports(arrival_tick));
+        let (running_client_count, observation_count) =
+            (running_client_count as u32, self.fault_observations.len() as u32);
+        self.exchange.publish_round(RoundHeader { next_tick, running_client_count, observation_count });
+        self.fault_observations.clear();
+        Ok(next_tick != u64::MAX)
+    }
+
+    fn get_imported_round(&self) -> Option<u64> {
+        self.exchange.get_published_count().checked_sub(self.epochs.get_delay())
+    }
+
+    /// Waits for the batches that the next round imports. Call it on the side heap.
+    pub(crate) fn wait_for_batches(&mut self) -> RoundOutcome {
+        let Some(round) = self.get_imported_round() else { return RoundOutcome::Continue(0) };
+        if !self.exchange.wait_for_round(round) {
+            return RoundOutcome::Stop;
+        }
+        let headers = (0..self.exchange.get_shard_count()).map(|source| self.exchange.read_header(source, round));
+        match headers.fold((0, u64::MAX), |(client_count, tick), header| {
+            (client_count + header.running_client_count, header.next_tick.min(tick))
+        }) {
+            (0, _) => RoundOutcome::Stop,
+            (_, u64::MAX) => RoundOutcome::Deadlock,
+            (_, next_tick) => RoundOutcome::Continue(next_tick),
+        }
+    }
+
+    /// Starts a round whose epoch is not later than that of `next_tick`, unless that has passed. Call it on the side heap.
+    ///
+    /// `commit_observation` receives the markers and values that are now known to be part of the run.
+    pub(crate) fn start_round(&mut self, next_tick: u64, commit_observation: impl FnMut(ShardObservation)) {
+        self.history.commit_ticks(self.epochs.start_round(next_tick)).for_each(commit_observation);
+    }
+
+    /// Lets the supervisor write the output of the committed ticks, in every few rounds. Call it on the side heap.
+    pub(crate) fn send_message_if_due(&mut self) {
+        if self.exchange.get_published_count().is_multiple_of(ROUNDS_PER_MESSAGE) {
+            self.runtime.send_message(self.history.take_message());
+        }
+    }
+
+    /// Imports the batches of the round that has started.
+    pub(crate) fn import_batches(&self, timeline: &mut Timeline, network: &mut Network) {
+        self.get_imported_round().inspect(|&round| self.exchange.import_packets(round, timeline, network));
+    }
+
+    /// Moves the observations of all shards that the started round imports to `observations`. Call it on the side heap.
+    pub(crate) fn import_observations(&self, observations: &mut Vec<FaultObservation>) {
+        let Some(round) = self.get_imported_round() else { return };
+        for source in 0..self.exchange.get_shard_count() {
+            observations.extend_from_slice(self.exchange.read_observations(source, round));
+        }
+        observations.sort_by_key(|observation| observation.tick);
+    }
+
+    /// Releases the other shards, and sends the last message. The shard's trace ends with `prefix`.
+    pub(crate) fn report_end(&self, hooks: &Hooks, view: ShardView<'_>, prefix: &TracePrefix, client_count: usize) {
+        hooks.call_on_side_heap(|| {
+            self.exchange.publish_end();
+            let (mut history, totals) = (self.history.clone(), self.get_totals(view.timeline, prefix.event_count));
+            history.record_totals(totals);
+            for definition in self.list_new_definitions(view) {
+                history.record_definition(totals.tick, definition);
+            }
+            let (message, observations) = history.into_last_message();
+            let create_failure =
+                || ShardEndReason::Failure { order: view.executor.get_turn_position(), chain: prefix.chain.0 };
+            let ending = ShardEnding {
+                tick: totals.tick,
+                reason: self.end_reason.clone().unwrap_or_else(create_failure),
+                client_summary: self.client_summary.clone(),
+                running_client_count: client_count,
+                observations,
+            };
+            self.runtime.send_message(ShardMessage { ending: Some(Box::new(ending)), ..message });
+        });
+    }
+}

@@ -1,0 +1,44 @@
+//! What a sharded run needs from the process that contains it.
+
+use super::merger::ShardMerger;
+use relaysim_model::{ShardCount, ShardMessage};
+
+/// Memory that starts as zeros, and that all shards and nothing else use.
+#[derive(Clone, Copy)]
+pub struct SharedMemory {
+    pub(super) start: *mut u8,
+    pub(super) size: usize,
+}
+
+impl SharedMemory {
+    /// # Safety
+    /// The `size` bytes at `start` must be as the type describes until every shard has ended. `start` must be a multiple of
+    /// 128, and `size` at least 1 MiB.
+    #[expect(unsafe_code)]
+    pub unsafe fn new(start: *mut u8, size: usize) -> Self {
+        Self { start, size }
+    }
+}
+
+/// The role of a process after [`ShardRuntime::start_shards`].
+pub enum ShardRole {
+    /// It runs the hosts of the shard with this index.
+    Shard(usize, SharedMemory),
+    /// It runs no host, and merges the results.
+    Supervisor,
+}
+
+/// Starts the shards of a run and connects them. Each method is called on the side heap.
+pub trait ShardRuntime {
+    /// Returns in the supervisor, and in `count` copies of its state.
+    fn start_shards(&self, count: ShardCount) -> ShardRole;
+
+    /// In a shard: returns once `is_ready` does return true.
+    fn wait_for_shard(&self, is_ready: &dyn Fn() -> bool);
+
+    /// In a shard: sends `message` to the supervisor at once, after all earlier output.
+    fn send_message(&self, message: ShardMessage);
+
+    /// In the supervisor: passes every shard's messages and summary to `merger`, and then calls [`ShardMerger::find_end`].
+    fn supervise_shards(&self, merger: &mut ShardMerger);
+}

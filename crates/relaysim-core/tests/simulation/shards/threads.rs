@@ -1,0 +1,80 @@
+//! Runs each shard on a thread of the test. Instead of a fork, each repeats the set-up function.
+
+use relaysim_core::{RunOptions, ShardMerger, ShardRole, ShardRuntime, SharedMemory, Sim, run};
+use relaysim_model::{Branch, FaultSchedule, RunSummary, ShardCount, ShardMessage};
+use std::sync::mpsc::{Receiver, Sender, channel};
+
+const MEMORY_SIZE: usize = 256 << 20;
+
+/// The inputs of a run besides its shard count.
+#[derive(Clone, Default)]
+pub struct Inputs {
+    pub seed: u64,
+    pub schedule: Option<FaultSchedule>,
+    pub branch: Option<Branch>,
+}
+
+enum Output {
+    Message(ShardMessage),
+    Summary(Box<RunSummary>),
+}
+
+enum ThreadRuntime {
+    Shard { index: usize, memory_address: usize, sender: Sender<(usize, Output)> },
+    Supervisor(Receiver<(usize, Output)>),
+}
+
+impl ShardRuntime for ThreadRuntime {
+    fn start_shards(&self, _: ShardCount) -> ShardRole {
+        let &Self::Shard { index, memory_address, .. } = self else { return ShardRole::Supervisor };
+        // SAFETY: `run_shards` has allocated the memory for these threads alone.
+        ShardRole::Shard(index, unsafe { SharedMemory::new(memory_address as *mut u8, MEMORY_SIZE) })
+    }
+
+    fn wait_for_shard(&self, is_ready: &dyn Fn() -> bool) {
+        while !is_ready() {
+            std::thread::yield_now();
+        }
+    }
+
+    fn send_message(&self, message: ShardMessage) {
+        let Self::Shard { index, sender, .. } = self else { panic!("the supervisor sent a message") };
+        sender.send((*index, Output::Message(message))).unwrap();
+    }
+
+    fn supervise_shards(&self, merger: &mut ShardMerger) {
+        let Self::Supervisor(receiver) = self else { panic!("a shard acts as the supervisor") };
+        let mut running_count = merger.get_shard_count();
+        while running_count > 0 {
+            match receiver.recv().unwrap() {
+                (shard, Output::Message(message)) => merger.add_message(shard, message),
+                (shard, Output::Summary(summary)) => {
+                    assert!(merger.add_summary(shard, *summary));
+                    running_count -= 1;
+                }
+            }
+        }
+        merger.find_end();
+    }
+}
+
+pub fn run_shards(shard_count: usize, inputs: &Inputs, set_up: &(dyn Fn(&mut Sim) + Sync)) -> RunSummary {
+    let run_process = |runtime: ThreadRuntime| {
+        let Inputs { seed, schedule, branch } = inputs.clone();
+        let runtime: &dyn ShardRuntime = Box::leak(Box::new(runtime));
+        let shards = (shard_count > 1).then(|| (shard_count.try_into().unwrap(), runtime));
+        run(RunOptions { seed, schedule, branch, shards, ..RunOptions::default() }, set_up)
+    };
+    let (mut memory, (sender, receiver)) = (vec![0_u8; MEMORY_SIZE + 128], channel());
+    let memory_address = (memory.as_mut_ptr() as usize).next_multiple_of(128);
+    std::thread::scope(|scope| {
+        for index in (0..shard_count).filter(|_| shard_count > 1) {
+            let sender = sender.clone();
+            scope.spawn(move || {
+                let summary = run_process(ThreadRuntime::Shard { index, memory_address, sender: sender.clone() });
+                sender.send((index, Output::Summary(Box::new(summary)))).unwrap();
+            });
+        }
+        run_process(ThreadRuntime::Supervisor(receiver))
+    })
+}
