@@ -65,6 +65,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     let cause = divergence.as_ref().or(bundle.summary.get_failure()).map(CauseKey::from_failure);
     run_arguments.cause_check =
         cause.map(|cause| CauseCheck { cause, skips_other_causes: arguments.skips_other_causes });
+    run_arguments.shard_count.get_or_insert(bundle.spec.shard_count);
     run_arguments.recorded_description = bundle.description;
     run_arguments.recorded_schedule = Some(bundle.summary.schedule);
     run_arguments.recorded_bundle_path = Some(path);

@@ -183,8 +183,9 @@ fn format_regression_command(Bundle { spec, description, .. }: &Bundle, schedule
     let build_options = description.iter().flat_map(relaysim_format::BuildDescription::list_run_options);
     let build_options =
         build_options.map(|option| option.splitn(2, '=').map(|word| format!(" {}", quote_word(word))).collect());
+    let shards = (!spec.shard_count.is_one()).then(|| format!(" --shards {}", spec.shard_count));
     format!(
         "cargo relaysim run {test} --schedule {path} --seeds {seeds}{}",
-        parameters.chain(build_options).collect::<String>()
+        parameters.chain(shards).chain(build_options).collect::<String>()
     )
 }

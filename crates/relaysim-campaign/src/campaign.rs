@@ -1,7 +1,7 @@
 //! The identity of a campaign, and requests to run its seeds.
 
 use crate::{SeedRange, VerificationRate};
-use relaysim_format::{BuildId, FaultSchedule, RunSpec};
+use relaysim_format::{BuildId, FaultSchedule, RunSpec, ShardCount};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
@@ -39,6 +39,9 @@ pub struct CampaignSpec {
     pub parameters: BTreeMap<String, String>,
     /// The faults that replace those of the set-up function.
     pub schedule: Option<FaultSchedule>,
+    /// The number of processes among which each run divides its hosts.
+    #[serde(default, skip_serializing_if = "ShardCount::is_one")]
+    pub shard_count: ShardCount,
     /// What the build was compiled from. It is not part of the campaign's identity, so the first commit is kept.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub description: Option<relaysim_format::BuildDescription>,
@@ -58,7 +61,8 @@ impl CampaignSpec {
             seed,
             parameters: self.parameters.clone(),
             schedule: self.schedule.clone(),
-            ..RunSpec::default()
+            branch: None,
+            shard_count: self.shard_count,
         }
     }
 }

@@ -51,6 +51,9 @@ pub struct Lease {
     /// Whether the seed already has a verdict, with which the result is only compared.
     #[serde(default)]
     pub is_audit: bool,
+    /// Whether the seed also runs on one shard, if its campaign has several.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub compares_one_shard: bool,
     /// The CPU time within one poll that ends the seed's first execution.
     pub hang_timeout: Duration,
     /// The submission's run timeout, if it sets one.

@@ -54,6 +54,7 @@ impl SubmissionStatus {
 fn format_run_command(spec: &CampaignSpec, files: &CampaignFiles, abandoned: &AbandonedSeed) -> String {
     let mut options = vec![("--seeds", abandoned.seed.to_string())];
     options.extend(spec.parameters.iter().map(|(name, value)| ("--parameter", format!("{name}={value}"))));
+    options.extend((!spec.shard_count.is_one()).then(|| ("--shards", spec.shard_count.to_string())));
     if spec.schedule.is_some() {
         options
             .push(("--schedule", files.schedule.as_ref().map_or("FILE".to_owned(), |path| path.display().to_string())));

@@ -61,6 +61,9 @@ pub(crate) fn replay_frames(
     let Capture { checkpoint_event_count, ends_after_checkpoint, .. } = request.capture;
     let checkpoints = capture.checkpoints || last_checkpoint.is_some();
     request.capture = Capture { checkpoints, checkpoint_event_count, ends_after_checkpoint, ..capture };
+    if let Some(window) = request.capture.events.as_mut().filter(|_| !bundle.spec.shard_count.is_one()) {
+        window.narrow_times(&bundle.summary.trace.checkpoints);
+    }
 
     let mut early_result = None;
     let execution = executable.execute_suffix(&request, output, cancellation, |frame| {

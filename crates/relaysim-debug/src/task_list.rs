@@ -8,6 +8,8 @@ use relaysim_runner::{Cancellation, Executable};
 
 /// Returns the tasks that are alive after the events at `time_ns`, those of clients first.
 pub fn list_tasks(executable: &Executable, bundle: &Bundle, time_ns: u64) -> Result<Vec<ListedTask>, DebugError> {
+    // A shard can continue beyond the end of the run.
+    let time_ns = time_ns.min(bundle.summary.end_time_ns);
     // The first checkpoint reveals an older build long before its run ends.
     let capture = Capture { task_list_time_ns: Some(time_ns), checkpoints: true, ..Capture::default() };
     let output = EventWindow::from_time(time_ns.saturating_add(1)).into();

@@ -1,7 +1,7 @@
 //! The input of a run.
 
 use crate::protocol::CapturedEvent;
-use crate::{Branch, EventFilter, FaultSchedule, ShardCount};
+use crate::{Branch, Checkpoint, EventFilter, FaultSchedule, ShardCount};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -108,6 +108,14 @@ impl EventWindow {
     /// Selects the events from `start_ns` on.
     pub fn from_time(start_ns: u64) -> Self {
         Self { times_ns: start_ns..u64::MAX, ..Self::default() }
+    }
+
+    /// Limits the times to those that `checkpoints` allow for the indices. A shard can select events only by time.
+    pub fn narrow_times(&mut self, checkpoints: &[Checkpoint]) {
+        let earlier = checkpoints.iter().rfind(|checkpoint| checkpoint.event_count <= self.indices.start);
+        self.times_ns.start = earlier.map_or(0, |checkpoint| checkpoint.time_ns).max(self.times_ns.start);
+        let later = checkpoints.iter().find(|checkpoint| checkpoint.event_count >= self.indices.end);
+        self.times_ns.end = later.map_or(u64::MAX, |checkpoint| checkpoint.time_ns + 1).min(self.times_ns.end);
     }
 
     /// Returns whether `event` lies in both ranges.

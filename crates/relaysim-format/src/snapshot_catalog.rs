@@ -81,7 +81,9 @@ impl SnapshotCatalog {
 
 /// Returns the virtual time before which a snapshot of `base` can continue as `other`.
 pub fn find_first_difference(base: &RunSpec, other: &RunSpec) -> u64 {
-    if (&base.test, base.seed, &base.parameters) != (&other.test, other.seed, &other.parameters) {
+    if (&base.test, base.seed, &base.parameters) != (&other.test, other.seed, &other.parameters)
+        || base.shard_count != other.shard_count
+    {
         return 0;
     }
     let schedule_difference_ns = match (&base.schedule, &other.schedule) {

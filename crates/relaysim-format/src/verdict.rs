@@ -57,6 +57,9 @@ pub struct Outcome {
     pub failure: Option<FailureCause>,
     /// The hash of the whole trace.
     pub trace_hash: TraceHash,
+    /// For a sharded execution that was repeated on one shard: the hash there, if it differs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub one_shard_hash: Option<TraceHash>,
     /// Virtual time at the end.
     pub end_time_ns: u64,
     /// Event totals.
@@ -103,6 +106,7 @@ impl Outcome {
         Ok(Self {
             failure,
             trace_hash: summary.trace_hash,
+            one_shard_hash: None,
             end_time_ns: summary.end_time_ns,
             counters: summary.counters,
             fault_count: summary.schedule.faults.len() as u64,

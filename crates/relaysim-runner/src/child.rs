@@ -2,6 +2,7 @@
 
 use crate::RunTimeout;
 use crate::process_tree::{find_stopped_descendant, is_tree_sleeping, sum_cpu_time};
+use relaysim_format::ShardCount;
 use relaysim_format::protocol::PREAMBLE;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process_group, waitid};
@@ -58,6 +59,7 @@ pub(crate) struct SupervisedChild<'a> {
     child: Child,
     stdout: ChildStdout,
     pending_input: &'a [u8],
+    shard_count: ShardCount,
     stderr_tail: Vec<u8>,
     cancellation: &'a Cancellation,
     run_timeout: &'a RunTimeout,
@@ -77,6 +79,7 @@ impl<'a> SupervisedChild<'a> {
     pub(crate) fn spawn(
         command: &mut Command,
         input: &'a [u8],
+        shard_count: ShardCount,
         cancellation: &'a Cancellation,
         run_timeout: &'a RunTimeout,
     ) -> io::Result<Self> {
@@ -89,6 +92,7 @@ impl<'a> SupervisedChild<'a> {
             child,
             stdout,
             pending_input: input,
+            shard_count,
             stderr_tail: Vec::new(),
             cancellation,
             run_timeout,
@@ -127,13 +131,13 @@ impl<'a> SupervisedChild<'a> {
     /// Makes a run that has exceeded `run_timeout` write its summary and exit.
     fn enforce_run_timeout(&mut self) -> io::Result<()> {
         let (now, timeout) = (Instant::now(), self.run_timeout.get_duration());
-        // A run has one thread, so its CPU time does not exceed its wall time.
+        // A shard has one thread, so its CPU time does not exceed its wall time.
         if now - self.start_time < timeout || now < self.next_cpu_check_time {
             return Ok(());
         }
         self.next_cpu_check_time = now + CPU_CHECK_INTERVAL;
         let child = Pid::from_child(&self.child);
-        let cpu_time = sum_cpu_time(child);
+        let cpu_time = sum_cpu_time(child) / self.shard_count.get() as u32;
         if cpu_time >= timeout {
             if cpu_time > *self.interruption_cpu_time.get_or_insert(cpu_time) + INTERRUPTION_TIMEOUT {
                 return Err(io::ErrorKind::TimedOut.into());
@@ -258,7 +262,8 @@ mod tests {
     fn silent_runner_times_out_after_the_wrapper_timeout() {
         let (cancellation, run_timeout) = (Cancellation::new(), RunTimeout::new(Duration::from_secs(1)));
         let mut child =
-            SupervisedChild::spawn(Command::new("sleep").arg("400"), &[], &cancellation, &run_timeout).unwrap();
+            SupervisedChild::spawn(Command::new("sleep").arg("400"), &[], ShardCount::ONE, &cancellation, &run_timeout)
+                .unwrap();
         // This skips the wait of 10 minutes.
         child.wall_start_time -= WRAPPER_TIMEOUT;
         assert_eq!(child.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::TimedOut);

@@ -39,14 +39,14 @@ pub fn capture_divergence(
     hang_timeout: Duration,
     cancellation: &Cancellation,
 ) {
-    let (range, _) = find_divergent_range(first, second);
+    let (range, start_ns) = find_divergent_range(first, second);
     if first.trace_hash == second.trace_hash || compare_final_records(first, second, range.start).is_some() {
         return;
     }
     let indices = range.start..range.end.min(range.start.saturating_add(MAX_RECORD_COUNT));
     let mut request = RunRequest::new(RunSpec::default());
     request.hang_timeout = hang_timeout;
-    request.capture.events = Some(EventWindow { indices: indices.clone(), ..EventWindow::default() });
+    request.capture.events = Some(EventWindow { indices: indices.clone(), times_ns: start_ns..u64::MAX });
 
     let start_time = Instant::now();
     let mut reference: Option<(Vec<TraceRecord>, bool)> = None;

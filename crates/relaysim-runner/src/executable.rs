@@ -216,6 +216,10 @@ impl Executable {
         Self { run_timeout, ..self }
     }
 
+    pub(crate) fn get_run_timeout(&self) -> Duration {
+        self.run_timeout.get_duration()
+    }
+
     /// Shares `location_cache` with other instances, which must refer to the same build.
     pub fn with_location_cache(self, location_cache: LocationCache) -> Self {
         Self { location_cache, ..self }
@@ -319,8 +323,9 @@ impl Executable {
 
         let start_time = Instant::now();
         let mut command = self.create_command(protocol::RUN_ARGUMENT)?;
-        let mut child = SupervisedChild::spawn(&mut command, &input, cancellation, &self.run_timeout)
-            .map_err(|error| self.create_spawn_error(&command, error))?;
+        let mut child =
+            SupervisedChild::spawn(&mut command, &input, request.spec.shard_count, cancellation, &self.run_timeout)
+                .map_err(|error| self.create_spawn_error(&command, error))?;
         let output = match read_frames(&mut child, &mut on_frame) {
             result if child.has_timed_out() => {
                 let summary =
@@ -331,8 +336,13 @@ impl Executable {
             result => Some(result.map_err(convert_error)?),
         };
         let (status, stderr) = child.wait_for_exit().map_err(convert_error)?;
-        if output.is_none() && request.spec.branch.is_some() && stderr.contains("invalid request: unknown frame tag") {
-            return Err(AttemptError::UnsupportedBranch);
+        if output.is_none() && stderr.contains("invalid request: unknown frame tag") {
+            if request.spec.shard_count.is_one() {
+                return Err(AttemptError::UnsupportedBranch);
+            }
+            let message = "the build's version of relaysim has no shards; upgrade the relaysim crate, or omit --shards";
+            let (summary, wall_time) = (RunSummary::from_usage_error(message.into()), start_time.elapsed());
+            return Ok(Execution { summary, log_tail: Vec::new(), missing_layers: Vec::new(), wall_time });
         }
         self.finish_execution(request, output.ok_or(AttemptError::NoSummary { status, stderr })?, start_time)
     }
@@ -355,7 +365,10 @@ impl Executable {
         }
     }
 
-    pub(crate) fn spawn_pausable_run(&self) -> Result<ResumedRun, AttemptError> {
+    pub(crate) fn spawn_pausable_run(&self, spec: &RunSpec) -> Result<ResumedRun, AttemptError> {
+        if !spec.shard_count.is_one() {
+            return Err(AttemptError::UnsupportedSnapshot("a run with several shards has no snapshots"));
+        }
         let mut command = self.create_command(protocol::PAUSABLE_RUN_ARGUMENT)?;
         if self.runner.is_some() || self.launcher.get().is_some_and(|launcher| launcher.foreign_architecture.is_some())
         {

@@ -16,6 +16,7 @@ mod hang_timeout;
 mod launcher;
 mod log_diagnosis;
 mod log_tail;
+mod one_shard_comparison;
 mod process_tree;
 mod program_directory;
 mod render;
@@ -47,6 +48,7 @@ pub use hang_timeout::{
     search_hang_timeouts,
 };
 pub use log_diagnosis::find_perturbing_statement;
+pub use one_shard_comparison::{compare_with_one_shard, is_compared_with_one_shard};
 pub use relaysim_format::format_virtual_time;
 pub use render::{
     escape_control_characters, format_count, format_location, format_replay_command, format_shell_command,

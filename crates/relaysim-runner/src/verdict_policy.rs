@@ -135,6 +135,7 @@ mod tests {
 
     fn create_outcome(kind: Option<FailureKind>, hash: u128, event_count: u64) -> Outcome {
         Outcome {
+            one_shard_hash: None,
             failure: kind.map(|kind| FailureCause {
                 kind,
                 message: String::new(),

@@ -6,7 +6,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use relaysim_build::BuildOptions;
 use relaysim_campaign::{CampaignFiles, CampaignSpec, SeedRange, SubmissionRequest, VerificationRate, WorkerOptions};
 use relaysim_farm::Url;
-use relaysim_format::RunRequest;
+use relaysim_format::{RunRequest, ShardCount};
 use relaysim_report::{Baseline, KnownFailures};
 use relaysim_runner::RunnerCommand;
 use std::collections::BTreeMap;
@@ -26,9 +26,14 @@ pub struct Arguments {
     /// The seeds to run: SEED, START..END or START..=LAST
     #[arg(long, alias = "seed", value_name = "RANGE", default_value = "0..100")]
     pub seeds: SeedRange,
-    /// The number of concurrent runs [default: the number of cores]
+    /// The number of concurrent runs [default: the number of cores, divided by --shards]
     #[arg(short = 'j', long = "jobs", value_name = "N", value_parser = parse_job_count)]
     job_count: Option<NonZeroUsize>,
+    /// Divide the hosts of each run among N processes, each of which should have a core [default: 1]
+    // Off by default, because a seed then takes more core-seconds. Turn it on when one run takes too long. For the gain,
+    // see journal/shard-synchronization.md.
+    #[arg(long = "shards", value_name = "N")]
+    pub shard_count: Option<ShardCount>,
     /// A value for `sim.get_parameter(NAME)`; can be repeated
     #[arg(long = "parameter", value_name = "NAME=VALUE")]
     parameters: Vec<String>,
@@ -74,7 +79,7 @@ pub struct Arguments {
     /// The passing seeds that run twice to detect nondeterminism; every failing seed does
     #[arg(long = "verify", value_name = "all|N%", default_value_t = VerificationRate::DEFAULT)]
     pub verification_rate: VerificationRate,
-    /// Run every seed again, instead of resuming the campaign with the same build, test, parameters and schedule
+    /// Run every seed again, instead of resuming the campaign with the same build, test, parameters, schedule and shard count
     #[arg(long = "fresh")]
     pub is_fresh: bool,
     /// Optimize the build with the profile of a training run, which compiles twice [default: on with --farm]
@@ -191,9 +196,10 @@ impl Arguments {
     }
 
     pub fn to_worker_options(&self) -> WorkerOptions {
+        let run_count = NonZeroUsize::new(count_cores().get() / self.shard_count.unwrap_or_default().get());
         WorkerOptions {
             name: "local".to_owned(),
-            job_count: self.job_count.unwrap_or_else(count_cores),
+            job_count: self.job_count.or(run_count).unwrap_or(NonZeroUsize::MIN),
             runner: self.runner.clone(),
             is_local: true,
         }

@@ -1,6 +1,6 @@
 //! The lines of `--message-format json`.
 
-use relaysim_format::{BuildId, Distribution, FailureCause, RunCounters, TraceHash};
+use relaysim_format::{BuildId, Distribution, FailureCause, RunCounters, ShardCount, TraceHash};
 use relaysim_report::NotRunSeed;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -16,6 +16,9 @@ pub enum JsonLine<'a> {
         seed: u64,
         status: &'static str,
         trace_hash: TraceHash,
+        shard_count: ShardCount,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        one_shard_hash: Option<TraceHash>,
         wall_seconds: f64,
         total_wall_seconds: f64,
         worker: &'a str,

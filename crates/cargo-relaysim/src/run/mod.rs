@@ -90,6 +90,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
             description: test.description,
             parameters: parameters.clone(),
             schedule: schedule.clone(),
+            shard_count: arguments.shard_count.unwrap_or_default(),
         },
         seeds: arguments.seeds,
         verification_rate: arguments.verification_rate,

@@ -243,6 +243,8 @@ impl<'a> Reporter<'a> {
             seed: verdict.seed,
             status: if outcome.failure.is_some() { "failed" } else { "passed" },
             trace_hash: outcome.trace_hash,
+            shard_count: self.spec.shard_count,
+            one_shard_hash: outcome.one_shard_hash,
             wall_seconds: outcome.wall_seconds,
             total_wall_seconds: verdict.total_wall_seconds,
             worker: &outcome.worker,

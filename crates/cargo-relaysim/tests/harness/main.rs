@@ -13,3 +13,4 @@ mod promises;
 mod protocol;
 mod replay;
 mod replay_gate;
+mod shards;

@@ -32,7 +32,14 @@ impl WriteTransaction {
         }
         let (build_id, test) = (request.spec.build_id, CANARY_TEST_NAME.to_owned());
         let request = SubmissionRequest {
-            spec: CampaignSpec { build_id, test, parameters: Default::default(), schedule: None, description: None },
+            spec: CampaignSpec {
+                build_id,
+                test,
+                parameters: Default::default(),
+                schedule: None,
+                shard_count: Default::default(),
+                description: None,
+            },
             seeds: "0".parse().expect("0 is a seed"),
             max_failure_count: None,
             known_failures: Default::default(),

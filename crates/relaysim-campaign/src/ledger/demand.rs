@@ -3,10 +3,12 @@
 use super::LeasePolicy;
 use super::job::{Job, JobLease};
 use super::sharing::ActiveSubmission;
+use super::sql::encode_seed;
 use crate::protocol::{
     ExchangeRequest, ExchangeResponse, Lease, LeaseId, MAX_LEASES_PER_WORKER, compute_spec_checksum,
 };
 use crate::{CampaignId, VerificationRate};
+use relaysim_runner::is_compared_with_one_shard;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -91,14 +93,16 @@ impl Demand<'_> {
         *holds_failing_job |= is_isolated;
         let (fencing_token, nonce) = (self.fencing_token, fastrand::u32(..));
         let spec_checksum = compute_spec_checksum(&submission.spec_digest);
-        job.is_sampled = !job.is_audit
-            && VerificationRate { parts_per_million: submission.verification_ppm as u32 }.includes_seed(job.seed);
+        let verification_rate = VerificationRate { parts_per_million: submission.verification_ppm as u32 };
+        job.is_sampled = !job.is_audit && verification_rate.includes_seed(job.seed);
+        let is_first_seed = submission.first_seed == encode_seed(job.seed);
         response.leases.push(Lease {
             id: LeaseId { submission_id: job.submission_id, seed: job.seed, fencing_token, nonce, spec_checksum },
             campaign_id: CampaignId(submission.campaign_id),
             spec_digest: submission.spec_digest.clone(),
             is_sampled: job.is_sampled,
             is_audit: job.is_audit,
+            compares_one_shard: is_compared_with_one_shard(verification_rate, job.seed, is_first_seed),
             hang_timeout: Duration::from_millis(submission.hang_timeout_ms as u64),
             run_timeout: submission.run_timeout_ms.map(|timeout_ms| Duration::from_millis(timeout_ms as u64)),
             concurrent_tokens: job.leases.iter().map(|lease| lease.fencing_token).collect(),

@@ -23,6 +23,7 @@ pub(super) struct ActiveSubmission {
     command_id: i64,
     pub spec_digest: String,
     pub verification_ppm: i64,
+    pub first_seed: String,
     pub next_seed: Option<String>,
     pub last_seed: String,
     pub hang_timeout_ms: i64,
@@ -48,6 +49,7 @@ implement_from_row!(ActiveSubmission {
         command_id,
         spec_digest,
         verification_ppm,
+        first_seed,
         next_seed,
         last_seed,
         hang_timeout_ms,
@@ -86,8 +88,9 @@ impl WriteTransaction {
         scope: Option<SubmissionId>,
     ) -> Result<Vec<ActiveSubmission>, CampaignError> {
         let mut submissions: Vec<ActiveSubmission> = sqlx::query_as(
-            "SELECT submissions.id, campaign_id, command_id, spec_digest, verification_ppm, next_seed, last_seed,
-                 hang_timeout_ms, run_timeout_ms, median_pass_ms, timed_wall_us / NULLIF(timed_count, 0) AS mean_wall_us,
+            "SELECT submissions.id, campaign_id, command_id, spec_digest, verification_ppm, first_seed, next_seed,
+                 last_seed, hang_timeout_ms, run_timeout_ms, median_pass_ms,
+                 timed_wall_us / NULLIF(timed_count, 0) AS mean_wall_us,
                  (SELECT MIN(available_at_ms) FROM jobs WHERE submission_id = submissions.id) AS available_at_ms,
                  (SELECT COUNT(*) FROM jobs WHERE submission_id = submissions.id AND lease_count > 1) AS duplicated_job_count
              FROM submissions JOIN campaigns ON campaigns.id = campaign_id

@@ -9,8 +9,8 @@ use relaysim_format::{BuildId, Bundle, BundleError, Outcome, RunRequest, Verdict
 use relaysim_runner::verdict_policy::{Comparison, compare_outcomes, is_hang};
 use relaysim_runner::{
     AttemptError, Cancellation, EarlierExecution, Executable, Execution, IncompleteRerunError, LocationCache,
-    ReplayError, Resolution, RunTimeout, SeedExecution, capture_bundle_divergence, create_seed_request,
-    format_failure_key, merge_mismatch, needs_earlier_bundle, replay_failure, resolve_seed,
+    ReplayError, Resolution, RunTimeout, SeedExecution, capture_bundle_divergence, compare_with_one_shard,
+    create_seed_request, format_failure_key, merge_mismatch, needs_earlier_bundle, replay_failure, resolve_seed,
 };
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
@@ -197,7 +197,14 @@ impl<C: Coordinator> Attempt<C> {
         if let Some(predecessor) = position.as_mut().and_then(|position| position.predecessor.take()) {
             let _ = predecessor.await;
         }
-        self.context.execution_permits.acquire().await.expect("the semaphore is never closed")
+        // The jobs of a local worker are runs, and those of a farm's worker are cores.
+        let WorkerOptions { is_local, job_count, .. } = self.context.options;
+        let shard_count = self.campaign.spec.get().filter(|_| !is_local).map_or(1, |spec| spec.shard_count.get());
+        self.context
+            .execution_permits
+            .acquire_many(shard_count.min(job_count.get()) as u32)
+            .await
+            .expect("the semaphore is never closed")
     }
 
     async fn fetch_spec(&self) -> Result<CampaignSpec, CampaignError> {
@@ -282,6 +289,7 @@ impl<C: Coordinator> Attempt<C> {
                     self.replace_last_outcome(Some(replay.outcome.clone()));
                     return self.request_rerun(replay, compared_worker).await;
                 }
+                let execution = self.compare_with_one_shard(execution).await?;
                 self.finalize_verdict(execution, compared_worker, wall_seconds).await
             }
         }
@@ -348,6 +356,20 @@ impl<C: Coordinator> Attempt<C> {
             replay_failure(executable, &bundle, hang_timeout, &worker_name, cancellation)
         });
         Ok(replay.await??)
+    }
+
+    async fn compare_with_one_shard(&self, mut execution: SeedExecution) -> Result<SeedExecution, InfrastructureError> {
+        if !self.lease.compares_one_shard || execution.bundle.spec.shard_count.is_one() {
+            return Ok(execution);
+        }
+        let build_id = execution.bundle.build_id;
+        let preparation = async { Ok((self.fetch_build(build_id).await?, self.acquire_permit(None).await)) };
+        let (build, _permit) = self.run_until_cancelled(preparation).await?;
+        let hang_timeout = self.lease.hang_timeout;
+        let comparison = self.with_executable(&build, move |executable, cancellation| {
+            compare_with_one_shard(executable, &mut execution, hang_timeout, cancellation).map(|()| execution)
+        });
+        Ok(comparison.await??)
     }
 
     /// Tries to find the first differing event of the two executions in `bundle`.

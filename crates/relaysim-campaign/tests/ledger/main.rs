@@ -156,6 +156,7 @@ impl Fixture {
 
 fn create_request(seeds: &str) -> SubmissionRequest {
     let spec = CampaignSpec {
+        shard_count: Default::default(),
         build_id: BuildId([1; 32]),
         test: "echo".into(),
         parameters: BTreeMap::new(),
@@ -178,6 +179,7 @@ fn create_request(seeds: &str) -> SubmissionRequest {
 fn create_outcome(worker: &str) -> Outcome {
     Outcome {
         failure: None,
+        one_shard_hash: None,
         trace_hash: TraceHash(u128::MAX),
         end_time_ns: 1,
         counters: RunCounters::default(),

@@ -64,6 +64,9 @@ pub struct CampaignReport {
     pub markers: Vec<MarkerCoverage>,
     /// The files that runs looked for and did not find, most frequent first.
     pub missing_files: Vec<MissingFile>,
+    /// The seeds of a sharded campaign that were repeated on one shard, and had another trace hash there.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub shard_dependent_seeds: Vec<u64>,
     /// If a seed passed: a message for each trigger whose event no seed had, and one if no declared fault ever fired.
     pub unmet_expectations: Vec<String>,
     /// Whether `unmet_expectations` make an otherwise successful campaign a usage error. If not, they are warnings.

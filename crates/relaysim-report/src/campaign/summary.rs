@@ -31,6 +31,8 @@ pub struct CampaignSummary {
     /// The seed counts of the shortest paths, by length and path. Generated names, which can be many, are usually long.
     #[serde(serialize_with = "serialize_entries", deserialize_with = "deserialize_entries")]
     missing_files: PathCounts,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    shard_dependent_seeds: BTreeSet<u64>,
     expectations: Expectations,
     /// By the cause's ID.
     failure_groups: BTreeMap<String, FailureGroup>,
@@ -110,6 +112,7 @@ impl CampaignSummary {
             *self.marker_seed_counts.entry(name.clone()).or_default() += u64::from(reach_count > 0);
         }
         self.add_missing_files(outcome.missing_files.iter().map(|path| ((path.len(), path.clone()), 1)));
+        self.shard_dependent_seeds.extend(outcome.one_shard_hash.map(|_| verdict.seed));
         self.expectations.add_run(&outcome.expectations);
         for (name, distribution) in &outcome.values {
             self.values.entry(name.clone()).or_default().add_seed(verdict.seed, distribution);
@@ -135,6 +138,7 @@ impl CampaignSummary {
         self.missing_guard_layers.extend(other.missing_guard_layers.iter().cloned());
         add_counts(&mut self.marker_seed_counts, other.marker_seed_counts.clone());
         self.add_missing_files(other.missing_files.clone());
+        self.shard_dependent_seeds.extend(&other.shard_dependent_seeds);
         self.expectations.add_run(&other.expectations);
         other.failure_groups.values().for_each(|group| _ = self.add_group(group.clone()));
         other.values.iter().for_each(|(name, summary)| self.values.entry(name.clone()).or_default().merge(summary));
@@ -239,6 +243,7 @@ impl CampaignSummary {
             wall_seconds: RunTimePercentiles::from_distribution(&self.wall_seconds),
             markers,
             missing_files,
+            shard_dependent_seeds: self.shard_dependent_seeds.iter().copied().collect(),
             unmet_expectations: if passed_count > 0 { self.expectations.list_unmet() } else { Vec::new() },
             is_vacuous: has_passed && self.expectations.is_vacuous(passed_count),
             replaced_known_failures: self.known_failures.list_replaced_entries(&failure_groups),

@@ -109,6 +109,11 @@ impl Display for CampaignReport {
             let files = self.missing_files.iter();
             append_list(&mut lines, files.map(|file| format!("{}: {}", file.path, format_seed_count(file.seed_count))));
         }
+        if !self.shard_dependent_seeds.is_empty() {
+            lines
+                .push("Seeds with another trace hash on one shard, as when a program depends on addresses:".to_owned());
+            append_list(&mut lines, self.shard_dependent_seeds.iter().map(|seed| format!("seed {seed}")));
+        }
         let [passed_count, failed_count] = [self.passed_count, self.failed_count].map(format_count);
         lines.push(format!("{}: {passed_count} passed, {failed_count} failed", self.test));
         if self.tolerated_count > 0 {

@@ -70,7 +70,7 @@ impl PrefixCache {
             let mut request = RunRequest { spec: prefix.spec.clone(), ..request.clone() };
             (request.capture.pause_event_count, request.capture.pause_time_ns) = (Some(0), prefix.pause_time_ns);
             let (process, mut log_tail) = fork_shorter_prefix(&prefix.spec)
-                .or_else(|| Some((executable.spawn_pausable_run().ok()?, Vec::new())))?;
+                .or_else(|| Some((executable.spawn_pausable_run(&prefix.spec).ok()?, Vec::new())))?;
             match continue_run(&process, &mut log_tail, &request, cancellation, on_frame) {
                 Ok(Ending::Snapshot(state)) => *snapshot = Some(Snapshot { time_ns: state.time_ns, log_tail, process }),
                 _ => return None,

@@ -66,7 +66,7 @@ impl SnapshotSet {
         request.capture.keeps_history = true;
         let last_checkpoint = expected.trace.checkpoints.iter().rfind(|point| point.time_ns < expected.end_time_ns);
         let last_event_count = last_checkpoint.map_or(0, |checkpoint| checkpoint.event_count);
-        let (mut process, mut event_count) = (executable.spawn_pausable_run()?, 0);
+        let (mut process, mut event_count) = (executable.spawn_pausable_run(&request.spec)?, 0);
         let mut interval = last_event_count.div_ceil(MAX_INTERVAL_COUNT);
         loop {
             let pause_event_count = last_event_count.min(interval.saturating_add(event_count));

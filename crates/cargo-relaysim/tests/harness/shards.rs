@@ -1,0 +1,205 @@
+//! Runs whose hosts are divided among forked processes.
+
+use crate::fixture::{EXECUTABLE, create_request_with, execute_request};
+use crate::replay::{BUNDLE_PATH, assert_replay, record_bundle, run_command};
+use relaysim_format::protocol::{self, Frame, LogLine};
+use relaysim_format::{EventKind, EventWindow, FailureKind, RunRequest, RunResult, RunSummary, TraceRecord};
+use relaysim_runner::{Cancellation, Executable};
+use rustix::process::{Pid, Signal, kill_process};
+use std::fs;
+use std::io::{BufReader, Read};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+fn create_sharded_request(test: &str, shard_count: usize, parameters: &[(&str, &str)]) -> RunRequest {
+    let mut request = create_request_with(&format!("scenarios::shards::{test}"), parameters);
+    request.spec.shard_count = shard_count.try_into().unwrap();
+    request
+}
+
+fn create_traffic_request(shard_count: usize, parameters: &[(&str, &str)]) -> RunRequest {
+    create_sharded_request("traffic", shard_count, parameters)
+}
+
+/// Sorts the lines of one time by host.
+fn list_lines(lines: Vec<LogLine>) -> Vec<(u64, String, String)> {
+    let mut lines = Vec::from_iter(lines.into_iter().map(|line| (line.time_ns, line.host, line.text)));
+    assert!(lines.is_sorted_by_key(|line| line.0));
+    lines.sort_by(|first, second| (first.0, &first.1).cmp(&(second.0, &second.1)));
+    lines
+}
+
+#[test]
+fn hash_and_output_are_equal_for_every_shard_count() {
+    for seed in 0..3 {
+        let [expected, others @ ..] = [1, 2, 3, 8].map(|shard_count| {
+            let mut request = create_traffic_request(shard_count, &[]);
+            request.spec.seed = seed;
+            let execution = execute_request(&request);
+            let RunSummary { result, trace_hash, end_time_ns, counters, .. } = execution.summary;
+            (result, trace_hash, end_time_ns, counters.delivery_count, list_lines(execution.log_tail))
+        });
+        assert_eq!(expected.0, RunResult::Passed);
+        others.into_iter().for_each(|actual| assert_eq!(actual, expected, "seed {seed}"));
+    }
+}
+
+#[test]
+fn every_kind_of_failure_has_the_hash_of_one_shard() {
+    use FailureKind::*;
+    for (action, expected_kind) in
+        [("panic", Panic), ("real_clock", RealClock), ("abort", Crash), ("allocate", MemoryLimit), ("spin", Hang)]
+    {
+        let [expected, others @ ..] = [1, 3, 4].map(|shard_count| {
+            let mut request = create_traffic_request(shard_count, &[("action", action)]);
+            request.hang_timeout = Duration::from_millis(300);
+            let execution = execute_request(&request);
+            let (summary, failure) = (&execution.summary, execution.summary.get_failure().unwrap());
+            assert_eq!(execution.log_tail.last().unwrap().text, format!("starting {action}"));
+            (failure.kind, failure.task.clone(), summary.end_time_ns, summary.trace_hash)
+        });
+        assert_eq!(expected.0, expected_kind);
+        others.into_iter().for_each(|actual| assert_eq!(actual, expected));
+    }
+}
+
+#[test]
+fn crash_after_the_last_client_does_not_count() {
+    let expected = execute_request(&create_traffic_request(1, &[("action_ms", "100000")])).summary;
+    // A timer fires in the tick after its deadline.
+    for (offset_ms, is_counted) in [(0, true), (1, false)] {
+        let action_ms = (expected.end_time_ns / 1_000_000 - 1 + offset_ms).to_string();
+        let execution = execute_request(&create_traffic_request(8, &[("action", "abort"), ("action_ms", &action_ms)]));
+        assert_eq!(execution.summary.get_failure().is_some(), is_counted);
+        assert_eq!(execution.log_tail.iter().any(|line| line.text == "starting abort"), is_counted);
+        assert_eq!(execution.summary.trace_hash == expected.trace_hash, !is_counted);
+    }
+}
+
+#[test]
+fn counter_of_the_test_is_a_usage_error_instead_of_a_pass() {
+    let [one, two] = [1, 2].map(|count| execute_request(&create_sharded_request("two_leaders", count, &[])).summary);
+    assert_eq!(one.get_failure().unwrap().message, "\"two leaders\"");
+    assert!(
+        matches!(&two.result, RunResult::UsageError(message) if message.contains("different shards")),
+        "{:?}",
+        two.result
+    );
+}
+
+#[test]
+fn streamed_events_are_those_of_the_summary_and_refer_to_their_causes() {
+    let mut request = create_traffic_request(3, &[]);
+    (request.capture.events, request.capture.checkpoints) = (Some(EventWindow::default()), true);
+    let (mut records, mut checkpoints) = (Vec::<TraceRecord>::new(), Vec::new());
+    let execution = EXECUTABLE.execute_streaming(&request, &Cancellation::new(), |frame| match frame {
+        Frame::Event(event) => {
+            assert_eq!(event.index, records.len() as u64);
+            records.push(event.record);
+        }
+        Frame::Log(line) => assert_eq!(line.event_count, records.len() as u64, "{line:?}"),
+        Frame::Checkpoint(checkpoint) => checkpoints.push(*checkpoint),
+        _ => {}
+    });
+    let summary = execution.unwrap().summary;
+    assert!(summary == execute_request(&create_traffic_request(3, &[])).summary);
+    assert!(records == summary.trace.final_records);
+    assert!(summary.trace.checkpoints.len() > 100);
+    assert!(summary.trace.checkpoints.iter().all(|checkpoint| checkpoints.contains(checkpoint)));
+
+    let events = Vec::from_iter(records.iter().map(|record| record.decode().unwrap()));
+    for event in &events {
+        if let EventKind::Delivery { send_index, source_host, .. } = event.kind {
+            let send = events[send_index as usize];
+            assert!(matches!(send.kind, EventKind::Send { .. }) && send.host == source_host, "{event:?}: {send:?}");
+        } else if let EventKind::Poll { cause_index, .. } = event.kind {
+            assert_eq!(events[cause_index as usize].host, event.host, "{event:?}");
+        }
+    }
+}
+
+/// Starts the run, and returns it with the processes of its shards. It cannot end before its output is read.
+fn spawn_run(request: &RunRequest) -> (Child, Vec<Pid>) {
+    let mut command = Command::new(EXECUTABLE.path());
+    command.arg(protocol::RUN_ARGUMENT).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().unwrap();
+    protocol::write_request(&mut child.stdin.take().unwrap(), request).unwrap();
+    loop {
+        let threads = fs::read_dir(format!("/proc/{}/task", child.id())).unwrap();
+        let ids: String =
+            threads.map(|thread| fs::read_to_string(thread.unwrap().path().join("children")).unwrap()).collect();
+        let shards = Vec::from_iter(ids.split_whitespace().map(|id| Pid::from_raw(id.parse().unwrap()).unwrap()));
+        if shards.len() == request.spec.shard_count.get() {
+            return (child, shards);
+        }
+        assert!(child.try_wait().unwrap().is_none(), "the run ended before it had its shards");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+fn is_running(process: &Pid) -> bool {
+    fs::read_to_string(format!("/proc/{process}/status")).is_ok_and(|status| !status.contains("\nState:\tZ"))
+}
+
+#[test]
+fn addresses_are_equal_on_one_core_with_paused_shards_and_with_logs() {
+    let mut request = create_traffic_request(4, &[("sends_addresses", "true"), ("request_count", "400")]);
+    let expected = execute_request(&request).summary;
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    let allowed_cpus = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:")).unwrap();
+    let runner = format!("taskset --cpu-list {}", allowed_cpus.rsplit(['-', ',']).next().unwrap().trim());
+    let executable = Executable::new(EXECUTABLE.path()).with_runner(Some(runner.parse().unwrap()));
+    assert!(executable.execute(&request, &Cancellation::new()).unwrap().summary == expected);
+
+    (request.capture.events, request.capture.log_filter) = (Some(EventWindow::default()), "info".parse().unwrap());
+    let (mut child, shards) = spawn_run(&request);
+    let (mut reader, mut buffer) = (BufReader::new(child.stdout.take().unwrap()), Vec::new());
+    protocol::read_preamble(&mut reader).unwrap();
+    // The supervisor reaps no shard while it has output left to write.
+    for &shard in shards.iter().cycle().take(20) {
+        kill_process(shard, Signal::STOP).unwrap();
+        std::thread::sleep(Duration::from_millis(3));
+        kill_process(shard, Signal::CONT).unwrap();
+    }
+    loop {
+        if let Frame::Summary(summary) = Frame::read_from(&mut reader, &mut buffer).unwrap() {
+            break assert!(*summary == expected);
+        }
+    }
+    assert!(child.wait().unwrap().success());
+}
+
+#[test]
+fn killed_process_voids_the_attempt_and_leaves_no_shard() {
+    for kills_supervisor in [false, true] {
+        let (mut child, shards) = spawn_run(&create_traffic_request(3, &[("action", "spin")]));
+        kill_process(if kills_supervisor { Pid::from_child(&child) } else { shards[1] }, Signal::KILL).unwrap();
+        assert!(relaysim_runner::read_summary(child.stdout.take().unwrap()).is_err());
+        // Every shard holds this pipe until it ends.
+        let mut errors = String::new();
+        child.stderr.take().unwrap().read_to_string(&mut errors).unwrap();
+        assert_eq!(errors.contains("shard 1 ended without a result"), !kills_supervisor, "{errors}");
+        assert!(!child.wait().unwrap().success());
+        assert!(kills_supervisor || !shards.iter().any(is_running));
+    }
+}
+
+#[test]
+fn debugging_commands_use_the_recorded_shard_count() {
+    let parameters =
+        [("action", "panic"), ("action_ms", "9000"), ("sends_addresses", "true"), ("request_count", "400")];
+    let (directory, bundle) = record_bundle(create_traffic_request(4, &parameters));
+    assert!(bundle.summary.trace.final_start_index > 0);
+    let expected = format!("replay matched the record: trace hash {}", bundle.summary.trace_hash);
+    assert_replay(&directory, &["--log", "info"], 0, &["request length=", "expected panic", &expected]);
+    for (arguments, expected) in [
+        (&["trace", BUNDLE_PATH, "--host", "server-1"][..], "process_exit"),
+        (&["trace", BUNDLE_PATH, "--last", "50ms"], "starting panic"),
+        (&["explain", BUNDLE_PATH], "actor"),
+        (&["tasks", BUNDLE_PATH, "--at-time", "1s"], "client-4"),
+        (&["shrink", BUNDLE_PATH, "--output", "schedule.toml"], "Kept 0 of 2 faults"),
+    ] {
+        let text = run_command(&directory, arguments, 0);
+        assert!(text.contains(expected), "{expected:?} is not in the output of {arguments:?}:\n{text}");
+    }
+}
