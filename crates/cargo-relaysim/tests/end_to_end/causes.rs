@@ -101,6 +101,11 @@ fn each_stall_of_a_session_has_one_cause() {
 }
 
 #[test]
+fn cause_of_a_leak_is_its_owner_and_not_the_last_allocation() {
+    assert_eq!(group_ids(&list_cause_ids(&["leak_bugs", "--seeds=0..4"])), [0, 1, 0, 1]);
+}
+
+#[test]
 fn replaced_id_of_a_known_failure_is_an_error_that_lists_its_successors() {
     let directory = create_temporary_directory();
     let arguments = ["two_bugs", "--seeds=0..2"];
@@ -130,6 +135,7 @@ fn run_nightly_job(directory: &Path, arguments: &[&str], expected_exit_code: i32
                 "--skip=lock_deadlock",
                 "--skip=two_bugs",
                 "--skip=session_bugs",
+                "--skip=leak_bugs",
                 "--report=last.json",
             ],
             arguments,

@@ -202,3 +202,19 @@ fn session_bugs(sim: &mut Sim) {
         });
     }
 }
+
+/// The seed's lowest bit selects the host that leaks, and the next one the line that crosses the limit.
+#[relaysim::test(memory_limit_mib = 16)]
+fn leak_bugs(sim: &mut Sim) {
+    let seed = sim.seed();
+    sim.add_client(["edge", "origin"][seed as usize & 1], async move {
+        let (mut frames, mut headers) = (Vec::new(), Vec::new());
+        while black_box(seed & 2 == 0) {
+            frames.push(vec![1_u8; 20_000]);
+        }
+        while black_box(true) {
+            headers.push(Box::new([2_u8; 5000]));
+        }
+        Ok::<(), ()>(drop(black_box((frames, headers))))
+    });
+}
