@@ -9,11 +9,8 @@ use std::sync::LazyLock;
 const MAX_PATTERN_BYTES: usize = 1024;
 /// The rest of such a message names workers, in an order that load decides.
 const NONDETERMINISM_PATTERN: &str = "two executions of the seed differ";
-/// The patterns of `memory_limit` in 0.1.1, whose causes have no site.
-const EARLIER_MEMORY_PATTERNS: [&str; 2] = [
-    "an allocation of # bytes exceeded the memory limit of # MiB",
-    "a request for # more bytes exceeded RLIMIT_AS or RLIMIT_DATA",
-];
+/// The pattern of a full heap in 0.1.1, whose causes have no site.
+const EARLIER_MEMORY_PATTERN: &str = "an allocation of # bytes exceeded the memory limit of # MiB";
 
 /// Matches a list of values. A value is a UUID or a word that contains a digit, so numbers, durations, hexadecimal
 /// identifiers, socket addresses and byte arrays of any length each give one match.
@@ -92,14 +89,10 @@ impl CauseKey {
 
     /// Returns the IDs that 0.1.1, which knew no site, can have given this failure.
     pub(crate) fn list_predecessor_ids(&self) -> Vec<String> {
-        let patterns = match self.kind {
-            _ if self.site_digest.is_none() => &[][..],
-            FailureKind::MemoryLimit => &EARLIER_MEMORY_PATTERNS,
-            _ => &[self.message_pattern.as_str()],
-        };
-        let keys =
-            patterns.iter().map(|&pattern| Self { site_digest: None, message_pattern: pattern.into(), ..self.clone() });
-        keys.flat_map(|key| [key.compute_id(), key.compute_qualified_id()]).collect()
+        let pattern =
+            if self.kind == FailureKind::MemoryLimit { EARLIER_MEMORY_PATTERN } else { &self.message_pattern };
+        let key = self.site_digest.map(|_| Self { site_digest: None, message_pattern: pattern.into(), ..self.clone() });
+        key.iter().flat_map(|key| [key.compute_id(), key.compute_qualified_id()]).collect()
     }
 
     pub(crate) fn compute_nondeterminism_id() -> String {
@@ -160,7 +153,7 @@ impl CauseKey {
         match (self.site_digest, other.site_digest) {
             (Some(first), Some(second)) if first != second => None,
             (Some(_), Some(_)) if is_memory_limit => Some(0),
-            (Some(_), None) | (None, Some(_)) if is_memory_limit => Some(1),
+            (Some(_), None) if is_memory_limit => (other.message_pattern == EARLIER_MEMORY_PATTERN).then_some(1),
             // A stall without a site has no location either.
             (Some(_), None) if other.task_digest.is_none() && other.location.is_none() => Some(1),
             (None, Some(_)) => other.compute_distance(self),

@@ -198,4 +198,6 @@ fn allocations_of_one_owner_have_one_cause_that_continues_the_earlier_ones() {
     let [group] = &report.failure_groups[..] else { panic!("{report}") };
     assert_eq!((group.trend.status, report.absent_causes.len(), earlier_report.failure_groups.len()), (Ongoing, 0, 3));
     assert!(earlier_report.failure_groups.iter().all(|earlier| group.predecessor_ids.contains(&earlier.id)));
+    let process_limit = Failure::new(FailureKind::MemoryLimit, "a request for 8 more bytes exceeded RLIMIT_AS");
+    assert!(!group.cause.matches_cause(&relaysim_report::CauseKey::from_failure(&process_limit)));
 }
