@@ -342,15 +342,13 @@ impl Connection {
 
     pub(super) fn send_buffered_data(&mut self, effects: &mut Effects) {
         let mut unsent = std::mem::take(&mut self.sender.unsent);
-        if effects.can_aggregate && unsent.get_first_block().is_some() {
-            unsent.dissolve_blocks();
-        }
         while let length @ 1.. =
             self.sender.get_sendable_length(unsent.len(), unsent.get_first_block().map_or(0, BlockSlice::len), effects)
         {
-            match unsent.pop_segments(length) {
+            // An aggregate is one packet, whereas a burst is a packet per segment.
+            match (!effects.can_aggregate).then(|| unsent.pop_segments(length)).flatten() {
                 Some(data) => self.send_burst(data, effects),
-                None => unsent.pop_bytes(length, |parts| self.send_new_segment(parts, effects)),
+                None => unsent.pop_bytes(length, effects, |parts, effects| self.send_new_segment(parts, effects)),
             }
         }
         unsent.release_buffers(effects);

@@ -1,5 +1,7 @@
 //! The written data that has not been sent: blocks that are divided into segments, followed by plain bytes.
 //!
+//! A segment that does not end where one of a block does is copied from a prefix of plain bytes, which takes one block at a time.
+//!
 //! Invariants:
 //! - No block is empty.
 //! - Only the last block may end with a short segment, and then there are no plain bytes.
@@ -16,8 +18,25 @@ const MIN_BLOCK_WRITE_LENGTH: usize = 2048;
 
 #[derive(Default)]
 pub(super) struct UnsentBuffers {
+    prefix: VecDeque<u8>,
     blocks: VecDeque<BlockSlice>,
     bytes: VecDeque<u8>,
+}
+
+impl UnsentBuffers {
+    /// Moves data to `prefix` until that has at least `length` bytes.
+    #[inline(never)]
+    fn extend_prefix(&mut self, length: usize, effects: &mut Effects) -> &mut VecDeque<u8> {
+        while let missing_length @ 1.. = length.saturating_sub(self.prefix.len()) {
+            let block = self.blocks.pop_front();
+            match &block {
+                Some(block) => self.prefix.extend(&**block),
+                None => self.prefix.extend(self.bytes.drain(..missing_length)),
+            }
+            effects.block_pool.retain_if_last(block.as_ref());
+        }
+        &mut self.prefix
+    }
 }
 
 #[derive(Default)]
@@ -45,7 +64,7 @@ impl UnsentQueue {
 
     #[inline(always)]
     pub(super) fn get_first_block(&self) -> Option<&BlockSlice> {
-        self.buffers.as_ref()?.blocks.front()
+        self.buffers.as_ref().filter(|buffers| buffers.prefix.is_empty())?.blocks.front()
     }
 
     /// Appends `data` as plain bytes.
@@ -63,7 +82,7 @@ impl UnsentQueue {
         segment_size: u32,
         effects: &mut Effects,
     ) {
-        let UnsentBuffers { blocks, bytes } = self.open_for_appending(length, effects);
+        let UnsentBuffers { blocks, bytes, .. } = self.open_for_appending(length, effects);
         let (mut remaining_length, mut part) = (bytes.len() + length, &[][..]);
         while let block_length @ 1.. = remaining_length.min(get_max_block_length(segment_size)) {
             remaining_length -= block_length;
@@ -91,30 +110,39 @@ impl UnsentQueue {
         buffers
     }
 
-    /// Removes the first `length` bytes if they are whole segments of one block. Otherwise all data becomes plain bytes.
+    /// Removes the first `length` bytes if they are whole segments of one block.
     #[inline(always)]
     pub(super) fn pop_segments(&mut self, length: usize) -> Option<BlockSlice> {
-        let buffers = self.buffers.as_mut()?;
+        let buffers = self.buffers.as_mut().filter(|buffers| buffers.prefix.is_empty())?;
         let block = buffers.blocks.front_mut()?;
         let segments = if length == block.len() {
             buffers.blocks.pop_front()?
         } else if length < block.len() && length.is_multiple_of(block.get_first_segment_length()) {
             block.split_prefix(length)
         } else {
-            self.dissolve_blocks();
             return None;
         };
         self.length -= length;
         Some(segments)
     }
 
-    /// Removes the first `length` bytes and passes them to `read_parts`. [`Self::pop_segments`] must have refused them.
+    /// Removes the first `length` bytes and passes them to `read_parts`.
     #[inline(always)]
-    pub(super) fn pop_bytes(&mut self, length: usize, read_parts: impl FnOnce([&[u8]; 2])) {
-        let bytes = &mut self.buffers.as_mut().expect("the queue is not empty").bytes;
+    pub(super) fn pop_bytes(
+        &mut self,
+        length: usize,
+        effects: &mut Effects,
+        read_parts: impl FnOnce([&[u8]; 2], &mut Effects),
+    ) {
+        let buffers = self.buffers.as_mut().expect("the queue is not empty");
+        let bytes = if buffers.prefix.is_empty() && buffers.blocks.is_empty() {
+            &mut buffers.bytes
+        } else {
+            buffers.extend_prefix(length, effects)
+        };
         let (front, back) = bytes.as_slices();
         let front_length = front.len().min(length);
-        read_parts([&front[..front_length], &back[..length - front_length]]);
+        read_parts([&front[..front_length], &back[..length - front_length]], effects);
         bytes.drain(..length);
         self.length -= length;
     }
@@ -123,10 +151,11 @@ impl UnsentQueue {
     #[inline(always)]
     pub(super) fn release_buffers(&mut self, effects: &mut Effects) {
         let is_reusable = |buffers: &mut Box<UnsentBuffers>| {
-            self.length == 0 && is_small(&buffers.blocks) && is_small(&buffers.bytes)
+            self.length == 0 && is_small(&buffers.prefix) && is_small(&buffers.blocks) && is_small(&buffers.bytes)
         };
         if let Some(mut buffers) = self.buffers.take_if(is_reusable) {
             // Moves each head to the start of its buffer.
+            buffers.prefix.clear();
             buffers.blocks.clear();
             buffers.bytes.clear();
             effects.unsent_pool.push(buffers);
@@ -138,16 +167,6 @@ impl UnsentQueue {
     pub(super) fn prefetch_buffers(&self) {
         self.buffers.as_deref().inspect(|&buffers| prefetch_lines(buffers, 1));
     }
-
-    /// Turns all data into plain bytes.
-    #[cold]
-    pub(super) fn dissolve_blocks(&mut self) {
-        let Some(buffers) = &mut self.buffers else { return };
-        let mut bytes = VecDeque::with_capacity(self.length);
-        buffers.blocks.drain(..).for_each(|block| bytes.extend(&*block));
-        bytes.append(&mut buffers.bytes);
-        buffers.bytes = bytes;
-    }
 }
 
 #[cfg(test)]
@@ -156,6 +175,17 @@ mod tests {
     use proptest::prelude::*;
 
     const SEGMENT_SIZE: usize = 1000;
+
+    #[test]
+    fn short_segment_copies_only_the_first_block() {
+        let (mut queue, effects, data) = (UnsentQueue::default(), &mut Effects::default(), vec![7; 1 << 20]);
+        queue.push_blocks([&*data].into_iter(), data.len(), SEGMENT_SIZE as u32, effects);
+        let count_blocks = |queue: &UnsentQueue| queue.buffers.as_ref().unwrap().blocks.len();
+        let block_count = count_blocks(&queue);
+        assert!(queue.pop_segments(SEGMENT_SIZE - 1).is_none());
+        queue.pop_bytes(SEGMENT_SIZE - 1, effects, |_, _| {});
+        assert_eq!(count_blocks(&queue), block_count - 1);
+    }
 
     proptest! {
         #![proptest_config(proptest::test_runner::Config {
@@ -195,7 +225,7 @@ mod tests {
                         effects.block_pool.retain_if_last(Some(&segments));
                     } else {
                         prop_assert_eq!(operation, 3, "whole segments were refused");
-                        queue.pop_bytes(popped_length, |parts| assert!(parts.concat() == expected));
+                        queue.pop_bytes(popped_length, effects, |parts, _| assert!(parts.concat() == expected));
                     }
                 }
                 queue.release_buffers(effects);
