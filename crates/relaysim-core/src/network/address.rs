@@ -5,6 +5,7 @@ use super::interface::Interface;
 use crate::executor::Executor;
 use crate::timeline::Timeline;
 use relaysim_model::{AddressId, EventKind, HostId};
+use relaysim_prefetch::prefetch_lines;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::VecDeque;
 use std::fmt::Debug;
@@ -79,7 +80,8 @@ pub(crate) struct AddressTable {
     addresses: Vec<IpAddr>,
     entries: Vec<AddressEntry>,
     ipv4_ids: FxHashMap<u32, AddressId>,
-    ipv6_ids: FxHashMap<Ipv6Addr, AddressId>,
+    /// The hash of an `Ipv6Addr` would have few distinct values in its low bits.
+    ipv6_ids: FxHashMap<u128, AddressId>,
     /// The consecutive IPv4 addresses from which primary addresses are assigned. They need no hash lookup.
     subnet: Vec<InternedAddress>,
     /// The same for the public addresses of gateways.
@@ -128,6 +130,11 @@ impl AddressTable {
         self.has_flag(address, GROUP_FLAG)
     }
 
+    #[inline(always)]
+    pub(super) fn prefetch_entry(&self, address: AddressId) {
+        prefetch_lines(self.entries.as_ptr().wrapping_add(address.0 as usize), 1);
+    }
+
     #[inline]
     pub(super) fn get_ip(&self, address: AddressId) -> IpAddr {
         self.addresses[address.0 as usize]
@@ -171,7 +178,7 @@ impl AddressTable {
     fn find_id(&self, ip: IpAddr) -> Option<AddressId> {
         match ip {
             IpAddr::V4(ip) => self.ipv4_ids.get(&ip.to_bits()).copied(),
-            IpAddr::V6(ip) => self.ipv6_ids.get(&ip).copied(),
+            IpAddr::V6(ip) => self.ipv6_ids.get(&ip.to_bits()).copied(),
         }
     }
 
@@ -202,7 +209,7 @@ impl AddressTable {
         self.entries.push(AddressEntry { ipv4_bits, host_and_flags });
         match ip {
             IpAddr::V4(_) => self.ipv4_ids.insert(ipv4_bits, address),
-            IpAddr::V6(ip) => self.ipv6_ids.insert(ip, address),
+            IpAddr::V6(ip) => self.ipv6_ids.insert(ip.to_bits(), address),
         };
         self.set_host(address, owner);
         timeline.record_event(owner, EventKind::AddressDefined { address }, ip.to_string().as_bytes());

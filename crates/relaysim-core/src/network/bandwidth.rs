@@ -44,6 +44,11 @@ impl<T> BandwidthQueue<T> {
         Self { limit, idle_ns: 0, idle_remainder: 0, entries: VecDeque::new() }
     }
 
+    /// Makes an empty queue a new one, but keeps its capacity.
+    pub(super) fn reset(&mut self, limit: Bandwidth) {
+        (self.limit, self.idle_ns, self.idle_remainder) = (limit, 0, 0);
+    }
+
     /// Whether the queue accepts `size` bytes at `time_ns`. An idle one accepts any size.
     pub(super) fn has_capacity(&self, size: u32, time_ns: u64) -> bool {
         let scaled_backlog = self.get_scaled_backlog(time_ns);

@@ -13,7 +13,6 @@ use crate::executor::Executor;
 use crate::timeline::{EntryHandle, Event, Timeline};
 use relaysim_model::{DropReason, HostId};
 use rustc_hash::FxHashMap;
-use slab::Slab;
 
 /// Marks the argument of an `Event::Network` that is a [`QueueId`].
 pub(super) const DEPARTURE_EVENT_BIT: u32 = 1 << 31;
@@ -65,15 +64,16 @@ struct Queue {
     latest_group_send: Option<(u64, bool)>,
 }
 
-impl Queue {
-    fn new(kind: QueueKind, limit: Bandwidth) -> Self {
-        Self { packets: BandwidthQueue::new(limit), kind, event: None, latest_group_send: None }
-    }
+fn add_queue(queues: &mut Vec<Queue>, kind: QueueKind, limit: Bandwidth) -> QueueId {
+    queues.push(Queue { packets: BandwidthQueue::new(limit), kind, event: None, latest_group_send: None });
+    QueueId(queues.len() as u32 - 1)
 }
 
 #[derive(Default)]
 pub(super) struct QueueTable {
-    queues: Slab<Queue>,
+    queues: Vec<Queue>,
+    /// The queues that no link uses. They keep their capacity, because most links are busy for only one packet.
+    free_link_queues: Vec<QueueId>,
     /// The links that have been busy recently. An idle queue acts as a new one, so the table stays in the cache.
     link_queues: FxHashMap<LinkQueueKey, QueueId>,
     /// The arrivals of this tick that have yet to enter an ingress queue.
@@ -98,10 +98,16 @@ impl QueueTable {
         sweep_if_full(&mut self.link_queues, |_, id| {
             let queue = &self.queues[id.0 as usize];
             let is_idle = queue.event.is_none() && queue.packets.is_idle(previous_tick_ns);
-            is_idle.then(|| self.queues.remove(id.0 as usize)).is_none()
+            self.free_link_queues.extend(is_idle.then_some(*id));
+            !is_idle
         });
-        let create_queue = || QueueId(self.queues.insert(Queue::new(QueueKind::Link, limit)) as u32);
-        *self.link_queues.entry(key).or_insert_with(create_queue)
+        *self.link_queues.entry(key).or_insert_with(|| match self.free_link_queues.pop() {
+            Some(id) => {
+                self.queues[id.0 as usize].packets.reset(limit);
+                id
+            }
+            None => add_queue(&mut self.queues, QueueKind::Link, limit),
+        })
     }
 
     /// Removes a packet that has left a queue, and sets its `scheduled_ns` to that time. If there is none, it schedules
@@ -141,7 +147,7 @@ impl QueueTable {
 impl Network {
     /// Returns the `Egress` or the `Ingress` queue of `host`. A new one gets `limit`.
     pub(super) fn get_host_queue(&mut self, host: HostId, kind: QueueKind, limit: Bandwidth) -> QueueId {
-        let create_queue = || QueueId(self.queues.queues.insert(Queue::new(kind, limit)) as u32);
+        let create_queue = || add_queue(&mut self.queues.queues, kind, limit);
         *self.hosts[host.0 as usize].queues.0[kind as usize].get_or_insert_with(create_queue)
     }
 
@@ -302,6 +308,6 @@ mod tests {
             });
             assert_eq!(actual, expected);
         }
-        assert!(table.queues.capacity() <= 256);
+        assert!(table.queues.len() < 256);
     }
 }
