@@ -23,4 +23,4 @@ profile would then depend on the machine. Intel processors were not measured, an
 
 `video-fanout`, `--release`, full size, 30 virtual seconds, on a busy family 25 VM. The same executable with and without its table took turns
 on one core, in 4 rounds: 2,653 ns per delivery (2,598 to 2,686) against 2,088 (2,054 to 2,171), or **1.26 times as fast** (1.24 to 1.29).
-The trace hashes were equal.
+The trace hashes were equal. With the later patch, 2 more rounds gave 1.36 and 1.37.

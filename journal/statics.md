@@ -1,5 +1,7 @@
 # Isolating statics and thread-locals
 
+On x86-64, hosts now have most statics [at their own addresses](relocated-statics.md). The pager of this entry serves the others.
+
 ## Problem
 
 Hosts shared their statics, and a run [tried to detect](statics-detection.md) when that mattered. A host behind a partition

@@ -3,6 +3,7 @@
 //! Cargo compiles it with the user's toolchain and without dependencies, so it uses only std.
 
 mod crypto;
+mod linker;
 mod original_directory;
 mod programs;
 mod source_edits;
@@ -23,7 +24,7 @@ fn main() -> io::Result<ExitCode> {
     if arguments.is_empty() {
         original_directory::run_build_script().unwrap_or_else(report_configuration)
     } else {
-        wrap_rustc(arguments)
+        linker::run_linker(&arguments).unwrap_or_else(|| wrap_rustc(arguments))
     }
 }
 
@@ -69,6 +70,7 @@ fn wrap_rustc(mut arguments: Vec<OsString>) -> io::Result<ExitCode> {
     let mut command = create_command(&arguments);
     if arguments.contains(&"--test".into()) {
         programs::link_programs(&arguments, &mut command)?;
+        linker::replace_linker(&arguments, &mut command)?;
     }
     crypto::compile_crate(&arguments).unwrap_or_else(|| Err(command.exec()))
 }

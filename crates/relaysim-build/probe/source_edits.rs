@@ -9,13 +9,24 @@ use crate::{find_joined_value, find_output_path};
 /// A stand-in for the address `%`, which differs between the kinds of build.
 const CONSTANT: &str = "{ let _ = %; 0x9e37_79b9_7f4a_7c15 }";
 /// The package, the file, the patterns, and their replacement, in which `%` is the pattern.
-const SEED_EDITS: [(&str, &str, &[&str], &str); 3] = [
+const SEED_EDITS: [(&str, &str, &[&str], &str); 5] = [
+    // All processes share these seeds, so they must not come from the one that uses them first.
     (
         "ahash",
         "random_state.rs",
-        &["&PI as *const _ as usize", "&PI_U64X4 as *const _ as usize", "self as *const _ as usize"],
-        CONSTANT,
+        &["getrandom::fill(&mut result)", "getrandom::getrandom(&mut result)"],
+        "{ unsafe extern \"C\" { fn relaysim_fill_run_entropy(bytes: &mut [u8; 64]); } \
+         unsafe { relaysim_fill_run_entropy(&mut result) }; Ok::<(), ()>(()) }",
     ),
+    // The start of each process's counter.
+    (
+        "ahash",
+        "random_state.rs",
+        &["&PI as *const _ as usize", "&PI_U64X4 as *const _ as usize"],
+        "{ extern crate std; let _ = %; \
+         std::hash::BuildHasher::hash_one(&std::collections::hash_map::RandomState::new(), 0) as usize }",
+    ),
+    ("ahash", "random_state.rs", &["self as *const _ as usize"], CONSTANT),
     // Version 1 has no other source of entropy than the clock and the thread ID, which are equal on all hosts.
     (
         "fastrand",
@@ -84,11 +95,13 @@ pub fn edit_crate(arguments: &mut [OsString]) -> io::Result<()> {
         let replacement = FORWARDING_IMPLEMENTATION.replace('%', &header);
         return edit_file(arguments, "lib.rs", |source| source.replace(&header, &replacement));
     }
-    let Some((_, file_name, patterns, replacement)) = SEED_EDITS.iter().find(|edit| edit.0 == package) else {
-        return Ok(());
-    };
+    let edits = SEED_EDITS.iter().filter(|edit| edit.0 == package);
+    let Some((_, file_name, ..)) = edits.clone().next() else { return Ok(()) };
+    let replacements =
+        edits.flat_map(|(_, _, patterns, replacement)| patterns.iter().map(move |pattern| (pattern, replacement)));
     edit_file(arguments, file_name, |source| {
-        patterns.iter().fold(source, |source, pattern| source.replace(pattern, &replacement.replace('%', pattern)))
+        replacements
+            .fold(source, |source, (pattern, replacement)| source.replace(pattern, &replacement.replace('%', pattern)))
     })
 }
 

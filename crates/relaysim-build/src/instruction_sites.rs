@@ -93,7 +93,7 @@ pub(crate) fn find_library_sites(library: &[u8], is_libc: bool) -> io::Result<Ve
     Ok(sites.into_iter().collect())
 }
 
-fn is_trapped(instruction: &Instruction) -> bool {
+pub(crate) fn is_trapped(instruction: &Instruction) -> bool {
     static IS_TRAPPED: LazyLock<Vec<bool>> =
         LazyLock::new(|| Mnemonic::values().map(|mnemonic| TRAPPED_MNEMONICS.contains(&mnemonic)).collect());
     IS_TRAPPED[instruction.mnemonic() as usize]

@@ -155,8 +155,14 @@ impl<'a> ShadowBuild<'a> {
         let crate_roles = statics::CrateRoles::new(&original_graph, &user_packages);
         for TestExecutable { path, description, .. } in &mut executables {
             *path = post_link::finish_executable(path, description, is_dynamic, |copy_path| {
-                statics::write_static_table(copy_path, &crate_roles, &duplicate_symbols, &linked_crates)
-                    .with_path("list the statics of", &*path)?;
+                statics::write_static_table(
+                    copy_path,
+                    &path.with_extension("inputs"),
+                    &crate_roles,
+                    &duplicate_symbols,
+                    &linked_crates,
+                )
+                .with_path("list the statics of", &*path)?;
                 Ok(source_table::create_source_table(path, &artifacts, &description.source_roots, mirror))
             })?;
         }

@@ -35,6 +35,7 @@ impl Toolchain {
         write_if_changed(&directory.join(MANIFEST_FILE), PROBE_MANIFEST)?;
         write_if_changed(&directory.join("build.rs"), include_str!("../probe/main.rs"))?;
         write_if_changed(&directory.join("crypto.rs"), include_str!("../probe/crypto.rs"))?;
+        write_if_changed(&directory.join("linker.rs"), include_str!("../probe/linker.rs"))?;
         write_if_changed(&directory.join("original_directory.rs"), include_str!("../probe/original_directory.rs"))?;
         write_if_changed(&directory.join("programs.rs"), include_str!("../probe/programs.rs"))?;
         write_if_changed(&directory.join("source_edits.rs"), include_str!("../probe/source_edits.rs"))?;

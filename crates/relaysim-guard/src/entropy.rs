@@ -46,6 +46,13 @@ pub fn seed_process(seed: u64) {
     }
 }
 
+/// Serves the seeds that all processes share, which depend only on the run's seed. The build makes ahash call it.
+#[cfg(relaysim)]
+#[unsafe(no_mangle)]
+extern "C" fn relaysim_fill_run_entropy(bytes: &mut [u8; 64]) {
+    fastrand::Rng::with_seed(!SIDE_SEED.load(Relaxed)).fill(bytes);
+}
+
 /// Seeds the thread-local generators of a new thread.
 #[inline(never)]
 pub fn seed_thread(seed: u64) {

@@ -20,6 +20,9 @@ impl ThreadSlot {
     pub const TEST: Self = Self(0);
 }
 
+/// Equal for the clients that one call site adds with one type of future.
+pub type ClientType = (std::any::TypeId, &'static std::panic::Location<'static>);
+
 /// What a test has declared for a variable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sharing {
@@ -77,13 +80,17 @@ pub trait Isolation: Sync {
     fn guard_invariant(&self, check: &mut dyn FnMut());
     /// Makes the current process a client. The run ends with it if it has only read a static that another has modified.
     fn guard_client(&self);
+    /// Follows [`Self::guard_client`]. A client is not checked for a static that another of `client_type` has written to.
+    fn set_client_type(&self, client_type: ClientType);
     /// Exempts the current process from [`Self::guard_client`] until the next switch, because the test inspects it.
     fn mark_inspection(&self);
     /// Returns a thread of the current process in which code under test has modified a thread-local: the current one, or
-    /// else the oldest. The workspace's variables have priority over those of dependencies.
+    /// else the oldest. The workspace's variables have priority over those of dependencies. `None` if it has one thread.
     fn find_stateful_thread(&self) -> Option<ThreadSlot>;
     /// Returns a number above that of every [`ThreadSlot`].
     fn count_thread_slots(&self) -> u32;
+    /// Lists a thread of the hosts for each distinct set of modified thread-locals.
+    fn list_stateful_threads(&self) -> Vec<ThreadSlot>;
     /// Calls `check` with the values of the thread-locals that a host has modified in `thread`, and names one of them.
     /// If there is none, `check` is not called. If it modifies one, the run ends or, for a filter, the result is `None`.
     fn substitute_thread_locals(

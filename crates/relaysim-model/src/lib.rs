@@ -52,7 +52,7 @@ pub use host_fault::{ClockDirection, Signal};
 pub use host_pattern::{match_host_pattern, normalize_name};
 pub use identifier::{AddressId, Endpoint, HostId, SiteId, TaskId, TraceHash};
 pub use interface::Interface;
-pub use isolation::{Isolation, ProcessSlot, Sharing, Substitution, ThreadSlot};
+pub use isolation::{ClientType, Isolation, ProcessSlot, Sharing, Substitution, ThreadSlot};
 pub use link::{Link, check_bandwidth, check_probability};
 pub use process_memory::ProcessMemory;
 pub use record::TraceRecord;
@@ -62,7 +62,8 @@ pub use shard_message::{ShardDefinition, ShardEndReason, ShardEnding, ShardMessa
 pub use shared_state::{MemoryAccess, SharedStateDetection, StateConflict};
 pub use stack_samples::StackSamples;
 pub use static_table::{
-    ProgramSlice, Resolver, ResolverKind, StaticClass, StaticSymbol, StaticTable, is_runtime_library,
+    ProgramSlice, RelocatableSection, Resolver, ResolverKind, StaticClass, StaticSymbol, StaticTable,
+    is_runtime_library, stub_layout,
 };
 pub use summary::{Checkpoint, DivergentEvent, RunCounters, RunResult, RunSummary, TraceExcerpt, TraceNames};
 pub use traffic::Traffic;

@@ -17,6 +17,8 @@ pub struct StaticTable {
     pub statics: Vec<StaticSymbol>,
     /// Their addresses are wrapping offsets from the guard's anchor variable.
     pub thread_locals: Vec<StaticSymbol>,
+    /// The sections whose instructions find their addresses in a table. Sorted by address.
+    pub relocatable_sections: Vec<RelocatableSection>,
     /// The addresses of the constructors that are written in Rust, in the order of their execution.
     pub rust_constructors: Vec<usize>,
     /// The address of each of those that a binary defines, after that of its entry point.
@@ -35,6 +37,42 @@ pub struct StaticTable {
     pub library_sites: BTreeMap<String, Vec<u32>>,
     /// By the file name of a shared library, or by the empty name for the executable.
     pub resolvers: BTreeMap<String, Vec<Resolver>>,
+}
+
+/// An input section of the linker that each process can have at an address of its own.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RelocatableSection {
+    /// The linked address. It is outside `paged_ranges` for a constant that points to a variable.
+    pub address: usize,
+    /// The size in bytes.
+    pub size: usize,
+    /// In bytes.
+    pub alignment: usize,
+    /// Whether the executable has no contents for it.
+    pub is_zeroed: bool,
+    /// Whether an instruction or a pointer produces its address, instead of only accessing it.
+    pub is_address_taken: bool,
+    /// The offset of each pointer to a relocatable section, and the index of that section.
+    pub pointers: Vec<(usize, usize)>,
+}
+
+/// What the guard and the build's stubs, which replace the instructions that refer to a [`RelocatableSection`], agree on.
+pub mod stub_layout {
+    /// The size and alignment of each stub.
+    pub const STUB_SIZE: usize = 128;
+    /// A stub ends with two 32-bit words: the address at which it continues, and the index of its section.
+    pub const STUB_TRAILER_OFFSET: usize = STUB_SIZE - 8;
+    /// The words that stubs can overwrite. They follow the address of the current table.
+    pub const SLOT_COUNT: usize = 3;
+    /// The offsets from that address of the slots for two registers.
+    pub const SPILL_OFFSETS: [usize; 2] = [8, 16];
+    /// The offset of the slot that replaces an entry of the GOT.
+    pub const ADDRESS_SLOT_OFFSET: usize = 24;
+
+    /// Returns the offset of the first stub, which follows the linked addresses of `section_count` sections.
+    pub fn locate_first_stub(section_count: usize) -> usize {
+        (section_count * 8).next_multiple_of(STUB_SIZE)
+    }
 }
 
 /// The entries that one program has in a `linkme` slice.

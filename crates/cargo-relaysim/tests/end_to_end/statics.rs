@@ -59,8 +59,11 @@ const EXPECTED_FAILURES: &[(&str, &str, &str)] = &[
     ("checks::filter_asserts_on_a_thread_local", "shared_static", "such as statics::REQUEST_COUNT"),
     ("checks::filter_drops_packets_by_a_thread_local", "shared_static", "such as statics::REQUEST_COUNT"),
     ("checks::client_reads_a_static", "shared_static", "a client read its own copy of statics::NEXT_ID"),
-    ("checks::client_reads_a_reference_in_a_tuple", "shared_static", "a client read its own copy of statics::NEXT_ID"),
-    ("checks::client_reads_a_reference_from_a_channel", "shared_static", "a client read its own copy"),
+    ("checks::one_of_many_busy_clients_reads_a_static_late", "shared_static", "own copy of statics::NEXT_ID"),
+    ("checks::client_reads_a_static_that_an_invariant_inspects", "shared_static", "statics::RECEIVED_COUNT"),
+    ("checks::client_reads_a_static_through_a_table", "shared_static", "own copy of statics::RECEIVED_COUNT"),
+    ("checks::invariant_reads_a_static_that_only_a_dead_process_has_modified", "shared_static", "statics::NEXT_ID"),
+    ("checks::invariant_reads_a_static_before_hosts_modify_it", "shared_static", "own copy of statics::NEXT_ID"),
     ("invariant_finds_a_leak", "invariant", "memory: leak"),
     ("shared_application_statics", "panic", "NEXT_ID is shared"),
     ("undeclared_test_static", "shared_static", "tokio::TEST_COUNT was modified"),
@@ -76,6 +79,8 @@ const EXPECTED_FAILURES: &[(&str, &str, &str)] = &[
     ("reference_leaves_host_state", "shared_static", "a reference into statics::NEXT_ID left"),
     ("crates::registry_of_the_set_up_function_is_used", "shared_static", "prometheus::registry::DEFAULT_REGISTRY"),
     (GENERATOR_TEST, "error", "["),
+    ("crates::values_of_a_single_process", "error", "ThreadId"),
+    ("crates::values_after_other_processes", "error", "ThreadId"),
 ];
 
 fn write_sources(project: &Project) {
@@ -114,6 +119,15 @@ fn check_verdicts(output: CommandOutput) -> BTreeSet<String> {
         let replay = run_command(command.args(["replay", bundle, "--log=debug"])).assert_exit_code(0);
         assert!(!(replay.stdout + &replay.stderr).contains("side effect"), "logging changed the replay of {test}");
     }
+
+    let list_messages = |test: &str| {
+        let verdicts = verdicts.iter().filter(|verdict| verdict["test"] == test);
+        BTreeSet::from_iter(verdicts.map(|verdict| format!("{} {}", verdict["seed"], verdict["message"])))
+    };
+    assert_eq!(
+        list_messages("crates::values_after_other_processes"),
+        list_messages("crates::values_of_a_single_process")
+    );
 
     let draws = verdicts.iter().filter(|verdict| verdict["test"] == GENERATOR_TEST);
     let values = Vec::from_iter(draws.flat_map(|verdict| verdict["message"].as_str().unwrap().split(',')));
@@ -168,8 +182,8 @@ fn client_that_reads_a_thread_local_of_the_hosts_is_named() {
 
 #[test]
 #[should_panic(expected = "KNOWN BUG reference-between-hosts:")]
-fn host_that_reads_a_reference_of_another_is_named() {
-    check_known_bug("reference-between-hosts", "host_reads_a_reference_from_a_channel", "passed", "shared_static");
+fn host_that_reads_a_reference_of_a_client_is_named() {
+    check_known_bug("reference-between-hosts", "host_reads_a_reference_of_a_client", "passed", "shared_static");
 }
 
 #[test]

@@ -24,14 +24,15 @@ const FIXED_CLASSES: &[(&str, StaticClass)] = &[
     ("std_detect::*", Shared),
     // The simulator's side of the facade of std.
     ("std::__relaysim::*", Shared),
-    // Hasher seeds. A map that the test passes to a host needs those of its creator.
-    ("ahash::random_state::*", Shared),
+    // Hasher seeds, which follow only the run's seed. A map that the test passes to a host needs those of its creator.
+    ("ahash::random_state::*SEEDS", Shared),
     ("foldhash::seed::global::*", Shared),
     // Tables of all threads, which keep values that the test passes to several hosts safe.
     ("arc_swap::debt::list::LIST_HEAD", Shared),
-    ("regex_automata::util::pool::inner::COUNTER", Shared),
     ("std::panicking::panic_count::GLOBAL_PANIC_COUNT", Shared),
-    ("std::thread::*ThreadId::new::COUNTER", Shared),
+    // The IDs of threads that share a value must differ, so each process counts from another start.
+    ("regex_automata::util::pool::inner::COUNTER", Seeded),
+    ("std::thread::*ThreadId::new::COUNTER", Seeded),
     // Generators that take no entropy from the kernel.
     ("foldhash::seed::*::PER_HASHER_NONDETERMINISM", Seeded),
     ("futures_util::async_await::random::*::COUNTER", Seeded),
@@ -39,6 +40,7 @@ const FIXED_CLASSES: &[(&str, StaticClass)] = &[
     ("fastrand::global_rng::RNG", Inherited),
     ("std::panicking::HOOK", Inherited),
     // The set-up function modifies these as a side effect, and no host can expect its values.
+    ("ahash::random_state::*", Isolated),
     ("arc_swap::*", Isolated),
     ("chrono::*", Isolated),
     ("crossbeam_channel::*", Isolated),

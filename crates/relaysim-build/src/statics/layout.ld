@@ -18,6 +18,7 @@ SECTIONS {
   }
 } INSERT AFTER .bss;
 
-/* An executable without the simulator is never started, but its instrumented crates must link. */
+/* An executable without the simulator is never started, but its instrumented and edited crates must link. */
 PROVIDE(__sanitizer_cov_trace_pc_guard = 0);
 PROVIDE(__sanitizer_cov_trace_pc_guard_init = 0);
+PROVIDE(relaysim_fill_run_entropy = 0);

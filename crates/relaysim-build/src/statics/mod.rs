@@ -3,8 +3,11 @@
 mod classes;
 mod constructors;
 mod entry_points;
+mod link_graph;
 mod names;
+mod relocation;
 mod slices;
+mod stubs;
 
 pub(crate) use classes::CrateRoles;
 
@@ -21,6 +24,7 @@ use crate::filesystem::{write_if_changed, write_section};
 use crate::programs::linked_crates::LinkedCrates;
 use crate::resolvers::{RuntimeResolvers, defer_resolvers};
 use classes::Classifier;
+use link_graph::LinkGraph;
 use names::RustName;
 
 const SECTION_NAME: &str = ".relaysim_statics";
@@ -51,9 +55,12 @@ pub(crate) fn prepare_rustflags(build_directory: &Path, target_triple: &str) -> 
     ])
 }
 
-/// Writes the table into the executable at `path`, and defers its resolvers.
+/// Writes the table into the executable at `path`, relocates its statics and defers its resolvers.
+///
+/// `link_directory` has the linker's inputs.
 pub(crate) fn write_static_table(
     path: &Path,
+    link_directory: &Path,
     roles: &CrateRoles,
     duplicate_symbols: &BTreeSet<String>,
     programs: &[LinkedCrates],
@@ -68,9 +75,16 @@ pub(crate) fn write_static_table(
     if is_dynamic {
         crate::dynamic_linking::describe_libraries(path, &mut table)?;
     }
+    for (offset, patch) in
+        relocation::relocate_sections(&file, LinkGraph::load_graph(link_directory, &file)?, &mut table)
+    {
+        bytes[offset..][..patch.len()].copy_from_slice(&patch);
+    }
     let resolvers =
         defer_resolvers(&mut bytes, if is_dynamic { RuntimeResolvers::None } else { RuntimeResolvers::ByName })?;
-    if resolvers.iter().any(|resolver| matches!(resolver.kind, ResolverKind::Deferred(_))) {
+    if !table.relocatable_sections.is_empty()
+        || resolvers.iter().any(|resolver| matches!(resolver.kind, ResolverKind::Deferred(_)))
+    {
         crate::filesystem::patch_executable(path, 0, &bytes)?;
     }
     table.resolvers.insert(String::new(), resolvers);
@@ -127,6 +141,7 @@ fn read_table(file: &object::File<'_>, roles: &CrateRoles) -> io::Result<StaticT
         paged_ranges,
         statics,
         thread_locals,
+        relocatable_sections: Default::default(),
         rust_constructors: constructors::list_rust_constructors(file),
         program_constructors: Default::default(),
         omitted_constructors: Default::default(),

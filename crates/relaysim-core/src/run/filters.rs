@@ -48,7 +48,9 @@ fn enter_test_process() {
 pub(super) fn find_thread_local_use() -> Option<Failure> {
     let isolation = with_world(|world| world.hooks.isolation)?;
     let _repetition = start_repetition();
-    with_world(|world| world.network.filters.list_first_packets()).iter().find_map(|(filter, packet)| {
+    let first_packets = with_world(|world| world.network.filters.list_first_packets());
+    let threads = if first_packets.is_empty() { Vec::new() } else { isolation.list_stateful_threads() };
+    first_packets.iter().find_map(|(filter, packet)| {
         enter_test_process();
         let call_filter = || {
             let (filter, packet, action) = (filter.clone(), packet.clone(), Rc::new(Cell::new(None)));
@@ -60,8 +62,7 @@ pub(super) fn find_thread_local_use() -> Option<Failure> {
             });
             action.get()
         };
-        let mut threads = (0..isolation.count_thread_slots()).map(ThreadSlot);
-        let name = threads.find_map(|thread| find_deciding_variable(isolation, thread, call_filter))?;
+        let name = threads.iter().find_map(|&thread| find_deciding_variable(isolation, thread, call_filter))?;
         Some(describe_wrong_copy(format!(
             "a packet filter has another result with a host's thread-locals, such as {name}, than with the test's own"
         )))

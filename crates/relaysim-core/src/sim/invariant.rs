@@ -158,14 +158,15 @@ pub(crate) fn start_repetition() -> impl Drop {
     scopeguard::guard(replace_flag(true), move |outer_value| _ = replace_flag(outer_value))
 }
 
-/// Repeats each invariant with the thread-locals of every thread. That can change its state, so no check may follow.
+/// Repeats each invariant with the thread-locals of every thread that has other values. That can change its state, so no check may follow.
 pub(crate) fn repeat_final_checks() {
     let Some(isolation) = with_world(|world| world.hooks.isolation.filter(|_| world.summary.is_none())) else { return };
     with_world(|world| world.executor.enter_code_under_test(&mut world.timeline, IncarnationId::NONE));
     let mut invariants = with_world(|world| std::mem::take(&mut world.invariants));
     let _repetition = start_repetition();
+    let threads = if invariants.is_empty() { Vec::new() } else { isolation.list_stateful_threads() };
     for invariant in &mut invariants {
-        for thread in (0..isolation.count_thread_slots()).map(ThreadSlot) {
+        for &thread in &threads {
             if let Some(Err(failure)) = check_with_thread_locals(invariant, isolation, thread, Substitution::FinalCheck)
                 && failure.kind == FailureKind::SharedStatic
             {

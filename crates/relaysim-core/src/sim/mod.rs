@@ -228,8 +228,12 @@ impl Sim {
         name: impl Into<String>,
         main: impl Future<Output = Result<(), E>> + 'static,
     ) {
+        let client_type = (std::any::Any::type_id(&main), Location::caller());
         let main = Cell::new(Some(allocate_unshared(|| erase_main(main))));
-        define_host(name.into(), true, move || main.take().expect("a client starts once"));
+        define_host(name.into(), true, move || {
+            with_world(|world| world.hooks.isolation).inspect(|isolation| isolation.set_client_type(client_type));
+            main.take().expect("a client starts once")
+        });
     }
 
     /// Starts `fault` at virtual time `at`.

@@ -4,7 +4,7 @@ use super::libraries::is_in_library;
 use super::page::{Page, PageState};
 use super::rules::{get_class, list_words};
 use super::{State, with_state};
-use crate::memory::address_space::{MAPPINGS, RUN_HEAP, STACK};
+use crate::memory::address_space::{MAPPINGS, RUN_HEAP, SET_UP_HEAP, STACK};
 use crate::memory::heaps::with_side_heap;
 use crate::sys::entry_point::{Constructor, call_constructor};
 use crate::{entropy, state};
@@ -197,15 +197,18 @@ impl State {
         self.constructors.thread_local_bytes.extend(bytes.filter(|&(offset, byte)| byte != earlier_block[offset]));
         self.constructors.do_thread_locals_own_memory |=
             list_words(block).zip(list_words(earlier_block)).any(|(word, earlier_word)| {
-                word != earlier_word && [STACK, RUN_HEAP, MAPPINGS].iter().any(|range| range.contains(&word))
+                word != earlier_word
+                    && [STACK, SET_UP_HEAP, RUN_HEAP, MAPPINGS].iter().any(|range| range.contains(&word))
             });
     }
 
     /// The constructors of a language are repeated if the result `depends_on_process`, or owns memory.
     fn finish_constructors(&mut self, depends_on_process: bool) {
         self.threads.initial_float_mode = crate::sys::float_mode::FloatMode::get_current();
-        let owns_memory =
-            |page: &Page| list_words(page.read_memory()).any(|word| (RUN_HEAP.start..MAPPINGS.end).contains(&word));
+        let owns_memory = |page: &Page| {
+            list_words(page.read_memory())
+                .any(|word| SET_UP_HEAP.contains(&word) || (RUN_HEAP.start..MAPPINGS.end).contains(&word))
+        };
         let repeats_all = depends_on_process
             || self.constructors.are_coupled && self.constructors.do_thread_locals_own_memory
             || self.constructors.are_coupled

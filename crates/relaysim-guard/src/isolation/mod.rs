@@ -1,16 +1,22 @@
 //! Gives each simulated process its own statics, and each simulated thread its own thread-locals.
 //!
-//! Invariant: every accessible page of an isolated static holds the value of the current process. An access to any
-//! other page faults, and the handler loads that value.
+//! A static is isolated in one of two ways. On x86-64, a host has most of them at addresses of its own (`copies`). The
+//! `pager` serves the linked address, for the others and for test code (`relocation`).
+//!
+//! Invariant: every accessible page whose linked address the current process uses holds its value. An access to any other
+//! page faults, and the handler loads that value.
 
 mod constructors;
+mod copies;
 mod foreign_reference;
 mod libraries;
 mod page;
 mod pager;
+mod relocation;
 mod reset;
 mod rules;
 mod slices;
+mod stubs;
 mod thread_exit;
 mod thread_local_guard;
 mod threads;
@@ -19,6 +25,7 @@ mod use_guard;
 pub(crate) use constructors::run_first_constructors;
 pub use foreign_reference::describe_foreign_reference;
 pub use libraries::add_library_statics;
+pub(crate) use stubs::preserve_stub_slots;
 
 use crate::failure::fail_run;
 use crate::memory::heaps::with_side_heap;
@@ -27,8 +34,10 @@ use constructors::Constructors;
 use page::{PageState, Restriction};
 use pager::{Pager, Violation};
 use relaysim_format::{
-    Failure, Isolation, ProcessSlot, Sharing, StaticClass, StaticSymbol, StaticTable, Substitution, ThreadSlot,
+    ClientType, Failure, Isolation, ProcessSlot, Sharing, StaticClass, StaticSymbol, StaticTable, Substitution,
+    ThreadSlot,
 };
+use std::collections::BTreeMap;
 use std::io::Write;
 use thread_local_guard::ThreadLocalGuard;
 use threads::Threads;
@@ -38,8 +47,8 @@ struct State {
     pager: Pager,
     threads: Threads,
     thread_local_guard: ThreadLocalGuard,
-    /// The live threads of each process.
-    process_threads: Vec<Vec<ThreadSlot>>,
+    /// The live threads of each process, by their IDs and so from the oldest.
+    process_threads: Vec<BTreeMap<u32, ThreadSlot>>,
     free_processes: Vec<ProcessSlot>,
     has_process_ended: bool,
     constructors: Constructors,
@@ -79,7 +88,7 @@ pub(crate) fn start_isolation(table: &'static StaticTable) {
         table,
         threads: Threads::new(),
         thread_local_guard: ThreadLocalGuard::default(),
-        process_threads: vec![Vec::new()],
+        process_threads: vec![BTreeMap::new()],
         free_processes: Vec::new(),
         has_process_ended: false,
         constructors: Constructors::default(),
@@ -95,6 +104,12 @@ pub(crate) fn start_isolation(table: &'static StaticTable) {
 /// Returns whether the segmentation fault at `address` was the use of an isolated static, after which the code can resume.
 pub(crate) fn handle_fault(address: usize, registers: &mut libc::mcontext_t) -> bool {
     with_state(|state| state.pager.handle_fault(address, registers)) == Some(true)
+}
+
+/// Returns whether `SIGILL` was the first use of a relocatable section by the current process, after which it can resume.
+#[cfg(target_arch = "x86_64")]
+pub(crate) fn handle_stub_trap(registers: &mut libc::mcontext_t) -> bool {
+    stubs::restart_stub(registers).and_then(|index| with_state(|state| state.pager.resolve_section(index))).is_some()
 }
 
 /// Reverts a call of [`enter_print_scope`](crate::enter_print_scope) that returned true.
@@ -210,7 +225,9 @@ impl Isolation for ProcessIsolation {
         let start_thread = |state: &mut State| {
             let thread = state.threads.create_thread(process);
             state.thread_local_guard.reset_thread(thread);
-            with_side_heap(|| state.process_threads[process.0 as usize].push(thread));
+            with_side_heap(|| {
+                state.process_threads[process.0 as usize].insert(state.threads.get_thread_id(thread), thread)
+            });
             state.switch_thread(thread);
             state.seeded_thread_locals.iter().for_each(|symbol| state.threads.write_integer(symbol, seed));
             thread
@@ -236,7 +253,7 @@ impl Isolation for ProcessIsolation {
     fn free_thread(&self, thread: ThreadSlot) {
         with_state(|state| {
             let process = state.threads.free_thread(thread);
-            state.process_threads[process.0 as usize].retain(|&live_thread| live_thread != thread);
+            state.process_threads[process.0 as usize].remove(&state.threads.get_thread_id(thread));
         });
     }
 
@@ -250,19 +267,29 @@ impl Isolation for ProcessIsolation {
         with_state(|state| state.pager.guard_client());
     }
 
+    fn set_client_type(&self, client_type: ClientType) {
+        with_side_heap(|| with_state(|state| state.pager.set_client_type(client_type)));
+    }
+
     fn mark_inspection(&self) {
-        with_state(|state| state.pager.use_guard.is_inspecting = true);
+        with_state(|state| state.pager.start_inspection());
     }
 
     fn find_stateful_thread(&self) -> Option<ThreadSlot> {
         with_state(|State { threads, thread_local_guard, process_threads, pager, .. }| {
-            let live_threads = process_threads[pager.current.0 as usize].iter().copied();
+            let live_threads = Some(&process_threads[pager.current.0 as usize]).filter(|threads| threads.len() > 1)?;
+            let live_threads = live_threads.values().copied().filter(|&thread| thread != threads.current);
             thread_local_guard.find_modifying_thread(threads, std::iter::once(threads.current).chain(live_threads))
         })?
     }
 
     fn count_thread_slots(&self) -> u32 {
         with_state(|state| state.threads.count_slots()).expect(MISSING_TABLE_MESSAGE)
+    }
+
+    fn list_stateful_threads(&self) -> Vec<ThreadSlot> {
+        with_side_heap(|| with_state(|state| state.thread_local_guard.list_distinct_threads(&state.threads)))
+            .unwrap_or_default()
     }
 
     fn substitute_thread_locals(
@@ -297,16 +324,24 @@ fn flush_output() {
 impl State {
     fn create_process(&mut self, seed: u64) -> ProcessSlot {
         let process = self.free_processes.pop().unwrap_or_else(|| {
-            self.process_threads.push(Vec::new());
+            self.process_threads.push(BTreeMap::new());
             ProcessSlot(self.process_threads.len() as u32 - 1)
         });
+        self.pager.create_process(process);
+        // A counter of thread IDs must neither be small nor overflow, and appears in logs.
+        let seed = seed >> 25 | 1 << 39;
         for symbol in &self.seeded_statics {
             let index = self.pager.find_page(symbol.address).expect("a seeded static is in a paged section");
+            let value = seed.to_ne_bytes().into_iter().cycle().take(symbol.size);
+            if let Some(copy) = self.pager.locate_copy(index, process) {
+                // SAFETY: the copy is mapped, and any bytes are a seed.
+                unsafe { &mut *copy }.iter_mut().zip(value).for_each(|(byte, value)| *byte = value);
+                continue;
+            }
             if self.pager.pages[index].state == PageState::Initial {
                 self.pager.open_page(index);
             }
-            self.pager.pages[index]
-                .set_copy(process, seed.to_ne_bytes().into_iter().cycle().take(symbol.size).collect());
+            self.pager.pages[index].set_copy(process, value.collect());
         }
         process
     }
@@ -323,9 +358,16 @@ impl State {
         {
             self.pager.violation = Some(Violation { restriction: Restriction::UseByInvariant, symbol });
         }
-        self.thread_local_guard.record_modification(&mut self.threads);
+        // The result only selects one of several threads.
+        if self.thread_local_guard.has_small_variables()
+            && self.process_threads[self.pager.current.0 as usize].len() > 1
+        {
+            self.thread_local_guard.record_modification(&mut self.threads);
+        }
         let (outgoing, incoming) = (self.pager.current, self.threads.switch_thread(thread));
-        if incoming != outgoing {
+        if incoming == outgoing {
+            self.pager.end_inspection();
+        } else {
             self.pager.switch_process(incoming);
             if self.has_process_ended {
                 self.free_process(outgoing);
@@ -337,7 +379,7 @@ impl State {
     fn free_process(&mut self, process: ProcessSlot) {
         self.has_process_ended = false;
         self.pager.reset_process(process);
-        for thread in self.process_threads[process.0 as usize].drain(..) {
+        for thread in std::mem::take(&mut self.process_threads[process.0 as usize]).into_values() {
             // Otherwise the final checks need its values.
             if !self.thread_local_guard.has_used_variable() {
                 self.threads.free_thread(thread);

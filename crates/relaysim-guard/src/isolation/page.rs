@@ -57,8 +57,14 @@ pub(super) struct Page {
     /// The process that last got a copy of its own.
     latest_writer: ProcessSlot,
     pub is_modified_by_host: bool,
-    /// It belongs to a dependency, or a check has read it through `with_host`. Not every check closes such a page.
-    pub is_sampled: bool,
+    /// The page is loaded on demand, because hosts have relocated copies of this section.
+    pub section_index: Option<usize>,
+    /// The process whose value an open on-demand page holds.
+    pub resident: ProcessSlot,
+    /// The relocated copies have been compared with `initial`, and are at each switch until one differs.
+    pub is_compared: bool,
+    /// It has been opened.
+    pub is_used: bool,
     /// The variables that overlap `range`.
     pub symbols: &'static [StaticSymbol],
 }
@@ -85,7 +91,10 @@ impl Page {
             merged_changes: Vec::new(),
             latest_writer: ProcessSlot::TEST,
             is_modified_by_host: false,
-            is_sampled: false,
+            section_index: None,
+            resident: ProcessSlot::TEST,
+            is_compared: false,
+            is_used: false,
             symbols,
         }
     }
@@ -151,7 +160,7 @@ impl Page {
     }
 
     #[inline]
-    fn get_copy(&self, process: ProcessSlot) -> &Rc<[u8]> {
+    pub fn get_copy(&self, process: ProcessSlot) -> &Rc<[u8]> {
         self.copies.get(process.0 as usize).unwrap_or(&self.initial)
     }
 
@@ -208,14 +217,29 @@ impl Page {
         let copy = if *memory == **latest_copy { latest_copy.clone() } else { with_side_heap(|| memory.into()) };
         self.latest_writer = process;
         if self.restriction == Restriction::UseByInvariantOrClient {
-            if self.merged_changes.is_empty() {
-                self.merged_changes = with_side_heap(|| self.initial.to_vec());
-            }
-            for offset in (0..copy.len()).filter(|&offset| copy[offset] != self.initial[offset]) {
-                self.merged_changes[offset] = copy[offset];
-            }
+            let initial = self.initial.clone();
+            self.merge_changes(copy.iter().copied().enumerate().filter(|&(offset, byte)| byte != initial[offset]));
         }
         self.set_copy(process, copy);
+    }
+
+    /// `changes` are the offsets and values of bytes that a process has modified.
+    pub fn merge_changes(&mut self, changes: impl IntoIterator<Item = (usize, u8)>) {
+        if self.merged_changes.is_empty() {
+            self.merged_changes = with_side_heap(|| self.initial.to_vec());
+        }
+        changes.into_iter().for_each(|(offset, byte)| self.merged_changes[offset] = byte);
+    }
+
+    /// Whether the resident process of an on-demand page can modify it, and has not been seen to.
+    #[inline]
+    pub fn can_get_first_modification(&self) -> bool {
+        self.can_change() && Rc::ptr_eq(self.get_copy(self.resident), &self.initial)
+    }
+
+    #[inline]
+    pub fn has_equal_copies(&self, first: ProcessSlot, second: ProcessSlot) -> bool {
+        Rc::ptr_eq(self.get_copy(first), self.get_copy(second))
     }
 
     /// The page must be `Writable`.
@@ -229,7 +253,7 @@ impl Page {
     /// Replaces the saved value of `outgoing` in an open page by that of `incoming`.
     #[inline]
     pub fn exchange_copy(&mut self, outgoing: ProcessSlot, incoming: ProcessSlot) {
-        if !Rc::ptr_eq(self.get_copy(outgoing), self.get_copy(incoming)) {
+        if !self.has_equal_copies(outgoing, incoming) {
             if self.state == PageState::Readable {
                 self.set_state(PageState::Writable);
             }

@@ -1,9 +1,11 @@
 //! Decides which pages a switch between processes exchanges, and which are protected until their next use.
 //!
-//! An access opens a page for a number of switches, its lease. The choice affects speed, and which uses
-//! [`UseGuard`] sees, so a log statement must not change it. See journal/statics.md.
+//! An access opens a page for a number of switches, its lease. That choice affects only speed: a page whose use
+//! [`UseGuard`] must see is always closed. See journal/statics.md. An on-demand page has no lease; see `relocation`.
 
+use super::copies::Copies;
 use super::page::{Page, PageState, Restriction, protect_range};
+use super::relocation::Relocation;
 use super::use_guard::UseGuard;
 use crate::memory::heaps::{HeapKind, get_selected_heap, with_side_heap};
 use crate::state::IS_IN_PROGRAM_ALLOCATOR;
@@ -30,13 +32,16 @@ pub(super) struct Violation {
 }
 
 pub(super) struct Pager {
-    table: &'static StaticTable,
+    pub table: &'static StaticTable,
     /// Those of `table.paged_ranges` in order, then one for each variable outside them.
     pub pages: Vec<Page>,
     pub current: ProcessSlot,
     /// The pages that have ever been opened.
     used_indices: Vec<usize>,
+    /// The open pages that are not loaded on demand.
     open_indices: Vec<usize>,
+    pub copies: Copies,
+    pub relocation: Relocation,
     /// The pages that were open when the running invariant started.
     hidden_indices: Vec<usize>,
     /// The pages that a log statement's arguments have opened, with their previous states. Only a replay evaluates those.
@@ -53,6 +58,22 @@ fn find_symbols(table: &'static StaticTable, range: &Range<usize>) -> &'static [
     &symbols[symbols.partition_point(|symbol| symbol.address + symbol.size <= range.start)..]
 }
 
+fn find_page(table: &StaticTable, address: usize) -> Option<usize> {
+    let mut preceding_size = 0;
+    for range in &table.paged_ranges {
+        if range.contains(&address) {
+            return Some((preceding_size + address - range.start) / table.page_size);
+        }
+        preceding_size += range.len();
+    }
+    None
+}
+
+/// Takes constant time for the last element.
+pub(super) fn remove_index(indices: &mut Vec<usize>, index: usize) {
+    indices.iter().rposition(|&other| other == index).map(|position| indices.swap_remove(position));
+}
+
 impl Pager {
     /// Protects the variables of `table`. Call it on the side heap.
     pub fn new(table: &'static StaticTable) -> Self {
@@ -60,7 +81,12 @@ impl Pager {
         let pages = starts.map(|start| {
             let page_end = start + table.page_size;
             let symbols = find_symbols(table, &(start..page_end));
-            let end = symbols.last().map_or(page_end, |symbol| page_end.min(symbol.address + symbol.size));
+            // A relocatable section of C can have bytes without a symbol.
+            let sections = &table.relocatable_sections;
+            let section = sections[..sections.partition_point(|section| section.address <= start)].last();
+            let section_end = section.map(|section| section.address + section.size).filter(|&end| end > start);
+            let end = section_end.or(symbols.last().map(|symbol| symbol.address + symbol.size));
+            let end = end.map_or(page_end, |end| end.min(page_end));
             Page::new(start..end, symbols, true)
         });
         let mut pager = Self {
@@ -69,6 +95,8 @@ impl Pager {
             current: ProcessSlot::TEST,
             used_indices: Vec::new(),
             open_indices: Vec::new(),
+            copies: Copies::new(&table.relocatable_sections, |address| find_page(table, address)),
+            relocation: Relocation::default(),
             hidden_indices: Vec::new(),
             printed_pages: Vec::new(),
             use_guard: UseGuard::default(),
@@ -89,14 +117,12 @@ impl Pager {
 
     /// Returns the index of the protectable page that contains `address`.
     pub fn find_page(&self, address: usize) -> Option<usize> {
-        let mut preceding_size = 0;
-        for range in &self.table.paged_ranges {
-            if range.contains(&address) {
-                return Some((preceding_size + address - range.start) / self.table.page_size);
-            }
-            preceding_size += range.len();
-        }
-        None
+        find_page(self.table, address)
+    }
+
+    /// Returns the relocated copy that `process` has of the page `index`.
+    pub fn locate_copy(&self, index: usize, process: ProcessSlot) -> Option<*mut [u8]> {
+        self.copies.locate_page(process, self.pages[index].section_index?, &self.pages[index])
     }
 
     pub fn list_used_pages(&self) -> impl Iterator<Item = &Page> {
@@ -115,8 +141,14 @@ impl Pager {
         if IS_IN_PROGRAM_ALLOCATOR.get() && self.pages[index].restriction == Restriction::Modification {
             self.pages[index].restriction = Restriction::UseByInvariant;
         }
+        if matches!(self.pages[index].state, PageState::Writable | PageState::Shared) {
+            return false;
+        }
+        if let Some(section_index) = self.pages[index].section_index {
+            self.prepare_fault(index, section_index);
+        }
         match self.pages[index].state {
-            PageState::Writable | PageState::Shared => return false,
+            PageState::Writable | PageState::Shared => {}
             _ if get_selected_heap() == HeapKind::Side && self.pages[index].can_be_guarded() => {
                 self.open_printed_page(index)
             }
@@ -126,8 +158,11 @@ impl Pager {
                 page.lease_end = self.switch_count;
             }
             PageState::Watched => {
+                if !self.use_guard.is_lock(self.current, address) {
+                    self.merge_live_changes(index);
+                }
                 if !self.use_guard.permit_lock_operation(&mut self.pages[index], self.current, address, registers) {
-                    self.use_guard.record_client_use(index, self.current, true);
+                    self.record_client_write(index, self.current);
                     self.pages[index].set_state(PageState::Writable);
                 }
             }
@@ -143,7 +178,9 @@ impl Pager {
                 if self.use_guard.is_reader(index, self.current) {
                     page.set_state(PageState::Watched);
                     page.lease_end = self.switch_count;
-                } else if page.range.len() >= MIN_READ_ONLY_BYTES && page.has_common_copy(self.current) {
+                } else if page.range.len() >= MIN_READ_ONLY_BYTES && page.has_common_copy(self.current)
+                    || page.section_index.is_some() && page.can_get_first_modification()
+                {
                     page.set_state(PageState::Readable);
                     page.lease_end += READ_ONLY_LEASE_LENGTH;
                 }
@@ -160,7 +197,7 @@ impl Pager {
     }
 
     fn check_use(&mut self, index: usize) {
-        let page = &mut self.pages[index];
+        let page = &self.pages[index];
         if self.use_guard.record_use(page, index, self.current) {
             self.record_violation(index, Restriction::UseByInvariant);
         } else if self.current != ProcessSlot::TEST && page.restriction == Restriction::UseByHost {
@@ -195,9 +232,11 @@ impl Pager {
     fn load_page(&mut self, index: usize) {
         let page = &mut self.pages[index];
         with_side_heap(|| {
-            self.used_indices.extend(page.initial.is_empty().then_some(index));
-            self.open_indices.push(index);
+            self.used_indices.extend((!std::mem::replace(&mut page.is_used, true)).then_some(index));
+            if page.section_index.is_some() { &mut self.relocation.open_indices } else { &mut self.open_indices }
+                .push(index);
         });
+        page.resident = self.current;
         page.set_state(PageState::Writable);
         page.load_copy(self.current);
     }
@@ -208,26 +247,31 @@ impl Pager {
             self.save_page(index);
         }
         self.pages[index].set_state(state);
-        self.open_indices.retain(|&open_index| open_index != index);
+        let is_on_demand = self.pages[index].section_index.is_some();
+        let open_indices = if is_on_demand { &mut self.relocation.open_indices } else { &mut self.open_indices };
+        remove_index(open_indices, index);
     }
 
     #[inline]
     pub fn save_page(&mut self, index: usize) {
-        if self.pages[index].save_copy(self.current) {
-            self.record_modification(index);
+        let page = &mut self.pages[index];
+        let process = if page.section_index.is_some() { page.resident } else { self.current };
+        if page.save_copy(process) {
+            self.record_modification(index, process);
         }
     }
 
     #[cold]
-    fn record_modification(&mut self, index: usize) {
+    fn record_modification(&mut self, index: usize, process: ProcessSlot) {
         let page = &mut self.pages[index];
-        page.is_modified_by_host |= self.current != ProcessSlot::TEST;
+        page.is_modified_by_host |= process != ProcessSlot::TEST;
+        self.relocation.prepared_process = None;
         match page.restriction {
             Restriction::Modification => self.record_violation(index, Restriction::Modification),
             Restriction::ModificationByHost if page.is_modified_by_host => {
                 self.record_violation(index, Restriction::ModificationByHost)
             }
-            Restriction::UseByInvariantOrClient => self.use_guard.record_client_use(index, self.current, true),
+            Restriction::UseByInvariantOrClient => self.record_client_write(index, process),
             _ => {}
         }
     }
@@ -242,7 +286,26 @@ impl Pager {
         } else if !self.open_indices.is_empty() {
             self.exchange_open_pages(incoming);
         }
-        self.current = incoming;
+        if self.relocation.is_active() {
+            self.switch_on_demand_pages(incoming);
+        }
+        self.copies.select_process(incoming);
+        self.relocation.record_switch(std::mem::replace(&mut self.current, incoming));
+    }
+
+    /// Follows a switch within the current process, whose task can have inspected it.
+    #[inline(always)]
+    pub fn end_inspection(&mut self) {
+        if std::mem::take(&mut self.use_guard.is_inspecting) {
+            self.copies.select_process(self.current);
+            self.prepare_open_pages(self.current);
+        }
+    }
+
+    #[inline(never)]
+    fn switch_on_demand_pages(&mut self, incoming: ProcessSlot) {
+        self.save_on_demand_pages();
+        self.prepare_open_pages(incoming);
     }
 
     #[inline(never)]
@@ -252,7 +315,7 @@ impl Pager {
             self.save_page(index);
             let page = &mut self.pages[index];
             if self.switch_count < page.lease_end
-                && !(page.is_guarded() && self.use_guard.request_closing(page, index, incoming, self.switch_count))
+                && !(page.is_guarded() && self.use_guard.must_close(page, index, incoming))
             {
                 page.exchange_copy(self.current, incoming);
                 position += 1;
@@ -270,12 +333,15 @@ impl Pager {
 
     /// Gives `process`, which must not be the current one, the initial values.
     pub fn reset_process(&mut self, process: ProcessSlot) {
+        self.free_relocated_process(process);
         self.used_indices.iter().for_each(|&index| self.pages[index].reset_copy(process));
     }
 
     /// Saves the pages of the current process, and checks the uses of a client.
     pub fn end_process(&mut self) {
         self.save_open_pages();
+        self.save_on_demand_pages();
+        self.merge_final_changes();
         if let Some(index) = self.use_guard.end_process(self.current, &self.pages) {
             self.record_violation(index, Restriction::UseByInvariantOrClient);
         }
@@ -286,7 +352,7 @@ impl Pager {
         for position in (0..self.open_indices.len()).rev() {
             let index = self.open_indices[position];
             let page = &self.pages[index];
-            if page.is_guarded() && self.use_guard.request_closing(page, index, self.current, self.switch_count) {
+            if page.is_guarded() && self.use_guard.must_close(page, index, self.current) {
                 self.close_page(index, PageState::Closed);
                 with_side_heap(|| self.hidden_indices.push(index));
             }
@@ -295,7 +361,9 @@ impl Pager {
 
     /// Gives each page the state that it had before the log statement.
     pub fn close_printed_pages(&mut self) {
+        self.revert_provisional_entries();
         while let Some((index, state)) = self.printed_pages.pop() {
+            let state = if self.pages[index].section_index.is_some() { PageState::Closed } else { state };
             match state {
                 PageState::Initial | PageState::Closed => self.close_page(index, PageState::Closed),
                 _ => self.save_page(index),
@@ -326,12 +394,13 @@ impl Pager {
     }
 
     pub fn start_invariant(&mut self) {
-        self.use_guard.start_invariant(self.switch_count);
+        self.use_guard.is_in_invariant = true;
+        self.prepare_open_pages(self.current);
         self.hide_guarded_pages();
     }
 
     pub fn finish_invariant(&mut self) {
-        self.use_guard.finish_invariant();
+        self.use_guard.is_in_invariant = false;
         while let Some(index) = self.hidden_indices.pop() {
             if !self.pages[index].is_open() {
                 self.load_page(index);

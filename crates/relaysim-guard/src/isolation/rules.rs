@@ -112,14 +112,20 @@ impl State {
             }
         };
 
-        let mut needs_c_constructors = false;
+        let (mut needs_c_constructors, mut is_page_fixed) = (false, Vec::new());
         for index in 0..self.pager.pages.len() {
             let Page { symbols, is_protectable, .. } = self.pager.pages[index];
-            self.pager.pages[index].is_sampled =
-                !matches!(get_class(&self.pager.pages[index]), StaticClass::Test | StaticClass::Workspace);
             // The variables of a C file can be on one page. It is shared if any of them is.
             let treatments = symbols.iter().map(|symbol| decide_treatment(symbol, is_protectable, true));
-            match treatments.max_by_key(|treatment| matches!(treatment, Treatment::Share)) {
+            let treatment = treatments.max_by_key(|treatment| matches!(treatment, Treatment::Share));
+            // Only the pager sees the uses and modifications of hosts.
+            is_page_fixed.push(!matches!(
+                treatment,
+                None | Some(Treatment::Isolate(
+                    Restriction::None | Restriction::UseByInvariant | Restriction::UseByInvariantOrClient
+                ))
+            ));
+            match treatment {
                 Some(Treatment::Share) => {
                     self.pager.open_page(index);
                     self.pager.close_page(index, PageState::Shared);
@@ -140,6 +146,7 @@ impl State {
                 None => {}
             }
         }
+        self.pager.relocate_sections(&is_page_fixed);
         if !needs_c_constructors {
             self.constructors.skip_c_constructors();
         }

@@ -6,7 +6,10 @@
 use super::threads::Threads;
 use crate::memory::heaps::{HeapKind, get_selected_heap, with_side_heap};
 use relaysim_format::{StaticClass, StaticSymbol, Substitution, ThreadSlot};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A larger variable is compared only when `with_host` or a check needs the result, and not at each switch.
+const MAX_SMALL_SIZE: usize = 256;
 
 /// The bytes of one variable, by thread slot.
 type ThreadValues = BTreeMap<u32, Box<[u8]>>;
@@ -27,6 +30,8 @@ impl Variable {
 pub(super) struct ThreadLocalGuard {
     /// Those of the workspace come first.
     variables: Vec<Variable>,
+    /// The small variables of the workspace.
+    small_symbols: Vec<&'static StaticSymbol>,
     /// The variables with a destructor that the test has used, each with its first value in each thread of the hosts.
     used_variables: Vec<(&'static StaticSymbol, ThreadValues)>,
     /// The variables that the test has from another thread, each with the test's value and that thread's.
@@ -37,32 +42,41 @@ impl ThreadLocalGuard {
     pub fn add_variable(&mut self, symbol: &'static StaticSymbol) {
         self.variables.push(Variable { symbol, has_destructor: false });
         self.variables.sort_by_key(|variable| !variable.is_in_workspace());
+        self.small_symbols
+            .extend((symbol.class != StaticClass::Dependency && symbol.size <= MAX_SMALL_SIZE).then_some(symbol));
     }
 
-    /// Records whether the current thread has modified a variable of the workspace, which can get its initial value again.
     #[inline]
+    pub fn has_small_variables(&self) -> bool {
+        !self.small_symbols.is_empty()
+    }
+
+    /// Records whether the current thread has modified a small variable of the workspace, which can get its initial value again.
+    #[inline(never)]
     pub fn record_modification(&self, threads: &mut Threads) {
         // Only a replay switches threads inside a log statement.
-        if self.variables.first().is_some_and(Variable::is_in_workspace)
-            && threads.is_in_host(threads.current)
+        if threads.is_in_host(threads.current)
             && !threads.is_stateful(threads.current)
             && get_selected_heap() == HeapKind::Run
-            && self.find_modified_variable(threads, threads.current, true).is_some()
+            && self.small_symbols.iter().any(|symbol| threads.is_modified(symbol))
         {
             threads.mark_stateful();
         }
     }
 
-    #[inline(never)]
-    fn find_modified_variable(
-        &self,
-        threads: &Threads,
-        thread: ThreadSlot,
-        is_workspace_only: bool,
-    ) -> Option<&Variable> {
-        let mut variables =
-            self.variables.iter().take_while(|variable| !is_workspace_only || variable.is_in_workspace());
-        variables.find(|variable| threads.is_modified_in_thread(thread, variable.symbol))
+    fn find_modified_variable(&self, threads: &Threads, thread: ThreadSlot) -> Option<&Variable> {
+        self.variables.iter().find(|variable| threads.is_modified_in_thread(thread, variable.symbol))
+    }
+
+    /// Lists the first thread of the hosts with each set of values, unless those are the initial ones.
+    pub fn list_distinct_threads(&self, threads: &Threads) -> Vec<ThreadSlot> {
+        let read_values = |thread| {
+            Vec::from_iter(self.variables.iter().map(|variable| threads.read_thread_variable(thread, variable.symbol)))
+        };
+        let (slots, mut value_sets) = ((0..threads.count_slots()).map(ThreadSlot), BTreeSet::new());
+        let slots = slots
+            .filter(|&thread| threads.is_in_host(thread) && self.find_modified_variable(threads, thread).is_some());
+        slots.filter(|&thread| value_sets.insert(read_values(thread))).collect()
     }
 
     /// Records that the current thread has registered a destructor for `address`.
@@ -100,7 +114,7 @@ impl ThreadLocalGuard {
     ) -> Option<ThreadSlot> {
         let rank_thread = |thread| {
             let has_workspace_state =
-                threads.is_stateful(thread) || self.find_modified_variable(threads, thread, false)?.is_in_workspace();
+                threads.is_stateful(thread) || self.find_modified_variable(threads, thread)?.is_in_workspace();
             Some((thread, !has_workspace_state))
         };
         candidates.filter_map(rank_thread).min_by_key(|&(_, rank)| rank).map(|(thread, _)| thread)

@@ -35,6 +35,8 @@ unsafe extern "C" {
 struct Thread {
     block_address: usize,
     process: ProcessSlot,
+    /// It grows with each new thread.
+    thread_id: u32,
     float_mode: FloatMode,
     /// A guarded variable of the workspace has differed from its initial value at a switch.
     is_stateful: bool,
@@ -129,6 +131,7 @@ impl Threads {
         let real_thread = || Thread {
             block_address: self.real_block_address,
             process: ProcessSlot::TEST,
+            thread_id: 0,
             float_mode: FloatMode::DEFAULT,
             is_stateful: false,
         };
@@ -162,6 +165,10 @@ impl Threads {
 
     pub fn count_slots(&self) -> u32 {
         self.threads.len().max(1) as u32
+    }
+
+    pub fn get_thread_id(&self, thread: ThreadSlot) -> u32 {
+        self.get_thread(thread).thread_id
     }
 
     /// Whether `thread` is in use, and not the test's.
@@ -225,15 +232,16 @@ impl Threads {
         }
         let is_inherited = self.get_thread(self.current).process == process;
         let float_mode = if is_inherited { FloatMode::get_current() } else { self.initial_float_mode };
+        let thread_id = self.next_thread_id;
         let slot = self.free_slots.pop().unwrap_or_else(|| {
             let layout = Layout::from_size_align(self.template.len(), self.alignment).expect("glibc's layout is valid");
             // SAFETY: the size is not zero. The guard's allocator never returns null.
             let block_address = unsafe { alloc(layout) }.expose_provenance();
-            self.threads.push(Thread { block_address, process, float_mode, is_stateful: false });
+            self.threads.push(Thread { block_address, process, thread_id, float_mode, is_stateful: false });
             ThreadSlot(self.threads.len() as u32 - 1)
         });
         let block_address = self.get_thread(slot).block_address;
-        self.threads[slot.0 as usize] = Thread { block_address, process, float_mode, is_stateful: false };
+        self.threads[slot.0 as usize] = Thread { block_address, process, thread_id, float_mode, is_stateful: false };
         let distance = block_address.wrapping_sub(self.get_thread(ThreadSlot::TEST).block_address);
         // SAFETY: the block is unused, and has the size and alignment of the template's.
         unsafe {
@@ -241,7 +249,7 @@ impl Threads {
             for pointer in self.pointer_offsets.iter().map(|offset| (block_address + offset) as *mut usize) {
                 *pointer = (*pointer).wrapping_add(distance);
             }
-            ((block_address + self.thread_id_offset) as *mut u32).write(self.next_thread_id);
+            ((block_address + self.thread_id_offset) as *mut u32).write(thread_id);
         }
         self.next_thread_id += 1;
         slot

@@ -1,8 +1,6 @@
 //! Detects that an invariant, a packet filter or a client uses its own copy of a static that a host has modified.
 //!
-//! Only a closed page shows a use. Closing one that hosts use all the time takes microseconds, so a long run does that
-//! at only some of the switches to a client, and in only some checks for a sampled page. That never depends on time
-//! or on logging.
+//! Only a closed page shows a use, so each page that such code may use wrongly is closed before it runs.
 
 use super::page::{Page, Restriction};
 use crate::memory::heaps::with_side_heap;
@@ -10,19 +8,11 @@ use libc::mcontext_t;
 use relaysim_format::ProcessSlot;
 use std::collections::BTreeMap;
 
-/// The open pages that can be closed for invariants, and again for clients, before [`SWITCHES_PER_CLOSING`] applies.
-const INITIAL_CLOSING_COUNT: u64 = 1 << 14;
-const SWITCHES_PER_CLOSING: u64 = 1024;
-/// The closings for one client that are not counted, so that one which mostly sleeps is always guarded.
-const FREE_CLIENT_CLOSING_COUNT: u64 = 64;
-
 #[derive(Default)]
 struct Client {
-    closing_count: u64,
     /// Whether it has written to each page that it is known to have used.
     used_pages: BTreeMap<usize, bool>,
     /// The addresses of the locks that it has acquired in the other pages.
-    #[cfg(target_arch = "x86_64")]
     lock_addresses: std::collections::BTreeSet<usize>,
 }
 
@@ -30,27 +20,13 @@ struct Client {
 pub(super) struct UseGuard {
     /// By process.
     clients: Vec<Option<Client>>,
-    /// During an invariant, whether sampled pages are closed for it too.
-    closes_sampled_pages: Option<bool>,
-    invariant_closing_count: u64,
-    client_closing_count: u64,
+    /// An invariant or a packet filter is running.
+    pub is_in_invariant: bool,
     /// The current process was selected by `with_host`.
     pub is_inspecting: bool,
 }
 
-fn get_max_closing_count(switch_count: u64) -> u64 {
-    INITIAL_CLOSING_COUNT + switch_count / SWITCHES_PER_CLOSING
-}
-
 impl UseGuard {
-    pub fn start_invariant(&mut self, switch_count: u64) {
-        self.closes_sampled_pages = Some(self.invariant_closing_count < get_max_closing_count(switch_count));
-    }
-
-    pub fn finish_invariant(&mut self) {
-        self.closes_sampled_pages = None;
-    }
-
     pub fn add_client(&mut self, process: ProcessSlot) {
         let index = process.0 as usize;
         with_side_heap(|| self.clients.resize_with(self.clients.len().max(index + 1), || None));
@@ -68,36 +44,25 @@ impl UseGuard {
         })
     }
 
-    /// Returns whether the open and guarded `page` at `index` must be closed before `process` runs.
-    pub fn request_closing(&mut self, page: &Page, index: usize, process: ProcessSlot, switch_count: u64) -> bool {
-        if let Some(closes_sampled_pages) = self.closes_sampled_pages {
-            let is_closed = process == ProcessSlot::TEST && (closes_sampled_pages || !page.is_sampled);
-            self.invariant_closing_count += u64::from(is_closed && page.is_sampled);
-            return is_closed;
-        }
-        if self.is_reader(index, process) {
-            return true;
-        }
-        if page.restriction == Restriction::UseByInvariantOrClient
-            && let Some(Some(client)) = self.clients.get_mut(process.0 as usize)
-            && let is_counted = client.closing_count >= FREE_CLIENT_CLOSING_COUNT
-            && (!is_counted || self.client_closing_count < get_max_closing_count(switch_count))
-            && !client.used_pages.contains_key(&index)
-        {
-            client.closing_count += 1;
-            self.client_closing_count += u64::from(is_counted);
-            return true;
-        }
-        false
+    /// Whether the open and guarded `page` at `index`, which hosts use too, must be closed before `process` runs.
+    pub fn must_close(&self, page: &Page, index: usize, process: ProcessSlot) -> bool {
+        (process == ProcessSlot::TEST) == self.is_in_invariant && self.must_trap(page, index, process)
+    }
+
+    /// Whether a use of the guarded `page` at `index` by `process` can be a wrong one.
+    pub fn must_trap(&self, page: &Page, index: usize, process: ProcessSlot) -> bool {
+        let client = self.clients.get(process.0 as usize).and_then(Option::as_ref);
+        process == ProcessSlot::TEST
+            || page.restriction == Restriction::UseByInvariantOrClient
+                && client.is_some_and(|client| client.used_pages.get(&index) != Some(&true))
     }
 
     /// Records that `process` uses `page`, which is at `index`. Returns whether that is an invariant's use of the wrong copy.
-    pub fn record_use(&mut self, page: &mut Page, index: usize, process: ProcessSlot) -> bool {
+    pub fn record_use(&mut self, page: &Page, index: usize, process: ProcessSlot) -> bool {
         if !page.is_guarded() {
             return false;
         }
-        if self.closes_sampled_pages.is_some() {
-            page.is_sampled = true;
+        if self.is_in_invariant {
             return process == ProcessSlot::TEST;
         }
         if page.restriction == Restriction::UseByInvariantOrClient && !self.is_inspecting {
@@ -110,6 +75,12 @@ impl UseGuard {
     pub fn is_reader(&self, index: usize, process: ProcessSlot) -> bool {
         let client = self.clients.get(process.0 as usize).and_then(Option::as_ref);
         !self.is_inspecting && client.is_some_and(|client| client.used_pages.get(&index) == Some(&false))
+    }
+
+    /// Whether the client `process` has acquired a lock at `address`.
+    pub fn is_lock(&self, process: ProcessSlot, address: usize) -> bool {
+        let client = self.clients.get(process.0 as usize).and_then(Option::as_ref);
+        client.is_some_and(|client| client.lock_addresses.contains(&address))
     }
 
     /// Permits the write of the client `process` to the watched `page`, if it acquires or releases a lock, as a read must.

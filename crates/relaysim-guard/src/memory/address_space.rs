@@ -37,6 +37,10 @@ pub const MAPPINGS: Range<usize> = 160 * GIB..330 * GIB;
 pub const ACCESS_TABLE: Range<usize> = 331 * GIB..336 * GIB;
 /// What the shards of a run share.
 pub const SHARD_MEMORY: Range<usize> = 352 * GIB..480 * GIB;
+/// The block of each process's small statics. It starts 1 MiB before a huge page boundary too.
+pub const SMALL_STATICS: Range<usize> = 336 * GIB + MIB..352 * GIB;
+/// The copies of statics of over 1 KiB. Only x86-64 uses it, so it can lie above 39 bits.
+pub const LARGE_STATICS: Range<usize> = 2052 * GIB..3072 * GIB;
 
 pub const READ_WRITE: c_int = libc::PROT_READ | libc::PROT_WRITE;
 

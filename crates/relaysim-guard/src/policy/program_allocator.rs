@@ -3,7 +3,7 @@
 //! The allocator's statics belong to the process, so a block returns to it only in the process that allocated the block.
 
 use super::allocation::Allocator;
-use crate::memory::address_space::RUN_HEAP;
+use crate::memory::address_space::{MAPPINGS, RUN_HEAP};
 use crate::memory::heaps::{HeapKind, get_selected_heap};
 use crate::memory::owners::Owner;
 use crate::state::{self, IS_IN_PROGRAM_ALLOCATOR, bypass_program_allocator};
@@ -80,8 +80,9 @@ impl Source {
         if original.is_null() {
             return original;
         }
+        let is_in_heap = (RUN_HEAP.start..MAPPINGS.end).contains(&original.addr());
         // SAFETY: the allocator has accepted `layout`.
-        let block = if original.addr() < RUN_HEAP.start { unsafe { Allocator.alloc_zeroed(layout) } } else { original };
+        let block = if is_in_heap { original } else { unsafe { Allocator.alloc_zeroed(layout) } };
         if block.is_null() {
             std::alloc::handle_alloc_error(layout);
         }

@@ -78,7 +78,11 @@ unsafe extern "C" fn enter_handler() {
 }
 
 extern "C" fn handle_signal(signal: c_int, info: &libc::siginfo_t, context: &mut libc::ucontext_t) {
-    let registers = &mut context.uc_mcontext;
+    isolation::preserve_stub_slots(|| dispatch_signal(signal, info, &mut context.uc_mcontext));
+}
+
+#[inline(always)]
+fn dispatch_signal(signal: c_int, info: &libc::siginfo_t, registers: &mut libc::mcontext_t) {
     if signal == watchdog::SIGNAL {
         watchdog::check_progress();
     } else if signal == watchdog::INTERRUPTION_SIGNAL {
@@ -94,7 +98,7 @@ extern "C" fn handle_signal(signal: c_int, info: &libc::siginfo_t, context: &mut
     } else {
         #[cfg(target_arch = "x86_64")]
         if match signal {
-            SIGILL => super::instructions::emulate_instruction(registers),
+            SIGILL => isolation::handle_stub_trap(registers) || super::instructions::emulate_instruction(registers),
             // A breakpoint instruction has `SI_KERNEL`.
             SIGTRAP => info.si_code != libc::SI_KERNEL && super::generated_code::handle_step(registers),
             _ => false,

@@ -6,10 +6,11 @@ use statics::*;
 use std::cell::Cell;
 use std::hint::black_box;
 use std::rc::Rc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::mpsc::Sender;
 use tokio::time::sleep;
 
-fn add_limit(sim: &mut Sim, read_count: fn() -> u32) {
+fn add_limit(sim: &mut Sim, read_count: impl Fn() -> u32 + 'static) {
     sim.add_invariant("few requests", move || if read_count() < 10 { Ok(()) } else { Err("too many") });
 }
 
@@ -162,14 +163,14 @@ fn client_reads_and_later_modifies_a_static(sim: &mut Sim) {
 #[relaysim::test]
 fn client_reads_a_reference_in_a_tuple(sim: &mut Sim) {
     add_servers(sim, handle_request);
-    add_checker(sim, || assert_eq!(with_host("stable", || (0, &NEXT_ID)).1.load(Relaxed), 1));
+    add_checker(sim, || assert!(with_host("stable", || (0, &NEXT_ID)).1.load(Relaxed) > 30));
 }
 
 #[relaysim::test]
 fn client_reads_a_reference_from_a_channel(sim: &mut Sim) {
     let (sender, receiver) = std::sync::mpsc::channel();
     add_hosts(sim, move |_| std::future::ready((handle_request(1), _ = sender.send(&NEXT_ID)).1));
-    add_checker(sim, move || assert_eq!(receiver.recv().unwrap().load(Relaxed), 1));
+    add_checker(sim, move || assert_eq!(receiver.recv().unwrap().load(Relaxed), 2));
 }
 
 #[relaysim::test]
@@ -184,15 +185,128 @@ fn client_reads_a_thread_local(sim: &mut Sim) {
     add_checker(sim, || assert_eq!(REQUEST_COUNT.get(), 1));
 }
 
-#[relaysim::test]
-fn host_reads_a_reference_from_a_channel(sim: &mut Sim) {
-    let (sender, receiver) = std::sync::mpsc::channel();
-    add_hosts(sim, move |_| std::future::ready((handle_request(1), _ = sender.send(&NEXT_ID)).1));
+/// Adds a host that receives a reference to `NEXT_ID` through the result, and reads `expected` from it.
+fn add_monitor(sim: &mut Sim, expected: u32) -> Sender<&'static AtomicU32> {
+    let (sender, receiver) = std::sync::mpsc::channel::<&AtomicU32>();
     let receiver = Rc::new(receiver);
     sim.add_host("monitor", move || {
         let receiver = receiver.clone();
-        async move { (sleep(DELAY).await, receiver.recv().map(|next_id| assert_eq!(next_id.load(Relaxed), 1))).1 }
+        async move { (sleep(DELAY).await, receiver.recv().map(|next_id| assert_eq!(next_id.load(Relaxed), expected))).1 }
     });
+    sender
+}
+
+#[relaysim::test]
+fn host_reads_a_reference_from_a_channel(sim: &mut Sim) {
+    let sender = add_monitor(sim, 2);
+    add_hosts(sim, move |_| std::future::ready((handle_request(1), _ = sender.send(&NEXT_ID)).1));
+}
+
+#[relaysim::test]
+fn host_reads_a_reference_of_a_client(sim: &mut Sim) {
+    let sender = add_monitor(sim, 1);
+    add_client(sim, "owner", async move { (handle_request(1), sender.send(&NEXT_ID).unwrap()).1 });
+    add_client(sim, "client", async { sleep(2 * DELAY).await });
+}
+
+/// The address is taken outside `with_host`.
+fn check_captured_reference() {
+    let next_id = black_box(&NEXT_ID);
+    let expected = with_host("stable", || NEXT_ID.load(Relaxed));
+    assert!(expected > 1 && with_host("stable", || next_id.load(Relaxed)) == expected);
+}
+
+#[relaysim::test]
+fn captured_reference_leads_to_the_inspected_host(sim: &mut Sim) {
+    add_servers(sim, handle_request);
+    add_limit(sim, || (check_captured_reference(), 0).1);
+    add_checker(sim, check_captured_reference);
+    add_client(sim, "writer", async {
+        handle_request(1);
+        sleep(DELAY).await;
+        check_captured_reference();
+        let count = black_box(&HISTOGRAM[0]);
+        with_host("stable", || count.store(7, Relaxed));
+        assert_eq!(with_host("stable", || HISTOGRAM[0].load(Relaxed)), 7);
+        handle_request(2);
+    });
+}
+
+#[relaysim::test]
+fn reference_of_the_set_up_function_leads_to_each_process(sim: &mut Sim) {
+    let next_id = black_box(&NEXT_ID);
+    add_servers(sim, move |number| (handle_request(number), assert_eq!(next_id.load(Relaxed), number + 1)).1);
+}
+
+/// Hosts use the static at each instant, for more switches than a sample would cover.
+#[relaysim::test]
+fn one_of_many_busy_clients_reads_a_static_late(sim: &mut Sim) {
+    sim.add_host("server", || async {
+        loop {
+            (NEXT_ID.fetch_add(1, Relaxed), sleep(DELAY / 100).await);
+        }
+        #[expect(unreachable_code)]
+        Ok::<_, ()>(())
+    });
+    for index in 0..20 {
+        add_client(sim, &format!("client-{index}"), async move {
+            for step in 0..2000 {
+                sleep(DELAY / 100).await;
+                assert!((index, step) != (13, 1900) || NEXT_ID.load(Relaxed) == 1);
+            }
+        });
+    }
+}
+
+#[relaysim::test]
+fn client_reads_a_static_that_an_invariant_inspects(sim: &mut Sim) {
+    add_servers(sim, |_| _ = get_counter(0).fetch_add(1, Relaxed));
+    add_limit(sim, || with_host("checker", || get_counter(0).load(Relaxed)));
+    add_checker(sim, || assert_eq!(get_counter(black_box(0)).load(Relaxed), 0));
+}
+
+#[relaysim::test]
+fn inspection_and_client_have_one_copy(sim: &mut Sim) {
+    let read_counts = || [get_counter(0).load(Relaxed), get_counter(1).load(Relaxed), HISTOGRAM[0].load(Relaxed) as u32];
+    add_client(sim, "viewer", async move {
+        sleep(DELAY).await;
+        assert_eq!(read_counts(), [5, 0, 6]);
+        get_counter(1).store(7, Relaxed);
+        sleep(2 * DELAY).await;
+    });
+    add_client(sim, "inspector", async move {
+        sleep(DELAY / 2).await;
+        assert_eq!(with_host("viewer", read_counts), [0; 3]);
+        with_host("viewer", || (get_counter(0).store(5, Relaxed), HISTOGRAM[0].store(6, Relaxed)));
+        sleep(DELAY).await;
+        assert_eq!(with_host("viewer", read_counts), [5, 7, 6]);
+    });
+}
+
+#[relaysim::test]
+fn client_selects_one_of_two_statics(sim: &mut Sim) {
+    add_servers(sim, |_| _ = get_counter(0).fetch_add(1, Relaxed));
+    add_checker(sim, || _ = get_counter(black_box(1)).fetch_add(1, Relaxed));
+}
+
+#[relaysim::test]
+fn client_reads_a_static_through_a_table(sim: &mut Sim) {
+    add_servers(sim, |_| _ = get_counter(0).fetch_add(1, Relaxed));
+    add_checker(sim, || assert_eq!(get_counter(black_box(0)).load(Relaxed), 0));
+}
+
+#[relaysim::test]
+fn invariant_reads_a_static_that_only_a_dead_process_has_modified(sim: &mut Sim) {
+    let is_first = Rc::new(Cell::new(true));
+    add_hosts(sim, move |name| std::future::ready(if name == "restarted" && is_first.take() { handle_request(1) }));
+    let start_time = tokio::time::Instant::now();
+    add_limit(sim, move || if start_time.elapsed() > 4 * DELAY { NEXT_ID.load(Relaxed) } else { 0 });
+}
+
+#[relaysim::test]
+fn invariant_reads_a_static_before_hosts_modify_it(sim: &mut Sim) {
+    add_servers(sim, |number| if number == 30 { handle_request(1) });
+    add_limit(sim, || NEXT_ID.load(Relaxed));
 }
 
 #[relaysim::test]
@@ -370,7 +484,6 @@ fn invariant_reads_a_thread_local_buffer_of_a_dead_process(sim: &mut Sim) {
     add_limit(sim, || BUFFER.with_borrow(|buffer| buffer.iter().sum::<u8>().into()));
 }
 
-/// Only the log statement uses the pages often enough to exhaust the budget of closings.
 #[relaysim::test]
 fn busy_client_reads_a_static_that_hosts_log(sim: &mut Sim) {
     sim.add_host("server", || async {

@@ -118,8 +118,9 @@ fn draw_select_branches() -> u64 {
     })
 }
 
-fn draw_values() -> [u64; 6] {
+fn draw_values() -> [u64; 7] {
     [
+        ahash::RandomState::new().hash_one(1),
         rand::random(),
         uuid::Uuid::new_v4().as_u64_pair().0,
         fastrand::u64(..),
@@ -141,6 +142,27 @@ fn generators_follow_the_seed_and_the_thread(sim: &mut Sim) {
         }
     });
     sim.add_client("reporter", async { Err::<(), _>((sleep(5 * DELAY).await, draw_values()).1) });
+}
+
+/// Reports what a client gets from the statics that hosts share or must not repeat, as an error message.
+fn report_process_values(sim: &mut Sim) {
+    sim.add_client("reporter", async { Err::<(), _>((sleep(DELAY).await, read_process_values()).1) });
+}
+
+fn read_process_values() -> impl std::fmt::Debug {
+    let fixed_hash = std::hash::BuildHasherDefault::<ahash::AHasher>::default().hash_one(1);
+    (fixed_hash, draw_values(), std::thread::current().id())
+}
+
+#[relaysim::test]
+fn values_of_a_single_process(sim: &mut Sim) {
+    report_process_values(sim);
+}
+
+#[relaysim::test]
+fn values_after_other_processes(sim: &mut Sim) {
+    report_process_values(sim);
+    add_servers(sim, |_| drop(read_process_values()));
 }
 
 struct Plugin(u32);

@@ -22,6 +22,13 @@ static SECTION_COUNT: AtomicU32 = AtomicU32::new(1);
 #[unsafe(no_mangle)]
 static UNMANGLED_COUNT: AtomicU32 = AtomicU32::new(1);
 
+static COUNTERS: [&[&AtomicU32]; 2] = [&[&RECEIVED_COUNT], &[&SENT_COUNT, &RECEIVED_COUNT]];
+static RECEIVED_COUNT: AtomicU32 = AtomicU32::new(0);
+static SENT_COUNT: AtomicU32 = AtomicU32::new(0);
+/// A variable whose initial value points to another.
+pub static SELECTED_COUNTER: Mutex<&AtomicU32> = Mutex::new(&SENT_COUNT);
+static PORT_COUNTS: [AtomicU64; 100] = [const { AtomicU64::new(0) }; _];
+
 thread_local! {
     pub static REQUEST_COUNT: Cell<u32> = const { Cell::new(1) };
     pub static CODECS: Vec<String> = vec!["opus".into()];
@@ -38,4 +45,14 @@ pub fn handle_request(expected: u32) {
     assert_eq!(UNMANGLED_COUNT.fetch_add(1, Relaxed), expected);
     assert_eq!(SESSIONS.lock().unwrap().insert(expected, "session".into()), None);
     assert_eq!(REQUEST_COUNT.replace(expected + 1), expected);
+}
+
+/// Follows a named and an anonymous constant.
+pub fn get_counter(index: usize) -> &'static AtomicU32 {
+    std::hint::black_box(&COUNTERS)[index][0]
+}
+
+/// The compiler adds the offset to the static's address, which then lies in another variable.
+pub fn count_port(port: usize) -> u64 {
+    PORT_COUNTS[port - 7168].fetch_add(1, Relaxed) + 1
 }

@@ -29,6 +29,37 @@ fn undeclared_application_statics(sim: &mut Sim) {
 }
 
 #[relaysim::test]
+fn pointers_and_offsets_lead_to_the_copy_of_the_process(sim: &mut Sim) {
+    let count_request = |number| {
+        assert_eq!(statics::get_counter(1).fetch_add(1, Relaxed) + 1, number);
+        assert_eq!(statics::SELECTED_COUNTER.lock().unwrap().load(Relaxed), number);
+        assert_eq!(statics::count_port(black_box(7200)), number.into());
+    };
+    add_servers(sim, count_request);
+    // The first client of a type uses the linked addresses.
+    for index in 0..3 {
+        add_client(sim, &format!("viewer-{index}"), async move {
+            for number in 1..100 {
+                count_request(number);
+                sleep(DELAY / 100).await;
+            }
+        });
+    }
+}
+
+#[relaysim::test]
+fn hosts_have_their_own_addresses(sim: &mut Sim) {
+    let addresses = Rc::new(RefCell::new(BTreeSet::new()));
+    let host_addresses = addresses.clone();
+    add_hosts(sim, move |_| {
+        host_addresses.borrow_mut().extend([(&raw const NEXT_ID).addr(), HISTOGRAM.as_ptr().addr()]);
+        async {}
+    });
+    let expected_count = if cfg!(target_arch = "x86_64") { 4 } else { 2 };
+    add_client(sim, "checker", async move { (sleep(DELAY / 2).await, assert_eq!(addresses.borrow().len(), expected_count)).1 });
+}
+
+#[relaysim::test]
 fn shared_application_statics(sim: &mut Sim) {
     sim.share_statics("statics::*");
     add_servers(sim, handle_request);

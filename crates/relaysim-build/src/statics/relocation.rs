@@ -1,0 +1,171 @@
+//! Rewrites an x86-64 executable so that each process can have its statics at its own addresses.
+//!
+//! The unit is an input section: a Rust static, the variables of a C file, or a constant that points to either. A section
+//! is relocatable if every reference to it is a pointer in another such section, or an instruction that a stub can replace.
+//! Any other stays at its linked address, and so does everything that it points to. See journal/relocated-statics.md.
+
+use std::collections::BTreeSet;
+
+use iced_x86::{ConstantOffsets, Decoder, DecoderOptions, Instruction, Mnemonic};
+use object::{Object, ObjectSection, ObjectSymbol};
+use relaysim_format::stub_layout::{STUB_SIZE, locate_first_stub};
+use relaysim_format::{RelocatableSection, StaticClass, StaticTable};
+
+use super::link_graph::{DataSection, LinkGraph, ReferenceKind, mark_reachable};
+use super::stubs::{Site, StubContext};
+use crate::instruction_sites::is_trapped;
+
+/// The guard defines both. The first holds the linked address of each section, followed by the stubs.
+const STUB_SECTION: &str = ".relaysim_stubs";
+const STATE_SYMBOL: &str = "RELAYSIM_STUB_STATE";
+
+/// Bytes for the executable, at an offset in its file.
+pub(super) type Patch = (usize, Vec<u8>);
+
+/// Fills `table.relocatable_sections`, and returns the patches that `file` needs for them.
+pub(super) fn relocate_sections(file: &object::File<'_>, mut graph: LinkGraph, table: &mut StaticTable) -> Vec<Patch> {
+    let state_symbol = file.symbols().find(|symbol| symbol.name() == Ok(STATE_SYMBOL));
+    let (Some(stub_section), Some(state_symbol)) = (file.section_by_name(STUB_SECTION), state_symbol) else {
+        return Vec::new();
+    };
+    let context =
+        StubContext { stub_address: stub_section.address(), state_address: state_symbol.address(), section_index: 0 };
+    let mut is_fixed = Vec::from_iter(graph.sections.iter().map(|section| !has_isolated_variables(section, table)));
+    // A shared library finds a variable of C by its name.
+    for symbol in file.dynamic_symbols().filter(|symbol| !symbol.name().is_ok_and(|name| name.starts_with("_R"))) {
+        graph.find_section(symbol.address()).into_iter().for_each(|index| is_fixed[index] = true);
+    }
+    let mut sites = decode_sites(file, &graph, context, &mut is_fixed);
+    let mut site_counts = vec![0; graph.sections.len()];
+    sites.iter().for_each(|&(_, index)| site_counts[index] += 1);
+    let mut end_offset = locate_first_stub(graph.sections.len());
+    for (is_fixed, site_count) in is_fixed.iter_mut().zip(site_counts).filter(|(is_fixed, _)| !**is_fixed) {
+        *is_fixed = end_offset + site_count * STUB_SIZE > stub_section.size() as usize;
+        end_offset += if *is_fixed { 0 } else { site_count * STUB_SIZE };
+    }
+    let addresses = Vec::from_iter(graph.sections.iter().map(|section| section.address));
+    remove_fixed_sections(&mut graph, is_fixed);
+    sites.retain_mut(|(_, index)| graph.find_section(addresses[*index]).map(|new_index| *index = new_index).is_some());
+
+    let mut stubs = Vec::from_iter(graph.sections.iter().flat_map(|section| section.address.to_le_bytes()));
+    stubs.resize(locate_first_stub(graph.sections.len()), 0);
+    table.relocatable_sections = describe_sections(file, &graph);
+    let mut patches = Vec::new();
+    for (site, index) in sites {
+        let stub_address = stub_section.address() + stubs.len() as u64;
+        let context = StubContext { stub_address, section_index: index as u32, ..context };
+        stubs.extend(site.encode_stub(context).expect("decode_sites has encoded the longest form of each stub"));
+        patches
+            .extend(find_file_offset(file, site.get_address()).map(|offset| (offset, site.encode_jump(stub_address))));
+        table.relocatable_sections[index].is_address_taken |= site.is_address_taken();
+    }
+    patches.extend(find_file_offset(file, stub_section.address()).map(|offset| (offset, stubs)));
+    patches
+}
+
+/// Whether `section` is a constant, or holds only variables of which each process starts with its own copy.
+fn has_isolated_variables(section: &DataSection, table: &StaticTable) -> bool {
+    let addresses = section.address as usize..(section.address + section.size) as usize;
+    let symbols = &table.statics[..table.statics.partition_point(|symbol| symbol.address < addresses.end)];
+    let symbols = &symbols[symbols.partition_point(|symbol| symbol.address < addresses.start)..];
+    // A variable that is aligned to a page is probably passed to `mprotect`.
+    section.is_constant
+        || (section.alignment as usize) < table.page_size
+            && symbols.last().is_some_and(|symbol| symbol.address + symbol.size == addresses.end)
+            && symbols.iter().all(|symbol| !matches!(symbol.class, StaticClass::Shared | StaticClass::Inherited))
+}
+
+/// Returns each instruction that refers to a section, with the index of that. Marks the targets of any other reference.
+fn decode_sites(
+    file: &object::File<'_>,
+    graph: &LinkGraph,
+    context: StubContext,
+    is_fixed: &mut [bool],
+) -> Vec<(Site, usize)> {
+    let mut sites = Vec::new();
+    for references in graph.references.chunk_by(|first, second| first.source_address == second.source_address) {
+        let source_address = references[0].source_address;
+        let code = read_contents(file, source_address);
+        let mut decoder = Decoder::with_ip(64, code, source_address, DecoderOptions::NONE);
+        let (mut current, mut previous_target) = ((Instruction::default(), ConstantOffsets::default()), None);
+        for reference in references {
+            let index = reference.target_index;
+            if !matches!(reference.kind, ReferenceKind::Operand | ReferenceKind::GotOperand) {
+                is_fixed[index] |=
+                    reference.kind == ReferenceKind::Fixed || graph.find_section(reference.address).is_none();
+                continue;
+            }
+            while decoder.ip() <= reference.address && decoder.can_decode() {
+                let instruction = decoder.decode();
+                (current, previous_target) = ((instruction, decoder.get_constant_offsets(&instruction)), None);
+            }
+            // A stub replaces one operand.
+            if let Some(previous_index) = previous_target.replace(index) {
+                (is_fixed[previous_index], is_fixed[index]) = (true, true);
+            }
+            // The guard edits the bytes of a prefetch, whose address does not matter.
+            if current.0.mnemonic() == Mnemonic::Prefetcht0 {
+                continue;
+            }
+            let read_got_entry = || read_contents(file, current.0.memory_displacement64()).first_chunk().copied();
+            let got_value = (reference.kind == ReferenceKind::GotOperand).then(read_got_entry).flatten();
+            let site =
+                Site::new(current, reference.address, graph.sections[index].address, got_value.map(u64::from_le_bytes));
+            let longest_context = StubContext { section_index: u16::MAX.into(), ..context };
+            match site.filter(|site| !is_trapped(&current.0) && site.encode_stub(longest_context).is_some()) {
+                Some(site) => sites.push((site, index)),
+                None => is_fixed[index] = true,
+            }
+        }
+    }
+    sites
+}
+
+/// Removes the sections for which `is_fixed` is true, what they point to, and the constants that then need no copy.
+fn remove_fixed_sections(graph: &mut LinkGraph, mut is_fixed: Vec<bool>) {
+    let mut target_indices = vec![Vec::new(); graph.sections.len()];
+    for reference in &graph.references {
+        graph
+            .find_section(reference.address)
+            .into_iter()
+            .for_each(|index| target_indices[index].push(reference.target_index));
+    }
+    mark_reachable(&mut is_fixed, &target_indices);
+    graph.retain_sections(&Vec::from_iter(is_fixed.iter().map(|is_fixed| !is_fixed)));
+    graph.remove_independent_constants();
+}
+
+fn describe_sections(file: &object::File<'_>, graph: &LinkGraph) -> Vec<RelocatableSection> {
+    let pointers = graph.references.iter().filter(|reference| reference.kind == ReferenceKind::Pointer);
+    let pointed_indices = BTreeSet::from_iter(pointers.clone().map(|pointer| pointer.target_index));
+    let mut sections = Vec::from_iter(graph.sections.iter().enumerate().map(|(index, section)| RelocatableSection {
+        address: section.address as usize,
+        size: section.size as usize,
+        alignment: section.alignment as usize,
+        is_zeroed: find_file_offset(file, section.address).is_none(),
+        is_address_taken: pointed_indices.contains(&index),
+        pointers: Vec::new(),
+    }));
+    for pointer in pointers {
+        let section =
+            &mut sections[graph.find_section(pointer.address).expect("any other pointer has fixed its target")];
+        section.pointers.push((pointer.address as usize - section.address, pointer.target_index));
+    }
+    sections
+}
+
+/// Returns the bytes from `address` to the end of its output section.
+fn read_contents<'a>(file: &object::File<'a>, address: u64) -> &'a [u8] {
+    let read_section = |section: object::Section<'a, '_>| {
+        let offset = address.checked_sub(section.address()).filter(|_| section.address() != 0)?;
+        section.data().ok()?.get(offset as usize..).filter(|bytes| !bytes.is_empty())
+    };
+    file.sections().find_map(read_section).unwrap_or_default()
+}
+
+fn find_file_offset(file: &object::File<'_>, address: u64) -> Option<usize> {
+    file.sections().filter(|section| section.address() != 0).find_map(|section| {
+        let ((file_offset, size), offset) = (section.file_range()?, address.checked_sub(section.address())?);
+        (offset < size).then_some((file_offset + offset) as usize)
+    })
+}
