@@ -26,6 +26,22 @@ enum Check {
 const GROUPS: &[(&str, &[Check])] = &[
     ("media", &[Passes("quic-relay"), Passes("turn-relay")]),
     (
+        "redis",
+        &[
+            Passes("stream-leases"),
+            Fails(
+                "stream-leases",
+                "0..100 one_edge_publishes --parameter=planted_bug=true",
+                r#""two edges publish the stream""#,
+            ),
+            Fails(
+                "stream-leases",
+                "0 restart_keeps_what_was_saved --parameter=sends_script=true",
+                "the Redis server does not simulate the command EVAL",
+            ),
+        ],
+    ),
+    (
         "quinn",
         &[
             Passes("../benchmarks/programs"),

@@ -36,7 +36,7 @@ const PREREQUISITES: &[(&str, &str)] = &[
 
 pub fn install_prerequisites() -> Result<()> {
     install_debian_packages()?;
-    install_seaweedfs()?;
+    install_servers()?;
     install_patroni()?;
     Ok(())
 }
@@ -57,15 +57,17 @@ fn install_debian_packages() -> Result<()> {
         .with_context(|| format!("install these Debian packages or their equivalents, then retry: {package_list}"))
 }
 
-/// Debian has no S3 server, so the farm's tests use conda-forge's SeaweedFS.
-fn install_seaweedfs() -> Result<()> {
+/// Debian has no S3 server, so the farm's tests use conda-forge's SeaweedFS. Redis has the simulated version.
+fn install_servers() -> Result<()> {
     let prefix = cargo::get_repository_root().join("target/test-tools");
-    if which::which("weed").is_ok() || prefix.join("bin/weed").exists() {
+    if ["weed", "redis-server"].iter().all(|name| prefix.join("bin").join(name).exists()) {
         return Ok(());
     }
     let mut command = Command::new("micromamba");
-    command.args(["create", "--yes", "--channel", "conda-forge", "seaweedfs==4.18", "--prefix"]).arg(prefix);
-    run_command(&mut command).context("put `weed` or `micromamba` on PATH, then retry")
+    command
+        .args(["create", "--yes", "--channel", "conda-forge", "seaweedfs==4.18", "redis-server==8.8.0", "--prefix"])
+        .arg(prefix);
+    run_command(&mut command).context("put `micromamba` on PATH, then retry")
 }
 
 /// The replicated stack refuses Debian 12's version. PostgreSQL's account must be able to execute the interpreter.

@@ -1,4 +1,4 @@
-//! The current host's monotonic clock, and timers on it.
+//! The current host's clocks, and timers on the monotonic one.
 
 use crate::executor::{IncarnationId, TaskGroup, TimerState};
 use crate::ownership::with_owner;
@@ -10,6 +10,11 @@ use std::task::{Context, Poll, Waker, ready};
 /// Reads the current host's monotonic clock.
 pub fn get_monotonic_ns() -> u64 {
     with_world(|world| world.timeline.get_monotonic_ns(|| world.executor.get_current_host()))
+}
+
+/// Reads the current host's wall clock, as the time since the Unix epoch.
+pub fn get_wall_clock_ns() -> u64 {
+    with_world(|world| world.timeline.read_clocks(world.executor.get_current_host()).wall_ns)
 }
 
 /// A timer fires strictly after its deadline, unless `group` has a paused clock.

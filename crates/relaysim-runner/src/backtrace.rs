@@ -153,7 +153,8 @@ struct CallSites {
 /// Returns `location` relative to the directory of its package, if that is a dependency but no part of the simulator.
 fn locate_in_dependency(roots: Option<&SourceRoots>, location: &str) -> Option<String> {
     let SourceOrigin::Dependency(path) = classify_source(roots, location.as_ref()) else { return None };
-    Some(path.display().to_string()).filter(|path| !path.starts_with("relaysim"))
+    // The executor runs every task on a stack of corosensei.
+    Some(path.display().to_string()).filter(|path| !path.starts_with("relaysim") && !path.starts_with("corosensei-"))
 }
 
 /// Replaces a location that is missing, or inside a dependency, with the innermost frame in the user's code.

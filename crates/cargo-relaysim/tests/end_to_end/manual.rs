@@ -74,6 +74,8 @@ fn format_example_test(example: &str) -> String {
 fn rust_examples_and_schedules_pass_under_the_nightly_script() {
     let project = Project::new("manual");
     project.append_to_file("Cargo.toml", TRACING_DEPENDENCY);
+    let services_directory = get_repository_root().join("crates/relaysim-services");
+    project.append_to_file("Cargo.toml", &format!("relaysim-services.path = {services_directory:?}\n"));
     project.append_to_file("Cargo.toml", "[lib]\nname = \"relay\"\n");
     project.write_file("src/lib.rs", include_str!("sources/manual_library.rs"));
     project.append_to_file("Cargo.toml", "[package.metadata.relaysim]\nprograms = [\"relay\"]\n");
