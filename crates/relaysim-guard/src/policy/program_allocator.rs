@@ -8,18 +8,35 @@ use crate::memory::heaps::{HeapKind, get_selected_heap};
 use crate::memory::owners::Owner;
 use crate::state::{self, IS_IN_PROGRAM_ALLOCATOR, bypass_program_allocator};
 use crate::sys::signal_flag::clobber_memory;
+use foldhash_v2::fast::FixedState;
 use std::alloc::{GlobalAlloc, Layout};
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// It is on the run heap, because its addresses reach the stack of the code under test.
 struct Table {
-    /// By owner index. That of [`Owner::TEST`] serves each process that has none of its own.
-    allocators: BTreeMap<usize, &'static dyn GlobalAlloc>,
+    /// By owner index. The allocator of [`Owner::TEST`] serves each process that has none of its own.
+    processes: Vec<Process>,
     /// By the address of each block, its source and the block that the allocator has returned for it.
-    blocks: BTreeMap<usize, (Source, *mut u8)>,
-    /// By owner index, the blocks that were freed while their allocator could not run.
-    freed_blocks: BTreeMap<usize, Vec<(*mut u8, Layout)>>,
+    blocks: HashMap<usize, (Source, *mut u8), FixedState>,
+}
+
+#[derive(Default)]
+struct Process {
+    allocator: Option<&'static dyn GlobalAlloc>,
+    /// The blocks that were freed while their allocator could not run.
+    freed_blocks: Vec<(*mut u8, Layout)>,
+}
+
+impl Table {
+    #[inline(always)]
+    fn get_process(&mut self, owner: Owner) -> &mut Process {
+        if self.processes.len() <= owner.get_index() {
+            std::hint::cold_path();
+            self.processes.resize_with(owner.get_index() + 1, Process::default);
+        }
+        &mut self.processes[owner.get_index()]
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -28,7 +45,7 @@ struct Source {
     allocator: &'static dyn GlobalAlloc,
 }
 
-static mut TABLE: Table = Table { allocators: BTreeMap::new(), blocks: BTreeMap::new(), freed_blocks: BTreeMap::new() };
+static mut TABLE: Table = Table { processes: Vec::new(), blocks: HashMap::with_hasher(FixedState::with_seed(0)) };
 /// An allocator is registered, and the table is not borrowed.
 static IS_ACTIVE: AtomicBool = AtomicBool::new(false);
 static IS_TABLE_BORROWED: AtomicBool = AtomicBool::new(false);
@@ -38,6 +55,7 @@ pub(super) fn is_table_borrowed() -> bool {
     IS_TABLE_BORROWED.load(Relaxed)
 }
 
+#[inline(always)]
 fn with_table<T>(access: impl FnOnce(&mut Table) -> T) -> T {
     let table = &raw mut TABLE;
     IS_ACTIVE.store(false, Relaxed);
@@ -54,17 +72,17 @@ fn with_table<T>(access: impl FnOnce(&mut Table) -> T) -> T {
 
 /// Selects the allocator of the current process or, before the set-up function, of all processes.
 pub fn register_allocator(allocator: &'static dyn GlobalAlloc) {
-    with_table(|table| table.allocators.insert(Owner::get_current().get_index(), allocator));
+    with_table(|table| table.get_process(Owner::get_current()).allocator = Some(allocator));
 }
 
 impl Source {
     /// Returns the source of a new block, unless the simulator, the test or an allocator requests it.
+    #[inline(always)]
     fn find_current() -> Option<Self> {
         let owner = Owner::get_current();
         state::get_active_hooks().filter(|hooks| can_call_allocator(owner) && (hooks.can_wait_on_futex)())?;
-        let find_allocator = |table: &mut Table| {
-            [owner, Owner::TEST].iter().find_map(|owner| table.allocators.get(&owner.get_index()).copied())
-        };
+        let find_allocator =
+            |table: &mut Table| table.get_process(owner).allocator.or(table.get_process(Owner::TEST).allocator);
         Some(Self { owner, allocator: with_table(find_allocator)? })
     }
 
@@ -76,6 +94,7 @@ impl Source {
     ///
     /// Every process has its own bytes at the address of a static, and the simulator uses blocks from any process. A block of
     /// the heap therefore replaces one in a static or thread-local, which stays allocated so that the counts are right.
+    #[inline(always)]
     fn register_block(self, original: *mut u8, layout: Layout) -> *mut u8 {
         if original.is_null() {
             return original;
@@ -91,6 +110,7 @@ impl Source {
     }
 }
 
+#[inline(always)]
 fn can_call_allocator(owner: Owner) -> bool {
     owner == Owner::get_current()
         && get_selected_heap() == HeapKind::Run
@@ -99,13 +119,19 @@ fn can_call_allocator(owner: Owner) -> bool {
 }
 
 /// Returns the blocks that others have freed to the allocator of the current process.
+#[inline(always)]
 fn release_freed_blocks() {
-    let blocks = with_table(|table| table.freed_blocks.remove(&Owner::get_current().get_index()));
-    // SAFETY: each block was passed to `dealloc` with its layout, and is still allocated.
-    blocks.into_iter().flatten().for_each(|(block, layout)| unsafe { free_block(block, layout) });
+    let take_blocks = |table: &mut Table| {
+        let blocks = &mut table.get_process(Owner::get_current()).freed_blocks;
+        (!blocks.is_empty()).then(|| std::mem::take(blocks))
+    };
+    if let Some(blocks) = with_table(take_blocks) {
+        std::hint::cold_path();
+        // SAFETY: each block was passed to `dealloc` with its layout, and is still allocated.
+        blocks.into_iter().for_each(|(block, layout)| unsafe { free_block(block, layout) });
+    }
 }
 
-#[cold]
 #[inline(never)]
 fn allocate_block(layout: Layout, allocate: impl FnOnce(&dyn GlobalAlloc) -> *mut u8) -> *mut u8 {
     match Source::find_current() {
@@ -117,7 +143,6 @@ fn allocate_block(layout: Layout, allocate: impl FnOnce(&dyn GlobalAlloc) -> *mu
     }
 }
 
-#[cold]
 #[inline(never)]
 unsafe fn free_block(block: *mut u8, layout: Layout) {
     match with_table(|table| table.blocks.remove(&block.addr())) {
@@ -134,12 +159,11 @@ unsafe fn free_block(block: *mut u8, layout: Layout) {
         }
         Some((source, original)) => with_table(|table| {
             table.blocks.insert(block.addr(), (source, original));
-            table.freed_blocks.entry(source.owner.get_index()).or_default().push((block, layout));
+            table.get_process(source.owner).freed_blocks.push((block, layout));
         }),
     }
 }
 
-#[cold]
 #[inline(never)]
 unsafe fn reallocate_block(block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
     // SAFETY: the caller guarantees `new_size`, and that `block` is live with `layout`. The table names its allocator.
@@ -176,6 +200,15 @@ unsafe fn reallocate_block(block: *mut u8, layout: Layout, new_size: usize) -> *
     }
 }
 
+#[inline(always)]
+fn is_active() -> bool {
+    let is_active = IS_ACTIVE.load(Relaxed);
+    if is_active {
+        std::hint::cold_path();
+    }
+    is_active
+}
+
 /// The allocator of Rust code. Until a program registers its own, it is [`Allocator`].
 pub struct RustAllocator;
 
@@ -185,7 +218,7 @@ unsafe impl GlobalAlloc for RustAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller guarantees `layout`.
         unsafe {
-            if IS_ACTIVE.load(Relaxed) {
+            if is_active() {
                 allocate_block(layout, move |allocator| allocator.alloc(layout))
             } else {
                 Allocator.alloc(layout)
@@ -197,7 +230,7 @@ unsafe impl GlobalAlloc for RustAllocator {
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller guarantees `layout`.
         unsafe {
-            if IS_ACTIVE.load(Relaxed) {
+            if is_active() {
                 allocate_block(layout, move |allocator| allocator.alloc_zeroed(layout))
             } else {
                 Allocator.alloc_zeroed(layout)
@@ -208,14 +241,14 @@ unsafe impl GlobalAlloc for RustAllocator {
     #[inline(always)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         // SAFETY: the caller guarantees that `block` is live with `layout`.
-        unsafe { if IS_ACTIVE.load(Relaxed) { free_block(block, layout) } else { Allocator.dealloc(block, layout) } }
+        unsafe { if is_active() { free_block(block, layout) } else { Allocator.dealloc(block, layout) } }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
         // SAFETY: the caller guarantees `new_size`, and that `block` is live with `layout`.
         unsafe {
-            if IS_ACTIVE.load(Relaxed) {
+            if is_active() {
                 reallocate_block(block, layout, new_size)
             } else {
                 Allocator.realloc(block, layout, new_size)
