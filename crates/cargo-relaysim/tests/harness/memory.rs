@@ -129,10 +129,10 @@ fn volatile_state_that_an_invariant_has_created_stops_counting() {
     assert_eq!(execute_request(&request).summary.result, RunResult::Passed);
 }
 
-/// Returns the peak resident memory of a run. `ru_maxrss` would include that of the test's process before `exec`.
-fn measure_peak_mib(request: &RunRequest) -> u64 {
+/// Returns the peak resident memory of a run, and what it wrote to disks. `ru_maxrss` would include that of the test's process before `exec`.
+fn measure_usage_mib(request: &RunRequest) -> (u64, u64) {
     let mut command = Command::new("time");
-    command.arg("--format=%M").arg(EXECUTABLE.path()).arg(protocol::RUN_ARGUMENT);
+    command.arg("--format=%M %O").arg(EXECUTABLE.path()).arg(protocol::RUN_ARGUMENT);
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     protocol::write_request(&mut child.stdin.take().unwrap(), request).unwrap();
     let output = child.wait_with_output().unwrap();
@@ -141,7 +141,8 @@ fn measure_peak_mib(request: &RunRequest) -> u64 {
     loop {
         if let protocol::Frame::Summary(summary) = protocol::Frame::read_from(&mut frames, &mut buffer).unwrap() {
             assert_eq!(summary.result, RunResult::Passed);
-            return String::from_utf8(output.stderr).unwrap().trim().parse::<u64>().unwrap() >> 10;
+            let (peak_kib, sector_count) = str::from_utf8(&output.stderr).unwrap().trim().split_once(' ').unwrap();
+            return (peak_kib.parse::<u64>().unwrap() >> 10, sector_count.parse::<u64>().unwrap() >> 11);
         }
     }
 }
@@ -151,8 +152,10 @@ fn measure_peak_mib(request: &RunRequest) -> u64 {
 #[ignore = "needs time"]
 fn leaks_of_dead_incarnations_leave_real_memory() {
     for holder in ["static", "small_blocks", "cycle", "mapping"] {
-        let peak_mib = measure_peak_mib(&create_holder_request(holder, "4000", "2", "100"));
+        let (peak_mib, written_mib) = measure_usage_mib(&create_holder_request(holder, "4000", "2", "100"));
         assert!((8..390).contains(&peak_mib), "{holder} took {peak_mib} MiB");
+        let has_equal_blocks = ["static", "cycle"].contains(&holder);
+        assert!(written_mib < 40 || !has_equal_blocks, "{holder} wrote {written_mib} MiB");
     }
 }
 

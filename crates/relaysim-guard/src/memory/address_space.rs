@@ -34,7 +34,9 @@ pub const RUN_HEAP: Range<usize> = 32 * GIB + MIB..160 * GIB;
 /// Anonymous mappings of the code under test.
 pub const MAPPINGS: Range<usize> = 160 * GIB..330 * GIB;
 /// Which shards have used the set-up function's memory.
-pub const ACCESS_TABLE: Range<usize> = 331 * GIB..336 * GIB;
+pub const ACCESS_TABLE: Range<usize> = 330 * GIB..333 * GIB;
+/// Views of the files that equal blocks of dead processes share.
+pub const TEMPLATE_VIEWS: Range<usize> = 333 * GIB..336 * GIB;
 /// What the shards of a run share.
 pub const SHARD_MEMORY: Range<usize> = 352 * GIB..480 * GIB;
 /// The block of each process's small statics. It starts 1 MiB before a huge page boundary too.

@@ -9,6 +9,8 @@ mod blocks;
 mod buffer_pool;
 
 use super::address_space::{READ_WRITE, map_range, request_huge_pages};
+use super::block_templates::{MIN_TEMPLATE_SIZE, TEMPLATE_ALIGNMENT};
+use super::dead_pages::is_swapping;
 use super::owners::{GRANULE_SIZE, LargeBlock, MIN_LARGE_SIZE, Owner, extend_table, locate_entry, prefetch_entry};
 use crate::sys::stdio::abandon_attempt;
 use relaysim_prefetch::{CACHE_LINE_SIZE, HashTableRegistry, prefetch_line, prefetch_lines};
@@ -115,7 +117,7 @@ impl OomHandler for Region {
         let uses_huge_pages = !super::live_bytes::is_counting();
         // A machine that is short of memory must not decide a verdict.
         map_range(old_end..new_end, READ_WRITE)
-            .and_then(|()| extend_table(start..old_end, new_end, uses_huge_pages))
+            .and_then(|()| extend_table(start..old_end, new_end, uses_huge_pages && !is_swapping()))
             .unwrap_or_else(|error| abandon_attempt("map heap memory", &error));
         if uses_huge_pages && new_end - old_end >= HUGE_PAGE_SIZE {
             request_huge_pages(old_end..new_end);
@@ -406,7 +408,7 @@ impl Heap {
         let size = layout.size();
         // SAFETY: the sizes are not zero, and the block is shrunk from the layout with which it was allocated.
         unsafe {
-            if layout.align() == 1 && size < HUGE_PAGE_SIZE && !size.is_multiple_of(RUN_SIZE) {
+            if layout.align() == 1 && size < MIN_TEMPLATE_SIZE && !size.is_multiple_of(RUN_SIZE) {
                 let bin_size = (size + TAG_SIZE).next_multiple_of(1 << (size.ilog2() - 2));
                 let bin_layout = Layout::array::<u8>(bin_size - TAG_SIZE).ok()?;
                 if let Ok(block) = self.talc.malloc(bin_layout) {
@@ -416,7 +418,8 @@ impl Heap {
                     return Some(block);
                 }
             }
-            self.talc.malloc(pad_large_layout(layout)).ok()
+            let alignment = if size >= MIN_TEMPLATE_SIZE { TEMPLATE_ALIGNMENT } else { 1 };
+            self.talc.malloc(pad_large_layout(layout).align_to(alignment).ok()?).ok()
         }
     }
 

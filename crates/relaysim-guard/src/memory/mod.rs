@@ -1,6 +1,7 @@
 //! Memory at addresses that are equal in every run.
 
 pub mod address_space;
+mod block_templates;
 #[cfg(target_arch = "x86_64")]
 pub mod code_pages;
 pub mod dead_pages;

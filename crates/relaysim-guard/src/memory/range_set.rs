@@ -18,6 +18,11 @@ impl RangeSet {
         self.address_count
     }
 
+    /// Adjacent ranges are not merged.
+    pub fn get_range_count(&self) -> usize {
+        self.ends.len()
+    }
+
     /// Adds or removes the addresses of `range`.
     pub fn set_membership(&mut self, range: Range<usize>, is_member: bool) {
         while let Some((&start, &end)) = self.ends.range(..range.end).next_back().filter(|(_, end)| **end > range.start)

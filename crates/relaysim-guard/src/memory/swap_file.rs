@@ -9,7 +9,7 @@ use crate::sys::stdio::abandon_attempt;
 use std::ffi::{CStr, c_int};
 use std::io::{self, Write};
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 /// Unlike `/tmp`, it is usually on a disk.
 const DIRECTORY: &CStr = c"/var/tmp";
@@ -19,8 +19,14 @@ const MAX_FILE_COUNT: usize = 8192;
 const WRITE_SIZE: usize = 64 << 10;
 
 static FILE_COUNT: AtomicUsize = AtomicUsize::new(0);
+static HAS_FILE: AtomicBool = AtomicBool::new(false);
 
-struct RealFile(usize);
+/// Whether any pages have moved. It depends on the machine.
+pub fn has_file() -> bool {
+    HAS_FILE.load(Relaxed)
+}
+
+pub struct RealFile(usize);
 
 impl RealFile {
     fn open(path: &CStr, flags: c_int) -> io::Result<Self> {
@@ -101,6 +107,15 @@ pub unsafe fn swap_out(range: Range<usize>, report_progress: fn()) -> io::Result
     if FILE_COUNT.load(Relaxed) == MAX_FILE_COUNT {
         return Err(io::ErrorKind::QuotaExceeded.into());
     }
+    // SAFETY: the caller guarantees the range.
+    unsafe { move_to_file(range, report_progress) }.map(|_| _ = FILE_COUNT.fetch_add(1, Relaxed))
+}
+
+/// As [`swap_out`], for a caller that limits the number of mappings itself.
+///
+/// # Safety
+/// As for [`swap_out`].
+pub unsafe fn move_to_file(range: Range<usize>, report_progress: fn()) -> io::Result<RealFile> {
     let file = create_file(range.len())?;
     // SAFETY: the caller guarantees the range. The file gets its contents before it is mapped there.
     unsafe {
@@ -113,8 +128,8 @@ pub unsafe fn swap_out(range: Range<usize>, report_progress: fn()) -> io::Result
         }
         replace_pages(range, Some(&file));
     }
-    FILE_COUNT.fetch_add(1, Relaxed);
-    Ok(())
+    HAS_FILE.store(true, Relaxed);
+    Ok(file)
 }
 
 /// Makes the pages of `range` anonymous again.
@@ -143,14 +158,17 @@ pub unsafe fn discard_pages(range: Range<usize>) {
     // SAFETY: the caller guarantees the range.
     unsafe {
         // `madvise` keeps the request for huge pages, but would restore the contents of a file.
-        if FILE_COUNT.load(Relaxed) > 0 || call_kernel(libc::SYS_madvise, arguments).is_err() {
+        if has_file() || call_kernel(libc::SYS_madvise, arguments).is_err() {
             replace_pages(range, None);
         }
     }
 }
 
 /// Maps `file`, or else zeros, over `range`.
-unsafe fn replace_pages(range: Range<usize>, file: Option<&RealFile>) {
+///
+/// # Safety
+/// Nothing may need the present contents of `range`.
+pub unsafe fn replace_pages(range: Range<usize>, file: Option<&RealFile>) {
     let (source_flag, descriptor) = file.map_or((libc::MAP_ANONYMOUS, usize::MAX), |file| (0, file.0));
     let flags = libc::MAP_PRIVATE | libc::MAP_NORESERVE | libc::MAP_FIXED | source_flag;
     // SAFETY: the caller guarantees that the contents can be replaced.

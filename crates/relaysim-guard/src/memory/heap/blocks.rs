@@ -58,8 +58,18 @@ impl Heap {
 
     /// Lists the large blocks and the chunks in order of their addresses.
     fn list_large_blocks(&self) -> impl Iterator<Item = LargeBlock> {
-        let Range { start, end } = self.get_used_range();
-        // SAFETY: each search starts at the start of the heap or at the end of a block.
+        self.list_large_blocks_from(self.get_used_range().start)
+    }
+
+    /// Returns the address of the chunk that was created last, or of the heap's start.
+    pub fn get_newest_chunk_address(&self) -> usize {
+        self.chunk_header.addr().max(self.get_used_range().start)
+    }
+
+    /// `start` must be that of the heap or of a chunk.
+    fn list_large_blocks_from(&self, start: usize) -> impl Iterator<Item = LargeBlock> {
+        let end = self.get_used_range().end;
+        // SAFETY: each search starts at the start of the heap or of a chunk, or at the end of a block.
         let find_first = move |start| unsafe { LargeBlock::find_first(start..end) };
         std::iter::successors(find_first(start), move |block| find_first(block.get_range().end))
     }
@@ -85,13 +95,14 @@ impl Heap {
     }
 
     /// Lists the large blocks of dead processes, and the chunks whose first block is theirs, in order of their addresses.
-    pub fn estimate_dead_ranges(&self) -> impl Iterator<Item = Range<usize>> {
+    /// `start` must be that of the heap or of a chunk.
+    pub fn estimate_dead_ranges(&self, start: usize) -> impl Iterator<Item = Range<usize>> {
         let is_dead = |block: &LargeBlock| match block.owner {
             // SAFETY: the table covers the chunk.
             Owner::CHUNK => unsafe { locate_entry(block.address + size_of::<ChunkHeader>()).read() }.is_dead(),
             owner => owner.is_dead(),
         };
-        self.list_large_blocks().filter(is_dead).map(|block| block.get_range())
+        self.list_large_blocks_from(start).filter(is_dead).map(|block| block.get_range())
     }
 }
 
