@@ -1,7 +1,7 @@
 //! What the guarded process asks of the run. These functions can be called at any time.
 
 pub use crate::outcome::record_panic;
-pub use crate::sim::{exit_program, has_log_watchers, observe_log_message};
+pub use crate::sim::{exit_program, get_watched_verbosity, observe_log_message};
 pub use crate::task::blocking::{abandon_dead_destructor, can_suspend, is_killed, wake_futex};
 pub use crate::task::blocking::{report_thread_panic, spawn_thread, yield_thread};
 pub use crate::task::exit_handlers::{add_exit_handler, run_exit_handlers};

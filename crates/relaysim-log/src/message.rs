@@ -4,6 +4,23 @@ use crate::observer::is_in_print_scope;
 use std::cell::OnceCell;
 use std::fmt::{self, Arguments, Debug, Display, Formatter, Write};
 
+/// Most messages fit, so that formatting one takes a single allocation.
+pub(crate) const INITIAL_TEXT_CAPACITY: usize = 256;
+
+/// Copies digits and punctuation without a call of `memcpy`, which takes longer than formatting them.
+struct TextWriter(String);
+
+impl Write for TextWriter {
+    fn write_str(&mut self, text: &str) -> fmt::Result {
+        if text.len() <= 4 {
+            text.chars().for_each(|character| self.0.push(character));
+        } else {
+            self.0.push_str(text);
+        }
+        Ok(())
+    }
+}
+
 /// Formats a value only once, because one such as `Itertools::format` panics the second time.
 ///
 /// Only the host and the watchers store the text, so the run's heap is equal with and without printing.
@@ -24,9 +41,9 @@ impl<T> CachedValue<T> {
             return formatter.write_fmt(arguments);
         }
         let (text, result) = self.text.get_or_init(|| {
-            let mut text = String::new();
-            let result = text.write_fmt(arguments);
-            (text, result)
+            let mut writer = TextWriter(String::with_capacity(INITIAL_TEXT_CAPACITY));
+            let result = writer.write_fmt(arguments);
+            (writer.0, result)
         });
         formatter.write_str(text).and(*result)
     }

@@ -1,14 +1,13 @@
 //! The simulator's end. Its statics are shared by all hosts.
 
-use crate::LEVELS;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
 
 static OBSERVER: OnceLock<&'static dyn Observer> = OnceLock::new();
 static PRINTED_VERBOSITY: AtomicU8 = AtomicU8::new(0);
-/// `PRINTED_VERBOSITY`, or the maximum if `IS_WATCHING`. It is the only variable that an unobserved event reads.
+/// The greater of `PRINTED_VERBOSITY` and `WATCHED_VERBOSITY`. It is the only variable that an unobserved event reads.
 static OBSERVED_VERBOSITY: AtomicU8 = AtomicU8::new(0);
-static IS_WATCHING: AtomicBool = AtomicBool::new(false);
+static WATCHED_VERBOSITY: AtomicU8 = AtomicU8::new(0);
 static IS_IN_PRINT_SCOPE: AtomicBool = AtomicBool::new(false);
 
 /// Where a statement is, and what a filter can select it by.
@@ -50,15 +49,13 @@ pub trait Observer: Sync {
 pub fn install_observer(observer: &'static dyn Observer, printed_verbosity: u8) {
     OBSERVER.get_or_init(|| observer);
     PRINTED_VERBOSITY.store(printed_verbosity, Relaxed);
-    if !is_watching() {
-        OBSERVED_VERBOSITY.store(printed_verbosity, Relaxed);
-    }
+    OBSERVED_VERBOSITY.store(printed_verbosity.max(WATCHED_VERBOSITY.load(Relaxed)), Relaxed);
 }
 
-/// Passes the message of every later event to [`Observer::watch_message`].
-pub fn start_watching() {
-    IS_WATCHING.store(true, Relaxed);
-    OBSERVED_VERBOSITY.store(LEVELS.len() as u8, Relaxed);
+/// Passes the message of every later event up to `verbosity` to [`Observer::watch_message`].
+pub fn start_watching(verbosity: u8) {
+    WATCHED_VERBOSITY.store(verbosity, Relaxed);
+    OBSERVED_VERBOSITY.fetch_max(verbosity, Relaxed);
 }
 
 /// Returns whether an event of `verbosity` can be watched or printed.
@@ -83,8 +80,8 @@ fn is_within(verbosity: u8, max_verbosity: &AtomicU8) -> bool {
 }
 
 #[inline]
-pub(crate) fn is_watching() -> bool {
-    IS_WATCHING.load(Relaxed)
+pub(crate) fn is_watched(site: &Site<'_>) -> bool {
+    site.verbosity <= WATCHED_VERBOSITY.load(Relaxed) && !site.is_span
 }
 
 pub(crate) fn get_observer() -> &'static dyn Observer {

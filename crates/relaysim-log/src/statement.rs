@@ -1,7 +1,8 @@
 //! One execution of a log statement.
 
 use crate::event::{append_fields, append_message};
-use crate::observer::{PrintScope, call_for_printing, get_observer, is_watching};
+use crate::message::INITIAL_TEXT_CAPACITY;
+use crate::observer::{PrintScope, call_for_printing, get_observer, is_watched};
 use crate::{LEVELS, Message, PrintedSpan, Site, is_printed};
 use std::fmt::Write;
 use tracing_core::field::ValueSet;
@@ -22,7 +23,7 @@ impl<'a> Statement<'a> {
     /// `is_enabled` returns whether the host evaluates the arguments for its own subscriber or logger.
     #[inline(never)]
     pub fn new(site: Site<'a>, is_enabled: &dyn Fn() -> bool) -> Option<Self> {
-        let is_watched = is_watching() && !site.is_span;
+        let is_watched = is_watched(&site);
         let print_scope = is_printed(site.verbosity)
             .then(PrintScope::new)
             .filter(|_| call_for_printing(|| get_observer().select_site(&site)));
@@ -34,12 +35,12 @@ impl<'a> Statement<'a> {
 
     /// Passes the message of a `tracing` event to the watchers.
     pub fn watch_event(&self, values: &ValueSet<'_>) {
-        watch_text(&|text| append_message(text, values));
+        self.watch_text(&|text| append_message(text, values));
     }
 
     /// Passes the message of a `log` record to the watchers.
     pub fn watch_record(&self, message: &Message<'_>) {
-        watch_text(&|text| _ = write!(text, "{message}"));
+        self.watch_text(&|text| _ = write!(text, "{message}"));
     }
 
     /// Prints an event of `tracing`. Call it after the host's consumers, whose text it reuses.
@@ -70,12 +71,12 @@ impl<'a> Statement<'a> {
             });
         }
     }
-}
 
-fn watch_text(append_message: &dyn Fn(&mut String)) {
-    if is_watching() {
-        let mut message = String::new();
-        append_message(&mut message);
-        get_observer().watch_message(&message);
+    fn watch_text(&self, append_message: &dyn Fn(&mut String)) {
+        if is_watched(&self.site) {
+            let mut message = String::with_capacity(INITIAL_TEXT_CAPACITY);
+            append_message(&mut message);
+            get_observer().watch_message(&message);
+        }
     }
 }

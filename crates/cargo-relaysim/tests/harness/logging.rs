@@ -205,3 +205,12 @@ fn printing_does_not_format_the_arguments_of_a_field_a_second_time() {
     assert!(message.as_deref() != Some("the list is formatted once"), "KNOWN BUG single-use-arguments: {message:?}");
     assert_eq!(message, None);
 }
+
+#[test]
+fn events_above_the_watch_level_reach_no_marker_even_if_they_are_printed() {
+    let mut request = create_request("scenarios::logging::watch_level");
+    let summary = execute_request(&request).summary;
+    assert_eq!((summary.markers["frame"], summary.values["evaluation_count"].max), (2, 2.0));
+    request.capture.log_filter = "debug".parse().unwrap();
+    assert_eq!(execute_request(&request).summary.markers["frame"], 2);
+}

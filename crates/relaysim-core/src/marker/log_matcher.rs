@@ -2,6 +2,9 @@
 
 use aho_corasick::AhoCorasick;
 
+/// std's vectorized search is faster than the automaton for this many texts.
+const MAX_SEPARATE_SEARCH_COUNT: usize = 4;
+
 /// A set of texts. Its methods allocate, so a run calls them on the side heap.
 #[derive(Default)]
 pub(crate) struct LogMatcher {
@@ -18,6 +21,14 @@ impl LogMatcher {
     pub(crate) fn add_text(&mut self, text: &str) {
         self.texts.push(text.to_owned());
         self.automaton = None;
+    }
+
+    /// Returns false only if `message` contains no text. Unlike the other methods, it does not allocate.
+    pub(crate) fn can_match(&self, message: &str) -> bool {
+        if self.texts.len() <= MAX_SEPARATE_SEARCH_COUNT {
+            return self.texts.iter().any(|text| message.contains(text));
+        }
+        self.automaton.as_ref().is_none_or(|automaton| automaton.is_match(message))
     }
 
     /// Lists each text that `message` contains once, in ascending order.
@@ -46,6 +57,7 @@ mod tests {
             let mut matcher = LogMatcher::default();
             texts.iter().for_each(|text| matcher.add_text(text));
             prop_assert_eq!(matcher.find_texts(&message), Vec::from_iter(texts.iter().filter(|text| message.contains(*text))));
+            prop_assert_eq!(matcher.can_match(&message), texts.iter().any(|text| message.contains(text)));
         }
     }
 }

@@ -20,6 +20,8 @@ pub(crate) struct Markers {
     pub(crate) log_markers: BTreeSet<String>,
     /// The texts of log markers and log triggers.
     pub(crate) log_matcher: LogMatcher,
+    /// Set by `Sim::set_log_watch_level`: 1 for errors, up to 5.
+    pub(crate) watched_verbosity: Option<u8>,
 }
 
 impl Markers {

@@ -5,6 +5,9 @@ use crate::fault::EventKey;
 use crate::world::{World, try_with_world, with_world};
 use std::panic::Location;
 
+/// In ascending order of verbosity.
+const LEVEL_NAMES: [&str; 5] = ["error", "warn", "info", "debug", "trace"];
+
 /// Coverage markers.
 ///
 /// ```
@@ -12,6 +15,7 @@ use std::panic::Location;
 /// # fn set_up(sim: &mut Sim) {
 /// sim.declare_marker("leader elected");
 /// sim.declare_log_marker("reconnect started");
+/// sim.set_log_watch_level("info");
 /// # }
 /// ```
 impl Sim {
@@ -33,6 +37,17 @@ impl Sim {
             });
         });
     }
+
+    /// Hides the events that are more verbose than `level` from log markers and log triggers, so that disabled ones are not
+    /// formatted. `level` is `error`, `warn`, `info`, `debug` or the default, `trace`.
+    #[track_caller]
+    pub fn set_log_watch_level(&mut self, level: &str) {
+        let index = LEVEL_NAMES.iter().position(|name| name.eq_ignore_ascii_case(level));
+        reject_error(
+            index.map(drop).ok_or_else(|| format!("the log level is {level:?}, expected one of {LEVEL_NAMES:?}")),
+        );
+        with_world(|world| world.markers.watched_verbosity = index.map(|index| index as u8 + 1));
+    }
 }
 
 /// Records that the run reached the marker `name`. Outside a simulation it does nothing.
@@ -53,15 +68,19 @@ pub fn reach_marker(name: &str) {
     reject_error(result.unwrap_or(Ok(())));
 }
 
-/// Whether a marker or a trigger needs [`observe_log_message`]. The value is constant once set-up has finished.
-pub fn has_log_watchers() -> bool {
-    try_with_world(|world| !world.markers.log_matcher.is_empty()).unwrap_or(false)
+/// Returns the highest verbosity, from 1 for errors to 5, for which a marker or a trigger needs [`observe_log_message`], or 0.
+/// The value is constant once set-up has finished.
+pub fn get_watched_verbosity() -> u8 {
+    let get_verbosity = |World { markers, .. }: &mut World| {
+        (!markers.log_matcher.is_empty()).then_some(markers.watched_verbosity.unwrap_or(LEVEL_NAMES.len() as u8))
+    };
+    try_with_world(get_verbosity).flatten().unwrap_or(0)
 }
 
 /// Passes the message of a `tracing` event to markers and triggers. It does not allocate on the run's heap.
 pub fn observe_log_message(message: &str) {
     try_with_world(|world| {
-        let Some(host) = world.get_live_host() else { return };
+        let Some(host) = world.get_live_host().filter(|_| world.markers.log_matcher.can_match(message)) else { return };
         for text in world.with_side_heap(|world| world.markers.log_matcher.find_texts(message)) {
             if world.markers.log_markers.contains(text) {
                 world.record_marker(text);

@@ -18,7 +18,7 @@ pub use inspection::with_host;
 pub(crate) use invariant::{
     check_invariants, describe_wrong_copy, list_repetitions, repeat_final_checks, start_repetition,
 };
-pub use marker::{has_log_watchers, observe_log_message, reach_marker};
+pub use marker::{get_watched_verbosity, observe_log_message, reach_marker};
 pub use program::{Program, ProgramEntry, exit_program};
 pub use recorded_value::record_value;
 

@@ -31,11 +31,9 @@ fn lock_state() -> MutexGuard<'static, ObserverState> {
     STATE.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Enables every event if the run has log triggers or markers, which is known only after set-up.
+/// Enables the events that log triggers and markers need, which are known only after set-up.
 pub(super) fn enable_watched_events() {
-    if process::has_log_watchers() {
-        relaysim_log::start_watching();
-    }
+    relaysim_log::start_watching(process::get_watched_verbosity());
 }
 
 struct ObserverState {
