@@ -49,7 +49,8 @@ mod agreement_with_parsed_key {
 mod signatures {
     impl EcdsaKeyPair {
         fn sign(generator: _, message: _) {
-            let result = crate::__relaysim::create_signature!(self.algorithm, self, message, self.sign(ARGUMENTS).ok());
+            let sign_real = |message: &[u8]| self.sign(generator, message).ok();
+            let result = crate::__relaysim::create_signature!(self.algorithm, self, message, sign_real);
             if let Some(result) = result {
                 return Ok(result);
             }
@@ -58,7 +59,8 @@ mod signatures {
 
     impl Ed25519KeyPair {
         fn try_sign(message: _) {
-            if let Some(result) = crate::__relaysim::create_signature!((), self, message, self.try_sign(message).ok()) {
+            let sign_real = |message: &[u8]| self.try_sign(message).ok();
+            if let Some(result) = crate::__relaysim::create_signature!((), self, message, sign_real) {
                 return Ok(result);
             }
         }

@@ -29,7 +29,7 @@ unsafe extern "Rust" {
         public_key: &[u8],
         message: &[u8],
         output: &mut [u8],
-        sign_real: &dyn Fn(&mut [u8]) -> Option<usize>,
+        sign_real: &dyn Fn(&[u8], &mut [u8]) -> Option<usize>,
     ) -> usize;
     #[link_name = "relaysim_crypto_verify_signature"]
     pub safe fn verify_signature(
@@ -44,13 +44,13 @@ unsafe extern "Rust" {
 
 pub const TAG_LENGTH: usize = 16;
 
-/// Evaluates to an optional `Signature` of ring or aws-lc-rs, as `$sign_real` does.
+/// Evaluates to an optional `Signature` of ring or aws-lc-rs, as `$sign_real` does for a message.
 macro_rules! create_signature {
     ($algorithm:expr, $key_pair:expr, $message:expr, $sign_real:expr) => {{
         let public_key = crate::signature::KeyPair::public_key($key_pair).as_ref();
         let signature = crate::signature::Signature::new(|output| {
-            crate::__relaysim::sign_message(&$algorithm, public_key, $message, output, &|output| {
-                let real = $sign_real?;
+            crate::__relaysim::sign_message(&$algorithm, public_key, $message, output, &|message, output| {
+                let real = $sign_real(message)?;
                 output[..real.as_ref().len()].copy_from_slice(real.as_ref());
                 Some(real.as_ref().len())
             })

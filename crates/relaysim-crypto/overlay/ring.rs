@@ -75,7 +75,8 @@ mod agreement {
 mod signing {
     impl EcdsaKeyPair {
         fn sign(generator: _, message: _) {
-            let result = crate::__relaysim::create_signature!(self.alg, self, message, self.sign(ARGUMENTS).ok());
+            let sign_real = |message: &[u8]| self.sign(generator, message).ok();
+            let result = crate::__relaysim::create_signature!(self.alg, self, message, sign_real);
             if let Some(result) = result {
                 return Ok(result);
             }
@@ -84,7 +85,8 @@ mod signing {
 
     impl Ed25519KeyPair {
         fn sign(message: _) {
-            if let Some(result) = crate::__relaysim::create_signature!((), self, message, Some(self.sign(message))) {
+            let sign_real = |message: &[u8]| Some(self.sign(message));
+            if let Some(result) = crate::__relaysim::create_signature!((), self, message, sign_real) {
                 return result;
             }
         }

@@ -30,8 +30,9 @@ mod rsa {
     impl KeyPair {
         fn sign(encoding: _, generator: _, message: _, signature: _) {
             let key = crate::signature::KeyPair::public_key(self).as_ref();
-            let sign_real =
-                |output: &mut [u8]| self.sign(encoding, generator, message, output).ok().map(|()| output.len());
+            let sign_real = |message: &[u8], output: &mut [u8]| {
+                self.sign(encoding, generator, message, output).ok().map(|()| output.len())
+            };
             if crate::__relaysim::sign_message(&encoding, key, message, signature, &sign_real) != 0 {
                 return Ok(());
             }

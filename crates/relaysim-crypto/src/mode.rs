@@ -1,11 +1,13 @@
 //! The switch. All hosts of a run share the statics of this crate.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 static REPLACES_CIPHERS: AtomicBool = AtomicBool::new(false);
 static REPLACES_PUBLIC_KEYS: AtomicBool = AtomicBool::new(false);
 static IS_REQUESTED: AtomicBool = AtomicBool::new(false);
 static HAS_KEYS: AtomicBool = AtomicBool::new(false);
+static GET_PROCESS_KEY: OnceLock<fn() -> u32> = OnceLock::new();
 
 /// A crate that was compiled without its overlay adds a space and its `name@version` to this section.
 /// One that has no overlay adds `ciphers`, `public-keys` or both, for the algorithms that it implements.
@@ -28,7 +30,10 @@ pub enum EnableError {
 }
 
 /// Enables the stand-ins for the rest of the process, except those whose output another linked crate would reject.
-pub fn enable_stand_ins() -> Result<(), EnableError> {
+///
+/// `get_process_key` identifies the running simulated process, and returns 0 in the set-up function.
+pub fn enable_stand_ins(get_process_key: fn() -> u32) -> Result<(), EnableError> {
+    GET_PROCESS_KEY.get_or_init(|| get_process_key);
     let (packages, real_families): (Vec<_>, Vec<_>) =
         read_labels().split_whitespace().partition(|label| label.contains('@'));
     if !packages.is_empty() {
@@ -63,6 +68,10 @@ fn read_labels() -> &'static str {
 /// Returns whether ciphers use the stand-ins.
 pub fn is_enabled() -> bool {
     REPLACES_CIPHERS.load(Relaxed)
+}
+
+pub(crate) fn get_process_key() -> u32 {
+    GET_PROCESS_KEY.get().map_or(0, |get_process_key| get_process_key())
 }
 
 pub(crate) fn replaces_public_keys() -> bool {

@@ -1,14 +1,20 @@
-//! Signatures. The first one of each key and algorithm is real, and becomes the template of the others.
+//! Signatures. A stand-in is the template of its key, a real signature of a fixed message, masked with a hash of the message.
 //!
-//! A stand-in is the template, ending in a hash of the new message. To verify it is to check that hash, and to verify
-//! the template with the real algorithm, once per run. Lengths, encodings and the checks of keys therefore stay real.
+//! To verify it is to remove that mask, and to verify the template with the real algorithm, whose result is cached. Lengths,
+//! encodings and the checks of keys therefore stay real.
+//!
+//! Invariant: no signature or result depends on what another process has done, because that one can be in another shard.
 
 use crate::hash::{expand_seed, hash_bytes, hash_parts};
-use crate::mode::{replaces_public_keys, suspend_stand_ins};
+use crate::mode::{get_process_key, replaces_public_keys, suspend_stand_ins};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Mutex, MutexGuard};
 
+/// A shorter message gets its real signature, so that self-tests with known answers pass.
+const MIN_MESSAGE_LENGTH: usize = 32;
+const TEMPLATE_MESSAGE: &[u8] = b"relaysim template";
+/// The masked bytes.
 const SUFFIX_LENGTH: usize = 16;
 /// These bytes precede the suffix, and identify the template. They are within ECDSA's `s`, so both encodings have them.
 const IDENTIFIER_LENGTH: usize = 10;
@@ -21,37 +27,34 @@ const GROUP_ORDERS: [[u128; 2]; 4] = [
     [0xffffffff_ffffffff_ffffffff_fffffffe, 0xbaaedce6_af48a03b_bfd25e8c_d0364141],
 ];
 
-struct Template {
-    message: Vec<u8>,
-    signature: Vec<u8>,
-}
-
 struct Tables {
-    templates_by_signer: BTreeMap<u64, Arc<Template>>,
-    templates_by_prefix: BTreeMap<u64, Arc<Template>>,
+    /// By process and signer. Creating one draws entropy, so no other process may use it.
+    templates: BTreeMap<(u32, u64), Vec<u8>>,
+    /// The `hash_prefix` of each template.
+    prefixes: BTreeSet<u64>,
     /// Hashes of the arguments of successful real verifications.
     verified_inputs: BTreeSet<u64>,
 }
 
-fn lock_tables() -> MutexGuard<'static, Tables> {
-    static TABLES: Mutex<Tables> = Mutex::new(Tables {
-        templates_by_signer: BTreeMap::new(),
-        templates_by_prefix: BTreeMap::new(),
-        verified_inputs: BTreeSet::new(),
-    });
+/// Those of the set-up function, which every shard may only read, and those of hosts.
+static TABLES: Mutex<[Tables; 2]> = Mutex::new(
+    [const { Tables { templates: BTreeMap::new(), prefixes: BTreeSet::new(), verified_inputs: BTreeSet::new() } }; 2],
+);
+
+fn lock_tables() -> MutexGuard<'static, [Tables; 2]> {
     TABLES.lock().expect("no holder of the lock panics")
 }
 
-impl Template {
-    /// Ed25519 and PKCS #1 v1.5 are deterministic, so the template's own message keeps its signature.
-    fn create_signature(&self, message: &[u8]) -> Vec<u8> {
-        let mut signature = self.signature.clone();
-        if message != self.message {
-            let seed = hash_bytes(hash_prefix(&signature), message);
-            expand_seed(seed, &mut signature[self.signature.len() - SUFFIX_LENGTH..]);
-        }
-        signature
-    }
+fn with_own_tables<T>(access: impl FnOnce(&mut Tables) -> T) -> T {
+    let index = usize::from(get_process_key() != 0);
+    access(&mut lock_tables()[index])
+}
+
+/// Turns a template into the stand-in for `message`, or the reverse.
+fn toggle_mask(signature: &mut [u8], message: &[u8]) {
+    let mut mask = [0; SUFFIX_LENGTH];
+    expand_seed(hash_bytes(0, message), &mut mask);
+    signature.iter_mut().rev().zip(mask).for_each(|(byte, mask_byte)| *byte ^= mask_byte);
 }
 
 fn hash_prefix(signature: &[u8]) -> u64 {
@@ -59,16 +62,8 @@ fn hash_prefix(signature: &[u8]) -> u64 {
     hash_bytes(0, &signature[end.saturating_sub(IDENTIFIER_LENGTH)..end])
 }
 
-fn split_suffix(signature: &[u8]) -> (&[u8], &[u8]) {
-    signature.split_at(signature.len().saturating_sub(SUFFIX_LENGTH))
-}
-
 fn hash_with_algorithm(algorithm: &dyn Debug, parts: &[&[u8]]) -> u64 {
     hash_parts(hash_bytes(0, format!("{algorithm:?}").as_bytes()), parts)
-}
-
-fn find_template(signature: &[u8]) -> Option<Arc<Template>> {
-    lock_tables().templates_by_prefix.get(&hash_prefix(signature)).cloned()
 }
 
 /// Replaces the identifier and the suffix of an ECDSA signature by those of `order - s`, as a normalization does.
@@ -80,22 +75,18 @@ fn negate_signature(signature: &[u8], [order_high, order_low]: [u128; 2]) -> Opt
     Some([&prefix[..prefix.len() - IDENTIFIER_LENGTH], identifier, &low.to_be_bytes()].concat())
 }
 
-/// If `signature` is a stand-in for `message`, returns its template, and the real signature in the same encoding.
-fn restore_signature(message: &[u8], signature: &[u8]) -> Option<(Arc<Template>, Vec<u8>)> {
-    let restore_suffix = |signature: &[u8]| {
-        let (prefix, suffix) = split_suffix(signature);
-        let template =
-            find_template(signature).filter(|template| template.create_signature(message).ends_with(suffix))?;
-        let real_signature = [prefix, split_suffix(&template.signature).1].concat();
-        Some((template, real_signature))
+/// Lists the templates from which `signature` can be the stand-in for `message`, each in the encoding of `signature`.
+fn list_templates(message: &[u8], signature: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    let remove_mask = |mut signature: Vec<u8>| {
+        toggle_mask(&mut signature, message);
+        signature
     };
-    restore_suffix(signature).or_else(|| {
-        GROUP_ORDERS.into_iter().find_map(|order| {
-            let (template, real_signature) = restore_suffix(&negate_signature(signature, order)?)?;
-            Some((template, negate_signature(&real_signature, order)?))
-        })
-    })
+    let restore_negated = move |order| negate_signature(&remove_mask(negate_signature(signature, order)?), order);
+    std::iter::once(remove_mask(signature.to_vec())).chain(GROUP_ORDERS.into_iter().filter_map(restore_negated))
 }
+
+/// Writes the real signature of a message to the start of its output, and returns that length.
+type SigningFunction<'a> = &'a dyn Fn(&[u8], &mut [u8]) -> Option<usize>;
 
 /// Fills the start of `output` and returns that length, as `sign_real` does. 0 means that the caller must sign.
 #[unsafe(export_name = "relaysim_crypto_sign_message")]
@@ -104,51 +95,58 @@ fn sign_message(
     public_key: &[u8],
     message: &[u8],
     output: &mut [u8],
-    sign_real: &dyn Fn(&mut [u8]) -> Option<usize>,
+    sign_real: SigningFunction<'_>,
 ) -> usize {
-    if !replaces_public_keys() {
+    if !replaces_public_keys() || message.len() < MIN_MESSAGE_LENGTH {
         return 0;
     }
-    let signer = hash_with_algorithm(algorithm, &[public_key, &output.len().to_le_bytes()]);
-    if let Some(template) = lock_tables().templates_by_signer.get(&signer) {
-        output[..template.signature.len()].copy_from_slice(&template.create_signature(message));
-        return template.signature.len();
+    let key = (get_process_key(), hash_with_algorithm(algorithm, &[public_key, &output.len().to_le_bytes()]));
+    let mut copy_template = |template: &Vec<u8>| {
+        output[..template.len()].copy_from_slice(template);
+        template.len()
+    };
+    let mut length = with_own_tables(|tables| tables.templates.get(&key).map(&mut copy_template));
+    if length.is_none() {
+        suspend_stand_ins(&mut || length = sign_real(TEMPLATE_MESSAGE, output));
+        let Some(template) = length.map(|length| &output[..length]) else { return 0 };
+        with_own_tables(|tables| {
+            (tables.prefixes.insert(hash_prefix(template)), tables.templates.insert(key, template.into()))
+        });
     }
-    let mut length = None;
-    suspend_stand_ins(&mut || length = sign_real(output));
-    let Some(length) = length else { return 0 };
-    let template = Arc::new(Template { message: message.into(), signature: output[..length].into() });
-    lock_tables().templates_by_prefix.insert(hash_prefix(&template.signature), template.clone());
-    lock_tables().templates_by_signer.insert(signer, template);
-    length
+    length.inspect(|&length| toggle_mask(&mut output[..length], message)).unwrap_or(0)
 }
 
-/// `input` is a message and its signature. False means that the caller must verify them.
+/// False means that the caller must verify them.
 #[unsafe(export_name = "relaysim_crypto_verify_signature")]
 fn verify_signature(
     algorithm: &dyn Debug,
     public_key: &[u8],
-    input @ [message, signature]: [&[u8]; 2],
+    [message, signature]: [&[u8]; 2],
     verify_real: &dyn Fn([&[u8]; 2]) -> bool,
 ) -> bool {
     if !replaces_public_keys() {
         return false;
     }
-    let original = restore_signature(message, signature);
-    let real_input = original.as_ref().map_or(input, |(template, signature)| [&template.message, signature]);
-    let input_hash = hash_with_algorithm(algorithm, &[public_key, real_input[0], real_input[1]]);
-    let mut is_valid = lock_tables().verified_inputs.contains(&input_hash);
-    if !is_valid {
-        suspend_stand_ins(&mut || is_valid = verify_real(real_input));
-        lock_tables().verified_inputs.extend(is_valid.then_some(input_hash));
+    let verifier = hash_with_algorithm(algorithm, &[public_key]);
+    let templates = list_templates(message, signature).filter(|_| message.len() >= MIN_MESSAGE_LENGTH);
+    let mut inputs = Vec::from_iter(templates.map(|template| (TEMPLATE_MESSAGE, template)));
+    // A real signature is likelier than a normalized stand-in.
+    inputs.insert(inputs.len().min(1), (message, signature.to_vec()));
+    let hash_input = |(message, signature): &(&[u8], Vec<u8>)| hash_parts(verifier, &[message, signature]);
+    if with_own_tables(|tables| inputs.iter().any(|input| tables.verified_inputs.contains(&hash_input(input)))) {
+        return true;
     }
-    is_valid
+    let mut valid_input = None;
+    suspend_stand_ins(&mut || {
+        valid_input = inputs.iter().find(|(message, signature)| verify_real([message, signature]))
+    });
+    with_own_tables(|tables| tables.verified_inputs.extend(valid_input.map(hash_input)));
+    valid_input.is_some()
 }
 
 /// A stand-in cannot be verified without its message, and a plain rejection would look like a bug of the caller.
 #[unsafe(export_name = "relaysim_crypto_require_real_signature")]
 fn require_real_signature(signature: &[u8]) {
-    let is_real =
-        find_template(signature).is_none_or(|template| template.signature.ends_with(split_suffix(signature).1));
+    let is_real = !lock_tables().iter().any(|tables| tables.prefixes.contains(&hash_prefix(signature)));
     assert!(is_real, "with use_fast_crypto, a signature from `sign` must be verified with its message, not a digest");
 }

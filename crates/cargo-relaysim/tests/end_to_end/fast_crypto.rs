@@ -33,6 +33,7 @@ fn stand_ins_accept_and_reject_what_real_cryptography_does_across_libraries() {
             .run_campaign(&["algorithms", "--seeds=0..2", "--verify=all", "--parameter", parameter])
             .assert_passed(2);
     }
+    project.run_campaign(&["signatures_cross_hosts", "--seeds=0", "--shards=2"]).assert_passed(1);
     project.run_campaign(&["late_call", "--seeds=0"]).assert_exit_code(2).assert_contains("after a key was created");
 
     // The previous build had tests in this target, so it is linked, now without the simulator.

@@ -2,6 +2,7 @@
 
 use super::Sim;
 use crate::outcome::reject_usage;
+use crate::world::with_idle_world;
 use std::panic::Location;
 
 /// Fast cryptography.
@@ -20,7 +21,8 @@ impl Sim {
     /// that a known other library of the executable implements stay real; docs/cryptography.md lists them.
     #[track_caller]
     pub fn use_fast_crypto(&mut self) {
-        if let Err(error) = relaysim_crypto::enable_stand_ins() {
+        let get_process_key = || with_idle_world(|world| world.executor.get_current_incarnation().0).unwrap_or(0);
+        if let Err(error) = relaysim_crypto::enable_stand_ins(get_process_key) {
             reject_usage(Location::caller(), error);
         }
     }

@@ -1,6 +1,7 @@
 use crate::{RSA_KEY, list_corruptions};
 
-const MESSAGES: [&[u8]; 3] = [b"first", b"second", b"third"];
+/// The signature of a message of under 32 bytes is real.
+const MESSAGES: [&[u8]; 3] = [b"first", &[2; 32], &[3; 33]];
 const ALGORITHM_COUNT: usize = 5;
 
 /// For each algorithm, a public key and its signatures of `MESSAGES`.
