@@ -14,3 +14,4 @@ mod protocol;
 mod replay;
 mod replay_gate;
 mod shards;
+mod shared_state;
