@@ -27,9 +27,15 @@ much as possible real.
 | Operation | Stand-in | Rejected by analysis |
 | --- | --- | --- |
 | AEAD | A keyed hash and an arithmetic keystream. The key is a hash of one real tag. If opening fails, the real cipher tries | A null cipher hides a missing decryption |
-| Signatures | The first of each key is real. Later ones copy it and replace its last 16 bytes. Real verifications are cached | A hash of the public key needs a table of algorithms and encodings across libraries, and DER |
+| Signatures | A real signature of a fixed message, whose last 16 bytes are masked with a hash of the message. Real verifications are cached | A hash of the public key needs a table of algorithms and encodings across libraries, and DER |
 | Key agreement | A hash of both public keys, so real static keys work | With a pool of real keys, a wrong key sometimes succeeds |
 | HMAC-SHA1 | From 256 bytes: a hash of the message and of the real tag of an empty one | Replacing all HMACs invalidates stored credentials and tokens |
+
+**Signatures with shards.** The table of templates was a channel between hosts: a verifier in another shard lacked the signer's template, and the
+first signer in the run decided which signature was real. [The detector](shared-state-detection.md) found it in `quic-chain`, as a write to a template's
+count. A template is now the real signature of a fixed message, made once per process and key, and a stand-in is that template XOR a hash of the message,
+so a verifier needs only a cache. "The first message of each process is real" was rejected, because one Ed25519 key would then give one message two
+signatures. A message of under 32 bytes is signed for real instead, for self-tests. An invalid signature now costs up to six real verifications.
 
 Wrong guesses:
 
