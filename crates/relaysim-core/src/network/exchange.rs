@@ -5,8 +5,8 @@
 #![allow(unsafe_code)]
 
 use super::Network;
+use super::announcements::Announcement;
 use super::arrivals::Arrival;
-use super::nat::PortAssignment;
 use super::packet::{Packet, PacketHeader};
 use crate::timeline::Timeline;
 use relaysim_model::HostId;
@@ -19,7 +19,7 @@ const RECORD_ALIGNMENT: usize = CACHE_LINE_SIZE;
 const EXPORT_PREFETCH_DISTANCE: usize = 4;
 const IMPORT_PREFETCH_DISTANCE: usize = 2048;
 /// No arrival has these keys, which mark the other kinds of records.
-const ASSIGNMENT_KEY: u64 = u64::MAX;
+const ANNOUNCEMENT_KEY: u64 = u64::MAX;
 const ADDRESSES_KEY: u64 = u64::MAX - 1;
 
 /// The start of a record. That of a packet is its `Arrival::order_key` and its header, and is followed by its payload.
@@ -31,6 +31,7 @@ struct Record<T> {
 }
 
 const _: () = assert!(size_of::<Record<PacketHeader>>() == RECORD_ALIGNMENT);
+const _: () = assert!(size_of::<Record<(u64, Announcement)>>() <= RECORD_ALIGNMENT);
 
 /// The source and the destination of the next packet, if either was interned after set-up, and so differs between shards.
 type AddressPair = [Ipv6Addr; 2];
@@ -38,7 +39,8 @@ type AddressPair = [Ipv6Addr; 2];
 #[derive(Default)]
 struct Outbox {
     arrivals: Vec<Arrival>,
-    assignments: Vec<PortAssignment>,
+    /// Each with the tick at which it takes effect.
+    announcements: Vec<(u64, Announcement)>,
 }
 
 #[derive(Default)]
@@ -68,10 +70,10 @@ impl Exchange {
         self.outboxes[usize::from(shard)].arrivals.push(arrival);
     }
 
-    pub(super) fn broadcast_assignment(&mut self, assignment: PortAssignment) {
+    pub(super) fn broadcast_announcement(&mut self, tick: u64, announcement: Announcement) {
         let outboxes =
             self.outboxes.iter_mut().enumerate().filter(|&(shard, _)| shard != usize::from(self.local_shard));
-        outboxes.for_each(|(_, outbox)| outbox.assignments.push(assignment));
+        outboxes.for_each(|(_, outbox)| outbox.announcements.push((tick, announcement)));
     }
 }
 
@@ -137,8 +139,8 @@ impl Network {
     ) -> Option<(usize, u64)> {
         let Some(outbox) = self.exchange.outboxes.get_mut(usize::from(shard)) else { return Some((0, u64::MAX)) };
         let (mut writer, mut first_ns) = (BatchWriter { buffer, length: 0 }, None::<u64>);
-        for &assignment in &outbox.assignments {
-            writer.write_record(ASSIGNMENT_KEY, assignment, [&[]; 2])?;
+        for &announcement in &outbox.announcements {
+            writer.write_record(ANNOUNCEMENT_KEY, announcement, [&[]; 2])?;
         }
         for (index, Arrival { order_key, packet }) in outbox.arrivals.iter().enumerate() {
             outbox.arrivals.get(index + 2 * EXPORT_PREFETCH_DISTANCE).inspect(|next| next.packet.prefetch_header());
@@ -169,7 +171,7 @@ impl Network {
                 write_packet(packet)?;
             }
         }
-        let ticks = outbox.assignments.drain(..).map(|assignment| assignment.tick);
+        let ticks = outbox.announcements.drain(..).map(|(tick, _)| tick);
         let first_tick = ticks.chain(first_ns.map(|time_ns| timeline.clock.round_up_to_tick(time_ns))).min();
         outbox.arrivals.clear();
         Some((writer.length, first_tick.unwrap_or(u64::MAX)))
@@ -194,11 +196,11 @@ impl Network {
             offset += RECORD_ALIGNMENT;
             // SAFETY: every record starts with a key, which determines the type of its body.
             match unsafe { read_record::<()>(bytes) }.key {
-                ASSIGNMENT_KEY => {
+                ANNOUNCEMENT_KEY => {
                     // SAFETY: as above.
-                    let assignment = unsafe { read_record::<PortAssignment>(bytes) }.body;
-                    check_tick(timeline, assignment.tick);
-                    self.nat.schedule_assignment(assignment);
+                    let (tick, announcement) = unsafe { read_record::<(u64, Announcement)>(bytes) }.body;
+                    check_tick(timeline, tick);
+                    self.announcements.entry(tick).or_default().push(announcement);
                 }
                 ADDRESSES_KEY => {
                     // SAFETY: as above.

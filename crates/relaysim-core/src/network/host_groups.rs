@@ -32,17 +32,10 @@ impl DisjointSets {
 }
 
 impl Network {
-    pub(crate) fn is_service_member(&self, host: HostId) -> bool {
-        !self.get_settings(host).services.is_empty()
-    }
-
     /// Describes a part of the set-up with which a sender reads the state of other hosts.
     pub(crate) fn find_unshardable_feature(&self) -> Option<String> {
         if let Some(host) = self.list_hosts().find(|&host| self.get_settings(host).has_filters) {
             return Some(format!("the packet filter of {}", self.get_host(host).name));
-        }
-        if let Some(host) = self.list_hosts().find(|&host| self.is_service_member(host)) {
-            return Some(format!("the service address of {}", self.get_host(host).name));
         }
         let gateway = self.nat.list_gateways().iter().find(|gateway| gateway.routes_by_bound_ports())?;
         Some(format!(
@@ -54,7 +47,7 @@ impl Network {
     /// Returns a group number for each host, from 0 in the order of the groups' first hosts.
     ///
     /// What one group sends during a tick affects no other group in the next `lookahead - 1` ticks, with any of `faults`.
-    /// Hosts that share a gateway, or the flow table of a service, are in one group.
+    /// Hosts that share a gateway, a failover address or the flow table of a service are in one group.
     pub(crate) fn group_hosts(&self, timeline: &Timeline, faults: &[&Fault], lookahead: u64) -> Vec<u32> {
         // A packet can leave a bandwidth queue just after the previous tick, so a latency counts in whole ticks.
         let is_short = |latency_ns: u64| latency_ns / timeline.clock.resolution_ns < lookahead;
@@ -77,6 +70,9 @@ impl Network {
             sets.join_hosts(if delay_ns.is_some_and(is_short) { &all_hosts } else { &gateway.hosts });
         }
         self.services.list_coupled_members().for_each(|members| sets.join_hosts(members));
+        if self.services.get_announcement_delay(&timeline.clock).is_some_and(|tick_count| tick_count < lookahead) {
+            sets.join_hosts(&all_hosts);
+        }
 
         let mut classes = BTreeMap::<_, Vec<HostId>>::new();
         all_hosts.iter().for_each(|&host| classes.entry(self.get_interface(host).link_class).or_default().push(host));

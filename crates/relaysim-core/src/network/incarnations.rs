@@ -72,21 +72,6 @@ impl Network {
         self.update_service_membership(timeline, executor, host, false);
     }
 
-    /// Moves the service addresses of `host`, whose incarnation has started or ended.
-    pub(crate) fn update_service_membership(
-        &mut self,
-        timeline: &mut Timeline,
-        executor: &mut Executor,
-        host: HostId,
-        is_running: bool,
-    ) {
-        for address in self.get_settings(host).services.clone() {
-            for (host, event) in self.services.set_running(address, host, is_running) {
-                self.report_address_change(timeline, executor, host, event);
-            }
-        }
-    }
-
     /// False if [`Self::find_dead_addressee`] is certain to return `None`.
     #[inline(always)]
     pub(super) fn can_be_stale(&self, header: &PacketHeader) -> bool {

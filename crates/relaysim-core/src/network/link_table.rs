@@ -153,6 +153,12 @@ impl LinkTable {
         })
     }
 
+    /// Returns a lower bound for the latency from `hosts`, which is ascending, to all others.
+    pub(super) fn get_min_outbound_latency_ns(&self, hosts: &[HostId], host_count: usize) -> u64 {
+        let classes = FxHashMap::from_iter(hosts.iter().map(|&host| (self.paths.get_class(host), host)));
+        classes.into_values().map(|source| self.get_min_latency_ns(source, hosts, host_count)).min().unwrap_or_default()
+    }
+
     /// Returns the stream that both directions between two hosts share.
     #[inline]
     pub(super) fn create_pair_rng(&self, first: &Interface, second: &Interface) -> Rng {

@@ -7,6 +7,7 @@
 //! what the set-up function and the faults have decided. So the hosts can run in any order within a tick, and in any shard.
 
 mod address;
+mod announcements;
 mod arrivals;
 mod bandwidth;
 mod binding;
@@ -107,6 +108,7 @@ pub(crate) struct Network {
     packet_streams: packet_streams::PacketStreams,
     queues: queues::QueueTable,
     pub(crate) arrivals: arrivals::ArrivalQueue,
+    announcements: announcements::PendingAnnouncements,
     exchange: exchange::Exchange,
     overflow: overflow::OverflowTable,
     pending_events: Slab<NetworkEvent>,
@@ -141,6 +143,7 @@ impl Network {
             packet_streams: packet_streams::PacketStreams::new(seed),
             queues: Default::default(),
             arrivals: arrivals::ArrivalQueue::new(seed),
+            announcements: Default::default(),
             exchange: Default::default(),
             overflow: Default::default(),
             pending_events: Slab::new(),
@@ -174,7 +177,7 @@ impl Network {
     pub(crate) fn start_tick(&mut self, timeline: &mut Timeline) {
         self.arrivals.start_tick(timeline);
         self.packet_streams.start_tick(timeline.clock.now_ns());
-        self.nat.apply_due_assignments(timeline.clock.get_current_tick());
+        self.apply_due_announcements(timeline.clock.get_current_tick());
     }
 
     /// Follows the faults that are due at the start of a tick, and precedes its polls.

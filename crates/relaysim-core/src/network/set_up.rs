@@ -11,7 +11,6 @@ use super::service::Routing;
 use crate::rng::Rng;
 use crate::timeline::{Clock, Timeline};
 use relaysim_model::{HostId, Link, check_bandwidth};
-use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::panic::Location;
 
@@ -154,11 +153,9 @@ impl Network {
             self.update_settings(host, |settings| settings.has_filters = has_filters);
         }
         self.distribute_receive_offload();
-        self.nat.set_assignment_delays(|hosts| {
-            let classes = BTreeMap::from_iter(hosts.iter().map(|&host| (self.links.paths.get_class(host), host)));
-            let get_latency_ns = |source| self.links.get_min_latency_ns(source, hosts, self.hosts.len());
-            classes.into_values().map(get_latency_ns).min().unwrap_or_default()
-        });
+        let members = Vec::from_iter(self.list_hosts().filter(|&host| self.is_service_member(host)));
+        self.services.min_latency_ns = self.links.get_min_outbound_latency_ns(&members, self.hosts.len());
+        self.nat.set_assignment_delays(|hosts| self.links.get_min_outbound_latency_ns(hosts, self.hosts.len()));
         let list_links = || self.links.list_defined_models();
         refine_resolution(&mut timeline.clock, list_links().flat_map(LinkModel::list_resolution_limits));
         let min_latency_ns = list_links().map(LinkModel::get_reference_latency_ns).min().unwrap_or_default();

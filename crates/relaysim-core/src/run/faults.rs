@@ -53,17 +53,25 @@ fn apply_transition(&Transition { is_end, ref fault }: &Transition, host: HostId
         }
         hosts.apply_fault(timeline, executor, network, kind, host, is_end)
     });
+    let update_outage = |world: &mut World| {
+        let is_start_due = world.hosts.update_outage(kind, host, is_end, is_killed);
+        // Whether a process survives a signal is known only in its own shard.
+        if matches!(kind, FaultKind::Restart | FaultKind::PowerLoss) || is_end && kind.ends_process() {
+            world.network.apply_outage(host, is_start_due);
+        }
+        is_start_due
+    };
     if is_killed {
         if let Some(message) = with_world(|world| world.hosts.get_host(host).describe_killed_client()) {
             end_run(RunResult::UsageError(message));
         }
         if postpone_kill(host, ProcessChange::Terminate(host)) {
-            with_world(|world| world.hosts.update_outage(kind, host, is_end, is_killed));
+            with_world(update_outage);
             return;
         }
         kill_process(host);
     }
-    if with_world(|world| world.hosts.update_outage(kind, host, is_end, is_killed)) {
+    if with_world(update_outage) {
         start_process(host);
     }
 }

@@ -262,11 +262,13 @@ impl ShardMerger {
             EventKind::Delivery { send_index, source_host, .. } | EventKind::Drop { send_index, source_host, .. } => {
                 let source = self.host_shards.get(source_host.0 as usize).map_or(shard, |&source| source.into());
                 *send_index = self.translate_index(source, *send_index);
-                self.shards[shard].delivered_index = *send_index;
             }
             EventKind::StaleDelivery { send_index, .. } => *send_index = self.shards[shard].delivered_index,
             EventKind::Corruption { send_index, .. } => *send_index = self.translate_index(shard, *send_index),
             _ => {}
+        }
+        if let EventKind::Delivery { send_index, .. } = event.kind {
+            self.shards[shard].delivered_index = send_index;
         }
         event.kind.replace_addresses(|address| self.shards[shard].address_ids[address.0 as usize]);
         event.encode()

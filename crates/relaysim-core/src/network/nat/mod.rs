@@ -9,7 +9,6 @@ mod routing;
 mod settings;
 
 pub(super) use mapping::FlowPacket;
-pub(super) use routing::PortAssignment;
 pub use settings::{Nat, NatType};
 
 use super::interface::Interface;
@@ -107,7 +106,6 @@ pub(super) struct NatTable {
     /// The address of mapping 0. Indexing the table would wait for the line that tells whether the entry is vacant.
     table_address: usize,
     public_index: FxHashMap<PublicKey, MappingId>,
-    pending_assignments: routing::PendingAssignments,
 }
 
 /// The public endpoint of an outbound packet.

@@ -7,12 +7,12 @@
 use super::port_queue::MIN_PUBLIC_PORT;
 use super::{Gateway, GatewayId, NatTable};
 use crate::network::Network;
+use crate::network::announcements::Announcement;
 use crate::network::packet::PacketHeader;
 use crate::timeline::Timeline;
 use relaysim_model::{AddressId, Endpoint, HostId, Protocol};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use std::collections::BTreeMap;
 
 /// Bounds the copies of a packet to a port that any host of a gateway can get.
 const MAX_CANDIDATE_COUNT: usize = 32;
@@ -25,17 +25,6 @@ pub(super) struct PortRoutes {
     /// By whether the port is for TCP, and its number. The size is bounded by the number of ports.
     hosts: FxHashMap<(bool, u16), HostId>,
 }
-
-/// From `tick`, packets to `public` take the link of `host`.
-#[derive(Clone, Copy)]
-pub(in crate::network) struct PortAssignment {
-    pub(in crate::network) tick: u64,
-    pub(in crate::network) is_tcp: bool,
-    pub(in crate::network) public: Endpoint,
-    pub(in crate::network) host: HostId,
-}
-
-pub(super) type PendingAssignments = BTreeMap<(u64, bool, Endpoint), HostId>;
 
 impl Gateway {
     /// Whether senders read which ports the gateway's hosts have bound, and so must be in their shard.
@@ -61,22 +50,9 @@ impl NatTable {
         }
     }
 
-    pub(in crate::network) fn schedule_assignment(
-        &mut self,
-        PortAssignment { tick, is_tcp, public, host }: PortAssignment,
-    ) {
-        self.pending_assignments.insert((tick, is_tcp, public), host);
-    }
-
-    #[inline]
-    pub(in crate::network) fn apply_due_assignments(&mut self, tick: u64) {
-        while let Some(entry) = self.pending_assignments.first_entry().filter(|entry| entry.key().0 <= tick) {
-            let ((_, is_tcp, public), host) = entry.remove_entry();
-            self.gateways[self.gateway_ids[&public.address].get_index()]
-                .routes
-                .hosts
-                .insert((is_tcp, public.port), host);
-        }
+    /// Makes the packets to `public` take the link of `host`.
+    pub(in crate::network) fn route_port(&mut self, is_tcp: bool, public: Endpoint, host: HostId) {
+        self.gateways[self.gateway_ids[&public.address].get_index()].routes.hosts.insert((is_tcp, public.port), host);
     }
 }
 
@@ -95,11 +71,8 @@ impl Network {
             return;
         };
         let tick_count = delay_ns.min(self.path_faults.min_link_latency_ns) / timeline.clock.resolution_ns;
-        let (current_tick, is_tcp) = (timeline.clock.get_current_tick(), header.protocol == Protocol::Tcp);
-        let assignment = PortAssignment { tick: current_tick + tick_count, is_tcp, public, host: header.source_host };
-        self.exchange.broadcast_assignment(assignment);
-        self.nat.schedule_assignment(assignment);
-        self.nat.apply_due_assignments(current_tick);
+        let (host, is_tcp) = (header.source_host, header.protocol == Protocol::Tcp);
+        self.announce_change(tick_count, Announcement::Port { host, is_tcp, public });
     }
 
     /// Lists the hosts that can have the mapping of a packet when it arrives at a gateway with several hosts.

@@ -84,3 +84,26 @@ fn idle_hosts_add_only_their_start_up_events() {
     };
     assert_eq!(count_events(10_000, 200_000) - count_events(10_000, 1), count_events(0, 200_000) - count_events(0, 1));
 }
+
+#[test]
+fn senders_notice_a_restart_at_once_and_an_exit_after_one_latency() {
+    for (is_restart, expected_times_ms) in [(true, vec![100, 104, 109, 110]), (false, vec![110])] {
+        let observation = observe_network(|testbed| {
+            testbed.sim.add_host("member-0", || async { (sleep_until(100).await, OK).1 });
+            testbed.add_peer("member-1", async |_| {});
+            testbed.add_peer("sender", async |socket| {
+                for time_ms in [99_u64, 100, 104, 109, 110] {
+                    sleep_until(time_ms).await;
+                    send_datagram(socket, time_ms.to_le_bytes(), ([192, 0, 2, 1], PORT));
+                }
+            });
+            testbed.sim.set_link("*", "*", relaysim_core::Link::new().latency(ms(10)..=ms(10)));
+            testbed.sim.add_service_address([192, 0, 2, 1], "member-*", relaysim_core::net::Routing::Failover);
+            if is_restart {
+                testbed.sim.schedule_fault(ms(100), relaysim_model::Fault::restart("member-0", ms(600_000)));
+            }
+        });
+        let send_times_ms = observation.list_transits("member-1").into_iter().map(|(time_ms, _)| time_ms);
+        assert_eq!(Vec::from_iter(send_times_ms), expected_times_ms);
+    }
+}

@@ -1,5 +1,6 @@
 //! A run has one result, end and hash for every shard count.
 
+mod network;
 mod threads;
 mod traffic;
 
@@ -35,6 +36,7 @@ fn describe_events(summary: &RunSummary, host: HostId) -> Vec<String> {
             }
             EventKind::Delivery { send_index, .. }
             | EventKind::Corruption { send_index, .. }
+            | EventKind::StaleDelivery { send_index, .. }
             | EventKind::Drop { send_index, .. } => {
                 let send = events[std::mem::take(send_index) as usize];
                 let EventKind::Send { payload_hash, .. } = send.kind else { panic!("{kind:?} refers to {send:?}") };
