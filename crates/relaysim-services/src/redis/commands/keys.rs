@@ -81,7 +81,8 @@ pub(in crate::redis) fn flush_database(database: &mut Database, mut arguments: A
 
 fn get_deadline(database: &mut Database, mut arguments: Arguments, format: TimeFormat) -> CommandResult {
     let convert = |deadline_ms: i64| {
-        (deadline_ms - format.get_origin_ms(database)).saturating_add(format.unit_ms / 2) / format.unit_ms
+        let time_ms = deadline_ms - format.get_origin_ms(database);
+        time_ms / format.unit_ms + i64::from(2 * (time_ms % format.unit_ms) >= format.unit_ms)
     };
     Ok(database.get_entry(arguments.take_bytes()?).map_or(-2, |entry| entry.deadline_ms.map_or(-1, convert)).into())
 }
