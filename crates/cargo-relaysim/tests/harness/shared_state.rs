@@ -56,3 +56,8 @@ fn constants_and_the_values_of_single_hosts_give_the_hash_of_one_shard() {
     let [expected, actual] = [1, 3].map(|shard_count| execute_scenario("private_values", shard_count, &[]));
     assert_eq!((actual.result, actual.trace_hash), (RunResult::Passed, expected.trace_hash));
 }
+
+#[test]
+fn each_process_has_its_own_generators_of_c() {
+    assert_eq!(execute_scenario("generators_of_c", 1, &[]).result, RunResult::Passed);
+}

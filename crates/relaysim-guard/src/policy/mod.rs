@@ -2,6 +2,7 @@
 
 pub mod allocation;
 mod arguments;
+pub mod c_generators;
 mod clock;
 pub mod escape;
 pub mod exit;

@@ -32,6 +32,7 @@ impl ProcessMemory for MemoryReclaimer {
         if owner.is_dead() {
             live_bytes::remove_owner(owner);
             limited_processes::remove_owner(owner);
+            super::c_generators::remove_owner(owner);
         }
     }
 

@@ -14,6 +14,7 @@ mod interfaces;
 mod loaded_objects;
 mod malloc;
 mod math;
+mod random;
 mod signals;
 mod threads;
 mod unwind_tables;
