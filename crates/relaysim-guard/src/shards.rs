@@ -1,24 +1,17 @@
-//! Forks the shards of a run, and lets them wait for each other. journal/shard-synchronization.md has the measurements.
+//! Forks the shards of a run.
 //!
 //! A shard inherits every layer of the guard. Its standard output is a pipe to the supervisor, and it dies with that.
 
 use crate::memory::address_space::{SHARD_MEMORY, map_shared_range};
 use crate::snapshot::exit_with_parent;
-use crate::state;
 use crate::sys::kernel::{self, call_kernel};
 use crate::sys::stdio::{ABANDONED_EXIT_CODE, RealStream, abandon_attempt};
 use crate::traps::watchdog;
 use std::ffi::c_int;
 use std::io::{self, Read, Write};
 use std::ops::Range;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-/// The checks between two offers of the core to another process. They take about 20 µs.
-const SPIN_COUNT: u32 = 1024;
 const PIPE_SIZE: usize = 1 << 20;
-
-/// [`SPIN_COUNT`], or 0 if the shards outnumber the cores.
-static WAIT_SPIN_COUNT: AtomicU32 = AtomicU32::new(0);
 
 /// The role of a process after [`fork_shards`].
 pub enum ForkedProcess {
@@ -42,7 +35,7 @@ pub fn fork_shards(count: usize) -> ForkedProcess {
 }
 
 fn start_processes(count: usize) -> io::Result<ForkedProcess> {
-    WAIT_SPIN_COUNT.store(if count_cores() >= count { SPIN_COUNT } else { 0 }, Relaxed);
+    crate::shard_wait::select_wait_policy(count);
     let mut processes = ShardProcesses { process_ids: Vec::new(), pipes: Vec::new() };
     map_shared_range(SHARD_MEMORY)?;
     // SAFETY: `pipe` outlives its call. The only other thread is idle and holds no lock.
@@ -67,38 +60,6 @@ fn start_processes(count: usize) -> io::Result<ForkedProcess> {
         }
     }
     Ok(ForkedProcess::Supervisor(processes))
-}
-
-/// Returns the number of cores on which the process may run.
-fn count_cores() -> usize {
-    let mut mask = [0_u64; 128];
-    // SAFETY: `mask` is writable for its size.
-    let _ = unsafe { call_kernel(libc::SYS_sched_getaffinity, [0, size_of_val(&mask), mask.as_mut_ptr() as usize]) };
-    mask.iter().map(|word| word.count_ones() as usize).sum()
-}
-
-/// The build replaces the two-byte `pause` of `std::hint::spin_loop`, which only slows code under test.
-fn pause_processor() {
-    // SAFETY: this is `pause` with a redundant prefix.
-    #[cfg(target_arch = "x86_64")]
-    unsafe {
-        std::arch::asm!(".byte 0xf3, 0x40, 0x90", options(nomem, nostack, preserves_flags))
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    std::hint::spin_loop()
-}
-
-/// Returns once `is_ready` does return true. It never sleeps, because a halted virtual CPU can lose its core for long.
-pub fn wait_for_shard(is_ready: &dyn Fn() -> bool) {
-    while !(0..WAIT_SPIN_COUNT.load(Relaxed)).inspect(|_| pause_processor()).any(|_| is_ready()) {
-        // SAFETY: `sched_yield` takes no argument.
-        let _ = unsafe { call_kernel(libc::SYS_sched_yield, []) };
-        // The watchdog counts CPU time, and a wait is no hang.
-        state::report_progress();
-        if is_ready() {
-            break;
-        }
-    }
 }
 
 impl ShardProcesses {

@@ -4,6 +4,9 @@
 //! `r - delay`, before which each had read the batches of round `r - 2 * delay`. So a writer never waits for space, and
 //! the pages in use are only those of the largest round.
 //!
+//! A shard that sleeps is woken only when another is about to wait or end, or has run a whole lookahead. With few cores,
+//! each shard therefore runs as far as it can between two switches.
+//!
 //! A simulation build lowers atomic operations to plain ones, so this module uses volatile accesses and its own fences.
 #![expect(unsafe_code)]
 
@@ -17,12 +20,14 @@ use std::mem::MaybeUninit;
 /// Two cache lines, because the processor fetches them in pairs.
 const STATUS_SIZE: usize = 128;
 const STATUS_TABLE_SIZE: usize = 1 << 16;
+/// The table has a word per shard: 0, or the round for which it sleeps as `encode_round` returns it.
+const SLEEPER_TABLE_OFFSET: usize = ShardCount::MAX.get() * STATUS_SIZE;
 const BATCH_ALIGNMENT: usize = 64;
 const MAX_ARENA_SIZE: usize = 1 << 30;
 /// The `published_count` of a shard that has ended.
 const ENDED: u64 = u64::MAX;
 
-const _: () = assert!(ShardCount::MAX.get() * STATUS_SIZE <= STATUS_TABLE_SIZE);
+const _: () = assert!(SLEEPER_TABLE_OFFSET + ShardCount::MAX.get() * size_of::<u32>() <= STATUS_TABLE_SIZE);
 
 #[repr(C)]
 struct Status {
@@ -65,6 +70,22 @@ fn order_accesses() {
         #[cfg(target_arch = "aarch64")]
         std::arch::asm!("dmb ish", options(nostack, preserves_flags));
     }
+}
+
+/// As [`order_accesses`], and also keeps earlier stores before later loads.
+#[inline(always)]
+fn order_all_accesses() {
+    // SAFETY: the instruction leaves the word unchanged.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        std::arch::asm!("lock or dword ptr [rsp], 0")
+    };
+    order_accesses();
+}
+
+/// Keeps the low bits of `round`, which suffice because all shards are within a few rounds of each other.
+fn encode_round(round: u64) -> u32 {
+    (round as u32) << 1 | 1
 }
 
 impl Exchange {
@@ -144,6 +165,9 @@ impl Exchange {
         unsafe { self.locate_arena(self.index, self.published_count).cast::<RoundHeader>().write(header) };
         self.published_count += 1;
         self.store_published_count(self.published_count);
+        if self.published_count.is_multiple_of(self.arena_count / 2) {
+            self.wake_sleepers();
+        }
     }
 
     /// Tells the other shards that no further round follows.
@@ -151,6 +175,7 @@ impl Exchange {
         // SAFETY: only this shard writes its status.
         unsafe { (&raw mut (*self.locate_status(self.index)).final_count).write_volatile(self.published_count) };
         self.store_published_count(ENDED);
+        self.wake_sleepers();
     }
 
     fn store_published_count(&self, count: u64) {
@@ -159,28 +184,70 @@ impl Exchange {
         unsafe { (&raw mut (*self.locate_status(self.index)).published_count).write_volatile(count) };
     }
 
-    /// Waits until every shard has published `round`, and returns true, or until one has ended without it.
-    pub(super) fn wait_for_round(&mut self, round: u64) -> bool {
-        (0..self.get_shard_count()).all(|shard| {
-            if self.known_counts[shard] <= round {
-                self.known_counts[shard] = self.wait_for_shard(shard, round);
-            }
-            self.known_counts[shard] > round
-        })
+    fn read_published_count(&self, shard: usize) -> u64 {
+        // SAFETY: the status is mapped, and its words are aligned.
+        unsafe { (&raw const (*self.locate_status(shard)).published_count).read_volatile() }
     }
 
-    /// Returns the number of rounds that `shard` has published, once that includes `round` or is final.
-    fn wait_for_shard(&self, shard: usize, round: u64) -> u64 {
-        let status = self.locate_status(shard);
-        // SAFETY: the status is mapped, and its words are aligned.
-        let read_count = || unsafe { (&raw const (*status).published_count).read_volatile() };
-        if read_count() <= round {
-            self.runtime.wait_for_shard(&|| read_count() > round);
+    /// Whether every shard has published `round` or ended.
+    fn is_round_ready(&self, round: u64) -> bool {
+        (self.known_counts.iter().zip(0..))
+            .all(|(&count, shard)| count > round || self.read_published_count(shard) > round)
+    }
+
+    fn locate_sleeper(&self, shard: usize) -> *mut u32 {
+        self.memory.start.wrapping_add(SLEEPER_TABLE_OFFSET).cast::<u32>().wrapping_add(shard)
+    }
+
+    /// Wakes each shard whose round is ready.
+    fn wake_sleepers(&self) {
+        order_all_accesses();
+        for address in (0..self.get_shard_count()).map(|shard| self.locate_sleeper(shard)) {
+            // SAFETY: the word is mapped and aligned. A sleeper checks its round again after each wake.
+            unsafe {
+                let word = address.read_volatile();
+                let offset = word.wrapping_sub(encode_round(self.published_count)).cast_signed() >> 1;
+                if word != 0 && self.is_round_ready(self.published_count.wrapping_add_signed(offset.into())) {
+                    address.write_volatile(0);
+                    self.runtime.wake_sleeper(address);
+                }
+            }
         }
-        let count = read_count();
-        order_accesses();
-        // SAFETY: as above.
-        if count == ENDED { unsafe { (&raw const (*status).final_count).read_volatile() } } else { count }
+    }
+
+    #[cold]
+    fn wait_until_ready(&self, round: u64) {
+        self.wake_sleepers();
+        self.runtime.spin_until(&|| self.is_round_ready(round));
+        let address = self.locate_sleeper(self.index);
+        while !self.is_round_ready(round) {
+            // SAFETY: the word is mapped and aligned.
+            unsafe { address.write_volatile(encode_round(round)) };
+            order_all_accesses();
+            if !self.is_round_ready(round) {
+                self.runtime.sleep_on_word(address, encode_round(round));
+            }
+            // SAFETY: as above.
+            unsafe { address.write_volatile(0) };
+        }
+    }
+
+    /// Waits until every shard has published `round` or ended. Returns whether all have published it.
+    pub(super) fn wait_for_round(&mut self, round: u64) -> bool {
+        if !self.is_round_ready(round) {
+            self.wait_until_ready(round);
+        }
+        for shard in 0..self.get_shard_count() {
+            if self.known_counts[shard] <= round {
+                let count = self.read_published_count(shard);
+                order_accesses();
+                // SAFETY: the status is mapped, and a shard writes the word before `ENDED`.
+                let read_final_count =
+                    || unsafe { (&raw const (*self.locate_status(shard)).final_count).read_volatile() };
+                self.known_counts[shard] = if count == ENDED { read_final_count() } else { count };
+            }
+        }
+        self.known_counts.iter().all(|&count| count > round)
     }
 
     /// Returns what `source` has written for `destination` in the round for which [`Self::wait_for_round`] last returned true.

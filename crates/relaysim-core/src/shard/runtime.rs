@@ -33,8 +33,14 @@ pub trait ShardRuntime {
     /// Returns in the supervisor, and in `count` copies of its state.
     fn start_shards(&self, count: ShardCount) -> ShardRole;
 
-    /// In a shard: returns once `is_ready` does return true.
-    fn wait_for_shard(&self, is_ready: &dyn Fn() -> bool);
+    /// In a shard: calls `is_ready` until that returns true, or until the shard should give its core away by sleeping.
+    fn spin_until(&self, is_ready: &dyn Fn() -> bool);
+
+    /// In a shard: sleeps while the word of shared memory at `address` is `value`. It can return early.
+    fn sleep_on_word(&self, address: *const u32, value: u32);
+
+    /// In a shard: ends the sleep on `address`, whose word the caller has changed.
+    fn wake_sleeper(&self, address: *const u32);
 
     /// In a shard: sends `message` to the supervisor at once, after all earlier output.
     fn send_message(&self, message: ShardMessage);

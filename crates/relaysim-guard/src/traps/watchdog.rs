@@ -71,7 +71,7 @@ fn set_interval(interval: Duration) {
     }
 }
 
-fn read_clock_ns(clock: libc::clockid_t) -> u64 {
+pub fn read_clock_ns(clock: libc::clockid_t) -> u64 {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: `time` outlives the call.
     if let Err(error) = unsafe { call_kernel(libc::SYS_clock_gettime, [clock as _, &raw mut time as _]) } {

@@ -32,8 +32,16 @@ impl ShardRuntime for ForkingRuntime {
         }
     }
 
-    fn wait_for_shard(&self, is_ready: &dyn Fn() -> bool) {
-        guard::wait_for_shard(is_ready);
+    fn spin_until(&self, is_ready: &dyn Fn() -> bool) {
+        guard::spin_until(is_ready);
+    }
+
+    fn sleep_on_word(&self, address: *const u32, value: u32) {
+        guard::sleep_on_word(address, value);
+    }
+
+    fn wake_sleeper(&self, address: *const u32) {
+        guard::wake_sleeper(address);
     }
 
     fn send_message(&self, message: ShardMessage) {

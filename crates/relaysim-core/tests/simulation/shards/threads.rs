@@ -3,6 +3,7 @@
 use relaysim_core::{RunOptions, ShardMerger, ShardRole, ShardRuntime, SharedMemory, Sim, run};
 use relaysim_model::{Branch, FaultSchedule, RunSummary, ShardCount, ShardMessage};
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Condvar, Mutex};
 
 const MEMORY_SIZE: usize = 256 << 20;
 
@@ -24,6 +25,11 @@ enum ThreadRuntime {
     Supervisor(Receiver<(usize, Output)>),
 }
 
+fn get_sleep_queue(address: *const u32) -> &'static (Mutex<()>, Condvar) {
+    static QUEUES: [(Mutex<()>, Condvar); 251] = [const { (Mutex::new(()), Condvar::new()) }; _];
+    &QUEUES[address.addr() % QUEUES.len()]
+}
+
 impl ShardRuntime for ThreadRuntime {
     fn start_shards(&self, _: ShardCount) -> ShardRole {
         let &Self::Shard { index, memory_address, .. } = self else { return ShardRole::Supervisor };
@@ -31,10 +37,20 @@ impl ShardRuntime for ThreadRuntime {
         ShardRole::Shard(index, unsafe { SharedMemory::new(memory_address as *mut u8, MEMORY_SIZE) })
     }
 
-    fn wait_for_shard(&self, is_ready: &dyn Fn() -> bool) {
-        while !is_ready() {
-            std::thread::yield_now();
-        }
+    fn spin_until(&self, _: &dyn Fn() -> bool) {}
+
+    /// A lost wake makes the test hang.
+    fn sleep_on_word(&self, address: *const u32, value: u32) {
+        // SAFETY: the word is in the shared memory.
+        let has_value = |_: &mut ()| unsafe { address.read_volatile() } == value;
+        let (lock, condition) = get_sleep_queue(address);
+        drop(condition.wait_while(lock.lock().unwrap(), has_value));
+    }
+
+    fn wake_sleeper(&self, address: *const u32) {
+        let (lock, condition) = get_sleep_queue(address);
+        drop(lock.lock());
+        condition.notify_all();
     }
 
     fn send_message(&self, message: ShardMessage) {
