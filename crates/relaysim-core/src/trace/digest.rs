@@ -40,10 +40,31 @@ impl HashState {
     }
 }
 
+/// A [`HashState`] whose words the compiler cannot load as one vector. That load would wait for all earlier stores.
+#[derive(Clone, Copy, Default)]
+#[repr(C)]
+pub(super) struct SplitState {
+    first_word: u64,
+    _gap: u32,
+    second_word: u64,
+}
+
+impl SplitState {
+    #[inline(always)]
+    pub(super) fn get(&self) -> HashState {
+        HashState([self.first_word, self.second_word])
+    }
+
+    #[inline(always)]
+    pub(super) fn set(&mut self, state: HashState) {
+        [self.first_word, self.second_word] = state.0;
+    }
+}
+
 pub(super) struct Digest {
-    pub(super) sum: HashState,
+    pub(super) sum: SplitState,
     /// The value of the chain that advanced last.
-    pub(super) latest_chain: HashState,
+    pub(super) latest_chain: SplitState,
     /// By host.
     chains: Vec<HashState>,
     /// The number of addresses that set-up has defined, or `u32::MAX` until it ends. All shards agree on these.
@@ -80,15 +101,22 @@ impl Digest {
             kind => kind.replace_addresses(|address| self.get_stable_address(address)),
         }
         let record = event.encode();
-        let value = match self.chains.get_mut(event.host.0 as usize).filter(|_| is_ordered) {
-            Some(chain) => {
-                *chain = chain.absorb_record(record);
-                self.latest_chain = *chain;
-                *chain
-            }
-            None => hash_unordered_record(record.0[0], record.0[1], record.0[2], record.0[3]),
+        let Some(chain) = self.chains.get_mut(event.host.0 as usize).filter(|_| is_ordered) else {
+            let [first, second, third, fourth] = record.0;
+            return self.add_unordered_record(first, second, third, fourth);
         };
-        self.sum = self.sum.add_state(value);
+        let value = chain.absorb_record(record);
+        *chain = value;
+        self.latest_chain.set(value);
+        self.sum.set(self.sum.get().add_state(value));
+    }
+
+    /// One round would be almost linear in the time, so the differences of two events could cancel in the sum.
+    #[cold]
+    #[inline(never)]
+    fn add_unordered_record(&mut self, first: u64, second: u64, third: u64, fourth: u64) {
+        let record = TraceRecord([first, second, third, fourth]);
+        self.sum.set(self.sum.get().add_state(HashState::INITIAL.absorb_record(record).absorb_record(record)));
     }
 
     pub(super) fn count_addresses(&self) -> usize {
@@ -111,13 +139,6 @@ impl Digest {
     }
 }
 
-/// One round would be almost linear in the time, so the differences of two events could cancel in the sum.
-#[inline(never)]
-fn hash_unordered_record(first: u64, second: u64, third: u64, fourth: u64) -> HashState {
-    let record = TraceRecord([first, second, third, fourth]);
-    HashState::INITIAL.absorb_record(record).absorb_record(record)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -138,7 +159,7 @@ mod tests {
     fn hash_events(events: &[TraceEvent]) -> TraceHash {
         let mut digest = create_digest();
         events.iter().for_each(|&event| digest.add_event(event, &[]));
-        digest.sum.hash_sum()
+        digest.sum.get().hash_sum()
     }
 
     #[test]
@@ -179,7 +200,7 @@ mod tests {
             let kind =
                 EventKind::Send { protocol: Protocol::Udp, length: 0, source, destination: source, payload_hash: 0 };
             digest.add_event(create_event(0, 0, kind), &[]);
-            digest.sum
+            digest.sum.get()
         };
         assert_eq!(hash_send(["192.0.2.1", "192.0.2.2"], 0), hash_send(["192.0.2.2", "192.0.2.1"], 1));
         assert_ne!(hash_send(["192.0.2.1", "192.0.2.2"], 0), hash_send(["192.0.2.2", "192.0.2.1"], 0));

@@ -15,7 +15,7 @@ pub(crate) use hashing_copy::{concatenate_and_hash, copy_and_hash, hash_data, ha
 pub(crate) use lifecycle::LifecycleLog;
 
 use crate::hooks::{Hooks, Observation};
-use digest::Digest;
+use digest::{Digest, SplitState};
 use relaysim_model::{Checkpoint, HostId, TraceEvent, TraceExcerpt, TraceHash, TraceRecord};
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -82,7 +82,7 @@ pub(crate) struct Trace {
     /// The event count when code under test was last entered. The trace of a hang ends there.
     step_start: u64,
     /// `Digest::latest_chain` at `step_start`.
-    step_chain: HashState,
+    step_chain: SplitState,
     /// The prefix that ends at `step_start`, if that step has since filled half of the ring.
     saved_prefix: Option<TracePrefix>,
 }
@@ -109,7 +109,7 @@ impl Trace {
             is_end_due: false,
             lifecycle_log: LifecycleLog::default(),
             step_start: 0,
-            step_chain: HashState::default(),
+            step_chain: SplitState::default(),
             saved_prefix: None,
         }
     }
@@ -136,7 +136,7 @@ impl Trace {
     /// From now on, the sum of the hash chains covers only the hosts of `shard`. The supervisor creates the checkpoints.
     pub(crate) fn enter_shard(&mut self, host_shards: &[u8], shard: u8) {
         self.remote_hosts = host_shards.iter().map(|&host_shard| host_shard != shard).collect();
-        (self.is_secondary_shard, self.digest.sum) = (shard != 0, HashState::default());
+        (self.is_secondary_shard, self.digest.sum) = (shard != 0, SplitState::default());
         let Observation { on_event, task_listing, .. } = self.observation;
         self.set_observation(Observation { on_event, task_listing, ..Observation::default() });
     }
@@ -148,7 +148,7 @@ impl Trace {
 
     #[inline]
     pub(crate) fn get_hash_sum(&self) -> HashState {
-        self.digest.sum
+        self.digest.sum.get()
     }
 
     #[inline]
@@ -187,7 +187,7 @@ impl Trace {
     #[inline]
     pub(crate) fn start_instant(&mut self) {
         if self.event_count > self.instant_start {
-            (self.instant_start, self.instant_sums) = (self.event_count, [self.instant_sums[1], self.digest.sum]);
+            (self.instant_start, self.instant_sums) = (self.event_count, [self.instant_sums[1], self.digest.sum.get()]);
             self.start_step();
         }
     }
@@ -195,7 +195,8 @@ impl Trace {
     /// Marks that code under test is about to run.
     #[inline(always)]
     pub(crate) fn start_step(&mut self) {
-        (self.step_start, self.step_chain) = (self.event_count, self.digest.latest_chain);
+        self.step_start = self.event_count;
+        self.step_chain.set(self.digest.latest_chain.get());
         PROGRESS.store(self.event_count, Ordering::Relaxed);
     }
 
@@ -213,7 +214,7 @@ impl Trace {
         }
         match self.observation.checkpoint_event_count {
             Some(event_count) if event_count == self.event_count => {
-                let hash = self.hash_partial_instant(event_count, self.digest.latest_chain);
+                let hash = self.hash_partial_instant(event_count, self.digest.latest_chain.get());
                 self.requested_checkpoint = Some(Checkpoint { event_count, time_ns: record.0[0], hash });
                 self.is_end_due = self.observation.ends_after_checkpoint;
             }
@@ -230,7 +231,7 @@ impl Trace {
         }
 
         let create_checkpoint =
-            || Checkpoint { event_count: self.event_count, time_ns, hash: self.digest.sum.hash_sum() };
+            || Checkpoint { event_count: self.event_count, time_ns, hash: self.digest.sum.get().hash_sum() };
         if let Some(on_checkpoint) = self.observation.on_checkpoint {
             on_checkpoint(create_checkpoint());
         }
@@ -258,11 +259,11 @@ impl Trace {
 
     pub(crate) fn get_prefix(&self, end: TraceEnd) -> TracePrefix {
         let (event_count, chain) = match end {
-            TraceEnd::AfterInstant | TraceEnd::WithinInstant => (self.event_count, self.digest.latest_chain),
-            TraceEnd::BeforeStep => (self.step_start, self.step_chain),
+            TraceEnd::AfterInstant | TraceEnd::WithinInstant => (self.event_count, self.digest.latest_chain.get()),
+            TraceEnd::BeforeStep => (self.step_start, self.step_chain.get()),
         };
         let hash = match end {
-            TraceEnd::AfterInstant => self.digest.sum.hash_sum(),
+            TraceEnd::AfterInstant => self.digest.sum.get().hash_sum(),
             TraceEnd::WithinInstant | TraceEnd::BeforeStep => self.hash_partial_instant(event_count, chain),
         };
         let saved_prefix = self.saved_prefix.as_ref().filter(|prefix| prefix.event_count == event_count);
