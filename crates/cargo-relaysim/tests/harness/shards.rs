@@ -203,3 +203,21 @@ fn debugging_commands_use_the_recorded_shard_count() {
         assert!(text.contains(expected), "{expected:?} is not in the output of {arguments:?}:\n{text}");
     }
 }
+
+#[test]
+fn campaign_compares_its_first_seed_with_one_shard() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let run_campaign = |test: &str, options: &str, expected_code| {
+        let (test, path) = (format!("scenarios::shards::{test}"), EXECUTABLE.path().to_str().unwrap());
+        let arguments = ["run", &test, "--executable", path, "--seeds", "7..9", "--shards", "2"];
+        run_command(&directory, &[&arguments[..], &Vec::from_iter(options.split_whitespace())].concat(), expected_code)
+    };
+    let text = run_campaign("traffic", "--message-format json", 0);
+    assert!(text.matches("\"shard_count\":2").count() == 2 && !text.contains("one shard"), "{text}");
+    let text = run_campaign("traffic", "--parameter sends_addresses=true", 0);
+    assert!(text.contains("another trace hash on one shard") && text.contains("  seed 7\n"), "{text}");
+    let text = run_campaign("fails_on_one_shard", "", 3);
+    assert!(text.contains("passes with 2 shards, but fails") && text.contains("1 passed, 1 failed"), "{text}");
+    run_campaign("fails_on_one_shard", "--verify 0% --fresh", 0);
+    assert!(run_campaign("two_leaders", "", 2).contains("different shards"));
+}
