@@ -47,3 +47,16 @@ The poll loop has 69 of the 124 instructions, the two sorts about 40, and the sp
 `host_independence_tests.rs` runs random spawns, timers, aborts, preemptions and blocking calls under pauses, drift and restarts. It compares each host's events
 with those of a run in which the other hosts are idle, and with those of a run whose turns are reversed. Both tests fail without the sort of the timers, the sort of
 a process's tasks, the end of the last turn, or the separate lists. They do not notice a missing sort of the timers with foreign wakers.
+
+## Winning the cost back
+
+| Change | Instructions per delivery |
+| --- | --- |
+| tokio's `AtomicWaker` calls `catch_unwind` at each registration, and the facade of std counted that twice. It now calls the real one | -46 |
+| The poll loop is inlined once instead of twice, reads its slot once, and has its rare cases out of line | About -15, after subtracting the hash chain that was added meanwhile |
+| A separate leaf function for a timer that is elapsed or already registered | +14, so it was removed. Most polls of a timer arm it, and those paid for both functions |
+| A list of each process's tasks, instead of a scan between its lowest and highest slot | About equal here. With 12,000 clients the scans were quadratic, and a quarter of a run of 6 s |
+
+A clock fault on any host also made every host's timers divide 128-bit numbers. A clock without drift no longer does.
+
+What remains of the loop is about 150 instructions per poll, half of them the event and its hash. Checks per turn instead of per poll would save about 35 per delivery (an estimate).

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::LazyLock;
 
@@ -28,8 +29,9 @@ const TRAPPED_MNEMONICS: &[Mnemonic] = {
 const FLOAT_FORMATTER_PREFIX: &str = "__printf_fp";
 /// glibc's return from a signal handler, which the guard's own handler needs.
 const SIGNAL_RETURN_SYMBOL: &str = "__restore_rt";
+const TWO_BYTE_NOP: [u8; 2] = [0x66, 0x90];
 
-/// Fills the guard's table of instructions in the executable at `path`. A second call changes nothing.
+/// Fills the guard's table of instructions in the executable at `path`, and removes its `pause` instructions. A second call changes nothing.
 pub fn record_instruction_sites(path: &Path) -> Result<(), BuildError> {
     write_table(path).with_path("record the instruction addresses of", path)
 }
@@ -47,8 +49,12 @@ fn write_table(path: &Path) -> io::Result<()> {
     if !contents[offset as usize..].starts_with(&[0; 4]) {
         return Ok(());
     }
-    let [table, prefetch_table] =
-        find_sites(&executable).map(|sites| Vec::from_iter(sites.into_iter().flat_map(u32::to_le_bytes)));
+    let (sites, pause_offsets) = find_sites(&executable);
+    let [table, prefetch_table] = sites.map(|sites| Vec::from_iter(sites.into_iter().flat_map(u32::to_le_bytes)));
+    // No other thread runs during a spin loop, so its `pause` only takes time.
+    crate::filesystem::edit_executable(path, |file| {
+        pause_offsets.into_iter().try_for_each(|offset| file.write_all_at(&TWO_BYTE_NOP, offset))
+    })?;
     if let Some((offset, size)) = executable.section_by_name(PREFETCH_SECTION).and_then(|section| section.file_range())
     {
         crate::filesystem::patch_executable(path, offset, &prefetch_table[..prefetch_table.len().min(size as usize)])?;
@@ -132,13 +138,13 @@ fn locate_prefetch_operand(section: &object::Section<'_, '_>, instruction: &Inst
     Some(instruction.ip32() + (bytes.windows(2).position(|pair| pair == OPCODE)? + OPCODE.len()) as u32)
 }
 
-/// Returns the sorted entries of [`TABLE_SECTION`] and of [`PREFETCH_SECTION`].
+/// Returns the sorted entries of [`TABLE_SECTION`] and of [`PREFETCH_SECTION`], and the file offset of each `pause`.
 ///
 /// Decodes from each function's symbol to its end or the next symbol. A label in assembly can precede a table of
 /// constants, so it is decoded only if other code continues at it or branches to it.
-fn find_sites(executable: &object::File<'_>) -> [Vec<u32>; 2] {
+fn find_sites(executable: &object::File<'_>) -> ([Vec<u32>; 2], Vec<u64>) {
     use Mnemonic::{Hlt, Int3, Jmp, Nop, Ret, Ud2};
-    let (mut sites, mut prefetch_sites) = (Vec::new(), Vec::new());
+    let (mut sites, mut prefetch_sites, mut pause_offsets) = (Vec::new(), Vec::new(), Vec::new());
     for section in executable.sections().filter(|section| section.kind() == SectionKind::Text) {
         let symbols = executable.symbols().filter(|symbol| symbol.section_index() == Some(section.index()));
         let mut symbols = Vec::from_iter(symbols);
@@ -167,6 +173,10 @@ fn find_sites(executable: &object::File<'_>) -> [Vec<u32>; 2] {
             let (mut can_continue, mut end, is_rust) = (true, address, rust_addresses.contains(&address));
             decode_function(&section, address, size, |instruction| {
                 prefetch_sites.extend(locate_prefetch_operand(&section, instruction).filter(|_| is_rust));
+                if is_rust && instruction.code() == Code::Pause && instruction.len() == TWO_BYTE_NOP.len() {
+                    pause_offsets
+                        .extend(section.file_range().map(|(start, _)| start + instruction.ip() - section.address()));
+                }
                 if is_trapped(instruction) {
                     sites.push(instruction.ip32());
                 } else if let target @ 1.. = instruction.near_branch_target() {
@@ -182,5 +192,5 @@ fn find_sites(executable: &object::File<'_>) -> [Vec<u32>; 2] {
     }
     sites.sort_unstable();
     prefetch_sites.sort_unstable();
-    [sites, prefetch_sites]
+    ([sites, prefetch_sites], pause_offsets)
 }

@@ -25,6 +25,11 @@ pub(crate) const EDITS: &[Edit] = &[
     Edit::Replace("io/async_fd.rs", SCHEDULER_IMPORT),
     Edit::Replace("io/poll_evented.rs", SCHEDULER_IMPORT),
     Edit::Replace("sync/batch_semaphore.rs", PREEMPTION),
+    // It resumes the panic, so the simulator need not count the call.
+    Edit::Replace(
+        "sync/task/atomic_waker.rs",
+        &[("std::panic::catch_unwind(", "std::panic::__untracked::catch_unwind(")],
+    ),
     Edit::Replace("runtime/context.rs", &[("waker.wake_by_ref();", "relaysim_core::task::defer_wake(waker);")]),
 ];
 

@@ -2,7 +2,7 @@
 
 pub use crate::outcome::record_panic;
 pub use crate::sim::{exit_program, get_watched_verbosity, observe_log_message};
-pub use crate::task::blocking::{abandon_dead_destructor, can_suspend, is_killed, wake_futex};
+pub use crate::task::blocking::{QueuedReader, abandon_dead_destructor, can_suspend, is_killed, wake_futex};
 pub use crate::task::blocking::{report_thread_panic, spawn_thread, yield_thread};
 pub use crate::task::exit_handlers::{add_exit_handler, run_exit_handlers};
 pub use crate::task::unwinding::{PanicRecorder, call_panic_hook, change_catch_depth, set_panic_recorder};
@@ -54,6 +54,15 @@ pub fn get_process_index() -> usize {
         Some(1 + incarnation.host.0 as usize + world.hosts.len() * incarnation.number.checked_sub(1)? as usize)
     };
     with_idle_world(get_index).flatten().unwrap_or(0)
+}
+
+/// Returns a number that no other call of the run returns, and that no other host affects. Returns `None` outside a run.
+pub fn generate_id() -> Option<u64> {
+    let process_index = get_process_index() as u64;
+    with_idle_world(|world| {
+        let count = &mut world.executor.get_current_process().generated_id_count;
+        process_index << 32 | u64::from(std::mem::replace(count, count.wrapping_add(1)))
+    })
 }
 
 /// Creates a random stream from the entropy of the current incarnation. Each call returns another stream.

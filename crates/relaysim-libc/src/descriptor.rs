@@ -4,7 +4,7 @@ use crate::errors::{convert_result, create_error, require_virtual_std};
 use crate::local::{self, OpenFile};
 use libc::*;
 use relaysim_core::net::{DescriptorSettings, Socket};
-use relaysim_core::process::{block_thread, is_std_virtualized};
+use relaysim_core::process::{QueuedReader, block_thread, is_std_virtualized};
 use relaysim_core::signal::block_interruptibly;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind::WouldBlock};
@@ -224,17 +224,33 @@ impl Target {
         mut operation: impl FnMut() -> io::Result<T>,
     ) -> Option<io::Result<T>> {
         require_virtual_std("a call on a blocking socket would block the simulation");
+        let reader = match (self, direction) {
+            (Self::Network(Socket::Udp(socket)), Direction::Read) => QueuedReader::new(socket.get_descriptor()),
+            (Self::Network(Socket::Tcp(socket)), Direction::Read) => QueuedReader::new(socket.get_descriptor()),
+            _ => None,
+        };
         let attempts = poll_fn(|context| match operation() {
             Err(error) if error.kind() == WouldBlock => {
-                self.watch_events(direction as c_int, context.waker());
+                if reader.as_ref().is_none_or(QueuedReader::is_first) {
+                    self.watch_events(direction as c_int, context.waker());
+                }
                 Poll::Pending
             }
             result => Poll::Ready(result),
         });
-        if restart == Restart::Always {
-            return block_thread(attempts, timeout);
+        let result = if restart == Restart::Always {
+            block_thread(attempts, timeout)
+        } else {
+            let is_restartable = restart == Restart::OnRequest && timeout.is_none();
+            block_interruptibly(attempts, timeout, is_restartable).unwrap_or_else(|_| Some(create_error(EINTR)))
+        };
+        if let Some(next_reader) = reader.and_then(QueuedReader::leave_queue) {
+            if self.get_events() & !EPOLLOUT != 0 || self.with_settings(|settings| settings.is_read_shut_down) {
+                next_reader.wake();
+            } else {
+                self.watch_events(EPOLLIN, &next_reader);
+            }
         }
-        let is_restartable = restart == Restart::OnRequest && timeout.is_none();
-        block_interruptibly(attempts, timeout, is_restartable).unwrap_or_else(|_| Some(create_error(EINTR)))
+        result
     }
 }

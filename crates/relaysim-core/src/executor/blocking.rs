@@ -40,6 +40,10 @@ pub(crate) struct ThreadContext {
     pub(crate) task_context: TaskContext,
     /// The state that the thread has while its current wait suspends it.
     pub(crate) suspension_state: ThreadState,
+    /// The outermost function of the thread is no future, so only `block_on` polls one.
+    pub(crate) has_synchronous_root: bool,
+    /// The calls of `yield_now` that have returned at once since the thread last yielded.
+    pub(crate) skipped_yield_count: u8,
     pub(crate) local_set: Option<Rc<dyn Any>>,
     pub(crate) local_queue: LocalQueue,
     /// The number of `catch_unwind` calls of the code under test.

@@ -4,6 +4,7 @@
 //! by any other.
 
 use super::Executor;
+use super::table::NO_SLOT;
 use crate::rng::Rng;
 use crate::timeline::Timeline;
 use relaysim_model::{HostId, ThreadSlot};
@@ -36,8 +37,8 @@ pub(crate) struct Incarnation {
     pub(crate) entropy: Rng,
     /// The first worker thread that no suspended poll occupies, if it is known.
     pub(super) idle_worker: Option<ThreadSlot>,
-    /// The lowest and highest slot index that its tasks have had.
-    pub(super) slot_bounds: (u32, u32),
+    /// The end of the list of its tasks, or `NO_SLOT`.
+    pub(super) newest_slot_index: u32,
     /// The number of tasks that it and the earlier incarnations of its host have spawned.
     pub(crate) spawn_count: u32,
     /// The low bits of the number of operations of `tokio::fs` that it has started.
@@ -62,7 +63,7 @@ impl Incarnation {
             has_occupied_pool: false,
             entropy,
             idle_worker: None,
-            slot_bounds: (u32::MAX, 0),
+            newest_slot_index: NO_SLOT,
             spawn_count,
             file_operation_count: 0,
             task_count: 0,
@@ -72,10 +73,9 @@ impl Incarnation {
         }
     }
 
-    /// Counts a new task in the slot `slot_index`, and returns its number.
+    /// Counts a new task, and returns its number.
     #[inline]
-    pub(super) fn add_task(&mut self, slot_index: u32) -> u32 {
-        self.slot_bounds = (self.slot_bounds.0.min(slot_index), self.slot_bounds.1.max(slot_index));
+    pub(super) fn add_task(&mut self) -> u32 {
         self.task_count += 1;
         self.peak_task_count = self.peak_task_count.max(self.task_count);
         let next_number = self.spawn_count.checked_add(1).expect("a host can spawn at most 2^32 - 1 tasks in a run");

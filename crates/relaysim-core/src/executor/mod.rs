@@ -79,7 +79,6 @@ pub(crate) struct Executor {
     /// The number of timers that have been added to `foreign_timers`.
     foreign_timer_count: u64,
     slots: Vec<TaskSlot>,
-    /// Apart from the slots, so that a search for tasks reads few of those.
     slot_tags: Vec<SlotTag>,
     pub(crate) sites: SiteTable,
     joins: FxHashMap<TaskKey, JoinEntry>,

@@ -13,6 +13,8 @@ use rustc_hash::FxHashMap;
 pub(crate) struct Process {
     pub(crate) threads: Threads,
     pub(crate) groups: ProcessGroups,
+    /// The number of identifiers of runtimes and local sets.
+    pub(crate) generated_id_count: u32,
     pub(super) statics: ProcessStatics,
     /// The names of the threads that runtimes have started, by the index of each one's `ThreadSlot`.
     pub(crate) thread_names: FxHashMap<u32, &'static str>,

@@ -306,13 +306,16 @@ impl<T: Copy + Default> RunQueue<T> {
         }
     }
 
+    /// Whether the process that has its turn may have a queued task.
+    #[inline]
+    pub(super) fn may_have_current_entry(&self) -> bool {
+        self.current.len() > 0 || self.woken_count > 0
+    }
+
     /// Returns true once in `interval` calls at which `process` has its turn, and may have a queued task.
     #[inline]
     pub(super) fn draw_switch(&mut self, process: usize, interval: u64) -> bool {
-        let queue = &mut self.current;
-        process == self.current_process
-            && !(queue.len() == 0 && self.woken_count == 0)
-            && queue.rng.draw_below(interval) == 0
+        process == self.current_process && self.may_have_current_entry() && self.current.rng.draw_below(interval) == 0
     }
 
     /// Whether the latest entry that was popped is the first of its process since the queue was empty.

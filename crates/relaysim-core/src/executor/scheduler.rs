@@ -27,8 +27,10 @@ impl Incarnation {
     fn count_poll(&mut self, instant_index: u32, poll_limit: u64) -> bool {
         let is_same_instant = std::mem::replace(&mut self.poll_instant_index, instant_index) == instant_index;
         self.instant_poll_count = std::hint::select_unpredictable(is_same_instant, self.instant_poll_count, 0) + 1;
-        (self.instant_poll_count.checked_sub(poll_limit))
-            .is_some_and(|excess_count| excess_count > LIVELOCK_POLLS_PER_TASK * u64::from(self.peak_task_count))
+        self.instant_poll_count > poll_limit && {
+            std::hint::cold_path();
+            self.instant_poll_count - poll_limit > LIVELOCK_POLLS_PER_TASK * u64::from(self.peak_task_count)
+        }
     }
 }
 
@@ -202,13 +204,20 @@ impl Executor {
         }
     }
 
+    /// Returns false if a suspension of the current poll would resume it next.
+    pub(crate) fn may_have_other_work(&self) -> bool {
+        self.run_queue.may_have_current_entry() || !self.deferred_calls.is_empty() || self.is_interrupted
+    }
+
     pub(super) fn get_current_owner(&self) -> IncarnationId {
         self.current_task.map_or(IncarnationId::NONE, |task| self.slots[task.index()].owner)
     }
 
     /// Called when the run queue is empty. Returns whether that has made a task runnable.
+    #[cold]
     #[inline(never)]
     fn wake_idle_waiters(&mut self) -> bool {
+        self.current_task = None;
         self.block_contending_threads();
         if self.run_queue.is_empty() {
             while let Some(task) = self.idle_waiters.pop() {
@@ -218,6 +227,40 @@ impl Executor {
         !self.run_queue.is_empty()
     }
 
+    /// Returns the entry that is polled next, instead of that of the run queue, or else why there is none.
+    #[cold]
+    #[inline(never)]
+    fn select_urgent_entry(&mut self, has_ended: bool) -> Result<Runnable, Interruption> {
+        if has_ended || self.is_interrupted && !self.preemption.delays_interruption() {
+            return Err(Interruption::Idle);
+        }
+        if !self.deferred_calls.is_empty() {
+            return Err(Interruption::DeferredCall);
+        }
+        // No other task runs before the interruption, and their order must not change.
+        let task = self.preemption.urgent_tasks[0];
+        let slot = &mut self.slots[task.index()];
+        slot.pending_wake = slot.pending_wake.max(PendingWake::Poll);
+        Ok(Runnable::new(task, PendingWake::Poll, self.cause_index as u32))
+    }
+
+    /// Returns false if the task of `entry` may run although its process is paused or has an occupied pool.
+    #[cold]
+    #[inline(never)]
+    fn defer_entry(&mut self, entry: Runnable, park_task: &mut impl FnMut(HostId, Runnable, TaskId)) -> bool {
+        let task = entry.get_task();
+        let slot = &self.slots[task.index()];
+        let (entry, owner_id) = (Runnable::new(task, slot.pending_wake, entry.cause_bits), slot.owner);
+        let owner = self.get_incarnation(owner_id);
+        if owner.is_paused && !self.is_interrupted {
+            park_task(owner.host, entry, self.get_task_id(task));
+        } else if !self.defer_without_thread(owner_id, entry) {
+            return false;
+        }
+        self.slots[task.index()].pending_wake = PendingWake::None;
+        true
+    }
+
     /// Enters the next task, and returns its future. `park_task` receives the tasks of paused processes.
     #[inline(always)]
     pub(crate) fn start_next_poll(
@@ -225,75 +268,55 @@ impl Executor {
         timeline: &mut Timeline,
         mut park_task: impl FnMut(HostId, Runnable, TaskId),
     ) -> Result<StartedPoll, Interruption> {
-        if timeline.has_ended || self.is_interrupted && !self.preemption.delays_interruption() {
-            return Err(Interruption::Idle);
-        }
-        if !self.deferred_calls.is_empty() {
-            return Err(Interruption::DeferredCall);
-        }
-        let instant_index = self.run_queue.get_instant_index();
-        let (entry, wake) = loop {
-            let entry = if self.is_interrupted {
-                std::hint::cold_path();
-                // No other task runs before the interruption, and their order must not change.
-                let task = self.preemption.urgent_tasks[0];
-                let slot = &mut self.slots[task.index()];
-                slot.pending_wake = slot.pending_wake.max(PendingWake::Poll);
-                Runnable::new(task, PendingWake::Poll, self.cause_index as u32)
+        let (entry, slot, owner) = loop {
+            let entry = if timeline.has_ended || self.is_interrupted || !self.deferred_calls.is_empty() {
+                self.select_urgent_entry(timeline.has_ended)?
             } else if let Some(entry) = RunQueue::pop(self) {
                 entry
+            } else if self.wake_idle_waiters() {
+                continue;
             } else {
-                std::hint::cold_path();
-                self.current_task = None;
-                if self.wake_idle_waiters() {
-                    continue;
-                }
                 return Err(Interruption::Idle);
             };
             if !self.prefetcher.block_logs.is_empty() {
+                std::hint::cold_path();
                 self.select_block_log(entry.get_task());
             }
             let index = entry.get_task().index();
             let slot = &mut self.slots[index];
-            if slot.generation == entry.get_task().generation() && slot.pending_wake != PendingWake::None {
-                let wake = std::mem::replace(&mut slot.pending_wake, PendingWake::None);
-                let get_runnable = || Runnable::new(entry.get_task(), wake, entry.cause_bits);
-                let (owner_id, owner) = (slot.owner, &self.incarnations[slot.owner.index()]);
-                if !(owner.is_paused | owner.has_occupied_pool) {
-                    break (entry, wake);
-                }
-                std::hint::cold_path();
-                if owner.is_paused && !self.is_interrupted {
-                    park_task(owner.host, get_runnable(), TaskId::new(owner.host.0, slot.number));
-                } else if !self.defer_without_thread(owner_id, get_runnable()) {
-                    break (entry, wake);
-                }
+            if slot.generation != entry.get_task().generation() || slot.pending_wake == PendingWake::None {
+                continue;
+            }
+            let owner = &mut self.incarnations[slot.owner.index()];
+            if !(owner.is_paused | owner.has_occupied_pool) {
+                break (entry, slot, owner);
+            }
+            if !self.defer_entry(entry, &mut park_task) {
+                let slot = &mut self.slots[index];
+                let owner = &mut self.incarnations[slot.owner.index()];
+                break (entry, slot, owner);
             }
         };
+        let wake = std::mem::replace(&mut slot.pending_wake, PendingWake::None);
         if timeline.trace.is_end_due {
             std::hint::cold_path();
             return Err(Interruption::RequestedEnd);
         }
-        let slot = &mut self.slots[entry.get_task().index()];
-        let owner = &mut self.incarnations[slot.owner.index()];
-        let (task, cause_index, host) = (entry.get_task(), entry.get_cause_index(timeline), owner.host);
-        let id = TaskId::new(host.0, slot.number);
-        let event = EventKind::Poll { incarnation: owner.number, task: id, site: slot.get_site(), cause_index };
-        let is_livelock = owner.count_poll(instant_index, self.livelock_poll_limit);
-        let (owner, has_object) = (slot.owner, slot.hint.has_object());
-        let future = slot.future.take().expect("a runnable task has a future");
-        self.prefetcher.start_poll();
+        let (task, host, owner_id) = (entry.get_task(), owner.host, slot.owner);
         self.current_task = Some(task);
-        POLLED_SLOT_INDEX.store(task.index() as u32, Ordering::Relaxed);
-        self.budget = POLL_BUDGET;
-        if is_livelock {
-            std::hint::cold_path();
-            self.store_future(task, future);
+        if owner.count_poll(self.run_queue.get_instant_index(), self.livelock_poll_limit) {
             return Err(Interruption::Livelock);
         }
+        POLLED_SLOT_INDEX.store(task.index() as u32, Ordering::Relaxed);
+        self.prefetcher.start_poll();
+        self.budget = POLL_BUDGET;
         timeline.counters.poll_count += 1;
+        let (id, cause_index) = (TaskId::new(host.0, slot.number), entry.get_cause_index(timeline));
+        let event = EventKind::Poll { incarnation: owner.number, task: id, site: slot.get_site(), cause_index };
         self.cause_index = timeline.record_event(host, event, &[]);
-        self.enter_code_under_test(timeline, owner);
+        // Read last, so that the registers are free for the event.
+        let (future, has_object) = (slot.future.take().expect("a runnable task has a future"), slot.hint.has_object());
+        self.enter_code_under_test(timeline, owner_id);
         if self.statics.has_pinned_thread && self.get_affinity(task) != Affinity::Parallel {
             self.select_pinned_thread(0);
         }

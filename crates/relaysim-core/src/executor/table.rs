@@ -15,6 +15,7 @@ use std::fmt::Debug;
 use std::panic::Location;
 use std::pin::Pin;
 
+pub(super) const NO_SLOT: u32 = u32::MAX;
 const SLOTS_PER_PAGE: usize = 4096 / size_of::<TaskSlot>();
 
 /// The future of a task.
@@ -31,22 +32,20 @@ pub enum Affinity {
     Main,
 }
 
-/// The low bits of the latest owner of a slot, whether its task has its own coroutine, and the task's affinity.
-#[derive(Clone, Copy, Default)]
-pub(super) struct SlotTag(u16);
+/// What the scheduler rarely needs of a slot. It is apart, so that the list of a process's tasks occupies few cache lines.
+#[derive(Clone, Copy)]
+pub(super) struct SlotTag {
+    /// The slots of the tasks that the owner has spawned before and after this one and that are alive, or `NO_SLOT`.
+    older_index: u32,
+    newer_index: u32,
+    affinity: Affinity,
+    has_own_coroutine: bool,
+}
 
 impl SlotTag {
-    const COROUTINE_BIT: u16 = 4;
-    const OWNER_SHIFT: u32 = 3;
-
     #[inline]
-    fn new(owner: IncarnationId, affinity: Affinity) -> Self {
-        Self((owner.index() as u16) << Self::OWNER_SHIFT | affinity as u16)
-    }
-
-    #[inline]
-    fn may_have_owner(self, owner: IncarnationId) -> bool {
-        (self.0 ^ Self::new(owner, Affinity::Parallel).0) >> Self::OWNER_SHIFT == 0
+    fn new(older_index: u32, affinity: Affinity) -> Self {
+        Self { older_index, newer_index: NO_SLOT, affinity, has_own_coroutine: false }
     }
 }
 
@@ -106,7 +105,7 @@ impl Executor {
             deadlines: Deadlines::EMPTY,
             working_set: WorkingSet::default(),
         });
-        self.slot_tags.push(SlotTag::default());
+        self.slot_tags.push(SlotTag::new(NO_SLOT, Affinity::Parallel));
         self.slots.len() as u32 - 1
     }
 
@@ -117,27 +116,20 @@ impl Executor {
 
     #[inline]
     pub(crate) fn get_affinity(&self, task: TaskKey) -> Affinity {
-        match self.slot_tags[task.index()].0 % SlotTag::COROUTINE_BIT {
-            bits if bits == Affinity::Parallel as u16 => Affinity::Parallel,
-            bits if bits == Affinity::Pinned as u16 => Affinity::Pinned,
-            _ => Affinity::Main,
-        }
+        self.slot_tags[task.index()].affinity
     }
 
     /// Whether `task` is in a blocking call. Like a thread, it then cannot be aborted.
     #[inline]
     pub(crate) fn has_own_coroutine(&self, task: TaskKey) -> bool {
         let tag = self.slot_tags.get(task.index());
-        tag.is_some_and(|tag| tag.0 & SlotTag::COROUTINE_BIT != 0) && self.is_task_alive(task)
+        tag.is_some_and(|tag| tag.has_own_coroutine) && self.is_task_alive(task)
     }
 
     /// Sets the result of [`Self::has_own_coroutine`], and returns the previous one.
     pub(crate) fn set_own_coroutine(&mut self, task: TaskKey, has_own_coroutine: bool) -> bool {
-        let had_own_coroutine = self.has_own_coroutine(task);
-        if had_own_coroutine != has_own_coroutine && self.is_task_alive(task) {
-            self.slot_tags[task.index()].0 ^= SlotTag::COROUTINE_BIT;
-        }
-        had_own_coroutine
+        self.is_task_alive(task)
+            && std::mem::replace(&mut self.slot_tags[task.index()].has_own_coroutine, has_own_coroutine)
     }
 
     /// Fills the slot of `task`, which `start_next_poll` has emptied.
@@ -160,9 +152,13 @@ impl Executor {
         let (slot, owner) = (&mut self.slots[index as usize], &mut self.incarnations[owner_id.index()]);
         // A free slot has no future.
         std::mem::forget(slot.future.replace(future));
-        (slot.owner, slot.site_index, slot.number) = (owner_id, site.0 as u16, owner.add_task(index));
+        (slot.owner, slot.site_index, slot.number) = (owner_id, site.0 as u16, owner.add_task());
         self.prefetcher.record_spawn(slot, index as usize);
-        self.slot_tags[index as usize] = SlotTag::new(owner_id, affinity);
+        let older_index = std::mem::replace(&mut owner.newest_slot_index, index);
+        self.slot_tags[index as usize] = SlotTag::new(older_index, affinity);
+        if let Some(older_tag) = self.slot_tags.get_mut(older_index as usize) {
+            older_tag.newer_index = index;
+        }
         let (task, id, host) =
             (TaskKey::new(index, slot.generation), TaskId::new(owner.host.0, slot.number), owner.host);
         self.enqueue_task(task);
@@ -182,7 +178,13 @@ impl Executor {
             self.wake_joiner(task);
         }
         self.deadline_count -= deadline_count;
-        self.incarnations[owner.index()].task_count -= 1;
+        let (owner, tag) = (&mut self.incarnations[owner.index()], self.slot_tags[task.index()]);
+        owner.task_count -= 1;
+        let newer_tag = self.slot_tags.get_mut(tag.newer_index as usize);
+        *newer_tag.map_or(&mut owner.newest_slot_index, |tag| &mut tag.older_index) = tag.older_index;
+        if let Some(older_tag) = self.slot_tags.get_mut(tag.older_index as usize) {
+            older_tag.newer_index = tag.newer_index;
+        }
         if task.generation() + 1 < TaskKey::MAX_GENERATION {
             self.sites.get_site(site).free_slots.push(task.index() as u32);
         }
@@ -199,8 +201,7 @@ impl Executor {
 
     /// As `remove_task`, unless `task` is being polled, is in a blocking call, or belongs to another incarnation.
     pub(crate) fn remove_idle_task(&mut self, task: TaskKey) -> Option<BoxedFuture> {
-        let is_running =
-            self.current_task == Some(task) || self.has_own_coroutine(task) || self.has_suspended_thread(task);
+        let is_running = self.current_task == Some(task) || self.has_suspended_thread(task);
         if is_running || !self.is_task_alive(task) || self.slots[task.index()].owner != self.current_incarnation {
             return None;
         }
@@ -218,16 +219,14 @@ impl Executor {
     }
 
     /// Returns the tasks of `owner` in the order of their spawns.
-    ///
-    /// Scans the slots: a list per incarnation would cost every spawn and exit several cache misses.
     pub(crate) fn list_tasks(&self, owner: IncarnationId) -> Vec<TaskKey> {
-        let (first_index, last_index) = self.get_incarnation(owner).slot_bounds;
-        let indices =
-            (first_index..last_index + 1).filter(|&index| self.slot_tags[index as usize].may_have_owner(owner));
-        let slots = indices.map(|index| (index, &self.slots[index as usize]));
-        let mut slots = Vec::from_iter(slots.filter(|(_, slot)| slot.owner == owner));
-        slots.sort_unstable_by_key(|(_, slot)| slot.number);
-        slots.into_iter().map(|(index, slot)| TaskKey::new(index, slot.generation)).collect()
+        let (mut tasks, mut index) = (Vec::new(), self.get_incarnation(owner).newest_slot_index);
+        while index != NO_SLOT {
+            tasks.push(TaskKey::new(index, self.slots[index as usize].generation));
+            index = self.slot_tags[index as usize].older_index;
+        }
+        tasks.reverse();
+        tasks
     }
 
     /// Returns the owner of a live task, or of the current one.

@@ -17,8 +17,9 @@ use super::waker::OwnedWaker;
 use crate::task_key::TaskKey;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::any::Any;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem::ManuallyDrop;
+use std::os::fd::RawFd;
 use std::task::{Poll, Waker};
 
 /// Threads of one process, any of which can poll a task. All but `Workers` have one thread.
@@ -75,9 +76,11 @@ struct OccupiedPool {
 
 #[derive(Default)]
 pub(crate) struct Threads {
-    /// By the number of each one's task.
+    /// By the number of each one's task. A blocked thread with its own coroutine needs no record.
     pub(super) suspended: BTreeMap<u32, Thread>,
     pools: FxHashMap<ThreadPool, OccupiedPool>,
+    /// The first and the later tasks that block in a read of the socket with each descriptor.
+    pub(crate) read_queues: FxHashMap<RawFd, (TaskKey, VecDeque<TaskKey>)>,
     block_on_count: u64,
     unfinished_block_on_calls: FxHashSet<DriverId>,
 }
@@ -199,8 +202,9 @@ impl Executor {
         self.get_process(owner).threads.suspended.get_mut(&number)
     }
 
+    /// Whether `task`, which is not running, is in the middle of a poll.
     pub(super) fn has_suspended_thread(&mut self, task: TaskKey) -> bool {
-        self.find_thread(task).is_some()
+        self.has_own_coroutine(task) || self.find_thread(task).is_some()
     }
 
     /// Records that the running thread is about to be suspended, until [`Self::resume_thread`].
@@ -217,6 +221,9 @@ impl Executor {
         if let Some(lifo_task) = self.blocking.thread.local_queue.lifo_task {
             self.occupy_pool(owner, ThreadPool::LifoSlot(lifo_task));
         }
+        if state == ThreadState::Blocked && self.has_own_coroutine(task) {
+            return;
+        }
         let number = self.slots[task.index()].number;
         self.get_process(owner)
             .threads
@@ -231,7 +238,6 @@ impl Executor {
             self.release_pool(owner, ThreadPool::LifoSlot(lifo_task));
         }
         let number = self.slots[task.index()].number;
-        // A task that joins several blocking calls has one record.
         let Some(thread) = self.get_process(owner).threads.suspended.remove(&number) else { return false };
         if thread.state != ThreadState::Blocked {
             self.release_pool(owner, ThreadPool::Pinned);

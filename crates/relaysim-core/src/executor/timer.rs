@@ -114,11 +114,8 @@ impl TimerState {
         let task = executor.get_waker_task(waker);
         match self.target.map(PackedTarget::to_target) {
             None if let Some(task) = task => self.set_target(timeline, executor, TimerTarget::Task(task)),
-            _ if self.is_event_misplaced(timeline, executor) => self.register_waker(timeline, executor, waker),
-            Some(TimerTarget::Task(registered)) if task == Some(registered) => {}
-            Some(TimerTarget::Foreign(index))
-                if executor.foreign_timers[index as usize].waker.inner.will_wake(waker) => {}
-            _ => self.register_waker(timeline, executor, waker),
+            Some(TimerTarget::Task(registered)) if task == Some(registered) && !timeline.has_clock_faults() => {}
+            _ => self.update_waker(timeline, executor, waker),
         }
         Poll::Pending
     }
@@ -132,11 +129,20 @@ impl TimerState {
     #[inline]
     fn is_event_misplaced(&self, timeline: &Timeline, executor: &Executor) -> bool {
         timeline.has_clock_faults()
+            && self.deadline_ns != u64::MAX
             && self.event_tick != timeline.get_expiry_tick(self.deadline_ns, || executor.get_current_host())
     }
 
+    /// Registers `waker`, unless it is registered and its event is at the right tick.
     #[inline(never)]
-    fn register_waker(&mut self, timeline: &mut Timeline, executor: &mut Executor, waker: &Waker) {
+    fn update_waker(&mut self, timeline: &mut Timeline, executor: &mut Executor, waker: &Waker) {
+        let is_registered = self.target.is_some_and(|target| match target.to_target() {
+            TimerTarget::Task(task) => executor.get_waker_task(waker) == Some(task),
+            TimerTarget::Foreign(index) => executor.foreign_timers[index as usize].waker.inner.will_wake(waker),
+        });
+        if is_registered && !self.is_event_misplaced(timeline, executor) {
+            return;
+        }
         self.deregister_waker(timeline, executor);
         let target = executor.get_waker_task(waker).map(TimerTarget::Task).unwrap_or_else(|| {
             let reactor_group = Some(self.group).filter(|group| !group.is_default());

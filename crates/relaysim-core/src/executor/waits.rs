@@ -53,6 +53,10 @@ impl Executor {
                 waits.add_wait(waker.task, format!("the end of task {task} ({location})"));
             }
         }
+        let read_queues = self.processes.iter().flatten().flat_map(|process| process.threads.read_queues.values());
+        for &task in read_queues.flat_map(|(_, later_tasks)| later_tasks) {
+            waits.add_wait(task, "a socket that an earlier thread reads too".into());
+        }
         for task in self.blocking.futexes.list_tasks() {
             waits.add_wait(task, "a blocking lock, condition variable or channel".into());
         }

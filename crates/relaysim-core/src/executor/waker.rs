@@ -10,7 +10,7 @@ use std::task::Waker;
 pub(crate) struct OwnedWaker {
     pub(super) inner: Waker,
     pub(super) owner: IncarnationId,
-    /// The task that passed the waker.
+    /// The task that the waker wakes, or that passed a foreign one.
     pub(super) task: TaskKey,
     /// The next waker with this key replaces it in a `WaiterList`.
     pub(super) key: WakerKey,
@@ -36,7 +36,7 @@ impl Executor {
         OwnedWaker {
             inner: waker.clone(),
             owner: self.get_current_owner(),
-            task: self.current_task.unwrap_or(TaskKey::NONE),
+            task: self.get_waker_task(waker).or(self.current_task).unwrap_or(TaskKey::NONE),
             key: self.waker_key,
             reactor_group: self.reactor_group,
         }

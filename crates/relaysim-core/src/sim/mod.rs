@@ -28,7 +28,7 @@ use crate::fault::{FaultDeclarations, FaultProfile};
 use crate::host::{Host, MainFactory};
 use crate::outcome::{end_run, reject_usage};
 use crate::rng::Rng;
-use crate::task::call_outside_runtime;
+use crate::task::call_process_main;
 use crate::world::with_world;
 use constant::{ConstantCloner, allocate_unshared};
 use network::SetUpStep;
@@ -214,10 +214,7 @@ impl Sim {
         let main = allocate_unshared(|| Rc::new(main));
         self.add_host(name, move || {
             let main = main.clone();
-            async move {
-                with_world(|world| world.executor.get_current_process().groups.is_default_unused = true);
-                call_outside_runtime(|| main())
-            }
+            async move { call_process_main(|| main()) }
         });
     }
 

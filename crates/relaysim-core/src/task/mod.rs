@@ -23,7 +23,9 @@ pub use blocking::{
     block_in_place, block_on, call_blocking, can_block, is_in_async_code, is_on_worker_thread, replace_local_set,
     yield_as_driver,
 };
-pub(crate) use blocking::{call_as_destructor, drop_dead_futures, release_std_locks, run_main, run_workers};
+pub(crate) use blocking::{
+    call_as_destructor, call_process_main, drop_dead_futures, release_std_locks, run_main, run_workers,
+};
 pub(crate) use context::call_outside_runtime;
 pub use context::{Driver, ThreadPin, get_visible_id, is_thread_exclusive};
 pub use file_operation::{FileOperation, start_file_operation, wait_for_file_operations};

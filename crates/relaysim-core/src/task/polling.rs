@@ -4,25 +4,21 @@ use super::thread::call_outlined;
 use crate::executor::{BoxedFuture, Interruption, StartedPoll};
 use crate::outcome::fail_run;
 use crate::task_key::TaskKey;
-use crate::world::{World, create_waker, with_world};
+use crate::world::{create_waker, with_world};
 use relaysim_model::{Failure, FailureKind};
 use std::task::{Context, Poll};
 
 /// Polls tasks until none is runnable, or the run has a result.
 #[inline(never)]
 pub(crate) fn poll_runnable_tasks() {
-    let mut next_poll = with_world(World::start_next_poll);
     loop {
-        match next_poll {
+        match with_world(
+            #[inline(always)]
+            |world| world.start_next_poll(),
+        ) {
             Ok(StartedPoll { task, is_aborted, mut future }) => {
                 if !is_aborted && poll_future(&mut future, task).is_pending() {
-                    next_poll = with_world(
-                        #[inline(always)]
-                        |world| {
-                            world.executor.store_future(task, future);
-                            world.start_next_poll()
-                        },
-                    );
+                    with_world(|world| world.executor.store_future(task, future));
                     continue;
                 }
                 call_outlined(move || super::panics::drop_task_value(task, future));
@@ -33,7 +29,6 @@ pub(crate) fn poll_runnable_tasks() {
             Err(Interruption::RequestedEnd) => report_requested_end(),
             Err(Interruption::Idle) => return,
         }
-        next_poll = with_world(World::start_next_poll);
     }
 }
 

@@ -61,7 +61,11 @@ impl HostClock {
     }
 
     /// The last virtual time at which the monotonic clock, at its current rate, has not exceeded `deadline_ns`.
+    #[inline(never)]
     fn convert_deadline(&self, deadline_ns: u64) -> u64 {
+        if self.drift_ppm == 0 {
+            return self.anchor_ns.saturating_add(deadline_ns - self.anchor_monotonic_ns).min(u64::MAX - 1);
+        }
         let remaining_ns = u128::from(deadline_ns - self.anchor_monotonic_ns) + 1;
         let delay_ns = (remaining_ns * NOMINAL_RATE_PPM).div_ceil(self.get_rate_ppm()) - 1;
         (u128::from(self.anchor_ns) + delay_ns).min(u128::from(u64::MAX - 1)) as u64

@@ -17,8 +17,10 @@ impl Id {
     pub(super) const HOST: Self = Self(1);
 
     pub(crate) fn generate_unique() -> Self {
-        static NEXT_ID: AtomicU64 = AtomicU64::new(Id::HOST.0 + 1);
-        Self(NEXT_ID.fetch_add(1, Ordering::Relaxed))
+        static NEXT_ID_OUTSIDE_RUN: AtomicU64 = AtomicU64::new(0);
+        let id = relaysim_core::process::generate_id()
+            .unwrap_or_else(|| NEXT_ID_OUTSIDE_RUN.fetch_add(1, Ordering::Relaxed));
+        Self(Self::HOST.0 + 1 + id)
     }
 }
 

@@ -106,6 +106,7 @@ mod system;
 mod task;
 mod tcp;
 mod tcp_network;
+mod thread_switches;
 mod threads;
 mod time;
 mod udp;

@@ -232,3 +232,23 @@ test_in_simulator! {
         assert_eq!((task.await.unwrap(), handle.metrics().num_alive_tasks()), (7, 0));
     }
 }
+
+#[test]
+fn id_of_a_local_set_depends_on_no_other_host() {
+    let list_ids = |other_set_count| {
+        let ids = Arc::new(Mutex::new(Vec::new()));
+        relaysim_core::run(Default::default(), |sim| {
+            for (name, delay, set_count) in [("other", Duration::ZERO, other_set_count), ("client", DELAY, 2)] {
+                let ids = ids.clone();
+                crate::add_infallible_client(sim, name, async move {
+                    relaysim_tokio::time::sleep(delay).await;
+                    ids.lock().unwrap().extend((0..set_count).map(|_| relaysim_tokio::task::LocalSet::new().id()));
+                });
+            }
+        });
+        ids.lock().unwrap().clone()
+    };
+    let (ids, expected_ids) = (list_ids(2), list_ids(0));
+    assert_eq!(ids[2..], expected_ids);
+    assert_eq!(std::collections::HashSet::<_>::from_iter(ids).len(), 4);
+}

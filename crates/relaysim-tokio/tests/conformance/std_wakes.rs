@@ -106,6 +106,26 @@ test_in_shadow_build! {
 }
 
 test_main_in_shadow_build! {
+    fn blocked_readers_of_one_socket_share_its_datagrams_and_all_see_its_shutdown() {
+        let (socket, (sender, receiver)) = (Arc::new(UdpSocket::bind("127.0.0.1:0").unwrap()), std::sync::mpsc::channel());
+        socket.connect(socket.local_addr().unwrap()).unwrap();
+        let start_reader = |timeout| {
+            let (sender, reader) = (sender.clone(), socket.clone());
+            socket.set_read_timeout(timeout).unwrap();
+            std::thread::spawn(move || sender.send(reader.recv(&mut [0]).ok()));
+            std::thread::sleep(DELAY);
+        };
+        // The first and the third reader leave the queue by their timeouts.
+        [Some(10 * DELAY), None, Some(4 * DELAY), None, None, None, None].into_iter().for_each(start_reader);
+        assert_eq!([receiver.recv().unwrap(), receiver.recv().unwrap()], [None, None]);
+        for datagram_count in [1, 2] {
+            (0..datagram_count).for_each(|_| assert_eq!(socket.send(b"x").unwrap(), 1));
+            (0..datagram_count).for_each(|_| assert_eq!(receiver.recv().unwrap(), Some(1)));
+        }
+        socket2::SockRef::from(&*socket).shutdown(std::net::Shutdown::Read).unwrap();
+        assert_eq!([receiver.recv().unwrap(), receiver.recv().unwrap()], [Some(0), Some(0)]);
+    }
+
     fn new_udp_socket_is_ready_only_after_a_turn_of_its_driver() {
         use futures_util::FutureExt;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();

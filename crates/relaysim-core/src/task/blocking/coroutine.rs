@@ -8,11 +8,14 @@ use crate::run_local::run_local;
 use crate::task::unwinding::catch_unwind;
 use crate::world::with_world;
 use corosensei::{CoroutineResult, Yielder};
+use relaysim_prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 use std::cell::Cell;
 use std::mem::{ManuallyDrop, replace, take};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::ptr::NonNull;
+
+const MAX_PREFETCHED_LINE_COUNT: usize = 24;
 
 #[derive(Clone, Copy)]
 struct RunningCoroutine {
@@ -69,6 +72,9 @@ impl<R> Coroutine<R> {
     /// Returns `None` if the coroutine suspends or has already returned. Its panic propagates.
     pub(super) fn resume_execution(&mut self, reason: ResumeReason) -> Option<R> {
         let inner = self.inner.as_mut()?;
+        // The frames return one after another, so their cache misses would not overlap.
+        let line_count = self.frames.len().div_ceil(CACHE_LINE_SIZE).min(MAX_PREFETCHED_LINE_COUNT);
+        prefetch_lines(std::ptr::without_provenance::<u8>(self.frames.start - CACHE_LINE_SIZE), line_count + 1);
         let (outer_thread, outer_slot) =
             with_world(|world| (take(&mut world.executor.blocking.thread), world.executor.statics.get_thread()));
         let outer_yielder = RUNNING_COROUTINE.take();

@@ -3,7 +3,7 @@
 //! A managed thread is a task with its own stack and thread-locals, so the seed orders it and a kill ends it.
 
 use super::stack::{DEFAULT_STACK_SIZE, StackKind};
-use super::{abandon_dead_destructor, block_in_place, call_on_coroutine, can_suspend, wait_for_future};
+use super::{abandon_dead_destructor, call_as_thread_root, call_on_coroutine, can_suspend, wait_for_future};
 use crate::executor::IncarnationId;
 use crate::host::ThreadKey;
 use crate::outcome::{describe_panic, fail_run, reject_usage};
@@ -11,7 +11,7 @@ use crate::task::preemption::yield_once;
 use crate::task::thread::{call_on_thread, create_thread};
 use crate::task::thread_pool::block_runtime_thread;
 use crate::task::{Affinity, JoinHandle, call_outside_runtime, spawn_boxed, spawn_with};
-use crate::world::with_world;
+use crate::world::{World, with_world};
 use relaysim_model::{Failure, FailureKind};
 use std::any::Any;
 use std::panic::Location;
@@ -31,7 +31,7 @@ pub fn spawn_thread<R>(
     abandon_dead_destructor();
     let (slot, thread) = create_thread(initialize);
     let call = call_on_coroutine(StackKind::BlockingCall(stack_size.max(DEFAULT_STACK_SIZE)), move || {
-        call_outside_runtime(|| block_in_place(|| call_on_thread(slot, main)));
+        call_outside_runtime(|| call_as_thread_root(|| call_on_thread(slot, main)));
         with_world(|world| world.find_signal_masks().map(|(masks, thread)| masks.remove_thread(thread)));
     });
     let handle = spawn_with(call, |future, _| spawn_boxed(future, location, Affinity::Parallel));
@@ -53,7 +53,16 @@ pub(crate) fn can_wait() -> bool {
 /// Lets the seed select the next task. Where the caller cannot wait, it has no effect.
 pub fn yield_thread() {
     abandon_dead_destructor();
-    if can_wait() {
+    // A spin loop can still wait for another process, and must reach the livelock limit.
+    const MAX_SKIPPED_YIELD_COUNT: u8 = 15;
+    let must_switch = |World { executor, .. }: &mut World| {
+        let is_due =
+            executor.blocking.thread.skipped_yield_count == MAX_SKIPPED_YIELD_COUNT || executor.may_have_other_work();
+        let count = &mut executor.blocking.thread.skipped_yield_count;
+        *count = if is_due { 0 } else { *count + 1 };
+        is_due
+    };
+    if can_wait() && with_world(must_switch) {
         wait_for_future(yield_once());
     }
 }

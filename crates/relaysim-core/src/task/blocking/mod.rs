@@ -5,6 +5,7 @@
 mod coroutine;
 mod futex;
 mod managed_thread;
+mod read_queue;
 mod stack;
 mod teardown;
 mod worker;
@@ -13,6 +14,7 @@ pub use futex::wake_futex;
 pub(crate) use futex::with_futex_wait;
 pub(crate) use managed_thread::{block_until_ready, can_wait};
 pub use managed_thread::{report_thread_panic, spawn_thread, yield_thread};
+pub use read_queue::QueuedReader;
 pub use teardown::{abandon_dead_destructor, is_killed};
 pub(crate) use teardown::{call_as_destructor, drop_dead_futures, release_std_locks};
 pub(crate) use worker::run_workers;
@@ -52,7 +54,7 @@ impl<R> Drop for BlockingCall<R> {
 
 /// Calls `function` on its own stack. [`block_on`] can wait inside it.
 pub fn call_blocking<R: 'static>(function: impl FnOnce() -> R + 'static) -> impl Future<Output = R> {
-    call_on_coroutine(StackKind::DEFAULT, move || block_in_place(|| call_on_thread(None, function)))
+    call_on_coroutine(StackKind::DEFAULT, move || call_as_thread_root(|| call_on_thread(None, function)))
 }
 
 async fn call_on_coroutine<R: 'static>(stack_kind: StackKind, function: impl FnOnce() -> R + 'static) -> R {
@@ -69,6 +71,21 @@ async fn call_on_coroutine<R: 'static>(stack_kind: StackKind, function: impl FnO
 /// Calls `function` in the current poll, exempt from its budget. [`block_on`] can wait inside it.
 pub fn block_in_place<R>(function: impl FnOnce() -> R) -> R {
     with_call_context(CallContext::Blocking, || with_unconstrained_budget(function))
+}
+
+/// As [`block_in_place`], for the outermost function of a thread.
+fn call_as_thread_root<R>(function: impl FnOnce() -> R) -> R {
+    with_world(|world| world.executor.blocking.thread.has_synchronous_root = true);
+    block_in_place(function)
+}
+
+/// Calls the `main` function of a process that starts without a runtime, in the first poll of its main task.
+pub(crate) fn call_process_main<R>(main: impl FnOnce() -> R) -> R {
+    with_world(|world| {
+        world.executor.get_current_process().groups.is_default_unused = true;
+        world.executor.blocking.thread.has_synchronous_root = true;
+    });
+    super::call_outside_runtime(main)
 }
 
 fn with_call_context<R>(context: CallContext, function: impl FnOnce() -> R) -> R {
@@ -211,7 +228,9 @@ fn wait_as_driver<F: Future>(future: F, driver: Option<DriverId>) -> F::Output {
                 // The wait may have consumed an abort, or a wake that was meant for an enclosing future.
                 if is_aborted {
                     world.executor.abort_task(task);
-                } else if has_waited {
+                } else if has_waited
+                    && (outer_driving.id.is_some() || !world.executor.blocking.thread.has_synchronous_root)
+                {
                     world.executor.wake_task(task);
                 }
             });
