@@ -43,6 +43,7 @@ mod world;
 
 pub use fault::FaultProfile;
 pub use hooks::{Continuation, Hooks, Observation, PublicationStack};
+pub use host::MemoryLimit;
 pub use outcome::fail_run;
 pub use relaysim_model::Link;
 pub use rng::Rng;

@@ -11,6 +11,8 @@ pub trait ProcessMemory: Sync {
     fn select_process(&self, process_index: u32);
     /// Marks a process as dead, before its tasks are dropped.
     fn end_process(&self, process_index: u32);
+    /// Returns the most bytes that the heap blocks of a process have had since the previous call. It slows later allocations.
+    fn take_peak_bytes(&self, process_index: u32) -> usize;
     /// If accumulated memory has exceeded the limit, returns the bytes of a process or, for `None`, of the simulator.
     fn get_final_bytes(&self, process_index: Option<u32>) -> Option<usize>;
     /// Returns one of `uses`, each an address and a process index, that is in a shared static or another owner's block.

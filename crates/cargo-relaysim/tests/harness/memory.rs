@@ -222,3 +222,33 @@ fn blocks_that_a_dead_process_has_received_stop_counting() {
     assert!(kind != Some(FailureKind::MemoryLimit), "KNOWN BUG memory-of-the-sender: dead processes hold the blocks");
     assert_eq!(summary.result, RunResult::Passed);
 }
+
+/// Returns the summary of one shard, whose hash and end time those of three shards must equal.
+fn execute_host_limit(parameters: &[(&str, &str)]) -> relaysim_format::RunSummary {
+    let mut request = create_request_with("scenarios::memory::host_limit", parameters);
+    let expected = execute_request(&request).summary;
+    request.spec.shard_count = 3.try_into().unwrap();
+    let actual = execute_request(&request).summary;
+    assert_eq!((actual.trace_hash, actual.end_time_ns), (expected.trace_hash, expected.end_time_ns), "{parameters:?}");
+    expected
+}
+
+#[test]
+fn limit_of_a_host_counts_only_its_own_heap_and_socket_buffers() {
+    assert_eq!(execute_host_limit(&[("usage", "constant")]).result, RunResult::Passed);
+    for usage in ["peak", "leak", "sockets"] {
+        let summary = execute_host_limit(&[("usage", usage)]);
+        let failure = summary.get_failure().unwrap();
+        assert_eq!(failure.kind, FailureKind::MemoryLimit);
+        assert!(failure.message.starts_with("edge-") && failure.message.contains("limit of 4.0 MiB"), "{failure:?}");
+        assert_eq!(failure.message.contains("with 3.0 MiB of heap"), usage == "sockets", "{failure:?}");
+    }
+}
+
+/// A process exceeds the limit after 352 ms, is killed at 400 ms, and is replaced at 1 s.
+#[test]
+fn limit_of_a_host_can_kill_and_restart_its_process() {
+    let summary = execute_host_limit(&[("usage", "leak"), ("restart_ms", "600")]);
+    assert_eq!(summary.result, RunResult::Passed);
+    assert_eq!([summary.markers["process killed at its memory limit"], summary.markers["process started"]], [10, 12]);
+}

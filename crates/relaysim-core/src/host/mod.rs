@@ -2,11 +2,13 @@
 
 mod disk;
 mod faults;
+mod memory_limit;
 mod packet_cost;
 mod restart;
 mod signal;
 mod signal_masks;
 
+pub use memory_limit::MemoryLimit;
 pub(crate) use restart::{ProcessChange, RunningProgram};
 pub(crate) use signal::{SignalDeliveries, SignalHandler};
 pub(crate) use signal_masks::{InterruptibleCall, SignalMasks, ThreadKey, get_signal_bit};
@@ -38,6 +40,7 @@ pub(crate) struct Host {
     /// A client runs once, and the run passes when every client has returned.
     pub(crate) is_client: bool,
     pub(crate) allows_task_panics: bool,
+    pub(crate) memory_limit: Option<Box<MemoryLimit>>,
     /// Its main function runs the constructors, which depend on the program of the incarnation.
     pub(crate) runs_program: bool,
     pub(crate) create_main: MainFactory,
@@ -62,6 +65,7 @@ impl Host {
             name,
             is_client,
             allows_task_panics: false,
+            memory_limit: None,
             runs_program: false,
             create_main,
             location,

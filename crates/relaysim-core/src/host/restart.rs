@@ -19,6 +19,8 @@ pub(crate) enum ProcessChange {
     Exit(HostId),
     /// A signal has ended the process. The next one starts at once, or at the end of the outage.
     Terminate(HostId),
+    /// The process has exceeded its memory limit. The next one starts after these nanoseconds.
+    Kill(HostId, u64),
     Restart(HostId),
 }
 
@@ -28,11 +30,17 @@ impl Hosts {
         executor.is_interrupted = true;
     }
 
-    /// Schedules the next start of `host`, if its program restarts. A crash loop advances time even without a delay.
+    /// Schedules the next start of `host`, if its program restarts.
     pub(crate) fn schedule_restart(&mut self, timeline: &mut Timeline, host: HostId) {
+        if let Some(delay_ns) = self.get_host(host).process.program.and_then(|program| program.restart_delay_ns) {
+            self.schedule_start(timeline, host, delay_ns);
+        }
+    }
+
+    /// A crash loop advances time even without a delay.
+    pub(crate) fn schedule_start(&mut self, timeline: &mut Timeline, host: HostId, delay_ns: u64) {
         let process = &mut self.get_host_mut(host).process;
-        let Some(delay_ns) = process.program.and_then(|program| program.restart_delay_ns) else { return };
-        let tick = timeline.clock.round_up_to_tick(timeline.clock.now_ns() + delay_ns.max(1));
+        let tick = timeline.clock.round_up_to_tick(timeline.clock.now_ns().saturating_add(delay_ns.max(1)));
         process.restart_tick = Some(tick);
         timeline.events.schedule(tick, Event::ProgramRestart(host));
     }

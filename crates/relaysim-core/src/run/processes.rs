@@ -27,6 +27,7 @@ pub(super) fn start_process(host: HostId) {
             }
             create_main()
         };
+        crate::sim::enforce_memory_limit(host);
         let result = run_main(start_main).await;
         abandon_cancelled_poll();
         match result {
@@ -42,8 +43,16 @@ pub(super) fn start_process(host: HostId) {
 pub(super) fn apply_process_changes() {
     while let Some(change) = with_world(|world| world.hosts.pending_changes.pop_front()) {
         match change {
-            ProcessChange::Exit(host) | ProcessChange::Terminate(host) if postpone_kill(host, change) => return,
+            ProcessChange::Exit(host) | ProcessChange::Terminate(host) | ProcessChange::Kill(host, _)
+                if postpone_kill(host, change) =>
+            {
+                return;
+            }
             ProcessChange::Exit(host) => exit_process(host),
+            ProcessChange::Kill(host, delay_ns) => {
+                with_world(|world| world.hosts.schedule_start(&mut world.timeline, host, delay_ns));
+                kill_process(host);
+            }
             ProcessChange::Terminate(host) => {
                 kill_process(host);
                 if with_world(|world| world.hosts.is_idle(host)) {

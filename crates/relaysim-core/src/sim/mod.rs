@@ -7,6 +7,7 @@ mod host_state;
 mod inspection;
 mod invariant;
 mod marker;
+mod memory_limit;
 mod network;
 mod program;
 mod recorded_value;
@@ -19,6 +20,7 @@ pub(crate) use invariant::{
     check_invariants, describe_wrong_copy, list_repetitions, repeat_final_checks, start_repetition,
 };
 pub use marker::{get_watched_verbosity, observe_log_message, reach_marker};
+pub(crate) use memory_limit::enforce_memory_limit;
 pub use program::{Program, ProgramEntry, exit_program};
 pub use recorded_value::record_value;
 

@@ -8,6 +8,10 @@ use std::collections::BTreeMap;
 
 const MAX_LISTED_HOLDER_COUNT: usize = 5;
 
+pub(crate) fn format_memory_size(bytes: usize) -> String {
+    format!("{:.1} MiB", bytes as f64 / f64::from(1 << 20))
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum HolderKind {
     Process,
@@ -40,12 +44,11 @@ impl Holder<'_> {
     }
 
     fn format_usage(&self) -> String {
-        let format_size = |bytes: usize| format!("{:.1} MiB", bytes as f64 / f64::from(1 << 20));
-        let (name, total_size) = (self.format_name(), format_size(self.total_bytes));
+        let (name, total_size) = (self.format_name(), format_memory_size(self.total_bytes));
         if self.host_count < 2 {
             return format!("{name} ({total_size})");
         }
-        let (size, other_count) = (format_size(self.largest_host.0), self.host_count - 1);
+        let (size, other_count) = (format_memory_size(self.largest_host.0), self.host_count - 1);
         format!("{name} ({size}; {total_size} with {other_count} more of that name)")
     }
 

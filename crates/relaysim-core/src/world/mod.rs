@@ -20,6 +20,7 @@ pub(crate) use access::{
     with_idle_world, with_world,
 };
 pub(crate) use invariant::Invariant;
+pub(crate) use memory_usage::format_memory_size;
 pub(crate) use summary::{Stall, describe_stall, merge_stalls, summarize_run, summarize_state};
 pub(crate) use waker::create_waker;
 

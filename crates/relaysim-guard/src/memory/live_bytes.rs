@@ -10,6 +10,8 @@ static IS_COUNTING: AtomicBool = AtomicBool::new(false);
 static TOTAL_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// The part of each owner. That of a dead one is 0.
 static OWNER_BYTES: [AtomicUsize; Owner::COUNT] = [const { AtomicUsize::new(0) }; _];
+/// The greatest value of `OWNER_BYTES` since [`take_peak_bytes`].
+static PEAK_BYTES: [AtomicUsize; Owner::COUNT] = [const { AtomicUsize::new(0) }; _];
 
 #[inline(always)]
 pub fn is_counting() -> bool {
@@ -37,9 +39,14 @@ pub fn list_owner_bytes() -> Vec<usize> {
     OWNER_BYTES.iter().map(|bytes| bytes.load(Relaxed)).collect()
 }
 
+pub fn take_peak_bytes(owner: Owner) -> usize {
+    PEAK_BYTES[owner.get_index()].swap(OWNER_BYTES[owner.get_index()].load(Relaxed), Relaxed)
+}
+
 pub fn add_block((owner, size): (Owner, usize)) {
     if !owner.is_dead() {
-        OWNER_BYTES[owner.get_index()].fetch_add(size, Relaxed);
+        let owner_bytes = OWNER_BYTES[owner.get_index()].fetch_add(size, Relaxed) + size;
+        PEAK_BYTES[owner.get_index()].fetch_max(owner_bytes, Relaxed);
         TOTAL_BYTES.fetch_add(size, Relaxed);
     }
 }

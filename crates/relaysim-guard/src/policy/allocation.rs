@@ -158,18 +158,19 @@ unsafe fn stop_counting_block(block: *mut u8, layout: Layout) {
     limited_processes::remove_range(owner, block.addr()..block.addr() + layout.size());
 }
 
-fn start_counting() {
-    borrow_run_heap(|heap| live_bytes::start_counting(heap, state::report_progress));
-    set_run_heap_capacity(usize::MAX);
+/// A second call has no effect.
+pub(super) fn start_counting() {
+    if !live_bytes::is_counting() {
+        borrow_run_heap(|heap| live_bytes::start_counting(heap, state::report_progress));
+        set_run_heap_capacity(usize::MAX);
+    }
 }
 
 /// Limits the memory that the current process requests from now on to `limit_bytes`.
 pub fn limit_process_heap(limit_bytes: usize) {
     if limit_bytes < get_memory_limit() || limited_processes::has_limit(Owner::get_current()) {
         limited_processes::set_limit(Owner::get_current(), limit_bytes);
-        if !live_bytes::is_counting() {
-            start_counting();
-        }
+        start_counting();
     }
 }
 

@@ -36,6 +36,11 @@ impl ProcessMemory for MemoryReclaimer {
         }
     }
 
+    fn take_peak_bytes(&self, process_index: u32) -> usize {
+        super::allocation::start_counting();
+        live_bytes::take_peak_bytes(Owner::from_process_index(process_index))
+    }
+
     fn get_final_bytes(&self, process_index: Option<u32>) -> Option<usize> {
         super::allocation::get_final_bytes(process_index.map_or(Owner::SIMULATOR, Owner::from_process_index))
     }
