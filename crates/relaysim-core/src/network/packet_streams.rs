@@ -9,12 +9,22 @@ use crate::rng::Rng;
 const INITIAL_COUNTER_COUNT: usize = 256;
 /// Bounds the probability that a lookup has a second probe, which is a mispredicted branch.
 const MAX_LOAD_DIVISOR: usize = 8;
+/// Exceeds the packets of one direction and tick, which would take over 1 GiB.
+const NUMBERS_PER_TICK: u64 = 1 << 24;
 
 #[derive(Clone, Copy, Default)]
 struct Counter {
     direction_key: u64,
-    /// Counts from the `first_number` of the tick in which the entry was created.
+    /// That of the next packet. It counts from the `first_number` of the tick in which the entry was created.
     packet_number: u64,
+}
+
+/// One direction of a link. It is valid until the next call of [`PacketStreams::open_direction`] or `start_tick`.
+#[derive(Clone, Copy)]
+pub(super) struct Direction {
+    counter_index: usize,
+    /// The key of a packet's stream, less its number.
+    key_offset: u64,
 }
 
 pub(super) struct PacketStreams {
@@ -22,8 +32,6 @@ pub(super) struct PacketStreams {
     /// A hash table with linear probing. An entry whose `packet_number` is below `first_number` is vacant.
     counters: Box<[Counter]>,
     first_number: u64,
-    /// Exceeds every `packet_number`.
-    end_number: u64,
     /// How many more directions fit in `counters` in this tick.
     free_count: usize,
     tick_key: u64,
@@ -38,15 +46,16 @@ impl PacketStreams {
     pub(super) fn new(seed: u64) -> Self {
         let counters = vec![Counter::default(); INITIAL_COUNTER_COUNT].into();
         let packet_rng = Rng::from_name(seed, "packets");
-        let mut streams = Self { packet_rng, counters, first_number: 0, end_number: 1, free_count: 0, tick_key: 0 };
+        let mut streams = Self { packet_rng, counters, first_number: 0, free_count: 0, tick_key: 0 };
         streams.start_tick(0);
         streams
     }
 
     #[inline]
     pub(super) fn start_tick(&mut self, now_ns: u64) {
-        (self.first_number, self.free_count) = (self.end_number, self.counters.len() / MAX_LOAD_DIVISOR);
-        self.tick_key = Rng::FIXED.derive_stream(now_ns).next_u64();
+        (self.first_number, self.free_count) =
+            (self.first_number + NUMBERS_PER_TICK, self.counters.len() / MAX_LOAD_DIVISOR);
+        self.tick_key = now_ns.wrapping_mul(0x9e37_79b9_7f4a_7c15);
     }
 
     #[inline(always)]
@@ -73,18 +82,24 @@ impl PacketStreams {
         }
     }
 
-    /// Returns the random stream of the next packet in the direction with `direction_key`.
     #[inline(always)]
-    pub(super) fn create_packet_rng(&mut self, direction_key: u64) -> Rng {
+    pub(super) fn open_direction(&mut self, direction_key: u64) -> Direction {
         if self.free_count == 0 {
             self.grow_table();
         }
-        let counter = &mut self.counters[self.find_index(direction_key)];
-        let position = (counter.packet_number + 1).saturating_sub(self.first_number);
-        *counter = Counter { direction_key, packet_number: self.first_number + position };
-        self.free_count -= usize::from(position == 0);
-        self.end_number += 1;
-        self.packet_rng.derive_stream((direction_key ^ self.tick_key).wrapping_add(position))
+        let counter_index = self.find_index(direction_key);
+        let counter = &mut self.counters[counter_index];
+        self.free_count -= usize::from(counter.packet_number < self.first_number);
+        *counter = Counter { direction_key, packet_number: counter.packet_number.max(self.first_number) };
+        Direction { counter_index, key_offset: (direction_key ^ self.tick_key).wrapping_sub(self.first_number) }
+    }
+
+    /// Returns the random stream of the next packet in `direction`.
+    #[inline(always)]
+    pub(super) fn create_packet_rng(&mut self, direction: Direction) -> Rng {
+        let counter = &mut self.counters[direction.counter_index];
+        counter.packet_number += 1;
+        self.packet_rng.derive_stream(direction.key_offset.wrapping_add(counter.packet_number))
     }
 }
 
@@ -92,6 +107,11 @@ impl PacketStreams {
 mod tests {
     use super::*;
     use std::collections::BTreeSet;
+
+    fn draw_next(streams: &mut PacketStreams, direction_key: u64) -> u64 {
+        let direction = streams.open_direction(direction_key);
+        streams.create_packet_rng(direction).next_u64()
+    }
 
     #[test]
     fn streams_are_distinct_and_independent_of_other_directions() {
@@ -101,13 +121,11 @@ mod tests {
         for now_ns in 0..50 {
             [&mut alone, &mut shared].into_iter().for_each(|streams| streams.start_tick(now_ns));
             for _ in 0..20 {
-                let draw = alone.create_packet_rng(keys[0]).next_u64();
-                assert_eq!(shared.create_packet_rng(keys[0]).next_u64(), draw);
+                let draw = draw_next(&mut alone, keys[0]);
+                assert_eq!(draw_next(&mut shared, keys[0]), draw);
                 assert!(draws.insert(draw));
                 for _ in 0..now_ns {
-                    assert!(
-                        draws.insert(shared.create_packet_rng(keys[rng.draw_between(1, 1999) as usize]).next_u64())
-                    );
+                    assert!(draws.insert(draw_next(&mut shared, keys[rng.draw_between(1, 1999) as usize])));
                 }
             }
         }

@@ -348,7 +348,8 @@ impl Network {
         let link = self.links.get_model(link_id);
         let [source, destination] =
             [packet.source_host, packet.destination_host].map(|host| &self.interfaces[host.0 as usize]);
-        let mut rng = self.packet_streams.create_packet_rng(get_direction_key(source, destination));
+        let direction = self.packet_streams.open_direction(get_direction_key(source, destination));
+        let mut rng = self.packet_streams.create_packet_rng(direction);
         let pair_rng = self.links.create_pair_rng(source, destination);
         let latency_ns = link.draw_latency_ns(pair_rng.clone());
         let fragment_count = if link.mtu.is_some() { link.fragment_packet(packet, &self.addresses)?.0 } else { 1 };

@@ -4,7 +4,7 @@ use super::Network;
 use super::link::Transit;
 use super::link_table::LinkId;
 use super::packet::{Origin, Packet, PacketHeader, PacketMode, PayloadStorage};
-use super::packet_streams::get_direction_key;
+use super::packet_streams::{Direction, get_direction_key};
 use super::route::Route;
 use crate::executor::Executor;
 use crate::timeline::Timeline;
@@ -15,7 +15,7 @@ use relaysim_prefetch::FlowKey;
 /// What the packets from one plain host to another have in common at one instant.
 pub(super) enum FastPath {
     Loopback,
-    Link { link_id: LinkId, direction_key: u64, latency_ns: u64, jitter_ns: u64 },
+    Link { link_id: LinkId, direction: Direction, latency_ns: u64, jitter_ns: u64 },
 }
 
 /// The incarnation number and the mode of a packet.
@@ -164,16 +164,16 @@ impl Network {
             return None;
         }
         let jitter_ns = link.get_jitter_ns(|| pair_rng.clone(), source.link_key, timeline.clock.now_ns());
-        let direction_key = get_direction_key(source, destination);
-        Some(FastPath::Link { link_id, direction_key, latency_ns: link.draw_latency_ns(pair_rng), jitter_ns })
+        let direction = self.packet_streams.open_direction(get_direction_key(source, destination));
+        Some(FastPath::Link { link_id, direction, latency_ns: link.draw_latency_ns(pair_rng), jitter_ns })
     }
 
     #[inline(always)]
     pub(super) fn draw_fast_path_transit(&mut self, path: &FastPath) -> Result<Transit, DropReason> {
-        let &FastPath::Link { link_id, direction_key, latency_ns, jitter_ns } = path else {
+        let &FastPath::Link { link_id, direction, latency_ns, jitter_ns } = path else {
             return Ok(Transit::default());
         };
-        let mut rng = self.packet_streams.create_packet_rng(direction_key);
+        let mut rng = self.packet_streams.create_packet_rng(direction);
         let transit = self.links.get_model(link_id).draw_transit(latency_ns, &mut rng)?;
         Ok(Transit { delay_ns: transit.delay_ns + jitter_ns, ..transit })
     }
