@@ -111,12 +111,12 @@ impl TcpSocket {
 
     /// Returns and clears the pending error, as `SO_ERROR` does.
     pub fn take_error(&self) -> io::Result<Option<io::Error>> {
-        Ok(with_live_owner(self.owner, |world| world.network.take_tcp_error(self.id))?.map(Into::into))
+        Ok(with_live_owner(self.owner, |world| world.network.tcp.take_error(self.id))?.map(Into::into))
     }
 
     /// `getsockopt`.
     pub fn get_option(&self, option: TcpOption) -> io::Result<u32> {
-        with_live_owner(self.owner, |world| world.network.get_tcp_option(self.id, option))?
+        with_live_owner(self.owner, |world| world.network.tcp.get_option(self.id, option))?
     }
 
     /// `setsockopt`.
@@ -128,7 +128,7 @@ impl TcpSocket {
 
     /// `SO_LINGER`.
     pub fn linger(&self) -> io::Result<Option<Duration>> {
-        let seconds = with_live_owner(self.owner, |world| world.network.get_linger_seconds(self.id))?;
+        let seconds = with_live_owner(self.owner, |world| world.network.tcp.get_linger_seconds(self.id))?;
         Ok(seconds.map(|seconds| Duration::from_secs(seconds.into())))
     }
 
@@ -136,22 +136,22 @@ impl TcpSocket {
     /// thread for at most `duration`, until the peer has acknowledged everything.
     pub fn set_linger(&self, duration: Option<Duration>) -> io::Result<()> {
         let seconds = duration.map(|duration| duration.as_secs().min(i32::MAX as u64) as u32);
-        Ok(with_live_owner(self.owner, |world| world.network.set_linger_seconds(self.id, seconds))?)
+        Ok(with_live_owner(self.owner, |world| world.network.tcp.set_linger_seconds(self.id, seconds))?)
     }
 
     /// `TCP_INFO`, and the lengths of the queues.
     pub fn get_info(&self) -> io::Result<TcpInfo> {
-        Ok(with_live_owner(self.owner, |world| world.network.get_tcp_info(&world.timeline, self.id))?)
+        Ok(with_live_owner(self.owner, |world| world.network.tcp.get_info(&world.timeline, self.id))?)
     }
 
     /// Clears [`TcpReadiness::has_error`], as tokio does when an operation that waited for it would block.
     pub fn clear_error_readiness(&self) {
-        _ = with_live_owner(self.owner, |world| world.network.clear_tcp_error_readiness(self.id));
+        _ = with_live_owner(self.owner, |world| world.network.tcp.clear_error_readiness(self.id));
     }
 
     /// Sets [`TcpReadiness::is_assumed_readable`].
     pub fn set_assumed_readable(&self, is_assumed: bool) {
-        _ = with_live_owner(self.owner, |world| world.network.set_tcp_assumed_readable(self.id, is_assumed));
+        _ = with_live_owner(self.owner, |world| world.network.tcp.set_assumed_readable(self.id, is_assumed));
     }
 
     /// Returns the current readiness.
@@ -201,8 +201,8 @@ impl TcpSocket {
         copy: impl FnMut(&[u8]),
     ) -> Poll<io::Result<usize>> {
         with_live_owner(self.owner, |world| {
-            world.network.record_tcp_read(&world.executor, self.id, target_address, max_length);
-            ready!(world.network.poll_tcp_readable(&mut world.executor, self.id, context.waker()));
+            world.network.tcp.record_read(&world.executor, self.id, target_address, max_length);
+            ready!(world.network.tcp.poll_readable(&mut world.executor, self.id, context.waker()));
             let length = world.network.read_tcp_socket(
                 &mut world.timeline,
                 &mut world.executor,
@@ -212,7 +212,7 @@ impl TcpSocket {
                 copy,
             )?;
             // A short read shows tokio that the socket is empty.
-            world.network.set_tcp_assumed_readable(self.id, length == max_length);
+            world.network.tcp.set_assumed_readable(self.id, length == max_length);
             world.charge_packet_cost();
             Poll::Ready(Ok(length))
         })?
@@ -260,7 +260,7 @@ impl Drop for TcpSocket {
         // Returns how long the caller lingers.
         let close = move |World { network, timeline, executor, .. }: &mut World| {
             network.release_socket(executor, SocketKey::Tcp(id), owner, descriptor).then_some(())?;
-            let linger_seconds = network.get_linger_seconds(id);
+            let linger_seconds = network.tcp.get_linger_seconds(id);
             network.close_tcp_socket(timeline, executor, id);
             linger_seconds.filter(|&seconds| seconds > 0 && executor.get_current_incarnation() == owner)
         };
@@ -269,7 +269,7 @@ impl Drop for TcpSocket {
         }
         if let Some(seconds) = with_world(close).filter(|_| can_wait() && !std::thread::panicking()) {
             let end = poll_fn(|context| {
-                with_world(|world| world.network.poll_tcp_close(&mut world.executor, id, context.waker()))
+                with_world(|world| world.network.tcp.poll_close(&mut world.executor, id, context.waker()))
             });
             block_thread(end, Some(Duration::from_secs(seconds.into())));
         }

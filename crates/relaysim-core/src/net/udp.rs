@@ -56,7 +56,7 @@ impl UdpSocket {
             "UDP socket",
             #[inline(always)]
             |world| {
-                if world.network.get_udp_owner(self.id) == self.owner {
+                if world.network.udp.get_owner(self.id) == self.owner {
                     Ok(operation(world))
                 } else {
                     cold_path();
@@ -85,7 +85,7 @@ impl UdpSocket {
 
     /// Returns and clears the pending error, as `SO_ERROR` does.
     pub fn take_error(&self) -> io::Result<Option<io::Error>> {
-        Ok(self.with_open_socket(|world| world.network.take_udp_error(self.id))?.map(Into::into))
+        Ok(self.with_open_socket(|world| world.network.udp.take_error(self.id))?.map(Into::into))
     }
 
     /// `connect` with `AF_UNSPEC`: forgets the peer, and the address and port unless `bind` named them.
@@ -95,12 +95,12 @@ impl UdpSocket {
 
     /// `shutdown`. Later sends fail with `EPIPE`, even if this call fails. Receiving is not affected.
     pub fn shutdown(&self, direction: Shutdown) -> io::Result<()> {
-        self.with_open_socket(|world| world.network.shut_down_udp_socket(self.id, direction))?
+        self.with_open_socket(|world| world.network.udp.shut_down_socket(self.id, direction))?
     }
 
     /// `getsockopt`.
     pub fn get_option(&self, option: SocketOption) -> io::Result<u32> {
-        self.with_open_socket(|world| world.network.get_udp_option(self.id, option))?
+        self.with_open_socket(|world| world.network.udp.get_supported_option(self.id, option))?
     }
 
     /// `IP_MTU`: the MTU towards the peer, as far as the host knows it.

@@ -92,12 +92,12 @@ impl UdpSocket {
 
     /// `SIOCINQ`, which is the length of the next datagram, and `SIOCOUTQ`, which is the used part of the send buffer.
     pub fn get_queue_lengths(&self) -> std::io::Result<[u32; 2]> {
-        Ok(self.with_open_socket(|world| world.network.get_udp_queue_lengths(self.id))?)
+        Ok(self.with_open_socket(|world| world.network.udp.get_queue_lengths(self.id))?)
     }
 
     /// Waits until a send would not block. Any number of tasks may wait.
     pub fn poll_writable(&self, context: &mut Context<'_>) -> Poll<()> {
-        self.with_open_socket(|world| world.network.poll_udp_writable(&mut world.executor, self.id, context.waker()))
+        self.with_open_socket(|world| world.network.udp.poll_writable(&mut world.executor, self.id, context.waker()))
             .unwrap_or(Poll::Ready(()))
     }
 
@@ -155,24 +155,24 @@ impl UdpSocket {
     /// Whether tokio would attempt a read. A pending error alone does not make a socket readable.
     #[inline]
     pub fn is_readable(&self) -> bool {
-        self.with_open_socket(|world| world.network.is_udp_readable(self.id)).unwrap_or(true)
+        self.with_open_socket(|world| world.network.udp.is_readable(self.id)).unwrap_or(true)
     }
 
     /// Waits until the socket [is readable](Self::is_readable). Any number of tasks may wait.
     #[inline]
     pub fn poll_readable(&self, context: &mut Context<'_>) -> Poll<()> {
-        self.with_open_socket(|world| world.network.poll_udp_readable(&mut world.executor, self.id, context.waker()))
+        self.with_open_socket(|world| world.network.udp.poll_readable(&mut world.executor, self.id, context.waker()))
             .unwrap_or(Poll::Ready(()))
     }
 
     /// Makes [`Self::poll_error`] wait again, as tokio does when an operation that waited for an error would block.
     pub fn clear_error_readiness(&self) {
-        _ = self.with_open_socket(|world| world.network.clear_udp_error_readiness(self.id));
+        _ = self.with_open_socket(|world| world.network.udp.clear_error_readiness(self.id));
     }
 
     /// Waits for an error, which another call may already have taken.
     pub fn poll_error(&self, context: &mut Context<'_>) -> Poll<()> {
-        self.with_open_socket(|world| world.network.poll_udp_error(&mut world.executor, self.id, context.waker()))
+        self.with_open_socket(|world| world.network.udp.poll_error(&mut world.executor, self.id, context.waker()))
             .unwrap_or(Poll::Ready(()))
     }
 }

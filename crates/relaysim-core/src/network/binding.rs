@@ -113,6 +113,18 @@ impl<S: PartialEq> PortTable<S> {
     }
 }
 
+impl AddressTable {
+    /// The result of `getsockname`.
+    pub(super) fn get_bound_address(&self, local: LocalAddress, port: u16) -> SocketAddr {
+        match local.address {
+            Some(address) => self.to_socket_address(Endpoint { address, port }, local.is_ipv6),
+            None if local.accepts_ipv6 => (Ipv6Addr::UNSPECIFIED, port).into(),
+            None if local.is_ipv6 => (Ipv4Addr::UNSPECIFIED.to_ipv6_mapped(), port).into(),
+            None => (Ipv4Addr::UNSPECIFIED, port).into(),
+        }
+    }
+}
+
 impl Network {
     /// Checks that a socket of `host`, of the family of `ip`, can bind to `ip`. `is_free_bind` is `IP_FREEBIND`.
     pub(super) fn resolve_local_address(
@@ -136,15 +148,5 @@ impl Network {
             return Err(Errno::AddressNotAvailable);
         }
         Ok(wildcard.with_address(interned.id, &self.addresses))
-    }
-
-    /// The result of `getsockname`.
-    pub(super) fn get_bound_address(&self, local: LocalAddress, port: u16) -> SocketAddr {
-        match local.address {
-            Some(address) => self.to_socket_address(Endpoint { address, port }, local.is_ipv6),
-            None if local.accepts_ipv6 => (Ipv6Addr::UNSPECIFIED, port).into(),
-            None if local.is_ipv6 => (Ipv4Addr::UNSPECIFIED.to_ipv6_mapped(), port).into(),
-            None => (Ipv4Addr::UNSPECIFIED, port).into(),
-        }
     }
 }

@@ -105,7 +105,7 @@ impl Network {
         if predicts_tasks {
             executor.predict_woken_tasks(packets.map(|packet| {
                 let interface = self.get_interface(packet.destination_host);
-                self.prefetch_primary_socket(interface);
+                self.udp.prefetch_primary_socket(interface);
                 self.nat.prefetch_mapping(interface.recent_mapping);
                 packet.flow
             }));

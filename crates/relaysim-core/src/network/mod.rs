@@ -116,8 +116,8 @@ pub(crate) struct Network {
     pub(crate) stale_deliveries: incarnations::StaleDeliveryLog,
 
     /// The storage of all hosts' sockets.
-    udp: udp::UdpTable,
-    tcp: tcp::TcpTable,
+    pub(crate) udp: udp::UdpTable,
+    pub(crate) tcp: tcp::TcpTable,
     descriptors: descriptor::DescriptorTable,
 }
 

@@ -196,7 +196,7 @@ impl Network {
     fn forward_departures(&mut self, timeline: &mut Timeline, executor: &mut Executor, id: QueueId) {
         let kind = self.queues.get_queue(id).kind;
         while let Some(QueuedPacket { packet, socket, added_delay_ns }) = self.queues.pop_departure(timeline, id) {
-            socket.inspect(|&socket| self.release_send_buffer(executor, socket, &packet));
+            socket.inspect(|&socket| self.udp.release_send_buffer(executor, socket, &packet));
             match kind {
                 QueueKind::Egress => self.transmit_from_interface(timeline, packet),
                 QueueKind::Link => self.propagate_queued_packet(timeline, packet, added_delay_ns),
@@ -273,7 +273,7 @@ impl Network {
         for id in self.get_host(host).queues.0.into_iter().flatten() {
             self.queues.set_limit(timeline, id, None);
             while let Some(QueuedPacket { packet, socket, .. }) = self.queues.pop_departure(timeline, id) {
-                socket.inspect(|&socket| self.release_send_buffer(executor, socket, &packet));
+                socket.inspect(|&socket| self.udp.release_send_buffer(executor, socket, &packet));
                 record_drop(timeline, &packet, DropReason::HostDown);
             }
         }

@@ -141,10 +141,10 @@ impl Network {
             && !ip.is_unspecified()
             && !device.carries_address(ip)
         {
-            self.find_route_on_wrong_device(timeline, device, ip)?
+            self.addresses.find_route_on_wrong_device(timeline, device, ip)?
         } else if ip.is_loopback() || ip.is_unspecified() || is_bound_to_loopback {
             cold_path();
-            self.find_loopback_route(timeline, host, bound_address, ip)?
+            self.addresses.find_loopback_route(timeline, host, bound_address, ip)?
         } else {
             let interface = self.get_interface(host);
             (
@@ -193,48 +193,6 @@ impl Network {
         })
     }
 
-    /// Returns the source address and the destination, for an `ip` that is not on `device`.
-    ///
-    /// Linux sends an IPv4 packet on that device, where only a group can receive it.
-    #[cold]
-    fn find_route_on_wrong_device(
-        &mut self,
-        timeline: &mut Timeline,
-        device: Device,
-        ip: IpAddr,
-    ) -> Result<(AddressId, InternedAddress), Errno> {
-        if ip.is_ipv6() && !(device == Device::Loopback && ip.is_multicast()) {
-            return Err(Errno::NetworkUnreachable);
-        }
-        let [source, id] = [get_localhost(ip), ip].map(|ip| self.addresses.intern_address(timeline, ip).id);
-        Ok((source, InternedAddress { id, owner: HostId::NONE }))
-    }
-
-    /// Returns the source address and the destination, where either is a loopback or unspecified address.
-    #[inline(never)]
-    fn find_loopback_route(
-        &mut self,
-        timeline: &mut Timeline,
-        host: HostId,
-        bound_address: Option<AddressId>,
-        ip: IpAddr,
-    ) -> Result<(AddressId, InternedAddress), Errno> {
-        let localhost = get_localhost(ip);
-        let source_address = bound_address.unwrap_or_else(|| self.addresses.intern_address(timeline, localhost).id);
-        let ip = match ip {
-            IpAddr::V4(Ipv4Addr::UNSPECIFIED) => self.addresses.get_ip(source_address),
-            IpAddr::V6(Ipv6Addr::UNSPECIFIED) => localhost,
-            ip => ip,
-        };
-        let InternedAddress { id, owner } = self.addresses.intern_address(timeline, ip);
-        let is_local = owner == host || ip.is_loopback() && !is_broadcast(ip);
-        if !is_local && ip.is_ipv4() && !is_group_address(ip) {
-            return Err(Errno::InvalidArgument);
-        }
-        // Linux sends an IPv6 packet from ::1 to another host, which discards it.
-        Ok((source_address, InternedAddress { id, owner: if is_local { host } else { HostId::NONE } }))
-    }
-
     #[inline]
     pub(super) fn to_socket_address(&self, endpoint: Endpoint, is_ipv6_socket: bool) -> SocketAddr {
         self.addresses.to_socket_address(endpoint, is_ipv6_socket)
@@ -257,5 +215,47 @@ impl AddressTable {
             IpAddr::V4(ip) if is_ipv6_socket => (ip.to_ipv6_mapped(), endpoint.port).into(),
             ip => (ip, endpoint.port).into(),
         }
+    }
+
+    /// Returns the source address and the destination, for an `ip` that is not on `device`.
+    ///
+    /// Linux sends an IPv4 packet on that device, where only a group can receive it.
+    #[cold]
+    fn find_route_on_wrong_device(
+        &mut self,
+        timeline: &mut Timeline,
+        device: Device,
+        ip: IpAddr,
+    ) -> Result<(AddressId, InternedAddress), Errno> {
+        if ip.is_ipv6() && !(device == Device::Loopback && ip.is_multicast()) {
+            return Err(Errno::NetworkUnreachable);
+        }
+        let [source, id] = [get_localhost(ip), ip].map(|ip| self.intern_address(timeline, ip).id);
+        Ok((source, InternedAddress { id, owner: HostId::NONE }))
+    }
+
+    /// Returns the source address and the destination, where either is a loopback or unspecified address.
+    #[inline(never)]
+    fn find_loopback_route(
+        &mut self,
+        timeline: &mut Timeline,
+        host: HostId,
+        bound_address: Option<AddressId>,
+        ip: IpAddr,
+    ) -> Result<(AddressId, InternedAddress), Errno> {
+        let localhost = get_localhost(ip);
+        let source_address = bound_address.unwrap_or_else(|| self.intern_address(timeline, localhost).id);
+        let ip = match ip {
+            IpAddr::V4(Ipv4Addr::UNSPECIFIED) => self.get_ip(source_address),
+            IpAddr::V6(Ipv6Addr::UNSPECIFIED) => localhost,
+            ip => ip,
+        };
+        let InternedAddress { id, owner } = self.intern_address(timeline, ip);
+        let is_local = owner == host || ip.is_loopback() && !is_broadcast(ip);
+        if !is_local && ip.is_ipv4() && !is_group_address(ip) {
+            return Err(Errno::InvalidArgument);
+        }
+        // Linux sends an IPv6 packet from ::1 to another host, which discards it.
+        Ok((source_address, InternedAddress { id, owner: if is_local { host } else { HostId::NONE } }))
     }
 }

@@ -93,7 +93,7 @@ impl Network {
                 let (id, size) =
                     (self.get_host_queue(source, QueueKind::Egress, limit), header.get_wire_size(&self.addresses));
                 if self.enqueue_packet(timeline, id, QueuedPacket { socket, ..packet.into() }, size) {
-                    socket.inspect(|&socket| self.charge_send_buffer(socket, &header));
+                    socket.inspect(|&socket| self.udp.charge_send_buffer(socket, &header));
                     self.queues.schedule_departure(timeline, id);
                 }
             }

@@ -78,7 +78,7 @@ impl Network {
         burst: &mut Packet,
     ) {
         while let Some(segment) = burst.split_first_segment() {
-            self.prefetch_burst_segment(burst);
+            self.tcp.prefetch_burst_segment(burst);
             self.receive_packet(timeline, executor, segment);
         }
     }

@@ -2,7 +2,6 @@
 
 use super::{SocketState, TcpSocketId, TcpTable};
 use crate::executor::Executor;
-use crate::network::Network;
 use std::io::IoSlice;
 
 pub(super) const NO_INDEX: u32 = u32::MAX;
@@ -43,18 +42,16 @@ impl TcpTable {
         hints.write_address = buffers.first().map_or(0, |buffer| buffer.as_ptr().addr());
         hints.writer_slot_index = executor.get_current_slot_index();
     }
-}
 
-impl Network {
     /// Records that the current task reads from the socket `id` into `capacity` bytes at `address`.
     #[inline(always)]
-    pub(crate) fn record_tcp_read(&mut self, executor: &Executor, id: TcpSocketId, address: usize, capacity: usize) {
-        if self.tcp.is_prefetched() {
-            let SocketState { hints, connection, .. } = self.tcp.socket_mut(id);
+    pub(crate) fn record_read(&mut self, executor: &Executor, id: TcpSocketId, address: usize, capacity: usize) {
+        if self.is_prefetched() {
+            let SocketState { hints, connection, .. } = self.socket_mut(id);
             (hints.read_address, hints.read_capacity) = (address, capacity as u32);
             hints.reader_slot_index = executor.get_current_slot_index();
             if connection.get_readiness().is_readable {
-                self.tcp.input_socket = Some(id);
+                self.input_socket = Some(id);
             }
         }
     }

@@ -125,7 +125,7 @@ impl Network {
             socket.writers.wake_all(executor);
         }
         if let Some(listener) = socket.parent.take_if(|_| !socket.connection.is_connecting()) {
-            self.finish_passive_open(timeline, executor, id, listener);
+            self.tcp.finish_passive_open(timeline, executor, id, listener);
         }
         let socket = self.tcp.socket_mut(id);
         let (route, host) = (socket.route, &mut self.hosts[socket.route.source_host.0 as usize]);
@@ -263,7 +263,7 @@ impl Network {
     /// Applies a change of the rate of the clock of `host`, or the start or end of its suspension.
     pub(crate) fn reschedule_tcp_timers(&mut self, timeline: &mut Timeline, host: HostId) {
         for id in self.list_tcp_sockets(host) {
-            self.replace_timer_entry(timeline, id, self.tcp.socket(id).connection.get_deadline_ns());
+            self.tcp.replace_timer_entry(timeline, id, self.tcp.socket(id).connection.get_deadline_ns());
         }
     }
 }

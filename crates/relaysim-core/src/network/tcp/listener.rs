@@ -33,6 +33,28 @@ impl TcpTable {
     pub(super) fn listener_mut(&mut self, id: TcpSocketId) -> &mut Listener {
         self.socket_mut(id).listener.as_mut().expect("the socket listens")
     }
+
+    /// Moves a socket whose handshake has ended to the accept queue, or abandons it if the handshake failed.
+    pub(super) fn finish_passive_open(
+        &mut self,
+        timeline: &Timeline,
+        executor: &mut Executor,
+        id: TcpSocketId,
+        listener: TcpSocketId,
+    ) {
+        let tcp = &mut *self;
+        let slot_index = tcp.socket(id).slot_index;
+        tcp.listener_mut(listener).handshakes.remove(&slot_index);
+        let connection = &mut tcp.socket_mut(id).connection;
+        if connection.state == State::Closed {
+            connection.is_orphan = true;
+            return;
+        }
+        tcp.listener_mut(listener).accept_queue.push_back(id);
+        if tcp.socket_mut(listener).readers.wake_all(executor) {
+            tcp.listener_mut(listener).acceptor_wake_ns = timeline.clock.now_ns();
+        }
+    }
 }
 
 impl Network {
@@ -48,7 +70,7 @@ impl Network {
             return Err(Errno::InvalidArgument);
         }
         if socket.binding.is_none() {
-            self.bind_tcp_socket(timeline, executor, id, self.get_bound_address(socket.local, 0))?;
+            self.bind_tcp_socket(timeline, executor, id, self.addresses.get_bound_address(socket.local, 0))?;
         }
         let socket = self.tcp.socket(id);
         self.hosts[socket.route.source_host.0 as usize].tcp.bindings.register_listener(id, socket)?;
@@ -117,28 +139,6 @@ impl Network {
             record_drop(timeline, packet, DropReason::BacklogFull);
         }
         true
-    }
-
-    /// Moves a socket whose handshake has ended to the accept queue, or abandons it if the handshake failed.
-    pub(super) fn finish_passive_open(
-        &mut self,
-        timeline: &Timeline,
-        executor: &mut Executor,
-        id: TcpSocketId,
-        listener: TcpSocketId,
-    ) {
-        let tcp = &mut self.tcp;
-        let slot_index = tcp.socket(id).slot_index;
-        tcp.listener_mut(listener).handshakes.remove(&slot_index);
-        let connection = &mut tcp.socket_mut(id).connection;
-        if connection.state == State::Closed {
-            connection.is_orphan = true;
-            return;
-        }
-        tcp.listener_mut(listener).accept_queue.push_back(id);
-        if tcp.socket_mut(listener).readers.wake_all(executor) {
-            tcp.listener_mut(listener).acceptor_wake_ns = timeline.clock.now_ns();
-        }
     }
 
     /// Stops listening, and returns the sockets that were not accepted.

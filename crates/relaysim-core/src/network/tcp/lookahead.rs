@@ -95,6 +95,59 @@ impl TcpTable {
         let segment = &self.lookahead.segments[self.lookahead.get_pipeline_index(stage)];
         Some((segment, self.sockets.get(segment.socket_index as usize)?))
     }
+
+    #[inline(always)]
+    fn prefetch_socket_references(&self, executor: &Executor) {
+        let Some((segment, socket)) = self.get_expected_segment(2) else { return };
+        socket.connection.prefetch_send_queue(segment.acknowledgment, segment.has_block);
+        if segment.wakes_reader {
+            executor.prefetch_slot(socket.hints.reader_slot_index);
+            socket.readers.prefetch_overflow();
+            prefetch_lines(socket.hints.read_address as *const u8, 1);
+            if socket.hints.output_socket.0 != NO_INDEX {
+                self.prefetch_socket(socket.hints.output_socket);
+            }
+        }
+    }
+
+    /// Prefetches the data of the next segment of `burst`, and starts the page walk for its part of the read buffer.
+    #[inline(always)]
+    pub(super) fn prefetch_burst_segment(&self, burst: &Packet) {
+        if self.is_prefetched()
+            && let Some(SocketState { connection, hints, .. }) = self.sockets.get(burst.flow.0 as usize)
+        {
+            prefetch_bytes(burst.get_data().as_ptr().addr(), burst.get_data_length());
+            let offset = connection.get_read_offset(burst.decode_segment_header().sequence);
+            prefetch_bytes(hints.read_address.wrapping_add(offset), 0);
+        }
+    }
+
+    /// Prefetches the data of the segment that is delivered now, the buffers that it will pass, and their writer.
+    #[inline(always)]
+    fn prefetch_data(&self, executor: &mut Executor, packet: &Packet) {
+        let (header, data, sockets) =
+            (packet.decode_segment_header(), &packet.get_data()[..packet.get_data_length()], &self.sockets);
+        let Some(SocketState { connection, hints, .. }) = sockets.get(packet.flow.0 as usize) else { return };
+        if data.is_empty() {
+            return;
+        }
+        let offset = connection.get_read_offset(header.sequence).min(hints.read_capacity as usize);
+        prefetch_bytes(data.as_ptr().addr(), data.len());
+        // A long copy gains nothing from a prefetched target.
+        let copied_length = if packet.is_burst() { 0 } else { data.len() };
+        prefetch_bytes(
+            hints.read_address.wrapping_add(offset),
+            copied_length.min(hints.read_capacity as usize - offset),
+        );
+        if let Some(SocketState { hints: output, .. }) = sockets.get(hints.output_socket.0 as usize) {
+            if output.writer_slot_index != hints.reader_slot_index && offset == 0 {
+                executor.prefetch_task(output.writer_slot_index);
+            }
+            if output.write_address != hints.read_address && hints.output_socket.0 != packet.flow.0 {
+                prefetch_bytes(output.write_address.wrapping_add(offset), copied_length);
+            }
+        }
+    }
 }
 
 impl Network {
@@ -129,10 +182,10 @@ impl Network {
             self.tcp.lookahead.step_count += 1;
             self.prefetch_next_header(due);
             self.prefetch_receiving_socket(due);
-            self.prefetch_socket_references(executor);
+            self.tcp.prefetch_socket_references(executor);
             self.prefetch_reader(executor);
         }
-        self.prefetch_data(executor, packet);
+        self.tcp.prefetch_data(executor, packet);
     }
 
     #[inline(always)]
@@ -187,20 +240,6 @@ impl Network {
     }
 
     #[inline(always)]
-    fn prefetch_socket_references(&self, executor: &Executor) {
-        let Some((segment, socket)) = self.tcp.get_expected_segment(2) else { return };
-        socket.connection.prefetch_send_queue(segment.acknowledgment, segment.has_block);
-        if segment.wakes_reader {
-            executor.prefetch_slot(socket.hints.reader_slot_index);
-            socket.readers.prefetch_overflow();
-            prefetch_lines(socket.hints.read_address as *const u8, 1);
-            if socket.hints.output_socket.0 != NO_INDEX {
-                self.tcp.prefetch_socket(socket.hints.output_socket);
-            }
-        }
-    }
-
-    #[inline(always)]
     fn prefetch_reader(&self, executor: &mut Executor) {
         let Some((segment, socket)) = self.tcp.get_expected_segment(3) else { return };
         socket.connection.prefetch_acknowledged_packets(segment.acknowledgment);
@@ -210,45 +249,6 @@ impl Network {
             if let Some(output) = self.tcp.sockets.get(socket.hints.output_socket.0 as usize) {
                 executor.prefetch_slot(output.hints.writer_slot_index);
                 prefetch_lines(self.interfaces.as_ptr().wrapping_add(output.route.destination_host.0 as usize), 1);
-            }
-        }
-    }
-
-    /// Prefetches the data of the next segment of `burst`, and starts the page walk for its part of the read buffer.
-    #[inline(always)]
-    pub(super) fn prefetch_burst_segment(&self, burst: &Packet) {
-        if self.tcp.is_prefetched()
-            && let Some(SocketState { connection, hints, .. }) = self.tcp.sockets.get(burst.flow.0 as usize)
-        {
-            prefetch_bytes(burst.get_data().as_ptr().addr(), burst.get_data_length());
-            let offset = connection.get_read_offset(burst.decode_segment_header().sequence);
-            prefetch_bytes(hints.read_address.wrapping_add(offset), 0);
-        }
-    }
-
-    /// Prefetches the data of the segment that is delivered now, the buffers that it will pass, and their writer.
-    #[inline(always)]
-    fn prefetch_data(&self, executor: &mut Executor, packet: &Packet) {
-        let (header, data, sockets) =
-            (packet.decode_segment_header(), &packet.get_data()[..packet.get_data_length()], &self.tcp.sockets);
-        let Some(SocketState { connection, hints, .. }) = sockets.get(packet.flow.0 as usize) else { return };
-        if data.is_empty() {
-            return;
-        }
-        let offset = connection.get_read_offset(header.sequence).min(hints.read_capacity as usize);
-        prefetch_bytes(data.as_ptr().addr(), data.len());
-        // A long copy gains nothing from a prefetched target.
-        let copied_length = if packet.is_burst() { 0 } else { data.len() };
-        prefetch_bytes(
-            hints.read_address.wrapping_add(offset),
-            copied_length.min(hints.read_capacity as usize - offset),
-        );
-        if let Some(SocketState { hints: output, .. }) = sockets.get(hints.output_socket.0 as usize) {
-            if output.writer_slot_index != hints.reader_slot_index && offset == 0 {
-                executor.prefetch_task(output.writer_slot_index);
-            }
-            if output.write_address != hints.read_address && hints.output_socket.0 != packet.flow.0 {
-                prefetch_bytes(output.write_address.wrapping_add(offset), copied_length);
             }
         }
     }

@@ -130,7 +130,7 @@ impl HostTcp {
 }
 
 #[derive(Default)]
-pub(super) struct TcpTable {
+pub(crate) struct TcpTable {
     sockets: Slab<SocketState>,
     /// Reused by every operation, and empty between operations.
     effects: Effects,
@@ -197,6 +197,24 @@ impl TcpTable {
     #[inline]
     fn socket_mut(&mut self, id: TcpSocketId) -> &mut SocketState {
         &mut self.sockets[id.0 as usize]
+    }
+
+    #[inline(never)]
+    fn replace_timer_entry(&mut self, timeline: &mut Timeline, id: TcpSocketId, deadline_ns: u64) {
+        let socket = self.socket_mut(id);
+        let now_ns = timeline.get_kernel_time_ns(|| socket.route.source_host);
+        // The entries of the current tick have left the queue.
+        if (now_ns + 1..NEVER).contains(&socket.timer_ns) {
+            timeline.events.cancel(socket.timer_entry);
+        }
+        socket.timer_ns = NEVER;
+        let deadline_ns = deadline_ns.max(now_ns + 1);
+        if deadline_ns != NEVER
+            && let Some(tick) = timeline.find_kernel_expiry_tick(deadline_ns, socket.route.source_host)
+        {
+            (socket.timer_ns, socket.timer_entry) =
+                (deadline_ns, timeline.events.schedule(tick, Event::TcpTimer(id.0)));
+        }
     }
 }
 
@@ -290,7 +308,7 @@ impl Network {
         let (deadline_ns, state) = (socket.connection.get_deadline_ns(), socket.connection.state);
         // The deadline of a deferred acknowledgment rarely outlasts the instant, so it gets no entry before that ends.
         if socket.needs_timer_update(deadline_ns) && !tcp.effects.defers_acknowledgment {
-            self.replace_timer_entry(timeline, id, deadline_ns);
+            self.tcp.replace_timer_entry(timeline, id, deadline_ns);
         }
         match self.tcp.effects.packets.len() {
             0 => {}
@@ -299,24 +317,6 @@ impl Network {
         }
         if state != previous_state || state == State::Closed {
             self.apply_state_change(timeline, executor, id, previous_state);
-        }
-    }
-
-    #[inline(never)]
-    fn replace_timer_entry(&mut self, timeline: &mut Timeline, id: TcpSocketId, deadline_ns: u64) {
-        let socket = self.tcp.socket_mut(id);
-        let now_ns = timeline.get_kernel_time_ns(|| socket.route.source_host);
-        // The entries of the current tick have left the queue.
-        if (now_ns + 1..NEVER).contains(&socket.timer_ns) {
-            timeline.events.cancel(socket.timer_entry);
-        }
-        socket.timer_ns = NEVER;
-        let deadline_ns = deadline_ns.max(now_ns + 1);
-        if deadline_ns != NEVER
-            && let Some(tick) = timeline.find_kernel_expiry_tick(deadline_ns, socket.route.source_host)
-        {
-            (socket.timer_ns, socket.timer_entry) =
-                (deadline_ns, timeline.events.schedule(tick, Event::TcpTimer(id.0)));
         }
     }
 
@@ -433,7 +433,7 @@ impl Network {
             if socket.connection.has_deferred_acknowledgment() {
                 self.update_connection(timeline, executor, id, Connection::send_acknowledgment);
             } else if socket.needs_timer_update(deadline_ns) {
-                self.replace_timer_entry(timeline, id, deadline_ns);
+                self.tcp.replace_timer_entry(timeline, id, deadline_ns);
             }
         }
     }

@@ -23,6 +23,75 @@ impl TcpTable {
             socket.loopback_send_poll = timeline.counters.poll_count;
         }
     }
+
+    pub(crate) fn take_error(&mut self, id: TcpSocketId) -> Option<Errno> {
+        self.socket_mut(id).connection.error.take()
+    }
+
+    pub(crate) fn get_option(&self, id: TcpSocketId, option: TcpOption) -> io::Result<u32> {
+        let socket = self.socket(id);
+        match option {
+            TcpOption::OnlyV6 | TcpOption::TrafficClass | TcpOption::UnicastHops if !socket.local.is_ipv6 => {
+                Err(Errno::OperationNotSupported.into())
+            }
+            _ => Ok(socket.connection.get_option(option)),
+        }
+    }
+
+    pub(crate) fn get_linger_seconds(&self, id: TcpSocketId) -> Option<u32> {
+        self.socket(id).connection.options.linger_seconds
+    }
+
+    pub(crate) fn set_linger_seconds(&mut self, id: TcpSocketId, seconds: Option<u32>) {
+        self.socket_mut(id).connection.options.linger_seconds = seconds;
+    }
+
+    /// Waits until the peer has acknowledged the FIN of a socket that has been closed, or the connection has ended.
+    pub(crate) fn poll_close(&mut self, executor: &mut Executor, id: TcpSocketId, waker: &Waker) -> Poll<()> {
+        let Some(socket) = self.sockets.get_mut(id.0 as usize).filter(|socket| {
+            socket.connection.is_orphan
+                && matches!(socket.connection.state, State::FinWait1 | State::Closing | State::LastAck)
+        }) else {
+            return Poll::Ready(());
+        };
+        socket.writers.register(executor, waker);
+        Poll::Pending
+    }
+
+    #[inline]
+    pub(crate) fn set_assumed_readable(&mut self, id: TcpSocketId, is_assumed: bool) {
+        self.socket_mut(id).connection.is_assumed_readable = is_assumed;
+    }
+
+    pub(crate) fn get_info(&self, timeline: &Timeline, id: TcpSocketId) -> TcpInfo {
+        let socket = self.socket(id);
+        let info = socket.connection.get_info(timeline.get_kernel_time_ns(|| socket.route.source_host));
+        socket.listener.as_ref().map_or(info, |listener| TcpInfo {
+            state: TcpInfo::LISTEN_STATE,
+            unacknowledged_count: listener.accept_queue.len() as u32,
+            selectively_acknowledged_count: listener.backlog,
+            ..info
+        })
+    }
+
+    pub(crate) fn clear_error_readiness(&mut self, id: TcpSocketId) {
+        self.socket_mut(id).connection.has_error_readiness = false;
+    }
+
+    #[inline(always)]
+    pub(crate) fn poll_readable(&mut self, executor: &mut Executor, id: TcpSocketId, waker: &Waker) -> Poll<()> {
+        let socket = self.socket_mut(id);
+        if !socket.connection.get_readiness().is_readable {
+            socket.connection.is_assumed_readable = false;
+            socket.readers.register(executor, waker);
+            return Poll::Pending;
+        }
+        if socket.connection.take_split() {
+            executor.wake(executor.clone_waker(waker));
+            return Poll::Pending;
+        }
+        executor.poll_budget(waker)
+    }
 }
 
 impl Network {
@@ -114,25 +183,11 @@ impl Network {
 
     pub(crate) fn get_tcp_local_address(&self, id: TcpSocketId) -> SocketAddr {
         let socket = self.tcp.socket(id);
-        self.get_bound_address(socket.local, socket.route.source.port)
+        self.addresses.get_bound_address(socket.local, socket.route.source.port)
     }
 
     pub(crate) fn get_tcp_peer_address(&self, id: TcpSocketId) -> Result<SocketAddr, Errno> {
         if self.tcp.socket(id).connection.has_peer() { Ok(self.get_peer_address(id)) } else { Err(Errno::NotConnected) }
-    }
-
-    pub(crate) fn take_tcp_error(&mut self, id: TcpSocketId) -> Option<Errno> {
-        self.tcp.socket_mut(id).connection.error.take()
-    }
-
-    pub(crate) fn get_tcp_option(&self, id: TcpSocketId, option: TcpOption) -> io::Result<u32> {
-        let socket = self.tcp.socket(id);
-        match option {
-            TcpOption::OnlyV6 | TcpOption::TrafficClass | TcpOption::UnicastHops if !socket.local.is_ipv6 => {
-                Err(Errno::OperationNotSupported.into())
-            }
-            _ => Ok(socket.connection.get_option(option)),
-        }
     }
 
     pub(crate) fn set_tcp_option(
@@ -156,46 +211,6 @@ impl Network {
         self.update_connection(timeline, executor, id, |connection, effects| {
             connection.set_option(option, value, effects)
         })
-    }
-
-    pub(crate) fn get_linger_seconds(&self, id: TcpSocketId) -> Option<u32> {
-        self.tcp.socket(id).connection.options.linger_seconds
-    }
-
-    pub(crate) fn set_linger_seconds(&mut self, id: TcpSocketId, seconds: Option<u32>) {
-        self.tcp.socket_mut(id).connection.options.linger_seconds = seconds;
-    }
-
-    /// Waits until the peer has acknowledged the FIN of a socket that has been closed, or the connection has ended.
-    pub(crate) fn poll_tcp_close(&mut self, executor: &mut Executor, id: TcpSocketId, waker: &Waker) -> Poll<()> {
-        let Some(socket) = self.tcp.sockets.get_mut(id.0 as usize).filter(|socket| {
-            socket.connection.is_orphan
-                && matches!(socket.connection.state, State::FinWait1 | State::Closing | State::LastAck)
-        }) else {
-            return Poll::Ready(());
-        };
-        socket.writers.register(executor, waker);
-        Poll::Pending
-    }
-
-    #[inline]
-    pub(crate) fn set_tcp_assumed_readable(&mut self, id: TcpSocketId, is_assumed: bool) {
-        self.tcp.socket_mut(id).connection.is_assumed_readable = is_assumed;
-    }
-
-    pub(crate) fn get_tcp_info(&self, timeline: &Timeline, id: TcpSocketId) -> TcpInfo {
-        let socket = self.tcp.socket(id);
-        let info = socket.connection.get_info(timeline.get_kernel_time_ns(|| socket.route.source_host));
-        socket.listener.as_ref().map_or(info, |listener| TcpInfo {
-            state: TcpInfo::LISTEN_STATE,
-            unacknowledged_count: listener.accept_queue.len() as u32,
-            selectively_acknowledged_count: listener.backlog,
-            ..info
-        })
-    }
-
-    pub(crate) fn clear_tcp_error_readiness(&mut self, id: TcpSocketId) {
-        self.tcp.socket_mut(id).connection.has_error_readiness = false;
     }
 
     pub(crate) fn get_tcp_readiness(&self, id: TcpSocketId) -> TcpReadiness {
@@ -224,21 +239,6 @@ impl Network {
             socket.writers.register(executor, waker);
         }
         Poll::Pending
-    }
-
-    #[inline(always)]
-    pub(crate) fn poll_tcp_readable(&mut self, executor: &mut Executor, id: TcpSocketId, waker: &Waker) -> Poll<()> {
-        let socket = self.tcp.socket_mut(id);
-        if !socket.connection.get_readiness().is_readable {
-            socket.connection.is_assumed_readable = false;
-            socket.readers.register(executor, waker);
-            return Poll::Pending;
-        }
-        if socket.connection.take_split() {
-            executor.wake(executor.clone_waker(waker));
-            return Poll::Pending;
-        }
-        executor.poll_budget(waker)
     }
 
     pub(crate) fn write_corked_tcp_socket(

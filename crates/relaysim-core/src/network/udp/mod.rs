@@ -148,7 +148,7 @@ impl HostUdp {
 }
 
 #[derive(Default)]
-pub(super) struct UdpTable {
+pub(crate) struct UdpTable {
     /// The state of a closed socket stays until its identifier is reused.
     sockets: Vec<SocketState>,
     free_sockets: Vec<SocketId>,
@@ -246,17 +246,17 @@ impl UdpTable {
     fn socket_mut(&mut self, socket: SocketId) -> &mut SocketState {
         &mut self.sockets[socket.0 as usize]
     }
-}
 
-impl Network {
     /// Prefetches the socket that most datagrams for `interface` reach.
     #[inline(always)]
     pub(super) fn prefetch_primary_socket(&self, interface: &Interface) {
         if let Some((_, socket)) = interface.primary_udp_binding {
-            self.udp.prefetch_socket(socket);
+            self.prefetch_socket(socket);
         }
     }
+}
 
+impl Network {
     pub(crate) fn create_udp_socket(&mut self, executor: &Executor, is_ipv6: bool) -> Result<SocketId, Errno> {
         let owner = executor.get_current_incarnation();
         let incarnation = executor.get_incarnation(owner);

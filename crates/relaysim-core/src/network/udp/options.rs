@@ -156,16 +156,16 @@ impl UdpTable {
         self.options.entry(socket).or_default().insert(option, value);
         Ok(())
     }
+
+    pub(crate) fn get_supported_option(&self, socket: SocketId, option: SocketOption) -> io::Result<u32> {
+        if option.requires_ipv6() && !self.socket(socket).local.is_ipv6 {
+            return Err(Errno::OperationNotSupported.into());
+        }
+        Ok(self.get_option(socket, option))
+    }
 }
 
 impl Network {
-    pub(crate) fn get_udp_option(&self, socket: SocketId, option: SocketOption) -> io::Result<u32> {
-        if option.requires_ipv6() && !self.udp.socket(socket).local.is_ipv6 {
-            return Err(Errno::OperationNotSupported.into());
-        }
-        Ok(self.udp.get_option(socket, option))
-    }
-
     pub(crate) fn set_udp_option(&mut self, socket: SocketId, option: SocketOption, value: u32) -> Result<(), Errno> {
         if matches!(option, SocketOption::Ttl | SocketOption::UnicastHops) {
             self.register_hop_limit(value);

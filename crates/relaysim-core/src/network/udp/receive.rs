@@ -1,5 +1,6 @@
 //! Receiving from a UDP socket, and its readiness.
 
+use super::UdpTable;
 use super::offload::count_coalesced_datagrams;
 use super::{MIN_PREFETCHED_SOCKET_COUNT, SocketId, SocketState};
 use crate::executor::Executor;
@@ -93,6 +94,29 @@ impl SocketState {
     }
 }
 
+impl UdpTable {
+    #[inline]
+    pub(crate) fn is_readable(&mut self, socket: SocketId) -> bool {
+        self.record_read_attempt(socket);
+        self.socket_mut(socket).is_readable()
+    }
+
+    #[inline]
+    pub(crate) fn poll_readable(&mut self, executor: &mut Executor, socket: SocketId, waker: &Waker) -> Poll<()> {
+        self.record_read_attempt(socket);
+        self.socket_mut(socket).poll_condition(executor, waker, SocketState::is_readable)
+    }
+
+    pub(crate) fn clear_error_readiness(&mut self, socket: SocketId) {
+        self.socket_mut(socket).has_error_readiness = false
+    }
+
+    pub(crate) fn poll_error(&mut self, executor: &mut Executor, socket: SocketId, waker: &Waker) -> Poll<()> {
+        let state = self.socket_mut(socket);
+        state.poll_condition(executor, waker, |state| state.has_error_readiness)
+    }
+}
+
 impl Network {
     #[inline]
     pub(crate) fn read_udp_payload<T>(
@@ -164,26 +188,5 @@ impl Network {
         )?;
         executor.record_received_flow(flow);
         Poll::Ready(Ok(output))
-    }
-
-    #[inline]
-    pub(crate) fn is_udp_readable(&mut self, socket: SocketId) -> bool {
-        self.udp.record_read_attempt(socket);
-        self.udp.socket_mut(socket).is_readable()
-    }
-
-    #[inline]
-    pub(crate) fn poll_udp_readable(&mut self, executor: &mut Executor, socket: SocketId, waker: &Waker) -> Poll<()> {
-        self.udp.record_read_attempt(socket);
-        self.udp.socket_mut(socket).poll_condition(executor, waker, SocketState::is_readable)
-    }
-
-    pub(crate) fn clear_udp_error_readiness(&mut self, socket: SocketId) {
-        self.udp.socket_mut(socket).has_error_readiness = false
-    }
-
-    pub(crate) fn poll_udp_error(&mut self, executor: &mut Executor, socket: SocketId, waker: &Waker) -> Poll<()> {
-        let state = self.udp.socket_mut(socket);
-        state.poll_condition(executor, waker, |state| state.has_error_readiness)
     }
 }

@@ -1,5 +1,6 @@
 //! Sending from a UDP socket.
 
+use super::UdpTable;
 use super::options::SocketOption;
 use super::{SocketId, SocketState};
 use crate::executor::Executor;
@@ -31,6 +32,16 @@ pub struct SendOptions {
     pub traffic_classes: [Option<u8>; 2],
     /// `UDP_SEGMENT`: the payload is sent as datagrams of this size. 0 sends one datagram.
     pub segment_size: Option<u16>,
+}
+
+impl UdpTable {
+    #[cold]
+    fn check_broadcast_permission(&self, socket: SocketId, destination: SocketAddr) -> Result<(), Errno> {
+        if is_broadcast(destination.ip().to_canonical()) && !self.is_enabled(socket, SocketOption::Broadcast) {
+            return Err(Errno::PermissionDenied);
+        }
+        Ok(())
+    }
 }
 
 impl Network {
@@ -162,7 +173,7 @@ impl Network {
         }
         let route = self.find_route(timeline, host, local, local_port, destination, is_connect)?;
         if route.destination_host == HostId::NONE {
-            self.check_broadcast_permission(socket, destination)?;
+            self.udp.check_broadcast_permission(socket, destination)?;
         }
         Ok(route)
     }
@@ -171,14 +182,6 @@ impl Network {
     fn bind_implicitly(&mut self, executor: &mut Executor, socket: SocketId) -> Result<u16, Errno> {
         self.bind_udp_socket(executor, socket, self.udp.socket(socket).local, 0).map_err(|_| Errno::WouldBlock)?;
         Ok(self.udp.socket(socket).local_port)
-    }
-
-    #[cold]
-    fn check_broadcast_permission(&self, socket: SocketId, destination: SocketAddr) -> Result<(), Errno> {
-        if is_broadcast(destination.ip().to_canonical()) && !self.udp.is_enabled(socket, SocketOption::Broadcast) {
-            return Err(Errno::PermissionDenied);
-        }
-        Ok(())
     }
 
     /// The fast path of `send_datagram`. Returns false, and sends nothing, if it does not apply.

@@ -1,5 +1,6 @@
 //! The system calls that create, bind and connect a UDP socket.
 
+use super::UdpTable;
 use super::options::SocketOption;
 use super::{Connection, SocketId, SocketState};
 use crate::executor::{Executor, IncarnationId};
@@ -10,6 +11,26 @@ use crate::network::route::Route;
 use crate::timeline::Timeline;
 use std::io;
 use std::net::{Shutdown, SocketAddr};
+
+impl UdpTable {
+    pub(crate) fn take_error(&mut self, socket: SocketId) -> Option<Errno> {
+        self.socket_mut(socket).pending_error.take()
+    }
+
+    pub(crate) fn shut_down_socket(&mut self, socket: SocketId, direction: Shutdown) -> io::Result<()> {
+        let state = self.socket_mut(socket);
+        if direction != Shutdown::Read {
+            state.send_error = Some(Errno::BrokenPipe);
+        }
+        state.connection.map(drop).ok_or(Errno::NotConnected.into())
+    }
+
+    /// Returns `NONE` once `socket` is closed.
+    #[inline(always)]
+    pub(crate) fn get_owner(&self, socket: SocketId) -> IncarnationId {
+        self.socket(socket).owner
+    }
+}
 
 impl Network {
     pub(crate) fn bind_udp_address(
@@ -35,7 +56,7 @@ impl Network {
 
     pub(crate) fn get_udp_local_address(&self, socket: SocketId) -> SocketAddr {
         let state = self.udp.socket(socket);
-        self.get_bound_address(state.local, state.local_port)
+        self.addresses.get_bound_address(state.local, state.local_port)
     }
 
     pub(crate) fn get_udp_peer_address(&self, socket: SocketId) -> io::Result<SocketAddr> {
@@ -67,10 +88,6 @@ impl Network {
         Ok(())
     }
 
-    pub(crate) fn take_udp_error(&mut self, socket: SocketId) -> Option<Errno> {
-        self.udp.socket_mut(socket).pending_error.take()
-    }
-
     pub(crate) fn disconnect_udp_socket(&mut self, socket: SocketId) {
         let only_v6 = self.udp.get_stored_option(socket, SocketOption::OnlyV6) != 0;
         let state = self.udp.socket_mut(socket);
@@ -82,19 +99,5 @@ impl Network {
         if has_automatic_port {
             self.release_udp_port(socket);
         }
-    }
-
-    pub(crate) fn shut_down_udp_socket(&mut self, socket: SocketId, direction: Shutdown) -> io::Result<()> {
-        let state = self.udp.socket_mut(socket);
-        if direction != Shutdown::Read {
-            state.send_error = Some(Errno::BrokenPipe);
-        }
-        state.connection.map(drop).ok_or(Errno::NotConnected.into())
-    }
-
-    /// Returns `NONE` once `socket` is closed.
-    #[inline(always)]
-    pub(crate) fn get_udp_owner(&self, socket: SocketId) -> IncarnationId {
-        self.udp.socket(socket).owner
     }
 }
