@@ -13,7 +13,6 @@ pub use settings::{Nat, NatType};
 
 use super::interface::Interface;
 use super::packet::PacketHeader;
-use super::sweep::sweep_if_full;
 use crate::rng::Rng;
 use mapping::{Mapping, PrivateKey};
 use port_queue::{MIN_PUBLIC_PORT, PortQueue};
@@ -89,6 +88,8 @@ struct PrivateHost {
     rng: Rng,
     /// It includes expired mappings, until it is swept.
     mappings: FxHashMap<PrivateKey, MappingId>,
+    /// The length of `mappings` at which that is next swept. Its capacity would allow three expired mappings per live one.
+    sweep_length: usize,
     /// Whether the host has had a `nat_rebind` fault.
     is_rebound: bool,
     /// The expiry of each TCP flow whose mapping such a fault deleted. It continues from a new port.
@@ -134,7 +135,8 @@ impl NatTable {
     /// Puts `host` behind the gateway `id`, and returns its public address. `rng` draws the host's ports.
     pub(super) fn add_private_host(&mut self, id: GatewayId, host: HostId, rng: Rng) -> AddressId {
         let (mappings, rebound_flows) = Default::default();
-        self.private_hosts.insert(host, PrivateHost { rng, mappings, is_rebound: false, rebound_flows });
+        self.private_hosts
+            .insert(host, PrivateHost { rng, mappings, sweep_length: 0, is_rebound: false, rebound_flows });
         self.gateways[id.get_index()].hosts.push(host);
         self.gateways[id.get_index()].public_address
     }
@@ -306,7 +308,8 @@ impl NatTable {
             evicted_host.mappings.remove(&evicted.get_private_key());
         }
         self.gateways[gateway.get_index()].reset_port_bound(&mapping);
-        let host_mappings = &mut self.private_hosts.get_mut(&host).expect("the host has a gateway").mappings;
+        let PrivateHost { mappings: host_mappings, sweep_length, .. } =
+            self.private_hosts.get_mut(&host).expect("the host has a gateway");
         let mut remove_if_expired = |id: MappingId| {
             let is_live = self.mappings[id.0 as usize].is_live(now_ns);
             if !is_live {
@@ -315,7 +318,12 @@ impl NatTable {
             is_live
         };
         host_mappings.remove(&private_key).map(&mut remove_if_expired);
-        sweep_if_full(host_mappings, |_, id| remove_if_expired(*id));
+        if host_mappings.len() >= *sweep_length {
+            host_mappings.retain(|_, id| remove_if_expired(*id));
+            *sweep_length = host_mappings.len() * 3 / 2 + 1;
+            // A sweep takes time in proportion to the capacity.
+            host_mappings.shrink_to(2 * *sweep_length);
+        }
         let id = MappingId(self.mappings.insert(mapping) as u32);
         self.table_address = std::ptr::from_ref(&self.mappings[id.0 as usize]).wrapping_sub(id.0 as usize).addr();
         host_mappings.insert(private_key, id);
