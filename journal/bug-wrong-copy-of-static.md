@@ -2,6 +2,8 @@
 
 Known from [the design of isolation](statics.md#reads-of-the-wrong-copy-reconsidered), and reproduced by the review of known bugs.
 
+The budgets of this entry were later [removed](relocated-statics.md#detection-without-sampling), and [lazy statics](lazy-static-reads.md) got a rule.
+
 ## Symptom
 
 "The error count is 0" passed in 8 of 8 seeds while a host counted errors, if it was read by:

@@ -37,6 +37,13 @@ everything that it points to, if any reference to it cannot be redirected: an in
 simulator's data, an exported symbol. In the test fixtures and the benchmark programs that left only the classes `Shared` and `Inherited`, and a
 variable in a custom section. With bfd, or after any doubt about the map, the build prints a note and relocates nothing.
 
+## Loops
+
+A static address is a constant, so the compiler leaves `TABLE(%rax)` inside a loop. In an assembly loop with one lookup per byte, an iteration took
+0.40 ns, 1.33 ns with a stub, and 1.19 ns with a stub that saves no register: the two jumps are the cost. That would have cancelled the gain for a
+lazy table of CRCs or of GF(256) products. The build therefore copies each loop of up to 512 bytes that indexes a section, and keeps the section's
+address in a register that the loop does not use. The first indexed access enters the copy, and each call or branch out of the loop leaves it.
+
 ## Who gets a copy
 
 Distinct addresses change what a reference means, and programs pass references.
@@ -114,9 +121,8 @@ The last row makes 2 and 20 calls per delivery, of about 0.3 µs, which is mostl
 - AArch64, shared libraries and statics whose address the set-up function takes still use the pager. Without the budgets, such a static that
   hosts modify costs a fault and two `mprotect` calls at each invariant and at each switch to a client that has not written to it. Stubs for AArch64
   would replace the `adrp` instructions.
-- A stub in an inner loop costs more than the load that it replaces. Where the flags are dead and the instruction has a free destination, three
-  instructions would do instead of seven.
-- A debugger shows the linked copy for a static's name. A gdb function could follow the table.
+- A loop with more than two relocatable sections, or without spare registers, jumps to a stub for each access.
+- lldb has no counterpart of gdb's `print-static`.
 - Each invariant still gets the thread-locals of one thread per check. Stubs for the `TPOFF32` relocations would show a use exactly.
 - Each thread has a resident copy of all thread-locals, and each process one of all small statics.
-- libc's own state, such as that of `rand` and `strtok`, is shared by the hosts of a shard.
+- libc's own state, such as that of `strtok`, is shared by the hosts of a shard.

@@ -3,7 +3,7 @@
 use crate::options::{GuardOptions, Hooks};
 use crate::sys::signal_flag::{SignalFlag, clobber_memory};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 
 static OPTIONS: OnceLock<GuardOptions> = OnceLock::new();
 static IS_RUNNING: SignalFlag = SignalFlag::new();
@@ -14,6 +14,34 @@ pub static IS_IN_LIBRARY_CONSTRUCTOR: SignalFlag = SignalFlag::new();
 /// A `#[global_allocator]` of the workspace is running, or must not be called.
 pub static IS_IN_PROGRAM_ALLOCATOR: SignalFlag = SignalFlag::new();
 static PROGRESS_COUNT: AtomicU64 = AtomicU64::new(0);
+static ALLOCATOR_HOOKS: AtomicU8 = AtomicU8::new(0);
+
+/// A reason for Rust's allocations to take the slow path. One load tests for all of them.
+#[derive(Clone, Copy)]
+pub enum AllocatorHook {
+    /// A `#[global_allocator]` is registered, and its table is not borrowed.
+    ProgramAllocator = 1,
+    /// The initializer of a lazy static is running, whose blocks are recorded.
+    LazyInitializer = 2,
+}
+
+impl AllocatorHook {
+    #[inline(always)]
+    pub fn is_any_enabled() -> bool {
+        ALLOCATOR_HOOKS.load(Relaxed) != 0
+    }
+
+    #[inline(always)]
+    pub fn is_enabled(self) -> bool {
+        ALLOCATOR_HOOKS.load(Relaxed) & self as u8 != 0
+    }
+
+    #[inline(always)]
+    pub fn set_enabled(self, is_enabled: bool) {
+        let other_hooks = ALLOCATOR_HOOKS.load(Relaxed) & !(self as u8);
+        ALLOCATOR_HOOKS.store(if is_enabled { other_hooks | self as u8 } else { other_hooks }, Relaxed);
+    }
+}
 
 /// # Panics
 /// On a second call.

@@ -63,11 +63,13 @@ pub mod stub_layout {
     /// A stub ends with two 32-bit words: the address at which it continues, and the index of its section.
     pub const STUB_TRAILER_OFFSET: usize = STUB_SIZE - 8;
     /// The words that stubs can overwrite. They follow the address of the current table.
-    pub const SLOT_COUNT: usize = 3;
-    /// The offsets from that address of the slots for two registers.
-    pub const SPILL_OFFSETS: [usize; 2] = [8, 16];
-    /// The offset of the slot that replaces an entry of the GOT.
-    pub const ADDRESS_SLOT_OFFSET: usize = 24;
+    pub const SLOT_COUNT: usize = 5;
+    /// The offsets from that address of the slots for registers.
+    pub const SPILL_OFFSETS: [usize; 4] = [8, 16, 24, 32];
+    /// The offset of the slot that replaces an entry of the GOT, or has the address of a redirected function's body.
+    pub const ADDRESS_SLOT_OFFSET: usize = 40;
+    /// The offset of the address of the guard's function to which the initializers of lazy statics are redirected.
+    pub const INITIALIZER_HOOK_OFFSET: usize = 48;
 
     /// Returns the offset of the first stub, which follows the linked addresses of `section_count` sections.
     pub fn locate_first_stub(section_count: usize) -> usize {

@@ -20,6 +20,7 @@ log = "0.4"
 memchr = "2"
 metrics = "0.24"
 metrics-exporter-prometheus = { version = "0.17", default-features = false }
+once_cell = "1"
 prometheus = { version = "0.14", default-features = false }
 rand = "0.10"
 reqwest = { version = "0.13", default-features = false }
@@ -28,12 +29,13 @@ uuid = { version = "1", features = ["v4", "v7"] }
 [build-dependencies]
 cc = "1"
 "#;
-const SOURCES: [(&str, &str); 9] = [
+const SOURCES: [(&str, &str); 10] = [
     ("build.rs", include_str!("sources/statics/build_script.rs")),
     ("src/lib.rs", include_str!("sources/statics/library.rs")),
     ("tests/allocator.rs", include_str!("sources/statics/allocator.rs")),
     ("tests/checks/mod.rs", include_str!("sources/statics/checks.rs")),
     ("tests/crates/mod.rs", include_str!("sources/statics/crates.rs")),
+    ("tests/instructions/mod.rs", include_str!("sources/statics/instructions.rs")),
     ("tests/native.rs", include_str!("sources/statics/native.rs")),
     ("tests/scenario/mod.rs", include_str!("sources/statics/scenario.rs")),
     ("tests/threads/mod.rs", include_str!("sources/statics/threads.rs")),
@@ -61,6 +63,15 @@ const EXPECTED_FAILURES: &[(&str, &str, &str)] = &[
     ("checks::client_reads_a_static", "shared_static", "a client read its own copy of statics::NEXT_ID"),
     ("checks::one_of_many_busy_clients_reads_a_static_late", "shared_static", "own copy of statics::NEXT_ID"),
     ("checks::client_reads_a_static_that_an_invariant_inspects", "shared_static", "statics::RECEIVED_COUNT"),
+    ("checks::client_reads_a_lazy_static", "shared_static", "a client read its own copy of statics::SESSIONS"),
+    ("checks::client_reads_a_lazy_metric", "shared_static", "a client read its own copy of statics::ERROR_METRIC"),
+    ("checks::client_reads_a_lazy_metric_of_a_dead_process", "shared_static", "own copy of statics::ERROR_METRIC"),
+    ("checks::client_reads_a_cell_of_once_cell", "shared_static", "own copy of statics::LAZY_COUNTS"),
+    (
+        "checks::client_gathers_its_empty_registry",
+        "shared_static",
+        "own copy of prometheus::registry::DEFAULT_REGISTRY",
+    ),
     ("checks::client_reads_a_static_through_a_table", "shared_static", "own copy of statics::RECEIVED_COUNT"),
     ("checks::invariant_reads_a_static_that_only_a_dead_process_has_modified", "shared_static", "statics::NEXT_ID"),
     ("checks::invariant_reads_a_static_before_hosts_modify_it", "shared_static", "own copy of statics::NEXT_ID"),
@@ -166,12 +177,6 @@ fn check_known_bug(bug: &str, test: &str, symptom: &str, expected: &str) {
     let outcome = verdict["kind"].as_str().or(verdict["status"].as_str()).unwrap();
     assert!(outcome != symptom, "KNOWN BUG {bug}: {verdict}");
     assert_eq!(outcome, expected);
-}
-
-#[test]
-#[should_panic(expected = "KNOWN BUG wrong-copy-of-static:")]
-fn client_that_reads_a_lazy_static_of_the_hosts_is_named() {
-    check_known_bug("wrong-copy-of-static", "client_reads_a_lazy_static", "passed", "shared_static");
 }
 
 #[test]

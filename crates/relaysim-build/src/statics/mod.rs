@@ -3,7 +3,9 @@
 mod classes;
 mod constructors;
 mod entry_points;
+mod initializers;
 mod link_graph;
+mod loops;
 mod names;
 mod relocation;
 mod slices;
@@ -17,7 +19,7 @@ use std::io;
 use std::path::Path;
 
 use object::{Object, ObjectSection, ObjectSymbol, RelocationFlags, RelocationTarget, SectionKind, SymbolKind};
-use relaysim_format::{ResolverKind, StaticClass, StaticSymbol, StaticTable};
+use relaysim_format::{StaticClass, StaticSymbol, StaticTable};
 
 use crate::BuildError;
 use crate::filesystem::{write_if_changed, write_section};
@@ -82,11 +84,7 @@ pub(crate) fn write_static_table(
     }
     let resolvers =
         defer_resolvers(&mut bytes, if is_dynamic { RuntimeResolvers::None } else { RuntimeResolvers::ByName })?;
-    if !table.relocatable_sections.is_empty()
-        || resolvers.iter().any(|resolver| matches!(resolver.kind, ResolverKind::Deferred(_)))
-    {
-        crate::filesystem::patch_executable(path, 0, &bytes)?;
-    }
+    crate::filesystem::patch_executable(path, 0, &bytes)?;
     table.resolvers.insert(String::new(), resolvers);
     write_section(path, &bytes, SECTION_NAME, serde_json::to_vec(&table)?)
 }

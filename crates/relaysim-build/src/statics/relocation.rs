@@ -4,14 +4,16 @@
 //! is relocatable if every reference to it is a pointer in another such section, or an instruction that a stub can replace.
 //! Any other stays at its linked address, and so does everything that it points to. See journal/relocated-statics.md.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use iced_x86::{ConstantOffsets, Decoder, DecoderOptions, Instruction, Mnemonic};
 use object::{Object, ObjectSection, ObjectSymbol};
 use relaysim_format::stub_layout::{STUB_SIZE, locate_first_stub};
 use relaysim_format::{RelocatableSection, StaticClass, StaticTable};
 
+use super::initializers::{list_initializers, redirect_function};
 use super::link_graph::{DataSection, LinkGraph, ReferenceKind, mark_reachable};
+use super::loops::{LoopCopy, Sites, find_loop};
 use super::stubs::{Site, StubContext};
 use crate::instruction_sites::is_trapped;
 
@@ -35,32 +37,78 @@ pub(super) fn relocate_sections(file: &object::File<'_>, mut graph: LinkGraph, t
     for symbol in file.dynamic_symbols().filter(|symbol| !symbol.name().is_ok_and(|name| name.starts_with("_R"))) {
         graph.find_section(symbol.address()).into_iter().for_each(|index| is_fixed[index] = true);
     }
-    let mut sites = decode_sites(file, &graph, context, &mut is_fixed);
+    let sites = decode_sites(file, &graph, context, &mut is_fixed);
     let mut site_counts = vec![0; graph.sections.len()];
-    sites.iter().for_each(|&(_, index)| site_counts[index] += 1);
-    let mut end_offset = locate_first_stub(graph.sections.len());
+    sites.values().for_each(|&(_, index)| site_counts[index] += 1);
+    let initializer_addresses = list_initializers(file);
+    let mut end_offset = locate_first_stub(graph.sections.len()) + initializer_addresses.len() * STUB_SIZE;
     for (is_fixed, site_count) in is_fixed.iter_mut().zip(site_counts).filter(|(is_fixed, _)| !**is_fixed) {
         *is_fixed = end_offset + site_count * STUB_SIZE > stub_section.size() as usize;
         end_offset += if *is_fixed { 0 } else { site_count * STUB_SIZE };
     }
     let addresses = Vec::from_iter(graph.sections.iter().map(|section| section.address));
     remove_fixed_sections(&mut graph, is_fixed);
-    sites.retain_mut(|(_, index)| graph.find_section(addresses[*index]).map(|new_index| *index = new_index).is_some());
+    let renumber_site =
+        |(address, (site, index)): (_, (_, usize))| Some((address, (site, graph.find_section(addresses[index])?)));
+    let sites = Sites::from_iter(sites.into_iter().filter_map(renumber_site));
+    table.relocatable_sections = describe_sections(file, &graph);
 
     let mut stubs = Vec::from_iter(graph.sections.iter().flat_map(|section| section.address.to_le_bytes()));
     stubs.resize(locate_first_stub(graph.sections.len()), 0);
-    table.relocatable_sections = describe_sections(file, &graph);
-    let mut patches = Vec::new();
-    for (site, index) in sites {
-        let stub_address = stub_section.address() + stubs.len() as u64;
-        let context = StubContext { stub_address, section_index: index as u32, ..context };
+    let (mut stub_addresses, mut patches) = (BTreeMap::new(), Vec::new());
+    for (&address, (site, index)) in &sites {
+        let context = StubContext { section_index: *index as u32, ..context.append_to(&stubs) };
         stubs.extend(site.encode_stub(context).expect("decode_sites has encoded the longest form of each stub"));
+        stub_addresses.insert(address, context.stub_address);
+        table.relocatable_sections[*index].is_address_taken |= site.is_address_taken();
+    }
+    for address in initializer_addresses {
+        if let Some((jump, stub)) = redirect_function(read_contents(file, address), address, context.append_to(&stubs))
+        {
+            patches.extend(find_file_offset(file, address).map(|offset| (offset, jump)));
+            stubs.extend(stub);
+        }
+    }
+    let mut copied_addresses = BTreeSet::new();
+    for (&address, _) in sites.iter().filter(|(_, (site, _))| site.is_indexed()) {
+        let source_address =
+            graph.references[graph.references.partition_point(|reference| reference.address < address)].source_address;
+        if !copied_addresses.contains(&address)
+            && let Some(instructions) = find_loop(read_contents(file, source_address), source_address, address)
+            && let Some((code, entry_addresses)) =
+                copy_loop(&instructions, &sites, &stub_addresses, context.append_to(&stubs))
+            && stubs.len() + code.len() <= stub_section.size() as usize
+        {
+            stubs.extend(code);
+            // A site of an inner loop keeps its entry.
+            stub_addresses.extend(entry_addresses.into_iter().filter(|&(address, _)| copied_addresses.insert(address)));
+        }
+    }
+    for (address, (site, _)) in &sites {
         patches
-            .extend(find_file_offset(file, site.get_address()).map(|offset| (offset, site.encode_jump(stub_address))));
-        table.relocatable_sections[index].is_address_taken |= site.is_address_taken();
+            .extend(find_file_offset(file, *address).map(|offset| (offset, site.encode_jump(stub_addresses[address]))));
     }
     patches.extend(find_file_offset(file, stub_section.address()).map(|offset| (offset, stubs)));
     patches
+}
+
+/// Returns the code of a copy of the loop `instructions` and of its entries, and the entry's address for each indexed site.
+fn copy_loop(
+    instructions: &[Instruction],
+    sites: &Sites,
+    stub_addresses: &BTreeMap<u64, u64>,
+    context: StubContext,
+) -> Option<(Vec<u8>, BTreeMap<u64, u64>)> {
+    let copy = LoopCopy::new(instructions, sites, context)?;
+    let (mut code, mut entry_addresses) = (copy.code.clone(), BTreeMap::new());
+    for (site, _) in
+        instructions.iter().filter_map(|instruction| sites.get(&instruction.ip())).filter(|(site, _)| site.is_indexed())
+    {
+        let (address, context) = (site.instruction.ip(), context.append_to(&code));
+        entry_addresses.insert(address, context.stub_address);
+        code.extend(copy.encode_entry(site, stub_addresses[&address], context)?);
+    }
+    Some((code, entry_addresses))
 }
 
 /// Whether `section` is a constant, or holds only variables of which each process starts with its own copy.
@@ -76,13 +124,8 @@ fn has_isolated_variables(section: &DataSection, table: &StaticTable) -> bool {
 }
 
 /// Returns each instruction that refers to a section, with the index of that. Marks the targets of any other reference.
-fn decode_sites(
-    file: &object::File<'_>,
-    graph: &LinkGraph,
-    context: StubContext,
-    is_fixed: &mut [bool],
-) -> Vec<(Site, usize)> {
-    let mut sites = Vec::new();
+fn decode_sites(file: &object::File<'_>, graph: &LinkGraph, context: StubContext, is_fixed: &mut [bool]) -> Sites {
+    let mut sites = Sites::new();
     for references in graph.references.chunk_by(|first, second| first.source_address == second.source_address) {
         let source_address = references[0].source_address;
         let code = read_contents(file, source_address);
@@ -113,7 +156,7 @@ fn decode_sites(
                 Site::new(current, reference.address, graph.sections[index].address, got_value.map(u64::from_le_bytes));
             let longest_context = StubContext { section_index: u16::MAX.into(), ..context };
             match site.filter(|site| !is_trapped(&current.0) && site.encode_stub(longest_context).is_some()) {
-                Some(site) => sites.push((site, index)),
+                Some(site) => _ = sites.insert(site.instruction.ip(), (site, index)),
                 None => is_fixed[index] = true,
             }
         }

@@ -9,7 +9,7 @@ use iced_x86::{
 };
 use relaysim_format::stub_layout::{ADDRESS_SLOT_OFFSET, SPILL_OFFSETS, STUB_SIZE, STUB_TRAILER_OFFSET};
 
-const JUMP_LENGTH: usize = 5;
+pub(super) const JUMP_LENGTH: usize = 5;
 const BREAKPOINT_OPCODE: u8 = 0xcc;
 /// The 64-bit instructions with a 32-bit immediate, each with its counterpart for a register.
 const REGISTER_FORMS: [(&[Code], Code); 9] = {
@@ -27,9 +27,11 @@ const REGISTER_FORMS: [(&[Code], Code); 9] = {
     ]
 };
 
+pub(super) type Assembly = Vec<Result<Instruction, IcedError>>;
+
 /// An instruction that refers to a section.
 pub(super) struct Site {
-    instruction: Instruction,
+    pub instruction: Instruction,
     operand: Operand,
     /// The distance of the operand's address from the start of the section.
     offset: i64,
@@ -50,6 +52,18 @@ pub(super) struct StubContext {
     pub state_address: u64,
     /// The index of the section in each process's table.
     pub section_index: u32,
+}
+
+impl StubContext {
+    /// Returns the context of the stub that follows `code`.
+    pub(super) fn append_to(self, code: &[u8]) -> Self {
+        Self { stub_address: self.stub_address + code.len() as u64, ..self }
+    }
+
+    /// Returns the operand for the guard's variable at `offset`.
+    pub(super) fn locate_state(self, offset: usize) -> MemoryOperand {
+        MemoryOperand::with_base_displ(Register::RIP, (self.state_address + offset as u64) as i64)
+    }
 }
 
 impl Site {
@@ -83,8 +97,10 @@ impl Site {
         (instruction.flow_control() == FlowControl::Next).then_some(Self { instruction, operand, offset })
     }
 
-    pub(super) fn get_address(&self) -> u64 {
-        self.instruction.ip()
+    /// Whether a register selects the accessed element, as in a table.
+    pub(super) fn is_indexed(&self) -> bool {
+        self.operand == Operand::Displacement
+            && (self.instruction.memory_base().is_gpr64() || self.instruction.memory_index() != Register::None)
     }
 
     /// Whether the instruction produces the address, instead of accessing it.
@@ -94,18 +110,12 @@ impl Site {
 
     /// Returns the bytes that replace the instruction.
     pub(super) fn encode_jump(&self, stub_address: u64) -> Vec<u8> {
-        let distance = stub_address.wrapping_sub(self.instruction.ip() + JUMP_LENGTH as u64) as u32;
-        let mut bytes = [&[0xe9][..], &distance.to_le_bytes()].concat();
-        // No-ops, so that a decoder finds the next instruction.
-        bytes.resize(self.instruction.len(), 0x90);
-        bytes
+        encode_jump(self.instruction.ip(), stub_address, self.instruction.len())
     }
 
     /// Returns the [`STUB_SIZE`] bytes of the stub.
     pub(super) fn encode_stub(&self, context: StubContext) -> Option<Vec<u8>> {
-        let locate_state = |offset: usize| {
-            MemoryOperand::with_base_displ(Register::RIP, (context.state_address + offset as u64) as i64)
-        };
+        let locate_state = |offset| context.locate_state(offset);
         let entry = MemoryOperand::with_base_displ(Register::RCX, 8 * i64::from(context.section_index));
         let prologue = [
             Instruction::with2(Code::Mov_rm64_r64, locate_state(SPILL_OFFSETS[0]), Register::RCX),
@@ -115,79 +125,110 @@ impl Site {
         let mut bytes = encode_instructions(prologue, context.stub_address)?;
         // `jrcxz` skips the body if the table has no address yet.
         let body_address = context.stub_address + bytes.len() as u64 + 2;
-        let body = encode_instructions(self.list_body(locate_state)?, body_address)?;
+        let body = encode_instructions(self.list_body(context)?, body_address)?;
         bytes.extend([0xe3, body.len() as u8].into_iter().chain(body));
         let trap = [
             Instruction::with2(Code::Mov_r64_rm64, Register::RCX, locate_state(SPILL_OFFSETS[0])),
             Ok(Instruction::with(Code::Ud2)),
         ];
         bytes.extend(encode_instructions(trap, context.stub_address + bytes.len() as u64)?);
-        (bytes.len() <= STUB_TRAILER_OFFSET).then_some(())?;
-        bytes.resize(STUB_TRAILER_OFFSET, BREAKPOINT_OPCODE);
-        bytes.extend([self.instruction.next_ip32(), context.section_index].into_iter().flat_map(u32::to_le_bytes));
-        debug_assert_eq!(bytes.len(), STUB_SIZE);
-        Some(bytes)
+        add_trailer(bytes, self.instruction.next_ip(), context.section_index)
     }
 
     /// Lists the instructions that run with the address of the copy in RCX, and with RCX's own value in its slot.
-    fn list_body(&self, locate_state: impl Fn(usize) -> MemoryOperand) -> Option<Vec<Result<Instruction, IcedError>>> {
+    fn list_body(&self, context: StubContext) -> Option<Assembly> {
         use Register::{R8, RCX, RDI, RDX, RSI};
-        let mut factory = InstructionInfoFactory::new();
-        let used_registers = factory.info(&self.instruction).used_registers();
-        let address_registers = [self.instruction.memory_base(), self.instruction.memory_index()];
-        let used_registers = used_registers.iter().map(|used| used.register()).chain(address_registers);
-        let is_free = |register: &Register| used_registers.clone().all(|used| used.full_register() != *register);
-        let scratch = [RCX, RSI, RDI, RDX, R8].into_iter().find(is_free)?;
-        let restore = |register, index: usize| {
-            Instruction::with2(Code::Mov_r64_rm64, register, locate_state(SPILL_OFFSETS[index]))
-        };
-        let add_to_scratch = |operand| Instruction::with2(Code::Lea_r64_m, scratch, operand);
+        let used_registers = list_used_registers(&self.instruction);
+        let scratch = [RCX, RSI, RDI, RDX, R8].into_iter().find(|register| !used_registers.contains(register))?;
+        let [rcx_slot, scratch_slot] =
+            [0, usize::from(scratch != RCX)].map(|index| context.locate_state(SPILL_OFFSETS[index]));
         let mut body = Vec::new();
         if scratch != RCX {
-            body.push(Instruction::with2(Code::Mov_rm64_r64, locate_state(SPILL_OFFSETS[1]), scratch));
-            body.extend([Instruction::with2(Code::Mov_r64_rm64, scratch, RCX), restore(RCX, 0)]);
+            body.push(Instruction::with2(Code::Mov_rm64_r64, scratch_slot, scratch));
+            body.push(Instruction::with2(Code::Mov_r64_rm64, scratch, RCX));
+            body.push(Instruction::with2(Code::Mov_r64_rm64, RCX, rcx_slot));
         }
-        if self.operand != Operand::Displacement && self.offset != 0 {
-            body.push(add_to_scratch(MemoryOperand::with_base_displ(scratch, self.offset)));
+        body.extend(self.replace_operand(scratch, scratch, context));
+        body.push(Instruction::with2(Code::Mov_r64_rm64, scratch, scratch_slot));
+        body.push(Instruction::with_branch(Code::Jmp_rel32_64, self.instruction.next_ip()));
+        Some(body)
+    }
+
+    /// Returns the equivalent of the instruction for a copy whose address is in `copy`. It can overwrite `scratch`.
+    pub(super) fn replace_operand(&self, copy: Register, scratch: Register, context: StubContext) -> Assembly {
+        let (mut instruction, mut assembly, mut address) = (self.instruction, Vec::new(), copy);
+        let (base, index) = (instruction.memory_base(), instruction.memory_index());
+        let sum = match self.operand {
+            Operand::Displacement if base.is_gpr64() && (index != Register::None || base == Register::RSP) => {
+                Some(MemoryOperand::with_base_index(base, copy))
+            }
+            Operand::Displacement => None,
+            _ => (self.offset != 0).then(|| MemoryOperand::with_base_displ(copy, self.offset)),
+        };
+        if let Some(sum) = sum {
+            assembly.push(Instruction::with2(Code::Lea_r64_m, scratch, sum));
+            address = scratch;
         }
-        let mut instruction = self.instruction;
         match self.operand {
             Operand::Displacement => {
-                if let base = instruction.memory_base()
-                    && base.is_gpr64()
-                {
-                    body.push(add_to_scratch(MemoryOperand::with_base_index(base, scratch)));
+                if base.is_gpr64() && sum.is_none() {
+                    instruction.set_memory_index(base);
+                    instruction.set_memory_index_scale(1);
                 }
-                instruction.set_memory_base(scratch);
+                instruction.set_memory_base(address);
                 instruction.set_memory_displacement64(self.offset as u64);
                 instruction.set_memory_displ_size(1);
             }
             Operand::Immediate => {
                 let last_index = instruction.op_count() - 1;
-                instruction.set_code(find_register_form(instruction.code())?);
+                instruction.set_code(find_register_form(instruction.code()).expect("Site::new has found the form"));
                 instruction.set_op_kind(last_index, OpKind::Register);
-                instruction.set_op_register(last_index, scratch);
+                instruction.set_op_register(last_index, address);
                 if instruction.op0_kind() == OpKind::Register {
                     instruction.set_op0_register(instruction.op0_register().full_register());
                 }
             }
             Operand::GotEntry => {
-                let slot = locate_state(ADDRESS_SLOT_OFFSET);
-                body.push(Instruction::with2(Code::Mov_rm64_r64, slot, scratch));
+                let slot = context.locate_state(ADDRESS_SLOT_OFFSET);
+                assembly.push(Instruction::with2(Code::Mov_rm64_r64, slot, address));
                 instruction.set_memory_displacement64(slot.displacement as u64);
             }
         }
-        body.extend([Ok(instruction), restore(scratch, usize::from(scratch != RCX))]);
-        body.push(Instruction::with_branch(Code::Jmp_rel32_64, self.instruction.next_ip()));
-        Some(body)
+        assembly.push(Ok(instruction));
+        assembly
     }
+}
+
+/// Lists the whole register for each part of one that `instruction` names or implies.
+pub(super) fn list_used_registers(instruction: &Instruction) -> Vec<Register> {
+    let mut factory = InstructionInfoFactory::new();
+    let registers = factory.info(instruction).used_registers().iter().map(|used| used.register());
+    registers.chain([instruction.memory_base(), instruction.memory_index()]).map(Register::full_register).collect()
 }
 
 fn find_register_form(code: Code) -> Option<Code> {
     REGISTER_FORMS.iter().find(|(codes, _)| codes.contains(&code)).map(|&(_, form)| form)
 }
 
-fn encode_instructions(
+/// Returns a jump at `address` to `target_address`, padded to `length` bytes so that a decoder finds the next instruction.
+pub(super) fn encode_jump(address: u64, target_address: u64, length: usize) -> Vec<u8> {
+    const NOP_OPCODE: u8 = 0x90;
+    let distance = target_address.wrapping_sub(address + JUMP_LENGTH as u64) as u32;
+    let mut bytes = [&[0xe9][..], &distance.to_le_bytes()].concat();
+    bytes.resize(length, NOP_OPCODE);
+    bytes
+}
+
+/// Extends `code` to [`STUB_SIZE`] bytes. Returns `None` if it is too long.
+pub(super) fn add_trailer(mut code: Vec<u8>, next_address: u64, section_index: u32) -> Option<Vec<u8>> {
+    (code.len() <= STUB_TRAILER_OFFSET).then_some(())?;
+    code.resize(STUB_TRAILER_OFFSET, BREAKPOINT_OPCODE);
+    code.extend([next_address as u32, section_index].into_iter().flat_map(u32::to_le_bytes));
+    debug_assert_eq!(code.len(), STUB_SIZE);
+    Some(code)
+}
+
+pub(super) fn encode_instructions(
     instructions: impl IntoIterator<Item = Result<Instruction, IcedError>>,
     mut address: u64,
 ) -> Option<Vec<u8>> {

@@ -34,7 +34,7 @@ pub fn debug_run(
     let prepare_files = || {
         [&request_path, &reply_path].iter().try_for_each(|path| mkfifoat(CWD, *path, Mode::RUSR | Mode::WUSR))?;
         fs::write(&locals_path, include_str!("async_locals.py"))?;
-        fs::write(&goto_path, script::define_goto_commands(&request_path, &reply_path))?;
+        fs::write(&goto_path, script::define_goto_commands(&request_path, &reply_path) + script::PRINT_STATIC_COMMAND)?;
         // A FIFO that is also open for writing has no end between requests.
         Ok((File::options().read(true).write(true).open(&request_path)?, run.prepare_target(breakpoint)?))
     };

@@ -10,6 +10,25 @@ const FATAL_SIGNAL_FUNCTION: &str = "relaysim_report_fatal_signal";
 /// The guard handles these in every run, so the debugger passes them on silently.
 const GUARD_SIGNALS: &str = "SIGILL SIGSEGV SIGSYS SIGPROF";
 
+/// Defines `print-static`. The guard's stubs start with the linked address of each relocatable section.
+pub(super) const PRINT_STATIC_COMMAND: &str = "define print-static
+set $static = &$arg0
+set language c
+set $index = 0
+while $index < 8192 && ((unsigned long *) &relaysim_static_stubs)[$index] != (unsigned long) $static
+set $index++
+end
+if $index < 8192 && (*(unsigned long **) &RELAYSIM_STUB_STATE)[$index]
+set $static = (typeof($static)) (*(unsigned long **) &RELAYSIM_STUB_STATE)[$index]
+end
+set language auto
+print *$static
+end
+document print-static
+Show the current process's copy of the static with this path.
+end
+";
+
 /// The process to debug.
 pub(super) enum Target {
     /// The debugger starts the build with these standard streams.

@@ -271,16 +271,15 @@ impl Copies {
         bytes.filter(move |&(offset, byte)| byte != page.initial[offset] && !is_pointer(offset))
     }
 
-    /// Returns the process and the linked address that correspond to `address`, if that is in a relocated copy.
-    pub fn find_linked_address(&self, address: usize) -> Option<(ProcessSlot, usize)> {
+    /// Returns the linked address that corresponds to `address`, if that is in a relocated copy.
+    pub fn find_linked_address(&self, address: usize) -> Option<usize> {
         self.sections.iter().take_while(|_| address >= SMALL_STATICS.start).find_map(|section| {
             let (start, stride, end) = match section.placement {
                 Placement::Block(offset) => (SMALL_STATICS.start + offset, self.template.len(), self.mapped_end),
                 Placement::Region(start) => (start, section.get_stride(), start + REGION_SIZE),
             };
-            let distance = (start..end).contains(&address).then(|| address - start)?;
-            let (process, offset) = (ProcessSlot((distance / stride) as u32), distance % stride);
-            (offset < section.description.size).then_some((process, section.description.address + offset))
+            let offset = (start..end).contains(&address).then(|| (address - start) % stride)?;
+            (offset < section.description.size).then_some(section.description.address + offset)
         })
     }
 }

@@ -25,7 +25,7 @@ pub fn describe_foreign_reference() -> Option<Failure> {
 
 pub(super) fn reject_static_reference(address: usize) {
     let symbol = with_state(|state| {
-        let address = state.pager.copies.find_linked_address(address).map_or(address, |(_, address)| address);
+        let address = state.pager.copies.find_linked_address(address).unwrap_or(address);
         let page =
             Some(&state.pager.pages[state.pager.find_page(address)?]).filter(|page| page.state != PageState::Shared)?;
         page.symbols.iter().find(|symbol| (symbol.address..symbol.address + symbol.size).contains(&address))

@@ -9,6 +9,7 @@
 mod constructors;
 mod copies;
 mod foreign_reference;
+mod lazy_guard;
 mod libraries;
 mod page;
 mod pager;
@@ -24,6 +25,7 @@ mod use_guard;
 
 pub(crate) use constructors::run_first_constructors;
 pub use foreign_reference::describe_foreign_reference;
+pub(crate) use lazy_guard::record_block;
 pub use libraries::add_library_statics;
 pub(crate) use stubs::preserve_stub_slots;
 
@@ -47,6 +49,7 @@ struct State {
     pager: Pager,
     threads: Threads,
     thread_local_guard: ThreadLocalGuard,
+    lazy_guard: lazy_guard::LazyGuard,
     /// The live threads of each process, by their IDs and so from the oldest.
     process_threads: Vec<BTreeMap<u32, ThreadSlot>>,
     free_processes: Vec<ProcessSlot>,
@@ -88,6 +91,7 @@ pub(crate) fn start_isolation(table: &'static StaticTable) {
         table,
         threads: Threads::new(),
         thread_local_guard: ThreadLocalGuard::default(),
+        lazy_guard: Default::default(),
         process_threads: vec![BTreeMap::new()],
         free_processes: Vec::new(),
         has_process_ended: false,
@@ -217,6 +221,7 @@ impl Isolation for ProcessIsolation {
             // The run can end before the next switch, which would check the restrictions.
             state.switch_thread(state.threads.current);
             state.pager.end_process();
+            with_side_heap(|| state.check_lazy_statics());
             state.has_process_ended = true;
         });
     }
@@ -268,7 +273,7 @@ impl Isolation for ProcessIsolation {
     }
 
     fn set_client_type(&self, client_type: ClientType) {
-        with_side_heap(|| with_state(|state| state.pager.set_client_type(client_type)));
+        with_side_heap(|| with_state(|state| state.lazy_guard.add_client(state.pager.set_client_type(client_type))));
     }
 
     fn mark_inspection(&self) {
@@ -368,6 +373,9 @@ impl State {
         if incoming == outgoing {
             self.pager.end_inspection();
         } else {
+            if self.lazy_guard.is_polled(outgoing) {
+                self.poll_lazy_statics();
+            }
             self.pager.switch_process(incoming);
             if self.has_process_ended {
                 self.free_process(outgoing);

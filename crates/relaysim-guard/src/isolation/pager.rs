@@ -10,6 +10,7 @@ use super::use_guard::UseGuard;
 use crate::memory::heaps::{HeapKind, get_selected_heap, with_side_heap};
 use crate::state::IS_IN_PROGRAM_ALLOCATOR;
 use relaysim_format::{ProcessSlot, StaticSymbol, StaticTable};
+use std::borrow::Cow;
 use std::ops::Range;
 
 /// A fault and its two `mprotect` calls take as long as exchanging this many bytes.
@@ -125,6 +126,22 @@ impl Pager {
         self.copies.locate_page(process, self.pages[index].section_index?, &self.pages[index])
     }
 
+    /// Returns the value that `process` has of `symbol`, a Rust static in the paged sections.
+    pub fn read_variable(&self, process: ProcessSlot, symbol: &StaticSymbol) -> Cow<'_, [u8]> {
+        let first_index = self.find_page(symbol.address).expect("the static is in a paged section");
+        if let Some(copy) = self.locate_copy(first_index, process) {
+            // SAFETY: the pages of a copy are adjacent, and no code under test runs while `self` is borrowed.
+            return unsafe { std::slice::from_raw_parts(copy.cast(), symbol.size) }.into();
+        }
+        let pages = self.pages[first_index..].iter().take(symbol.size.div_ceil(self.table.page_size));
+        let parts = pages.map(|page| {
+            let resident = if page.section_index.is_some() { page.resident } else { self.current };
+            let is_in_memory = page.state == PageState::Initial || page.is_open() && resident == process;
+            if is_in_memory { page.read_memory() } else { page.get_copy(process) }
+        });
+        Vec::from_iter(parts).concat().into()
+    }
+
     pub fn list_used_pages(&self) -> impl Iterator<Item = &Page> {
         self.used_indices.iter().map(|&index| &self.pages[index])
     }
@@ -174,12 +191,13 @@ impl Pager {
                 }
                 self.check_use(index);
                 self.open_page(index);
+                let is_test_code = self.current == ProcessSlot::TEST || self.get_client_type(self.current).is_some();
                 let page = &mut self.pages[index];
                 if self.use_guard.is_reader(index, self.current) {
                     page.set_state(PageState::Watched);
                     page.lease_end = self.switch_count;
                 } else if page.range.len() >= MIN_READ_ONLY_BYTES && page.has_common_copy(self.current)
-                    || page.section_index.is_some() && page.can_get_first_modification()
+                    || page.section_index.is_some() && page.can_get_first_modification() && is_test_code
                 {
                     page.set_state(PageState::Readable);
                     page.lease_end += READ_ONLY_LEASE_LENGTH;

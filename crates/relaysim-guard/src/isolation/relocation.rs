@@ -150,8 +150,13 @@ impl Pager {
         *self.relocation.edit_process(process) = Process { is_live: true, ..Process::default() };
     }
 
-    /// Makes the current process, which has just started, a client of `client_type`.
-    pub fn set_client_type(&mut self, client_type: ClientType) {
+    /// Returns the index of the type of `process`, if it is a client.
+    pub fn get_client_type(&self, process: ProcessSlot) -> Option<usize> {
+        self.relocation.get_process(process).client_type
+    }
+
+    /// Makes the current process, which has just started, a client of `client_type`. Returns the index of that.
+    pub fn set_client_type(&mut self, client_type: ClientType) -> usize {
         let (relocation, process) = (&mut self.relocation, self.current);
         let type_index = *relocation.client_types.entry(client_type).or_insert_with(|| {
             relocation.written_sections.push(vec![false; self.copies.sections.len()]);
@@ -169,6 +174,7 @@ impl Pager {
                 self.copies.set_entry(process, index, 0);
             }
         }
+        type_index
     }
 
     /// Fills the entry of the section `index` in the selected table.

@@ -29,11 +29,13 @@ std::arch::global_asm!(
     ".globl RELAYSIM_STUB_STATE",
     "RELAYSIM_STUB_STATE: .quad relaysim_static_stubs",
     ".zero 8 * {slot_count}",
+    ".quad {initializer_hook}",
     ".popsection",
     stub_size = const STUB_SIZE,
     trailer_offset = const STUB_TRAILER_OFFSET,
     section_size = const SECTION_SIZE,
     slot_count = const SLOT_COUNT,
+    initializer_hook = sym call_initializer,
 );
 
 #[repr(C)]
@@ -58,6 +60,25 @@ static mut RELAYSIM_STUB_STATE: StubState = StubState { table_address: 0, slots:
 pub(super) unsafe fn select_table(table_address: usize) {
     // SAFETY: one thread executes.
     unsafe { (&raw mut RELAYSIM_STUB_STATE.table_address).write_volatile(table_address) };
+}
+
+/// Replaces a function such as std's `Once::call`, whose arguments are in registers. Its stub has stored its body's address.
+#[cfg(target_arch = "x86_64")]
+unsafe extern "C-unwind" fn call_initializer(
+    rdi: usize,
+    rsi: usize,
+    rdx: usize,
+    rcx: usize,
+    r8: usize,
+    r9: usize,
+) -> usize {
+    type Body = unsafe extern "C-unwind" fn(usize, usize, usize, usize, usize, usize) -> usize;
+    // SAFETY: no other stub has run since, and the body gets the registers of its caller.
+    unsafe {
+        let slot = (&raw const RELAYSIM_STUB_STATE).byte_add(relaysim_format::stub_layout::ADDRESS_SLOT_OFFSET);
+        let body = slot.cast::<Body>().read_volatile();
+        super::lazy_guard::observe_initializer(rdi, || body(rdi, rsi, rdx, rcx, r8, r9))
+    }
 }
 
 /// Calls `handle_signal`, which may execute stubs although it has interrupted one.

@@ -3,14 +3,16 @@
 //! The allocator's statics belong to the process, so a block returns to it only in the process that allocated the block.
 
 use super::allocation::Allocator;
+use crate::isolation::record_block;
 use crate::memory::address_space::{MAPPINGS, RUN_HEAP};
 use crate::memory::heaps::{HeapKind, get_selected_heap};
 use crate::memory::owners::Owner;
-use crate::state::{self, IS_IN_PROGRAM_ALLOCATOR, bypass_program_allocator};
+use crate::state::{self, AllocatorHook, IS_IN_PROGRAM_ALLOCATOR, bypass_program_allocator};
 use crate::sys::signal_flag::clobber_memory;
 use foldhash_v2::fast::FixedState;
 use std::alloc::{GlobalAlloc, Layout};
 use std::collections::HashMap;
+use std::ptr::null_mut;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// It is on the run heap, because its addresses reach the stack of the code under test.
@@ -46,8 +48,6 @@ struct Source {
 }
 
 static mut TABLE: Table = Table { processes: Vec::new(), blocks: HashMap::with_hasher(FixedState::with_seed(0)) };
-/// An allocator is registered, and the table is not borrowed.
-static IS_ACTIVE: AtomicBool = AtomicBool::new(false);
 static IS_TABLE_BORROWED: AtomicBool = AtomicBool::new(false);
 
 /// Whether a new block belongs to the table, and not to the current process.
@@ -58,7 +58,7 @@ pub(super) fn is_table_borrowed() -> bool {
 #[inline(always)]
 fn with_table<T>(access: impl FnOnce(&mut Table) -> T) -> T {
     let table = &raw mut TABLE;
-    IS_ACTIVE.store(false, Relaxed);
+    AllocatorHook::ProgramAllocator.set_enabled(false);
     IS_TABLE_BORROWED.store(true, Relaxed);
     // The compiler assumes that an allocation reads no visible memory.
     clobber_memory();
@@ -66,7 +66,7 @@ fn with_table<T>(access: impl FnOnce(&mut Table) -> T) -> T {
     let output = access(unsafe { &mut *table });
     clobber_memory();
     IS_TABLE_BORROWED.store(false, Relaxed);
-    IS_ACTIVE.store(true, Relaxed);
+    AllocatorHook::ProgramAllocator.set_enabled(true);
     output
 }
 
@@ -134,18 +134,22 @@ fn release_freed_blocks() {
 
 #[inline(never)]
 fn allocate_block(layout: Layout, allocate: impl FnOnce(&dyn GlobalAlloc) -> *mut u8) -> *mut u8 {
-    match Source::find_current() {
+    let block = match AllocatorHook::ProgramAllocator.is_enabled().then(Source::find_current).flatten() {
         Some(source) => {
             release_freed_blocks();
             source.register_block(source.call_allocator(allocate), layout)
         }
         None => allocate(&Allocator),
-    }
+    };
+    record_block(null_mut(), block, layout.size());
+    block
 }
 
 #[inline(never)]
 unsafe fn free_block(block: *mut u8, layout: Layout) {
-    match with_table(|table| table.blocks.remove(&block.addr())) {
+    record_block(block, null_mut(), 0);
+    let remove_entry = || with_table(|table| table.blocks.remove(&block.addr()));
+    match AllocatorHook::ProgramAllocator.is_enabled().then(remove_entry).flatten() {
         // SAFETY: the caller guarantees that `block` is live with `layout`, and the table names its allocator.
         None => unsafe { Allocator.dealloc(block, layout) },
         Some((source, original)) if can_call_allocator(source.owner) => {
@@ -166,6 +170,18 @@ unsafe fn free_block(block: *mut u8, layout: Layout) {
 
 #[inline(never)]
 unsafe fn reallocate_block(block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+    // SAFETY: the caller guarantees `new_size`, and that `block` is live with `layout`.
+    let new_block = unsafe {
+        match AllocatorHook::ProgramAllocator.is_enabled() {
+            true => reallocate_in_source(block, layout, new_size),
+            false => Allocator.realloc(block, layout, new_size),
+        }
+    };
+    record_block(block, new_block, new_size);
+    new_block
+}
+
+unsafe fn reallocate_in_source(block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
     // SAFETY: the caller guarantees `new_size`, and that `block` is live with `layout`. The table names its allocator.
     unsafe {
         let (new_layout, kept_size) =
@@ -202,7 +218,7 @@ unsafe fn reallocate_block(block: *mut u8, layout: Layout, new_size: usize) -> *
 
 #[inline(always)]
 fn is_active() -> bool {
-    let is_active = IS_ACTIVE.load(Relaxed);
+    let is_active = AllocatorHook::is_any_enabled();
     if is_active {
         std::hint::cold_path();
     }

@@ -39,6 +39,15 @@ fn gdb_shows_the_variables_of_an_optimized_async_function() {
     output.assert_contains(" last_counter = 198\n").assert_contains(" timeout_count = 40\n");
 }
 
+#[test]
+#[ignore = "needs gdb"]
+fn gdb_shows_the_static_of_the_current_process() {
+    let gdb =
+        "--debugger=gdb --batch --nx -ex 'break check_counter' -ex continue -ex 'print-static sim::CHECKED_COUNTER'";
+    let output = run_subcommand("replay", &RECORDING.counter_bundle, &["--debug", gdb]).assert_exit_code(0);
+    output.assert_contains("{value: 198}");
+}
+
 /// The counter rises about ten times per second.
 #[test]
 #[ignore = "needs gdb, lldb"]

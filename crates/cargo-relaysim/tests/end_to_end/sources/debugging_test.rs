@@ -1,6 +1,6 @@
 use relaysim::{Fault, Link, Sim};
 use std::io;
-use std::time::Duration;
+use std::{sync::atomic::{AtomicU32, Ordering}, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::time::{sleep, timeout};
@@ -72,7 +72,7 @@ async fn run_client() -> io::Result<()> {
             if timeout_count >= 5 {
                 tracing::info!("server responds again");
             }
-            check_counter(counter, last_counter, timeout_count);
+            (check_counter(counter, last_counter, timeout_count), CHECKED_COUNTER.store(counter, Ordering::Relaxed));
             (last_counter, timeout_count) = (counter, 0);
             sleep(Duration::from_millis(60)).await;
         } else {
@@ -284,3 +284,7 @@ fn failover(sim: &mut Sim) {
         timeout(ms(1000), stream.read_u8()).await?.map(drop)
     });
 }
+
+/// Its name makes it a variable of C, which needs no declaration.
+#[unsafe(no_mangle)]
+static CHECKED_COUNTER: AtomicU32 = AtomicU32::new(0);

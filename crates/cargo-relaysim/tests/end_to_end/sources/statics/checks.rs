@@ -180,6 +180,78 @@ fn client_reads_a_lazy_static(sim: &mut Sim) {
 }
 
 #[relaysim::test]
+fn client_reads_a_lazy_metric(sim: &mut Sim) {
+    add_servers(sim, |_| ERROR_METRIC.inc());
+    add_checker(sim, || assert_eq!((ERROR_METRIC.get(), SESSION_METRIC.get()), (0, 0)));
+}
+
+#[relaysim::test]
+fn client_reads_a_lazy_metric_of_a_dead_process(sim: &mut Sim) {
+    let is_first = Rc::new(Cell::new(true));
+    add_hosts(sim, move |name| std::future::ready(ERROR_METRIC.inc_by((name == "restarted" && is_first.take()).into())));
+    add_checker(sim, || assert_eq!(ERROR_METRIC.get(), 0));
+}
+
+#[relaysim::test]
+fn client_reads_a_cell_of_once_cell(sim: &mut Sim) {
+    add_servers(sim, |_| _ = LAZY_COUNTS[0].fetch_add(1, Relaxed));
+    add_checker(sim, || assert_eq!(LAZY_COUNTS[0].load(Relaxed), 0));
+}
+
+#[relaysim::test]
+fn client_gathers_its_empty_registry(sim: &mut Sim) {
+    add_servers(sim, |_| ERROR_METRIC.inc());
+    add_checker(sim, || assert!(prometheus::gather().is_empty()));
+}
+
+#[relaysim::test]
+fn client_reads_declared_metrics(sim: &mut Sim) {
+    sim.isolate_statics("statics::ERROR_METRIC, prometheus::*");
+    add_servers(sim, |_| ERROR_METRIC.inc());
+    add_checker(sim, || assert!(prometheus::gather().is_empty()));
+    add_client(sim, "reader", async { assert_eq!((sleep(DELAY).await, ERROR_METRIC.get()).1, 0) });
+}
+
+#[relaysim::test]
+fn client_gathers_its_own_metrics(sim: &mut Sim) {
+    add_servers(sim, |_| ERROR_METRIC.inc());
+    add_checker(sim, || {
+        prometheus::register_int_counter!("frames", "Frame count").unwrap().inc();
+        assert_eq!(prometheus::gather().len(), 1);
+    });
+}
+
+#[relaysim::test]
+fn clients_register_all_metrics_and_restore_a_gauge(sim: &mut Sim) {
+    add_servers(sim, |_| (ERROR_METRIC.inc(), SESSION_METRIC.inc()).0);
+    for index in 0..3 {
+        add_client(sim, &format!("viewer-{index}"), async {
+            std::sync::LazyLock::force(&ERROR_METRIC);
+            (SESSION_METRIC.inc(), sleep(DELAY).await, SESSION_METRIC.dec());
+        });
+    }
+}
+
+#[relaysim::test]
+fn client_reads_lazy_constants_and_unused_metrics(sim: &mut Sim) {
+    add_servers(sim, |_| std::mem::forget((CERTIFICATE.clone(), ERROR_METRIC.get())));
+    add_checker(sim, || assert_eq!((CERTIFICATE.len(), ERROR_METRIC.get()), (100, 0)));
+}
+
+#[relaysim::test]
+fn client_reads_a_lazy_metric_inside_with_host(sim: &mut Sim) {
+    add_servers(sim, |_| ERROR_METRIC.inc());
+    add_checker(sim, || assert!(with_host("stable", || ERROR_METRIC.get()) > 0));
+    // That initializes the copy of the inspected client.
+    add_limit(sim, || with_host("client", || ERROR_METRIC.get() as u32 + prometheus::gather().len() as u32));
+}
+
+#[relaysim::test]
+fn panic_of_an_initializer_unwinds(sim: &mut Sim) {
+    add_servers(sim, |_| assert!(std::panic::catch_unwind(|| NAME.get_or_init(|| panic!("no name"))).is_err()));
+}
+
+#[relaysim::test]
 fn client_reads_a_thread_local(sim: &mut Sim) {
     add_servers(sim, handle_request);
     add_checker(sim, || assert_eq!(REQUEST_COUNT.get(), 1));

@@ -1,13 +1,18 @@
 //! Process-wide state, as a production binary has it.
 
+use prometheus::{IntCounter, IntGauge, register_int_counter, register_int_gauge};
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
-use std::sync::{LazyLock, Mutex, OnceLock, RwLock};
+use std::sync::{Arc, LazyLock, Mutex, OnceLock, RwLock};
 
 pub static NEXT_ID: AtomicU32 = AtomicU32::new(1);
 pub static SESSIONS: LazyLock<Mutex<HashMap<u32, String>>> = LazyLock::new(Mutex::default);
 pub static CONFIGURED_PORT: LazyLock<RwLock<u32>> = LazyLock::new(|| RwLock::new(7000));
+pub static ERROR_METRIC: LazyLock<IntCounter> = LazyLock::new(|| register_int_counter!("errors", "Error count").unwrap());
+pub static SESSION_METRIC: LazyLock<IntGauge> = LazyLock::new(|| register_int_gauge!("sessions", "Session count").unwrap());
+pub static LAZY_COUNTS: once_cell::sync::Lazy<Vec<AtomicU32>> = once_cell::sync::Lazy::new(|| vec![AtomicU32::new(0)]);
+pub static CERTIFICATE: LazyLock<Arc<Vec<u8>>> = LazyLock::new(|| Arc::new(vec![0; 100]));
 pub static NAME: OnceLock<Box<u64>> = OnceLock::new();
 pub static LOCK: Mutex<()> = Mutex::new(());
 pub static LOCKED_COUNT: Mutex<u32> = Mutex::new(0);

@@ -2,6 +2,7 @@
 
 mod checks;
 mod crates;
+mod instructions;
 mod scenario;
 mod threads;
 
