@@ -380,6 +380,7 @@ fn check_shared_state_probes(cpu_model: Option<&str>) {
         ("order", "none; (0, 10) (2, 20); (0, 10) (2, 20); Some(20)"),
         ("reverse_order", "none; (0, 10) (2, 20); (0, 10) (2, 20); Some(20)"),
         ("constant", "none; (0, 3) (1, 3); (2, 2) (0, 1) constant"),
+        ("other_counts", "(0, 5) (1, 5) constant; (0, 2) (1, 3)"),
         ("mapping", "(1, 5) (0, 1); (2, 3) (0, 1)"),
         ("log_statement", "none; (0, 1) (1, 3)"),
     ] {

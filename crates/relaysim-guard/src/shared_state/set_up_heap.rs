@@ -22,7 +22,7 @@ use std::ops::Range;
 const WORD_SIZE: usize = size_of::<usize>();
 /// The strong and the weak count.
 const HEADER_SIZE: usize = 2 * WORD_SIZE;
-/// `Bytes` has its count in a block of at most this many words, whose others are constant.
+/// `Bytes` has its count in the last of at most this many words. The others are constant, and one points to the buffer.
 const MAX_COUNT_BLOCK_WORDS: usize = 5;
 const GROWTH_SIZE: usize = 2 << 20;
 
@@ -201,7 +201,7 @@ pub fn record_mapping_change(range: Range<usize>, is_unmapped: bool) {
     }
 }
 
-/// Marks each word that `clone_constants` raises and `drop_clones` restores as the count of a constant.
+/// Exempts the count of each `Rc`, `Arc` and `Bytes` that `clone_constants` raises and `drop_clones` restores.
 pub(super) fn find_reference_counts(clone_constants: &mut dyn FnMut(), drop_clones: &mut dyn FnMut()) {
     let read_blocks = || {
         let read_blocks = |heap: &mut SetUpHeap| {
@@ -216,11 +216,18 @@ pub(super) fn find_reference_counts(clone_constants: &mut dyn FnMut(), drop_clon
     drop_clones();
     with_heap(|heap| {
         for (start, initial) in &initial_words {
-            let Some((block, raised)) = heap.blocks.get_mut(start).zip(raised_words.get(start)) else { continue };
+            let Some((block, raised)) = heap.blocks.get(start).zip(raised_words.get(start)) else { continue };
             let restored = block.read_first_words();
-            for index in (0..initial.len()).filter(|&i| raised[i] > initial[i] && restored[i] == initial[i]) {
-                block.has_count[usize::from(block.range.start + index * WORD_SIZE >= start + heap.page_size)] = true;
-            }
+            let is_count = |index: usize| raised[index] > initial[index] && restored[index] == initial[index];
+            let is_buffer = |address: &usize| heap.blocks.get(address).is_some_and(|block| !block.has_header);
+            // A weak count is never 0. With only that raised, the strong one can reach 0, which hosts can observe.
+            let is_rc = is_count(0) && initial[1] > 0;
+            // Any other value that counts its clones can have fields that change.
+            let is_bytes = !is_count(0)
+                && (HEADER_SIZE / WORD_SIZE..initial.len())
+                    .any(|i| is_count(i) && (i + 1) * WORD_SIZE == block.range.len())
+                && initial.iter().any(is_buffer);
+            heap.blocks.entry(*start).and_modify(|block| block.has_count = [is_rc, is_bytes]);
         }
     });
 }

@@ -89,18 +89,56 @@ pub fn run_probe(name: &str) -> String {
             format!("{earlier_conflict}; {}", find_conflict(99))
         }
         "shared_state_constant" => {
-            let create_state =
-                || (Rc::new(Cell::new(0_u8)), bytes::Bytes::from(vec![1; 100]), Rc::new(0_u128), Rc::new(0_u8));
-            let state = set_up(create_state, |state| Box::new((state.0.clone(), state.1.clone(), state.2.clone())));
+            let other_bytes =
+                || [bytes::BytesMut::from(&[1; 9][..]).split_to(5).freeze(), bytes::Bytes::from_owner(vec![1; 9])];
+            let create_state = || {
+                (
+                    Rc::new(Cell::new(0_u8)),
+                    bytes::Bytes::from(vec![1; 100]),
+                    Rc::new(0_u128),
+                    Rc::new(0_u8),
+                    other_bytes(),
+                )
+            };
+            let state = set_up(create_state, |state| {
+                Box::new((state.0.clone(), state.1.clone(), state.2.clone(), state.4.clone()))
+            });
             for shard_index in [0, 1] {
                 call_in_shard(shard_index, 1, || {
                     (state.0.clone().get(), state.1.slice(5..)[0], *black_box(state.2.clone()))
                 });
+                call_in_shard(shard_index, 1, || state.4.clone());
                 call_in_shard(shard_index, 3, || state.3.clone());
             }
             let earlier_conflicts = format!("{}; {}", find_conflict(2), find_conflict(3));
             call_in_shard(2, 2, || state.0.set(1));
             format!("{earlier_conflicts}; {}", find_conflict(2))
+        }
+        // Neither value is a constant, although a clone of each raises a count.
+        "shared_state_other_counts" => {
+            struct Handle(Rc<(Cell<usize>, Cell<usize>)>);
+            impl Clone for Handle {
+                fn clone(&self) -> Self {
+                    self.0.1.set(self.0.1.get() + 1);
+                    Self(self.0.clone())
+                }
+            }
+            impl Drop for Handle {
+                fn drop(&mut self) {
+                    self.0.1.set(self.0.1.get() - 1);
+                }
+            }
+            let create_state = || {
+                let token = Rc::new(0_u64);
+                (Handle(Rc::new((0.into(), 1.into()))), Rc::downgrade(&token), token)
+            };
+            let (handle, weak, token) = set_up(create_state, |state| Box::new((state.0.clone(), state.1.clone())));
+            call_in_shard(0, 5, || handle.0.0.set(1));
+            call_in_shard(1, 5, || handle.0.0.get());
+            let earlier_conflict = find_conflict(99);
+            call_in_shard(0, 2, || drop(token));
+            call_in_shard(1, 3, || weak.strong_count());
+            format!("{earlier_conflict}; {}", find_conflict(99))
         }
         "shared_state_mapping" => {
             let protections = [libc::PROT_READ | libc::PROT_WRITE, libc::PROT_READ];
