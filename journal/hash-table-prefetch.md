@@ -22,6 +22,8 @@ tables are now cleared, vacant entries are skipped, and growth counts towards a 
 
 ## Short-lived entries
 
+This refresh was [later deleted](prefetch-hint.md#what-each-prefetcher-gains).
+
 A retransmit entry is written when a frame is sent and read 30 ticks later, about 2 ms of wall time. Other tenants have emptied
 the L3 cache by then.
 

@@ -4,13 +4,15 @@
 
 mod objects;
 
+use crate::working_set::END_LINE_COUNT;
 use crate::{CACHE_LINE_SIZE, HashTable, ObjectPrefetcher, ScannedHeap, load_word, prefetch_line};
 use std::ops::Range;
 
 const MAX_LINE_COUNT: usize = 56;
 const MAX_BLOCK_LINE_COUNT: u8 = 20;
-/// The lines at each end of a root that is longer than `MAX_BLOCK_LINE_COUNT`.
-const ROOT_END_LINE_COUNT: usize = MAX_BLOCK_LINE_COUNT as usize / 2;
+/// The middle of a root of more lines is not read, because that would take most of a scan's time.
+const MAX_SCANNED_ROOT_LINE_COUNT: usize = 256;
+const MAX_MIDDLE_LINE_COUNT: usize = 24;
 const MAX_DEPTH: u8 = 4;
 /// A block to which more roots point is shared by many tasks.
 const MAX_PRIVATE_ROOT_COUNT: u8 = 4;
@@ -204,17 +206,22 @@ impl<'a> HeapGraph<'a> {
         })
     }
 
-    /// Most of a large future is usually a buffer, and the compiler puts the state last. Lines of zeros are omitted.
+    /// Most of a large future is usually a buffer. Its state is at the ends, and in the lines that hold a pointer.
     fn list_root_nodes(&self, root: &Range<usize>) -> impl Iterator<Item = Node> {
         let [start, end] = [root.start, root.end].map(|address| address.saturating_sub(self.start));
         let lines = start / CACHE_LINE_SIZE..end.div_ceil(CACHE_LINE_SIZE).min(self.lines.len());
-        let (whole, head, tail) = if lines.len() <= MAX_BLOCK_LINE_COUNT.into() {
-            (Some(lines), 0..0, 0..0)
+        let (whole, head, middle, tail) = if lines.len() <= MAX_BLOCK_LINE_COUNT.into() {
+            (Some(lines), 0..0, 0..0, 0..0)
         } else {
-            (None, lines.start..lines.start + ROOT_END_LINE_COUNT, lines.end - ROOT_END_LINE_COUNT..lines.end)
+            let [head_end, tail_start] = [lines.start + END_LINE_COUNT, lines.end - END_LINE_COUNT];
+            let middle = if lines.len() <= MAX_SCANNED_ROOT_LINE_COUNT { head_end..tail_start } else { 0..0 };
+            (None, lines.start..head_end, middle, tail_start..lines.end)
         };
-        let is_nonzero = |&line: &usize| (line * 8..line * 8 + 8).any(|word| self.read_word(word) != 0);
-        whole.into_iter().chain(tail.chain(head).filter(is_nonzero).map(|line| line..line + 1))
+        let list_words = |line: usize| (line * 8..line * 8 + 8).map(|word| self.read_word(word));
+        let is_pointer = |word: usize| word.wrapping_sub(self.start) / CACHE_LINE_SIZE < self.lines.len();
+        let middle = middle.filter(move |&line| list_words(line).any(is_pointer)).take(MAX_MIDDLE_LINE_COUNT);
+        let ends = tail.chain(head).filter(move |&line| list_words(line).any(|word| word != 0));
+        whole.into_iter().chain(middle.chain(ends).map(|line| line..line + 1))
     }
 
     #[inline]
@@ -353,15 +360,17 @@ mod tests {
     }
 
     #[test]
-    fn working_set_of_a_large_root_has_its_end_and_omits_its_unused_buffer() {
+    fn working_set_of_a_large_root_has_its_ends_and_pointers_and_omits_its_unused_buffer() {
         let heap = &mut TestHeap::new();
         let channel = allocate_block(heap, 1, &[]);
         let mut words = [0; 100 * 8 - 1];
-        (words[0], words[99 * 8]) = (7, channel);
+        let timer = allocate_block(heap, 1, &[]);
+        (words[0], words[8 * 8], words[50 * 8], words[99 * 8]) = (7, 7, timer, channel);
         let root = allocate_block(heap, 100, &words);
         let lines = list_working_sets(heap, &[root], 100).remove(0);
         assert!(lines.is_superset(&BTreeSet::from([root, root + 99 * CACHE_LINE_SIZE, channel])));
-        assert!(!lines.contains(&(root + CACHE_LINE_SIZE)));
+        assert!(lines.is_superset(&BTreeSet::from([root + 50 * CACHE_LINE_SIZE, timer])));
+        assert!(lines.is_disjoint(&BTreeSet::from([1, 8].map(|line| root + line * CACHE_LINE_SIZE))));
     }
 
     #[test]

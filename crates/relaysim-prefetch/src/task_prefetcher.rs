@@ -22,7 +22,6 @@ const SCANNED_BYTES_PER_UNPREFETCHED_POLL: usize = 512;
 const SCANNED_BYTES_PER_POLL: usize = 3;
 /// The same for a poll whose hash table entry has moved since.
 const SCANNED_BYTES_PER_OUTDATED_POLL: usize = 128;
-const EVENTS_PER_TABLE_REFRESH: u64 = 512;
 /// With fewer tasks, none becomes cold.
 const MIN_COLD_TASK_COUNT: usize = 256;
 const POLLS_PER_EPOCH: u64 = 256;
@@ -118,8 +117,6 @@ pub struct TaskPrefetcher {
     scanned_moved_entry_count: usize,
     /// The polls of tasks that are older than one instant and have no working set, since the last scan.
     unprefetched_poll_count: usize,
-    /// The number of events, in units of `EVENTS_PER_TABLE_REFRESH`, at the last refresh.
-    refresh_index: u64,
 }
 
 impl TaskPrefetcher {
@@ -283,16 +280,12 @@ impl TaskPrefetcher {
         }));
     }
 
-    /// Refreshes hash table entries once per `EVENTS_PER_TABLE_REFRESH` of `event_count`, and returns the scan that is due.
+    /// Returns the scan that is due.
     ///
     /// New tasks are due when `unprefetched_poll_count * 512` reaches the heap size, and all when `full_scan_credit` does.
     #[inline]
-    pub fn plan_scan(&mut self, slot_count: usize, event_count: u64) -> Option<ScanScope> {
+    pub fn plan_scan(&mut self, slot_count: usize) -> Option<ScanScope> {
         let scanner = self.scanner.as_ref().filter(|_| slot_count >= MIN_TASK_COUNT)?;
-        let refresh_index = event_count / EVENTS_PER_TABLE_REFRESH;
-        if std::mem::replace(&mut self.refresh_index, refresh_index) != refresh_index {
-            (scanner.refresh_table_entries)();
-        }
         if self.prefetched_poll_count + self.unprefetched_poll_count < MIN_TASK_COUNT {
             return None;
         }

@@ -6,9 +6,11 @@ use std::ops::Range;
 const PAIR_COUNT: usize = 14;
 /// The pairs that hold the start and the end of a large object, because a slot has no other room.
 const OBJECT_PAIR_INDICES: [usize; 2] = [PAIR_COUNT - 3, PAIR_COUNT - 2];
-/// Most of a larger future is usually a buffer, and the compiler puts the state last.
+/// Most of a larger future is usually a buffer.
 const MAX_WHOLE_FUTURE_LINE_COUNT: usize = 20;
 const MAX_WHOLE_FUTURE_SIZE: usize = MAX_WHOLE_FUTURE_LINE_COUNT * CACHE_LINE_SIZE;
+/// The lines at each end of a larger future that are always prefetched.
+pub(crate) const END_LINE_COUNT: usize = 4;
 const BLOCK_START_LINE_COUNT: usize = 4;
 
 /// Access to the heap of a run, for prefetching.
@@ -20,8 +22,6 @@ pub struct HeapScanner {
     pub logs_blocks: fn() -> bool,
     /// Estimates the entries that large hash tables have moved by growing, since the run started.
     pub count_moved_entries: fn() -> usize,
-    /// Prefetches a part of the short-lived entries of large hash tables.
-    pub refresh_table_entries: fn(),
     /// Returns the first heap address that is stored at the start of a block, or else the block's own address.
     pub find_first_pointer: fn(block: Range<usize>) -> usize,
     /// Calls the visitor once per root, in order, with the addresses of the cache lines around that block, and
@@ -47,7 +47,7 @@ pub(crate) fn prefetch_future(future: Range<usize>) {
         ..4 => prefetch_ends(2),
         8..16 => prefetch_ends(8),
         16..MAX_WHOLE_FUTURE_LINE_COUNT => prefetch_ends(MAX_WHOLE_FUTURE_LINE_COUNT / 2),
-        _ => prefetch_ends(4),
+        _ => prefetch_ends(END_LINE_COUNT),
     }
 }
 
@@ -111,7 +111,12 @@ impl WorkingSet {
 
     /// Covers as many of `lines` as fit, in their order, except those that `prefetch_future` covers.
     pub(crate) fn assign_lines(&mut self, lines: &[usize], future: &Range<usize>, heap_start: usize) {
-        let is_in_future = |line| future.len() <= MAX_WHOLE_FUTURE_SIZE && future.contains(&line);
+        let end_size =
+            if future.len() <= MAX_WHOLE_FUTURE_SIZE { future.len() } else { END_LINE_COUNT * CACHE_LINE_SIZE };
+        let is_in_future = |line: usize| {
+            future.contains(&line)
+                && (line - future.start + CACHE_LINE_SIZE <= end_size || future.end - line <= end_size)
+        };
         let mut lines = lines.iter().copied().filter(|&line| !is_in_future(line)).peekable();
         self.offsets = [0; _];
         for index in 0..PAIR_COUNT {

@@ -155,6 +155,6 @@ impl World {
         }
         network.receive_due_packets(timeline, executor);
         executor.expire_deadlines(timeline);
-        executor.update_working_sets(timeline.trace.event_count());
+        executor.update_working_sets();
     }
 }
