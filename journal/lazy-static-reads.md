@@ -46,4 +46,4 @@ The rule needs no sample and no threshold of time. It fails a client that reads 
 
 - `with_label_values(..).get()` creates the child that it reads, which counts as a change.
 - A value that the initializer has not allocated, as with `OnceLock::set`, is compared only by the static's own bytes. So is all beyond 256 blocks.
-- tokio's `OnceCell`, AArch64 and builds with bfd have no hook. With shards, a client sees only the processes of its own shard.
+- tokio's `OnceCell`, AArch64 and builds with bfd have no hook.

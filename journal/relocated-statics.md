@@ -73,6 +73,10 @@ of future, from the same line, has written to that static. That gives up one cas
 read. Watching only the first client of a type would have missed a late read by another. A page of its own for each client and static would take
 4 KiB and two memory mappings each.
 
+With shards, a client's shard may have no host that modifies the static, and an independent test got a false pass from that. Each shard now publishes
+which pages its clients have only read and its processes have modified, in the round in which it stops. The order of the two is lost, so a match
+is a usage error. Comparing all statics at each switch would have given the tick of the modification, and brought the cliff back.
+
 ## Wrong guesses
 
 - The first version made `with_host` on clients 39 to 266 times as slow: the inspection gave the client the linked address, whose page was then

@@ -82,6 +82,12 @@ pub trait Isolation: Sync {
     fn guard_client(&self);
     /// Follows [`Self::guard_client`]. A client is not checked for a static that another of `client_type` has written to.
     fn set_client_type(&self, client_type: ClientType);
+    /// Precedes the fork of a run's shards.
+    fn prepare_shards(&self, shard_count: usize);
+    /// Tells the supervisor which statics the processes of this shard, which stops, have read and modified.
+    fn publish_uses(&self, shard_index: usize);
+    /// Describes a read that [`Self::guard_client`] would have named in one shard. All shards must have published their uses.
+    fn find_read_across_shards(&self) -> Option<Failure>;
     /// Exempts the current process from [`Self::guard_client`] until the next switch, because the test inspects it.
     fn mark_inspection(&self);
     /// Returns a thread of the current process in which code under test has modified a thread-local: the current one, or

@@ -167,6 +167,20 @@ fn quick_dynamic_build_without_debug_information() {
     check_verdicts(run_quick_dynamic_build(&[]));
 }
 
+/// With a shard for each host, the client's shard has no process that modifies the static.
+#[test]
+fn client_that_reads_a_static_of_another_shard_is_a_usage_error() {
+    let run_shards = |test: &str| {
+        run_quick_dynamic_build(&[test, "--shards=4", "--jobs=1", &format!("--output-directory=../shards-{test}")])
+    };
+    for (test, name) in [("client_reads_under_a_mutex", "LOCKED_COUNT"), ("client_reads_a_lazy_static", "SESSIONS")] {
+        run_shards(test).assert_exit_code(2).assert_contains(&format!("{name}, which a process of another shard"));
+    }
+    for test in ["client_reads_a_declared_static", "client_modifies_another_field_than_hosts"] {
+        run_shards(test).assert_exit_code(0);
+    }
+}
+
 /// Panics with the name `bug` if the outcome of `test` is `symptom`. An outcome is `passed` or the kind of a failure.
 fn check_known_bug(bug: &str, test: &str, symptom: &str, expected: &str) {
     let directory_argument = format!("--output-directory=../{test}");

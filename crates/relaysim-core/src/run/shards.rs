@@ -36,7 +36,8 @@ pub(super) fn start_shards(runtime: &'static dyn ShardRuntime, shard_count: Shar
             record_summary(with_world(|world| {
                 let mut summary =
                     merger.create_summary(|kind, stalls| merge_stalls(world, Stall::new(kind, timeout), stalls));
-                match world.describe_conflict(conflict_limit) {
+                let isolation = world.hooks.isolation.filter(|_| summary.result == RunResult::Passed);
+                match world.describe_conflict(conflict_limit).or_else(|| isolation?.find_read_across_shards()) {
                     Some(conflict) => summary.result = conflict.into(),
                     None => assert_ne!(conflict_limit, u64::MAX, "the shards have stopped without a result"),
                 }
@@ -60,6 +61,7 @@ fn plan_shards(world: &World, shard_count: ShardCount) -> Result<Assignment, Str
     });
     let lookahead = faults.limit_lookahead(assignment.lookahead, resolution_ns)?;
     world.hooks.shared_state.map(|detector| detector.prepare_shards(shard_count.get() as u32)).transpose()?;
+    world.hooks.isolation.inspect(|isolation| isolation.prepare_shards(shard_count.get()));
     Ok(Assignment { lookahead, ..assignment })
 }
 
@@ -176,6 +178,7 @@ fn start_round(world: &mut World, next_tick: u64) {
 #[cold]
 fn stop_shard(world: &mut World, stall: Option<Stall>, is_busy: bool) -> RunResult {
     let shard = get_shard(&mut world.shard);
+    world.hooks.isolation.inspect(|isolation| isolation.publish_uses(shard.get_index()));
     let idle_tick = (!is_busy).then_some(shard.busy_tick);
     shard.end_reason = Some(if stall.is_some() { ShardEndReason::Stall { idle_tick } } else { ShardEndReason::Stop });
     stall.map_or(RunResult::Passed, |stall| describe_stall(world, stall).into())

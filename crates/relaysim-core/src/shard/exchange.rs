@@ -51,7 +51,7 @@ pub(super) struct RoundHeader {
 pub(super) struct Exchange {
     runtime: &'static dyn ShardRuntime,
     memory: SharedMemory,
-    index: usize,
+    pub(super) index: usize,
     arena_count: u64,
     arena_size: usize,
     header_size: usize,

@@ -77,6 +77,10 @@ impl ShardView<'_> {
 }
 
 impl Shard {
+    pub(crate) fn get_index(&self) -> usize {
+        self.exchange.index
+    }
+
     pub(crate) fn new(
         runtime: &'static dyn ShardRuntime,
         (index, memory): (usize, SharedMemory),

@@ -182,7 +182,23 @@ pub(super) fn observe_initializer<T>(address: usize, initialize: impl FnOnce() -
     initialize()
 }
 
+impl ClientGroup {
+    /// Lists the statics that must not be filled by another process.
+    fn list_unmodified_symbols(&self) -> impl Iterator<Item = &'static StaticSymbol> {
+        let symbols = self.is_modified.values().filter(|(_, is_modified)| !is_modified).map(|&(symbol, _)| symbol);
+        symbols.filter(|symbol| !self.has_own_state || symbol.name.starts_with(REGISTRY_PREFIX))
+    }
+}
+
 impl LazyGuard {
+    fn is_filled(&self, pager: &Pager, symbol: &StaticSymbol) -> bool {
+        let is_filled_by_process = |(&slot, snapshots): (&u32, &Vec<Snapshot>)| {
+            let snapshot = snapshots.iter().find(|snapshot| snapshot.symbol.address == symbol.address);
+            snapshot.is_some_and(|snapshot| snapshot.is_filled(pager, ProcessSlot(slot)))
+        };
+        self.filled_addresses.contains(&symbol.address) || self.snapshots.iter().any(is_filled_by_process)
+    }
+
     #[inline(always)]
     pub fn is_polled(&self, process: ProcessSlot) -> bool {
         self.is_polled.get(process.0 as usize) == Some(&true)
@@ -295,17 +311,22 @@ impl State {
         let Some(group) = pager.get_client_type(process).map(|index| &mut lazy_guard.groups[index]) else { return };
         group.polled_process.take_if(|&mut polled_process| polled_process == process);
         group.live_count -= 1;
-        let values = group.is_modified.values().take_while(|_| group.live_count == 0);
-        for &(symbol, _) in values.filter(|(symbol, is_modified)| {
-            !is_modified && (!group.has_own_state || symbol.name.starts_with(REGISTRY_PREFIX))
-        }) {
-            let is_filled = |(&slot, snapshots): (&u32, &Vec<Snapshot>)| {
-                let snapshot = snapshots.iter().find(|snapshot| snapshot.symbol.address == symbol.address);
-                snapshot.is_some_and(|snapshot| snapshot.is_filled(pager, ProcessSlot(slot)))
-            };
-            if lazy_guard.filled_addresses.contains(&symbol.address) || lazy_guard.snapshots.iter().any(is_filled) {
-                pager.violation.get_or_insert(Violation { restriction: Restriction::UseByInvariantOrClient, symbol });
-            }
+        let symbols = Vec::from_iter(group.list_unmodified_symbols().take_while(|_| group.live_count == 0));
+        if let Some(symbol) = symbols.into_iter().find(|symbol| lazy_guard.is_filled(pager, symbol)) {
+            pager.violation.get_or_insert(Violation { restriction: Restriction::UseByInvariantOrClient, symbol });
         }
+    }
+
+    /// Lists the addresses of the statics that clients have only read, and of those that a process has filled.
+    pub(super) fn list_lazy_uses(&self) -> [BTreeSet<usize>; 2] {
+        let LazyGuard { groups, snapshots, filled_addresses, .. } = &self.lazy_guard;
+        let live_symbols = BTreeMap::from_iter(
+            snapshots.values().flatten().map(|snapshot| (snapshot.symbol.address, snapshot.symbol)),
+        );
+        let filled_symbols = live_symbols.into_values().filter(|symbol| self.lazy_guard.is_filled(&self.pager, symbol));
+        [
+            groups.iter().flat_map(ClientGroup::list_unmodified_symbols).map(|symbol| symbol.address).collect(),
+            filled_symbols.map(|symbol| symbol.address).chain(filled_addresses.iter().copied()).collect(),
+        ]
     }
 }

@@ -16,6 +16,7 @@ mod pager;
 mod relocation;
 mod reset;
 mod rules;
+mod shard_reads;
 mod slices;
 mod stubs;
 mod thread_exit;
@@ -54,6 +55,8 @@ struct State {
     process_threads: Vec<BTreeMap<u32, ThreadSlot>>,
     free_processes: Vec<ProcessSlot>,
     has_process_ended: bool,
+    /// 0 unless `shard_reads` has mapped its table.
+    shard_count: usize,
     constructors: Constructors,
     slices: slices::ProgramSlices,
     seeded_statics: Vec<&'static StaticSymbol>,
@@ -95,6 +98,7 @@ pub(crate) fn start_isolation(table: &'static StaticTable) {
         process_threads: vec![BTreeMap::new()],
         free_processes: Vec::new(),
         has_process_ended: false,
+        shard_count: 0,
         constructors: Constructors::default(),
         slices: slices::ProgramSlices::new(table),
         seeded_statics: list_seeded(&table.statics),
@@ -274,6 +278,18 @@ impl Isolation for ProcessIsolation {
 
     fn set_client_type(&self, client_type: ClientType) {
         with_side_heap(|| with_state(|state| state.lazy_guard.add_client(state.pager.set_client_type(client_type))));
+    }
+
+    fn prepare_shards(&self, shard_count: usize) {
+        with_state(|state| state.map_use_table(shard_count));
+    }
+
+    fn publish_uses(&self, shard_index: usize) {
+        with_side_heap(|| with_state(|state| state.publish_uses(shard_index)));
+    }
+
+    fn find_read_across_shards(&self) -> Option<Failure> {
+        with_state(|state| state.find_read_across_shards())?
     }
 
     fn mark_inspection(&self) {

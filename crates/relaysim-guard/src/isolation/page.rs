@@ -65,6 +65,8 @@ pub(super) struct Page {
     pub is_compared: bool,
     /// It has been opened.
     pub is_used: bool,
+    /// A client has opened it outside `with_host`.
+    pub is_used_by_client: bool,
     /// The variables that overlap `range`.
     pub symbols: &'static [StaticSymbol],
 }
@@ -95,6 +97,7 @@ impl Page {
             resident: ProcessSlot::TEST,
             is_compared: false,
             is_used: false,
+            is_used_by_client: false,
             symbols,
         }
     }

@@ -215,6 +215,8 @@ impl Pager {
     }
 
     fn check_use(&mut self, index: usize) {
+        self.pages[index].is_used_by_client |=
+            self.get_client_type(self.current).is_some() && !self.use_guard.is_inspecting;
         let page = &self.pages[index];
         if self.use_guard.record_use(page, index, self.current) {
             self.record_violation(index, Restriction::UseByInvariant);
