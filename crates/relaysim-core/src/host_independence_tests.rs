@@ -1,10 +1,10 @@
 //! Checks that the events of a host depend neither on the other hosts of its executor nor on the order of turns.
 
 use crate::executor::REVERSES_TURNS;
-use crate::process::{block_thread, create_rng};
+use crate::process::{block_thread, create_rng, with_host_name};
 use crate::task::{self, BoxedFuture, offer_preemption, spawn, spawn_local, spawn_parallel};
 use crate::time::{Timer, get_monotonic_ns};
-use crate::{Hooks, Observation, Rng, RunOptions, Sim, run};
+use crate::{Hooks, Observation, Rng, RunOptions, Sim, consume_cpu, run};
 use relaysim_model::{EventKind, Fault, HostId, RunResult, SiteId, TraceEvent, TraceRecord};
 use std::cell::RefCell;
 use std::future::{pending, poll_fn};
@@ -43,6 +43,9 @@ fn run_random_steps(depth: u32) -> BoxedFuture {
         for _ in 0..12 {
             let mut rng: Rng = create_rng();
             let duration_ms = rng.draw_below(6);
+            if with_host_name(|name| name >= "host-2") == Some(true) {
+                consume_cpu(Duration::from_micros(rng.draw_below(400)));
+            }
             match rng.draw_below(if depth < 2 { 10 } else { 6 }) {
                 0 => sleep_for(duration_ms).await,
                 1 => sleep_with_foreign_waker(duration_ms).await,
@@ -70,6 +73,7 @@ fn set_up_hosts(sim: &mut Sim, is_active: impl Fn(u32) -> bool) {
             (0..task_count).for_each(|_| _ = spawn_parallel(run_random_steps(0)));
             pending::<Result<(), String>>().await
         });
+        sim.set_core_count(&name, 1 + index as usize);
         let get_time = |time_ms: u32| Duration::from_millis((time_ms + index % 2).into());
         sim.schedule_fault(get_time(5), Fault::pause(&name, get_time(4)));
         sim.schedule_fault(get_time(12), Fault::clock_drift(&name, 100_000, get_time(4)));

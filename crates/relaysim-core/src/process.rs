@@ -158,6 +158,11 @@ pub fn watch_clocks(waker: &std::task::Waker) {
     });
 }
 
+/// Returns the argument of [`Sim::set_core_count`](crate::Sim) for the current host.
+pub fn find_core_count() -> Option<usize> {
+    with_idle_world(|world| world.executor.find_core_count())?
+}
+
 /// Returns the argument of [`Sim::set_descriptor_limit`](crate::Sim) for the current host.
 pub fn get_descriptor_limit() -> Option<u32> {
     with_idle_world(|world| world.network.get_descriptor_limit(world.executor.get_current_host()))?

@@ -35,6 +35,8 @@ pub struct Hooks {
     pub get_file_context: fn() -> Option<FileContext>,
     /// Returns the limit on the current host's descriptors, if the test has set one.
     pub get_descriptor_limit: fn() -> Option<u32>,
+    /// Returns the current host's number of cores, at most 1,024, if the test has set it.
+    pub find_core_count: fn() -> Option<usize>,
     /// Limits the descriptors of the current process, which has called `setrlimit`.
     pub set_descriptor_limit: fn(u32),
     /// Returns the part of that limit which the sockets of the current process leave for its files.

@@ -54,6 +54,8 @@ pub mod __private;
 
 pub use relaysim_core::HostState;
 pub use relaysim_core::net::{FilterAction, FilteredPacket, Nat, NatType, Routing};
-pub use relaysim_core::{FaultProfile, Link, MemoryLimit, Program, Rng, Sim, reach_marker, record_value, with_host};
+pub use relaysim_core::{
+    FaultProfile, Link, MemoryLimit, Program, Rng, Sim, consume_cpu, reach_marker, record_value, with_host,
+};
 pub use relaysim_macros::test;
 pub use relaysim_model::{Fault, FaultType, Protocol, Signal, Traffic, Trigger};

@@ -32,8 +32,8 @@ pub(crate) struct Incarnation {
     pub(crate) is_alive: bool,
     /// The process is paused or its host is suspended, so none of its tasks may be polled.
     pub(crate) is_paused: bool,
-    /// A suspended thread occupies one of its pools, so that a task may have to wait.
-    pub(super) has_occupied_pool: bool,
+    /// A suspended thread occupies one of its pools, or it has had a CPU cost.
+    pub(super) may_lack_thread: bool,
     pub(crate) entropy: Rng,
     /// The first worker thread that no suspended poll occupies, if it is known.
     pub(super) idle_worker: Option<ThreadSlot>,
@@ -60,7 +60,7 @@ impl Incarnation {
             number,
             is_alive: true,
             is_paused: false,
-            has_occupied_pool: false,
+            may_lack_thread: false,
             entropy,
             idle_worker: None,
             newest_slot_index: NO_SLOT,

@@ -4,6 +4,8 @@
 
 mod blocking;
 mod context;
+mod cpu;
+mod cpu_time;
 mod deadlines;
 mod futex;
 mod group;
@@ -28,6 +30,7 @@ mod waker;
 
 pub(crate) use blocking::CallContext;
 pub(crate) use context::{DriverId, Driving, Scope, Selection, TaskContext};
+pub(crate) use cpu::CpuSettings;
 pub(crate) use futex::WaiterKey;
 pub use group::{GroupOptions, PoolCallback, TaskGroup};
 pub(crate) use incarnation::{Incarnation, IncarnationId};
@@ -94,6 +97,11 @@ pub(crate) struct Executor {
     /// The tasks that wait until no other is runnable.
     pub(crate) idle_waiters: Vec<TaskKey>,
     deferred_calls: VecDeque<DeferredCall>,
+    /// The processes of which a task that waits for a busy thread may be able to run at this instant.
+    cpu_checks: Vec<IncarnationId>,
+    /// Whether any process has had a cost per socket call.
+    has_packet_cost: bool,
+    resolution_ns: u64,
     instant_ns: u64,
     /// The value of `RunCounters::poll_count` at the start of this instant.
     instant_start_poll_count: u64,
@@ -140,6 +148,9 @@ impl Executor {
             preemption: Preemption::default(),
             idle_waiters: Vec::new(),
             deferred_calls: VecDeque::new(),
+            cpu_checks: Vec::new(),
+            has_packet_cost: false,
+            resolution_ns: 0,
             instant_ns: 0,
             instant_start_poll_count: 0,
             livelock_poll_limit: 1_000_000,

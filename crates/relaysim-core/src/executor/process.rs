@@ -3,6 +3,7 @@
 //! Its tasks and timers are in tables of the executor, where the next host reuses their memory while it is in the cache.
 
 use super::Executor;
+use super::cpu::{Cpu, CpuSettings};
 use super::group::ProcessGroups;
 use super::incarnation::IncarnationId;
 use super::statics::ProcessStatics;
@@ -12,6 +13,8 @@ use rustc_hash::FxHashMap;
 #[derive(Default)]
 pub(crate) struct Process {
     pub(crate) threads: Threads,
+    pub(super) cpu_settings: CpuSettings,
+    pub(super) cpu: Option<Box<Cpu>>,
     pub(crate) groups: ProcessGroups,
     /// The number of identifiers of runtimes and local sets.
     pub(crate) generated_id_count: u32,

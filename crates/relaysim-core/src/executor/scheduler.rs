@@ -4,7 +4,7 @@
 
 use super::incarnation::{Incarnation, IncarnationId};
 use super::run_queue::{RunQueue, TaskTable};
-use super::table::{Affinity, BoxedFuture};
+use super::table::BoxedFuture;
 use super::{Executor, TaskGroup};
 use crate::task_key::TaskKey;
 use crate::timeline::Timeline;
@@ -244,7 +244,7 @@ impl Executor {
         Ok(Runnable::new(task, PendingWake::Poll, self.cause_index as u32))
     }
 
-    /// Returns false if the task of `entry` may run although its process is paused or has an occupied pool.
+    /// Returns false if the task of `entry` may run although its process is paused or may lack a thread.
     #[cold]
     #[inline(never)]
     fn defer_entry(&mut self, entry: Runnable, park_task: &mut impl FnMut(HostId, Runnable, TaskId)) -> bool {
@@ -288,7 +288,7 @@ impl Executor {
                 continue;
             }
             let owner = &mut self.incarnations[slot.owner.index()];
-            if !(owner.is_paused | owner.has_occupied_pool) {
+            if !(owner.is_paused | owner.may_lack_thread) {
                 break (entry, slot, owner);
             }
             if !self.defer_entry(entry, &mut park_task) {
@@ -317,7 +317,7 @@ impl Executor {
         // Read last, so that the registers are free for the event.
         let (future, has_object) = (slot.future.take().expect("a runnable task has a future"), slot.hint.has_object());
         self.enter_code_under_test(timeline, owner_id);
-        if self.statics.has_pinned_thread && self.get_affinity(task) != Affinity::Parallel {
+        if self.statics.has_pinned_thread && self.get_affinity(task).is_pinned() {
             self.select_pinned_thread(0);
         }
         if has_object {

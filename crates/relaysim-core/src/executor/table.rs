@@ -24,12 +24,21 @@ pub type BoxedFuture<T = ()> = Pin<Box<dyn Future<Output = T>>>;
 /// The threads on which a task can run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Affinity {
-    /// It has a thread of its own, or can run on any worker.
+    /// It has a thread of its own, or selects a worker of a created runtime.
     Parallel,
+    /// It runs on any worker of the host's own runtime.
+    Worker,
     /// It may share a thread with a preempted task, so it waits for that.
     Pinned,
     /// As `Pinned`, on the thread of the host's main future: while one of them blocks, the others wait.
     Main,
+}
+
+impl Affinity {
+    #[inline]
+    pub(crate) fn is_pinned(self) -> bool {
+        matches!(self, Self::Pinned | Self::Main)
+    }
 }
 
 /// What the scheduler rarely needs of a slot. It is apart, so that the list of a process's tasks occupies few cache lines.
@@ -194,9 +203,22 @@ impl Executor {
     /// Removes `task`, whose future the scheduler has dropped, unless the destructor has postponed an abort.
     #[inline]
     pub(crate) fn finish_task(&mut self, task: TaskKey) {
-        if self.slots[task.index()].future.is_none() {
+        let slot = &self.slots[task.index()];
+        if slot.future.is_none() && !(self.get_incarnation(slot.owner).may_lack_thread && self.postpone_end(task)) {
             self.remove_task(task);
         }
+    }
+
+    /// Returns whether `task` is busy. It then stays alive without a thread, so that its output follows its cost.
+    #[cold]
+    fn postpone_end(&mut self, task: TaskKey) -> bool {
+        let is_busy = self.is_task_alive(task) && self.is_task_busy(task);
+        if is_busy {
+            self.slot_tags[task.index()].affinity = Affinity::Parallel;
+            self.store_future(task, Box::pin(async {}));
+            self.wake_task(task);
+        }
+        is_busy
     }
 
     /// As `remove_task`, unless `task` is being polled, is in a blocking call, or belongs to another incarnation.

@@ -1,7 +1,7 @@
 //! The threads of a process, and the rule for its tasks: **a task may run if each of its pools has an idle thread.**
 //!
-//! A thread is idle, running the current poll, or suspended in the middle of another. Only a suspended one has a record,
-//! and occupies a pool. It resumes when its task is woken, because that task needs no other thread.
+//! A thread is idle, running the current poll, suspended in the middle of another, or [busy](super::cpu) after one. A
+//! suspended thread occupies its pools. It resumes when its task is woken, because that task needs no other thread.
 //!
 //! The scheduler applies the rule before a poll. Which driver polls a member of a runtime or a `LocalSet` is only known
 //! inside its poll, so that calls [`Executor::poll_idle_thread`].
@@ -27,13 +27,13 @@ use std::task::{Poll, Waker};
 pub(crate) enum ThreadPool {
     /// The thread of a host's main future and its local tasks.
     Main,
-    /// The workers of a created runtime. Those of a host's own runtime have no limit.
+    /// The workers of a runtime. Any number of those of a host's own runtime can be suspended.
     Workers(TaskGroup),
     /// The caller of `block_on` or `run_until`.
     Driver(DriverId),
-    /// The worker that has this task in its LIFO slot.
-    LifoSlot(TaskKey),
-    /// The thread whose thread-locals the tasks that are not [`Affinity::Parallel`] expect. Any preempted poll may be on it.
+    /// The thread that this task waits for: its own, that of its latest poll, or the worker that has it in its LIFO slot.
+    Task(TaskKey),
+    /// The thread whose thread-locals the tasks that are [pinned](Affinity::is_pinned) expect. Any preempted poll may be on it.
     Pinned,
 }
 
@@ -136,16 +136,26 @@ impl Executor {
     #[inline]
     pub(crate) fn has_idle_thread(&self, pool: ThreadPool) -> bool {
         let owner = self.get_thread_owner();
-        !self.get_incarnation(owner).has_occupied_pool || !self.is_pool_full(owner, pool)
+        !self.get_incarnation(owner).may_lack_thread || !self.is_pool_full(owner, pool)
     }
 
-    /// Completes when [`Self::has_idle_thread`].
+    /// Completes when `pool` has a thread that is neither suspended nor busy.
     #[inline]
     pub(crate) fn poll_idle_thread(&mut self, pool: ThreadPool, waker: &Waker) -> Poll<()> {
-        if self.has_idle_thread(pool) {
+        let owner = self.get_thread_owner();
+        if !self.get_incarnation(owner).may_lack_thread {
             return Poll::Ready(());
         }
-        let (owner, waker) = (self.get_thread_owner(), ManuallyDrop::new(self.clone_waker(waker)));
+        if !self.is_pool_full(owner, pool) {
+            // The task of a foreign waker has waited for its own thread.
+            let task = self.get_waker_task(waker).filter(|_| self.has_cpu_costs(owner));
+            return if task.is_some_and(|task| self.wait_for_busy_pool(owner, task, pool)) {
+                Poll::Pending
+            } else {
+                Poll::Ready(())
+            };
+        }
+        let waker = ManuallyDrop::new(self.clone_waker(waker));
         self.get_process(owner).threads.pools.entry(pool).or_default().wakers.push(waker);
         Poll::Pending
     }
@@ -157,12 +167,14 @@ impl Executor {
         let affinity = self.get_affinity(task);
         let pools = [
             (affinity == Affinity::Main).then_some(ThreadPool::Main),
-            (affinity != Affinity::Parallel).then_some(ThreadPool::Pinned),
+            affinity.is_pinned().then_some(ThreadPool::Pinned),
             // In a shutdown, any worker can drop any task.
-            (!entry.is_aborted()).then_some(ThreadPool::LifoSlot(task)),
+            (!entry.is_aborted()).then_some(ThreadPool::Task(task)),
         ];
         let full_pool = pools.into_iter().flatten().find(|&pool| self.is_pool_full(owner, pool));
-        let Some(pool) = full_pool.filter(|_| !self.has_suspended_thread(task)) else { return false };
+        let Some(pool) = full_pool.filter(|_| !self.has_suspended_thread(task)) else {
+            return !entry.is_aborted() && self.has_cpu_costs(owner) && self.wait_for_cpu(owner, task);
+        };
         let number = self.slots[task.index()].number;
         let waiting_entry =
             self.get_process(owner).threads.pools.entry(pool).or_default().tasks.entry(number).or_insert(entry);
@@ -175,7 +187,7 @@ impl Executor {
     /// Counts a thread of `pool` as suspended, until [`Self::release_pool`].
     pub(crate) fn occupy_pool(&mut self, owner: IncarnationId, pool: ThreadPool) {
         self.get_process(owner).threads.pools.entry(pool).or_default().suspended_count += 1;
-        self.incarnations[owner.index()].has_occupied_pool = true;
+        self.incarnations[owner.index()].may_lack_thread = true;
     }
 
     pub(crate) fn release_pool(&mut self, owner: IncarnationId, pool: ThreadPool) {
@@ -192,7 +204,7 @@ impl Executor {
         if suspended_count > 0 {
             pools.insert(pool, OccupiedPool { suspended_count, ..OccupiedPool::default() });
         }
-        self.incarnations[owner.index()].has_occupied_pool = !pools.is_empty();
+        self.incarnations[owner.index()].may_lack_thread = !pools.is_empty() || self.has_cpu_costs(owner);
         tasks.into_values().for_each(|entry| RunQueue::push(self, entry));
         wakers.into_iter().for_each(|waker| self.wake(ManuallyDrop::into_inner(waker)));
     }
@@ -219,7 +231,7 @@ impl Executor {
             self.record_preemption(task, state);
         }
         if let Some(lifo_task) = self.blocking.thread.local_queue.lifo_task {
-            self.occupy_pool(owner, ThreadPool::LifoSlot(lifo_task));
+            self.occupy_pool(owner, ThreadPool::Task(lifo_task));
         }
         if state == ThreadState::Blocked && self.has_own_coroutine(task) {
             return;
@@ -235,7 +247,7 @@ impl Executor {
     pub(crate) fn resume_thread(&mut self) -> bool {
         let (task, owner) = (self.current_task.expect("only a task can resume"), self.get_current_owner());
         if let Some(lifo_task) = self.blocking.thread.local_queue.lifo_task {
-            self.release_pool(owner, ThreadPool::LifoSlot(lifo_task));
+            self.release_pool(owner, ThreadPool::Task(lifo_task));
         }
         let number = self.slots[task.index()].number;
         let Some(thread) = self.get_process(owner).threads.suspended.remove(&number) else { return false };

@@ -66,6 +66,8 @@ impl Executor {
         }
         let threads = self.processes.iter().flatten().map(|process| &process.threads);
         waits.add_woken_tasks(threads.flat_map(Threads::list_waiting_tasks), "an idle thread of its runtime");
+        let cpus = self.processes.iter().flatten().filter_map(|process| process.cpu.as_ref());
+        waits.add_woken_tasks(cpus.flat_map(|cpu| cpu.list_queued_tasks()), "its host's CPU");
         let runnable_slots = (0..).zip(&self.slots).filter(|(_, slot)| slot.pending_wake != PendingWake::None);
         let runnable_tasks = runnable_slots.map(|(index, slot)| TaskKey::new(index, slot.generation));
         let unadmitted_tasks = self.run_queue.get_unadmitted_entries().iter().map(|entry| entry.get_task());

@@ -180,10 +180,7 @@ impl Hosts {
     }
 
     pub(super) fn update_pause(&mut self, executor: &mut Executor, host: HostId) {
-        let is_paused = self.get_host(host).process.is_paused() || self.cpus.is_behind(host);
-        if !is_paused {
-            self.cpus.request_check(host);
-        }
+        let is_paused = self.get_host(host).process.is_paused();
         let host = &mut self.hosts[host.0 as usize];
         if host.incarnation != IncarnationId::NONE {
             executor.incarnations[host.incarnation.index()].is_paused = is_paused;
@@ -199,9 +196,6 @@ impl Hosts {
     #[cold]
     #[inline(never)]
     pub(crate) fn park_task(&mut self, host: HostId, task: TaskKey, id: TaskId, is_aborted: bool) {
-        if !is_aborted && self.cpus.is_behind(host) {
-            return self.cpus.enqueue_task(host, task);
-        }
         self.get_host_mut(host).process.parked_tasks.entry(id).or_insert((task, false)).1 |= is_aborted;
     }
 
@@ -210,13 +204,11 @@ impl Hosts {
         self.collect_signal_waits(waits);
         let parked_tasks = self.iter().flat_map(|host| host.process.parked_tasks.values().map(|&(task, _)| task));
         waits.add_woken_tasks(parked_tasks, "the end of its host's pause");
-        waits.add_woken_tasks(self.cpus.list_queued_tasks(), "its host's CPU");
     }
 
     /// Discards the state that belongs to the incarnation of `host` that has ended.
     pub(super) fn reset_process_state(&mut self, executor: &mut Executor, host: HostId) {
         self.remove_signal_handlers(executor, host);
-        self.cpus.discard_work(host);
         let process = &mut self.get_host_mut(host).process;
         (process.signal_masks, process.exit_handlers) = Default::default();
         process.parked_tasks.clear();

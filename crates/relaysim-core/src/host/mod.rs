@@ -3,7 +3,6 @@
 mod disk;
 mod faults;
 mod memory_limit;
-mod packet_cost;
 mod restart;
 mod signal;
 mod signal_masks;
@@ -13,13 +12,12 @@ pub(crate) use restart::{ProcessChange, RunningProgram};
 pub(crate) use signal::{SignalDeliveries, SignalHandler};
 pub(crate) use signal_masks::{InterruptibleCall, SignalMasks, ThreadKey, get_signal_bit};
 
-use crate::executor::{Affinity, BoxedFuture, Executor, Incarnation, IncarnationId};
+use crate::executor::{Affinity, BoxedFuture, CpuSettings, Executor, Incarnation, IncarnationId};
 use crate::network::Network;
 use crate::rng::Rng;
 use crate::task_key::TaskKey;
 use crate::timeline::Timeline;
 use faults::ProcessState;
-use packet_cost::CpuTable;
 use relaysim_model::{EventKind, HostId, TaskDescription};
 use std::collections::VecDeque;
 use std::panic::Location;
@@ -41,6 +39,7 @@ pub(crate) struct Host {
     pub(crate) is_client: bool,
     pub(crate) allows_task_panics: bool,
     pub(crate) memory_limit: Option<Box<MemoryLimit>>,
+    pub(crate) cpu: CpuSettings,
     /// Its main function runs the constructors, which depend on the program of the incarnation.
     pub(crate) runs_program: bool,
     pub(crate) create_main: MainFactory,
@@ -66,6 +65,7 @@ impl Host {
             is_client,
             allows_task_panics: false,
             memory_limit: None,
+            cpu: CpuSettings::default(),
             runs_program: false,
             create_main,
             location,
@@ -78,7 +78,6 @@ pub(crate) struct Hosts {
     seed: u64,
     hosts: Vec<Host>,
     pub(crate) running_client_count: usize,
-    pub(crate) cpus: CpuTable,
     pub(crate) pending_changes: VecDeque<ProcessChange>,
     /// The latest loss of each file, latest first. It is on the side heap.
     pub(crate) file_loss_notes: Vec<String>,
@@ -90,7 +89,6 @@ impl Hosts {
             seed,
             hosts: Vec::new(),
             running_client_count: 0,
-            cpus: CpuTable::default(),
             pending_changes: VecDeque::new(),
             file_loss_notes: Vec::new(),
         }
@@ -140,6 +138,7 @@ impl Hosts {
         let mut incarnation = Incarnation::new(host_id, number, host.spawn_count, create_rng("entropy"));
         incarnation.is_paused = host.process.is_paused();
         host.incarnation = executor.add_incarnation(incarnation, create_rng("scheduler"));
+        executor.set_cpu(timeline, host.incarnation, host.cpu);
         network.attach_process(timeline, executor, host.incarnation);
         executor.record_lifecycle_event(timeline, host_id, EventKind::ProcessStart { incarnation: number }, &[]);
         host.process.main_task =

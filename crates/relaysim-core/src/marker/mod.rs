@@ -16,6 +16,8 @@ pub(crate) struct Markers {
     /// An invariant is running only for a comparison of its results.
     pub(crate) is_repeating_check: bool,
     pub(crate) reach_counts: BTreeMap<String, u64>,
+    /// The CPU time of the markers that have a cost.
+    pub(crate) costs_ns: BTreeMap<String, u64>,
     /// The markers that a log message reaches by containing their name.
     pub(crate) log_markers: BTreeSet<String>,
     /// The texts of log markers and log triggers.

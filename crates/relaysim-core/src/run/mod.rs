@@ -87,8 +87,7 @@ fn run_until_idle() {
         poll_runnable_tasks();
         if !apply_triggered_faults(get_current_tick()) {
             with_world(|world| world.network.send_deferred_acknowledgments(&mut world.timeline, &mut world.executor));
-            let has_woken_task =
-                with_world(|world| world.hosts.wake_queued_tasks(&mut world.timeline, &mut world.executor));
+            let has_woken_task = with_world(|world| world.executor.wake_cpu_waiters(&mut world.timeline));
             let retry_overflow =
                 |world: &mut World| world.network.retry_overflow(&mut world.timeline, &mut world.executor);
             if !(has_woken_task || apply_packet_filters() || apply_deferred_updates() || with_world(retry_overflow)) {

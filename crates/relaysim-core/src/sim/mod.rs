@@ -1,6 +1,7 @@
 //! The interface of a test: set-up, and what its checks call during the run.
 
 mod constant;
+mod cpu;
 mod crypto;
 mod files;
 mod host_state;
@@ -14,6 +15,7 @@ mod recorded_value;
 mod static_reference;
 mod statics;
 
+pub use cpu::consume_cpu;
 pub use host_state::HostState;
 pub use inspection::with_host;
 pub(crate) use invariant::{

@@ -40,7 +40,6 @@ fn get_initial_ips(name: &str) -> [IpAddr; 2] {
 /// sim.add_nat("viewer-*", Nat::new(NatType::Symmetric));
 ///
 /// sim.set_host_bandwidth("edge-*", 1_000_000_000, 1 << 20);
-/// sim.set_packet_cost("edge-*", Duration::from_micros(10));
 /// sim.set_descriptor_limit("edge-*", 1024);
 /// sim.set_udp_offload("edge-*", false);
 /// sim.add_host_address("edge-0", [192, 0, 2, 7]);
@@ -203,19 +202,6 @@ impl Sim {
     pub fn set_udp_offload(&mut self, hosts: impl Into<String>, is_available: bool) {
         let hosts = hosts.into();
         self.defer_step(move |world| world.network.set_udp_offload(&hosts, is_available));
-    }
-
-    /// Charges `cost` of CPU time for each successful send, receive and accept of the hosts that match `hosts`.
-    ///
-    /// A host that is behind is paused after its current poll, so its receive buffers and backlogs overflow. The default
-    /// is zero, because the right value depends on the code and the machine (journal/deployments.md). Set it to test
-    /// overload, such as a reconnect storm.
-    #[track_caller]
-    pub fn set_packet_cost(&mut self, hosts: impl Into<String>, cost: Duration) {
-        let hosts = hosts.into();
-        self.defer_step(move |world| {
-            world.network.match_hosts(&hosts).map(|hosts| world.hosts.set_packet_cost(&hosts, cost))
-        });
     }
 
     #[track_caller]

@@ -145,7 +145,10 @@ impl Driver {
             let group = with_world(|world| world.executor.get_current_group());
             let get_pool =
                 |group: TaskGroup| if group.is_default() { ThreadPool::Main } else { ThreadPool::Workers(group) };
+            // The thread of a `block_on` call is no worker.
+            let group = group.filter(|group| group.is_default() || !self.driving.is_exclusive);
             std::task::ready!(poll_idle_thread(group.map(get_pool), context));
+            with_world(|world| world.executor.charge_member_poll());
             poll(context)
         })
     }

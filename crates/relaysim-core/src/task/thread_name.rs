@@ -1,6 +1,6 @@
 //! The names of the threads of runtimes.
 
-use crate::executor::{Affinity, Selection, TaskGroup};
+use crate::executor::{Selection, TaskGroup};
 use crate::world::{World, update_world, with_idle_world, with_world};
 
 /// The name of the workers of a default group, and tokio's default from version 1.50.
@@ -31,7 +31,7 @@ pub fn find_runtime_thread_name() -> Option<&'static str> {
         let thread = executor.statics.get_thread().0;
         executor.get_current_process().thread_names.get(&thread).copied().or_else(|| {
             let task = executor.current_task.filter(|&task| !executor.has_own_coroutine(task))?;
-            (executor.get_affinity(task) == Affinity::Parallel).then_some(())?;
+            (!executor.get_affinity(task).is_pinned()).then_some(())?;
             match executor.blocking.thread.task_context.driving.group {
                 Selection::Some(group) if !group.is_default() => *executor.task_groups.get_worker_name(group)?,
                 _ => Some(DEFAULT_THREAD_NAME),

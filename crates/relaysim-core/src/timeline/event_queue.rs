@@ -12,7 +12,7 @@ const FOREIGN_TIMER_TAG: u64 = 2 << 60;
 const DEADLINE_CHECK_TAG: u64 = 3 << 60;
 const TCP_TIMER_TAG: u64 = 4 << 60;
 const NETWORK_TAG: u64 = 5 << 60;
-const CPU_IDLE_TAG: u64 = 6 << 60;
+const CPU_CHECK_TAG: u64 = 6 << 60;
 const PROGRAM_RESTART_TAG: u64 = 7 << 60;
 
 /// What an expiry wakes.
@@ -31,8 +31,8 @@ pub(crate) enum Event {
     TcpTimer(u32),
     /// The network's pending event with this index.
     Network(u32),
-    /// The host may have caught up with its packet cost.
-    CpuIdle(HostId),
+    /// A busy thread of the incarnation with this index may have become idle.
+    CpuCheck(u32),
     /// The delay after an exit of the host's program has passed.
     ProgramRestart(HostId),
 }
@@ -65,7 +65,7 @@ impl EventQueue {
             Event::DeadlineCheck(slot_index) => DEADLINE_CHECK_TAG | u64::from(slot_index),
             Event::TcpTimer(index) => TCP_TIMER_TAG | u64::from(index),
             Event::Network(index) => NETWORK_TAG | u64::from(index),
-            Event::CpuIdle(host) => CPU_IDLE_TAG | u64::from(host.0),
+            Event::CpuCheck(index) => CPU_CHECK_TAG | u64::from(index),
             Event::ProgramRestart(host) => PROGRAM_RESTART_TAG | u64::from(host.0),
         };
         self.wheel.insert(tick, entry)
@@ -146,7 +146,7 @@ impl EventQueue {
             FOREIGN_TIMER_TAG => Event::Timer(TimerTarget::Foreign(entry as u32)),
             TCP_TIMER_TAG => Event::TcpTimer(entry as u32),
             NETWORK_TAG => Event::Network(entry as u32),
-            CPU_IDLE_TAG => Event::CpuIdle(HostId(entry as u32)),
+            CPU_CHECK_TAG => Event::CpuCheck(entry as u32),
             PROGRAM_RESTART_TAG => Event::ProgramRestart(HostId(entry as u32)),
             _ => unreachable!("event entry has an unknown tag"),
         })

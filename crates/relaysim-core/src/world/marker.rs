@@ -25,6 +25,9 @@ impl World {
             *self.markers.reach_counts.get_mut(name).expect("the marker is registered") += 1;
         }
         self.timeline.record_event(host, EventKind::Marker { name_hash: xxh3_64(name.as_bytes()) }, name.as_bytes());
+        if let Some(&cost_ns) = self.markers.costs_ns.get(name) {
+            self.executor.charge_cpu(|_| cost_ns);
+        }
         self.count_trigger_event(host, EventKey::Marker(name));
     }
 

@@ -24,7 +24,7 @@ pub(crate) use memory_usage::format_memory_size;
 pub(crate) use summary::{Stall, describe_stall, merge_stalls, summarize_run, summarize_state};
 pub(crate) use waker::create_waker;
 
-use crate::executor::{Executor, Interruption, StartedPoll};
+use crate::executor::{Executor, IncarnationId, Interruption, StartedPoll};
 use crate::fault::{FaultContext, FaultInjector};
 use crate::hooks::Hooks;
 use crate::host::{Hosts, ProcessChange};
@@ -120,7 +120,7 @@ impl World {
     /// Charges the current process for one successful socket call.
     #[inline(always)]
     pub(crate) fn charge_packet_cost(&mut self) {
-        self.hosts.charge_packet_cost(&self.timeline, &mut self.executor);
+        self.executor.charge_packet_cost();
     }
 
     /// Whether a timer, a packet or another event is pending. Faults do not count.
@@ -148,7 +148,7 @@ impl World {
                 Event::DeadlineCheck(slot_index) => executor.record_due_deadline_check(slot_index),
                 Event::TcpTimer(index) => network.expire_tcp_timer(timeline, executor, TcpSocketId(index)),
                 Event::Network(index) => network.handle_network_event(timeline, executor, index),
-                Event::CpuIdle(host) => hosts.cpus.request_check(host),
+                Event::CpuCheck(index) => executor.request_cpu_check(IncarnationId(index)),
                 Event::ProgramRestart(host) => hosts.request_change(executor, ProcessChange::Restart(host)),
                 Event::Timer(target) => executor.expire_timer(timeline, target),
             }

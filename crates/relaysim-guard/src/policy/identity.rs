@@ -1,4 +1,4 @@
-//! The machine that the code under test sees. It has one CPU.
+//! The machine that the code under test sees.
 
 use crate::state;
 use std::ffi::c_char;
@@ -18,6 +18,16 @@ pub fn describe_memory() -> libc::sysinfo {
     let mut info: libc::sysinfo = unsafe { std::mem::zeroed() };
     (info.totalram, info.freeram, info.mem_unit, info.procs) = (MEMORY_SIZE_BYTES, MEMORY_SIZE_BYTES, 1, 1);
     info
+}
+
+pub fn get_core_count() -> usize {
+    state::get_active_hooks().and_then(|hooks| (hooks.find_core_count)()).unwrap_or(1)
+}
+
+/// Returns the words of the mask of `sched_getaffinity`.
+pub fn list_affinity_words() -> impl ExactSizeIterator<Item = u64> {
+    let core_count = get_core_count();
+    (0..core_count).step_by(64).map(move |first_core| u64::MAX >> (first_core + 64).saturating_sub(core_count))
 }
 
 pub fn get_process_id() -> usize {

@@ -72,8 +72,9 @@ unsafe fn serve_call(number: c_long, arguments: [usize; 4]) -> CallResult {
             // A shared libc's own calls of `abort` bypass the guard's symbol.
             SYS_tgkill if third as c_int == SIGABRT => super::exit::abort_process(),
             SYS_getcpu => write_result(first, 0u32).and(write_result(second, 0u32)),
-            SYS_sched_getaffinity if second < size_of::<u64>() => Err(EINVAL),
-            SYS_sched_getaffinity => write_result(third, 1u64).and(Ok(size_of::<u64>())),
+            SYS_sched_getaffinity if second / size_of::<u64>() < identity::list_affinity_words().len() => Err(EINVAL),
+            SYS_sched_getaffinity => identity::list_affinity_words()
+                .try_fold(0, |size, word| write_result(third + size, word).and(Ok(size + size_of::<u64>()))),
 
             SYS_munmap | SYS_mprotect | SYS_msync => mappings::change_mapping(number, arguments),
             SYS_madvise if third as c_int == MADV_DONTNEED => mappings::change_mapping(number, arguments),

@@ -222,7 +222,7 @@ extern "C" fn sched_getcpu() -> c_int {
 
 #[unsafe(no_mangle)]
 extern "C" fn get_nprocs() -> c_int {
-    1
+    identity::get_core_count() as c_int
 }
 
 #[unsafe(no_mangle)]
@@ -231,7 +231,7 @@ extern "C" fn sysconf(name: c_int) -> c_long {
         safe fn __sysconf(name: c_int) -> c_long;
     }
     match name {
-        libc::_SC_NPROCESSORS_CONF | libc::_SC_NPROCESSORS_ONLN => 1,
+        libc::_SC_NPROCESSORS_CONF | libc::_SC_NPROCESSORS_ONLN => get_nprocs().into(),
         libc::_SC_PHYS_PAGES | libc::_SC_AVPHYS_PAGES => (identity::MEMORY_SIZE_BYTES / 4096) as c_long,
         libc::_SC_OPEN_MAX => {
             crate::policy::resource_limits::get_resource_limit(libc::RLIMIT_NOFILE).rlim_cur as c_long

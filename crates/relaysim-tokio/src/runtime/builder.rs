@@ -4,6 +4,7 @@ use super::blocking_pool::{BlockingPool, reserve_blocking_thread};
 use super::state::{Hooks, Identity, RuntimeState};
 use super::thread_names::{NameFunction, ThreadNames};
 use super::{Handle, Id, LocalOptions, LocalRuntime, Runtime};
+use relaysim_core::process::find_core_count;
 use relaysim_core::task::{GroupOptions, TaskGroup};
 use std::marker::PhantomData;
 use std::num::NonZeroUsize;
@@ -161,7 +162,11 @@ impl Builder {
 
     fn build_runtime(&self, is_local: bool) -> Runtime {
         let Self { is_multi_thread, has_timers, has_io, .. } = *self;
-        let worker_count = if is_multi_thread { self.worker_count.or_else(read_worker_count) } else { Some(1) };
+        let worker_count = if is_multi_thread {
+            self.worker_count.or_else(read_worker_count).or_else(find_core_count)
+        } else {
+            Some(1)
+        };
         let identity = Identity { id: Id::generate_unique(), is_multi_thread, name: self.name.clone() };
         let default_state = RuntimeState::default();
         let state = RuntimeState {

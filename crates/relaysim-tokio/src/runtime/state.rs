@@ -80,8 +80,7 @@ impl Default for RuntimeState {
             identity: Identity::HOST,
             is_local: false,
             current_thread_group: Cell::new(None),
-            // A simulated machine has one CPU.
-            worker_count: 1,
+            worker_count: relaysim_core::process::find_core_count().unwrap_or(1),
             has_lifo_slot: false,
             hooks: Hooks::default(),
             tasks: TaskSet::default(),

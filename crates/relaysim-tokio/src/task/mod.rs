@@ -41,7 +41,7 @@ fn spawn_in_group(
     location: &'static Location<'static>,
 ) -> core_task::AbortHandle {
     if group.is_default() {
-        return core_task::spawn_boxed(future, location, Affinity::Parallel);
+        return core_task::spawn_boxed(future, location, Affinity::Worker);
     }
     group.get_state::<RuntimeState>().spawn_task(future, location)
 }

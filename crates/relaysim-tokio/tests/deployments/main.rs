@@ -4,6 +4,7 @@ extern crate relaysim_tokio as tokio;
 
 mod address_changes;
 mod buffer_limits;
+mod cpu;
 mod incidents;
 mod nat;
 mod overlapping_faults;

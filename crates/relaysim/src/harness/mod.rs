@@ -81,6 +81,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
             is_std_virtualized: process::is_std_virtualized,
             get_file_context: process::get_file_context,
             get_descriptor_limit: process::get_descriptor_limit,
+            find_core_count: process::find_core_count,
             set_descriptor_limit: process::set_descriptor_limit,
             get_file_limit: process::get_file_limit,
             wait_for_signal_handler: relaysim_libc::wait_for_signal_handler,

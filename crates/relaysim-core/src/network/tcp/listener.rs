@@ -132,8 +132,8 @@ impl Network {
         if !self.tcp.is_accept_queue_full(listener) || packet.decode_segment_header().has_flag(SegmentHeader::RST) {
             return false;
         }
-        let is_paused = executor.get_incarnation(self.tcp.socket(listener).owner).is_paused;
-        if !is_paused && self.tcp.listener_mut(listener).acceptor_wake_ns == timeline.clock.now_ns() {
+        let is_delayed = executor.is_delayed(self.tcp.socket(listener).owner);
+        if !is_delayed && self.tcp.listener_mut(listener).acceptor_wake_ns == timeline.clock.now_ns() {
             self.overflow.defer_packet(self.tcp.socket(listener).get_slot(), packet.clone());
         } else {
             record_drop(timeline, packet, DropReason::BacklogFull);

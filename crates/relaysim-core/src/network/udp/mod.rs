@@ -378,7 +378,7 @@ impl Network {
         if state.queued_size >= state.receive_buffer_size || self.overflow.has_packets(|| state.get_slot()) {
             std::hint::cold_path();
             if state.reader_wake_ns == timeline.clock.now_ns()
-                && !executor.get_incarnation(state.owner).is_paused
+                && !executor.is_delayed(state.owner)
                 && self.overflow.admit_datagram(timeline, state.get_slot(), &packet)
             {
                 return self.overflow.defer_packet(state.get_slot(), packet);

@@ -39,6 +39,7 @@ const HOOKS: Hooks = Hooks {
     manage_descriptor: |_, _| None,
     is_std_virtualized: || false,
     get_descriptor_limit: || None,
+    find_core_count: || None,
     set_descriptor_limit: |_| (),
     get_file_limit: || None,
     wait_for_signal_handler: || (),

@@ -1,4 +1,4 @@
-//! The limits of `setrlimit`, and the handlers of `atexit`.
+//! The limits of `setrlimit`, the number of cores, and the handlers of `atexit`.
 
 use crate::{SECOND, add_awaited_server, add_checking_client};
 use relaysim::{Fault, Program, Sim, with_host};
@@ -157,4 +157,19 @@ fn exit_handler_can_build_a_runtime(sim: &mut Sim) {
     }
     crate::add_server(sim, || _ = unsafe { libc::atexit(flush_metrics) });
     add_checking_client(sim, || assert!(with_host("server", || fs::exists("metrics")).unwrap()));
+}
+
+#[relaysim::test]
+fn each_host_sees_its_number_of_cores(sim: &mut Sim) {
+    for core_count in [1, 8, 64, 130] {
+        let name = format!("client-{core_count}");
+        if core_count > 1 {
+            sim.set_core_count(&name, core_count);
+        }
+        sim.add_client(name, async move {
+            assert_eq!(thread::available_parallelism()?.get(), core_count);
+            assert_eq!(unsafe { libc::sysconf(libc::_SC_NPROCESSORS_ONLN) }, core_count as libc::c_long);
+            Ok::<_, std::io::Error>(())
+        });
+    }
 }
