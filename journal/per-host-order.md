@@ -25,8 +25,10 @@ already had its own random stream, but the executor still coupled hosts:
 
 ## Traps
 
-- With a count per process, 12,000 hosts in a livelock would need 12,000 times as many polls before one reaches the limit, because turns rotate. After 64
-  batches, the first turn is therefore as long as all others together. That needed the ends of turns to be unobservable: a rank does not advance the stream.
+- With a count per process, 12,000 hosts in a livelock would need 12,000 times as many polls before one reaches the limit, because turns rotate. The
+  first remedy made the first turn of a late batch as long as all others together. An independent test found that the reported host then depends on the shards. Now, after 256
+  batches, each process multiplies its turns by a weight that it draws: at least `n` with probability `1 / n`. Without a bound, a process that spins until another sets a shared flag
+  could reach the limit first, so the weight is at most a quarter of the number of hosts. The ends of turns had to be unobservable: a rank does not advance the stream.
 - A process that another wakes through shared state now runs after the rest of the batch. Before, it could run at any position.
 - `relaysim tasks` kept the last poll of each task in a table by slot, which bounded its memory. Events no longer name the slot, so the executor publishes it in a static.
 

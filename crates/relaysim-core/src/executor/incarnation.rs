@@ -90,6 +90,10 @@ impl Executor {
         self.incarnations.iter_mut().for_each(|incarnation| incarnation.entropy.apply_branch_key(branch_key));
     }
 
+    pub(crate) fn set_host_count(&mut self, host_count: usize) {
+        self.run_queue.host_count = host_count;
+    }
+
     /// `task_order_rng` orders the tasks of `incarnation`.
     pub(crate) fn add_incarnation(&mut self, incarnation: Incarnation, task_order_rng: Rng) -> IncarnationId {
         let id = IncarnationId(self.incarnations.len() as u32);

@@ -21,9 +21,11 @@ const TURN_LOOKAHEAD: usize = 3;
 /// A turn has at most this many polls per initial task, so that a task can spin until another process has run.
 const TURN_POLLS_PER_TASK: usize = 32;
 const WOKEN_CAPACITY: usize = 128;
-/// From this batch, the first turn is as long as all others together. Of many processes in a livelock, one then reaches
-/// the limit of polls early.
-const FIRST_UNEVEN_BATCH_INDEX: u32 = 64;
+/// From this batch, the turns of a process have its weight. Of many processes in a livelock, one then reaches the limit of
+/// polls early.
+const FIRST_WEIGHTED_BATCH_INDEX: u32 = 256;
+/// Bounds the weights, because a process can also spin until another has finished its work.
+const HOSTS_PER_WEIGHT: usize = 4;
 
 #[cfg(test)]
 thread_local!(pub(crate) static REVERSES_TURNS: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
@@ -156,6 +158,8 @@ pub(super) struct RunQueue<T> {
     ended_processes: Vec<usize>,
     current_process: usize,
     turn_poll_limit: usize,
+    /// The number of hosts of the run, in all shards.
+    pub(super) host_count: usize,
     instant_ns: u64,
     /// Counts the changes of `instant_ns`.
     instant_index: u32,
@@ -176,6 +180,7 @@ impl<T: Copy + Default> RunQueue<T> {
             ended_processes: Vec::new(),
             current_process: 0,
             turn_poll_limit: 0,
+            host_count: 0,
             instant_ns: 0,
             instant_index: 0,
         }
@@ -251,6 +256,13 @@ impl<T: Copy + Default> RunQueue<T> {
             }
         }
         self.turn_poll_limit = TURN_POLLS_PER_TASK * self.current.entries.len();
+    }
+
+    /// Returns a number for the current process and instant. It is at least `n` with probability `1 / n`.
+    #[cold]
+    fn draw_weight(&self) -> usize {
+        let mut rng = self.processes[self.current_process].root_rng.derive_stream(self.instant_ns).derive_stream(2);
+        ((u64::MAX / rng.next_u64().max(1)) as usize).min(self.host_count.div_ceil(HOSTS_PER_WEIGHT)).max(1)
     }
 
     /// Gives the current process, which has used its polls and still has entries, another turn.
@@ -376,8 +388,8 @@ impl<T: Copy + Default> RunQueue<T> {
         let this = table.get_queue();
         this.switch_process(this.find_turn(0)?);
         this.turn_index += 1;
-        if this.batch_count > FIRST_UNEVEN_BATCH_INDEX && this.turn_index == 1 {
-            this.turn_poll_limit *= this.batch.len();
+        if this.batch_count > FIRST_WEIGHTED_BATCH_INDEX {
+            this.turn_poll_limit *= this.draw_weight();
         }
         if let Some(process) = this.find_turn(TURN_LOOKAHEAD) {
             prefetch_lines(this.processes.as_ptr().wrapping_add(process), 1);

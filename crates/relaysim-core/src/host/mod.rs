@@ -130,6 +130,7 @@ impl Hosts {
         host_id: HostId,
         main: BoxedFuture,
     ) {
+        executor.set_host_count(self.hosts.len());
         let host = &mut self.hosts[host_id.0 as usize];
         host.incarnation_count += 1;
         self.running_client_count += usize::from(host.is_client);

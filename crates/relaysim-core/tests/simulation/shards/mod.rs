@@ -266,3 +266,25 @@ fn features_that_need_one_shard_are_usage_errors() {
         );
     }
 }
+
+#[test]
+fn livelock_of_many_hosts_has_one_report_and_needs_few_polls() {
+    const HOST_COUNT: u64 = 48;
+    const POLL_LIMIT: u64 = 40_000;
+    let set_up = |sim: &mut Sim| {
+        sim.set_link("*", "*", Link::new().latency(ms(5)..=ms(5)));
+        sim.set_livelock_poll_limit(POLL_LIMIT);
+        for index in 0..HOST_COUNT {
+            let spin_forever = std::future::poll_fn(|context| {
+                context.waker().wake_by_ref();
+                std::task::Poll::<std::io::Result<()>>::Pending
+            });
+            sim.add_client(format!("client-{index}"), spin_forever);
+        }
+    };
+    for inputs in list_seeds(2) {
+        let summary = assert_equal_runs(&inputs, &set_up);
+        assert_eq!(get_failure(&summary).kind, FailureKind::Livelock);
+        assert!(summary.counters.poll_count < HOST_COUNT * POLL_LIMIT / 2, "{} polls", summary.counters.poll_count);
+    }
+}
