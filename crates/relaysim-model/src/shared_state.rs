@@ -38,8 +38,6 @@ pub trait SharedStateDetection: Sync {
     fn prepare_shards(&self, shard_count: u32) -> Result<(), String>;
     /// Starts watching in a shard. `get_access` must be async-signal-safe.
     fn enter_shard(&self, shard_index: u32, get_access: fn() -> MemoryAccess);
-    /// Calls `drop_futures`, and returns the allocation site of the first watched block that it writes, apart from counts.
-    fn find_write(&self, drop_futures: &mut dyn FnMut()) -> Option<Vec<u64>>;
     /// Returns a tick by which a conflict has occurred. It depends on timing, so it only serves to end a run early.
     fn get_conflict_tick(&self) -> Option<u64>;
     /// Returns the earliest conflict up to `end_tick`, which every shard must have completed or ended in.

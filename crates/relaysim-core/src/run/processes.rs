@@ -104,17 +104,7 @@ pub(super) fn kill_process(host: HostId) {
     // What a destructor stores in a mapped file must not reach that file.
     with_world(|world| world.hooks.file_systems).inspect(|file_systems| file_systems.end_process(host));
     with_world(|world| world.hooks.isolation).into_iter().for_each(release_std_locks);
-    match with_world(|world| world.hooks.shared_state.filter(|_| !world.executor.blocking.is_exiting)) {
-        Some(detector) => {
-            let mut futures = Some(futures);
-            if let Some(backtrace) = detector.find_write(&mut || futures.take().into_iter().for_each(drop_dead_futures))
-            {
-                let message = "a destructor of a killed process wrote a block of the set-up function";
-                end_run(Failure { backtrace, ..Failure::new(FailureKind::SharedStatic, message) }.into());
-            }
-        }
-        None => drop_dead_futures(futures),
-    }
+    drop_dead_futures(futures);
     drop(with_world(|world| world.executor.remove_current_process()));
     with_world(|world| world.hooks.isolation).inspect(|isolation| isolation.end_process());
 }

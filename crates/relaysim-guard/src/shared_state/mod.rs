@@ -29,8 +29,6 @@ struct Detector {
     shard: Option<(usize, fn() -> MemoryAccess)>,
     /// The regions that the running log statement has opened, with their earlier access.
     printed_regions: Vec<(usize, Access)>,
-    /// The site of the first block that has been written since `find_write` started.
-    written_site: Option<usize>,
 }
 
 static mut DETECTOR: Option<Detector> = None;
@@ -52,9 +50,6 @@ impl Detector {
             && self.regions[index].origin != Origin::ReferenceCount
         {
             access = self.table.record_access(index, shard_index, access, get_access());
-        }
-        if let (Origin::Block { site, .. }, Access::Write) = (self.regions[index].origin, access) {
-            self.written_site.get_or_insert(site);
         }
         self.regions.set_access(index, access);
     }
@@ -121,10 +116,7 @@ impl SharedStateDetection for SharedStateDetector {
             let regions = RegionSet::new(list_regions()?);
             let table = AccessTable::new(regions.len(), shard_count as usize);
             // SAFETY: one thread executes, and it holds no reference to the detector.
-            unsafe {
-                DETECTOR =
-                    Some(Detector { regions, table, shard: None, printed_regions: Vec::new(), written_site: None })
-            };
+            unsafe { DETECTOR = Some(Detector { regions, table, shard: None, printed_regions: Vec::new() }) };
             Ok(())
         })
     }
@@ -135,15 +127,6 @@ impl SharedStateDetection for SharedStateDetector {
             detector.regions.close_all();
         };
         with_detector(enter_shard).expect("prepare_shards precedes enter_shard");
-    }
-
-    fn find_write(&self, drop_futures: &mut dyn FnMut()) -> Option<Vec<u64>> {
-        if with_detector(|_| ()).is_none() {
-            let _ = self.prepare_shards(1);
-        }
-        with_detector(|detector| (detector.regions.close_all(), detector.written_site.take()));
-        drop_futures();
-        with_detector(|detector| detector.written_site)?.map(set_up_heap::get_backtrace)
     }
 
     fn get_conflict_tick(&self) -> Option<u64> {

@@ -242,12 +242,11 @@ pub(super) fn list_regions() -> Result<Vec<Region>, String> {
                 "the set-up function keeps memory that is executable or whose protection it has changed, \
                  which --shards cannot watch; create it inside the hosts",
             )?;
-            let has_count = [block.has_header && block.range.len() > HEADER_SIZE, block.has_count[1]];
-            let is_constant = has_count.contains(&true);
+            let is_constant = block.has_count.contains(&true);
             let origin = Origin::Block { size: block.range.len(), site: block.site, is_constant };
             let end = start + block.reserved_size;
             let split_address = if is_constant { start + heap.page_size } else { end };
-            for (pages, has_count) in [start..split_address, split_address..end].into_iter().zip(has_count) {
+            for (pages, has_count) in [start..split_address, split_address..end].into_iter().zip(block.has_count) {
                 let origin = if has_count { Origin::ReferenceCount } else { origin };
                 regions.extend((!pages.is_empty()).then(|| Region::new(pages, protection, origin)));
             }

@@ -114,7 +114,9 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
     };
     relaysim_libc::install_std_backend(guard::register_allocator);
     process::detect_vector_extensions();
-    guard::enable_shared_state_detection();
+    if !spec.shard_count.is_one() {
+        guard::enable_shared_state_detection();
+    }
     // SAFETY: the flag is a static.
     #[expect(unsafe_code)]
     unsafe {
@@ -146,7 +148,7 @@ fn create_run_options(encoded_spec: &[u8]) -> RunOptions {
         set_command_line: Some(guard::set_command_line),
         file_systems: Some(&guard::HostFileSystems),
         process_memory: Some(&guard::MemoryReclaimer),
-        shared_state: Some(&guard::SharedStateDetector),
+        shared_state: (!shard_count.is_one()).then_some(&guard::SharedStateDetector),
         with_side_heap: Some(|body| guard::with_side_heap(body)),
         with_hidden_panics: Some(guard::with_hidden_panics),
         capture_backtrace: Some(guard::capture_whole_backtrace),
