@@ -54,6 +54,7 @@ pub mod __private;
 
 pub use relaysim_core::HostState;
 pub use relaysim_core::net::{FilterAction, FilteredPacket, Nat, NatType, Routing};
+pub use relaysim_core::process::is_killed as is_process_killed;
 pub use relaysim_core::{
     FaultProfile, Link, MemoryLimit, Program, Rng, Sim, consume_cpu, reach_marker, record_value, with_host,
 };

@@ -273,3 +273,21 @@ proptest! {
         }));
     }
 }
+
+#[test]
+fn only_the_destructors_after_a_kill_see_a_killed_process() {
+    let observations = Rc::new(RefCell::new(Vec::new()));
+    let host_observations = observations.clone();
+    run_server(&[(100, Fault::restart("server", ms(10)))], move || {
+        let observations = host_observations.clone();
+        let guard =
+            scopeguard::guard((), move |()| observations.borrow_mut().push(relaysim_core::process::is_killed()));
+        // The second incarnation exits, and its task is dropped.
+        spawn(async move { drop((guard, pending::<()>().await)) });
+        async {
+            sleep(ms(200)).await;
+            OK
+        }
+    });
+    assert_eq!(*observations.borrow(), [true, false]);
+}

@@ -56,6 +56,16 @@ pub fn abandon_dead_destructor() {
 }
 
 /// Whether the caller is a destructor of a process that a fault or a signal has ended.
+///
+/// Production would not run that code, so a mock service of the test should ignore its calls.
+///
+/// ```
+/// # use relaysim_core::process::is_killed as is_process_killed;
+/// # let mut leases = vec![7];
+/// if !is_process_killed() {
+///     leases.pop();
+/// }
+/// ```
 pub fn is_killed() -> bool {
     with_idle_world(|world| world.executor.blocking.is_in_teardown && !world.executor.blocking.is_exiting) == Some(true)
 }
