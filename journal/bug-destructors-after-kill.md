@@ -27,4 +27,20 @@ live tasks are the same code, and the manual has promised that the latter runs. 
 | Report a teardown that changes a block of the test | Dropping any clone of the test's `Rc` changes one |
 | Undo such changes | A waiter in a list of the test would be linked again after its memory was freed |
 
+## Reporting the write: failed
+
+[The detector of shards](shared-state-detection.md) puts an `Rc`'s counts and its value on different pages, which removes the first drawback. The commit "Try to detect the
+writes of a killed process's destructors" closes the set-up function's blocks for each teardown, and fails the run at a write to a value. It was reverted.
+
+| Test with one restart | Correct | Reported |
+| --- | --- | --- |
+| `Drop` releases a lease in a `Cell`, or sends a message | No | Both |
+| The process holds a clone of an `Rc` or an `Arc<str>` | Yes | Neither |
+| It holds an mpsc sender, a watch receiver or a lock guard; waits on a `Notify`; or counts live tasks with a guard | Yes | All five |
+
+overlap-bugs and relay-systems passed 10 seeds each. Sending a message and dropping the sender write the same block, from the same crate's code, so neither the address nor the allocation
+site separates them. Only the frame of a handwritten `Drop` does, which inlining removes. Every run would also pay for a page per block.
+
+What remains is a remedy: a mock can ask `relaysim::is_process_killed()`. An exact fix would have the build mark each `Drop` implementation of the workspace's libraries.
+
 `killed_process_runs_no_destructor` shows the bug.
