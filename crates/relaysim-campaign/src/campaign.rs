@@ -1,32 +1,12 @@
 //! The identity of a campaign, and requests to run its seeds.
 
-use crate::{SeedRange, VerificationRate};
+use crate::{CampaignId, ResultSetId, SeedRange, VerificationRate};
 use relaysim_format::{BuildId, FaultSchedule, RunSpec, ShardCount};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 use std::time::Duration;
-
-/// A campaign's key in one ledger.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct CampaignId(pub i64);
-
-/// A submission's key in one ledger.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SubmissionId(pub i64);
-
-impl SubmissionId {
-    /// Returns whether this is the canary of the submission with the negated key.
-    pub fn is_canary(self) -> bool {
-        self.0 < 0
-    }
-
-    /// Returns the submission that a canary belongs to. Any other is its own parent.
-    pub(crate) fn get_parent_id(self) -> Self {
-        Self(self.0.abs())
-    }
-}
 
 /// Everything except the seed that determines a run. Verdicts are shared only between equal specs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,12 +22,24 @@ pub struct CampaignSpec {
     /// The number of processes among which each run divides its hosts.
     #[serde(default, skip_serializing_if = "ShardCount::is_one")]
     pub shard_count: ShardCount,
-    /// What the build was compiled from. It is not part of the campaign's identity, so the first commit is kept.
+    /// What the build was compiled from. It is not part of the spec's identity, so the first commit is kept.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub description: Option<relaysim_format::BuildDescription>,
 }
 
 impl CampaignSpec {
+    /// Creates the spec of `test` without parameters, with the faults of its set-up function.
+    pub fn new(build_id: BuildId, test: String) -> Self {
+        Self {
+            build_id,
+            test,
+            parameters: BTreeMap::new(),
+            schedule: None,
+            shard_count: ShardCount::ONE,
+            description: None,
+        }
+    }
+
     /// Returns the hexadecimal digest that identifies equal specs.
     pub fn compute_digest(&self) -> String {
         let identity = Self { description: None, ..self.clone() };
@@ -69,29 +61,38 @@ impl CampaignSpec {
 
 /// A request for the verdicts of a range of seeds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SubmissionRequest {
-    /// The campaign.
+pub struct CampaignRequest {
+    /// What to run.
     pub spec: CampaignSpec,
     /// The seeds that need a verdict.
     pub seeds: SeedRange,
-    /// The fraction of passes that run twice. A rate above that of the existing campaign starts a new campaign.
+    /// The fraction of passes that run twice. A rate above that of the existing result set starts a new one.
     pub verification_rate: VerificationRate,
-    /// Whether to start a new campaign even if one has an equal spec.
+    /// Whether to start a new result set even if one has an equal spec.
     pub is_fresh: bool,
     /// The CPU time within one poll that ends a seed's first execution.
     pub hang_timeout: Duration,
-    /// The number of failed seeds at which the submission stops.
+    /// The number of failed seeds at which the campaign stops.
     pub max_failure_count: Option<NonZeroU32>,
     /// The failures that do not count towards `max_failure_count`.
     #[serde(default)]
     pub known_failures: relaysim_report::KnownFailures,
     /// The CPU time that ends an execution without a verdict. The default depends on the median passing run.
     pub run_timeout: Option<Duration>,
-    /// A random value. The submissions that have it in common get one share of a farm's workers together.
+    /// A random value. The campaigns that have it in common get one share of a farm's workers together.
     pub command_id: Option<u32>,
+    /// The weight of that share.
+    #[serde(default = "get_default_priority")]
+    pub priority: NonZeroU32,
 }
 
-impl SubmissionRequest {
+fn get_default_priority() -> NonZeroU32 {
+    NonZeroU32::MIN
+}
+
+impl CampaignRequest {
+    /// The highest valid `priority`.
+    pub const MAX_PRIORITY: u32 = 1_000_000;
     /// The valid values of `hang_timeout`.
     pub const HANG_TIMEOUT_RANGE: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_hours(24);
     /// The valid values of `run_timeout`.
@@ -104,13 +105,14 @@ impl SubmissionRequest {
     }
 }
 
-/// An accepted [`SubmissionRequest`].
+/// An accepted [`CampaignRequest`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Submission {
+pub struct CampaignKey {
     /// Its key.
-    pub id: SubmissionId,
-    /// The campaign that receives the verdicts.
-    pub campaign_id: CampaignId,
+    pub id: CampaignId,
+    /// The result set that receives the verdicts.
+    #[serde(rename = "campaign_id")]
+    pub result_set_id: ResultSetId,
     /// The seeds that need a verdict.
     pub seeds: SeedRange,
 }

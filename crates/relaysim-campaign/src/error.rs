@@ -117,6 +117,12 @@ impl From<object_store::Error> for CampaignError {
     }
 }
 
+impl From<relaysim_scheduler::DecodeError> for CampaignError {
+    fn from(error: relaysim_scheduler::DecodeError) -> Self {
+        Self::InconsistentLedger(error.to_string())
+    }
+}
+
 impl From<MigrateError> for CampaignError {
     fn from(error: MigrateError) -> Self {
         match error {

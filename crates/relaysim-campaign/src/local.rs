@@ -2,10 +2,11 @@
 
 use crate::protocol::{Coordinator, ExchangeRequest, ExchangeResponse, FailureOrigin};
 use crate::{
-    CampaignError, CampaignId, CampaignSpec, Ledger, Store, Submission, SubmissionId, SubmissionRequest,
-    SubmissionStatus, VerdictAudit, VerdictCursor, VerifiedBuild, Worker, WorkerOptions,
+    CampaignError, CampaignKey, CampaignRequest, CampaignSpec, CampaignStatus, Ledger, ResultSetId, Store,
+    VerdictAudit, VerdictCursor, VerdictSelection, VerifiedBuild, Worker, WorkerOptions,
 };
 use relaysim_format::{BuildId, Verdict};
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -70,10 +71,10 @@ async fn acquire_lock(
     }
 }
 
-/// A submission that only this process runs.
+/// A campaign that only this process runs.
 pub struct LocalCampaign {
     directory: OutputDirectory,
-    submission: Submission,
+    campaign: CampaignKey,
     build: Arc<VerifiedBuild>,
     cursor: VerdictCursor,
     audit: VerdictAudit,
@@ -90,28 +91,29 @@ struct WorkerTask {
 }
 
 impl LocalCampaign {
-    /// Creates or resumes a submission. If another process runs the campaign, calls `on_contention` and waits for it.
+    /// Creates or resumes a campaign. If another process runs the campaign, calls `on_contention` and waits for it.
     pub async fn open(
         directory: &OutputDirectory,
-        request: &SubmissionRequest,
+        request: &CampaignRequest,
         on_contention: impl FnOnce(),
     ) -> Result<Self, CampaignError> {
         let lock = acquire_lock(&directory.path, &request.spec.compute_digest(), on_contention).await?;
-        let submission = directory.ledger.submit_campaign(request).await?;
+        let campaign = directory.ledger.submit_campaign(request).await?;
         // The lock proves that the holder of any lease is dead.
-        directory.ledger.revoke_leases(submission.id).await?;
+        directory.ledger.revoke_leases(campaign.result_set_id).await?;
         let (directory, cursor) = (directory.clone(), VerdictCursor::default());
         let build = Arc::new(VerifiedBuild::new(&directory.path, request.spec.build_id));
         let audit = VerdictAudit::new(&request.spec, request.seeds);
-        Ok(Self { directory, submission, build, cursor, audit, worker: None, saves_passes: false, _lock: lock })
+        Ok(Self { directory, campaign, build, cursor, audit, worker: None, saves_passes: false, _lock: lock })
     }
 
     /// Runs the seeds without a verdict in a new task, until none is left or `shutdown` is cancelled.
     pub fn start_worker(&mut self, options: WorkerOptions, shutdown: CancellationToken) {
+        let options = WorkerOptions { local_campaign: Some(self.campaign.id), ..options };
         let (commit_sender, commit_receiver) = watch::channel(());
         let coordinator = LocalCoordinator {
             directory: self.directory.clone(),
-            submission_id: self.submission.id,
+
             build: self.build.clone(),
             commit_sender,
             saves_passes: self.saves_passes,
@@ -123,7 +125,8 @@ impl LocalCampaign {
     /// Returns committed verdicts, each once, and waits for more while the worker runs. `None` follows the last one.
     pub async fn receive_verdicts(&mut self) -> Result<Option<Vec<Verdict>>, CampaignError> {
         loop {
-            let verdicts = self.directory.ledger.read_verdicts(&self.submission, &mut self.cursor).await?;
+            let verdicts =
+                self.directory.ledger.read_verdicts(&self.campaign, VerdictSelection::All, &mut self.cursor).await?;
             if !verdicts.is_empty() {
                 self.audit.add_verdicts(&verdicts)?;
                 return Ok(Some(verdicts));
@@ -135,27 +138,27 @@ impl LocalCampaign {
         }
     }
 
-    /// Returns the current status of the submission.
-    pub async fn read_status(&self) -> Result<SubmissionStatus, CampaignError> {
-        self.directory.ledger.read_status(self.submission.id).await
+    /// Returns the current status of the campaign.
+    pub async fn read_status(&self) -> Result<CampaignStatus, CampaignError> {
+        self.directory.ledger.read_status(self.campaign.id).await
     }
 
-    /// Returns the history before the submission.
-    pub async fn read_history(&self) -> Result<crate::SubmissionHistory, CampaignError> {
-        self.directory.ledger.read_history(self.submission.id).await
+    /// Returns the history before the campaign.
+    pub async fn read_history(&self) -> Result<crate::CampaignHistory, CampaignError> {
+        self.directory.ledger.read_history(self.campaign.id).await
     }
 
     /// Waits for the worker, and returns the final status. Fails unless its totals are those of the received verdicts.
-    pub async fn wait_for_status(mut self) -> Result<SubmissionStatus, CampaignError> {
+    pub async fn wait_for_status(mut self) -> Result<CampaignStatus, CampaignError> {
         if let Some(worker) = self.worker.take() {
             worker.handle.await.expect("the worker neither panics nor is aborted")?;
         }
         let status = self.read_status().await?;
         self.audit.check_totals(&status.progress)?;
         if status.progress.count_remaining_seeds() == 0
-            && !self.directory.ledger.needs_provisional_bundles(self.submission.id).await?
+            && !self.directory.ledger.needs_provisional_bundles(self.campaign.result_set_id).await?
         {
-            self.directory.store.delete_provisional_bundles(self.submission.id).await?;
+            self.directory.store.delete_provisional_bundles(self.campaign.result_set_id).await?;
         }
         Ok(status)
     }
@@ -163,7 +166,7 @@ impl LocalCampaign {
 
 struct LocalCoordinator {
     directory: OutputDirectory,
-    submission_id: SubmissionId,
+
     build: Arc<VerifiedBuild>,
     commit_sender: watch::Sender<()>,
     saves_passes: bool,
@@ -175,21 +178,30 @@ impl Coordinator for LocalCoordinator {
     }
 
     async fn exchange_leases(&self, request: ExchangeRequest) -> Result<ExchangeResponse, CampaignError> {
-        let mut commit = self.directory.ledger.exchange_leases(&[request], Some(self.submission_id)).await?;
+        let mut commit = self.directory.ledger.exchange_leases(vec![request]).await?;
         self.commit_sender.send_replace(());
-        self.directory.store.delete_objects(commit.obsolete_bundle_keys).await?;
+        if !commit.obsolete_bundles.is_empty() {
+            self.directory
+                .store
+                .delete_objects(commit.obsolete_bundles.into_iter().map(|bundle| bundle.key).collect())
+                .await?;
+        }
         Ok(commit.responses.remove(0))
     }
 
-    async fn fetch_spec(&self, campaign_id: CampaignId) -> Result<CampaignSpec, CampaignError> {
-        self.directory.ledger.read_spec(campaign_id).await
+    async fn fetch_spec(&self, result_set_id: ResultSetId) -> Result<CampaignSpec, CampaignError> {
+        self.directory.ledger.read_spec(result_set_id).await
     }
 
     async fn fetch_build(&self, _: BuildId) -> Result<Arc<VerifiedBuild>, CampaignError> {
         Ok(self.build.clone())
     }
 
-    fn format_failure_prefix(&self, _: CampaignId) -> String {
+    fn list_cached_builds(&self) -> BTreeSet<BuildId> {
+        [self.build.id()].into()
+    }
+
+    fn format_failure_prefix(&self, _: ResultSetId) -> String {
         "failures".to_owned()
     }
 

@@ -1,6 +1,6 @@
 //! The parts of a campaign's report that its verdicts do not contain.
 
-use crate::{CampaignSpec, SubmissionStatus, VerdictConflict};
+use crate::{CampaignSpec, CampaignStatus, VerdictMismatch};
 use relaysim_format::{AbandonedSeed, AbandonmentReason};
 use relaysim_report::{CampaignReport, NotRunSeed};
 use std::path::PathBuf;
@@ -15,16 +15,14 @@ pub struct CampaignFiles {
     pub schedule: Option<PathBuf>,
 }
 
-impl VerdictConflict {
-    /// Returns its text in a report. `locate_bundle` maps a bundle's key to its path or URL.
-    pub fn format_message(&self, locate_bundle: impl Fn(&str) -> String) -> String {
-        let command = self.bundle_key.as_ref().map(|key| relaysim_runner::format_replay_command(&locate_bundle(key)));
-        let replay_line = command.map(|command| format!("\n  replay: {command}")).unwrap_or_default();
-        format!("seed {}: {}{replay_line}", self.seed, self.message)
-    }
+/// Returns the text of `mismatch` in a report. `locate_bundle` maps a bundle's key to its path or URL.
+pub fn format_mismatch(mismatch: &VerdictMismatch, locate_bundle: impl Fn(&str) -> String) -> String {
+    let command = mismatch.bundle_key.as_ref().map(|key| relaysim_runner::format_replay_command(&locate_bundle(key)));
+    let replay_line = command.map(|command| format!("\n  replay: {command}")).unwrap_or_default();
+    format!("seed {}: {}{replay_line}", mismatch.seed, mismatch.message)
 }
 
-impl SubmissionStatus {
+impl CampaignStatus {
     /// Adds this status to the `report` of its verdicts. `locate_bundle` maps a bundle's key to its path or URL.
     pub fn complete_report(
         &self,
@@ -43,7 +41,7 @@ impl SubmissionStatus {
         report.not_run_seeds.sort_by_key(|seed| seed.abandoned.unconfirmed_failure.is_none());
         (report.state, report.stop_reason) = (Some(self.progress.format_state()), self.progress.stop_reason.clone());
         report.verdict_conflicts =
-            self.verdict_conflicts.iter().map(|conflict| conflict.format_message(&locate_bundle)).collect();
+            self.verdict_conflicts.iter().map(|mismatch| format_mismatch(mismatch, &locate_bundle)).collect();
         if self.progress.has_pruned_passes {
             (report.passed_count, report.not_run_count) =
                 (self.progress.passed_count, self.progress.count_remaining_seeds());

@@ -3,13 +3,13 @@
 //! | Key in an output directory | Key on a farm | Object |
 //! | --- | --- | --- |
 //! | `builds/BUILD_ID` | `builds/BUILD_ID-UPLOAD/executable.zst` | An executable |
-//! | `failures/TEST-SEED-DIGEST.bundle` | `failures/CAMPAIGN/TEST-SEED-DIGEST.bundle` | The bundle of a verdict |
-//! | `provisional/SUBMISSION/SEED-TOKEN-NONCE.bundle` | The same | The bundle of an execution that awaits its comparison |
+//! | `failures/TEST-SEED-DIGEST.bundle` | `failures/RESULT_SET/TEST-SEED-DIGEST.bundle` | The bundle of a verdict |
+//! | `provisional/RESULT_SET/SEED-TOKEN-NONCE.bundle` | The same | The bundle of an execution that awaits its comparison |
 //!
 //! Different contents never share a key, so a worker with a stale lease cannot replace the bundle of a verdict.
 
-use crate::protocol::LeaseId;
-use crate::{CampaignError, CampaignId, SubmissionId};
+use crate::protocol::{LeaseId, TaskId};
+use crate::{CampaignError, ResultSetId};
 use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt};
@@ -137,9 +137,9 @@ impl Store {
         Ok(is_last_page)
     }
 
-    /// Deletes the provisional bundles that killed workers left. Every seed of the submission must have a verdict.
-    pub async fn delete_provisional_bundles(&self, submission_id: SubmissionId) -> Result<(), CampaignError> {
-        while !self.delete_page(&format_provisional_prefix(submission_id)).await? {}
+    /// Deletes the provisional bundles that killed workers left. The ledger must name none of them.
+    pub async fn delete_provisional_bundles(&self, id: ResultSetId) -> Result<(), CampaignError> {
+        while !self.delete_page(&format_provisional_prefix(id)).await? {}
         Ok(())
     }
 
@@ -200,7 +200,7 @@ pub enum BundleKind {
     Provisional,
 }
 
-/// Returns the kind and the campaign's or submission's ID, if `key` has the form of a bundle's key on a farm.
+/// Returns the kind and the result set's ID, if `key` has the form of a bundle's key on a farm.
 pub fn parse_bundle_key(key: &str) -> Option<(BundleKind, i64)> {
     let (kind, id, name) = itertools::Itertools::collect_tuple(key.split('/'))?;
     let (kind, stem) = match kind {
@@ -220,8 +220,8 @@ pub fn format_build_key(prefix: &str) -> String {
 }
 
 /// On a farm, campaigns share no bundle, so each can be deleted alone.
-pub fn format_failure_prefix(campaign_id: CampaignId) -> String {
-    format!("failures/{}", campaign_id.0)
+pub fn format_failure_prefix(result_set_id: ResultSetId) -> String {
+    format!("failures/{}", result_set_id.0)
 }
 
 /// Returns the key of a passing seed's bundle. The ledger does not hold it, so it depends on the campaign's `spec_digest`.
@@ -229,13 +229,14 @@ pub fn format_pass_key(test: &str, seed: u64, spec_digest: &str) -> String {
     format_failure_key("passes", test, seed, spec_digest.as_bytes())
 }
 
-pub(crate) fn format_provisional_prefix(submission_id: SubmissionId) -> String {
-    format!("provisional/{}", submission_id.0)
+pub(crate) fn format_provisional_prefix(id: ResultSetId) -> String {
+    format!("provisional/{}", id.0)
 }
 
-/// Returns the key of the provisional bundle of a lease. After a restore, only the nonce distinguishes two leases.
-pub fn format_provisional_key(LeaseId { submission_id, seed, fencing_token, nonce, .. }: LeaseId) -> String {
-    format!("{}/{seed}-{fencing_token}-{nonce}.bundle", format_provisional_prefix(submission_id))
+/// Returns the key of the provisional bundle of a task. After a restore, only the nonce distinguishes two leases.
+pub fn format_provisional_key(TaskId { lease_id, seed }: TaskId) -> String {
+    let LeaseId { result_set_id, fencing_token, nonce, .. } = lease_id;
+    format!("{}/{seed}-{fencing_token}-{nonce}.bundle", format_provisional_prefix(result_set_id))
 }
 
 #[cfg(test)]
@@ -245,7 +246,7 @@ mod tests {
     #[test]
     fn failure_key_is_one_short_file_name_per_content() {
         assert!(format_failure_key("failures", "relay::../é x", 7, b"a").starts_with("failures/relay-_____x-7-"));
-        let prefix = format_failure_prefix(CampaignId(i64::MIN));
+        let prefix = format_failure_prefix(ResultSetId(i64::MIN));
         let longest_key = format_failure_key(&prefix, &"n".repeat(1000), u64::MAX, b"a");
         assert_eq!(parse_bundle_key(&longest_key), Some((BundleKind::Failure, i64::MIN)));
         assert_ne!(format_failure_key("failures", "test", 7, b"a"), format_failure_key("failures", "test", 7, b"b"));
@@ -270,7 +271,8 @@ mod tests {
 
     #[test]
     fn lease_that_a_restored_ledger_repeats_has_another_key() {
-        let keys = [1, 2].map(|nonce| format_provisional_key(LeaseId { nonce, ..LeaseId::default() }));
+        let keys = [1, 2]
+            .map(|nonce| format_provisional_key(TaskId { lease_id: LeaseId { nonce, ..LeaseId::default() }, seed: 0 }));
         assert_ne!(keys[0], keys[1]);
         for key in [&keys[0], "provisional/0/0-0"] {
             assert_eq!(parse_bundle_key(key), Some((BundleKind::Provisional, 0)));

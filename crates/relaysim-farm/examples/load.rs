@@ -6,11 +6,11 @@
 use anyhow::Context;
 use clap::Parser;
 use relaysim_campaign::protocol::{ExchangeRequest, ExchangeResponse, FailureOrigin};
-use relaysim_campaign::{CampaignError, CampaignId, CampaignSpec, Coordinator, VerifiedBuild, Worker, WorkerOptions};
+use relaysim_campaign::{CampaignError, CampaignSpec, Coordinator, ResultSetId, VerifiedBuild, Worker, WorkerOptions};
 use relaysim_farm::{FarmClient, RemoteCoordinator, Token, Url};
 use relaysim_format::{BuildId, RunRequest};
 use relaysim_runner::Execution;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -35,6 +35,9 @@ struct Arguments {
     /// Each run takes 0.8 to 1.2 times this duration
     #[arg(long, default_value = "15ms")]
     run_duration: humantime::Duration,
+    /// The time that each worker waits for each new build
+    #[arg(long, default_value = "1s")]
+    download_duration: humantime::Duration,
     /// The time between two lines of statistics
     #[arg(long, default_value = "10s")]
     interval: humantime::Duration,
@@ -50,10 +53,13 @@ struct Workload {
     /// By test and `seed % RECORDING_COUNT`.
     recordings: Mutex<HashMap<(String, u64), Recording>>,
     busy_us: AtomicU64,
+    download_count: AtomicU64,
     exchange_durations: Mutex<Vec<Duration>>,
 }
 
 struct MockCoordinator {
+    /// Each fetch from `remote` takes a lock that all workers share.
+    cached_builds: Mutex<HashMap<BuildId, Arc<VerifiedBuild>>>,
     client: FarmClient,
     workload: Arc<Workload>,
 }
@@ -82,16 +88,27 @@ impl Coordinator for MockCoordinator {
         response
     }
 
-    async fn fetch_spec(&self, campaign_id: CampaignId) -> Result<CampaignSpec, CampaignError> {
-        self.client.read_spec(campaign_id).await
+    async fn fetch_spec(&self, result_set_id: ResultSetId) -> Result<CampaignSpec, CampaignError> {
+        self.client.read_spec(result_set_id).await
     }
 
     async fn fetch_build(&self, build_id: BuildId) -> Result<Arc<VerifiedBuild>, CampaignError> {
-        self.workload.remote.fetch_build(build_id).await
+        if let Some(build) = self.cached_builds.lock().expect("no holder of the lock panics").get(&build_id) {
+            return Ok(build.clone());
+        }
+        self.workload.download_count.fetch_add(1, Relaxed);
+        sleep(*self.workload.arguments.download_duration).await;
+        let build = self.workload.remote.fetch_build(build_id).await?;
+        self.cached_builds.lock().expect("no holder of the lock panics").insert(build_id, build.clone());
+        Ok(build)
     }
 
-    fn format_failure_prefix(&self, campaign_id: CampaignId) -> String {
-        self.workload.remote.format_failure_prefix(campaign_id)
+    fn list_cached_builds(&self) -> BTreeSet<BuildId> {
+        self.cached_builds.lock().expect("no holder of the lock panics").keys().copied().collect()
+    }
+
+    fn format_failure_prefix(&self, result_set_id: ResultSetId) -> String {
+        self.workload.remote.format_failure_prefix(result_set_id)
     }
 
     async fn save_bundle(&self, key: &str, bytes: Vec<u8>, origin: Option<FailureOrigin>) -> Result<(), CampaignError> {
@@ -110,15 +127,19 @@ async fn main() -> anyhow::Result<()> {
     let (urls, cache_directory) = (arguments.urls.clone(), tempfile::tempdir()?);
     let create_client = || FarmClient::new(urls.clone(), token.clone(), &Default::default());
     let remote = RemoteCoordinator::new(create_client()?, cache_directory.path())?;
-    let (recordings, busy_us, exchange_durations) = Default::default();
-    let workload = Arc::new(Workload { arguments, remote, recordings, busy_us, exchange_durations });
+    let (recordings, busy_us, download_count, exchange_durations) = Default::default();
+    let workload = Arc::new(Workload { arguments, remote, recordings, busy_us, download_count, exchange_durations });
     let mut workers = JoinSet::new();
     for index in 0..workload.arguments.worker_count {
         let name = format!("load{}x{index}", std::process::id());
-        let options = WorkerOptions { name, job_count: NonZeroUsize::MIN, runner: None, is_local: false };
+        let options =
+            WorkerOptions { name, job_count: NonZeroUsize::MIN, memory_bytes: 0, runner: None, local_campaign: None };
         let client = create_client()?;
         client.select_random_coordinator();
-        let worker = Worker::new(MockCoordinator { client, workload: workload.clone() }, options);
+        let worker = Worker::new(
+            MockCoordinator { cached_builds: Mutex::default(), client, workload: workload.clone() },
+            options,
+        );
         workers.spawn(async move {
             sleep(START_DURATION.mul_f64(fastrand::f64())).await;
             worker.run_seeds(Default::default()).await
@@ -133,7 +154,7 @@ async fn main() -> anyhow::Result<()> {
 
 async fn print_statistics(workload: &Workload, client: &FarmClient) -> anyhow::Result<()> {
     let count_verdicts = async || {
-        let campaigns = client.list_submissions(1000).await?;
+        let campaigns = client.list_campaigns(1000).await?;
         let count: u64 = campaigns.iter().map(|progress| progress.passed_count + progress.failed_count).sum();
         anyhow::Ok((Instant::now(), count))
     };
@@ -147,12 +168,13 @@ async fn print_statistics(workload: &Workload, client: &FarmClient) -> anyhow::R
         durations.sort_unstable();
         let get_percentile = |percent| durations.get(durations.len() * percent / 100).copied().unwrap_or_default();
         println!(
-            "{:.0} verdicts/s, workers {:.1}% busy, {:.0} exchanges/s: median {:.2?}, p99 {:.2?}",
+            "{:.0} verdicts/s, workers {:.1}% busy, {:.0} exchanges/s: median {:.2?}, p99 {:.2?}, {} downloads",
             end_count.saturating_sub(start_count) as f64 / seconds,
             100.0 * busy_seconds / seconds / f64::from(workload.arguments.worker_count),
             durations.len() as f64 / seconds,
             get_percentile(50),
             get_percentile(99),
+            workload.download_count.swap(0, Relaxed),
         );
         (start_time, start_count) = (end_time, end_count);
     }

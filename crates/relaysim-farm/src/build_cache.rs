@@ -4,6 +4,7 @@ use crate::FarmClient;
 use relaysim_campaign::format_error;
 use relaysim_campaign::{CampaignError, VerifiedBuild};
 use relaysim_format::BuildId;
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::Path;
@@ -76,6 +77,11 @@ impl BuildCache {
             self.evict_builds(0);
         }
         Ok(build)
+    }
+
+    /// Returns the builds that are not being downloaded.
+    pub fn list_builds(&self) -> BTreeSet<BuildId> {
+        self.lock_entries().iter().filter(|entry| entry.build.path().exists()).map(|entry| entry.build.id()).collect()
     }
 
     fn lock_entries(&self) -> MutexGuard<'_, Vec<Entry>> {

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use relaysim_campaign::protocol::{ExchangeRequest, ExchangeResponse, FailureOrigin};
 use relaysim_campaign::{
-    CampaignError, CampaignId, CampaignSpec, Removal, RetentionPolicy, SubmissionId, SubmissionProgress,
-    SubmissionRequest, SubmissionResponse, SubmissionStatus, VerdictCursor, WorkerStatus,
+    CampaignError, CampaignId, CampaignProgress, CampaignRequest, CampaignSpec, CampaignStatus, Removal, ResultSetId,
+    RetentionPolicy, SubmissionResponse, VerdictCursor, VerdictSelection, WorkerStatus,
 };
 use relaysim_format::BuildId;
 use reqwest::{Method, RequestBuilder, Url};
@@ -130,15 +130,15 @@ impl FarmClient {
         spawn_blocking(move || extract_build(compressed, id, &path).map(|()| path)).await?
     }
 
-    /// Creates or resumes a submission, whose build must be uploaded.
-    pub async fn submit_campaign(&self, submission: &SubmissionRequest) -> Result<SubmissionResponse, CampaignError> {
+    /// Creates or resumes a campaign, whose build must be uploaded.
+    pub async fn submit_campaign(&self, campaign: &CampaignRequest) -> Result<SubmissionResponse, CampaignError> {
         let key = uuid::Uuid::new_v4().to_string();
-        let configure = |request: RequestBuilder| request.header(api::IDEMPOTENCY_HEADER, &key).json(submission);
+        let configure = |request: RequestBuilder| request.header(api::IDEMPOTENCY_HEADER, &key).json(campaign);
         self.request_json(Method::POST, "/api/campaigns", configure).await
     }
 
-    /// Returns at most `limit` submissions: the active ones, then the others, each newest first.
-    pub async fn list_submissions(&self, limit: u32) -> Result<Vec<SubmissionProgress>, CampaignError> {
+    /// Returns at most `limit` campaigns: the active ones, then the others, each newest first.
+    pub async fn list_campaigns(&self, limit: u32) -> Result<Vec<CampaignProgress>, CampaignError> {
         self.get_json(&format!("/api/campaigns?limit={limit}")).await
     }
 
@@ -147,29 +147,37 @@ impl FarmClient {
         self.get_json("/api/workers").await
     }
 
-    /// Returns the status of a submission.
-    pub async fn read_status(&self, id: SubmissionId) -> Result<SubmissionStatus, CampaignError> {
+    /// Returns the status of a campaign.
+    pub async fn read_status(&self, id: CampaignId) -> Result<CampaignStatus, CampaignError> {
         self.get_json(&format!("/api/campaigns/{}", id.0)).await
     }
 
-    /// Returns the history before a submission.
-    pub async fn read_history(&self, id: SubmissionId) -> Result<relaysim_campaign::SubmissionHistory, CampaignError> {
+    /// Returns the history before a campaign.
+    pub async fn read_history(&self, id: CampaignId) -> Result<relaysim_campaign::CampaignHistory, CampaignError> {
         self.get_json(&format!("/api/history/{}", id.0)).await
     }
 
-    /// Returns the spec of a campaign.
-    pub async fn read_spec(&self, id: CampaignId) -> Result<CampaignSpec, CampaignError> {
+    /// Returns the spec of a result set.
+    pub async fn read_spec(&self, id: ResultSetId) -> Result<CampaignSpec, CampaignError> {
         self.get_json(&format!("/api/specs/{}", id.0)).await
     }
 
     /// Returns the verdicts after `cursor`. The coordinator waits briefly if there are none yet.
-    pub async fn read_verdicts(&self, id: SubmissionId, cursor: VerdictCursor) -> Result<VerdictPage, CampaignError> {
+    pub async fn read_verdicts(
+        &self,
+        id: CampaignId,
+        selection: VerdictSelection,
+        cursor: VerdictCursor,
+    ) -> Result<VerdictPage, CampaignError> {
         let path = format!("/api/campaigns/{}/verdicts", id.0);
-        self.request_json(Method::GET, &path, |request| request.query(&cursor)).await
+        self.request_json(Method::GET, &path, |request| {
+            request.query(&cursor).query(&api::SelectionQuery { selection })
+        })
+        .await
     }
 
-    /// Stops a submission if it is active, and returns its state afterwards.
-    pub async fn cancel_submission(&self, id: SubmissionId) -> Result<SubmissionProgress, CampaignError> {
+    /// Stops a campaign if it is active, and returns its state afterwards.
+    pub async fn cancel_campaign(&self, id: CampaignId) -> Result<CampaignProgress, CampaignError> {
         self.request_json(Method::POST, &format!("/api/campaigns/{}/cancel", id.0), identity).await
     }
 
@@ -180,7 +188,8 @@ impl FarmClient {
 
     /// Commits the results of `exchange`, renews its leases and acquires new ones.
     pub async fn exchange_leases(&self, exchange: &ExchangeRequest) -> Result<ExchangeResponse, CampaignError> {
-        let (body, is_retry) = (Bytes::from(serde_json::to_vec(exchange)?), AtomicBool::new(false));
+        let (body, is_retry) =
+            (Bytes::from(serde_json::to_vec(&api::VersionedRequest::new(exchange))?), AtomicBool::new(false));
         let configure = |request: RequestBuilder| {
             // Only a retry has time for a slow link, so that the first failover is quick whatever the size.
             let byte_count = if is_retry.swap(true, Ordering::Relaxed) { body.len() } else { 0 };
@@ -296,7 +305,8 @@ mod tests {
         let url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
         tokio::spawn(axum::serve(listener, router).into_future());
         let client = FarmClient::new(vec![url], Token::generate_random(), &Default::default()).unwrap();
-        let request = ExchangeRequest { worker: "a".repeat(2_000_000), ..ExchangeRequest::default() };
+        let mut request = ExchangeRequest::default();
+        request.worker.name = "a".repeat(2_000_000);
         client.with_retry_timeout(Duration::from_secs(30)).exchange_leases(&request).await.unwrap();
     }
 }

@@ -3,8 +3,9 @@
 use crate::FarmClient;
 use crate::build_cache::BuildCache;
 use relaysim_campaign::protocol::{Coordinator, ExchangeRequest, ExchangeResponse, FailureOrigin};
-use relaysim_campaign::{CampaignError, CampaignId, CampaignSpec, VerifiedBuild};
+use relaysim_campaign::{CampaignError, CampaignSpec, ResultSetId, VerifiedBuild};
 use relaysim_format::BuildId;
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -35,16 +36,20 @@ impl Coordinator for RemoteCoordinator {
         Ok(response)
     }
 
-    async fn fetch_spec(&self, campaign_id: CampaignId) -> Result<CampaignSpec, CampaignError> {
-        self.client.read_spec(campaign_id).await
+    async fn fetch_spec(&self, result_set_id: ResultSetId) -> Result<CampaignSpec, CampaignError> {
+        self.client.read_spec(result_set_id).await
     }
 
     async fn fetch_build(&self, build_id: BuildId) -> Result<Arc<VerifiedBuild>, CampaignError> {
         self.build_cache.fetch_build(&self.client, build_id).await
     }
 
-    fn format_failure_prefix(&self, campaign_id: CampaignId) -> String {
-        relaysim_campaign::store::format_failure_prefix(campaign_id)
+    fn list_cached_builds(&self) -> BTreeSet<BuildId> {
+        self.build_cache.list_builds()
+    }
+
+    fn format_failure_prefix(&self, result_set_id: ResultSetId) -> String {
+        relaysim_campaign::store::format_failure_prefix(result_set_id)
     }
 
     async fn save_bundle(&self, key: &str, bytes: Vec<u8>, origin: Option<FailureOrigin>) -> Result<(), CampaignError> {

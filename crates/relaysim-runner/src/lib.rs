@@ -56,7 +56,7 @@ pub use render::{
 };
 pub use run_timeout::RunTimeout;
 pub use seed_resolution::{
-    EarlierExecution, IncompleteRerunError, Resolution, SeedExecution, merge_mismatch, needs_earlier_bundle,
+    EarlierExecution, IncompleteRerunError, Resolution, SeedExecution, check_hang_prefix, merge_mismatch, needs_replay,
     resolve_seed,
 };
 pub use snapshot::{DEFAULT_SNAPSHOT_MEMORY_BYTES, ResumedRun, SnapshotClient, SnapshotServer, SnapshotSet};

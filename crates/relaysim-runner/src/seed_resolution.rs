@@ -39,7 +39,7 @@ impl SeedExecution {
 pub struct EarlierExecution {
     /// The provisional outcome.
     pub outcome: Outcome,
-    /// `None` if it is lost, or if [`needs_earlier_bundle`] returns false.
+    /// `None` if it is lost, or if the caller has not loaded it.
     pub bundle: Option<Bundle>,
 }
 
@@ -79,11 +79,6 @@ pub enum Resolution {
 #[derive(Debug, thiserror::Error)]
 #[error("this execution exceeded the hang timeout, although an earlier one completed")]
 pub struct IncompleteRerunError;
-
-/// Returns whether [`resolve_seed`] reads the bundle of the execution with the outcome `earlier`.
-pub fn needs_earlier_bundle(earlier: &Outcome, current: &Outcome) -> bool {
-    is_hang(earlier) || is_hang(current) || decide_seed(Some(earlier), current, None, false) != Decision::AcceptCurrent
-}
 
 /// Applies the [verdict policy](decide_seed) to `current`. A passing seed that `is_sampled` runs twice.
 pub fn resolve_seed(
@@ -131,6 +126,25 @@ pub fn resolve_seed(
     let needs_replay =
         execution.outcome.failure.is_some() && create_confirmation_spec(&execution.bundle) != current_spec;
     Ok(Resolution::Verdict { execution, compared_worker, needs_replay })
+}
+
+/// Returns whether the shorter of two traces, which ends in a hang, is a prefix of the other. Returns `None` if their
+/// retained parts do not show that. If `is_requested`, `earlier` is the hang at which `current` took a checkpoint.
+pub fn check_hang_prefix(earlier: EarlierExecution, current: &Bundle, is_requested: bool) -> Option<bool> {
+    // The hash and the event count of a hang suffice for the comparison with a requested checkpoint.
+    let earlier = if is_hang(&earlier.outcome) { earlier.into_execution(current).bundle } else { earlier.bundle? };
+    let (earlier, current) = (&earlier.summary, &current.summary);
+    if crate::has_divergent_hang(earlier, current) {
+        return Some(false);
+    }
+    let has_checkpoint = is_requested && earlier.counters.event_count <= current.counters.event_count;
+    (has_checkpoint || is_proven_truncation(earlier, current) || is_proven_truncation(current, earlier)).then_some(true)
+}
+
+/// Returns whether the failure in `bundle` is final only after [`crate::replay_failure`], given the inputs of the
+/// executions that had it.
+pub fn needs_replay(bundle: &Bundle, confirmed_specs: &[RunSpec]) -> bool {
+    bundle.summary.get_failure().is_some() && !confirmed_specs.contains(&create_confirmation_spec(bundle))
 }
 
 /// Returns the `nondeterminism` verdict of two executions. Call [`crate::capture_bundle_divergence`] on its bundle.

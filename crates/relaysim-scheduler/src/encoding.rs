@@ -47,6 +47,24 @@ pub fn decode_record<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError
     Ok(serde_json::from_slice(&decompress_bytes(bytes)?)?)
 }
 
+/// Returns the size of `value` as JSON.
+pub fn count_json_bytes(value: &impl Serialize) -> u64 {
+    struct ByteCounter(u64);
+    impl std::io::Write for ByteCounter {
+        fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+            self.0 += bytes.len() as u64;
+            Ok(bytes.len())
+        }
+
+        fn flush(&mut self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+    let mut counter = ByteCounter(0);
+    serde_json::to_writer(&mut counter, value).expect("every map key is a string or a number");
+    counter.0
+}
+
 /// Serializes bytes as a Base64 string.
 pub(crate) mod base64_text {
     use base64::prelude::{BASE64_STANDARD, Engine};

@@ -29,7 +29,7 @@ mod tracked_map;
 mod worker;
 
 pub use batch::{Batch, EncodedPasses};
-pub use encoding::{DecodeError, decode_record, encode_record};
+pub use encoding::{DecodeError, count_json_bytes, decode_record, encode_record};
 pub use execution::{Execution, PrefixCheck};
 pub use memory_ledger::MemoryLedger;
 pub use protocol::{
@@ -39,7 +39,7 @@ pub use protocol::{
 pub use resolution::{NextExecution, Requirement, Resolution, VerdictMismatch, find_mismatch, resolve_seed};
 pub use scheduler::{
     AcceptedBatch, Campaign, CampaignOptions, CampaignState, CampaignStatus, Effects, LeasePolicy, QuarantinedWorker,
-    RecordedRequests, ResultSet, RunningSeed, Scheduler, VerdictQuery, WorkerStatus,
+    RecordedRequests, ResultSet, RunningSeed, Scheduler, VerdictQuery, WorkerActivity, WorkerStatus,
 };
 pub use seed_set::SeedSet;
 pub use worker::{Task, TaskId, TaskResult, WorkerState};

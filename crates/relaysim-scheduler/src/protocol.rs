@@ -48,6 +48,20 @@ pub struct ResultSetOptions {
     pub run_timeout: Option<Duration>,
 }
 
+impl Default for ResultSetOptions {
+    fn default() -> Self {
+        Self {
+            spec_digest: String::new(),
+            build_id: BuildId([0; 32]),
+            download_time: Duration::ZERO,
+            shard_count: 1,
+            verification_rate: Some(VerificationRate::DEFAULT),
+            hang_timeout: relaysim_format::RunRequest::DEFAULT_HANG_TIMEOUT,
+            run_timeout: None,
+        }
+    }
+}
+
 impl ResultSetOptions {
     /// Returns the [`LeaseId::spec_checksum`] of its leases.
     pub fn compute_spec_checksum(&self) -> u32 {
@@ -78,7 +92,7 @@ pub struct LeaseId {
 }
 
 /// The right to decide some seeds. It lasts while its worker sends heartbeats.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Lease {
     /// The identifier to hold and report it with.
     pub id: LeaseId,
@@ -88,9 +102,15 @@ pub struct Lease {
     pub options: ResultSetOptions,
     /// Its seeds.
     pub seeds: SeedSet,
+    /// Those of its seeds with which a campaign's range starts.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub first_seeds: BTreeSet<u64>,
     /// The earlier executions of those seeds that have any. If one is a verdict, the holder reports only executions.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub executions: BTreeMap<u64, Vec<Execution>>,
+    /// Whether other leases had its seeds at the grant, and continue.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_duplicate: bool,
     /// The mean wall time of the result set's executions. `None` until one has ended.
     pub mean_run_time: Option<Duration>,
 }
@@ -173,6 +193,13 @@ pub struct ExchangeRequest {
     pub cached_builds: BTreeSet<BuildId>,
     /// The builds of which it takes no further lease, because their download has stalled.
     pub stalled_builds: BTreeSet<BuildId>,
+}
+
+impl ExchangeRequest {
+    /// Returns whether it only polls for work.
+    pub fn is_idle(&self) -> bool {
+        self.reports.is_empty() && self.held_leases.is_empty() && !self.is_exiting
+    }
 }
 
 /// The answer to an [`ExchangeRequest`], sent after the commit.

@@ -33,6 +33,11 @@ impl SeedSet {
         self.0.contains(&seed)
     }
 
+    /// Returns whether it has a seed of `range`.
+    pub fn overlaps(&self, range: &RangeInclusive<u64>) -> bool {
+        range.start() <= range.end() && self.0.overlaps(range)
+    }
+
     /// Returns the number of seeds, or `u64::MAX` if it has all.
     pub fn count_seeds(&self) -> u64 {
         self.0.iter().map(count_range).fold(0, u64::saturating_add)

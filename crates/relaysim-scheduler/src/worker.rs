@@ -25,11 +25,13 @@ const MAX_PREFETCH_TIME: Duration = Duration::from_secs(2);
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest time for which a failure or an error waits for others to share its commit.
 const MAX_FAILURE_DELAY: Duration = Duration::from_millis(50);
+/// Results of this size as JSON are sent at once, which bounds requests and pages.
+const MAX_UNSENT_BYTES: u64 = 2 << 20;
 /// The first report of the time for which a campaign's first execution has run. The delay then doubles.
 const FIRST_PROGRESS_DELAY: Duration = Duration::from_millis(250);
 
 /// Identifies a task.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
 #[expect(missing_docs, reason = "the fields are named for their types")]
 pub struct TaskId {
     pub lease_id: LeaseId,
@@ -99,6 +101,7 @@ pub struct WorkerState {
     is_starved: bool,
     /// When the oldest unsent result is due.
     report_time: Option<Duration>,
+    unsent_bytes: u64,
     last_start_time: Duration,
     random: fastrand::Rng,
     poll_delay: Duration,
@@ -117,6 +120,7 @@ impl WorkerState {
             response_time: Duration::ZERO,
             is_starved: false,
             report_time: None,
+            unsent_bytes: 0,
             last_start_time: Duration::ZERO,
             poll_delay: Duration::ZERO,
         }
@@ -186,6 +190,7 @@ impl WorkerState {
                 for seconds in [&mut verdict.outcome.wall_seconds, &mut verdict.total_wall_seconds] {
                     *seconds = round_seconds(*seconds);
                 }
+                self.unsent_bytes += crate::count_json_bytes(&verdict);
                 progress.verdicts.push(verdict);
                 progress.verdicts.last().is_some_and(|verdict| verdict.outcome.failure.is_some())
             }
@@ -200,7 +205,8 @@ impl WorkerState {
                 is_urgent
             }
         };
-        let report_time = now + if is_urgent { MAX_FAILURE_DELAY } else { self.response.batch_interval };
+        let delay = if is_urgent { MAX_FAILURE_DELAY } else { self.response.batch_interval };
+        let report_time = if self.unsent_bytes < MAX_UNSENT_BYTES { now + delay } else { now };
         self.report_time = Some(self.report_time.map_or(report_time, |time| time.min(report_time)));
     }
 
@@ -257,7 +263,7 @@ impl WorkerState {
         }
         let (idle_core_count, prefetch_core_count) = self.count_demand();
         let has_recent_start = now < self.last_start_time + QUEUE_TIMEOUT;
-        (self.sequence, self.request_time, self.report_time) = (self.sequence + 1, now, None);
+        (self.sequence, self.request_time, self.report_time, self.unsent_bytes) = (self.sequence + 1, now, None, 0);
         let mut request = ExchangeRequest {
             worker: self.description.clone(),
             sequence: self.sequence,

@@ -6,19 +6,33 @@
 
 #![forbid(unsafe_code)]
 
+mod batch;
+#[cfg(feature = "http")]
+mod collection;
 mod evidence;
+mod exchange;
 mod history;
+#[cfg(feature = "http")]
 mod http;
-mod leases;
+mod index;
 mod promises;
+#[cfg(feature = "http")]
 mod proxy;
 mod statistics;
 mod timeline;
 pub mod trace;
+#[cfg(feature = "http")]
 mod upload;
+mod verdict;
 
-pub use evidence::{Campaign, Evidence, EvidenceSources, collect_evidence};
-pub use history::{Call, Request, Response, read_history, read_json_lines};
+pub use batch::Batch;
+#[cfg(feature = "http")]
+pub use collection::{EvidenceSources, collect_evidence};
+pub use evidence::{Campaign, Evidence};
+pub use exchange::*;
+pub use history::{Call, Entry, Exchange, History, Page, Request, Response, Upload, UploadedFailure, read_json_lines};
 pub use promises::{Promise, Violation, find_violations};
+#[cfg(feature = "http")]
 pub use proxy::Proxy;
 pub use statistics::compute_statistics;
+pub use verdict::{Failure, Line, LineContent, Name, Outcome, Summary, Verdict};

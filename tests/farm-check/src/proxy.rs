@@ -10,7 +10,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode};
 use axum_server::tls_rustls::RustlsConfig;
-use serde_json::Value;
+use serde_json::value::{RawValue, to_raw_value};
 use std::fs::File;
 use std::io::Write;
 use std::path::Path;
@@ -101,8 +101,11 @@ impl Proxy {
         let response = request.body(body).send().await?;
         let (status, headers) = (response.status(), response.headers().clone());
         let bytes = response.bytes().await?;
-        let body =
-            if status.is_success() { summarize_body(&headers, &bytes) } else { String::from_utf8_lossy(&bytes).into() };
+        let body = if status.is_success() {
+            summarize_body(&headers, &bytes)
+        } else {
+            encode_text(&String::from_utf8_lossy(&bytes))
+        };
         self.append_entry(|index| {
             let time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
             Entry::Response(Response { index, request_index, time_ms, status: status.as_u16(), body })
@@ -120,8 +123,13 @@ impl Proxy {
     }
 }
 
-fn summarize_body(headers: &HeaderMap, bytes: &[u8]) -> Value {
+fn summarize_body(headers: &HeaderMap, bytes: &[u8]) -> Box<RawValue> {
     let json_type = headers.get(CONTENT_TYPE).filter(|value| *value == "application/json");
-    let json = json_type.and_then(|_| serde_json::from_slice(bytes).ok());
-    json.unwrap_or_else(|| blake3::hash(bytes).to_string().into())
+    // A line break in JSON is only white space, but would end the history's line.
+    let json = json_type.and_then(|_| RawValue::from_string(str::from_utf8(bytes).ok()?.replace('\n', " ")).ok());
+    json.unwrap_or_else(|| encode_text(&blake3::hash(bytes).to_hex()))
+}
+
+fn encode_text(text: &str) -> Box<RawValue> {
+    to_raw_value(text).expect("a string is valid JSON")
 }

@@ -1,61 +1,56 @@
 //! Counts that show which situations a history contains. A check of a history without faults proves little.
 
-use crate::leases::index_exchanges;
-use crate::promises::fairness::list_choices;
-use crate::promises::hangs::is_hang;
-use crate::{Campaign, Evidence, Response};
+use crate::index::{Acceptance, Content, Index, SeedResult};
+use crate::promises::fairness::{count_choices, find_lease_ends};
+use crate::{Campaign, Evidence};
 use itertools::Itertools;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 /// Returns named totals of `evidence`.
 pub fn compute_statistics(evidence: &Evidence) -> anyhow::Result<BTreeMap<&'static str, usize>> {
-    let histories = index_exchanges(&evidence.calls)?;
-    let reports = || histories.values().flat_map(|history| &history.reports);
-    let grants = || histories.values().flat_map(|history| &history.grants);
+    let (index, history) = (Index::new(evidence)?, &evidence.history);
+    let results = || index.result_sets.values().flat_map(|result_set| result_set.get_all_results());
+    let count_results = |acceptance| results().filter(|result| result.acceptance == acceptance).count();
+    let leases = || index.result_sets.values().flat_map(|result_set| &result_set.grants).map(|grant| grant.lease);
     let verdicts = || evidence.campaigns.iter().flat_map(|campaign| &campaign.verdicts);
-    let responses = || evidence.calls.iter().filter_map(|call| call.response.as_ref());
-    let lost_leases = histories.values().flat_map(|history| {
-        history.grants.iter().filter(|grant| history.reports.iter().all(|report| report.token != grant.token))
-    });
-    let unanswered_reports = reports().filter(|report| !report.is_rejected && report.acceptance_index.is_none());
-    let same_worker_reruns = verdicts().filter(|verdict| verdict["compared_worker"] == verdict["outcome"]["worker"]);
-    let acceptance_indexes: HashSet<_> = reports().filter_map(|report| report.acceptance_index).collect();
-    let is_acceptance = |response: &&Response| acceptance_indexes.contains(&response.index);
-    let acceptance_times_ms = responses().filter(is_acceptance).map(|response| response.time_ms).sorted();
-    let max_stall_ms = acceptance_times_ms.tuple_windows().map(|(first, second)| second - first).max();
+    let end_indexes = find_lease_ends(&index);
+    let is_first_hang = |result: &&SeedResult| matches!(result.content, Content::Execution(execution) if execution.outcome.summary.is_hang());
+    let acceptance_indexes = results().filter_map(SeedResult::get_acceptance_index).dedup().sorted();
+    let acceptance_times_ms = acceptance_indexes.map(|entry| index.timeline.get_time_ms(entry));
+    let max_stall_ms = acceptance_times_ms.tuple_windows().map(|(first, second)| second.saturating_sub(first)).max();
+    let responses = history.exchanges.iter().flat_map(|call| &call.response);
     Ok(BTreeMap::from([
-        ("calls", evidence.calls.len()),
-        ("calls_failed", evidence.calls.len() - responses().filter(|response| response.status == 200).count()),
+        ("calls", history.list_response_times().count()),
+        ("calls_failed", history.list_response_times().filter(Option::is_none).count()),
         ("campaigns", evidence.campaigns.len()),
         ("campaigns_removed", evidence.campaigns.iter().filter(|campaign| campaign.is_removed).count()),
-        ("campaigns_sharing", evidence.campaigns.iter().filter(|campaign| campaign.shared_id != campaign.id).count()),
-        ("campaign_choices_compared", list_choices(evidence, &histories).len()),
+        ("campaigns_sharing", evidence.campaigns.iter().duplicates_by(|campaign| campaign.result_set_id).count()),
+        ("campaign_choices_compared", count_choices(&index)),
         ("conflicts", evidence.campaigns.iter().flat_map(Campaign::list_conflicts).count()),
-        ("failures_uploaded", histories.values().map(|history| history.uploads.len()).sum()),
+        ("failures_uploaded", count_results(Acceptance::Upload)),
         ("exit_codes", evidence.exit_codes.len()),
         ("seeds_abandoned", evidence.campaigns.iter().flat_map(Campaign::list_abandoned_seeds).count()),
-        ("names_taken", responses().filter(|response| response.body["is_name_taken"] == true).count()),
-        ("leases_for_comparison", grants().filter(|grant| grant.lease["concurrent_outcome"].is_object()).count()),
-        ("quarantines", evidence.campaigns.iter().flat_map(Campaign::list_quarantined_workers).count()),
-        ("leases", grants().count()),
-        ("leases_lost", lost_leases.count()),
-        ("results", reports().count()),
+        ("names_taken", responses.filter(|response| response.body.is_name_taken).count()),
+        ("quarantines", evidence.campaigns.iter().flat_map(Campaign::list_quarantined_names).count()),
+        ("leases", leases().count()),
+        ("leases_duplicate", leases().filter(|lease| lease.is_duplicate).count()),
         (
-            "results_provisional_hang",
-            reports()
-                .filter(|report| report.acceptance_index.is_some() && is_hang(&report.result["provisional"]["outcome"]))
-                .count(),
+            "leases_for_comparison",
+            leases().filter(|lease| lease.executions.values().any(|list| list.len() > 1)).count(),
         ),
-        ("results_rejected", reports().filter(|report| report.is_rejected).count()),
-        ("results_unanswered", unanswered_reports.count()),
+        ("leases_lost", leases().filter(|lease| !end_indexes.contains_key(&lease.id.fencing_token)).count()),
+        ("results", results().count()),
+        ("results_provisional_hang", results().filter(is_first_hang).count()),
+        ("results_rejected", count_results(Acceptance::Rejected)),
+        ("results_unanswered", count_results(Acceptance::Unknown)),
         ("verdicts", verdicts().count()),
+        ("verdicts_nondeterminism", verdicts().filter(|verdict| verdict.outcome.summary.is_nondeterminism()).count()),
+        ("verdicts_hang", verdicts().filter(|verdict| verdict.outcome.summary.is_hang()).count()),
+        ("verdicts_rerun", verdicts().filter(|verdict| verdict.compared_worker.is_some()).count()),
         (
-            "verdicts_nondeterminism",
-            verdicts().filter(|verdict| verdict["outcome"]["failure"]["kind"] == "nondeterminism").count(),
+            "verdicts_rerun_on_same_worker",
+            verdicts().filter(|verdict| verdict.compared_worker == Some(verdict.outcome.worker)).count(),
         ),
-        ("verdicts_hang", verdicts().filter(|verdict| is_hang(&verdict["outcome"])).count()),
-        ("verdicts_rerun", verdicts().filter(|verdict| verdict["compared_worker"].is_string()).count()),
-        ("verdicts_rerun_on_same_worker", same_worker_reruns.count()),
         ("bundles_downloaded", evidence.bundle_digests.values().flatten().count()),
         ("bundles_replayed", evidence.replay_outputs.values().flatten().count()),
         ("max_stall_ms", max_stall_ms.unwrap_or(0) as usize),

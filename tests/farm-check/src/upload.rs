@@ -25,13 +25,14 @@ pub(crate) fn describe_uploaded_failure(target: &str, headers: &HeaderMap, bundl
         "end_time_ns": summary["end_time_ns"],
         "counters": summary["counters"],
         "worker": origin["worker"],
+        "wall_seconds": origin["wall_seconds"],
     });
-    let provisional = json!({
+    let execution = json!({
         "outcome": outcome,
         "bundle_key": target.strip_prefix("/bundles/")?,
-        "contradicted_worker": origin["contradicted_worker"],
+        "prefix_checks": origin["prefix_checks"].as_array().cloned().unwrap_or_default(),
     });
-    Some(json!({ "lease_id": origin["lease_id"], "result": { "provisional": provisional } }))
+    Some(json!({ "lease_id": origin["lease_id"], "seed": origin["seed"], "execution": execution }))
 }
 
 /// The summary is the second frame. Its JSON follows a 32-bit length.

@@ -3,7 +3,7 @@
 use super::connection::{ConnectionArguments, create_client};
 use crate::exit::{CommandError, CommandResult, ExitStatus};
 use crate::run::MessageFormat;
-use relaysim_campaign::{RetentionPolicy, SubmissionId, SubmissionProgress};
+use relaysim_campaign::{CampaignId, CampaignProgress, RetentionPolicy};
 use relaysim_runner::format_count;
 use std::io::Write;
 use std::time::Duration;
@@ -57,20 +57,20 @@ fn parse_age(text: &str) -> anyhow::Result<humantime::Duration> {
 
 pub async fn list_campaigns(arguments: ListArguments) -> CommandResult {
     let client = create_client(&arguments.connection.urls)?.with_retry_timeout(RETRY_TIMEOUT);
-    let campaigns = client.list_submissions(arguments.limit).await?;
+    let campaigns = client.list_campaigns(arguments.limit).await?;
     print_campaigns(&campaigns, arguments.message_format).map_err(CommandError::from_infrastructure)?;
     Ok(ExitStatus::Success)
 }
 
 pub async fn cancel_campaign(arguments: CancelArguments) -> CommandResult {
     let client = create_client(&arguments.connection.urls)?.with_retry_timeout(RETRY_TIMEOUT);
-    let progress = client.cancel_submission(SubmissionId(arguments.id)).await?;
+    let progress = client.cancel_campaign(CampaignId(arguments.id)).await?;
     let command_id = progress.command_id;
     let mut campaigns = vec![progress];
     if arguments.includes_all_tests {
-        for other in client.list_submissions(u32::MAX).await? {
+        for other in client.list_campaigns(u32::MAX).await? {
             if other.is_active() && other.command_id == command_id {
-                campaigns.push(client.cancel_submission(other.submission.id).await?);
+                campaigns.push(client.cancel_campaign(other.campaign.id).await?);
             }
         }
     }
@@ -88,7 +88,7 @@ pub async fn prune_campaigns(arguments: PruneArguments) -> CommandResult {
     let (mut campaign_count, mut build_count, mut pass_count) = (0, 0, 0);
     loop {
         let removal = client.prune_campaigns(policy).await?;
-        campaign_count += removal.submission_ids.len();
+        campaign_count += removal.campaign_ids.len();
         build_count += removal.build_count;
         pass_count += removal.pass_count;
         if removal.is_complete {
@@ -101,7 +101,7 @@ pub async fn prune_campaigns(arguments: PruneArguments) -> CommandResult {
     }
 }
 
-fn print_campaigns(campaigns: &[SubmissionProgress], format: MessageFormat) -> std::io::Result<()> {
+fn print_campaigns(campaigns: &[CampaignProgress], format: MessageFormat) -> std::io::Result<()> {
     let mut output = tabwriter::TabWriter::new(std::io::stdout());
     if format == MessageFormat::Human {
         writeln!(output, "ID\tTEST\tSEEDS\tSTATE\tPASSED\tFAILED\tDURATION\tSUBMITTED")?;
@@ -110,9 +110,9 @@ fn print_campaigns(campaigns: &[SubmissionProgress], format: MessageFormat) -> s
         let line = match format {
             MessageFormat::Json => serde_json::to_string(progress)?,
             MessageFormat::Human => [
-                progress.submission.id.0.to_string(),
+                progress.campaign.id.0.to_string(),
                 progress.test.escape_debug().to_string(),
-                progress.submission.seeds.to_string(),
+                progress.campaign.seeds.to_string(),
                 progress.format_state(),
                 format_count(progress.passed_count),
                 format_count(progress.failed_count),

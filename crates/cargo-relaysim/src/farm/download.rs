@@ -3,7 +3,7 @@
 use super::connection::create_client;
 use crate::exit::{CommandError, CommandResult};
 use anyhow::Context;
-use relaysim_campaign::{CampaignError, CampaignId};
+use relaysim_campaign::{CampaignError, ResultSetId};
 use relaysim_farm::api::BUNDLE_PATH_PREFIX;
 use relaysim_farm::{FarmClient, Url};
 use relaysim_format::{Bundle, FaultSchedule};
@@ -117,7 +117,7 @@ pub fn load_schedule(location: &Path) -> CommandResult<(FaultSchedule, Vec<Strin
         return result.map_err(CommandError::from_usage);
     };
     let (remote, id) = RemoteObject::from_api_url(&url, "spec")?;
-    let spec = remote.run_request(async |client| client.read_spec(CampaignId(id)).await)?;
+    let spec = remote.run_request(async |client| client.read_spec(ResultSetId(id)).await)?;
     // Another farm in `RELAYSIM_FARM`, or a new ledger, can have the same ID.
     if !url.query_pairs().any(|(name, digest)| name == "digest" && digest == spec.compute_digest()) {
         let error =

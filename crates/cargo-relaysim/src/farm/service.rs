@@ -30,9 +30,18 @@ fn configure_process() -> io::Result<CancellationToken> {
     Ok(shutdown)
 }
 
-/// Returns a name that no other live process has.
-pub fn format_process_name() -> String {
-    let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
-    // Containers and cloned machines can share both their host name and their process IDs.
-    format!("{host_name}-{:08x}", uuid::Uuid::new_v4().as_fields().0)
+pub fn get_host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+/// Returns the memory of the machine or the limit of the container, or 0 if neither is known.
+pub fn read_memory_bytes() -> u64 {
+    #[cfg(target_os = "linux")]
+    {
+        let (system, limit) = (rustix::system::sysinfo(), std::fs::read_to_string("/sys/fs/cgroup/memory.max"));
+        let limit = limit.ok().and_then(|text| text.trim().parse().ok());
+        (system.totalram * u64::from(system.mem_unit)).min(limit.unwrap_or(u64::MAX))
+    }
+    #[cfg(not(target_os = "linux"))]
+    0
 }

@@ -2,7 +2,7 @@
 
 use super::connection::{CA_FILE_VARIABLE, TOKEN_VARIABLE};
 use super::coordinator::{self, LEDGER_URL_VARIABLE, LOCAL_WORK_TOKEN_VARIABLE, READY_PREFIX};
-use super::service::{SUPERVISED_VARIABLE, format_process_name, prepare_service};
+use super::service::{SUPERVISED_VARIABLE, get_host_name, prepare_service};
 use crate::exit::{CommandError, CommandResult, ExitStatus};
 use anyhow::{Context, anyhow};
 use relaysim_farm::{PLAIN_HTTP_VARIABLE, Token, Url};
@@ -55,7 +55,7 @@ pub async fn execute_command(Arguments { worker_count, worker_url, mut coordinat
         tokio::spawn(supervise_process("coordinator".into(), spawn_coordinator, coordinator_shutdown.clone()));
 
     let url = worker_url.clone().map_or_else(|| format_local_url(&scheme, coordinator.listen), String::from);
-    let (name_prefix, mut worker_tasks) = (format_process_name(), JoinSet::new());
+    let (name_prefix, mut worker_tasks) = (get_host_name(), JoinSet::new());
     for index in 0..worker_count.map_or(crate::run::count_cores().get(), usize::from) {
         let cache_directory = coordinator.data_directory.join("worker-cache").join(index.to_string());
         let name = format!("{name_prefix}-{index}");

@@ -1,7 +1,7 @@
 //! `farm worker`.
 
 use super::connection::{ConnectionArguments, create_client};
-use super::service::{format_process_name, prepare_service};
+use super::service::{get_host_name, prepare_service, read_memory_bytes};
 use crate::exit::{CommandError, CommandResult, ExitStatus};
 use crate::run::{count_cores, parse_job_count};
 use anyhow::Context;
@@ -18,7 +18,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Arguments {
     #[command(flatten)]
     connection: ConnectionArguments,
-    /// The name in verdicts and pages; it gets a suffix if a live worker has it [default: the host name and a random suffix]
+    /// The machine's name in verdicts and pages; it gets a suffix if a live worker has it [default: the host name]
     #[arg(long)]
     name: Option<String>,
     /// The number of concurrent runs [default: the number of cores]
@@ -47,10 +47,11 @@ pub async fn execute_command(arguments: Arguments) -> CommandResult {
         .context("cannot create a directory for builds; set TMPDIR")
         .map_err(CommandError::from_infrastructure)?;
     let options = WorkerOptions {
-        name: arguments.name.unwrap_or_else(format_process_name),
+        name: arguments.name.unwrap_or_else(get_host_name),
         job_count: arguments.job_count.unwrap_or_else(count_cores),
         runner: arguments.runner,
-        is_local: false,
+        memory_bytes: read_memory_bytes(),
+        local_campaign: None,
     };
     tracing::info!("worker {} started with --jobs {}", options.name, options.job_count);
     let worker = Worker::new(coordinator, options);

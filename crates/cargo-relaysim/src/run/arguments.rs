@@ -4,7 +4,7 @@ use super::full_trace::TraceRetention;
 use super::report_file::ReportFile;
 use anyhow::{Context, anyhow, bail, ensure};
 use relaysim_build::BuildOptions;
-use relaysim_campaign::{CampaignFiles, CampaignSpec, SeedRange, SubmissionRequest, VerificationRate, WorkerOptions};
+use relaysim_campaign::{CampaignFiles, CampaignRequest, CampaignSpec, SeedRange, VerificationRate, WorkerOptions};
 use relaysim_farm::Url;
 use relaysim_format::{RunRequest, ShardCount};
 use relaysim_report::{Baseline, KnownFailures};
@@ -61,7 +61,10 @@ pub struct Arguments {
     #[arg(long = "farm", value_name = "URL", value_delimiter = ',')]
     #[arg(conflicts_with_all = ["job_count", "runner", "trace_retention"])]
     pub farm_urls: Vec<Url>,
-    /// Stop the campaign when N seeds have failed
+    /// The weight of this command's share of the farm's workers
+    #[arg(long, value_name = "WEIGHT", default_value = "1", value_parser = parse_priority, requires = "farm_urls")]
+    pub priority: NonZeroU32,
+    /// Stop the campaign when N seeds have failed [default on a farm: when over half of at least 100,000 have]
     #[arg(long = "max-failures", value_name = "N")]
     pub max_failure_count: Option<NonZeroU32>,
     /// A TOML file of causes that, up to a rate, count towards neither --max-failures nor the exit code
@@ -144,15 +147,20 @@ pub fn parse_job_count(text: &str) -> anyhow::Result<NonZeroUsize> {
     count.with_context(|| format!("expected an integer from 1 to {MAX_JOB_COUNT}"))
 }
 
+fn parse_priority(text: &str) -> anyhow::Result<NonZeroU32> {
+    let priority = text.parse().ok().filter(|priority: &NonZeroU32| priority.get() <= CampaignRequest::MAX_PRIORITY);
+    priority.with_context(|| format!("expected an integer from 1 to {}", CampaignRequest::MAX_PRIORITY))
+}
+
 fn parse_hang_timeout(text: &str) -> anyhow::Result<humantime::Duration> {
     let timeout = crate::duration::parse_duration(text)?;
-    ensure!(SubmissionRequest::HANG_TIMEOUT_RANGE.contains(&*timeout), "expected a duration from 10ms to 24h");
+    ensure!(CampaignRequest::HANG_TIMEOUT_RANGE.contains(&*timeout), "expected a duration from 10ms to 24h");
     Ok(timeout)
 }
 
 fn parse_run_timeout(text: &str) -> anyhow::Result<Duration> {
     let timeout = *crate::duration::parse_duration(text)?;
-    ensure!(SubmissionRequest::RUN_TIMEOUT_RANGE.contains(&timeout), "expected a duration from 10ms to 30d");
+    ensure!(CampaignRequest::RUN_TIMEOUT_RANGE.contains(&timeout), "expected a duration from 10ms to 30d");
     Ok(timeout)
 }
 
@@ -201,7 +209,8 @@ impl Arguments {
             name: "local".to_owned(),
             job_count: self.job_count.or(run_count).unwrap_or(NonZeroUsize::MIN),
             runner: self.runner.clone(),
-            is_local: true,
+            memory_bytes: 0,
+            local_campaign: None,
         }
     }
 }

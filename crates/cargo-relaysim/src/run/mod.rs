@@ -24,7 +24,7 @@ use anyhow::anyhow;
 use coverage::CoverageFile;
 use full_trace::{TraceRetention, save_full_traces};
 use relaysim_build::{CoverageExporter, Optimization};
-use relaysim_campaign::{CampaignSpec, LocalCampaign, OutputDirectory, SubmissionRequest, SubmissionStatus};
+use relaysim_campaign::{CampaignRequest, CampaignSpec, CampaignStatus, LocalCampaign, OutputDirectory};
 use relaysim_format::{FaultKind, FaultSchedule};
 use reporter::{BundleStore, Reporter};
 use results::CampaignResults;
@@ -83,7 +83,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     }
 
     let command_id = Some(uuid::Uuid::new_v4().as_fields().0);
-    let requests = tests.into_iter().map(|test| SubmissionRequest {
+    let requests = tests.into_iter().map(|test| CampaignRequest {
         spec: CampaignSpec {
             build_id: test.build_id,
             test: test.name,
@@ -100,6 +100,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
         known_failures: known_failures.clone(),
         run_timeout: arguments.run_timeout,
         command_id,
+        priority: arguments.priority,
     });
     let runtime = tokio::runtime::Runtime::new().map_err(CommandError::from_infrastructure)?;
     if optimization == Some(Optimization::Quick) {
@@ -150,7 +151,7 @@ async fn suggest_release_profile() {
 async fn run_campaigns(
     arguments: &Arguments,
     directory: &OutputDirectory,
-    requests: impl Iterator<Item = SubmissionRequest>,
+    requests: impl Iterator<Item = CampaignRequest>,
     mut results: CampaignResults,
 ) -> CommandResult {
     let shutdown = listen_for_shutdown().map_err(CommandError::from_infrastructure)?;
@@ -175,10 +176,10 @@ async fn run_campaigns(
 async fn run_campaign(
     arguments: &Arguments,
     directory: &OutputDirectory,
-    request: &SubmissionRequest,
+    request: &CampaignRequest,
     reporter: &mut Reporter<'_>,
     shutdown: &CancellationToken,
-) -> anyhow::Result<Option<SubmissionStatus>> {
+) -> anyhow::Result<Option<CampaignStatus>> {
     let on_contention =
         || print_diagnostic!("Waiting for another process that runs the campaign of {}", request.spec.test);
     let Some(campaign) = shutdown.run_until_cancelled(LocalCampaign::open(directory, request, on_contention)).await

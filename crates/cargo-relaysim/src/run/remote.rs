@@ -9,8 +9,8 @@ use crate::exit::{CommandError, CommandResult};
 use crate::farm::connection::{ConnectionArguments, create_client};
 use anyhow::{Context, ensure};
 use relaysim_campaign::{
-    CampaignSpec, SubmissionId, SubmissionRequest, SubmissionResponse, SubmissionState, SubmissionStatus, VerdictAudit,
-    VerdictCursor,
+    CampaignId, CampaignRequest, CampaignSpec, CampaignState, CampaignStatus, SubmissionResponse, VerdictAudit,
+    VerdictCursor, VerdictSelection, format_mismatch,
 };
 use relaysim_farm::FarmClient;
 use relaysim_farm::api::{format_bundle_path, locate_campaign_files};
@@ -37,18 +37,18 @@ pub async fn attach_campaign(arguments: AttachArguments) -> CommandResult {
     arguments.output.remove_previous_reports().map_err(CommandError::from_infrastructure)?;
     let client = create_client(&arguments.connection.urls)?;
     let first_client = client.clone().with_retry_timeout(FIRST_CONTACT_TIMEOUT);
-    let status = first_client.read_status(SubmissionId(arguments.id)).await?;
+    let status = first_client.read_status(CampaignId(arguments.id)).await?;
     print_running_seeds(&status);
     let progress = status.progress;
-    let spec = client.read_spec(progress.submission.campaign_id).await?;
+    let spec = client.read_spec(progress.campaign.result_set_id).await?;
     let receipt = SubmissionResponse {
-        submission: progress.submission,
+        campaign: progress.campaign,
         resumed_count: progress.passed_count + progress.failed_count,
     };
     let shutdown = crate::shutdown::listen_for_shutdown().map_err(CommandError::from_infrastructure)?;
     let store = BundleStore::Farm(&client);
-    let mut reporter = Reporter::new(&spec, progress.submission.seeds, store, &arguments.output);
-    reporter.files = locate_campaign_files(progress.submission.campaign_id, &spec, |path| client.format_url(path));
+    let mut reporter = Reporter::new(&spec, progress.campaign.seeds, store, &arguments.output);
+    reporter.files = locate_campaign_files(progress.campaign.result_set_id, &spec, |path| client.format_url(path));
     let result =
         follow_campaign(&client, receipt, &spec, &mut reporter, &mut VerdictCursor::default(), &shutdown).await;
     let mut results = CampaignResults::default();
@@ -62,7 +62,7 @@ pub async fn run_campaigns(
     arguments: &Arguments,
     client: &FarmClient,
     output_directory: &Path,
-    requests: impl Iterator<Item = SubmissionRequest>,
+    requests: impl Iterator<Item = CampaignRequest>,
     mut results: CampaignResults,
 ) -> CommandResult {
     let workers = client.clone().with_retry_timeout(FIRST_CONTACT_TIMEOUT).list_workers().await?;
@@ -70,32 +70,34 @@ pub async fn run_campaigns(
         print_diagnostic!("The farm has no live worker; seeds will run when one connects");
     }
     results.farm_urls.clone_from(&arguments.farm_urls);
-    let mut submissions = Vec::new();
+    let mut campaigns = Vec::new();
     for request in requests {
-        submissions.push((submit_campaign(client, output_directory, &request).await?, request));
+        campaigns.push((submit_campaign(client, output_directory, &request).await?, request));
     }
     let shutdown = crate::shutdown::listen_for_shutdown().map_err(CommandError::from_infrastructure)?;
     let mut ended_campaigns = Vec::new();
-    let campaign_count = submissions.len();
-    for (index, (receipt, request)) in submissions.into_iter().enumerate() {
-        let SubmissionRequest {
-            spec, seeds, max_failure_count, known_failures, verification_rate, hang_timeout, ..
-        } = request;
+    let campaign_count = campaigns.len();
+    for (index, (receipt, request)) in campaigns.into_iter().enumerate() {
+        let CampaignRequest { spec, seeds, max_failure_count, known_failures, verification_rate, hang_timeout, .. } =
+            request;
         let mut cursor = VerdictCursor::default();
         let mut reporter = Reporter::new(&spec, seeds, BundleStore::Farm(client), &arguments.output);
         reporter.files = arguments.locate_files(output_directory, &spec);
         reporter.known_failures = Some(known_failures);
+        if arguments.coverage_path.is_some() {
+            reporter.selection = VerdictSelection::All;
+        }
         let mut result = follow_campaign(client, receipt, &spec, &mut reporter, &mut cursor, &shutdown).await;
-        if let Ok(Some(SubmissionStatus { progress, .. })) = &mut result
-            && progress.state == SubmissionState::Stopped
+        if let Ok(Some(CampaignStatus { progress, .. })) = &mut result
+            && progress.state == CampaignState::Stopped
             && max_failure_count.is_none_or(|count| {
                 progress.failed_count < u64::from(count.get()) + reporter.create_report(None).tolerated_count
             })
         {
             // Another command resumed the campaign after its end, with a lower limit.
-            progress.state = SubmissionState::Cancelled;
+            progress.state = CampaignState::Cancelled;
         }
-        if let Ok(Some(SubmissionStatus { progress, .. })) = &mut result {
+        if let Ok(Some(CampaignStatus { progress, .. })) = &mut result {
             let has_hang = || {
                 reporter.create_report(None).failure_groups.iter().any(|group| group.cause.kind == FailureKind::Hang)
             };
@@ -103,7 +105,7 @@ pub async fn run_campaigns(
                 || (u128::from(progress.hang_timeout_ms) < hang_timeout.as_millis() && has_hang())
             {
                 let reason = "another command resumed the campaign with a lower --verify or --hang-timeout";
-                (progress.state, progress.stop_reason) = (SubmissionState::Cancelled, Some(reason.into()));
+                (progress.state, progress.stop_reason) = (CampaignState::Cancelled, Some(reason.into()));
             }
         }
         if let Ok(Some(status)) = &result
@@ -124,15 +126,15 @@ pub async fn run_campaigns(
 /// Returns the conflicts that a campaign got after `status`. Fails if the ledger has lost the verdicts up to `cursor`.
 async fn list_late_conflicts(
     client: &FarmClient,
-    status: &SubmissionStatus,
+    status: &CampaignStatus,
     cursor: VerdictCursor,
 ) -> anyhow::Result<Vec<String>> {
     let progress = &status.progress;
-    let id = progress.submission.id;
+    let id = progress.campaign.id;
     let read_status = async {
         let current = client.read_status(id).await?;
         if !current.progress.has_pruned_passes {
-            client.read_verdicts(id, cursor).await?;
+            client.read_verdicts(id, VerdictSelection::Failures, cursor).await?;
         }
         Ok::<_, relaysim_campaign::CampaignError>(current)
     };
@@ -145,13 +147,13 @@ async fn list_late_conflicts(
     };
     ensure!(current.progress.spec_digest == progress.spec_digest, "the ID {} now belongs to another campaign", id.0);
     let conflicts = current.verdict_conflicts.iter().filter(|conflict| !status.verdict_conflicts.contains(conflict));
-    Ok(conflicts.map(|conflict| conflict.format_message(|key| client.format_url(&format_bundle_path(key)))).collect())
+    Ok(conflicts.map(|conflict| format_mismatch(conflict, |key| client.format_url(&format_bundle_path(key)))).collect())
 }
 
 async fn submit_campaign(
     client: &FarmClient,
     output_directory: &Path,
-    request: &SubmissionRequest,
+    request: &CampaignRequest,
 ) -> CommandResult<SubmissionResponse> {
     let build_id = request.spec.build_id;
     loop {
@@ -174,20 +176,26 @@ async fn follow_campaign(
     reporter: &mut Reporter<'_>,
     cursor: &mut VerdictCursor,
     shutdown: &CancellationToken,
-) -> anyhow::Result<Option<SubmissionStatus>> {
-    let id = receipt.submission.id;
+) -> anyhow::Result<Option<CampaignStatus>> {
+    let id = receipt.campaign.id;
     reporter.report_start(&client.format_url(&format!("/campaigns/{}", id.0)), Some(receipt.resumed_count));
     let receive_verdicts = async {
         reporter.set_history(client.read_history(id).await?);
         let mut stopped_status = None;
-        let (mut audit, mut notice_timer) = (VerdictAudit::new(spec, receipt.submission.seeds), NoticeTimer::new());
+        let (mut audit, mut notice_timer) = (VerdictAudit::new(spec, receipt.campaign.seeds), NoticeTimer::new());
         loop {
-            let page = client.read_verdicts(id, *cursor).await?;
+            let page = client.read_verdicts(id, reporter.selection, *cursor).await?;
             audit.check_identity(&page.progress)?;
             audit.add_verdicts(&page.verdicts)?;
+            let previous_count = reporter.count_verdicts();
+            if let Some(totals) = page.pass_totals {
+                audit.set_pass_totals(&totals);
+                reporter.pass_totals = totals;
+            }
             reporter.report_verdicts(&page.verdicts)?;
             *cursor = page.cursor;
-            if !page.verdicts.is_empty() {
+            let has_new_verdicts = reporter.count_verdicts() > previous_count;
+            if has_new_verdicts {
                 notice_timer.record_verdict();
             } else if !page.is_last && Instant::now() >= notice_timer.get_deadline() {
                 reporter.report_running_seeds(&client.read_status(id).await?);
@@ -195,7 +203,7 @@ async fn follow_campaign(
             }
             // Another command can resume the campaign, so a status is final only if no verdict follows it.
             match stopped_status.take() {
-                _ if !page.is_last => {}
+                _ if !page.is_last || has_new_verdicts => {}
                 None => {
                     stopped_status = Some(client.read_status(id).await?).filter(|status| !status.progress.is_active())
                 }

@@ -9,7 +9,7 @@ use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use relaysim_campaign::store::format_pass_key;
 use relaysim_campaign::{
-    CampaignFiles, CampaignSpec, QuarantinedWorker, SeedRange, SubmissionHistory, SubmissionStatus,
+    CampaignFiles, CampaignHistory, CampaignSpec, CampaignStatus, QuarantinedWorker, SeedRange, VerdictSelection,
 };
 use relaysim_farm::FarmClient;
 use relaysim_farm::api::format_bundle_path;
@@ -46,10 +46,15 @@ pub struct Reporter<'a> {
     seeds: SeedRange,
     store: BundleStore<'a>,
     format: MessageFormat,
+    /// The verdicts that it gets from a farm. Only JSON output and coverage need each pass.
+    pub selection: VerdictSelection,
+    /// The totals of the reported verdicts.
     summary: CampaignSummary,
+    /// The totals of the passes that are not reported.
+    pub pass_totals: CampaignSummary,
     baseline: Option<&'a Baseline>,
-    history: SubmissionHistory,
-    /// Replaces the submission's known failures, which another command can change.
+    history: CampaignHistory,
+    /// Replaces the campaign's known failures, which another command can change.
     pub known_failures: Option<KnownFailures>,
     /// The files that a command to reproduce a seed names.
     pub files: CampaignFiles,
@@ -69,15 +74,18 @@ pub struct Reporter<'a> {
 impl<'a> Reporter<'a> {
     pub fn new(spec: &'a CampaignSpec, seeds: SeedRange, store: BundleStore<'a>, output: &'a OutputArguments) -> Self {
         let (format, baseline) = (output.message_format, output.baseline.as_ref());
-        let history = SubmissionHistory { context: spec.create_context(seeds), ..Default::default() };
+        let history = CampaignHistory { context: spec.create_context(seeds), ..Default::default() };
         let (summary, known_failures, files, bundle_keys, progress_bar) = Default::default();
+        let is_summed = format == MessageFormat::Human && matches!(store, BundleStore::Farm(_));
         let (resumed_count, start_time) = (u64::MAX, Instant::now());
         Self {
             spec,
             seeds,
             store,
             format,
+            selection: if is_summed { VerdictSelection::Failures } else { VerdictSelection::All },
             summary,
+            pass_totals: CampaignSummary::default(),
             baseline,
             history,
             known_failures,
@@ -146,7 +154,7 @@ impl<'a> Reporter<'a> {
             }
         }
         if let Some(progress_bar) = &self.progress_bar {
-            progress_bar.set_position(self.summary.count_verdicts().max(self.resumed_count));
+            progress_bar.set_position(self.count_verdicts().max(self.resumed_count));
             progress_bar.set_message(format_count(self.summary.count_failures()));
         }
         match &self.progress_bar {
@@ -155,20 +163,26 @@ impl<'a> Reporter<'a> {
         }
     }
 
-    pub fn report_running_seeds(&self, status: &SubmissionStatus) {
+    pub fn count_verdicts(&self) -> u64 {
+        self.summary.count_verdicts() + self.pass_totals.count_verdicts()
+    }
+
+    pub fn report_running_seeds(&self, status: &CampaignStatus) {
         self.progress_bar.iter().for_each(|progress_bar| progress_bar.suspend(|| print_running_seeds(status)));
     }
 
-    pub fn set_history(&mut self, mut history: SubmissionHistory) {
-        if let Some(passes) = history.pruned_passes.take().filter(|_| self.summary.count_verdicts() == 0) {
-            self.summary = passes;
+    pub fn set_history(&mut self, mut history: CampaignHistory) {
+        if let Some(passes) = history.pruned_passes.take().filter(|_| self.count_verdicts() == 0) {
+            self.pass_totals = passes;
         }
         self.summary.known_failures = self.known_failures.get_or_insert_with(|| history.known_failures.clone()).clone();
         self.history = history;
     }
 
-    pub fn create_report(&self, status: Option<&SubmissionStatus>) -> CampaignReport {
-        let Self { spec, seeds, store, summary, history, .. } = self;
+    pub fn create_report(&self, status: Option<&CampaignStatus>) -> CampaignReport {
+        let Self { spec, seeds, store, history, .. } = self;
+        let mut summary = self.summary.clone();
+        summary.merge(&self.pass_totals);
         let locate_bundle = |key: &str| store.locate_bundle(key);
         let mut report = summary.create_report(&spec.test, spec.build_id, seeds.count_seeds(), locate_bundle);
         if let Some(status) = status {
@@ -183,7 +197,7 @@ impl<'a> Reporter<'a> {
     }
 
     /// Prints and returns the campaign's report.
-    pub fn report_summary(mut self, status: Option<&SubmissionStatus>) -> anyhow::Result<CampaignReport> {
+    pub fn report_summary(mut self, status: Option<&CampaignStatus>) -> anyhow::Result<CampaignReport> {
         if let Some(progress_bar) = self.progress_bar.take() {
             progress_bar.finish_and_clear();
         }
@@ -256,7 +270,7 @@ impl<'a> Reporter<'a> {
             markers: &outcome.markers,
             values: &outcome.values,
             verified: verdict.is_verified(),
-            resumed: self.summary.count_verdicts() <= self.resumed_count,
+            resumed: self.count_verdicts() <= self.resumed_count,
             build_id: self.spec.build_id,
             missing_guard_layers: &outcome.missing_guard_layers,
             failure: outcome.failure.as_ref(),

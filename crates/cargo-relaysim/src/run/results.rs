@@ -5,7 +5,7 @@ use super::coverage::CoverageFile;
 use super::reporter::Reporter;
 use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult, ExitStatus};
-use relaysim_campaign::{SubmissionProgress, SubmissionState, SubmissionStatus};
+use relaysim_campaign::{CampaignProgress, CampaignState, CampaignStatus};
 use relaysim_format::{AbandonmentReason, FailureKind, FaultSchedule};
 use relaysim_report::CampaignReport;
 use relaysim_runner::escape_control_characters;
@@ -44,11 +44,11 @@ impl CampaignResults {
     pub fn add_campaign(
         &mut self,
         mut reporter: Reporter<'_>,
-        result: anyhow::Result<Option<SubmissionStatus>>,
+        result: anyhow::Result<Option<CampaignStatus>>,
     ) -> CommandResult<()> {
         let status = result.as_ref().ok().and_then(Option::as_ref);
         let progress = status.map(|status| &status.progress);
-        if let Some(SubmissionProgress { state: SubmissionState::Rejected, test, stop_reason: Some(message), .. }) =
+        if let Some(CampaignProgress { state: CampaignState::Rejected, test, stop_reason: Some(message), .. }) =
             progress
         {
             self.reports.push(reporter.create_report(status));
@@ -116,10 +116,10 @@ impl CampaignResults {
 }
 
 /// Returns the highest exit code that applies. Seeds that `--max-failures` skipped do not make a campaign incomplete.
-fn get_exit_status(report: &CampaignReport, state: Option<SubmissionState>) -> ExitStatus {
+fn get_exit_status(report: &CampaignReport, state: Option<CampaignState>) -> ExitStatus {
     let is_incomplete = match state {
-        None | Some(SubmissionState::Aborted | SubmissionState::Cancelled) => true,
-        Some(SubmissionState::Stopped) if report.failed_count > report.tolerated_count => {
+        None | Some(CampaignState::Aborted | CampaignState::Cancelled) => true,
+        Some(CampaignState::Stopped) if report.failed_count > report.tolerated_count => {
             report.not_run_seeds.iter().any(|seed| seed.abandoned.reason != AbandonmentReason::FailureLimit)
         }
         _ => report.not_run_count > 0 || !report.not_run_seeds.is_empty(),

@@ -1,7 +1,7 @@
 //! Names the oldest running seeds while a campaign produces no verdict.
 
 use crate::diagnostic::print_diagnostic;
-use relaysim_campaign::SubmissionStatus;
+use relaysim_campaign::CampaignStatus;
 use relaysim_runner::escape_control_characters;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -34,7 +34,7 @@ impl NoticeTimer {
     }
 }
 
-pub fn print_running_seeds(status: &SubmissionStatus) {
+pub fn print_running_seeds(status: &CampaignStatus) {
     let seeds = Vec::from_iter(status.running_seeds.iter().take(MAX_SEED_COUNT).map(|running| {
         format!("seed {} on worker {} for {}", running.seed, running.worker, running.format_elapsed_time())
     }));

@@ -119,7 +119,8 @@ fn failure_runs_twice_and_has_no_verdict_until_its_bundle_is_saved() {
     std::fs::remove_file(project.root.join(".relaysim/failures")).unwrap();
     write_runner(&project, "");
     let verdict = project.run_campaign(&arguments).assert_exit_code(1).parse_verdicts().remove(1);
-    assert_eq!(read_executed_seeds(&project), [1]);
+    // The ledger has both executions, so only their bundle was missing.
+    assert_eq!(read_executed_seeds(&project), [0; 0]);
     assert_eq!([&verdict["status"], &verdict["kind"]], ["failed", "error"]);
     assert_eq!(verdict["verified"], true);
     let replay_output = project.run_relaysim(&["replay", verdict["bundle"].as_str().unwrap()]);

@@ -1,23 +1,22 @@
 //! The sequence of each test's campaigns.
 //!
-//! An entry is a submission at one commit. A reverted change gives an earlier build again, so one submission can have
-//! several entries. An entry's record is computed from the verdicts when it is first needed, and outlives them.
+//! An entry is a campaign at one commit. A reverted change gives an earlier build again, so one campaign can have
+//! several entries. An entry's record is computed from the totals and failures when it is first needed, and outlives them.
 
-use super::sql::{encode_seed, encode_text, implement_from_row};
-use super::{Ledger, SubmissionProgress, WriteTransaction};
-use crate::{CampaignError, CampaignSpec, SeedRange, SubmissionId};
+use super::batches::{FAILURE_CONDITION, visit_rows};
+use super::sql::{decode_seed, encode_text, implement_from_row};
+use super::{CampaignProgress, Ledger, WriteTransaction};
+use crate::{CampaignError, CampaignId, CampaignKey, CampaignSpec, SeedRange};
 use relaysim_report::{CampaignContext, CampaignRecord, CampaignSummary, KnownFailures, TestHistory};
 use serde::{Deserialize, Serialize};
 
-/// The number of seeds, from the first, whose recorded values a record includes.
-const MAX_VALUE_SEED_COUNT: u64 = 100_000;
-const VERDICTS_PER_PAGE: i64 = 64;
-/// A request can time out, so the computation of a record is saved after each such amount of verdicts.
-const SAVE_INTERVAL_BYTES: usize = 32 << 20;
+const FAILURES_PER_PAGE: i64 = 256;
+/// A request can time out, so the computation of a record is saved after each such number of failures.
+const SAVE_INTERVAL_FAILURE_COUNT: i64 = 8192;
 
-/// What the report of a submission needs besides its verdicts and its status.
+/// What the report of a campaign needs besides its verdicts and its status.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct SubmissionHistory {
+pub struct CampaignHistory {
     /// What it ran.
     pub context: CampaignContext,
     /// The result of the earlier campaigns of its test.
@@ -32,20 +31,20 @@ pub struct SubmissionHistory {
 
 struct Entry {
     revision: i64,
-    submission_id: i64,
+    campaign_id: i64,
     commit_id: String,
     submitted_at_ms: i64,
     /// A [`StoredRecord`].
     record: Option<String>,
     partial_record: Option<String>,
-    /// 1 if the submission has verdicts that `record` lacks.
+    /// 1 if the campaign has verdicts that `record` lacks.
     is_stale: i64,
-    /// 1 if the submission whose history is read has all its verdicts, at the same commit.
+    /// 1 if the campaign whose history is read has all its verdicts, at the same commit.
     is_contained: i64,
 }
 
 implement_from_row!(Entry {
-    columns: [revision, submission_id, commit_id, submitted_at_ms, record, partial_record, is_stale, is_contained]
+    columns: [revision, campaign_id, commit_id, submitted_at_ms, record, partial_record, is_stale, is_contained]
 });
 
 type StoredRecord = (CampaignContext, CampaignRecord);
@@ -65,40 +64,41 @@ impl CampaignSpec {
 }
 
 impl Entry {
-    fn create_context(&self, progress: &SubmissionProgress, spec: &CampaignSpec) -> CampaignContext {
-        let progress = SubmissionProgress { submitted_at_ms: self.submitted_at_ms as u64, ..progress.clone() };
+    fn create_context(&self, progress: &CampaignProgress, spec: &CampaignSpec) -> CampaignContext {
+        let progress = CampaignProgress { submitted_at_ms: self.submitted_at_ms as u64, ..progress.clone() };
         CampaignContext {
-            campaign_id: Some(self.submission_id),
+            campaign_id: Some(self.campaign_id),
             commit: Some(self.commit_id.clone()).filter(|commit| !commit.is_empty()),
             submitted_at: Some(progress.format_submission_time()),
-            ..spec.create_context(progress.submission.seeds)
+            ..spec.create_context(progress.campaign.seeds)
         }
     }
 }
 
 impl Ledger {
-    /// Returns the history before the last entry of a submission. A campaign that it has just widened is no part of it.
-    pub async fn read_history(&self, id: SubmissionId) -> Result<SubmissionHistory, CampaignError> {
+    /// Returns the history before the last entry of a campaign. A campaign that it has just widened is no part of it,
+    /// nor is one that is active on a farm.
+    pub async fn read_history(&self, id: CampaignId) -> Result<CampaignHistory, CampaignError> {
         let progress = self.read_progress(id).await?;
         let query = sqlx::query_as(
             "SELECT entry.*, CAST(CASE WHEN other.passed_count + other.failed_count <> entry.verdict_count
                  THEN 1 ELSE 0 END AS BIGINT) AS is_stale,
-             CAST(CASE WHEN other.campaign_id = submissions.campaign_id AND entry.commit_id = own.commit_id
-                 AND other.first_seed >= submissions.first_seed AND other.last_seed <= submissions.last_seed
+             CAST(CASE WHEN other.result_set_id = campaigns.result_set_id AND entry.commit_id = own.commit_id
+                 AND other.first_seed >= campaigns.first_seed AND other.last_seed <= campaigns.last_seed
                  THEN 1 ELSE 0 END AS BIGINT) AS is_contained
-             FROM history AS own JOIN submissions ON submissions.id = own.submission_id
+             FROM history AS own JOIN campaigns ON campaigns.id = own.campaign_id
              JOIN history AS entry ON entry.test = own.test AND entry.revision <= own.revision
-             LEFT JOIN submissions AS other ON other.id = entry.submission_id
-             WHERE own.revision = (SELECT MAX(revision) FROM history WHERE submission_id = $1)
+             LEFT JOIN campaigns AS other ON other.id = entry.campaign_id
+             WHERE own.revision = (SELECT MAX(revision) FROM history WHERE campaign_id = $1) AND (entry.campaign_id = $1
+                 OR NOT EXISTS (SELECT 1 FROM receipts WHERE other.state = 'active' AND receipts.campaign_id = other.id))
              ORDER BY entry.revision",
         );
         let mut entries: Vec<Entry> = query.bind(id.0).fetch_all(&self.pool).await?;
         let own_entry = entries.pop().ok_or_else(|| CampaignError::NotFound(format!("campaign {}", id.0)))?;
-        let context = own_entry.create_context(&progress, &self.read_spec(progress.submission.campaign_id).await?);
+        let context = own_entry.create_context(&progress, &self.read_spec(progress.campaign.result_set_id).await?);
         let (mut earlier_campaigns, mut pending_records) = (TestHistory::default(), Vec::new());
-        for (index, entry) in entries.iter().enumerate() {
-            let includes_values = entries.len() - index <= TestHistory::MAX_VALUE_SET_COUNT;
-            if let Some((earlier_context, record)) = self.load_record(entry, includes_values).await?
+        for entry in &entries {
+            if let Some((earlier_context, record)) = self.load_record(entry).await?
                 && earlier_context.has_same_target(&context)
             {
                 if (&earlier_context.parameters, &earlier_context.schedule) != (&context.parameters, &context.schedule)
@@ -113,15 +113,18 @@ impl Ledger {
             }
         }
         if !progress.is_active() {
-            self.load_record(&own_entry, true).await?;
+            self.load_record(&own_entry).await?;
         }
-        let query = sqlx::query_as("SELECT requested_at_ms, resumed_count FROM submissions WHERE id = $1");
-        let (time_ms, verdict_count): (i64, i64) = query.bind(id.0).fetch_one(&self.pool).await?;
-        Ok(SubmissionHistory {
+        let query = sqlx::query_as(
+            "SELECT requested_at_ms, resumed_count, COALESCE(known_failures, '{}') FROM campaigns WHERE id = $1",
+        );
+        let (time_ms, verdict_count, known_failures): (i64, i64, String) =
+            query.bind(id.0).fetch_one(&self.pool).await?;
+        Ok(CampaignHistory {
             context,
             earlier_campaigns,
-            known_failures: self.read_known_failures(id).await?,
-            pruned_passes: self.read_pruned_passes(id).await?,
+            known_failures: serde_json::from_str(&known_failures)?,
+            pruned_passes: if progress.has_pruned_passes { Some(self.read_pass_totals(id).await?) } else { None },
             last_request: (time_ms as u64, verdict_count as u64),
         })
     }
@@ -132,24 +135,20 @@ impl Ledger {
             "SELECT *, CAST(1 AS BIGINT) AS is_stale, CAST(0 AS BIGINT) AS is_contained FROM history WHERE revision = $1",
         );
         let entry = query.bind(revision).fetch_one(&self.pool).await?;
-        let query = sqlx::query_scalar::<_, i64>(
-            "SELECT COUNT(*) FROM history WHERE revision > $1 AND test = (SELECT test FROM history WHERE revision = $1)",
-        );
-        let later_count = query.bind(revision).fetch_one(&self.pool).await?;
         // A damaged verdict must not keep its campaign, and all later ones, from being pruned.
-        match self.save_record(&entry, later_count <= TestHistory::MAX_VALUE_SET_COUNT as i64, true).await {
+        match self.save_record(&entry, true).await {
             Err(CampaignError::NotFound(_)) => Ok(()),
             result => result,
         }
     }
 
-    /// Returns `None` for a submission without a verdict. Saves a record that it had to compute.
-    async fn load_record(&self, entry: &Entry, includes_values: bool) -> Result<Option<StoredRecord>, CampaignError> {
+    /// Returns `None` for a campaign without a verdict. Saves a record that it had to compute.
+    async fn load_record(&self, entry: &Entry) -> Result<Option<StoredRecord>, CampaignError> {
         if entry.is_stale == 0 {
             return Ok(entry.record.as_deref().map(serde_json::from_str).transpose()?);
         }
-        match self.save_record(entry, includes_values, false).await {
-            // A prune has saved the record, and then deleted the submission.
+        match self.save_record(entry, false).await {
+            // A prune has saved the record, and then deleted the campaign.
             Ok(()) | Err(CampaignError::NotFound(_)) => {}
             Err(error) => return Err(error),
         }
@@ -157,61 +156,60 @@ impl Ledger {
         Ok(query.bind(entry.revision).fetch_one(&self.pool).await?.as_deref().map(serde_json::from_str).transpose()?)
     }
 
-    /// Continues from the entry's `partial_record` if the submission has gained no verdict since.
-    async fn summarize_verdicts(
+    /// Continues from the entry's `partial_record` if the campaign has gained no verdict since.
+    async fn summarize_failures(
         &self,
         entry: &Entry,
-        progress: &SubmissionProgress,
-        includes_values: bool,
+        progress: &CampaignProgress,
         skips_damaged_verdicts: bool,
     ) -> Result<CampaignSummary, CampaignError> {
-        let (seeds, verdict_count) = (progress.submission.seeds, progress.passed_count + progress.failed_count);
-        let value_end_seed = if includes_values { seeds.first().saturating_add(MAX_VALUE_SEED_COUNT) } else { 0 };
-        let partial_record: Option<(u64, String, CampaignSummary)> =
+        let CampaignKey { result_set_id, seeds, .. } = progress.campaign;
+        let verdict_count = progress.passed_count + progress.failed_count;
+        let partial_record: Option<(u64, u64, CampaignSummary)> =
             entry.partial_record.as_deref().map(serde_json::from_str).transpose()?;
-        let (_, mut last_seed, mut summary) =
-            partial_record.filter(|record| record.0 == verdict_count).unwrap_or_default();
-        let mut unsaved_bytes = 0;
+        let (mut next_seed, mut summary) = match partial_record.filter(|record| record.0 == verdict_count) {
+            Some((_, next_seed, summary)) => (next_seed, summary),
+            None => (seeds.first(), CampaignSummary::default()),
+        };
+        let (condition, mut unsaved_count) =
+            (format!("{FAILURE_CONDITION} ORDER BY first_seed LIMIT {FAILURES_PER_PAGE}"), 0);
         loop {
-            let query = sqlx::query_as::<_, (String, String)>(
-                "SELECT seed, verdict FROM verdicts WHERE campaign_id = $1 AND seed BETWEEN $2 AND $3 AND seed <> $4
-                 AND (failure_kind IS NOT NULL OR seed < $5) ORDER BY seed LIMIT $6",
-            );
-            let query =
-                query.bind(progress.submission.campaign_id.0).bind(encode_seed(seeds.first()).max(last_seed.clone()));
-            let query = query.bind(encode_seed(seeds.last())).bind(last_seed.clone()).bind(encode_seed(value_end_seed));
-            let rows = query.bind(VERDICTS_PER_PAGE).fetch_all(&self.pool).await?;
-            if rows.is_empty() {
-                return Ok(summary);
-            }
-            for (seed, verdict) in rows {
-                match serde_json::from_str(&verdict) {
+            let (mut rows, range) = (Vec::new(), next_seed..=seeds.last());
+            visit_rows(&mut *self.pool.acquire().await?, &condition, (result_set_id, &range), |row| {
+                rows.push(row);
+                Ok(())
+            })
+            .await?;
+            let full_page = rows.last().filter(|_| rows.len() as i64 == FAILURES_PER_PAGE);
+            let last_seed = full_page.map(|row| decode_seed(&row.first_seed)).transpose()?;
+            for row in rows {
+                match row.decode_verdicts(true) {
                     Err(_) if skips_damaged_verdicts => {}
-                    result => _ = summary.add_verdict(&result?),
+                    result => result?.iter().for_each(|verdict| _ = summary.add_verdict(verdict)),
                 }
-                (last_seed, unsaved_bytes) = (seed, unsaved_bytes + verdict.len());
             }
-            if unsaved_bytes >= SAVE_INTERVAL_BYTES {
+            let Some(seed) = last_seed.filter(|seed| *seed < seeds.last()) else { return Ok(summary) };
+            (next_seed, unsaved_count) = (seed + 1, unsaved_count + FAILURES_PER_PAGE);
+            if unsaved_count >= SAVE_INTERVAL_FAILURE_COUNT {
                 let query = sqlx::query("UPDATE history SET partial_record = $1 WHERE revision = $2");
-                let query = query.bind(serde_json::to_string(&(verdict_count, &last_seed, &summary))?);
+                let query = query.bind(serde_json::to_string(&(verdict_count, next_seed, &summary))?);
                 let mut transaction = self.begin_write().await?;
                 query.bind(entry.revision).execute(&mut *transaction.connection).await?;
                 transaction.commit().await?;
-                unsaved_bytes = 0;
+                unsaved_count = 0;
             }
         }
     }
 
-    async fn save_record(
-        &self,
-        entry: &Entry,
-        includes_values: bool,
-        skips_damaged_verdicts: bool,
-    ) -> Result<(), CampaignError> {
-        let progress = self.read_progress(SubmissionId(entry.submission_id)).await?;
-        let (campaign_id, seeds) = (progress.submission.campaign_id, progress.submission.seeds);
-        let summary = self.summarize_verdicts(entry, &progress, includes_values, skips_damaged_verdicts).await?;
-        let spec = self.read_spec(campaign_id).await?;
+    async fn save_record(&self, entry: &Entry, skips_damaged_verdicts: bool) -> Result<(), CampaignError> {
+        let progress = self.read_progress(CampaignId(entry.campaign_id)).await?;
+        let CampaignKey { id, result_set_id, seeds } = progress.campaign;
+        let mut summary = self.summarize_failures(entry, &progress, skips_damaged_verdicts).await?;
+        match self.read_pass_totals(id).await {
+            Err(CampaignError::InconsistentLedger(_)) if skips_damaged_verdicts => {}
+            result => summary.merge(&result?),
+        }
+        let spec = self.read_spec(result_set_id).await?;
         let mut report = summary.create_report(&spec.test, spec.build_id, seeds.count_seeds(), str::to_owned);
         (report.context, report.passed_count) = (entry.create_context(&progress, &spec), progress.passed_count);
         let record = (report.context.clone(), report.to_record());
@@ -230,23 +228,15 @@ impl Ledger {
 }
 
 impl WriteTransaction {
-    pub(super) async fn append_to_history(
-        &mut self,
-        id: SubmissionId,
-        spec: &CampaignSpec,
-    ) -> Result<(), CampaignError> {
+    pub(super) async fn append_to_history(&mut self, id: CampaignId, spec: &CampaignSpec) -> Result<(), CampaignError> {
         let commit = spec.description.as_ref().and_then(|description| description.commit.as_deref());
-        // A request without a commit, as with `--executable`, repeats any entry of its submission.
+        // A request without a commit, as with `--executable`, repeats any entry of its campaign.
         let query = sqlx::query(
-            "INSERT INTO history (revision, submission_id, commit_id, test, submitted_at_ms) SELECT $1, $2, $3, $4, $5
-             WHERE NOT EXISTS (SELECT 1 FROM history WHERE submission_id = $2 AND $3 IN (commit_id, ''))",
+            "INSERT INTO history (revision, campaign_id, commit_id, test, submitted_at_ms) SELECT $1, $2, $3, $4, $5
+             WHERE NOT EXISTS (SELECT 1 FROM history WHERE campaign_id = $2 AND $3 IN (commit_id, ''))",
         );
         let query = query.bind(self.revision).bind(id.0).bind(encode_text(commit.unwrap_or_default()));
         query.bind(encode_text(&spec.test)).bind(self.now_ms).execute(&mut *self.connection).await?;
-        let query = sqlx::query(
-            "UPDATE submissions SET requested_at_ms = $1, resumed_count = passed_count + failed_count WHERE id = $2",
-        );
-        query.bind(self.now_ms).bind(id.0).execute(&mut *self.connection).await?;
         Ok(())
     }
 }

@@ -1,69 +1,56 @@
 //! The durable record of campaigns, leases and verdicts, in SQL that SQLite and PostgreSQL share.
 //!
-//! Invariants:
-//! - Write transactions are serialized and numbered by the ledger's revision, which is also the fencing token of
-//!   the leases that they grant and the order in which verdicts are read.
-//! - Every seed below a submission's `next_seed` has a job or a verdict.
-//! - A verdict is inserted only with a current lease of its job, and is never updated.
-//! - Every other reported execution stays in `executions` until the seed's verdict agrees with it.
+//! The policy is that of `relaysim-scheduler`. Invariants:
+//! - Write transactions are serialized and numbered by the ledger's revision, which is also the order in which
+//!   verdicts are read.
+//! - A transaction commits the scheduler's changes together with its batches, mismatches and totals.
+//! - A result set's state is either in the scheduler or in `inactive_result_sets`.
 //! - Only the database's clock expires a lease.
 
-mod audit;
+mod batches;
+mod campaigns;
 mod canary;
 mod commit;
-mod conflict;
-mod demand;
 mod driver;
 mod exchange;
-mod executions;
-mod expiry;
-mod grant;
-mod heartbeat;
 mod high_water_mark;
 mod history;
-mod job;
-mod job_table;
-mod known_failures;
-mod mismatch;
+mod import;
+mod mismatches;
 mod objects;
-mod overlap;
-mod quarantine;
 mod resumption;
 mod retention;
-mod revocation;
-mod sharing;
+mod scheduler_log;
 mod sql;
 mod status;
-mod stop;
-mod submission;
 mod totals;
-mod verdict;
-mod workers;
 
-pub use conflict::VerdictConflict;
-pub use exchange::ExchangeCommit;
+pub use batches::{VerdictCursor, VerdictSelection};
+pub use campaigns::SubmissionResponse;
+pub use exchange::{ExchangeCommit, ObsoleteBundle};
 pub use high_water_mark::HighWaterMark;
-pub use history::SubmissionHistory;
-pub use quarantine::QuarantinedWorker;
+pub use history::CampaignHistory;
 pub use retention::{Removal, RetentionPolicy};
-pub use status::{RunningSeed, SubmissionProgress, SubmissionState, SubmissionStatus};
-pub use submission::SubmissionResponse;
-pub use verdict::VerdictCursor;
-pub use workers::{WorkerState, WorkerStatus};
+pub use status::{CampaignProgress, CampaignStatus};
 
-use crate::CampaignError;
+use crate::{CampaignError, CampaignId};
+use exchange::DeferredHeartbeats;
 use high_water_mark::CommitId;
+use relaysim_scheduler::{Execution, LeasePolicy};
+use scheduler_log::CachedScheduler;
 use sqlx::any::AnyPoolOptions;
 use sqlx::migrate::{Migration, MigrationType, Migrator};
 use sqlx::sqlite::{SqliteAutoVacuum, SqliteConnectOptions, SqliteConnection};
 use sqlx::{Any, AnyConnection, AnyPool, AssertSqlSafe, Connection, Executor, SqlSafeStr, Transaction};
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Mutex, OwnedMutexGuard};
+use totals::CampaignTotals;
 
 /// The schema's versions, from 1.
-const MIGRATIONS: [(&str, &str); 8] = [
+const MIGRATIONS: [(&str, &str); 9] = [
     ("create ledger", include_str!("../../migrations/0001_create_ledger.sql")),
     ("add farm", include_str!("../../migrations/0002_add_farm.sql")),
     ("add mismatches", include_str!("../../migrations/0003_add_mismatches.sql")),
@@ -72,6 +59,7 @@ const MIGRATIONS: [(&str, &str); 8] = [
     ("add epochs", include_str!("../../migrations/0006_add_epochs.sql")),
     ("add pruned submissions", include_str!("../../migrations/0007_add_pruned_submissions.sql")),
     ("add audited workers", include_str!("../../migrations/0008_add_audited_workers.sql")),
+    ("store batches", include_str!("../../migrations/0009_store_batches.sql")),
 ];
 
 const LOCK_NOTICE_DELAY: Duration = Duration::from_secs(3);
@@ -82,7 +70,9 @@ struct Dialect {
     connection_settings: &'static str,
     clock_ms_expression: &'static str,
     /// Tests whether the preceding value is a string in the JSON array `$1`.
-    json_membership_test: &'static str,
+    text_membership_test: &'static str,
+    /// The same for an integer.
+    id_membership_test: &'static str,
     /// Returns a given number of free pages to the file system.
     vacuum_pragma: Option<&'static str>,
 }
@@ -90,7 +80,8 @@ struct Dialect {
 const SQLITE: Dialect = Dialect {
     connection_settings: "PRAGMA busy_timeout = 600000; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL",
     clock_ms_expression: "CAST(unixepoch('subsec') * 1000 AS BIGINT)",
-    json_membership_test: "IN (SELECT value FROM json_each($1))",
+    text_membership_test: "IN (SELECT value FROM json_each($1))",
+    id_membership_test: "IN (SELECT value FROM json_each($1))",
     vacuum_pragma: Some("PRAGMA incremental_vacuum"),
 };
 
@@ -106,31 +97,18 @@ const POSTGRESQL: Dialect = Dialect {
             RAISE 'the database has the encoding %, expected UTF8', current_setting('server_encoding');
         END IF; END $$",
     clock_ms_expression: "CAST(EXTRACT(EPOCH FROM clock_timestamp()) * 1000 AS BIGINT)",
-    json_membership_test: "= ANY (ARRAY(SELECT json_array_elements_text(CAST($1 AS JSON))))",
+    text_membership_test: "= ANY (ARRAY(SELECT json_array_elements_text(CAST($1 AS JSON))))",
+    id_membership_test: "= ANY (ARRAY(SELECT CAST(json_array_elements_text(CAST($1 AS JSON)) AS BIGINT)))",
     vacuum_pragma: None,
 };
 
-/// The limits on leases and retries.
-#[derive(Clone, Copy, Debug)]
-pub struct LeasePolicy {
-    /// The time after its last renewal at which a lease can go to another worker.
-    pub lease_duration: Duration,
-    /// The number of failed attempts and expired leases after which a seed is abandoned.
-    pub max_attempt_count: u32,
-    /// The delay after the first failed attempt. It doubles with each further one.
-    pub retry_delay: Duration,
-}
-
-impl LeasePolicy {
-    fn get_lease_ms(&self) -> i64 {
-        self.lease_duration.as_millis() as i64
-    }
-}
-
-impl Default for LeasePolicy {
-    fn default() -> Self {
-        Self { lease_duration: Duration::from_secs(30), max_attempt_count: 5, retry_delay: Duration::from_millis(100) }
-    }
+/// What the write transactions of one process share.
+#[derive(Debug, Default)]
+pub(crate) struct Writer {
+    /// The epoch of the last write, if that was confirmed.
+    epoch_id: Option<i64>,
+    cache: Option<CachedScheduler>,
+    heartbeats: DeferredHeartbeats,
 }
 
 /// A connection pool to a ledger. Any number of processes can use one ledger.
@@ -138,10 +116,9 @@ impl Default for LeasePolicy {
 pub struct Ledger {
     pool: AnyPool,
     /// Queues this process's writers in order. SQLite's busy handler polls, so it can starve one.
-    /// It holds the epoch of the last write, if that was confirmed.
-    write_lock: Arc<Mutex<Option<i64>>>,
+    writer: Arc<Mutex<Writer>>,
     high_water_mark: HighWaterMark,
-    heartbeats: Arc<std::sync::Mutex<heartbeat::Heartbeats>>,
+
     dialect: &'static Dialect,
     policy: LeasePolicy,
 }
@@ -155,7 +132,11 @@ struct WriteTransaction {
     policy: LeasePolicy,
     high_water_mark: HighWaterMark,
     epoch_id: i64,
-    write_guard: OwnedMutexGuard<Option<i64>>,
+    writer: OwnedMutexGuard<Writer>,
+    /// The scheduler, once this transaction uses it. It returns to `writer` at the commit.
+    cache: Option<CachedScheduler>,
+    added_totals: BTreeMap<CampaignId, CampaignTotals>,
+    obsolete_executions: Vec<Execution>,
 }
 
 impl Ledger {
@@ -216,8 +197,7 @@ impl Ledger {
             .after_connect(move |connection, _| Box::pin(prepare_connection(connection, dialect, pool_mark.clone())))
             .connect(url)
             .await?;
-        let (write_lock, heartbeats, policy) = Default::default();
-        Ok(Self { pool, write_lock, high_water_mark, heartbeats, dialect, policy })
+        Ok(Self { pool, writer: Arc::default(), high_water_mark, dialect, policy: LeasePolicy::default() })
     }
 
     /// Fails if no coordinator has created a ledger in this PostgreSQL database.
@@ -232,6 +212,7 @@ impl Ledger {
             Migration::new(version, description.into(), MigrationType::Simple, sql.into_sql_str(), false)
         });
         Migrator::with_migrations(migrations.collect()).run(&self.pool).await?;
+        self.import_old_tables().await?;
         Ok(self)
     }
 
@@ -280,15 +261,15 @@ impl Ledger {
     }
 
     /// Waits for this process's write transaction, and starts no other while the result is held.
-    pub(crate) async fn pause_writes(&self) -> OwnedMutexGuard<Option<i64>> {
-        self.write_lock.clone().lock_owned().await
+    pub(crate) async fn pause_writes(&self) -> OwnedMutexGuard<Writer> {
+        self.writer.clone().lock_owned().await
     }
 
     async fn begin_write(&self) -> Result<WriteTransaction, CampaignError> {
-        let mut write_guard = self.pause_writes().await;
+        let mut writer = self.pause_writes().await;
         let mut connection = self.pool.begin().await?;
         // Another process can see an unconfirmed commit, whose loss this one would not notice.
-        let epoch_id = write_guard.take().unwrap_or_else(|| (uuid::Uuid::new_v4().as_u64_pair().1 >> 1) as i64);
+        let epoch_id = writer.epoch_id.take().unwrap_or_else(create_random_id);
         let mark = self.high_water_mark.get_commit_id();
         let sql = format!(
             "UPDATE ledger SET revision = revision + 1, epoch_id = $1 RETURNING revision, {}, {}",
@@ -309,9 +290,16 @@ impl Ledger {
             policy: self.policy,
             high_water_mark,
             epoch_id,
-            write_guard,
+            writer,
+            cache: None,
+            added_totals: BTreeMap::new(),
+            obsolete_executions: Vec::new(),
         })
     }
+}
+
+fn create_random_id() -> i64 {
+    (uuid::Uuid::new_v4().as_u64_pair().1 >> 1) as i64
 }
 
 /// SQLite cannot take the lock from a process that was stopped, so only the user can end the wait.
@@ -335,12 +323,12 @@ async fn prepare_connection(
 
 impl WriteTransaction {
     async fn commit(mut self) -> Result<(), CampaignError> {
+        if self.cache.is_some() {
+            self.save_scheduler().await?;
+        }
         commit::commit_transaction(self.connection).await?;
-        *self.write_guard = Some(self.epoch_id);
+        self.writer.epoch_id = Some(self.epoch_id);
+        self.writer.cache = self.cache.or(self.writer.cache.take());
         self.high_water_mark.record_commit(CommitId { revision: self.revision, epoch_id: self.epoch_id }).await
-    }
-
-    fn get_lease_expiry_ms(&self) -> i64 {
-        self.now_ms + self.policy.get_lease_ms()
     }
 }

@@ -3,23 +3,19 @@
 //! These transactions do not lock the revision, so an upload never delays an exchange.
 
 use super::{Ledger, commit};
-use crate::CampaignError;
+use crate::{CampaignError, ResultSetId};
+use futures_util::TryStreamExt;
 use itertools::Itertools;
 use relaysim_format::BuildId;
+use relaysim_scheduler::{ResultSet, decode_record};
 use std::collections::HashSet;
 
 /// Bounds the memory and the duration of a statement.
 const CHUNK_BYTES: usize = 4 << 20;
 const MAX_DELETED_CHUNK_COUNT: i64 = 1000;
 
-/// A verdict's `campaign_id` and encoded `seed`.
+/// A verdict's `result_set_id` and encoded `seed`.
 type VerdictPosition = (i64, String);
-
-/// The field that verdicts and provisional outcomes have in common.
-#[derive(serde::Deserialize)]
-struct BundleReference {
-    bundle_key: Option<String>,
-}
 
 /// Returns the columns `prefix` and `name`.
 fn split_key(key: &str) -> (&str, &str) {
@@ -29,11 +25,6 @@ fn split_key(key: &str) -> (&str, &str) {
 /// Returns a JSON array of `[prefix, name]` pairs, because the driver cannot bind an SQL array.
 fn encode_keys(keys: &[String]) -> serde_json::Result<String> {
     serde_json::to_string(&Vec::from_iter(keys.iter().map(|key| split_key(key))))
-}
-
-fn parse_bundle_keys<'a>(records: impl Iterator<Item = &'a String>) -> serde_json::Result<Vec<String>> {
-    let references = records.map(|record| serde_json::from_str::<BundleReference>(record));
-    references.filter_map(|reference| reference.map(|reference| reference.bundle_key).transpose()).collect()
 }
 
 impl Ledger {
@@ -105,31 +96,56 @@ impl Ledger {
         Ok(sqlx::query_scalar(sql).fetch_all(&self.pool).await?)
     }
 
-    /// Returns the bundles that jobs, recorded executions and conflicts name.
+    /// Returns the bundles that recorded executions and mismatches name.
     pub async fn list_provisional_bundle_keys(&self) -> Result<Vec<String>, CampaignError> {
-        let query = sqlx::query_scalar(
-            "SELECT provisional_outcome FROM jobs WHERE provisional_outcome IS NOT NULL
-             UNION ALL SELECT concurrent_outcome FROM jobs WHERE concurrent_outcome IS NOT NULL
-             UNION ALL SELECT execution FROM executions WHERE state <> 'truncated'",
-        );
-        let keys = parse_bundle_keys(query.fetch_all(&self.pool).await?.iter())?;
-        let query = sqlx::query_scalar("SELECT bundle_key FROM verdict_conflicts WHERE bundle_key IS NOT NULL");
-        Ok(keys.into_iter().filter(|key| !key.is_empty()).chain(query.fetch_all(&self.pool).await?).unique().collect())
+        let list_keys = |result_set: &ResultSet| result_set.list_bundle_keys().map_into().collect::<Vec<String>>();
+        let mut keys = self
+            .read_scheduler(None, |scheduler, _, _| scheduler.list_result_sets().flat_map(list_keys).collect_vec())
+            .await?;
+        let mut states = sqlx::query_scalar::<_, Vec<u8>>("SELECT state FROM inactive_result_sets").fetch(&self.pool);
+        while let Some(state) = states.try_next().await? {
+            keys.extend(list_keys(&decode_record(&state)?));
+        }
+        drop(states);
+        let query = sqlx::query_scalar("SELECT bundle_key FROM verdict_mismatches WHERE bundle_key IS NOT NULL");
+        Ok(keys.into_iter().chain(query.fetch_all(&self.pool).await?).unique().collect())
     }
 
-    /// Returns the bundles of a page of the verdicts after `position`, and the position of the page's last verdict.
-    /// It omits a campaign that a prune has unlinked, whose bundles may be deleted already.
+    /// Returns whether a recorded failure of the result set names the bundle `key`, and no lease does. Its holder
+    /// continues without it.
+    pub async fn has_unconfirmed_bundle(&self, id: ResultSetId, key: &str) -> Result<bool, CampaignError> {
+        // The key of an earlier release has the ID of a campaign.
+        let query = sqlx::query_scalar("SELECT result_set_id FROM campaigns WHERE id = $1");
+        let id = query.bind(id.0).fetch_optional(&self.pool).await?.map_or(id, ResultSetId);
+        self.read_scheduler(Some(id), |_, _, result_set| {
+            result_set.is_some_and(|result_set| result_set.has_unconfirmed_bundle(key))
+        })
+        .await
+    }
+
+    /// Returns whether a recorded execution or a mismatch needs a provisional bundle of the result set.
+    pub async fn needs_provisional_bundles(&self, id: ResultSetId) -> Result<bool, CampaignError> {
+        let query = sqlx::query("SELECT 1 FROM verdict_mismatches WHERE bundle_key LIKE $1 LIMIT 1");
+        let query = query.bind(format!("{}/%", crate::store::format_provisional_prefix(id)));
+        let has_keys = |result_set: &ResultSet| result_set.list_bundle_keys().next().is_some();
+        Ok(query.fetch_optional(&self.pool).await?.is_some()
+            || self.read_scheduler(Some(id), |_, _, result_set| result_set.is_some_and(has_keys)).await?)
+    }
+
+    /// Returns the bundles of a page of the failures after `position`, and the position of the page's last failure.
+    /// It omits a result set that a prune has unlinked, whose bundles may be deleted already.
     pub async fn list_verdict_bundle_keys(
         &self,
         position: VerdictPosition,
     ) -> Result<Option<(Vec<String>, VerdictPosition)>, CampaignError> {
-        let query = sqlx::query_as::<_, (i64, String, String)>(
-            "SELECT campaign_id, seed, verdict FROM verdicts WHERE (campaign_id, seed) > ($1, $2)
-             AND campaign_id NOT IN (SELECT id FROM campaigns WHERE spec_digest = '')
-             ORDER BY campaign_id, seed LIMIT 4096",
+        let query = sqlx::query_as::<_, (i64, String, Option<String>)>(
+            "SELECT result_set_id, first_seed, bundle_key FROM batches
+             WHERE failure_kind IS NOT NULL AND (result_set_id, first_seed) > ($1, $2)
+             AND result_set_id NOT IN (SELECT id FROM result_sets WHERE spec_digest = '')
+             ORDER BY result_set_id, first_seed LIMIT 4096",
         );
         let mut rows = query.bind(position.0).bind(position.1).fetch_all(&self.pool).await?;
-        let keys = parse_bundle_keys(rows.iter().map(|(_, _, verdict)| verdict))?;
-        Ok(rows.pop().map(|(campaign_id, seed, _)| (keys, (campaign_id, seed))))
+        let keys = rows.iter().filter_map(|(_, _, key)| key.clone()).collect();
+        Ok(rows.pop().map(|(id, seed, _)| (keys, (id, seed))))
     }
 }

@@ -3,26 +3,22 @@
 //! A transaction removes the references and records the obsolete prefixes. Objects are deleted afterwards, so an
 //! interruption leaves unreferenced objects for the next request, and never a verdict without its bundle or build.
 
-use super::sql::decode_seed;
 use super::{Ledger, WriteTransaction};
 use crate::store::{format_failure_prefix, format_provisional_prefix};
-use crate::{CampaignError, CampaignId, SubmissionId};
-use relaysim_format::{BuildId, Verdict};
-use relaysim_report::CampaignSummary;
+use crate::{CampaignError, CampaignId, ResultSetId};
+use relaysim_format::BuildId;
 use serde::{Deserialize, Serialize};
 use sqlx::AssertSqlSafe;
 use std::time::Duration;
 
 /// Bounds the time for which a deletion blocks the workers' exchanges.
-const MAX_DELETED_VERDICT_COUNT: i64 = 20_000;
-/// The same for passing verdicts, which are decoded.
-const MAX_SUMMARIZED_VERDICT_COUNT: i64 = 500;
+const MAX_DELETED_ROW_COUNT: i64 = 4096;
 /// The same for SQLite's free pages. It also bounds the growth of the write-ahead log on a full disk.
-const MAX_RELEASED_PAGE_COUNT: usize = 256;
+const MAX_RELEASED_PAGE_COUNT: usize = 1024;
 /// The age at which a pending upload can no longer be in progress.
 const MAX_UPLOAD_DURATION_MS: i64 = 24 * 3_600_000;
-/// Selects the campaigns whose submissions all stopped, and were last requested, by `$1`. It ends in its `HAVING` clause.
-const OLD_CAMPAIGNS_QUERY: &str = "SELECT campaign_id FROM submissions WHERE id > 0 GROUP BY campaign_id
+/// Selects the result sets whose campaigns all stopped, and were last requested, by `$1`. It ends in its `HAVING` clause.
+const OLD_RESULT_SETS_QUERY: &str = "SELECT result_set_id FROM campaigns GROUP BY result_set_id
     HAVING COUNT(NULLIF(state, 'active')) = COUNT(*) AND MAX(stopped_at_ms) <= $1 AND MAX(requested_at_ms) <= $1";
 
 /// Selects the campaigns to remove. An active campaign is never removed.
@@ -40,8 +36,9 @@ pub struct RetentionPolicy {
 /// What one step of a removal did.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Removal {
-    /// The removed submissions.
-    pub submission_ids: Vec<SubmissionId>,
+    /// The removed campaigns.
+    #[serde(rename = "submission_ids")]
+    pub campaign_ids: Vec<CampaignId>,
     /// The number of removed builds.
     pub build_count: usize,
     /// The number of passing verdicts that were deleted from kept campaigns.
@@ -58,20 +55,7 @@ pub(super) async fn query_build_prefix(
     query.fetch_optional(connection).await?.ok_or_else(|| CampaignError::NotFound(format!("build {id}")))
 }
 
-async fn query_pruned_passes(
-    connection: &mut sqlx::AnyConnection,
-    submission_id: i64,
-) -> Result<Option<CampaignSummary>, CampaignError> {
-    let query = sqlx::query_scalar::<_, String>("SELECT summary FROM pruned_passes WHERE submission_id = $1");
-    Ok(query.bind(submission_id).fetch_optional(connection).await?.as_deref().map(serde_json::from_str).transpose()?)
-}
-
 impl Ledger {
-    /// Returns the totals of the submission's deleted passing verdicts.
-    pub async fn read_pruned_passes(&self, id: SubmissionId) -> Result<Option<CampaignSummary>, CampaignError> {
-        query_pruned_passes(&mut *self.pool.acquire().await?, id.0).await
-    }
-
     /// Records that a build is about to be saved under `prefix`.
     pub async fn start_upload(&self, prefix: &str) -> Result<(), CampaignError> {
         let mut transaction = self.begin_write().await?;
@@ -80,8 +64,8 @@ impl Ledger {
         transaction.commit().await
     }
 
-    /// Records that the build is durable under `prefix`, which replaces any earlier upload.
-    pub async fn register_build(&self, id: BuildId, prefix: &str) -> Result<(), CampaignError> {
+    /// Records that the build is durable under `prefix` with `byte_count` bytes, which replaces any earlier upload.
+    pub async fn register_build(&self, id: BuildId, prefix: &str, byte_count: usize) -> Result<(), CampaignError> {
         let mut transaction = self.begin_write().await?;
         let query = sqlx::query("DELETE FROM pending_uploads WHERE prefix = $1").bind(prefix);
         query.execute(&mut *transaction.connection).await?;
@@ -89,8 +73,8 @@ impl Ledger {
         let mut replaced_prefixes: Vec<String> = query.fetch_all(&mut *transaction.connection).await?;
         replaced_prefixes.retain(|replaced_prefix| replaced_prefix != prefix);
         transaction.insert_obsolete_prefixes(&replaced_prefixes).await?;
-        let query = sqlx::query("INSERT INTO builds VALUES ($1, $2, $3)").bind(id.to_string()).bind(prefix);
-        query.bind(transaction.now_ms).execute(&mut *transaction.connection).await?;
+        let query = sqlx::query("INSERT INTO builds VALUES ($1, $2, $3, $4)").bind(id.to_string()).bind(prefix);
+        query.bind(transaction.now_ms).bind(byte_count as i64).execute(&mut *transaction.connection).await?;
         transaction.commit().await
     }
 
@@ -109,23 +93,21 @@ impl Ledger {
             return self.preserve_record(revision).await.map(|()| removal);
         }
         if !transaction.delete_unreferenced_verdicts().await? {
-            removal.submission_ids = transaction.unlink_campaign(cutoff_ms, policy.keeps_failures).await?;
-            if removal.submission_ids.is_empty()
+            removal.campaign_ids = transaction.unlink_result_set(cutoff_ms, policy.keeps_failures).await?;
+            if removal.campaign_ids.is_empty()
                 && policy.drops_passes
                 && let Some(pass_count) = transaction.delete_passes(cutoff_ms).await?
             {
                 removal.pass_count = pass_count;
-            } else if removal.submission_ids.is_empty() && !transaction.release_free_pages().await? {
+            } else if removal.campaign_ids.is_empty() && !transaction.release_free_pages().await? {
                 removal.build_count = transaction.delete_unreferenced_builds(cutoff_ms).await?;
                 removal.is_complete = true;
                 let query = sqlx::query(
-                    "DELETE FROM pruned_submissions WHERE NOT EXISTS (SELECT 1 FROM campaigns
-                     WHERE campaigns.spec_digest = pruned_submissions.spec_digest AND campaigns.id < campaign_id)",
+                    "DELETE FROM pruned_campaigns WHERE NOT EXISTS (SELECT 1 FROM result_sets
+                     WHERE result_sets.spec_digest = pruned_campaigns.spec_digest AND result_sets.id < result_set_id)",
                 );
                 query.execute(&mut *transaction.connection).await?;
-                let query = sqlx::query("DELETE FROM workers WHERE last_seen_at_ms < $1");
-                let query = query.bind(cutoff_ms.min(transaction.now_ms - self.policy.get_lease_ms()));
-                query.execute(&mut *transaction.connection).await?;
+                transaction.load_scheduler().await?.delete_lost_workers(cutoff_ms);
             }
         }
         transaction.commit().await?;
@@ -155,93 +137,96 @@ impl WriteTransaction {
     /// Returns the revision of an old campaign's entry whose record lacks some of its verdicts.
     async fn find_stale_history_entry(&mut self, cutoff_ms: i64) -> Result<Option<i64>, CampaignError> {
         let query = sqlx::query_scalar(AssertSqlSafe(format!(
-            "SELECT history.revision FROM history JOIN submissions ON submissions.id = submission_id
-             WHERE passed_count + failed_count <> verdict_count AND campaign_id IN ({OLD_CAMPAIGNS_QUERY}) LIMIT 1"
+            "SELECT history.revision FROM history JOIN campaigns ON campaigns.id = campaign_id
+             WHERE passed_count + failed_count <> verdict_count AND result_set_id IN ({OLD_RESULT_SETS_QUERY}) LIMIT 1"
         )));
         Ok(query.bind(cutoff_ms).fetch_optional(&mut *self.connection).await?)
     }
 
-    /// Deletes the submissions of one campaign that stopped before `cutoff_ms`, and returns them.
-    async fn unlink_campaign(
+    /// Deletes the campaigns of one result set that stopped before `cutoff_ms`, and returns them.
+    async fn unlink_result_set(
         &mut self,
         cutoff_ms: i64,
         keeps_failures: bool,
-    ) -> Result<Vec<SubmissionId>, CampaignError> {
+    ) -> Result<Vec<CampaignId>, CampaignError> {
         let query = sqlx::query_as::<_, (i64, i64)>(AssertSqlSafe(format!(
-            "SELECT id, campaign_id FROM submissions WHERE campaign_id =
-             ({OLD_CAMPAIGNS_QUERY} AND ($2 = 0 OR MAX(failed_count) = 0 AND campaign_id NOT IN (
-                 SELECT campaign_id FROM verdict_conflicts
-                 UNION SELECT campaign_id FROM executions WHERE is_failure = 1 AND state <> 'truncated'
-             )) AND campaign_id NOT IN (
-                 SELECT submissions.campaign_id FROM submissions JOIN verdict_conflicts AS kept
-                 ON bundle_key LIKE 'failures/' || submissions.campaign_id || '/%' OR bundle_key LIKE 'provisional/' || id || '/%'
-                 WHERE $2 = 1 OR kept.campaign_id NOT IN ({OLD_CAMPAIGNS_QUERY})
-             ) ORDER BY campaign_id LIMIT 1)",
+            "SELECT id, result_set_id FROM campaigns WHERE result_set_id =
+             ({OLD_RESULT_SETS_QUERY} AND ($2 = 0 OR MAX(failed_count) = 0 AND result_set_id NOT IN (
+                 SELECT result_set_id FROM verdict_mismatches
+                 UNION SELECT id FROM inactive_result_sets WHERE has_unconfirmed_failure = 1
+             )) AND result_set_id NOT IN (
+                 SELECT campaigns.result_set_id FROM campaigns JOIN verdict_mismatches AS kept
+                 ON bundle_key LIKE 'failures/' || campaigns.result_set_id || '/%' OR bundle_key LIKE 'provisional/' || id || '/%'
+                 WHERE $2 = 1 OR kept.result_set_id NOT IN ({OLD_RESULT_SETS_QUERY})
+             ) ORDER BY result_set_id LIMIT 1)",
         )));
         let rows = query.bind(cutoff_ms).bind(i64::from(keeps_failures)).fetch_all(&mut *self.connection).await?;
-        if let Some((_, campaign_id)) = rows.first() {
+        if let Some((_, result_set_id)) = rows.first() {
             let query = sqlx::query(
-                "INSERT INTO pruned_submissions
-                 SELECT submissions.id, campaign_id, spec_digest, is_shared, is_fresh, first_seed, last_seed
-                 FROM submissions JOIN campaigns ON campaigns.id = campaign_id WHERE campaign_id = $1",
+                "INSERT INTO pruned_campaigns
+                 SELECT campaigns.id, result_set_id, spec_digest, is_shared, is_fresh, first_seed, last_seed
+                 FROM campaigns JOIN result_sets ON result_sets.id = result_set_id WHERE result_set_id = $1",
             );
-            query.bind(campaign_id).execute(&mut *self.connection).await?;
+            query.bind(result_set_id).execute(&mut *self.connection).await?;
         }
-        for &(id, campaign_id) in &rows {
-            for (id, campaign_id) in [(id, campaign_id), (-id, -id)] {
+        for &(id, result_set_id) in &rows {
+            for (id, result_set_id) in [(id, result_set_id), (-id, -id)] {
                 for (sql, key) in [
-                    ("DELETE FROM jobs WHERE submission_id = $1", id),
-                    ("DELETE FROM worker_failures WHERE submission_id = $1", id),
-                    ("DELETE FROM mismatches WHERE submission_id = $1", id),
-                    ("DELETE FROM pruned_passes WHERE submission_id = $1", id),
-                    ("DELETE FROM receipts WHERE submission_id = $1", id),
-                    ("DELETE FROM submissions WHERE id = $1", id),
-                    ("DELETE FROM executions WHERE campaign_id = $1", campaign_id),
-                    ("DELETE FROM verdict_conflicts WHERE campaign_id = $1", campaign_id),
-                    // No request resumes a campaign without a digest.
-                    ("UPDATE campaigns SET spec_digest = '' WHERE id = $1", campaign_id),
+                    ("DELETE FROM campaign_totals WHERE campaign_id = $1", id),
+                    ("DELETE FROM receipts WHERE campaign_id = $1", id),
+                    ("DELETE FROM campaigns WHERE id = $1", id),
+                    ("DELETE FROM inactive_result_sets WHERE id = $1", result_set_id),
+                    ("DELETE FROM verdict_mismatches WHERE result_set_id = $1", result_set_id),
+                    // No request resumes a result set without a digest.
+                    ("UPDATE result_sets SET spec_digest = '' WHERE id = $1", result_set_id),
                 ] {
                     sqlx::query(sql).bind(key).execute(&mut *self.connection).await?;
                 }
                 let prefixes =
-                    [format_failure_prefix(CampaignId(campaign_id)), format_provisional_prefix(SubmissionId(id))];
+                    [format_failure_prefix(ResultSetId(result_set_id)), format_provisional_prefix(ResultSetId(id))];
                 self.insert_obsolete_prefixes(&prefixes).await?;
             }
         }
-        Ok(rows.into_iter().map(|(id, _)| SubmissionId(id)).collect())
+        Ok(rows.into_iter().map(|(id, _)| CampaignId(id)).collect())
     }
 
-    /// Deletes some verdicts of an unlinked campaign, and after them the campaign. Returns whether there is one.
+    /// Deletes some verdicts of an unlinked result set, and after them the result set. Returns whether there is one.
     async fn delete_unreferenced_verdicts(&mut self) -> Result<bool, CampaignError> {
-        let query = sqlx::query_scalar::<_, i64>("SELECT id FROM campaigns WHERE spec_digest = '' LIMIT 1");
+        let query = sqlx::query_scalar::<_, i64>("SELECT id FROM result_sets WHERE spec_digest = '' LIMIT 1");
         let Some(id) = query.fetch_optional(&mut *self.connection).await? else { return Ok(false) };
-        let query = sqlx::query(AssertSqlSafe(format_verdict_deletion("TRUE", MAX_DELETED_VERDICT_COUNT)));
-        if query.bind(id).execute(&mut *self.connection).await?.rows_affected() < MAX_DELETED_VERDICT_COUNT as u64 {
-            sqlx::query("DELETE FROM campaigns WHERE id = $1").bind(id).execute(&mut *self.connection).await?;
+        if self.delete_batches(id, "TRUE").await?.len() < MAX_DELETED_ROW_COUNT as usize {
+            sqlx::query("DELETE FROM result_sets WHERE id = $1").bind(id).execute(&mut *self.connection).await?;
         }
         Ok(true)
     }
 
-    /// Deletes some passing verdicts of a campaign that stopped before `cutoff_ms`, and returns their number.
-    /// Returns `None` if no such campaign is left.
+    /// Deletes some passes of a result set that stopped before `cutoff_ms`, and returns their number.
+    /// Returns `None` if no such result set is left.
     async fn delete_passes(&mut self, cutoff_ms: i64) -> Result<Option<u64>, CampaignError> {
-        let query = sqlx::query_as::<_, (i64, String)>(AssertSqlSafe(format!(
-            "SELECT id, last_pruned_seed FROM campaigns
-             WHERE last_pruned_seed IS NOT NULL AND id IN ({OLD_CAMPAIGNS_QUERY} AND MAX(passed_count) > 0) LIMIT 1"
+        let query = sqlx::query_scalar::<_, i64>(AssertSqlSafe(format!(
+            "SELECT id FROM result_sets WHERE id IN ({OLD_RESULT_SETS_QUERY} AND MAX(passed_count) > 0)
+             AND (has_pruned_passes = 0 OR has_pass_rows = 1) LIMIT 1"
         )));
-        let Some((campaign_id, seed)) = query.bind(cutoff_ms).fetch_optional(&mut *self.connection).await? else {
-            return Ok(None);
-        };
-        let sql = format_verdict_deletion("seed > $2 AND failure_kind IS NULL", MAX_SUMMARIZED_VERDICT_COUNT);
-        let query = sqlx::query_as::<_, (String, String)>(AssertSqlSafe(sql + " RETURNING seed, verdict"));
-        let rows = query.bind(campaign_id).bind(seed).fetch_all(&mut *self.connection).await?;
-        let verdicts: Vec<Verdict> = rows.iter().filter_map(|(_, text)| serde_json::from_str(text).ok()).collect();
-        self.add_pruned_passes(campaign_id, &verdicts).await?;
-        let is_full_page = rows.len() as i64 == MAX_SUMMARIZED_VERDICT_COUNT;
-        let last_seed = rows.iter().map(|(seed, _)| seed).max().filter(|_| is_full_page).cloned();
-        let query = sqlx::query("UPDATE campaigns SET has_pruned_passes = 1, last_pruned_seed = $2 WHERE id = $1");
-        query.bind(campaign_id).bind(last_seed).execute(&mut *self.connection).await?;
-        Ok(Some(rows.len() as u64))
+        let Some(id) = query.bind(cutoff_ms).fetch_optional(&mut *self.connection).await? else { return Ok(None) };
+        let pass_counts = self.delete_batches(id, "failure_kind IS NULL").await?;
+        let query =
+            sqlx::query("UPDATE result_sets SET has_pruned_passes = 1, has_pass_rows = $2 WHERE id = $1").bind(id);
+        query
+            .bind(i64::from(pass_counts.len() == MAX_DELETED_ROW_COUNT as usize))
+            .execute(&mut *self.connection)
+            .await?;
+        Ok(Some(pass_counts.iter().sum::<i64>() as u64))
+    }
+
+    /// Deletes a bounded number of the result set's rows that satisfy the SQL `condition`. Returns their verdict counts.
+    async fn delete_batches(&mut self, id: i64, condition: &'static str) -> Result<Vec<i64>, CampaignError> {
+        let query = sqlx::query_scalar(AssertSqlSafe(format!(
+            "DELETE FROM batches WHERE (result_set_id, revision, first_seed) IN (
+                 SELECT result_set_id, revision, first_seed FROM batches WHERE result_set_id = $1 AND {condition}
+                 LIMIT {MAX_DELETED_ROW_COUNT}
+             ) RETURNING verdict_count"
+        )));
+        Ok(query.bind(id).fetch_all(&mut *self.connection).await?)
     }
 
     /// Shrinks the file of a SQLite ledger by a bounded amount. Returns whether it can have further free pages.
@@ -252,28 +237,9 @@ impl WriteTransaction {
         Ok(statement.fetch_all(&mut *self.connection).await?.len() == MAX_RELEASED_PAGE_COUNT)
     }
 
-    /// Adds `verdicts` to the totals of every submission of the campaign whose range contains their seeds.
-    async fn add_pruned_passes(&mut self, campaign_id: i64, verdicts: &[Verdict]) -> Result<(), CampaignError> {
-        let query = sqlx::query_as::<_, (i64, String, String)>(
-            "SELECT id, first_seed, last_seed FROM submissions WHERE campaign_id = $1",
-        );
-        for (id, first_seed, last_seed) in query.bind(campaign_id).fetch_all(&mut *self.connection).await? {
-            let seeds = decode_seed(&first_seed)?..=decode_seed(&last_seed)?;
-            let mut summary = query_pruned_passes(&mut self.connection, id).await?.unwrap_or_default();
-            for verdict in verdicts.iter().filter(|verdict| seeds.contains(&verdict.seed)) {
-                summary.add_verdict(verdict);
-            }
-            let query = sqlx::query(
-                "INSERT INTO pruned_passes VALUES ($1, $2) ON CONFLICT (submission_id) DO UPDATE SET summary = $2",
-            );
-            query.bind(id).bind(serde_json::to_string(&summary)?).execute(&mut *self.connection).await?;
-        }
-        Ok(())
-    }
-
     async fn delete_unreferenced_builds(&mut self, cutoff_ms: i64) -> Result<usize, CampaignError> {
         let query = sqlx::query_scalar(
-            "DELETE FROM builds WHERE uploaded_at_ms <= $1 AND id NOT IN (SELECT build_id FROM campaigns) RETURNING prefix",
+            "DELETE FROM builds WHERE uploaded_at_ms <= $1 AND id NOT IN (SELECT build_id FROM result_sets) RETURNING prefix",
         );
         let prefixes: Vec<String> = query.bind(cutoff_ms).fetch_all(&mut *self.connection).await?;
         self.insert_obsolete_prefixes(&prefixes).await?;
@@ -285,18 +251,9 @@ impl WriteTransaction {
     }
 
     async fn insert_obsolete_prefixes(&mut self, prefixes: &[String]) -> Result<(), CampaignError> {
-        self.insert_rows("obsolete_prefixes", "prefix", "DO NOTHING", prefixes, |query, prefix| {
+        self.insert_rows("obsolete_prefixes", "prefix", "ON CONFLICT DO NOTHING", prefixes, |query, prefix| {
             Ok(query.bind(prefix.clone()))
         })
         .await
-        .map(drop)
     }
-}
-
-/// Returns a statement that deletes up to `limit` verdicts of the campaign `$1` that satisfy the SQL `condition`.
-fn format_verdict_deletion(condition: &'static str, limit: i64) -> String {
-    let rows = format!("FROM verdicts WHERE campaign_id = $1 AND {condition}");
-    format!(
-        "DELETE {rows} AND seed <= (SELECT MAX(seed) FROM (SELECT seed {rows} ORDER BY seed LIMIT {limit}) AS page)"
-    )
 }

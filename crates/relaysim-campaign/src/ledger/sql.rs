@@ -3,7 +3,7 @@
 use super::WriteTransaction;
 use crate::CampaignError;
 use itertools::Itertools;
-use serde::Serialize;
+
 use serde::de::DeserializeOwned;
 use sqlx::any::{AnyArguments, AnyRow};
 use sqlx::{Any, AssertSqlSafe, Row};
@@ -39,26 +39,12 @@ pub(super) fn decode_seed(text: &str) -> Result<u64, CampaignError> {
     text.parse().map_err(|_| CampaignError::InvalidSeed(text.to_owned()))
 }
 
-/// Formats `seeds` as the literals of an `IN` list.
-pub(super) fn format_seed_list(seeds: &[u64]) -> String {
-    if seeds.is_empty() {
-        // PostgreSQL rejects `IN ()`.
-        return "NULL".into();
-    }
-    seeds.iter().map(|seed| format!("'{}'", encode_seed(*seed))).join(",")
-}
-
 /// Replaces the only character that PostgreSQL rejects in a `TEXT` value.
 pub(super) fn encode_text(text: &str) -> String {
     text.replace('\0', "\u{fffd}")
 }
 
-/// Encodes JSON's `null` as SQL's.
-pub(super) fn encode_json(value: &impl Serialize) -> Result<Option<String>, CampaignError> {
-    Ok(Some(serde_json::to_string(value)?).filter(|text| text != "null"))
-}
-
-/// Decodes a column that [`encode_json`] wrote.
+/// Decodes a column of JSON, in which `NULL` stands for JSON's `null`.
 pub(super) fn get_json<T: DeserializeOwned>(row: &AnyRow, column: &str) -> Result<T, CampaignError> {
     Ok(serde_json::from_str(row.try_get::<Option<String>, _>(column)?.as_deref().unwrap_or("null"))?)
 }
@@ -76,13 +62,11 @@ impl WriteTransaction {
         let key = columns.split(", ").take(key_column_count).join(",");
         let assignments =
             columns.split(", ").skip(key_column_count).map(|name| format!("{name} = excluded.{name}")).join(",");
-        self.insert_rows(table, columns, &format!("({key}) DO UPDATE SET {assignments}"), rows, bind_row)
+        self.insert_rows(table, columns, &format!("ON CONFLICT ({key}) DO UPDATE SET {assignments}"), rows, bind_row)
             .await
-            .map(drop)
     }
 
     /// Inserts `rows` into `table` with few round trips. `bind_row` binds one value for each of `columns`.
-    /// Returns the rows of a `RETURNING` clause at the end of `conflict_clause`.
     pub(super) async fn insert_rows<T>(
         &mut self,
         table: &'static str,
@@ -90,17 +74,16 @@ impl WriteTransaction {
         conflict_clause: &str,
         rows: &[T],
         bind_row: impl Fn(Query, &T) -> Result<Query, CampaignError>,
-    ) -> Result<Vec<AnyRow>, CampaignError> {
-        let mut returned_rows = Vec::new();
+    ) -> Result<(), CampaignError> {
         let column_count = columns.split(',').count();
         for chunk in rows.chunks(MAX_ROWS_PER_INSERT) {
             let values = (0..chunk.len())
                 .map(|row| (1..=column_count).map(|column| format!("${}", row * column_count + column)).join(","))
                 .join("),(");
-            let sql = format!("INSERT INTO {table} ({columns}) VALUES ({values}) ON CONFLICT {conflict_clause}");
+            let sql = format!("INSERT INTO {table} ({columns}) VALUES ({values}) {conflict_clause}");
             let query = chunk.iter().try_fold(sqlx::query(AssertSqlSafe(sql)), &bind_row)?;
-            returned_rows.extend(query.fetch_all(&mut *self.connection).await?);
+            query.execute(&mut *self.connection).await?;
         }
-        Ok(returned_rows)
+        Ok(())
     }
 }

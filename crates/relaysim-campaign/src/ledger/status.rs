@@ -1,53 +1,31 @@
-//! The progress of submissions.
+//! The progress of campaigns.
 
-use super::job::Job;
-use super::job_table::query_jobs;
+use super::Ledger;
 use super::sql::get_json;
-use super::{Ledger, QuarantinedWorker, VerdictConflict};
 use crate::error::PRUNED_SUFFIX;
-use crate::{CampaignError, CampaignId, Submission, SubmissionId};
-use relaysim_format::{AbandonedSeed, AbandonmentReason, Expectations};
+use crate::{CampaignError, CampaignId, CampaignKey, ResultSetId};
+use relaysim_format::{AbandonedSeed, Expectations};
+use relaysim_scheduler::{CampaignState, QuarantinedWorker, RunningSeed, VerdictMismatch, WorkerStatus};
 use serde::{Deserialize, Serialize};
 use sqlx::any::AnyRow;
 use sqlx::{AssertSqlSafe, Row};
-use std::cmp::Reverse;
+
 use std::time::{Duration, UNIX_EPOCH};
 
-const MAX_RUNNING_SEED_COUNT: usize = 10;
-
-/// Whether a submission runs, or why it does not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::EnumString)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-pub enum SubmissionState {
-    /// Seeds remain to be run.
-    Active,
-    /// Each seed has a verdict or is abandoned.
-    Finished,
-    /// The test, a parameter or the schedule is invalid for all of its first seeds.
-    Rejected,
-    /// A user cancelled it.
-    Cancelled,
-    /// It reached its limit on failures.
-    Stopped,
-    /// The canary did not fail as expected, no worker can run the seeds, or nearly all of them time out.
-    Aborted,
-}
-
-/// The state and totals of a submission.
+/// The state and totals of a campaign.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SubmissionProgress {
+pub struct CampaignProgress {
     /// Its identity.
     #[serde(flatten)]
-    pub submission: Submission,
+    pub campaign: CampaignKey,
     /// The digest of its spec.
     pub spec_digest: String,
-    /// Equal for the submissions of one command.
+    /// Equal for the campaigns of one command.
     pub command_id: i64,
     /// The name of the test.
     pub test: String,
     /// Its state.
-    pub state: SubmissionState,
+    pub state: CampaignState,
     /// The cause of a state other than active and finished.
     pub stop_reason: Option<String>,
     /// The lowest verification rate of its verdicts, in parts per million.
@@ -66,7 +44,7 @@ pub struct SubmissionProgress {
     pub is_vacuous: bool,
     /// Whether its passing verdicts were deleted. `passed_count` still includes them.
     pub has_pruned_passes: bool,
-    /// The Unix time of its first submission, by the ledger's clock.
+    /// The Unix time of its first request, by the ledger's clock.
     pub submitted_at_ms: u64,
     /// The time from then until it stopped, or until now.
     pub elapsed_ms: u64,
@@ -74,74 +52,52 @@ pub struct SubmissionProgress {
     pub canary_bundle_key: Option<String>,
 }
 
-/// A seed with a lease.
+/// The state of a campaign, apart from its verdicts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RunningSeed {
-    /// The seed.
-    pub seed: u64,
-    /// The holder of its oldest lease.
-    pub worker: String,
-    /// The age of that lease.
-    pub elapsed_ms: u64,
-}
-
-impl RunningSeed {
-    /// Returns `elapsed_ms` in whole seconds, such as `12m 5s`.
-    pub fn format_elapsed_time(&self) -> String {
-        format_whole_seconds(self.elapsed_ms)
-    }
-}
-
-fn format_whole_seconds(duration_ms: u64) -> String {
-    humantime::format_duration(Duration::from_secs(duration_ms / 1000)).to_string()
-}
-
-/// The state of a submission, apart from its verdicts.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SubmissionStatus {
+pub struct CampaignStatus {
     /// Its state and totals.
     #[serde(flatten)]
-    pub progress: SubmissionProgress,
+    pub progress: CampaignProgress,
     /// The seeds that are no longer retried, in ascending order.
     pub abandoned_seeds: Vec<AbandonedSeed>,
-    /// The ten seeds with the oldest leases, oldest first.
+    /// The lowest seeds of the ten oldest leases, oldest first.
     pub running_seeds: Vec<RunningSeed>,
     /// The seeds that also had another result than their verdict.
-    pub verdict_conflicts: Vec<VerdictConflict>,
+    pub verdict_conflicts: Vec<VerdictMismatch>,
     /// The workers that get none of its seeds.
     pub quarantined_workers: Vec<QuarantinedWorker>,
 }
 
-impl SubmissionProgress {
+impl CampaignProgress {
     /// Returns the percentages of the seeds that passed and failed.
     pub fn compute_percentages(&self) -> [f64; 2] {
         [self.passed_count, self.failed_count]
-            .map(|count| 100.0 * count as f64 / self.submission.seeds.count_seeds() as f64)
+            .map(|count| 100.0 * count as f64 / self.campaign.seeds.count_seeds() as f64)
     }
 
     /// Returns whether seeds remain to be run.
     pub fn is_active(&self) -> bool {
-        self.state == SubmissionState::Active
+        self.state == CampaignState::Active
     }
 
     /// Returns the number of seeds without a verdict.
     pub fn count_remaining_seeds(&self) -> u128 {
-        self.submission.seeds.count_seeds() - u128::from(self.passed_count + self.failed_count)
+        self.campaign.seeds.count_seeds() - u128::from(self.passed_count + self.failed_count)
     }
 
-    /// Returns the name of the state. A finished submission can also be `incomplete`, `mismatch` or `vacuous`.
+    /// Returns the name of the state. A finished campaign can also be `incomplete`, `mismatch` or `vacuous`.
     pub fn format_state(&self) -> String {
         match self.state {
-            SubmissionState::Finished if self.count_remaining_seeds() > 0 || self.audit_count > 0 => {
+            CampaignState::Finished if self.count_remaining_seeds() > 0 || self.audit_count > 0 => {
                 "incomplete".to_owned()
             }
-            SubmissionState::Finished if self.conflict_count > 0 => "mismatch".to_owned(),
-            SubmissionState::Finished if self.is_vacuous => "vacuous".to_owned(),
+            CampaignState::Finished if self.conflict_count > 0 => "mismatch".to_owned(),
+            CampaignState::Finished if self.is_vacuous => "vacuous".to_owned(),
             state => state.to_string(),
         }
     }
 
-    /// Returns the time of its first submission in RFC 3339 format.
+    /// Returns the time of its first request in RFC 3339 format.
     pub fn format_submission_time(&self) -> String {
         let time = UNIX_EPOCH + Duration::from_millis(self.submitted_at_ms);
         humantime::format_rfc3339_seconds(time).to_string()
@@ -149,7 +105,7 @@ impl SubmissionProgress {
 
     /// Returns `elapsed_ms` in whole seconds, such as `12m 5s`.
     pub fn format_elapsed_time(&self) -> String {
-        format_whole_seconds(self.elapsed_ms)
+        humantime::format_duration(Duration::from_secs(self.elapsed_ms / 1000)).to_string()
     }
 
     fn from_row(row: &AnyRow) -> Result<Self, CampaignError> {
@@ -157,9 +113,9 @@ impl SubmissionProgress {
         let get_count = |column| row.try_get::<i64, _>(column).map(|value| value.max(0) as u64);
         let seeds = format!("{}..={}", get_text("first_seed")?, get_text("last_seed")?);
         Ok(Self {
-            submission: Submission {
-                id: SubmissionId(row.try_get("id")?),
-                campaign_id: CampaignId(row.try_get("campaign_id")?),
+            campaign: CampaignKey {
+                id: CampaignId(row.try_get("id")?),
+                result_set_id: ResultSetId(row.try_get("result_set_id")?),
                 seeds: seeds.parse().map_err(|_| CampaignError::InvalidSeed(seeds))?,
             },
             spec_digest: get_text("spec_digest")?,
@@ -172,10 +128,8 @@ impl SubmissionProgress {
             passed_count: get_count("passed_count")?,
             failed_count: get_count("failed_count")?,
             conflict_count: get_count("conflict_count")?,
-            audit_count: get_count("audit_count")?,
-            // The expectations of an upgraded submission lack its earlier verdicts.
-            is_vacuous: get_count("has_expectations")? == 1
-                && get_count("failed_count")? == get_count("tolerated_count")?
+            audit_count: get_count("reopened_count")?,
+            is_vacuous: get_count("failed_count")? == get_count("tolerated_count")?
                 && get_json::<Expectations>(row, "expectations")?.is_vacuous(get_count("passed_count")?),
             has_pruned_passes: get_count("has_pruned_passes")? == 1,
             submitted_at_ms: get_count("submitted_at_ms")?,
@@ -186,110 +140,68 @@ impl SubmissionProgress {
 }
 
 impl Ledger {
-    /// Returns at most `limit` submissions: the active ones, then the others, each newest first.
-    pub async fn list_submissions(&self, limit: u32) -> Result<Vec<SubmissionProgress>, CampaignError> {
-        self.list_submission_page(0, limit).await
+    /// Returns at most `limit` campaigns: the active ones, then the others, each newest first.
+    pub async fn list_campaigns(&self, limit: u32) -> Result<Vec<CampaignProgress>, CampaignError> {
+        self.list_campaign_page(0, limit).await
     }
 
-    /// Like [`Self::list_submissions`], without the first `offset` submissions.
-    pub async fn list_submission_page(
-        &self,
-        offset: u64,
-        limit: u32,
-    ) -> Result<Vec<SubmissionProgress>, CampaignError> {
-        let clause = format!("ORDER BY state = 'active' DESC, submissions.id DESC LIMIT $1 OFFSET {offset}");
+    /// Like [`Self::list_campaigns`], without the first `offset` campaigns.
+    pub async fn list_campaign_page(&self, offset: u64, limit: u32) -> Result<Vec<CampaignProgress>, CampaignError> {
+        let clause = format!("ORDER BY state = 'active' DESC, campaigns.id DESC LIMIT $1 OFFSET {offset}");
         self.query_progress(&clause, limit.into()).await
     }
 
-    /// Returns the submissions of a campaign, newest first.
-    pub async fn list_campaign_submissions(&self, id: CampaignId) -> Result<Vec<SubmissionProgress>, CampaignError> {
-        self.query_progress("AND campaign_id = $1 ORDER BY submissions.id DESC", id.0).await
+    /// Returns the campaigns of a result set, newest first.
+    pub async fn list_result_set_campaigns(&self, id: ResultSetId) -> Result<Vec<CampaignProgress>, CampaignError> {
+        self.query_progress("WHERE result_set_id = $1 ORDER BY campaigns.id DESC", id.0).await
     }
 
-    /// Returns the state and totals of a submission.
-    pub async fn read_progress(&self, id: SubmissionId) -> Result<SubmissionProgress, CampaignError> {
-        if let Some(progress) = self.query_progress("AND submissions.id = $1", id.0).await?.pop() {
+    /// Returns the state and totals of a campaign.
+    pub async fn read_progress(&self, id: CampaignId) -> Result<CampaignProgress, CampaignError> {
+        if let Some(progress) = self.query_progress("WHERE campaigns.id = $1", id.0).await?.pop() {
             return Ok(progress);
         }
         let entry =
-            sqlx::query("SELECT 1 FROM history WHERE submission_id = $1").bind(id.0).fetch_optional(&self.pool).await?;
+            sqlx::query("SELECT 1 FROM history WHERE campaign_id = $1").bind(id.0).fetch_optional(&self.pool).await?;
         Err(CampaignError::NotFound(format!("campaign {}{}", id.0, entry.map_or("", |_| PRUNED_SUFFIX))))
     }
 
-    async fn query_progress(&self, clause: &str, parameter: i64) -> Result<Vec<SubmissionProgress>, CampaignError> {
+    async fn query_progress(&self, clause: &str, parameter: i64) -> Result<Vec<CampaignProgress>, CampaignError> {
         let elapsed_ms = format!("COALESCE(stopped_at_ms, {}) - submitted_at_ms", self.dialect.clock_ms_expression);
         let sql = format!(
-            "SELECT submissions.*, spec_digest, has_pruned_passes, {elapsed_ms} AS elapsed_ms,
-                 (SELECT COUNT(*) FROM verdict_conflicts
-                  WHERE campaign_id = campaigns.id AND seed BETWEEN first_seed AND last_seed) AS conflict_count,
-                 COALESCE(completed_ppm, verification_ppm) AS verification_ppm,
-                 (SELECT COUNT(*) FROM jobs WHERE submission_id = submissions.id AND is_audit = 1) AS audit_count
-             FROM submissions JOIN campaigns ON campaigns.id = campaign_id WHERE submissions.id > 0 {clause}"
+            "SELECT campaigns.*, spec_digest, has_pruned_passes, {elapsed_ms} AS elapsed_ms, expectations,
+                 (SELECT COUNT(*) FROM verdict_mismatches AS mismatches
+                  WHERE mismatches.result_set_id = result_sets.id AND seed BETWEEN first_seed AND last_seed) AS conflict_count,
+                 COALESCE(completed_ppm, verification_ppm) AS verification_ppm
+             FROM campaigns JOIN result_sets ON result_sets.id = result_set_id
+             JOIN campaign_totals ON campaign_id = campaigns.id {clause}"
         );
         let rows = sqlx::query(AssertSqlSafe(sql)).bind(parameter).fetch_all(&self.pool).await?;
-        rows.iter().map(SubmissionProgress::from_row).collect()
+        rows.iter().map(CampaignProgress::from_row).collect()
     }
 
-    /// Returns the status of a submission.
-    pub async fn read_status(&self, id: SubmissionId) -> Result<SubmissionStatus, CampaignError> {
-        let progress = self.read_progress(id).await?;
-        Ok(SubmissionStatus {
-            abandoned_seeds: self.read_abandoned_seeds(&progress).await?,
-            running_seeds: self.read_running_seeds(&progress).await?,
-            verdict_conflicts: self.read_verdict_conflicts(&progress.submission).await?,
-            quarantined_workers: self.read_quarantined_workers(&progress.submission).await?,
+    /// Returns the status of a campaign.
+    pub async fn read_status(&self, id: CampaignId) -> Result<CampaignStatus, CampaignError> {
+        let mut progress = self.read_progress(id).await?;
+        let (status, reopened_count) = self
+            .read_scheduler(Some(progress.campaign.result_set_id), |scheduler, _, result_set| {
+                let result_set = result_set.filter(|result_set| result_set.get_campaign(id).is_some())?;
+                Some((scheduler.compute_status(result_set, id), result_set.count_reopened_seeds(id)))
+            })
+            .await?
+            .unwrap_or_default();
+        progress.audit_count = reopened_count;
+        Ok(CampaignStatus {
+            abandoned_seeds: status.abandoned_seeds,
+            running_seeds: status.running_seeds,
+            verdict_conflicts: self.read_mismatches(&progress.campaign).await?,
+            quarantined_workers: status.quarantined_workers,
             progress,
         })
     }
 
-    /// An aborted submission also abandons the seeds with a failed attempt. Any that ends early abandons those
-    /// with an unconfirmed failure.
-    async fn read_abandoned_seeds(&self, progress: &SubmissionProgress) -> Result<Vec<AbandonedSeed>, CampaignError> {
-        let Submission { id, campaign_id, .. } = progress.submission;
-        let mut failures = self.read_unconfirmed_failures(&progress.submission, "counted").await?;
-        let condition = "lease_count = 0 AND (is_audit = 1
-            OR NOT EXISTS (SELECT 1 FROM verdicts WHERE campaign_id = $2 AND verdicts.seed = jobs.seed)) ORDER BY seed";
-        let jobs = query_jobs(&mut *self.pool.acquire().await?, id, condition, &[campaign_id.0]).await?;
-        let describe_job = |job: Job| {
-            let attempt_count = match job.abandonment_reason {
-                Some(AbandonmentReason::FailedAttempts) => job.failed_workers.len(),
-                _ => job.list_failed_attempts().count(),
-            } as u64;
-            let unconfirmed_failure = failures.remove(&job.seed);
-            let is_abandoned = match progress.state {
-                _ if job.abandonment_reason.is_some() => true,
-                SubmissionState::Aborted => job.last_error.is_some() || unconfirmed_failure.is_some(),
-                SubmissionState::Cancelled | SubmissionState::Stopped => unconfirmed_failure.is_some(),
-                _ => false,
-            };
-            let last_error = job.last_error.or_else(|| progress.stop_reason.clone()).unwrap_or_default();
-            let limit_reason = (progress.state == SubmissionState::Stopped).then_some(AbandonmentReason::FailureLimit);
-            let reason = job.abandonment_reason.or(limit_reason).unwrap_or_default();
-            is_abandoned.then_some(AbandonedSeed {
-                seed: job.seed,
-                attempt_count,
-                last_error,
-                reason,
-                unconfirmed_failure,
-            })
-        };
-        Ok(jobs.into_iter().filter_map(describe_job).collect())
-    }
-
-    async fn read_running_seeds(&self, progress: &SubmissionProgress) -> Result<Vec<RunningSeed>, CampaignError> {
-        // Only an active submission has leases, and its elapsed time ends now.
-        let now_ms = progress.submitted_at_ms + progress.elapsed_ms;
-        let jobs = query_jobs(&mut *self.pool.acquire().await?, progress.submission.id, "lease_count > 0", &[]).await?;
-        let mut seeds = Vec::from_iter(jobs.into_iter().filter_map(|Job { seed, leases, .. }| {
-            let lease = leases.into_iter().next()?;
-            Some(RunningSeed {
-                seed,
-                worker: lease.worker,
-                elapsed_ms: now_ms.saturating_sub(lease.granted_at_ms as u64),
-            })
-        }));
-        seeds.sort_by_key(|running| (Reverse(running.elapsed_ms), running.seed));
-        seeds.truncate(MAX_RUNNING_SEED_COUNT);
-        Ok(seeds)
+    /// Returns the workers that sent a heartbeat in the last 24 hours, by name.
+    pub async fn list_workers(&self) -> Result<Vec<WorkerStatus>, CampaignError> {
+        self.read_scheduler(None, |scheduler, now_ms, _| scheduler.list_workers(now_ms)).await
     }
 }

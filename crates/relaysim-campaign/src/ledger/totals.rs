@@ -1,79 +1,215 @@
-//! The columns of `submissions` that summarize the verdicts in their seed range.
+//! The totals of each campaign, and the columns of `campaigns` that repeat the scheduler's state for readers.
 
-use super::WriteTransaction;
-use super::sql::{decode_seed, encode_seed, get_json};
-use crate::limits::DurationHistogram;
-use crate::{CampaignError, CampaignId, SeedRange};
+use super::batches::{BatchRow, FAILURE_CONDITION, ROW_COLUMNS, SEED_CONDITION, visit_rows};
+use super::sql::{decode_seed, encode_seed, encode_text};
+use super::{Ledger, WriteTransaction};
+use crate::{CampaignError, CampaignId, ResultSetId, SeedRange};
 use futures_util::TryStreamExt;
+use itertools::Itertools;
 use relaysim_format::{Expectations, Verdict};
-use sqlx::Row;
+use relaysim_report::CampaignSummary;
+use relaysim_scheduler::{AcceptedBatch, Campaign, CampaignState, SeedSet, decode_record, encode_record};
+use sqlx::{AssertSqlSafe, FromRow, Row};
+use std::ops::RangeInclusive;
+
+/// A row of `campaign_totals`, or an addition to one.
+#[derive(Default)]
+pub(super) struct CampaignTotals {
+    pub passes: CampaignSummary,
+    /// Those of the failures. `passes` has its own.
+    pub expectations: Expectations,
+}
+
+impl CampaignTotals {
+    pub fn add_verdict(&mut self, verdict: &Verdict) {
+        match verdict.outcome.failure {
+            Some(_) => self.expectations.add_run(&verdict.outcome.expectations),
+            None => _ = self.passes.add_verdict(verdict),
+        }
+    }
+}
+
+impl Ledger {
+    /// Returns the totals of the campaign's passes.
+    pub async fn read_pass_totals(&self, id: CampaignId) -> Result<CampaignSummary, CampaignError> {
+        let query = sqlx::query_scalar::<_, Vec<u8>>("SELECT passes FROM campaign_totals WHERE campaign_id = $1");
+        let bytes = query.bind(id.0).fetch_optional(&self.pool).await?;
+        Ok(bytes.as_deref().map(decode_record).transpose()?.unwrap_or_default())
+    }
+}
 
 impl WriteTransaction {
-    /// Counts each of `verdicts` in every submission of the campaign whose range contains its seed.
-    /// Returns the number of the campaign's submissions.
-    pub(super) async fn add_to_totals(
-        &mut self,
-        campaign_id: i64,
-        verdicts: &[&Verdict],
-    ) -> Result<usize, CampaignError> {
-        let query = sqlx::query(
-            "SELECT id, first_seed, last_seed, pass_histogram, expectations FROM submissions WHERE campaign_id = $1",
-        );
-        let rows = query.bind(campaign_id).fetch_all(&mut *self.connection).await?;
-        for row in &rows {
-            let get_seed = |column| decode_seed(&row.try_get::<String, _>(column)?);
-            let seeds = get_seed("first_seed")?..=get_seed("last_seed")?;
-            let mut pass_histogram: DurationHistogram = get_json(row, "pass_histogram")?;
-            let mut expectations: Expectations = get_json(row, "expectations")?;
-            let (mut verdict_count, mut failed_count, mut wall_seconds) = (0_i64, 0_i64, 0.0);
-            for Verdict { outcome, .. } in verdicts.iter().filter(|verdict| seeds.contains(&verdict.seed)) {
-                verdict_count += 1;
-                expectations.add_run(&outcome.expectations);
-                wall_seconds += outcome.wall_seconds;
-                match outcome.failure {
-                    Some(_) => failed_count += 1,
-                    None => pass_histogram.add_duration(outcome.wall_seconds),
+    /// Adds `batches` to the totals of every campaign whose range contains some of their seeds.
+    pub(super) fn add_to_totals(&mut self, batches: &[AcceptedBatch]) {
+        let scheduler = &self.cache.as_ref().expect("the transaction has loaded the scheduler").scheduler;
+        for AcceptedBatch { result_set_id, batch } in batches {
+            let result_set = scheduler.get_result_set(*result_set_id).filter(|result_set| !result_set.is_canary());
+            let bounds = batch.list_seeds().get_bounds().expect("an accepted batch has a verdict");
+            for (id, campaign) in result_set.iter().flat_map(|result_set| result_set.list_campaigns()) {
+                let seeds = SeedSet::from(campaign.options.seeds);
+                if !seeds.overlaps(&bounds) {
+                    continue;
+                }
+                let totals = self.added_totals.entry(id).or_default();
+                if seeds.contains(*bounds.start()) && seeds.contains(*bounds.end()) {
+                    totals.passes.merge(&batch.pass_totals);
+                    batch.failures.iter().for_each(|verdict| totals.add_verdict(verdict));
+                } else {
+                    // Clients report passes that cannot be decoded, because the totals then lack them.
+                    let verdicts = batch.decode_verdicts().unwrap_or_default().into_iter();
+                    verdicts
+                        .filter(|verdict| seeds.contains(verdict.seed))
+                        .for_each(|verdict| totals.add_verdict(&verdict));
                 }
             }
-            if verdict_count > 0 {
-                let query = sqlx::query(
-                    "UPDATE submissions SET passed_count = passed_count + $1 - $2, failed_count = failed_count + $2,
-                     timed_count = timed_count + $1, timed_wall_us = timed_wall_us + $3, pass_histogram = $4,
-                     median_pass_ms = $5, expectations = $6 WHERE id = $7",
-                );
-                let query = query.bind(verdict_count).bind(failed_count).bind((wall_seconds * 1e6) as i64);
-                let query =
-                    query.bind(serde_json::to_string(&pass_histogram)?).bind(pass_histogram.compute_median_ms());
-                let query = query.bind(serde_json::to_string(&expectations)?);
-                query.bind(row.try_get::<i64, _>("id")?).execute(&mut *self.connection).await?;
-            }
         }
-        Ok(rows.len())
     }
 
-    /// Returns the expectations of the campaign's `verdict_count` verdicts in `seeds`.
-    pub(super) async fn merge_expectations(
-        &mut self,
-        campaign_id: CampaignId,
-        seeds: SeedRange,
-        verdict_count: i64,
-    ) -> Result<Expectations, CampaignError> {
-        let create_query =
-            |sql| sqlx::query(sql).bind(campaign_id.0).bind(encode_seed(seeds.first())).bind(encode_seed(seeds.last()));
-        // A repeated or widened range has the same verdicts as an earlier submission, so they need not be decoded.
-        let query = create_query(
-            "SELECT expectations FROM submissions
-             WHERE campaign_id = $1 AND first_seed >= $2 AND last_seed <= $3 AND passed_count + failed_count = $4
-             AND has_expectations = 1",
+    pub(super) async fn save_totals(&mut self) -> Result<(), CampaignError> {
+        let mut totals = std::mem::take(&mut self.added_totals);
+        if totals.is_empty() {
+            return Ok(());
+        }
+        let sql = format!(
+            "SELECT campaign_id, expectations, passes FROM campaign_totals WHERE campaign_id {}",
+            self.dialect.id_membership_test
         );
-        if let Some(row) = query.bind(verdict_count).fetch_optional(&mut *self.connection).await? {
-            return get_json(&row, "expectations");
+        let query = sqlx::query_as::<_, (i64, String, Vec<u8>)>(AssertSqlSafe(sql));
+        let ids = serde_json::to_string(&totals.keys().collect_vec())?;
+        for (id, expectations, passes) in query.bind(ids).fetch_all(&mut *self.connection).await? {
+            // Clients report damaged totals, which stay as they are.
+            match serde_json::from_str(&expectations).ok().zip(decode_record::<CampaignSummary>(&passes).ok()) {
+                Some((expectations, mut passes)) => {
+                    let added = totals.get_mut(&CampaignId(id)).expect("the query selects these campaigns");
+                    added.expectations.add_run(&expectations);
+                    passes.merge(&added.passes);
+                    added.passes = passes;
+                }
+                None => _ = totals.remove(&CampaignId(id)),
+            }
         }
-        let query = create_query("SELECT verdict FROM verdicts WHERE campaign_id = $1 AND seed BETWEEN $2 AND $3");
-        let (mut rows, mut expectations) = (query.fetch(&mut *self.connection), Expectations::default());
+        self.replace_totals(totals.into_iter().collect()).await
+    }
+
+    pub(super) async fn replace_totals(
+        &mut self,
+        totals: Vec<(CampaignId, CampaignTotals)>,
+    ) -> Result<(), CampaignError> {
+        self.upsert_rows("campaign_totals", "campaign_id, expectations, passes", 1, &totals, |query, (id, totals)| {
+            let mut expectations = totals.expectations.clone();
+            expectations.add_run(totals.passes.expectations());
+            Ok(query.bind(id.0).bind(serde_json::to_string(&expectations)?).bind(encode_record(&totals.passes)))
+        })
+        .await
+    }
+
+    /// Counts the verdicts that the result set has in the range of the new `campaign`, and returns their totals.
+    pub(super) async fn count_existing_verdicts(
+        &mut self,
+        set_id: ResultSetId,
+        campaign: &mut Campaign,
+    ) -> Result<CampaignTotals, CampaignError> {
+        let seeds = campaign.options.seeds;
+        let (mut totals, summed_seeds) = self.load_contained_totals(set_id, seeds).await?.unwrap_or_default();
+        let range = seeds.first()..=seeds.last();
+        for gap in summed_seeds.list_gaps(&range).collect_vec() {
+            self.sum_passes(set_id, gap, &mut totals).await?;
+        }
+        campaign.passed_count = totals.passes.count_verdicts();
+        if campaign.options.known_failures.causes.is_empty() {
+            // Without known failures, a campaign with a failure is not vacuous, whatever its expectations.
+            let query =
+                sqlx::query_scalar(AssertSqlSafe(format!("SELECT COUNT(*) FROM batches WHERE {FAILURE_CONDITION}")));
+            let query = query.bind(set_id.0).bind(encode_seed(seeds.first())).bind(encode_seed(seeds.last()));
+            campaign.failed_count = i64::cast_unsigned(query.fetch_one(&mut *self.connection).await?);
+            return Ok(totals);
+        }
+        visit_rows(&mut self.connection, FAILURE_CONDITION, (set_id, &range), |row| {
+            for verdict in row.decode_verdicts(false)? {
+                totals.add_verdict(&verdict);
+                verdict.outcome.failure.iter().for_each(|failure| campaign.add_failure(failure));
+            }
+            Ok(())
+        })
+        .await?;
+        Ok(totals)
+    }
+
+    /// Returns the totals and the seeds of the campaign within `seeds` that has the most passes.
+    async fn load_contained_totals(
+        &mut self,
+        set_id: ResultSetId,
+        seeds: SeedRange,
+    ) -> Result<Option<(CampaignTotals, SeedSet)>, CampaignError> {
+        let query = sqlx::query_as::<_, (String, String, Vec<u8>)>(
+            "SELECT first_seed, last_seed, passes FROM campaigns JOIN campaign_totals ON campaign_id = id
+             WHERE result_set_id = $1 AND first_seed >= $2 AND last_seed <= $3 ORDER BY passed_count DESC LIMIT 1",
+        );
+        let query = query.bind(set_id.0).bind(encode_seed(seeds.first())).bind(encode_seed(seeds.last()));
+        let Some((first_seed, last_seed, passes)) = query.fetch_optional(&mut *self.connection).await? else {
+            return Ok(None);
+        };
+        let seeds = SeedSet::from(decode_seed(&first_seed)?..=decode_seed(&last_seed)?);
+        // Damaged totals are computed again.
+        Ok(decode_record(&passes).ok().map(|passes| (CampaignTotals { passes, ..Default::default() }, seeds)))
+    }
+
+    async fn sum_passes(
+        &mut self,
+        set_id: ResultSetId,
+        seeds: RangeInclusive<u64>,
+        totals: &mut CampaignTotals,
+    ) -> Result<(), CampaignError> {
+        let is_summed = "first_seed >= $2 AND last_seed <= $3 AND LENGTH(totals) > 0";
+        let columns = ROW_COLUMNS
+            .replace("verdicts", &format!("CASE WHEN {is_summed} THEN totals ELSE verdicts END AS verdicts"));
+        let query = sqlx::query(AssertSqlSafe(format!(
+            "SELECT {columns}, CAST(CASE WHEN {is_summed} THEN 1 ELSE 0 END AS BIGINT) AS is_summed
+             FROM batches WHERE {SEED_CONDITION} AND failure_kind IS NULL"
+        )));
+        let query = query.bind(set_id.0).bind(encode_seed(*seeds.start())).bind(encode_seed(*seeds.end()));
+        let mut rows = query.fetch(&mut *self.connection);
         while let Some(row) = rows.try_next().await? {
-            expectations.add_run(&get_json::<Verdict>(&row, "verdict")?.outcome.expectations);
+            let batch = BatchRow::from_row(&row)?;
+            if row.try_get::<i64, _>("is_summed")? == 1 {
+                totals.passes.merge(&decode_record(&batch.verdicts)?);
+            } else {
+                let verdicts = batch.decode_verdicts(true)?.into_iter();
+                verdicts
+                    .filter(|verdict| seeds.contains(&verdict.seed))
+                    .for_each(|verdict| totals.add_verdict(&verdict));
+            }
         }
-        Ok(expectations)
+        Ok(())
+    }
+
+    pub(super) async fn save_campaign_states(&mut self) -> Result<(), CampaignError> {
+        let (mut queries, scheduler) = (Vec::new(), &self.cache.as_ref().expect("the scheduler is loaded").scheduler);
+        for (_, result_set) in scheduler.list_changed_result_sets().filter(|(_, result_set)| !result_set.is_canary()) {
+            for (id, campaign) in result_set.list_changed_campaigns() {
+                let is_active = campaign.state == CampaignState::Active;
+                let query = sqlx::query(
+                    "UPDATE campaigns SET state = $2, stop_reason = $3, passed_count = $4, failed_count = $5,
+                         tolerated_count = $6, reopened_count = $7, canary_bundle_key = $8, command_id = $9,
+                         stopped_at_ms = CASE WHEN $2 = 'active' THEN stopped_at_ms ELSE COALESCE(stopped_at_ms, $10) END
+                     WHERE id = $1",
+                );
+                let query = query
+                    .bind(id.0)
+                    .bind(campaign.state.to_string())
+                    .bind(campaign.stop_reason.as_deref().map(encode_text));
+                let reopened_count = if is_active { 0 } else { result_set.count_reopened_seeds(id) };
+                let counts =
+                    [campaign.passed_count, campaign.failed_count, campaign.count_tolerated_failures(), reopened_count];
+                let query = counts.into_iter().fold(query, |query, count| query.bind(count as i64));
+                queries.push(
+                    query.bind(campaign.canary_bundle_key.clone()).bind(campaign.options.command_id).bind(self.now_ms),
+                );
+            }
+        }
+        for query in queries {
+            query.execute(&mut *self.connection).await?;
+        }
+        Ok(())
     }
 }

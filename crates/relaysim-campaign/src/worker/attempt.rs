@@ -1,88 +1,91 @@
-//! One attempt of one seed: execute, decide, save the bundle.
+//! One attempt of one seed: execute, resolve, save the bundle.
 
 use super::WorkerOptions;
+use super::bundle_cache::BundleCache;
 use crate::error::format_error;
-use crate::protocol::{AttemptResult, Coordinator, FailureOrigin, Lease, ProvisionalOutcome};
+use crate::protocol::{AttemptError, Coordinator, Execution, FailureOrigin, PrefixCheck, TaskId};
 use crate::store::{format_pass_key, format_provisional_key};
 use crate::{CampaignError, CampaignSpec, VerifiedBuild};
-use relaysim_format::{BuildId, Bundle, BundleError, Outcome, RunRequest, Verdict};
-use relaysim_runner::verdict_policy::{Comparison, compare_outcomes, is_hang};
+use relaysim_format::{Bundle, BundleError, Outcome, RunRequest, Verdict};
+use relaysim_runner::verdict_policy::{Comparison, compare_outcomes};
 use relaysim_runner::{
-    AttemptError, Cancellation, EarlierExecution, Executable, Execution, IncompleteRerunError, LocationCache,
-    ReplayError, Resolution, RunTimeout, SeedExecution, capture_bundle_divergence, compare_with_one_shard,
-    create_seed_request, format_failure_key, merge_mismatch, needs_earlier_bundle, replay_failure, resolve_seed,
+    Cancellation, EarlierExecution, Executable, LocationCache, ReplayError, RunTimeout, SeedExecution,
+    capture_bundle_divergence, check_hang_prefix, compare_with_one_shard, create_seed_request, format_failure_key,
+    is_compared_with_one_shard, merge_mismatch, needs_replay, replay_failure,
 };
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
-use tokio::sync::{OnceCell, Semaphore, SemaphorePermit, oneshot};
+use relaysim_scheduler::{NextExecution, Resolution, Task, TaskResult, resolve_seed};
+use std::pin::pin;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use tokio::sync::{OnceCell, Semaphore, SemaphorePermit, mpsc};
 use tokio_util::sync::CancellationToken;
 
-/// A lease that waits longer than this for a core is released, so that another worker can run it.
-const PERMIT_TIMEOUT: Duration = Duration::from_secs(2);
-/// An attempt that waits longer than this for its build leaves its core to other submissions.
+/// An attempt that waits longer than this for its build leaves its cores to other campaigns.
 const MAX_BUILD_WAIT: Duration = Duration::from_secs(5);
-/// The time that an attempt has to save its bundle after its lease has ended. Its submission waits for it.
+/// A shorter wait for the build counts as part of the run.
+const MIN_BUILD_WAIT: Duration = Duration::from_millis(20);
+/// The time that an attempt has to save its bundle after its lease has ended. Its campaign waits for it.
 const STALE_SAVE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The time that a stopping worker has to save the bundles of ended executions.
 const SHUTDOWN_SAVE_TIMEOUT: Duration = Duration::from_secs(2);
+/// In a lease with several seeds, the bundle of a shorter pass stays in the worker's memory.
+const MIN_SAVED_PASS_SECONDS: f64 = 1.0;
 
-/// What the attempts of one campaign share.
+/// What the attempts of one result set share.
 #[derive(Default)]
-pub(super) struct CampaignCache {
+pub(super) struct ResultSetCache {
     /// Fetched by the first attempt that needs it.
     spec: OnceCell<CampaignSpec>,
     locations: LocationCache,
+}
+
+/// The progress of an attempt that has to wait for its build.
+pub(super) enum BuildEvent {
+    Stalled,
+    Fetched,
 }
 
 /// What all attempts of a worker share.
 pub(super) struct AttemptContext<C> {
     pub coordinator: C,
     pub options: WorkerOptions,
-    /// One permit per concurrent execution.
+    /// One permit per core. A stalled attempt that gets its build must wait for those that have replaced it.
     pub execution_permits: Semaphore,
+    pub bundle_cache: BundleCache,
+    pub build_event_sender: mpsc::UnboundedSender<(TaskId, BuildEvent)>,
     /// Cancelled when the worker stops.
     pub shutdown: CancellationToken,
 }
 
 pub(super) struct Attempt<C> {
     pub context: Arc<AttemptContext<C>>,
-    pub campaign: Arc<CampaignCache>,
+    pub result_set: Arc<ResultSetCache>,
     pub worker_name: String,
-    pub lease: Lease,
+    pub task: Task,
     pub run_timeout: RunTimeout,
     /// Ends the executions of the attempt, but not the report of one that has ended.
     pub cancellation: CancellationToken,
-    pub start_time: Instant,
-    pub has_build: AtomicBool,
-    /// The last execution that ended, which is reported even if the attempt then fails.
-    pub last_outcome: Mutex<Option<Outcome>>,
-}
-
-/// Makes the attempts of one campaign start in the ledger's order, although tasks are first polled in any order.
-pub(super) struct QueuePosition {
-    /// Closes when the preceding attempt has its permit or needs none.
-    pub predecessor: Option<oneshot::Receiver<()>>,
-    pub _successor: oneshot::Sender<()>,
+    /// The executions that have ended, which are reported even if the attempt then fails.
+    pub new_executions: Mutex<Vec<Execution>>,
 }
 
 #[derive(Debug, thiserror::Error)]
-enum InfrastructureError {
+enum Interruption {
     #[error(transparent)]
-    Execution(#[from] AttemptError),
+    Execution(#[from] relaysim_runner::AttemptError),
     #[error(transparent)]
     Campaign(#[from] CampaignError),
     #[error(transparent)]
     Bundle(#[from] BundleError),
     #[error(transparent)]
-    IncompleteRerun(#[from] IncompleteRerunError),
-    #[error(transparent)]
     Replay(ReplayError),
+    #[error("{0}")]
+    UsageError(String),
     #[error("the attempt was cancelled before the store had saved the bundle")]
     SaveTimeout,
 }
 
-impl From<ReplayError> for InfrastructureError {
+impl From<ReplayError> for Interruption {
     fn from(error: ReplayError) -> Self {
         match error {
             ReplayError::Attempt(error) => Self::Execution(error),
@@ -101,12 +104,7 @@ impl Drop for ExecutionGuard {
 }
 
 impl<C: Coordinator> Attempt<C> {
-    /// Returns whether the attempt has waited so long for its build that it no longer reserves a core.
-    pub fn is_stalled(&self) -> bool {
-        !self.has_build.load(Ordering::Relaxed) && self.start_time.elapsed() > MAX_BUILD_WAIT
-    }
-
-    pub async fn compute_result(&self, position: QueuePosition) -> AttemptResult {
+    pub async fn compute_result(&self) -> TaskResult {
         let wait_for_timeout = async {
             self.cancellation.cancelled().await;
             let _ = tokio::time::timeout(STALE_SAVE_TIMEOUT, self.context.shutdown.cancelled()).await;
@@ -114,204 +112,300 @@ impl<C: Coordinator> Attempt<C> {
         };
         let result = tokio::select! {
             biased;
-            result = Box::pin(self.try_compute_result(position)) => result,
-            () = wait_for_timeout => Err(InfrastructureError::SaveTimeout),
+            result = Box::pin(self.find_verdict()) => result,
+            () = wait_for_timeout => Err(Interruption::SaveTimeout),
         };
-        result.unwrap_or_else(|error| match (error, self.replace_last_outcome(None)) {
-            (InfrastructureError::Execution(AttemptError::RunTimeout(run)), _) => AttemptResult::RunTimeout(run),
-            (InfrastructureError::Execution(AttemptError::Cancelled), _) => AttemptResult::Released,
-            (error, Some(outcome)) => AttemptResult::Unsaved { outcome, error: format_error(&error) },
-            (error, None) => AttemptResult::Failed(format_error(&error)),
-        })
+        let error = match result {
+            Ok(Some(verdict)) => return TaskResult::Verdict(verdict),
+            Ok(None) | Err(Interruption::Execution(relaysim_runner::AttemptError::Cancelled)) => None,
+            Err(Interruption::Execution(relaysim_runner::AttemptError::RunTimeout(run))) => {
+                Some(AttemptError::RunTimeout(run))
+            }
+            Err(Interruption::UsageError(message)) => Some(AttemptError::UsageError(message)),
+            Err(error) => Some(AttemptError::Failed(format_error(&error))),
+        };
+        TaskResult::Undecided(std::mem::take(&mut self.lock_new_executions()), error)
     }
 
-    fn replace_last_outcome(&self, outcome: Option<Outcome>) -> Option<Outcome> {
-        std::mem::replace(&mut self.last_outcome.lock().expect("no holder of the lock panics"), outcome)
+    fn lock_new_executions(&self) -> MutexGuard<'_, Vec<Execution>> {
+        self.new_executions.lock().expect("no holder of the lock panics")
     }
 
     fn run_until_cancelled<T>(
         &self,
-        operation: impl Future<Output = Result<T, InfrastructureError>>,
-    ) -> impl Future<Output = Result<T, InfrastructureError>> {
+        operation: impl Future<Output = Result<T, Interruption>>,
+    ) -> impl Future<Output = Result<T, Interruption>> {
         // Each level of nesting would otherwise multiply the size of the future, and overflow a debug build's stack.
         let operation = Box::pin(operation);
-        async { self.cancellation.run_until_cancelled(operation).await.ok_or(AttemptError::Cancelled)? }
+        async {
+            self.cancellation.run_until_cancelled(operation).await.ok_or(relaysim_runner::AttemptError::Cancelled)?
+        }
     }
 
-    async fn try_compute_result(&self, position: QueuePosition) -> Result<AttemptResult, InfrastructureError> {
-        let mut position = Some(position);
-        if let Some(concurrent) = &self.lease.concurrent_outcome {
-            position = None;
-            if let Some(result) = self.run_until_cancelled(self.compare_saved_executions(concurrent)).await? {
+    /// Returns `None` if the seed stays undecided, or has a verdict already.
+    async fn find_verdict(&self) -> Result<Option<Verdict>, Interruption> {
+        let spec = self.run_until_cancelled(self.wait_for_build()).await?;
+        let (known_executions, requirement) = (self.task.get_executions(), self.task.get_requirement());
+        let resolution = resolve_seed(known_executions, requirement);
+        let repeated = match resolution {
+            Resolution::Execute(NextExecution::First) => None,
+            Resolution::Execute(NextExecution::Repeat(execution)) => Some(execution),
+            Resolution::Verdict { execution, .. } | Resolution::Mismatch([execution, _]) => {
+                // If the store has lost the bundles, a further execution replaces them.
+                if !self.task.has_verdict()
+                    && let Some(result) = Box::pin(self.apply_resolution(spec, resolution, None)).await?
+                {
+                    return Ok(result);
+                }
+                Some(execution)
+            }
+        };
+        let (execution, current) = Box::pin(self.execute_task(spec, repeated)).await?;
+        let executions = [known_executions, &[execution]].concat();
+        let new_resolution = resolve_seed(&executions, requirement);
+        // The search for a divergence is long, so the ledger gets a new mismatch first. The next lease searches.
+        let is_new_mismatch =
+            matches!(new_resolution, Resolution::Mismatch(_)) && !matches!(resolution, Resolution::Mismatch(_));
+        if !self.task.has_verdict() && !is_new_mismatch && !matches!(new_resolution, Resolution::Execute(_)) {
+            if let Some(result) = Box::pin(self.apply_resolution(spec, new_resolution, Some(&current))).await? {
                 return Ok(result);
             }
+        } else if self.task.has_verdict() && matches!(new_resolution, Resolution::Verdict { .. }) {
+            return Ok(None);
         }
-        let earlier = self.run_until_cancelled(self.load_earlier_execution(&mut position)).await?;
-        let current = match self.execute_lease(position, earlier.as_ref()).await? {
-            Ok(execution) => execution,
-            Err(message) => return Ok(AttemptResult::UsageError(message)),
-        };
-        self.replace_last_outcome(Some(current.outcome.clone()));
-        if let (Some(earlier), Some(lost)) = (&self.lease.provisional_outcome, &self.lease.concurrent_outcome)
-            && is_known_mismatch(earlier, lost)
+        let is_failure = is_new_mismatch || current.outcome.failure.is_some();
+        if !is_failure
+            && self.task.lease.seeds.count_seeds() > 1
+            && current.outcome.wall_seconds < MIN_SAVED_PASS_SECONDS
         {
-            let second =
-                EarlierExecution { outcome: lost.outcome.clone(), bundle: None }.into_execution(&current.bundle);
-            return self.report_mismatch(earlier, second).await;
+            self.context.bundle_cache.insert_bundle(current.bundle);
+        } else {
+            self.save_last_execution(&current.bundle, is_failure).await?;
         }
-        let wall_seconds = current.outcome.wall_seconds;
-        let resolution = self.resolve_execution(earlier, current).await?;
-        self.report_resolution(resolution, wall_seconds).await
+        Ok(None)
     }
 
-    /// The inner error is the message of the run's usage error.
-    async fn execute_lease(
-        &self,
-        position: Option<QueuePosition>,
-        earlier: Option<&EarlierExecution>,
-    ) -> Result<Result<SeedExecution, String>, InfrastructureError> {
-        let preparation = async {
-            let spec = self.campaign.spec.get_or_try_init(|| self.fetch_spec()).await?;
-            let build = self.fetch_build(spec.build_id).await?;
-            let permit = tokio::time::timeout(PERMIT_TIMEOUT, self.acquire_permit(position)).await;
-            Ok((spec, build, permit.map_err(|_| AttemptError::Cancelled)?))
-        };
-        let (spec, build, _permit) = self.run_until_cancelled(preparation).await?;
-        let run_spec = spec.to_run_spec(self.lease.id.seed);
-        let request = create_seed_request(run_spec.clone(), self.lease.hang_timeout, earlier);
-        let is_replay = request.spec != run_spec;
-        let execution = match self.execute_seed(request.clone(), &build).await {
-            // The build was damaged after the fetch. Failing all attempts that hold it would quarantine the worker.
-            Err(InfrastructureError::Campaign(_)) => {
-                self.execute_seed(request.clone(), &*self.fetch_build(spec.build_id).await?).await?
+    /// Returns the spec, once the build is there too.
+    async fn wait_for_build(&self) -> Result<&CampaignSpec, Interruption> {
+        let mut fetch = pin!(async {
+            let spec = self.result_set.spec.get_or_try_init(|| self.fetch_spec()).await?;
+            self.fetch_build().await?;
+            Ok(spec)
+        });
+        let send_event = |event| _ = self.context.build_event_sender.send((self.task.id, event));
+        if let Ok(result) = tokio::time::timeout(MIN_BUILD_WAIT, &mut fetch).await {
+            return result;
+        }
+        let result = match tokio::time::timeout(MAX_BUILD_WAIT, &mut fetch).await {
+            Ok(result) => result,
+            Err(_) => {
+                send_event(BuildEvent::Stalled);
+                fetch.await
             }
-            result => result?,
         };
-        match SeedExecution::new(spec.build_id, spec.description.clone(), request.spec, execution, &self.worker_name) {
-            Err(message) if is_replay => Err(ReplayError::Rejected(message).into()),
-            result => Ok(result),
-        }
-    }
-
-    async fn acquire_permit(&self, mut position: Option<QueuePosition>) -> SemaphorePermit<'_> {
-        if let Some(predecessor) = position.as_mut().and_then(|position| position.predecessor.take()) {
-            let _ = predecessor.await;
-        }
-        // The jobs of a local worker are runs, and those of a farm's worker are cores.
-        let WorkerOptions { is_local, job_count, .. } = self.context.options;
-        let shard_count = self.campaign.spec.get().filter(|_| !is_local).map_or(1, |spec| spec.shard_count.get());
-        self.context
-            .execution_permits
-            .acquire_many(shard_count.min(job_count.get()) as u32)
-            .await
-            .expect("the semaphore is never closed")
+        send_event(BuildEvent::Fetched);
+        result
     }
 
     async fn fetch_spec(&self) -> Result<CampaignSpec, CampaignError> {
-        let Lease { campaign_id, spec_digest, .. } = &self.lease;
-        let spec = self.context.coordinator.fetch_spec(*campaign_id).await?;
+        let (id, spec_digest) = (self.task.id.lease_id.result_set_id, &self.task.lease.options.spec_digest);
+        let spec = self.context.coordinator.fetch_spec(id).await?;
         if spec.compute_digest() != *spec_digest {
-            let message = format!("spec {} does not have the digest of its lease, {spec_digest}", campaign_id.0);
+            let message = format!("spec {} does not have the digest of its lease, {spec_digest}", id.0);
             return Err(CampaignError::InconsistentLedger(message));
         }
         Ok(spec)
     }
 
-    async fn fetch_build(&self, build_id: BuildId) -> Result<Arc<VerifiedBuild>, CampaignError> {
-        let build = self.context.coordinator.fetch_build(build_id).await?;
-        self.has_build.store(true, Ordering::Relaxed);
-        Ok(build)
+    async fn fetch_build(&self) -> Result<Arc<VerifiedBuild>, CampaignError> {
+        self.context.coordinator.fetch_build(self.task.lease.options.build_id).await
     }
 
-    /// Returns `None` if the two executions of the lease do not decide the seed, or the store has lost `concurrent`.
-    async fn compare_saved_executions(
-        &self,
-        concurrent: &ProvisionalOutcome,
-    ) -> Result<Option<AttemptResult>, InfrastructureError> {
-        let Some(bundle) = self.load_bundle(concurrent).await? else { return Ok(None) };
-        let second = SeedExecution { outcome: concurrent.outcome.clone(), bundle };
-        let Some(earlier) = &self.lease.provisional_outcome else { return Ok(None) };
-        if is_known_mismatch(earlier, concurrent) {
-            return self.report_mismatch(earlier, second).await.map(Some);
-        }
-        match self.resolve_execution(self.load_earlier_execution(&mut None).await?, second.clone()).await {
-            Ok(Resolution::Mismatch(_)) => self.report_mismatch(earlier, second).await.map(Some),
-            // It had the short hang timeout, so it does not replace the second execution.
-            Ok(_) | Err(InfrastructureError::IncompleteRerun(_)) if is_hang(&concurrent.outcome) => Ok(None),
-            resolution => self.report_resolution(resolution?, concurrent.outcome.wall_seconds).await.map(Some),
-        }
+    async fn acquire_resources(&self) -> Result<(Arc<VerifiedBuild>, SemaphorePermit<'_>), Interruption> {
+        let core_count = self.task.lease.options.shard_count.min(self.context.options.job_count.get() as u32);
+        self.run_until_cancelled(async move {
+            let build = self.fetch_build().await?;
+            Ok((
+                build,
+                self.context.execution_permits.acquire_many(core_count).await.expect("the semaphore is never closed"),
+            ))
+        })
+        .await
     }
 
-    /// Returns the lease's provisional outcome, with its bundle if it is a failure.
-    async fn load_earlier_execution(
+    /// Executes the seed once, as the successor of `repeated`, and compares its trace with those of known hangs.
+    async fn execute_task(
         &self,
-        position: &mut Option<QueuePosition>,
-    ) -> Result<Option<EarlierExecution>, InfrastructureError> {
-        let Some(provisional) = &self.lease.provisional_outcome else { return Ok(None) };
-        let mut earlier = EarlierExecution { outcome: provisional.outcome.clone(), bundle: None };
-        if earlier.outcome.failure.is_some() {
-            // Later attempts must not wait for the store.
-            *position = None;
-            earlier.bundle = self.load_bundle(provisional).await?;
-        }
-        Ok(Some(earlier))
-    }
-
-    async fn resolve_execution(
-        &self,
-        mut earlier: Option<EarlierExecution>,
-        current: SeedExecution,
-    ) -> Result<Resolution, InfrastructureError> {
-        if let Some((earlier, provisional)) = earlier.as_mut().zip(self.lease.provisional_outcome.as_ref())
-            && earlier.outcome.failure.is_none()
-            && needs_earlier_bundle(&earlier.outcome, &current.outcome)
+        spec: &CampaignSpec,
+        repeated: Option<&Execution>,
+    ) -> Result<(Execution, SeedExecution), Interruption> {
+        let mut earlier =
+            repeated.map(|execution| EarlierExecution { outcome: execution.outcome.clone(), bundle: None });
+        if let Some((earlier, execution)) =
+            earlier.as_mut().zip(repeated).filter(|(_, execution)| execution.is_failure())
         {
-            earlier.bundle = self.load_bundle(provisional).await?;
+            earlier.bundle = self.run_until_cancelled(async { Ok(self.load_bundle(spec, execution).await?) }).await?;
         }
-        Ok(resolve_seed(earlier, current, self.lease.is_sampled)?)
+        let run_spec = spec.to_run_spec(self.task.id.seed);
+        let request = create_seed_request(run_spec.clone(), self.task.lease.options.hang_timeout, earlier.as_ref());
+        let is_replay = request.spec != run_spec;
+        let (build, permit) = self.acquire_resources().await?;
+        let result = match self.execute_seed(&request, &build).await {
+            // The build was damaged after the fetch. Failing all attempts that hold it would quarantine the worker.
+            Err(Interruption::Campaign(_)) => self.execute_seed(&request, &*self.fetch_build().await?).await?,
+            result => result?,
+        };
+        drop(permit);
+        let current =
+            SeedExecution::new(spec.build_id, spec.description.clone(), request.spec, result, &self.worker_name);
+        let current = current.map_err(|message| match is_replay {
+            true => ReplayError::Rejected(message).into(),
+            false => Interruption::UsageError(message),
+        })?;
+        let mut execution = self.add_execution(&current.outcome, Vec::new());
+        for other in self.task.get_executions() {
+            if compare_outcomes(&other.outcome, &current.outcome) == Comparison::PossiblyTruncated {
+                let is_requested =
+                    other.is_hang() && repeated.is_some_and(|hang| hang.outcome.trace_hash == other.outcome.trace_hash);
+                let earlier =
+                    EarlierExecution { outcome: other.outcome.clone(), bundle: self.load_bundle(spec, other).await? };
+                let check = check_hang_prefix(earlier, &current.bundle, is_requested);
+                execution
+                    .prefix_checks
+                    .extend(check.map(|is_prefix| PrefixCheck { other_hash: other.outcome.trace_hash, is_prefix }));
+                self.lock_new_executions()[0].prefix_checks.clone_from(&execution.prefix_checks);
+            }
+        }
+        Ok((execution, current))
     }
 
-    /// `wall_seconds` is that of the execution that led to `resolution`.
-    async fn report_resolution(
+    fn add_execution(&self, outcome: &Outcome, prefix_checks: Vec<PrefixCheck>) -> Execution {
+        let mut executions = self.lock_new_executions();
+        let generation = (self.task.get_executions().len() + executions.len()) as u32;
+        let execution = Execution { generation, prefix_checks, ..Execution::new(outcome.clone()) };
+        executions.push(execution.clone());
+        execution
+    }
+
+    /// Saves the `bundle` of the last new execution. A farm records a failure at once, since its report may never arrive.
+    async fn save_last_execution(&self, bundle: &Bundle, is_failure: bool) -> Result<(), Interruption> {
+        let origin = self
+            .lock_new_executions()
+            .last()
+            .filter(|_| is_failure)
+            .map(|execution| FailureOrigin::new(self.task.id, execution));
+        let key = format_provisional_key(self.task.id);
+        self.context.coordinator.save_bundle(&key, bundle.encode()?, origin).await?;
+        self.lock_new_executions().last_mut().expect("an execution has ended").bundle_key = Some(key);
+        Ok(())
+    }
+
+    /// Returns the bundle of an earlier execution, or `None` if that is missing or corrupt.
+    async fn load_bundle(&self, spec: &CampaignSpec, execution: &Execution) -> Result<Option<Bundle>, CampaignError> {
+        let Some(key) = &execution.bundle_key else {
+            return Ok(self.context.bundle_cache.find_bundle(|bundle| {
+                (bundle.summary.trace_hash, bundle.build_id) == (execution.outcome.trace_hash, spec.build_id)
+                    && !execution.is_failure()
+                    && bundle.spec == spec.to_run_spec(self.task.id.seed)
+            }));
+        };
+        Ok(self.context.coordinator.load_bundle(key).await?.and_then(|bytes| Bundle::decode(&bytes).ok()))
+    }
+
+    /// Returns the outcome with its statistics and the bundle of `execution`, which can be `current`.
+    async fn restore_execution(
         &self,
-        resolution: Resolution,
-        wall_seconds: f64,
-    ) -> Result<AttemptResult, InfrastructureError> {
+        spec: &CampaignSpec,
+        execution: &Execution,
+        current: Option<&SeedExecution>,
+    ) -> Result<Option<SeedExecution>, Interruption> {
+        if self.lock_new_executions().contains(execution) {
+            return Ok(current.cloned());
+        }
+        let Some(bundle) = self.load_bundle(spec, execution).await? else { return Ok(None) };
+        let Outcome { worker, wall_seconds, missing_guard_layers, failure, .. } = execution.outcome.clone();
+        let outcome = Outcome::from_summary(&bundle.summary, Duration::ZERO, &worker).ok();
+        Ok(outcome.map(|outcome| SeedExecution {
+            outcome: Outcome { wall_seconds, missing_guard_layers, failure, ..outcome },
+            bundle,
+        }))
+    }
+
+    /// Turns a verdict or a mismatch into the result of [`Self::find_verdict`]. Returns `None` if it has no bundle for that.
+    async fn apply_resolution(
+        &self,
+        spec: &CampaignSpec,
+        resolution: Resolution<'_>,
+        current: Option<&SeedExecution>,
+    ) -> Result<Option<Option<Verdict>>, Interruption> {
         match resolution {
-            Resolution::Rerun(execution) => self.request_rerun(execution, None).await,
-            // The search for the divergence is long, so the ledger gets the mismatch first. The next lease searches.
-            Resolution::Mismatch(executions) => {
-                let [earlier, current] = *executions;
-                self.request_rerun(current, Some(earlier.outcome.worker)).await
-            }
-            Resolution::Verdict { execution, compared_worker, needs_replay } => {
-                if needs_replay && let Some(replay) = self.replay_failure(execution.bundle.clone()).await? {
-                    self.replace_last_outcome(Some(replay.outcome.clone()));
-                    return self.request_rerun(replay, compared_worker).await;
-                }
-                let execution = self.compare_with_one_shard(execution).await?;
-                self.finalize_verdict(execution, compared_worker, wall_seconds).await
+            Resolution::Execute(_) => Ok(None),
+            Resolution::Mismatch(pair) => Ok(self.report_mismatch(spec, pair, current).await?.map(Some)),
+            Resolution::Verdict { execution, confirmation } => {
+                self.report_result(spec, execution, confirmation, current).await
             }
         }
+    }
+
+    async fn report_result(
+        &self,
+        spec: &CampaignSpec,
+        execution: &Execution,
+        confirmation: Option<&Execution>,
+        current: Option<&SeedExecution>,
+    ) -> Result<Option<Option<Verdict>>, Interruption> {
+        let run_spec = spec.to_run_spec(self.task.id.seed);
+        let (mut result, mut confirmed_specs) = (None::<SeedExecution>, Vec::new());
+        // The verdict keeps the original input, and the statistics of its generated faults, instead of a replay's.
+        for candidate in [Some(execution), confirmation].into_iter().flatten() {
+            if result.as_ref().is_none_or(|result| result.bundle.spec != run_spec)
+                && let Some(restored) = self.restore_execution(spec, candidate, current).await?
+            {
+                confirmed_specs.push(restored.bundle.spec.clone());
+                result = Some(restored);
+            }
+        }
+        let Some(SeedExecution { outcome, mut bundle }) = result else { return Ok(None) };
+        bundle.summary.trace.requested_checkpoint = None;
+        if confirmation.is_some()
+            && needs_replay(&bundle, &confirmed_specs)
+            && let Some(replay) = self.replay_failure(bundle.clone()).await?
+        {
+            self.add_execution(&replay.outcome, vec![PrefixCheck { other_hash: outcome.trace_hash, is_prefix: false }]);
+            return self.save_last_execution(&replay.bundle, true).await.map(|()| Some(None));
+        }
+        let Outcome { worker, wall_seconds, missing_guard_layers, .. } = execution.outcome.clone();
+        let result =
+            SeedExecution { outcome: Outcome { worker, wall_seconds, missing_guard_layers, ..outcome }, bundle };
+        let result = self.compare_with_one_shard(result).await?;
+        let compared_worker = confirmation.map(|other| other.outcome.worker.clone());
+        Ok(Some(Some(self.finalize_verdict(result, compared_worker).await?)))
     }
 
     /// Gives the verdict `nondeterminism` to two executions that the ledger has recorded.
     async fn report_mismatch(
         &self,
-        earlier: &ProvisionalOutcome,
-        second: SeedExecution,
-    ) -> Result<AttemptResult, InfrastructureError> {
-        let first = EarlierExecution { outcome: earlier.outcome.clone(), bundle: self.load_bundle(earlier).await? };
-        let wall_seconds = second.outcome.wall_seconds;
-        let mut executions = [first.into_execution(&second.bundle), second];
-        if self.lease.concurrent_outcome.iter().all(|concurrent| concurrent.contradicted_worker.is_none()) {
-            // Both ran at the same time, so load decided which ended first.
-            executions.sort_by_key(|execution| execution.outcome.failure.is_some());
-        }
-        let compared_worker = Some(executions[1].outcome.worker.clone());
+        spec: &CampaignSpec,
+        pair: [&Execution; 2],
+        current: Option<&SeedExecution>,
+    ) -> Result<Option<Verdict>, Interruption> {
+        let restored = [
+            self.restore_execution(spec, pair[0], current).await?,
+            self.restore_execution(spec, pair[1], current).await?,
+        ];
+        // The bundle of any execution stands in for a lost one, without its events.
+        let Some(template) = restored.iter().flatten().chain(current).next().map(|other| other.bundle.clone()) else {
+            return Ok(None);
+        };
+        let mut restored = restored.into_iter();
+        let executions = pair.map(|execution| {
+            let reconstruct =
+                || EarlierExecution { outcome: execution.outcome.clone(), bundle: None }.into_execution(&template);
+            restored.next().flatten().unwrap_or_else(reconstruct)
+        });
         let SeedExecution { outcome, bundle } = merge_mismatch(executions);
         let bundle = self.run_until_cancelled(self.capture_divergence(bundle)).await?;
-        self.finalize_verdict(SeedExecution { outcome, bundle }, compared_worker, wall_seconds).await
+        self.finalize_verdict(SeedExecution { outcome, bundle }, Some(pair[1].outcome.worker.clone())).await.map(Some)
     }
 
     /// Calls the blocking `operation`, and discards its result unless `build` is intact before and after it.
@@ -323,7 +417,7 @@ impl<C: Coordinator> Attempt<C> {
         let executable = Executable::new(build.path())
             .with_runner(self.context.options.runner.clone())
             .with_run_timeout(self.run_timeout.clone())
-            .with_location_cache(self.campaign.locations.clone());
+            .with_location_cache(self.result_set.locations.clone());
         let cancellation = Cancellation::new();
         let guard = ExecutionGuard(cancellation.clone());
         build.verify_digest().await?;
@@ -340,32 +434,34 @@ impl<C: Coordinator> Attempt<C> {
         Ok(result)
     }
 
-    async fn execute_seed(&self, request: RunRequest, build: &VerifiedBuild) -> Result<Execution, InfrastructureError> {
+    async fn execute_seed(
+        &self,
+        request: &RunRequest,
+        build: &VerifiedBuild,
+    ) -> Result<relaysim_runner::Execution, Interruption> {
         let copy = request.clone();
         let execute = move |executable: &Executable, cancellation: &_| executable.execute_seed(&copy, cancellation);
         let execution = async { Ok(self.with_executable(build, execute).await??) };
-        self.context.coordinator.intercept_execution(&request, execution).await
+        self.context.coordinator.intercept_execution(request, execution).await
     }
 
     /// Returns the replay of `bundle` if that differs from it.
-    async fn replay_failure(&self, bundle: Bundle) -> Result<Option<SeedExecution>, InfrastructureError> {
-        let preparation = async { Ok((self.fetch_build(bundle.build_id).await?, self.acquire_permit(None).await)) };
-        let (build, _permit) = self.run_until_cancelled(preparation).await?;
-        let (hang_timeout, worker_name) = (self.lease.hang_timeout, self.worker_name.clone());
+    async fn replay_failure(&self, bundle: Bundle) -> Result<Option<SeedExecution>, Interruption> {
+        let (build, _permit) = self.acquire_resources().await?;
+        let (hang_timeout, worker_name) = (self.task.lease.options.hang_timeout, self.worker_name.clone());
         let replay = self.with_executable(&build, move |executable, cancellation| {
             replay_failure(executable, &bundle, hang_timeout, &worker_name, cancellation)
         });
         Ok(replay.await??)
     }
 
-    async fn compare_with_one_shard(&self, mut execution: SeedExecution) -> Result<SeedExecution, InfrastructureError> {
-        if !self.lease.compares_one_shard || execution.bundle.spec.shard_count.is_one() {
+    async fn compare_with_one_shard(&self, mut execution: SeedExecution) -> Result<SeedExecution, Interruption> {
+        let (lease, seed) = (&self.task.lease, self.task.id.seed);
+        let is_compared = |rate| is_compared_with_one_shard(rate, seed, lease.first_seeds.contains(&seed));
+        if execution.bundle.spec.shard_count.is_one() || !lease.options.verification_rate.is_some_and(is_compared) {
             return Ok(execution);
         }
-        let build_id = execution.bundle.build_id;
-        let preparation = async { Ok((self.fetch_build(build_id).await?, self.acquire_permit(None).await)) };
-        let (build, _permit) = self.run_until_cancelled(preparation).await?;
-        let hang_timeout = self.lease.hang_timeout;
+        let ((build, _permit), hang_timeout) = (self.acquire_resources().await?, lease.options.hang_timeout);
         let comparison = self.with_executable(&build, move |executable, cancellation| {
             compare_with_one_shard(executable, &mut execution, hang_timeout, cancellation).map(|()| execution)
         });
@@ -373,10 +469,9 @@ impl<C: Coordinator> Attempt<C> {
     }
 
     /// Tries to find the first differing event of the two executions in `bundle`.
-    async fn capture_divergence(&self, mut bundle: Bundle) -> Result<Bundle, InfrastructureError> {
-        let build = self.fetch_build(bundle.build_id).await?;
-        let _permit = self.acquire_permit(None).await;
-        let hang_timeout = self.lease.hang_timeout;
+    async fn capture_divergence(&self, mut bundle: Bundle) -> Result<Bundle, Interruption> {
+        let (build, _permit) = self.acquire_resources().await?;
+        let hang_timeout = self.task.lease.options.hang_timeout;
         let capture = self.with_executable(&build, move |executable, cancellation| {
             capture_bundle_divergence(executable, &mut bundle, hang_timeout, cancellation);
             bundle
@@ -384,56 +479,26 @@ impl<C: Coordinator> Attempt<C> {
         Ok(capture.await?)
     }
 
-    /// Returns `None` if the bundle is missing or corrupt.
-    async fn load_bundle(&self, provisional: &ProvisionalOutcome) -> Result<Option<Bundle>, CampaignError> {
-        if provisional.bundle_key.is_empty() {
-            return Ok(None);
-        }
-        let bytes = self.context.coordinator.load_bundle(&provisional.bundle_key).await?;
-        Ok(bytes.and_then(|bytes| Bundle::decode(&bytes).ok()))
-    }
-
-    async fn request_rerun(
-        &self,
-        SeedExecution { outcome, bundle }: SeedExecution,
-        contradicted_worker: Option<String>,
-    ) -> Result<AttemptResult, InfrastructureError> {
-        let bundle_key = format_provisional_key(self.lease.id);
-        let replaced_wall_seconds = self.sum_earlier_wall_seconds();
-        let provisional = ProvisionalOutcome { outcome, bundle_key, replaced_wall_seconds, contradicted_worker };
-        let origin = FailureOrigin::new(self.lease.id, &provisional);
-        self.context.coordinator.save_bundle(&provisional.bundle_key, bundle.encode()?, origin).await?;
-        Ok(AttemptResult::Provisional(provisional))
-    }
-
-    fn sum_earlier_wall_seconds(&self) -> f64 {
-        let earlier = self.lease.provisional_outcome.as_ref();
-        earlier.map_or(0.0, |earlier| earlier.replaced_wall_seconds + earlier.outcome.wall_seconds)
-    }
-
     /// For a failure, returns only after `bundle` is durable.
     async fn finalize_verdict(
         &self,
         SeedExecution { outcome, bundle }: SeedExecution,
         compared_worker: Option<String>,
-        wall_seconds: f64,
-    ) -> Result<AttemptResult, InfrastructureError> {
-        let (seed, total_wall_seconds) = (self.lease.id.seed, self.sum_earlier_wall_seconds() + wall_seconds);
+    ) -> Result<Verdict, Interruption> {
+        let sum_seconds =
+            |executions: &[Execution]| executions.iter().map(|execution| execution.outcome.wall_seconds).sum::<f64>();
+        let total_wall_seconds = sum_seconds(self.task.get_executions()) + sum_seconds(&self.lock_new_executions());
+        let (seed, coordinator) = (self.task.id.seed, &self.context.coordinator);
         let mut verdict = Verdict { seed, outcome, compared_worker, total_wall_seconds, bundle_key: None };
         if verdict.outcome.failure.is_some() {
-            let bytes = bundle.encode()?;
-            let prefix = self.context.coordinator.format_failure_prefix(self.lease.campaign_id);
-            let key = verdict.bundle_key.insert(format_failure_key(&prefix, &bundle.spec.test, verdict.seed, &bytes));
-            self.context.coordinator.save_bundle(key, bytes, None).await?;
-        } else if self.context.coordinator.saves_passes() {
-            let key = format_pass_key(&bundle.spec.test, verdict.seed, &self.lease.spec_digest);
-            self.context.coordinator.save_bundle(&key, bundle.encode()?, None).await?;
+            let (bytes, prefix) =
+                (bundle.encode()?, coordinator.format_failure_prefix(self.task.id.lease_id.result_set_id));
+            let key = verdict.bundle_key.insert(format_failure_key(&prefix, &bundle.spec.test, seed, &bytes));
+            coordinator.save_bundle(key, bytes, None).await?;
+        } else if coordinator.saves_passes() {
+            let key = format_pass_key(&bundle.spec.test, seed, &self.task.lease.options.spec_digest);
+            coordinator.save_bundle(&key, bundle.encode()?, None).await?;
         }
-        Ok(AttemptResult::Verdict(verdict))
+        Ok(verdict)
     }
-}
-
-/// Returns whether two executions differ, if that is known without their bundles.
-fn is_known_mismatch(earlier: &ProvisionalOutcome, later: &ProvisionalOutcome) -> bool {
-    later.contradicted_worker.is_some() || compare_outcomes(&earlier.outcome, &later.outcome) == Comparison::Different
 }

@@ -1,66 +1,53 @@
-//! The loop that leases seeds, runs them and reports the results.
-//!
-//! One exchange is in progress at a time, and it carries every result, renewal and request since the last one. For
-//! short runs the worker holds more leases than it executes, so that no core waits for a commit.
+//! The loop that leases seeds, runs them and reports the results. [`WorkerState`] decides what to do when.
 
 mod attempt;
+mod bundle_cache;
 
-use crate::limits::compute_run_timeout;
-use crate::protocol::{
-    AttemptResult, Coordinator, ExchangeRequest, ExchangeResponse, Lease, LeaseId, MAX_LEASES_PER_WORKER,
-    MAX_WORKER_NAME_BYTES, PREFETCH_DURATION,
-};
-use crate::{CampaignError, CampaignId};
-use attempt::{Attempt, AttemptContext, CampaignCache, QueuePosition};
-use itertools::Itertools;
-use relaysim_runner::verdict_policy::compute_default_run_timeout;
+use crate::protocol::{AttemptError, Coordinator, ExchangeResponse, TaskId, WorkerDescription};
+use crate::{CampaignError, CampaignId, ResultSetId};
+use attempt::{Attempt, AttemptContext, BuildEvent, ResultSetCache};
+use bundle_cache::BundleCache;
+use relaysim_runner::verdict_policy::{compute_default_run_timeout, extend_run_timeout};
 use relaysim_runner::{RunTimeout, RunnerCommand};
+use relaysim_scheduler::{Task, TaskResult, WorkerState, format_unique_name};
 use std::collections::{BTreeMap, HashMap};
 use std::num::NonZeroUsize;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-const MAX_PREFETCH_DEPTH: usize = 32;
-/// The longest time for which a result waits for others to share its commit.
-const MAX_BATCH_DELAY: Duration = Duration::from_millis(50);
-const MAX_CACHED_CAMPAIGN_COUNT: usize = 64;
+const MAX_CACHED_RESULT_SET_COUNT: usize = 64;
 
 /// The settings of a [`Worker`]. None of them changes a trace hash.
 #[derive(Clone, Debug)]
 pub struct WorkerOptions {
-    /// The name. It gets a suffix if another live worker has it.
+    /// The name of the machine. It gets a suffix if another live worker has it.
     pub name: String,
-    /// The number of concurrent executions.
+    /// The number of cores for executions.
     pub job_count: NonZeroUsize,
+    /// The memory of the machine, or 0 if that is unknown.
+    pub memory_bytes: u64,
     /// The command that wraps each execution.
     pub runner: Option<RunnerCommand>,
-    /// Whether it serves a local campaign. Then it returns when that stops or when too many attempts fail in a row.
-    pub is_local: bool,
-}
-
-#[derive(Default)]
-struct CampaignState {
-    cache: Arc<CampaignCache>,
-    /// The next attempt's [`QueuePosition::predecessor`].
-    last_attempt: Option<oneshot::Receiver<()>>,
+    /// The local campaign that it serves. Then it returns when that stops, or when too many attempts fail in a row.
+    pub local_campaign: Option<CampaignId>,
 }
 
 /// Executes the seeds that a [`Coordinator`] leases to it. Dropping it kills its executions.
 pub struct Worker<C> {
     context: Arc<AttemptContext<C>>,
-    name: String,
-    instance_id: u32,
+    state: WorkerState,
+    start_time: Instant,
     /// The key includes the digest of the spec.
-    campaigns: BTreeMap<(CampaignId, String), CampaignState>,
-    held_leases: HashMap<LeaseId, Arc<Attempt<C>>>,
-    attempts: JoinSet<(LeaseId, AttemptResult)>,
-    unsent_results: Vec<(LeaseId, AttemptResult)>,
-    /// An exponential moving average over executions.
-    mean_wall_seconds: Option<f64>,
+    result_sets: BTreeMap<(ResultSetId, String), Arc<ResultSetCache>>,
+    default_run_timeouts: Vec<(ResultSetId, Duration)>,
+    running_attempts: HashMap<TaskId, Arc<Attempt<C>>>,
+    results: JoinSet<(TaskId, TaskResult)>,
+    build_events: mpsc::UnboundedReceiver<(TaskId, BuildEvent)>,
     consecutive_failure_count: usize,
     last_error: String,
 }
@@ -68,21 +55,35 @@ pub struct Worker<C> {
 impl<C: Coordinator> Worker<C> {
     /// Creates a worker without leases.
     pub fn new(coordinator: C, options: WorkerOptions) -> Self {
-        let execution_permits = Semaphore::new(options.job_count.get());
+        let (session_id, job_count) = (uuid::Uuid::new_v4().as_fields().0, options.job_count.get());
+        let state = WorkerState::new(WorkerDescription {
+            // The commands that share an output directory all have one name.
+            name: options
+                .local_campaign
+                .map_or(options.name.clone(), |_| format_unique_name(&options.name, session_id)),
+            session_id,
+            core_count: job_count as u32,
+            memory_bytes: options.memory_bytes / job_count as u64,
+            scope: options.local_campaign,
+        });
+        let (build_event_sender, build_events) = mpsc::unbounded_channel();
+        let context = Arc::new(AttemptContext {
+            coordinator,
+            options,
+            execution_permits: Semaphore::new(job_count),
+            bundle_cache: BundleCache::new(job_count),
+            build_event_sender,
+            shutdown: CancellationToken::new(),
+        });
         Self {
-            name: options.name.clone(),
-            instance_id: uuid::Uuid::new_v4().as_fields().0,
-            context: Arc::new(AttemptContext {
-                coordinator,
-                options,
-                execution_permits,
-                shutdown: CancellationToken::new(),
-            }),
-            campaigns: BTreeMap::new(),
-            held_leases: HashMap::new(),
-            attempts: JoinSet::new(),
-            unsent_results: Vec::new(),
-            mean_wall_seconds: None,
+            context,
+            state,
+            start_time: Instant::now(),
+            result_sets: BTreeMap::new(),
+            default_run_timeouts: Vec::new(),
+            running_attempts: HashMap::new(),
+            results: JoinSet::new(),
+            build_events,
             consecutive_failure_count: 0,
             last_error: String::new(),
         }
@@ -91,35 +92,30 @@ impl<C: Coordinator> Worker<C> {
     /// Runs seeds until `shutdown` is cancelled. Then commits the finished attempts and releases the other leases.
     pub async fn run_seeds(mut self, shutdown: CancellationToken) -> Result<(), CampaignError> {
         while !shutdown.is_cancelled() && self.check_health().is_ok() {
-            let request = self.create_request();
-            let requested_count = request.requested_lease_count;
-            let response = self.context.coordinator.exchange_leases(request).await?;
-            if self.context.options.is_local && !response.has_active_submission {
+            let response = self.exchange_leases(&shutdown, false).await?;
+            if self.context.options.local_campaign.is_some() && !response.has_active_campaign {
                 break;
             }
-            let mut timeout = response.lease_duration / 3;
-            if response.leases.len() < requested_count {
-                timeout = timeout.min(response.poll_interval.mul_f64(0.5 + fastrand::f64()));
-            }
             self.apply_response(response);
-            shutdown.run_until_cancelled(self.collect_batch(timeout)).await;
+            shutdown.run_until_cancelled(self.run_until_exchange()).await;
         }
-        self.held_leases.values().for_each(|attempt| attempt.cancellation.cancel());
+        self.running_attempts.values().for_each(|attempt| attempt.cancellation.cancel());
         self.context.shutdown.cancel();
-        while !self.held_leases.is_empty() {
-            self.collect_result().await;
+        while !self.running_attempts.is_empty() {
+            self.handle_event().await;
         }
-        if !self.context.options.is_local || !self.unsent_results.is_empty() {
-            let request = ExchangeRequest { requested_lease_count: 0, is_exiting: true, ..self.create_request() };
-            self.context.coordinator.exchange_leases(request).await?;
-        }
+        self.exchange_leases(&shutdown, true).await?;
         self.check_health()
+    }
+
+    fn get_time(&self) -> Duration {
+        self.start_time.elapsed()
     }
 
     /// Fails if so many attempts failed in a row that the cause is the worker and not the seeds.
     fn check_health(&self) -> Result<(), CampaignError> {
         let options = &self.context.options;
-        if !options.is_local || self.consecutive_failure_count < 100 + 10 * options.job_count.get() {
+        if options.local_campaign.is_none() || self.consecutive_failure_count < 100 + 10 * options.job_count.get() {
             return Ok(());
         }
         Err(CampaignError::WorkerUnhealthy {
@@ -129,120 +125,151 @@ impl<C: Coordinator> Worker<C> {
         })
     }
 
-    fn compute_prefetch_count(&self) -> usize {
-        let depth = self.mean_wall_seconds.map_or(0, |seconds| (PREFETCH_DURATION.as_secs_f64() / seconds) as usize);
-        depth.min(MAX_PREFETCH_DEPTH) * self.context.options.job_count.get()
-    }
-
-    fn create_request(&mut self) -> ExchangeRequest {
-        let stalled_leases = self.held_leases.iter().filter(|(_, attempt)| attempt.is_stalled());
-        let stalled_submissions = stalled_leases.map(|(id, _)| id.submission_id).collect_vec();
-        let core_lease_limit = self.context.options.job_count.get() + stalled_submissions.len();
-        let lease_limit = (core_lease_limit + self.compute_prefetch_count()).min(MAX_LEASES_PER_WORKER / 4);
-        let requested_lease_count = lease_limit.saturating_sub(self.held_leases.len());
-        let idle_core_count = core_lease_limit.saturating_sub(self.held_leases.len());
-        ExchangeRequest {
-            version: Default::default(),
-            worker: self.name.clone(),
-            instance_id: self.instance_id,
-            is_exiting: false,
-            results: std::mem::take(&mut self.unsent_results),
-            held_leases: self.held_leases.keys().copied().collect(),
-            requested_lease_count,
-            prefetch_count: requested_lease_count.saturating_sub(idle_core_count),
-            excluded_submissions: stalled_submissions.into_iter().unique().collect(),
-        }
-    }
-
-    fn apply_response(&mut self, response: ExchangeResponse) {
-        if response.is_name_taken {
-            let (name, suffix) = (&self.context.options.name, format!("-{:08x}", self.instance_id));
-            self.name = name[..name.floor_char_boundary(MAX_WORKER_NAME_BYTES - suffix.len())].to_owned() + &suffix;
-            tracing::warn!("another live worker has the name {name}; continuing as {}", self.name);
-        }
-        for attempt in response.stale_leases.iter().filter_map(|id| self.held_leases.get(id)) {
-            attempt.cancellation.cancel();
-        }
-        response.leases.into_iter().for_each(|lease| self.start_attempt(lease));
-        for (submission_id, default_timeout) in response.default_run_timeouts {
-            for (_, attempt) in self.held_leases.iter().filter(|(id, _)| id.submission_id == submission_id) {
-                attempt.run_timeout.set_duration(compute_run_timeout(&attempt.lease, default_timeout));
+    /// Sends the next request, and runs the queued seeds until its response.
+    async fn exchange_leases(
+        &mut self,
+        shutdown: &CancellationToken,
+        is_exiting: bool,
+    ) -> Result<ExchangeResponse, CampaignError> {
+        let context = self.context.clone();
+        let request = self.state.create_request(context.coordinator.list_cached_builds(), is_exiting, self.get_time());
+        let mut exchange = pin!(context.coordinator.exchange_leases(request));
+        loop {
+            tokio::select! {
+                biased;
+                response = &mut exchange => return response,
+                () = self.handle_event() => if !is_exiting && !shutdown.is_cancelled() { self.start_attempts() },
             }
         }
     }
 
-    fn start_attempt(&mut self, lease: Lease) {
-        let campaign = self.campaigns.entry((lease.campaign_id, lease.spec_digest.clone())).or_default();
-        let (_successor, receiver) = oneshot::channel();
-        let position = QueuePosition { predecessor: campaign.last_attempt.replace(receiver), _successor };
-        let attempt = Arc::new(Attempt {
-            context: self.context.clone(),
-            campaign: campaign.cache.clone(),
-            worker_name: self.name.clone(),
-            run_timeout: RunTimeout::new(compute_run_timeout(&lease, compute_default_run_timeout(None))),
-            lease,
-            cancellation: CancellationToken::new(),
-            start_time: Instant::now().into_std(),
-            has_build: false.into(),
-            last_outcome: None.into(),
-        });
-        if self.campaigns.len() > MAX_CACHED_CAMPAIGN_COUNT {
-            self.campaigns.pop_first();
-        }
-        self.held_leases.insert(attempt.lease.id, attempt.clone());
-        self.attempts.spawn(async move { (attempt.lease.id, attempt.compute_result(position).await) });
-    }
-
-    /// Collects results until the next exchange is due: after `timeout`, or when half the prefetched leases are used.
-    async fn collect_batch(&mut self, timeout: Duration) {
-        let mut deadline = Instant::now() + timeout;
-        while timeout_at(deadline, self.collect_result()).await.is_ok() {
-            if self.held_leases.len() <= self.context.options.job_count.get() + self.compute_prefetch_count() / 2 {
-                break;
+    async fn run_until_exchange(&mut self) {
+        loop {
+            self.start_attempts();
+            let exchange_time = self.start_time + self.state.compute_exchange_time();
+            if exchange_time <= Instant::now() || timeout_at(exchange_time, self.handle_event()).await.is_err() {
+                return;
             }
-            deadline = deadline.min(Instant::now() + MAX_BATCH_DELAY);
         }
     }
 
-    /// Waits for an attempt to end, and records all that have ended.
-    async fn collect_result(&mut self) {
-        let mut next = self.attempts.join_next().await;
-        if next.is_none() {
-            return std::future::pending().await;
+    fn apply_response(&mut self, mut response: ExchangeResponse) {
+        let is_name_taken = response.is_name_taken;
+        self.default_run_timeouts = std::mem::take(&mut response.default_run_timeouts);
+        for id in self.state.apply_response(response, self.get_time()) {
+            self.running_attempts[&id].cancellation.cancel();
         }
-        while let Some(joined) = next {
-            let (lease_id, result) = joined.expect("an attempt neither panics nor is aborted");
-            match &result {
-                AttemptResult::Verdict(verdict) => self.record_execution(verdict.outcome.wall_seconds),
-                AttemptResult::Provisional(provisional) => self.record_execution(provisional.outcome.wall_seconds),
-                AttemptResult::Failed(error) | AttemptResult::Unsaved { error, .. } => {
-                    if !self.context.options.is_local {
-                        let (LeaseId { seed, submission_id, .. }, error) =
-                            (lease_id, relaysim_runner::escape_control_characters(error));
-                        tracing::warn!("an attempt of seed {seed} of campaign {} failed: {error}", submission_id.0);
-                    }
-                    self.consecutive_failure_count += 1;
-                    self.last_error.clone_from(error);
+        if is_name_taken {
+            let name = &self.context.options.name;
+            tracing::warn!("another live worker has the name {name}; continuing as {}", self.state.name());
+        }
+        for attempt in self.running_attempts.values() {
+            attempt.run_timeout.set_duration(self.compute_run_timeout(&attempt.task));
+        }
+    }
+
+    fn compute_run_timeout(&self, task: &Task) -> Duration {
+        let default = self.default_run_timeouts.iter().find(|(id, _)| *id == task.id.lease_id.result_set_id);
+        compute_run_timeout(task, default.map_or(compute_default_run_timeout(None), |(_, timeout)| *timeout))
+    }
+
+    fn start_attempts(&mut self) {
+        while let Some(task) = self.state.take_task(self.get_time()) {
+            let key = (task.id.lease_id.result_set_id, task.lease.options.spec_digest.clone());
+            let options = &self.context.options;
+            let attempt = Arc::new(Attempt {
+                context: self.context.clone(),
+                worker_name: if options.local_campaign.is_some() { &options.name } else { self.state.name() }
+                    .to_owned(),
+                run_timeout: RunTimeout::new(self.compute_run_timeout(&task)),
+                result_set: self.result_sets.entry(key).or_default().clone(),
+                task,
+                cancellation: CancellationToken::new(),
+                new_executions: Default::default(),
+            });
+            if self.result_sets.len() > MAX_CACHED_RESULT_SET_COUNT {
+                self.result_sets.pop_first();
+            }
+            self.running_attempts.insert(attempt.task.id, attempt.clone());
+            self.results.spawn(async move { (attempt.task.id, attempt.compute_result().await) });
+        }
+    }
+
+    /// Waits for the end of an attempt or for an event of its build, and records that.
+    async fn handle_event(&mut self) {
+        tokio::select! {
+                    biased;
+                    Some((id, event)) = self.build_events.recv() => match event {
+                        BuildEvent::Stalled => self.state.mark_stalled(id),
+                        BuildEvent::Fetched => self.state.mark_started(id, self.start_time.elapsed()),
+                    },
+                    Some(joined) = self.results.join_next() => match joined {
+        Ok((id, result)) => self.record_result(id, result),
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and drops this task next.
+        Err(_) => std::future::pending().await,
+        },
                 }
-                // A long run can occupy the core, so prefetching pauses until the next execution ends.
-                AttemptResult::Released => self.mean_wall_seconds = None,
-                AttemptResult::UsageError(_) | AttemptResult::RunTimeout(_) => {}
-            }
-            self.held_leases.remove(&lease_id);
-            self.unsent_results.push((lease_id, result));
-            next = self.attempts.try_join_next();
-        }
     }
 
-    fn record_execution(&mut self, wall_seconds: f64) {
-        self.consecutive_failure_count = 0;
-        let mean = self.mean_wall_seconds.get_or_insert(wall_seconds);
-        *mean += (wall_seconds - *mean) / 16.0;
+    fn record_result(&mut self, id: TaskId, result: TaskResult) {
+        let attempt = self.running_attempts.remove(&id).expect("the attempt was running");
+        match &result {
+            TaskResult::Undecided(_, Some(AttemptError::Failed(error))) => {
+                if self.context.options.local_campaign.is_none() {
+                    let (campaign_id, error) =
+                        (attempt.task.lease.campaign_id.0, relaysim_runner::escape_control_characters(error));
+                    tracing::warn!("an attempt of seed {} of campaign {campaign_id} failed: {error}", id.seed);
+                }
+                self.consecutive_failure_count += 1;
+                self.last_error.clone_from(error);
+            }
+            TaskResult::Undecided(executions, _) if executions.is_empty() => {}
+            _ => self.consecutive_failure_count = 0,
+        }
+        self.state.record_result(id, result, self.get_time());
     }
 }
 
 impl<C> Drop for Worker<C> {
     fn drop(&mut self) {
-        self.held_leases.values().for_each(|attempt| attempt.cancellation.cancel());
+        self.running_attempts.values().for_each(|attempt| attempt.cancellation.cancel());
+    }
+}
+
+/// Returns the run timeout of `task`, whose result set currently has `default_timeout`.
+fn compute_run_timeout(task: &Task, default_timeout: Duration) -> Duration {
+    let (options, hang) = (&task.lease.options, task.get_executions().iter().rfind(|execution| execution.is_hang()));
+    options.run_timeout.unwrap_or(extend_run_timeout(
+        default_timeout,
+        options.hang_timeout,
+        hang.map(|hang| &hang.outcome),
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use relaysim_format::{Failure, FailureKind, Outcome, RunSummary};
+    use relaysim_runner::verdict_policy::compute_hang_timeout;
+    use relaysim_scheduler::{Execution, Lease, ResultSetOptions};
+
+    #[test]
+    fn only_an_explicit_run_timeout_can_preempt_the_second_execution_of_a_hang() {
+        let summary = RunSummary {
+            result: Failure::new(FailureKind::Hang, "").into(),
+            ..RunSummary::from_usage_error(String::new())
+        };
+        let hang = Execution::new(Outcome::from_summary(&summary, Duration::ZERO, "").unwrap());
+        let hang_timeout = Duration::from_mins(5);
+        assert_eq!(compute_hang_timeout(hang_timeout, true), Duration::from_mins(30));
+        for (executions, run_timeout, expected_minutes) in
+            [(vec![], None, 10), (vec![hang.clone()], None, 70), (vec![hang], Some(Duration::from_mins(1)), 1)]
+        {
+            let options = ResultSetOptions { hang_timeout, run_timeout, ..Default::default() };
+            let lease = Lease { options, executions: [(0, executions)].into(), ..Lease::default() };
+            let task = Task { id: TaskId::default(), lease: lease.into() };
+            assert_eq!(compute_run_timeout(&task, Duration::from_mins(10)), Duration::from_mins(expected_minutes));
+        }
     }
 }

@@ -1,25 +1,30 @@
-//! The ledger's guarantees. The tests use SQLite, or PostgreSQL if `RELAYSIM_TEST_POSTGRESQL_URL` names a database.
+//! The guarantees of the ledger's storage; `relaysim-scheduler` tests the policy.
+//! The tests use SQLite, or PostgreSQL if `RELAYSIM_TEST_POSTGRESQL_URL` names a database.
 
-mod abandonment;
 mod compatibility;
 mod consistency;
 mod executions;
-mod expiry;
+
 mod farm;
 mod postgresql;
-mod quarantine;
+
 mod retention;
-mod scheduling;
+mod scheduler_log;
 
 use relaysim_campaign::protocol::{
-    AttemptResult, ExchangeRequest, ExchangeResponse, Lease, LeaseId, ProvisionalOutcome,
+    AttemptError, Batch, ExchangeRequest, ExchangeResponse, Execution, HeldLease, LeaseId, Report, TaskId,
+    WorkerDescription,
 };
 use relaysim_campaign::{
-    CampaignError, CampaignSpec, LeasePolicy, Ledger, RetentionPolicy, Submission, SubmissionRequest, VerdictCursor,
+    CampaignError, CampaignKey, CampaignRequest, CampaignSpec, CampaignStatus, LeasePolicy, Ledger, RetentionPolicy,
+    VerdictCursor, VerdictSelection,
 };
-use relaysim_format::{AbandonedSeed, BuildId, FaultSchedule, Outcome, RunCounters, TraceHash, Verdict};
+use relaysim_format::{
+    BuildId, Failure, FailureKind, FaultSchedule, Outcome, RunResult, RunSummary, TraceHash, Verdict,
+};
+use relaysim_scheduler::{SeedSet, Task, TaskResult};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tempfile::TempDir;
 
@@ -31,7 +36,11 @@ struct Fixture {
     ledger: Ledger,
     url: String,
     directory: Arc<TempDir>,
+    /// By worker: the sequence of its last request, and the seeds that it has received and not reported.
+    sessions: Arc<Mutex<BTreeMap<String, Session>>>,
 }
+
+type Session = (u64, BTreeMap<LeaseId, SeedSet>);
 
 /// The schemas of all tests share one migration lock, whose timeout does not allow for a queue of them.
 async fn connect_postgresql(url: &str) -> Result<Ledger, CampaignError> {
@@ -59,7 +68,7 @@ impl Fixture {
                 (Ledger::open_sqlite(&path).await, format!("sqlite:{encoded_path}"))
             }
         };
-        Self { ledger: ledger.unwrap().with_policy(policy), url, directory: directory.into() }
+        Self { ledger: ledger.unwrap().with_policy(policy), url, directory: directory.into(), sessions: Arc::default() }
     }
 
     /// Opens the same ledger as another process would.
@@ -69,14 +78,12 @@ impl Fixture {
         } else {
             connect_postgresql(&self.url).await
         };
-        Self { ledger: ledger.unwrap().with_policy(policy), url: self.url.clone(), directory: self.directory.clone() }
-    }
-
-    /// Passes a `seed` for which one submission has waited too long while an overlapping one runs it.
-    async fn pass_overdue_seed(&self, seed: u64) {
-        self.step_clock(1_000_000).await;
-        let id = self.acquire_leases("a", 1).await[0].id;
-        assert!(id.seed == seed && self.send_result("a", id, create_pass(seed, "a")).await);
+        Self {
+            ledger: ledger.unwrap().with_policy(policy),
+            url: self.url.clone(),
+            directory: self.directory.clone(),
+            sessions: self.sessions.clone(),
+        }
     }
 
     async fn execute_sql(&self, sql: &str) {
@@ -88,63 +95,114 @@ impl Fixture {
         while !self.ledger.prune_campaigns(policy).await.unwrap().is_complete {}
     }
 
-    async fn submit_seeds(&self, seeds: &str) -> Submission {
+    async fn submit_seeds(&self, seeds: &str) -> CampaignKey {
         self.ledger.submit_campaign(&create_request(seeds)).await.unwrap()
     }
 
-    async fn send_request(&self, request: ExchangeRequest) -> ExchangeResponse {
-        self.ledger.exchange_leases(&[request], None).await.unwrap().responses.remove(0)
-    }
-
-    async fn acquire_leases(&self, worker: &str, requested_lease_count: usize) -> Vec<Lease> {
-        self.send_request(ExchangeRequest { worker: worker.into(), requested_lease_count, ..Default::default() })
+    async fn submit_with_canary(&self, request: &CampaignRequest, key: &str, result: TaskResult) -> CampaignKey {
+        self.ledger
+            .register_build(request.spec.build_id, &format!("builds/{:.2}", request.spec.build_id), 0)
             .await
-            .leases
+            .unwrap();
+        let campaign = self.ledger.submit_farm_campaign(request, key).await.unwrap().campaign;
+        let task = self.acquire_leases("a", 1).await.remove(0);
+        assert_eq!(task.lease.campaign_id.0, -campaign.id.0);
+        assert!(self.send_result("a", task.id, result).await);
+        campaign
     }
 
-    /// Like [`Self::acquire_leases`], for the process `instance_id`.
-    async fn acquire_instance_leases(
+    /// Sends `results` with one report per lease.
+    async fn send_request(
         &self,
         worker: &str,
-        instance_id: u32,
-        requested_lease_count: usize,
-    ) -> Vec<Lease> {
-        let request =
-            ExchangeRequest { worker: worker.into(), instance_id, requested_lease_count, ..Default::default() };
-        self.send_request(request).await.leases
+        results: Vec<(TaskId, TaskResult)>,
+        idle_core_count: u32,
+    ) -> ExchangeResponse {
+        let (mut sequence, mut held_seeds) = self.sessions.lock().unwrap().remove(worker).unwrap_or_default();
+        sequence += 1;
+        let mut reports = BTreeMap::<_, (Vec<_>, Report)>::new();
+        for (TaskId { lease_id, seed }, result) in results {
+            held_seeds.entry(lease_id).or_default().remove(seed);
+            let (verdicts, report) = reports.entry(lease_id).or_default();
+            match result {
+                TaskResult::Verdict(verdict) => verdicts.push(verdict),
+                TaskResult::Undecided(executions, error) => {
+                    report.executions.extend(executions.into_iter().map(|execution| (seed, execution)));
+                    report.errors.extend(error.map(|error| (seed, error)));
+                }
+            }
+        }
+        held_seeds.retain(|_, seeds| !seeds.is_empty());
+        let complete_report =
+            |(lease_id, (verdicts, report))| Report { lease_id, batch: Some(Batch::new(verdicts)), ..report };
+        let request = ExchangeRequest {
+            worker: WorkerDescription { name: worker.into(), core_count: 100, ..Default::default() },
+            sequence,
+            reports: reports.into_iter().map(complete_report).collect(),
+            held_leases: held_seeds
+                .iter()
+                .map(|(&id, seeds)| HeldLease { id, seeds: seeds.clone(), ..Default::default() })
+                .collect(),
+            idle_core_count,
+            ..Default::default()
+        };
+        let response = self.ledger.exchange_leases(vec![request]).await.unwrap().responses.remove(0);
+        held_seeds.extend(response.leases.iter().map(|lease| (lease.id, lease.seeds.clone())));
+        self.sessions.lock().unwrap().insert(worker.into(), (sequence, held_seeds));
+        response
     }
 
-    /// Returns whether the ledger accepted `result`.
-    async fn send_result(&self, worker: &str, lease_id: LeaseId, result: AttemptResult) -> bool {
-        let request =
-            ExchangeRequest { worker: worker.into(), results: vec![(lease_id, result)], ..Default::default() };
-        self.send_request(request).await.stale_leases.is_empty()
+    async fn acquire_leases(&self, worker: &str, idle_core_count: u32) -> Vec<Task> {
+        list_tasks(self.send_request(worker, Vec::new(), idle_core_count).await)
+    }
+
+    /// Returns whether the lease could still decide the seed.
+    async fn send_result(&self, worker: &str, id: TaskId, result: TaskResult) -> bool {
+        let revoked_seeds = self.send_request(worker, vec![(id, result)], 0).await.revoked_seeds;
+        !revoked_seeds.iter().any(|(lease_id, seeds)| *lease_id == id.lease_id && seeds.contains(id.seed))
     }
 
     /// Passes every seed that `worker` can lease, and returns those seeds.
     async fn pass_available_seeds(&self, worker: &str) -> Vec<u64> {
-        self.pass_available_leases(worker).await.iter().map(|lease| lease.id.seed).collect()
+        self.run_available_seeds(worker, 70, |seed| create_pass(seed, worker)).await
     }
 
-    async fn pass_available_leases(&self, worker: &str) -> Vec<Lease> {
-        let (mut passed_leases, mut results) = (Vec::new(), Vec::new());
+    async fn run_available_seeds(
+        &self,
+        worker: &str,
+        core_count: u32,
+        create_result: impl Fn(u64) -> TaskResult,
+    ) -> Vec<u64> {
+        let (mut seeds, mut results) = (Vec::new(), Vec::new());
         loop {
-            let request =
-                ExchangeRequest { worker: worker.into(), results, requested_lease_count: 70, ..Default::default() };
-            let leases = self.send_request(request).await.leases;
-            if leases.is_empty() {
-                return passed_leases;
+            let tasks = list_tasks(self.send_request(worker, results, core_count).await);
+            if tasks.is_empty() {
+                return seeds;
             }
-            results = leases.iter().map(|lease| (lease.id, create_pass(lease.id.seed, worker))).collect();
-            passed_leases.extend(leases);
+            results = tasks.iter().map(|task| (task.id, create_result(task.id.seed))).collect();
+            seeds.extend(tasks.iter().map(|task| task.id.seed));
         }
     }
 
+    async fn read_status(&self, campaign: &CampaignKey) -> CampaignStatus {
+        self.ledger.read_status(campaign.id).await.unwrap()
+    }
+
+    async fn read_state(&self, campaign: &CampaignKey) -> String {
+        self.read_status(campaign).await.progress.format_state()
+    }
+
+    /// Returns whether a campaign remains after a prune without `--include-failures`.
+    async fn survives_pruning(&self) -> bool {
+        self.prune_campaigns(RetentionPolicy { keeps_failures: true, ..Default::default() }).await;
+        !self.ledger.list_campaigns(1).await.unwrap().is_empty()
+    }
+
     /// Returns the seed and worker of each verdict, sorted.
-    async fn read_verdicts(&self, submission: &Submission) -> Vec<(u64, String)> {
+    async fn read_verdicts(&self, campaign: &CampaignKey) -> Vec<(u64, String)> {
         let (mut verdicts, mut cursor) = (Vec::new(), VerdictCursor::default());
         loop {
-            let page = self.ledger.read_verdicts(submission, &mut cursor).await.unwrap();
+            let page = self.ledger.read_verdicts(campaign, VerdictSelection::All, &mut cursor).await.unwrap();
             if page.is_empty() {
                 verdicts.sort();
                 return verdicts;
@@ -154,17 +212,19 @@ impl Fixture {
     }
 }
 
-fn create_request(seeds: &str) -> SubmissionRequest {
-    let spec = CampaignSpec {
-        shard_count: Default::default(),
-        build_id: BuildId([1; 32]),
-        test: "echo".into(),
-        parameters: BTreeMap::new(),
-        schedule: None,
-        description: None,
-    };
-    SubmissionRequest {
-        spec,
+fn list_tasks(response: ExchangeResponse) -> Vec<Task> {
+    let mut tasks = Vec::new();
+    for lease in response.leases.into_iter().map(Arc::new) {
+        tasks.extend(
+            lease.seeds.iter().map(|seed| Task { id: TaskId { lease_id: lease.id, seed }, lease: lease.clone() }),
+        );
+    }
+    tasks
+}
+
+fn create_request(seeds: &str) -> CampaignRequest {
+    CampaignRequest {
+        spec: CampaignSpec::new(BuildId([1; 32]), "echo".into()),
         seeds: seeds.parse().unwrap(),
         verification_rate: "5%".parse().unwrap(),
         is_fresh: false,
@@ -173,43 +233,54 @@ fn create_request(seeds: &str) -> SubmissionRequest {
         known_failures: Default::default(),
         run_timeout: None,
         command_id: None,
+        priority: std::num::NonZeroU32::MIN,
     }
 }
 
+/// The run is so long that a lease has one seed, and no delay of the test machine creates a straggler.
 fn create_outcome(worker: &str) -> Outcome {
+    let summary = RunSummary { result: RunResult::Passed, ..RunSummary::from_usage_error(String::new()) };
     Outcome {
-        failure: None,
-        one_shard_hash: None,
         trace_hash: TraceHash(u128::MAX),
-        end_time_ns: 1,
-        counters: RunCounters::default(),
-        fault_count: 0,
-        unfired_fault_count: 0,
-        fault_statistics: None,
-        coverage_counts: None,
-        expectations: Default::default(),
-        markers: Default::default(),
-        values: Default::default(),
-        missing_files: Vec::new(),
-        // Long enough that no delay of the test machine creates a straggler.
-        wall_seconds: 600.0,
-        missing_guard_layers: Vec::new(),
-        worker: worker.into(),
+        ..Outcome::from_summary(&summary, Duration::from_mins(10), worker).unwrap()
     }
 }
 
-fn create_pass(seed: u64, worker: &str) -> AttemptResult {
+fn create_pass(seed: u64, worker: &str) -> TaskResult {
     create_verdict(seed, create_outcome(worker))
 }
 
-/// The key of the bundle is the name of the worker.
-fn create_provisional(outcome: Outcome) -> AttemptResult {
-    let bundle_key = outcome.worker.clone();
-    AttemptResult::Provisional(ProvisionalOutcome::new(outcome, bundle_key))
+/// With these passes, a lease has up to 800 seeds.
+fn create_short_pass(seed: u64) -> TaskResult {
+    let mut outcome = Outcome { wall_seconds: 0.001, ..create_outcome("a") };
+    outcome.values.entry("seed".into()).or_default().add_value(seed as f64);
+    create_verdict(seed, outcome)
 }
 
-fn create_verdict(seed: u64, outcome: Outcome) -> AttemptResult {
-    AttemptResult::Verdict(Verdict { seed, outcome, compared_worker: None, total_wall_seconds: 0.5, bundle_key: None })
+fn create_verdict(seed: u64, outcome: Outcome) -> TaskResult {
+    TaskResult::Verdict(Verdict { seed, outcome, compared_worker: None, total_wall_seconds: 0.5, bundle_key: None })
+}
+
+fn create_failure(seed: u64, worker: &str, kind: FailureKind) -> Verdict {
+    let outcome = Outcome { failure: Some((&Failure::new(kind, "planned")).into()), ..create_outcome(worker) };
+    Verdict {
+        seed,
+        outcome,
+        compared_worker: Some("good".into()),
+        total_wall_seconds: 1.0,
+        bundle_key: Some("key".into()),
+    }
+}
+
+fn create_panic(seed: u64) -> TaskResult {
+    TaskResult::Verdict(create_failure(seed, "a", FailureKind::Panic))
+}
+
+/// The key of the bundle is the name of the worker.
+fn create_saved_failure(worker: &str, kind: FailureKind) -> TaskResult {
+    let execution =
+        Execution { bundle_key: Some(worker.into()), ..Execution::new(create_failure(0, worker, kind).outcome) };
+    TaskResult::Undecided(vec![execution], None)
 }
 
 #[test]
@@ -231,124 +302,108 @@ async fn concurrent_workers_lease_each_seed_once() {
 
 #[tokio::test]
 async fn concurrent_workers_get_a_second_lease_only_for_a_sampled_seed() {
-    for leases in pass_seeds_concurrently("5%").await.chunk_by(|first, second| first.id.seed == second.id.seed) {
-        assert!(leases.len() <= 1 + usize::from(leases[0].is_sampled), "{leases:?}");
+    for seeds in pass_seeds_concurrently("5%").await.chunk_by(u64::eq) {
+        assert!(
+            seeds.len() <= 1 + usize::from(relaysim_campaign::VerificationRate::DEFAULT.includes_seed(seeds[0])),
+            "{seeds:?}"
+        );
     }
 }
 
-/// Lets four workers on two connections pass 3,000 seeds. Returns their leases, sorted by seed.
-async fn pass_seeds_concurrently(verification_rate: &str) -> Vec<Lease> {
+/// Lets four workers on two coordinators pass 3,000 seeds. Returns the seeds of their leases, sorted.
+async fn pass_seeds_concurrently(verification_rate: &str) -> Vec<u64> {
     let fixture = Fixture::new(LONG_LEASES).await;
     let request =
-        SubmissionRequest { verification_rate: verification_rate.parse().unwrap(), ..create_request("0..3000") };
-    let submission = fixture.ledger.submit_campaign(&request).await.unwrap();
+        CampaignRequest { verification_rate: verification_rate.parse().unwrap(), ..create_request("0..3000") };
+    let campaign = fixture.ledger.submit_campaign(&request).await.unwrap();
     let other_fixture = fixture.connect_again(LONG_LEASES).await;
     let workers = [(&fixture, "a"), (&fixture, "b"), (&other_fixture, "c"), (&other_fixture, "d")]
-        .map(|(fixture, worker)| fixture.pass_available_leases(worker));
-    let mut leases = futures_util::future::join_all(workers).await.concat();
-    leases.sort_by_key(|lease| lease.id.seed);
-    assert_eq!(BTreeSet::from_iter(leases.iter().map(|lease| lease.id.seed)), BTreeSet::from_iter(0..3000));
-    assert!(fixture.read_verdicts(&submission).await.into_iter().map(|(seed, _)| seed).eq(0..3000));
-    assert!(!fixture.ledger.read_status(submission.id).await.unwrap().progress.is_active());
-    leases
+        .map(|(fixture, worker)| fixture.pass_available_seeds(worker));
+    let mut seeds = futures_util::future::join_all(workers).await.concat();
+    seeds.sort_unstable();
+    assert_eq!(BTreeSet::from_iter(seeds.iter().copied()), BTreeSet::from_iter(0..3000));
+    assert!(fixture.read_verdicts(&campaign).await.into_iter().map(|(seed, _)| seed).eq(0..3000));
+    assert!(!fixture.read_status(&campaign).await.progress.is_active());
+    seeds
 }
 
 #[tokio::test]
 async fn seeds_cover_the_unsigned_64_bit_range() {
     let fixture = Fixture::new(LONG_LEASES).await;
     for seeds in [u64::MAX - 600..=u64::MAX, i64::MAX as u64 - 1..=i64::MAX as u64 + 2] {
-        let submission = fixture.submit_seeds(&format!("{seeds:?}")).await;
+        let campaign = fixture.submit_seeds(&format!("{seeds:?}")).await;
         assert_eq!(fixture.pass_available_seeds("a").await, Vec::from_iter(seeds.clone()));
-        assert!(fixture.read_verdicts(&submission).await.into_iter().map(|(seed, _)| seed).eq(seeds));
+        assert!(fixture.read_verdicts(&campaign).await.into_iter().map(|(seed, _)| seed).eq(seeds));
     }
     fixture.submit_seeds(&format!("0..={}", u64::MAX)).await;
     assert_eq!(fixture.acquire_leases("a", 2).await[1].id.seed, 1);
 }
 
 #[tokio::test]
-async fn stale_and_repeated_results_make_no_second_verdict() {
-    let fixture = Fixture::new(EXPIRED_LEASES).await;
-    let submission = fixture.submit_seeds("7").await;
-    let stale_id = fixture.acquire_leases("a", 1).await[0].id;
-    let current_id = fixture.acquire_leases("b", 1).await[0].id;
-    assert!(current_id.fencing_token > stale_id.fencing_token);
-    assert!(!fixture.send_result("a", stale_id, create_pass(7, "a")).await);
-    assert_eq!(fixture.read_verdicts(&submission).await, []);
-    assert!(fixture.send_result("b", current_id, create_pass(7, "b")).await);
-    assert!(!fixture.send_result("b", current_id, create_pass(7, "repeated")).await);
-    assert_eq!(fixture.read_verdicts(&submission).await, [(7, "b".into())]);
-}
-
-#[tokio::test]
-async fn renewal_extends_a_lease_and_revocation_ends_it() {
-    let mut fixture = Fixture::new(EXPIRED_LEASES).await;
-    let submission = fixture.submit_seeds("7").await;
-    let held_leases = vec![fixture.acquire_leases("a", 1).await[0].id];
-    let renewal = ExchangeRequest { worker: "a".into(), held_leases, ..Default::default() };
-    fixture.ledger = fixture.ledger.with_policy(LONG_LEASES);
-    assert_eq!(fixture.send_request(renewal.clone()).await.stale_leases, []);
-    assert_eq!(fixture.acquire_leases("b", 1).await, []);
-    fixture.ledger.revoke_leases(submission.id).await.unwrap();
-    assert_eq!(fixture.send_request(renewal.clone()).await.stale_leases, renewal.held_leases);
-    assert_eq!(fixture.acquire_leases("b", 1).await.len(), 1);
-}
-
-#[tokio::test]
-async fn rerun_goes_to_another_worker_where_there_is_one() {
+async fn revocation_ends_a_lease_at_once() {
     let fixture = Fixture::new(LONG_LEASES).await;
-    let submission = fixture.submit_seeds("7").await;
-    let provisional = ProvisionalOutcome::new(create_outcome("a"), "first".into());
-    let lease_id = fixture.acquire_leases("a", 1).await[0].id;
-    assert!(fixture.send_result("a", lease_id, AttemptResult::Provisional(provisional.clone())).await);
-    assert_eq!(fixture.read_verdicts(&submission).await, []);
-
-    let lease_id = fixture.acquire_leases("a", 1).await[0].id;
-    assert_eq!(fixture.acquire_leases("b", 1).await, []);
-    assert!(fixture.send_result("a", lease_id, AttemptResult::Released).await);
-    assert_eq!(fixture.acquire_leases("a", 1).await, []);
-    let lease = fixture.acquire_leases("b", 1).await.remove(0);
-    assert_eq!(lease.provisional_outcome, Some(provisional));
-
-    let request =
-        ExchangeRequest { worker: "b".into(), results: vec![(lease.id, create_pass(7, "b"))], ..Default::default() };
-    assert_eq!(fixture.ledger.exchange_leases(&[request], None).await.unwrap().obsolete_bundle_keys, ["first"]);
+    let campaign = fixture.submit_seeds("7").await;
+    let id = fixture.acquire_leases("a", 1).await[0].id;
+    assert!(fixture.acquire_leases("b", 1).await.is_empty());
+    fixture.ledger.revoke_leases(campaign.result_set_id).await.unwrap();
+    assert_eq!(fixture.acquire_leases("b", 1).await.len(), 1);
+    assert!(!fixture.send_result("a", id, create_pass(7, "a")).await);
 }
 
 #[tokio::test]
-async fn seed_is_abandoned_after_failed_attempts_and_runs_on_resubmission() {
-    let fixture = Fixture::new(EXPIRED_LEASES).await;
-    let submission = fixture.submit_seeds("7").await;
-    // The three attempts: a dead process, a verdict for the wrong seed, and a reported failure.
-    fixture.acquire_instance_leases("a", 1, 1).await;
-    for result in [create_pass(8, "a"), AttemptResult::Failed("killed\0".into())] {
-        let lease_id = fixture.acquire_leases("a", 1).await[0].id;
-        fixture.send_result("a", lease_id, result).await;
-    }
-    assert_eq!(fixture.acquire_leases("a", 1).await, []);
-    let status = fixture.ledger.read_status(submission.id).await.unwrap();
-    assert!(!status.progress.is_active());
-    assert_eq!(
-        status.abandoned_seeds,
-        [AbandonedSeed { seed: 7, attempt_count: 3, last_error: "killed\u{fffd}".into(), ..Default::default() }]
-    );
-    assert_eq!(fixture.read_verdicts(&submission).await, []);
+async fn seed_is_abandoned_after_failed_attempts_and_runs_when_it_is_requested_again() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let campaign = fixture.submit_seeds("7").await;
+    let error = TaskResult::Undecided(Vec::new(), Some(AttemptError::Failed("killed\0".into())));
+    assert_eq!(fixture.run_available_seeds("a", 1, |_| error.clone()).await, [7; 3]);
+    let status = fixture.read_status(&campaign).await;
+    assert_eq!((&*status.progress.format_state(), &*status.abandoned_seeds[0].last_error), ("incomplete", "killed\0"));
+    assert_eq!(fixture.read_verdicts(&campaign).await, []);
 
-    assert_eq!(fixture.submit_seeds("7").await, submission);
+    assert_eq!(fixture.submit_seeds("7").await, campaign);
     assert_eq!(fixture.pass_available_seeds("a").await, [7]);
 }
 
+/// The ranges cut batches with and without stored totals, before and after those are committed.
 #[tokio::test]
-async fn overlapping_ranges_share_verdicts() {
+async fn totals_of_every_range_are_those_of_its_verdicts() {
     let fixture = Fixture::new(LONG_LEASES).await;
-    let narrow_submission = fixture.submit_seeds("1..1200").await;
-    let slow_lease_id = fixture.acquire_leases("slow", 1).await[0].id;
-    assert_eq!(fixture.pass_available_seeds("a").await, Vec::from_iter(2..1200));
-    fixture.submit_seeds("0..1201").await;
-    assert_eq!(fixture.pass_available_seeds("a").await, [0, 1200]);
-    fixture.pass_overdue_seed(1).await;
-    fixture.send_result("slow", slow_lease_id, create_pass(1, "slow")).await;
-    let expected = Vec::from_iter((1..1200).map(|seed| (seed, "a".into())));
-    assert_eq!(fixture.read_verdicts(&narrow_submission).await, expected);
+    let create_result = |seed| if seed % 1000 == 7 { create_panic(seed) } else { create_short_pass(seed) };
+    let mut campaigns = Vec::new();
+    for seeds in [
+        &["100..4000", "0..50", "3000..3001", "700..2500"][..],
+        &["300..3500"],
+        &["0..5000"],
+        &["1007"],
+        &["100..4000"],
+    ] {
+        for seeds in seeds {
+            campaigns.push(fixture.submit_seeds(seeds).await);
+        }
+        fixture.run_available_seeds("a", 1, create_result).await;
+    }
+    for campaign in campaigns {
+        let seeds = campaign.seeds.first()..=campaign.seeds.last();
+        let (failed_seeds, passed_seeds): (Vec<_>, Vec<_>) = seeds.clone().partition(|seed| seed % 1000 == 7);
+        let (progress, totals) = (
+            fixture.read_status(&campaign).await.progress,
+            fixture.ledger.read_pass_totals(campaign.id).await.unwrap(),
+        );
+        assert_eq!(
+            [progress.failed_count, progress.passed_count],
+            [&failed_seeds, &passed_seeds].map(|seeds| seeds.len() as u64)
+        );
+        let report = totals.create_report("", BuildId([0; 32]), 0, str::to_owned);
+        let sum: f64 = report.values.iter().map(|value| value.statistics.histogram.sum).sum();
+        assert_eq!((report.passed_count, sum as u64), (progress.passed_count, passed_seeds.iter().sum()), "{seeds:?}");
+        assert!(fixture.read_verdicts(&campaign).await.into_iter().map(|(seed, _)| seed).eq(seeds));
+        let failures = fixture
+            .ledger
+            .read_verdicts(&campaign, VerdictSelection::Failures, &mut VerdictCursor::default())
+            .await
+            .unwrap();
+        assert_eq!(BTreeSet::from_iter(failures.iter().map(|verdict| verdict.seed)), BTreeSet::from_iter(failed_seeds));
+    }
 }
 
 /// A page that held the verdicts of other ranges would have to transfer them, within the timeout of one operation.
@@ -359,9 +414,9 @@ async fn verdicts_of_other_ranges_take_no_space_in_a_page() {
         fixture.submit_seeds(seeds).await;
         fixture.pass_available_seeds("a").await;
     }
-    let (submission, mut cursor) = (fixture.submit_seeds("2000..2003").await, VerdictCursor::default());
+    let (campaign, mut cursor) = (fixture.submit_seeds("2000..2003").await, VerdictCursor::default());
     let mut read_seeds = async || {
-        let verdicts = fixture.ledger.read_verdicts(&submission, &mut cursor).await.unwrap();
+        let verdicts = fixture.ledger.read_verdicts(&campaign, VerdictSelection::All, &mut cursor).await.unwrap();
         Vec::from_iter(verdicts.iter().map(|verdict| verdict.seed))
     };
     assert_eq!(read_seeds().await, [2000, 2001]);
@@ -373,21 +428,22 @@ async fn verdicts_of_other_ranges_take_no_space_in_a_page() {
 #[tokio::test]
 async fn page_of_large_verdicts_has_a_bounded_size() {
     let fixture = Fixture::new(LONG_LEASES).await;
-    let submission = fixture.submit_seeds("0..4").await;
-    for Lease { id, .. } in fixture.acquire_leases("a", 4).await {
+    let campaign = fixture.submit_seeds("0..4").await;
+    for Task { id, .. } in fixture.acquire_leases("a", 4).await {
         let outcome = Outcome { missing_files: vec!["a".repeat(5 << 20)], ..create_outcome("a") };
         fixture.send_result("a", id, create_verdict(id.seed, outcome)).await;
     }
     let (mut cursor, mut page_lengths) = (VerdictCursor::default(), Vec::new());
-    for _ in 0..4 {
-        page_lengths.push(fixture.ledger.read_verdicts(&submission, &mut cursor).await.unwrap().len());
+    for _ in 0..5 {
+        page_lengths
+            .push(fixture.ledger.read_verdicts(&campaign, VerdictSelection::All, &mut cursor).await.unwrap().len());
     }
-    assert_eq!(page_lengths, [2, 1, 1, 0]);
+    assert_eq!(page_lengths, [1, 1, 1, 1, 0]);
 }
 
 #[tokio::test]
 async fn different_specs_and_stricter_requests_share_no_verdicts() {
-    let changes: [fn(&mut SubmissionRequest); 6] = [
+    let changes: [fn(&mut CampaignRequest); 6] = [
         |request| request.spec.build_id = BuildId([2; 32]),
         |request| request.spec.test.push('2'),
         |request| request.spec.parameters.extend([("size".into(), "1".into())]),
@@ -400,21 +456,12 @@ async fn different_specs_and_stricter_requests_share_no_verdicts() {
         fixture.submit_seeds("7").await;
         assert_eq!(fixture.pass_available_seeds("a").await, [7]);
         fixture.submit_seeds("7").await;
-        assert_eq!(fixture.acquire_leases("a", 1).await, []);
+        assert!(fixture.acquire_leases("a", 1).await.is_empty());
         let mut request = create_request("7");
         apply_change(&mut request);
         fixture.ledger.submit_campaign(&request).await.unwrap();
         assert_eq!(fixture.pass_available_seeds("a").await, [7]);
     }
-}
-
-#[tokio::test]
-async fn later_submission_does_not_wait_for_an_earlier_one() {
-    let fixture = Fixture::new(LONG_LEASES).await;
-    fixture.submit_seeds("0..50000").await;
-    fixture.acquire_leases("a", 4).await;
-    let later_submission = fixture.submit_seeds("90000..90010").await;
-    assert_eq!(fixture.acquire_leases("b", 1).await[0].id.submission_id, later_submission.id);
 }
 
 #[tokio::test]
@@ -446,7 +493,7 @@ async fn stopped_writer_does_not_block_another() {
     let transaction = pool.begin_with("BEGIN IMMEDIATE").await.unwrap();
     let result = tokio::time::timeout(Duration::from_secs(2), ledger.submit_campaign(&create_request("7"))).await;
     transaction.rollback().await.unwrap();
-    result.expect("KNOWN BUG stopped-writer: the submission waits for the lock").unwrap();
+    result.expect("KNOWN BUG stopped-writer: the campaign waits for the lock").unwrap();
 }
 
 #[tokio::test]
@@ -455,9 +502,9 @@ async fn concurrent_coordinators_migrate_one_database() {
     let server = postgresql::PostgresqlServer::new();
     let url = server.format_url();
     let ledgers = futures_util::future::try_join_all([(); 4].map(|()| Ledger::connect_postgresql(&url))).await.unwrap();
-    let submission = ledgers[0].submit_campaign(&create_request("7")).await.unwrap();
+    let campaign = ledgers[0].submit_campaign(&create_request("7")).await.unwrap();
     for ledger in &ledgers {
-        assert_eq!(ledger.submit_campaign(&create_request("7")).await.unwrap(), submission);
+        assert_eq!(ledger.submit_campaign(&create_request("7")).await.unwrap(), campaign);
     }
 }
 

@@ -1,20 +1,19 @@
 //! What a prune keeps.
 
-use super::farm::create_panic;
 use super::*;
 
 impl Fixture {
     /// Runs one seed of a new campaign, whose parameter is `index`.
-    async fn run_campaign(&self, index: u32, result: AttemptResult) -> Submission {
+    async fn run_campaign(&self, index: u32, result: TaskResult) -> CampaignKey {
         let mut request = create_request("0");
         request.spec.parameters.insert("index".into(), index.to_string());
-        let submission = self.ledger.submit_campaign(&request).await.unwrap();
+        let campaign = self.ledger.submit_campaign(&request).await.unwrap();
         assert!(self.send_result("a", self.acquire_leases("a", 1).await[0].id, result).await);
-        submission
+        campaign
     }
 
-    async fn read_earlier_campaigns(&self, submission: Submission) -> serde_json::Value {
-        serde_json::json!(self.ledger.read_history(submission.id).await.unwrap().earlier_campaigns)
+    async fn read_earlier_campaigns(&self, campaign: CampaignKey) -> serde_json::Value {
+        serde_json::json!(self.ledger.read_history(campaign.id).await.unwrap().earlier_campaigns)
     }
 }
 
@@ -25,14 +24,12 @@ async fn history_has_the_unread_campaigns_that_a_prune_deletes_before_or_during_
         for index in 0..20 {
             fixture.run_campaign(index, create_panic(0)).await;
         }
-        let submission = fixture.submit_seeds("0").await;
+        let campaign = fixture.submit_seeds("0").await;
         if !is_concurrent {
             fixture.prune_campaigns(RetentionPolicy::default()).await;
         }
-        let (history, ()) = tokio::join!(
-            fixture.read_earlier_campaigns(submission),
-            fixture.prune_campaigns(RetentionPolicy::default())
-        );
+        let (history, ()) =
+            tokio::join!(fixture.read_earlier_campaigns(campaign), fixture.prune_campaigns(RetentionPolicy::default()));
         let rates = history["causes"][0]["rates"].as_array().unwrap();
         assert_eq!(rates.iter().filter(|rate| rate["seed_count"] == 1).count(), 20);
     }
@@ -41,33 +38,13 @@ async fn history_has_the_unread_campaigns_that_a_prune_deletes_before_or_during_
 #[tokio::test]
 async fn old_campaign_is_kept_after_a_new_request() {
     let fixture = Fixture::new(LONG_LEASES).await;
-    let submission = fixture.submit_seeds("1").await;
+    let campaign = fixture.submit_seeds("1").await;
     fixture.pass_available_seeds("a").await;
-    fixture.execute_sql("UPDATE submissions SET stopped_at_ms = 1, submitted_at_ms = 0").await;
+    fixture.execute_sql("UPDATE campaigns SET stopped_at_ms = 1, submitted_at_ms = 0").await;
     fixture.submit_seeds("1").await;
     fixture.pass_available_seeds("a").await;
     fixture.prune_campaigns(RetentionPolicy { min_age: Duration::from_hours(1), ..Default::default() }).await;
-    assert!(!fixture.ledger.read_progress(submission.id).await.unwrap().is_active());
-}
-
-/// A damaged verdict stands in for the request's timeout.
-#[tokio::test]
-async fn record_of_a_large_campaign_continues_after_an_interruption() {
-    let fixture = Fixture::new(LONG_LEASES).await;
-    fixture.submit_seeds("0..400").await;
-    for seed in 0..400 {
-        let mut outcome =
-            Outcome { missing_files: vec![format!("<{seed}>") + &" ".repeat(100_000)], ..create_outcome("a") };
-        outcome.values.entry("value".into()).or_default().add_value(1.0);
-        let id = fixture.acquire_leases("a", 1).await[0].id;
-        fixture.send_result("a", id, create_verdict(id.seed, outcome)).await;
-    }
-    let submission = fixture.submit_seeds("400").await;
-    fixture.execute_sql("UPDATE verdicts SET verdict = '!' || verdict WHERE verdict LIKE '%<399>%'").await;
-    fixture.ledger.read_history(submission.id).await.unwrap_err();
-    fixture.execute_sql("UPDATE verdicts SET verdict = SUBSTR(verdict, 2) WHERE verdict LIKE '!%'").await;
-    fixture.execute_sql("UPDATE verdicts SET verdict = '!' || verdict WHERE verdict LIKE '%<0>%'").await;
-    assert_eq!(fixture.read_earlier_campaigns(submission).await["values"][0][1]["value"]["count"], 400);
+    assert!(!fixture.ledger.read_progress(campaign.id).await.unwrap().is_active());
 }
 
 #[tokio::test]
@@ -76,13 +53,17 @@ async fn damaged_verdict_blocks_neither_an_exchange_nor_a_prune() {
     fixture.submit_seeds("0..2").await;
     let leases = fixture.acquire_leases("a", 2).await;
     fixture.send_result("a", leases[0].id, create_pass(0, "a")).await;
-    fixture.execute_sql("UPDATE verdicts SET verdict = '!' || verdict").await;
+    fixture
+        .execute_sql(
+            "UPDATE batches SET verdicts = SUBSTR(verdicts, 2); UPDATE campaign_totals SET passes = SUBSTR(passes, 2)",
+        )
+        .await;
     fixture.send_result("a", leases[0].id, create_pass(0, "a")).await;
-    fixture.send_result("a", leases[1].id, super::farm::create_panic(1)).await;
+    fixture.send_result("a", leases[1].id, create_panic(1)).await;
     for keeps_failures in [true, false] {
         fixture.prune_campaigns(RetentionPolicy { keeps_failures, drops_passes: true, ..Default::default() }).await;
     }
-    assert_eq!(fixture.ledger.list_submissions(1).await.unwrap(), []);
+    assert_eq!(fixture.ledger.list_campaigns(1).await.unwrap(), []);
 }
 
 #[tokio::test]
@@ -90,37 +71,20 @@ async fn prune_shrinks_a_sqlite_ledger() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("ledger.sqlite");
     let ledger = Ledger::open_sqlite(&path).await.unwrap();
-    let fixture = Fixture { ledger, url: String::new(), directory: directory.into() };
+    let fixture = Fixture { ledger, url: String::new(), directory: directory.into(), sessions: Arc::default() };
     fixture.submit_seeds("7").await;
-    let outcome = Outcome { missing_guard_layers: vec![" ".repeat(8 << 20)], ..create_outcome("a") };
+    let outcome = Outcome {
+        missing_guard_layers: vec![std::iter::repeat_with(fastrand::alphabetic).take(8 << 20).collect()],
+        ..create_outcome("a")
+    };
     fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, create_verdict(7, outcome)).await;
     fixture.prune_campaigns(RetentionPolicy::default()).await;
-    assert_eq!(fixture.ledger.list_submissions(1).await.unwrap(), []);
+    assert_eq!(fixture.ledger.list_campaigns(1).await.unwrap(), []);
     assert!(path.metadata().unwrap().len() < 1 << 20);
     fixture.ledger.close().await;
     let files = std::fs::read_dir(fixture.directory.path()).unwrap();
     let total_bytes: u64 = files.map(|file| file.unwrap().metadata().map_or(0, |metadata| metadata.len())).sum();
     assert!(total_bytes < 1 << 20, "the files have {total_bytes} bytes");
-}
-
-/// A pass behind the position of the prune shows whether a later step reads those rows again.
-#[tokio::test]
-async fn each_step_that_drops_passes_continues_after_the_previous_one() {
-    let fixture = Fixture::new(LONG_LEASES).await;
-    fixture.submit_seeds("0..1001").await;
-    fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, create_panic(0)).await;
-    fixture.pass_available_seeds("a").await;
-    let (policy, mut pass_count) =
-        (RetentionPolicy { keeps_failures: true, drops_passes: true, ..Default::default() }, 0);
-    loop {
-        let removal = fixture.ledger.prune_campaigns(policy).await.unwrap();
-        pass_count += removal.pass_count;
-        if removal.is_complete {
-            break assert_eq!(pass_count, 1000);
-        } else if pass_count > 0 {
-            fixture.execute_sql("UPDATE verdicts SET failure_kind = NULL").await;
-        }
-    }
 }
 
 #[tokio::test]
@@ -136,29 +100,68 @@ async fn pruned_campaign_is_distinguished_from_one_that_the_ledger_never_had() {
 async fn deleted_fresh_campaign_still_supersedes_an_earlier_failure() {
     for seeds in ["0", "0..2"] {
         let fixture = Fixture::new(LONG_LEASES).await;
-        let failed_submission = fixture.submit_seeds("0").await;
+        let failed_campaign = fixture.submit_seeds("0").await;
         fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, create_panic(0)).await;
-        fixture.ledger.submit_campaign(&SubmissionRequest { is_fresh: true, ..create_request("0") }).await.unwrap();
+        fixture.ledger.submit_campaign(&CampaignRequest { is_fresh: true, ..create_request("0") }).await.unwrap();
         fixture.pass_available_seeds("a").await;
         assert!(fixture.survives_pruning().await);
-        assert_eq!(fixture.ledger.list_submissions(9).await.unwrap().len(), 1);
+        assert_eq!(fixture.ledger.list_campaigns(9).await.unwrap().len(), 1);
 
-        let submission = fixture.submit_seeds(seeds).await;
-        assert_ne!(submission.campaign_id, failed_submission.campaign_id);
+        let campaign = fixture.submit_seeds(seeds).await;
+        assert_ne!(campaign.result_set_id, failed_campaign.result_set_id);
         assert_eq!(fixture.pass_available_seeds("a").await[0], 0);
-        assert_eq!(fixture.read_state(&submission).await, "finished");
+        assert_eq!(fixture.read_state(&campaign).await, "finished");
     }
 }
 
 #[tokio::test]
 async fn reader_continues_after_the_pass_at_its_cursor_is_dropped() {
     let fixture = Fixture::new(LONG_LEASES).await;
-    let submission = fixture.submit_seeds("0..2").await;
+    let campaign = fixture.submit_seeds("0..2").await;
     let mut cursor = relaysim_campaign::VerdictCursor::default();
     fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, create_pass(0, "a")).await;
-    assert_eq!(fixture.ledger.read_verdicts(&submission, &mut cursor).await.unwrap().len(), 1);
+    assert_eq!(fixture.ledger.read_verdicts(&campaign, VerdictSelection::All, &mut cursor).await.unwrap().len(), 1);
     fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, create_panic(1)).await;
     fixture.prune_campaigns(RetentionPolicy { keeps_failures: true, drops_passes: true, ..Default::default() }).await;
-    let verdicts = fixture.ledger.read_verdicts(&submission, &mut cursor).await.unwrap();
+    let verdicts = fixture.ledger.read_verdicts(&campaign, VerdictSelection::All, &mut cursor).await.unwrap();
     assert_eq!(Vec::from_iter(verdicts.iter().map(|verdict| verdict.seed)), [1]);
+}
+
+/// A damaged verdict stands in for the request's timeout.
+#[tokio::test]
+async fn record_of_many_failures_continues_after_an_interruption() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    fixture.submit_seeds("0..8500").await;
+    let create_result = |seed| {
+        let mut verdict = create_failure(seed, "a", FailureKind::Panic);
+        verdict.outcome.wall_seconds = 0.001;
+        TaskResult::Verdict(verdict)
+    };
+    fixture.run_available_seeds("a", 1, create_result).await;
+    let campaign = fixture.submit_seeds("9000").await;
+    let damaged_count = "verdict_count = CASE WHEN CAST(first_seed AS BIGINT) =";
+    fixture.execute_sql(&format!("UPDATE batches SET {damaged_count} 8499 THEN 2 ELSE 1 END")).await;
+    fixture.ledger.read_history(campaign.id).await.unwrap_err();
+    fixture.execute_sql(&format!("UPDATE batches SET {damaged_count} 0 THEN 2 ELSE 1 END")).await;
+    assert_eq!(fixture.read_earlier_campaigns(campaign).await["causes"][0]["rates"][0]["seed_count"], 8500);
+}
+
+#[tokio::test]
+async fn prune_drops_passes_in_steps_and_keeps_their_totals() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let campaign = fixture.submit_seeds("0..4201").await;
+    fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, create_panic(0)).await;
+    fixture.pass_available_seeds("a").await;
+    let policy = RetentionPolicy { keeps_failures: true, drops_passes: true, ..Default::default() };
+    let mut pass_counts = Vec::new();
+    while let removal @ relaysim_campaign::Removal { is_complete: false, .. } =
+        fixture.ledger.prune_campaigns(policy).await.unwrap()
+    {
+        if removal.pass_count > 0 {
+            pass_counts.push(removal.pass_count);
+            assert_eq!(fixture.read_verdicts(&campaign).await, [(0, "a".into())]);
+        }
+    }
+    assert_eq!(pass_counts, [4096, 104]);
+    assert_eq!(fixture.ledger.read_history(campaign.id).await.unwrap().pruned_passes.unwrap().count_verdicts(), 4200);
 }

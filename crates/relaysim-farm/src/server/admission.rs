@@ -4,7 +4,7 @@
 //! without a lease then polls rarely, so the queue shrinks until the remaining workers get their answers in time.
 
 use relaysim_campaign::CampaignError;
-use relaysim_campaign::protocol::{ExchangeRequest, ExchangeResponse, MAX_LEASES_PER_WORKER};
+use relaysim_campaign::protocol::{ExchangeRequest, ExchangeResponse};
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -47,6 +47,10 @@ pub(super) fn create_queue() -> (ExchangeSender, ExchangeReceiver) {
     (ExchangeSender(sender), ExchangeReceiver { receiver, backlog_count: 0 })
 }
 
+fn count_demand(request: &ExchangeRequest) -> usize {
+    request.idle_core_count as usize + request.prefetch_core_count as usize
+}
+
 impl ExchangeSender {
     /// Returns after the transaction of `request`.
     pub async fn exchange_leases(&self, request: ExchangeRequest) -> Result<ExchangeResponse, CampaignError> {
@@ -71,14 +75,14 @@ impl ExchangeReceiver {
             if response_sender.is_closed() {
                 continue;
             }
-            let lease_count = request.results.len() + request.held_leases.len();
+            let lease_count = request.reports.len() + request.held_leases.len();
             let max_wait = if lease_count == 0 { MAX_IDLE_WORKER_WAIT } else { MAX_BUSY_WORKER_WAIT };
             // The first request keeps its demand, so that even a ledger that is too slow for the polls grants leases.
             if is_in_backlog && arrival_time.elapsed() > max_wait && !batch.requests.is_empty() {
-                batch.throttled_count += u64::from(request.requested_lease_count > 0);
-                (request.requested_lease_count, request.prefetch_count) = (0, 0);
+                batch.throttled_count += u64::from(count_demand(&request) > 0);
+                (request.idle_core_count, request.prefetch_core_count) = (0, 0);
             }
-            row_count += 1 + lease_count + request.requested_lease_count.min(MAX_LEASES_PER_WORKER);
+            row_count += 1 + lease_count + count_demand(&request);
             batch.requests.push(request);
             batch.response_senders.push(response_sender);
         }
@@ -90,7 +94,7 @@ impl ExchangeReceiver {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use relaysim_campaign::protocol::{AttemptResult, Lease, LeaseId};
+    use relaysim_campaign::protocol::{Lease, Report};
     use std::sync::Arc;
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
     use tokio::time::{sleep, timeout};
@@ -100,7 +104,7 @@ mod tests {
 
     /// Runs seeds that take no time, and counts the results whose acknowledgement it receives.
     async fn run_worker(sender: Arc<ExchangeSender>, result_count: Arc<AtomicUsize>, poll_interval: Duration) {
-        let mut request = ExchangeRequest { requested_lease_count: LEASES_PER_REQUEST, ..Default::default() };
+        let mut request = ExchangeRequest { idle_core_count: LEASES_PER_REQUEST as u32, ..Default::default() };
         loop {
             let Ok(response) = timeout(Duration::from_secs(8), sender.exchange_leases(request.clone())).await else {
                 continue;
@@ -109,8 +113,8 @@ mod tests {
                 sleep(Duration::from_secs(1)).await;
                 continue;
             };
-            result_count.fetch_add(request.results.len(), Relaxed);
-            request.results = vec![(LeaseId::default(), AttemptResult::Released); response.leases.len()];
+            result_count.fetch_add(request.reports.len(), Relaxed);
+            request.reports = vec![Report::default(); response.leases.len()];
             if response.leases.is_empty() {
                 sleep(poll_interval).await;
             }
@@ -127,10 +131,10 @@ mod tests {
         }
         tasks.spawn(async move {
             while let Some(ExchangeBatch { requests, response_senders, .. }) = receiver.receive_batch().await {
-                let count_rows = |request: &ExchangeRequest| 1 + request.results.len() + request.requested_lease_count;
+                let count_rows = |request: &ExchangeRequest| 1 + request.reports.len() + count_demand(request);
                 sleep(commit_duration + ROW_DURATION * requests.iter().map(count_rows).sum::<usize>() as u32).await;
                 for (request, sender) in requests.iter().zip(response_senders) {
-                    let leases = vec![Lease::default(); request.requested_lease_count];
+                    let leases = vec![Lease::default(); count_demand(request)];
                     let _ = sender.send(Ok(ExchangeResponse { leases, ..Default::default() }));
                 }
             }

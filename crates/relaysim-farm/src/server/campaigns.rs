@@ -1,20 +1,23 @@
 //! The JSON endpoints for campaigns and workers.
 
 use super::{State, require_input};
-use crate::api::{IDEMPOTENCY_HEADER, VerdictPage};
+use crate::api::{IDEMPOTENCY_HEADER, SelectionQuery, VerdictPage};
 use crate::server::HttpError;
 use axum::Json;
 use axum::extract::{Path, Query};
 use axum::http::HeaderMap;
 use relaysim_campaign::{
-    CampaignId, CampaignSpec, Removal, RetentionPolicy, SubmissionId, SubmissionProgress, SubmissionRequest,
-    SubmissionResponse, SubmissionStatus, VerdictCursor, WorkerStatus,
+    CampaignId, CampaignProgress, CampaignRequest, CampaignSpec, CampaignStatus, Removal, ResultSetId, RetentionPolicy,
+    SubmissionResponse, VerdictCursor, VerdictSelection, WorkerStatus,
 };
 use relaysim_runner::format_digest_suffix;
 use std::time::{Duration, Instant};
 
 const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(2);
-const VERDICT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The timeout for a reader of only the failures, whose progress comes with each response.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 type JsonResult<T> = Result<Json<T>, HttpError>;
 
@@ -34,39 +37,39 @@ pub(super) async fn check_health(state: State) -> Result<&'static str, HttpError
 pub(super) async fn submit_campaign(
     state: State,
     headers: HeaderMap,
-    Json(request): Json<SubmissionRequest>,
+    Json(request): Json<CampaignRequest>,
 ) -> JsonResult<SubmissionResponse> {
     let key = headers.get(IDEMPOTENCY_HEADER).and_then(|value| value.to_str().ok()).unwrap_or_default();
     require_input(!key.is_empty(), || format!("the {IDEMPOTENCY_HEADER} header is missing"))?;
-    require_input(SubmissionRequest::HANG_TIMEOUT_RANGE.contains(&request.hang_timeout), || {
-        format!("hang_timeout must be in {:?}", SubmissionRequest::HANG_TIMEOUT_RANGE)
+    require_input(CampaignRequest::HANG_TIMEOUT_RANGE.contains(&request.hang_timeout), || {
+        format!("hang_timeout must be in {:?}", CampaignRequest::HANG_TIMEOUT_RANGE)
     })?;
     require_input(
-        request.run_timeout.is_none_or(|timeout| SubmissionRequest::RUN_TIMEOUT_RANGE.contains(&timeout)),
-        || format!("run_timeout must be in {:?}", SubmissionRequest::RUN_TIMEOUT_RANGE),
+        request.run_timeout.is_none_or(|timeout| CampaignRequest::RUN_TIMEOUT_RANGE.contains(&timeout)),
+        || format!("run_timeout must be in {:?}", CampaignRequest::RUN_TIMEOUT_RANGE),
     )?;
+    require_input(request.priority.get() <= CampaignRequest::MAX_PRIORITY, || {
+        format!("priority must be at most {}", CampaignRequest::MAX_PRIORITY)
+    })?;
     let request = &request;
-    let submission = state.ledger.run_operation(|ledger| async move {
+    let campaign = state.ledger.run_operation(|ledger| async move {
         let receipt = ledger.submit_farm_campaign(request, key).await?;
-        Ok((receipt, ledger.read_progress(receipt.submission.id).await?.canary_bundle_key))
+        Ok((receipt, ledger.read_progress(receipt.campaign.id).await?.canary_bundle_key))
     });
-    let (receipt, canary_key) = submission.await?;
+    let (receipt, canary_key) = campaign.await?;
     if let Some(key) = canary_key
         && state.store.load_object(&key).await?.is_none_or(|bytes| !key.ends_with(&format_digest_suffix(&bytes)))
     {
-        state
-            .ledger
-            .run_operation(|ledger| async move { ledger.restart_canary(receipt.submission.id, request).await })
-            .await?;
+        state.ledger.run_operation(|ledger| async move { ledger.restart_canary(&receipt.campaign).await }).await?;
     }
     Ok(Json(receipt))
 }
 
-pub(super) async fn list_submissions(state: State, query: Query<ListQuery>) -> JsonResult<Vec<SubmissionProgress>> {
+pub(super) async fn list_campaigns(state: State, query: Query<ListQuery>) -> JsonResult<Vec<CampaignProgress>> {
     let limit = query.limit.unwrap_or(100);
     state
         .ledger
-        .run_operation(|ledger| async move { ledger.list_submissions(limit).await })
+        .run_operation(|ledger| async move { ledger.list_campaigns(limit).await })
         .await
         .map(Json)
         .map_err(HttpError::from)
@@ -81,11 +84,11 @@ pub(super) async fn list_workers(state: State) -> JsonResult<Vec<WorkerStatus>> 
         .map_err(HttpError::from)
 }
 
-pub(super) async fn read_spec(state: State, Path(id): Path<CampaignId>) -> JsonResult<CampaignSpec> {
+pub(super) async fn read_spec(state: State, Path(id): Path<ResultSetId>) -> JsonResult<CampaignSpec> {
     Ok(state.ledger.run_operation(|ledger| async move { ledger.read_spec(id).await }).await.map(Json)?)
 }
 
-pub(super) async fn read_status(state: State, Path(id): Path<SubmissionId>) -> JsonResult<SubmissionStatus> {
+pub(super) async fn read_status(state: State, Path(id): Path<CampaignId>) -> JsonResult<CampaignStatus> {
     state
         .ledger
         .run_operation(|ledger| async move { ledger.read_status(id).await })
@@ -96,8 +99,8 @@ pub(super) async fn read_status(state: State, Path(id): Path<SubmissionId>) -> J
 
 pub(super) async fn read_history(
     state: State,
-    Path(id): Path<SubmissionId>,
-) -> JsonResult<relaysim_campaign::SubmissionHistory> {
+    Path(id): Path<CampaignId>,
+) -> JsonResult<relaysim_campaign::CampaignHistory> {
     state
         .ledger
         .run_operation(|ledger| async move { ledger.read_history(id).await })
@@ -108,33 +111,39 @@ pub(super) async fn read_history(
 
 pub(super) async fn read_verdicts(
     state: State,
-    Path(id): Path<SubmissionId>,
+    Path(id): Path<CampaignId>,
     Query(mut cursor): Query<VerdictCursor>,
+    Query(SelectionQuery { selection }): Query<SelectionQuery>,
 ) -> JsonResult<VerdictPage> {
-    let start_time = Instant::now();
+    let sums_passes = selection == VerdictSelection::Failures;
+    let deadline = Instant::now() + if sums_passes { PROGRESS_INTERVAL } else { LONG_POLL_TIMEOUT };
     let page = state.ledger.run_operation(|ledger| async move {
+        let (mut poll_interval, mut last_count) = (MIN_POLL_INTERVAL, None);
         loop {
-            // Reading the state first ensures that no verdict of a stopped submission is missed.
+            // Reading the state first ensures that no verdict of a stopped campaign is missed.
             let progress = ledger.read_progress(id).await?;
-            let verdicts = ledger.read_verdicts(&progress.submission, &mut cursor).await?;
-            if !verdicts.is_empty() || !progress.is_active() || start_time.elapsed() >= LONG_POLL_TIMEOUT {
-                return Ok(VerdictPage {
-                    is_last: verdicts.is_empty() && !progress.is_active(),
-                    verdicts,
-                    progress,
-                    cursor,
-                });
+            let (count, mut verdicts) =
+                (progress.failed_count + if sums_passes { 0 } else { progress.passed_count }, Vec::new());
+            if last_count.replace(count) != Some(count) || !progress.is_active() {
+                verdicts = ledger.read_verdicts(&progress.campaign, selection, &mut cursor).await?;
             }
-            tokio::time::sleep(VERDICT_POLL_INTERVAL).await;
+            if !verdicts.is_empty() || !progress.is_active() || Instant::now() >= deadline {
+                let pass_totals = if sums_passes { Some(ledger.read_pass_totals(id).await?) } else { None };
+                let is_last = verdicts.is_empty() && !progress.is_active();
+                return Ok(VerdictPage { verdicts, progress, pass_totals, cursor, is_last });
+            }
+            tokio::time::sleep(poll_interval).await;
+            poll_interval = MAX_POLL_INTERVAL.min(2 * poll_interval);
         }
     });
     Ok(page.await.map(Json)?)
 }
 
-pub(super) async fn cancel_submission(state: State, Path(id): Path<SubmissionId>) -> JsonResult<SubmissionProgress> {
+pub(super) async fn cancel_campaign(state: State, Path(id): Path<CampaignId>) -> JsonResult<CampaignProgress> {
     let progress = state.ledger.run_operation(|ledger| async move {
-        if ledger.read_progress(id).await?.is_active() {
-            ledger.cancel_submission(id).await?;
+        let progress = ledger.read_progress(id).await?;
+        if progress.is_active() {
+            ledger.cancel_campaign(&progress.campaign).await?;
         }
         ledger.read_progress(id).await
     });

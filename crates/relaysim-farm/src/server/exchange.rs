@@ -7,9 +7,11 @@ use super::store::FarmStore;
 use super::{State, require_input};
 use crate::server::HttpError;
 use axum::Json;
+use bytes::Bytes;
 use relaysim_campaign::format_error;
 use relaysim_campaign::protocol::{
-    AttemptResult, ExchangeRequest, ExchangeResponse, MAX_LEASES_PER_WORKER, MAX_WORKER_NAME_BYTES,
+    ExchangeRequest, ExchangeResponse, MAX_LEASES_PER_WORKER, MAX_WORKER_NAME_BYTES, ReleaseVersion, Report, TaskId,
+    WorkerDescription, get_machine_name,
 };
 use relaysim_campaign::store::{BundleKind, format_provisional_key, parse_bundle_key};
 use relaysim_campaign::{CampaignError, Store};
@@ -21,6 +23,16 @@ const MAX_OBSOLETE_KEY_COUNT: usize = 16_384;
 /// A load balancer sends no exchange to a coordinator that fails `/health`, so an error must expire.
 const ERROR_LIFETIME: Duration = Duration::from_secs(10);
 const MAX_WALL_SECONDS: f64 = 1e7;
+
+/// Exceeds the size of every lease.
+const MAX_BATCH_SEED_COUNT: u64 = 100_000;
+
+/// The field of a request that every release can read.
+#[derive(serde::Deserialize)]
+struct VersionField {
+    #[serde(default = "ReleaseVersion::create_initial")]
+    version: ReleaseVersion,
+}
 
 /// The time and message of the last transaction's error, if it failed.
 type LastError = Option<(Instant, String)>;
@@ -52,10 +64,12 @@ impl ExchangeQueue {
     }
 }
 
-pub(super) async fn exchange_leases(
-    state: State,
-    Json(mut request): Json<ExchangeRequest>,
-) -> Result<Json<ExchangeResponse>, HttpError> {
+pub(super) async fn exchange_leases(state: State, body: Bytes) -> Result<Json<ExchangeResponse>, HttpError> {
+    let create_error =
+        |error| CampaignError::InvalidInput(format!("the request is no exchange of this release: {error}"));
+    let version: VersionField = serde_json::from_slice(&body).map_err(create_error)?;
+    version.version.check_peer("this worker")?;
+    let mut request = serde_json::from_slice(&body).map_err(create_error)?;
     validate_request(&request)?;
     state.store.check_separate_bundles(&mut request).await;
     Ok(Json(state.exchange_queue.sender.exchange_leases(request).await?))
@@ -63,26 +77,35 @@ pub(super) async fn exchange_leases(
 
 /// Rejects what would fail the whole batch, or make the ledger refer to an object of another kind.
 fn validate_request(request: &ExchangeRequest) -> Result<(), CampaignError> {
-    request.version.check_peer("this worker")?;
-    let worker = &request.worker;
-    require_input((1..=MAX_WORKER_NAME_BYTES).contains(&worker.len()) && !worker.contains(char::is_control), || {
+    let WorkerDescription { name, core_count, scope, .. } = &request.worker;
+    let is_valid_name = (1..=MAX_WORKER_NAME_BYTES).contains(&get_machine_name(name).len())
+        && name.len() <= 2 * MAX_WORKER_NAME_BYTES
+        && !name.contains(char::is_control);
+    require_input(is_valid_name && scope.is_none(), || {
         format!("a worker name must have 1 to {MAX_WORKER_NAME_BYTES} bytes and no control character")
     })?;
-    require_input(request.results.len() + request.held_leases.len() <= MAX_LEASES_PER_WORKER, || {
-        format!("a request can name at most {MAX_LEASES_PER_WORKER} leases")
-    })?;
-    for (lease_id, result) in &request.results {
-        let is_valid = match result {
-            AttemptResult::Verdict(verdict) => {
-                let expected_kind = verdict.outcome.failure.as_ref().map(|_| Some(BundleKind::Failure));
-                verdict.bundle_key.as_deref().map(|key| parse_bundle_key(key).map(|(kind, _)| kind)) == expected_kind
-                    && (0.0..MAX_WALL_SECONDS).contains(&verdict.outcome.wall_seconds)
-            }
-            AttemptResult::Provisional(outcome) => outcome.bundle_key == format_provisional_key(*lease_id),
-            _ => true,
-        };
-        require_input(is_valid, || {
-            format!("the result of seed {} has an invalid bundle_key or wall_seconds", lease_id.seed)
+    require_input(
+        (request.reports.len() + request.held_leases.len()).max(*core_count as usize) <= MAX_LEASES_PER_WORKER,
+        || format!("a request can name at most {MAX_LEASES_PER_WORKER} leases, and as many cores"),
+    )?;
+    let is_valid_time = |seconds: f64| (0.0..MAX_WALL_SECONDS).contains(&seconds);
+    for Report { lease_id, batch, executions, .. } in &request.reports {
+        let is_valid_batch = batch.iter().all(|batch| {
+            let is_failure_key = |key: &str| matches!(parse_bundle_key(key), Some((BundleKind::Failure, _)));
+            batch.is_consistent()
+                && batch.passed_seeds.count_seeds() <= MAX_BATCH_SEED_COUNT
+                && is_valid_time(batch.pass_seconds.sum / batch.pass_seconds.count.max(1) as f64)
+                && batch.failures.iter().all(|verdict| {
+                    verdict.bundle_key.as_deref().is_some_and(is_failure_key)
+                        && is_valid_time(verdict.outcome.wall_seconds)
+                })
+        });
+        let has_valid_executions = executions.iter().all(|(seed, execution)| {
+            let key = format_provisional_key(TaskId { lease_id: *lease_id, seed: *seed });
+            execution.bundle_key.iter().all(|other| *other == key) && is_valid_time(execution.outcome.wall_seconds)
+        });
+        require_input(is_valid_batch && has_valid_executions, || {
+            format!("the report of lease {} has an invalid count, bundle_key or wall_seconds", lease_id.fencing_token)
         })?;
     }
     Ok(())
@@ -106,18 +129,18 @@ async fn commit_batches(
         let result = ledger
             .run_committing_operation(|ledger| async move {
                 store.reject_verdicts_without_bundle(&ledger, &mut requests).await?;
-                ledger.exchange_leases(&requests, None).await
+                ledger.exchange_leases(requests).await
             })
             .await;
         metrics.commit_seconds.observe(start_time.elapsed().as_secs_f64());
         error_sender.send_replace(result.as_ref().err().map(|error| (Instant::now(), format_error(error))));
         match result {
             Ok(mut commit) => {
-                commit.obsolete_bundle_keys.retain(|key| !(keeps_failures && commit.failure_bundle_keys.contains(key)));
+                commit.obsolete_bundles.retain(|bundle| !(keeps_failures && bundle.is_failure));
                 metrics.request_count.inc_by(senders.len() as u64);
                 senders.into_iter().zip(commit.responses).for_each(|(sender, response)| _ = sender.send(Ok(response)));
                 // Retention deletes the bundles that do not fit in the queue.
-                commit.obsolete_bundle_keys.into_iter().for_each(|key| _ = key_sender.try_send(key));
+                commit.obsolete_bundles.into_iter().for_each(|bundle| _ = key_sender.try_send(bundle.key));
             }
             Err(error) => {
                 metrics.error_count.inc();

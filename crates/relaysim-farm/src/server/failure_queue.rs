@@ -3,14 +3,14 @@
 //! Uploads share a transaction, so at most one of those precedes an exchange.
 
 use super::ledger_pool::LedgerPool;
-use relaysim_campaign::protocol::{AttemptResult, LeaseId};
+use relaysim_campaign::protocol::ReportedFailure;
 use relaysim_campaign::{CampaignError, format_error};
 use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot};
 
 const MAX_BATCH_SIZE: usize = 1024;
 
-type PendingFailure = ((LeaseId, AttemptResult), oneshot::Sender<Result<(), String>>);
+type PendingFailure = (ReportedFailure, oneshot::Sender<Result<(), String>>);
 
 pub(super) struct FailureQueue(mpsc::Sender<PendingFailure>);
 
@@ -23,7 +23,7 @@ impl FailureQueue {
     }
 
     /// Returns after the execution in `report` is committed.
-    pub async fn record_failure(&self, report: (LeaseId, AttemptResult)) -> Result<(), CampaignError> {
+    pub async fn record_failure(&self, report: ReportedFailure) -> Result<(), CampaignError> {
         let (sender, receiver) = oneshot::channel();
         // An error drops `sender`.
         let _ = self.0.send((report, sender)).await;
@@ -36,7 +36,7 @@ async fn commit_batches(mut receiver: mpsc::Receiver<PendingFailure>, ledger: Ar
     let mut batch = Vec::new();
     while receiver.recv_many(&mut batch, MAX_BATCH_SIZE).await > 0 {
         let (reports, senders): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
-        let commit = ledger.run_committing_operation(|ledger| async move { ledger.record_executions(&reports).await });
+        let commit = ledger.run_committing_operation(|ledger| async move { ledger.record_failures(reports).await });
         let result = commit.await.map_err(|error| format_error(&error));
         senders.into_iter().for_each(|sender| _ = sender.send(result.clone()));
     }

@@ -34,12 +34,12 @@ impl Default for ExchangeMetrics {
 
 pub(super) async fn render_metrics(state: State) -> Result<impl IntoResponse, HttpError> {
     let rows = state.ledger.run_operation(|ledger| async move {
-        Ok((ledger.list_submissions(MAX_CAMPAIGN_COUNT).await?, ledger.list_workers().await?))
+        Ok((ledger.list_campaigns(MAX_CAMPAIGN_COUNT).await?, ledger.list_workers().await?))
     });
-    let (submissions, workers) = rows.await?;
+    let (campaigns, workers) = rows.await?;
     let [state_gauges, seed_gauges, worker_gauges]: [GaugeFamily; 3] = Default::default();
-    for progress in submissions {
-        let campaign_label = ("campaign", progress.submission.id.0.to_string());
+    for progress in campaigns {
+        let campaign_label = ("campaign", progress.campaign.id.0.to_string());
         state_gauges.get_or_create(&vec![campaign_label.clone(), ("state", progress.format_state())]).set(1);
         let counts = [progress.passed_count.into(), progress.failed_count.into(), progress.count_remaining_seeds()];
         for (status, count) in ["passed", "failed", "remaining"].into_iter().zip(counts) {

@@ -156,7 +156,7 @@ fn create_router(grants: &[(Token, Permission)]) -> Router<Arc<ServerState>> {
     let read_routes = page_routes
         .route("/api/history/{id}", get(campaigns::read_history))
         .route("/metrics", get(metrics::render_metrics))
-        .route("/api/campaigns", get(campaigns::list_submissions))
+        .route("/api/campaigns", get(campaigns::list_campaigns))
         .route("/api/campaigns/{id}", get(campaigns::read_status))
         .route("/api/campaigns/{id}/verdicts", get(campaigns::read_verdicts))
         .route("/api/workers", get(campaigns::list_workers))
@@ -170,7 +170,7 @@ fn create_router(grants: &[(Token, Permission)]) -> Router<Arc<ServerState>> {
         .route("/api/builds/{id}", put(objects::upload_build).layer(build_limit))
         .route("/api/builds/{id}/status", get(objects::read_build_status))
         .route("/api/campaigns", post(campaigns::submit_campaign))
-        .route("/api/campaigns/{id}/cancel", post(campaigns::cancel_submission))
+        .route("/api/campaigns/{id}/cancel", post(campaigns::cancel_campaign))
         .route("/api/prune", post(campaigns::prune_campaigns))
         .route_layer(map_request(client_version::check_client_version))
         .route_layer(require_any(&[Permission::Submit]));

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use percent_encoding::percent_decode;
 use relaysim_campaign::protocol::FailureOrigin;
 use relaysim_campaign::store::{BundleKind, format_build_key, format_provisional_key, parse_bundle_key};
-use relaysim_campaign::{CampaignError, CampaignId};
+use relaysim_campaign::{CampaignError, ResultSetId};
 use relaysim_format::{BuildId, Bundle};
 use relaysim_runner::format_digest_suffix;
 use std::time::Duration;
@@ -84,7 +84,7 @@ async fn load_build(state: &ServerState, id: BuildId) -> Result<Bytes, CampaignE
     Ok(bytes)
 }
 
-/// A damaged build counts as missing, so the next submission replaces it.
+/// A damaged build counts as missing, so the next campaign replaces it.
 pub(super) async fn read_build_status(state: State, Path(id): Path<BuildId>) -> Result<Json<BuildStatus>, HttpError> {
     let checks = state.build_checks.clone();
     // The check continues after the client's timeout, so that a retry finds its result.
@@ -111,10 +111,10 @@ pub(super) async fn download_build(state: State, Path(id): Path<BuildId>) -> Res
 
 pub(super) async fn upload_build(state: State, Path(id): Path<BuildId>, body: Bytes) -> Result<(), HttpError> {
     verify_build(id, body.clone()).await?;
-    let prefix = &format!("builds/{id}-{}", uuid::Uuid::new_v4().simple());
+    let (prefix, byte_count) = (&format!("builds/{id}-{}", uuid::Uuid::new_v4().simple()), body.len());
     state.ledger.run_operation(|ledger| async move { ledger.start_upload(prefix).await }).await?;
     state.store.save_object(&format_build_key(prefix), body).await?;
-    Ok(state.ledger.run_operation(|ledger| async move { ledger.register_build(id, prefix).await }).await?)
+    Ok(state.ledger.run_operation(|ledger| async move { ledger.register_build(id, prefix, byte_count).await }).await?)
 }
 
 pub(super) async fn download_bundle(state: State, Path(key): Path<String>) -> Result<Vec<u8>, HttpError> {
@@ -134,8 +134,8 @@ pub(super) async fn download_bundle(state: State, Path(key): Path<String>) -> Re
     }
     let lookup = state.ledger.run_operation(|ledger| async move {
         match kind {
-            BundleKind::Failure => ledger.has_bundle(CampaignId(id), key).await,
-            BundleKind::Provisional => ledger.has_unconfirmed_bundle(key).await,
+            BundleKind::Failure => ledger.has_bundle(ResultSetId(id), key).await,
+            BundleKind::Provisional => ledger.has_unconfirmed_bundle(ResultSetId(id), key).await,
         }
     });
     let is_reported = lookup.await?;
@@ -151,7 +151,7 @@ pub(super) async fn upload_bundle(
     let bundle = verify_bundle(&key, body.clone()).await?;
     let report = headers.get(FAILURE_ORIGIN_HEADER).map(|value| {
         let origin = serde_json::from_slice::<FailureOrigin>(&Vec::from_iter(percent_decode(value.as_bytes()))).ok();
-        let origin = origin.filter(|origin| format_provisional_key(origin.lease_id) == key);
+        let origin = origin.filter(|origin| format_provisional_key(origin.task_id) == key);
         let create_error = || CampaignError::InvalidInput(format!("{FAILURE_ORIGIN_HEADER} does not describe {key:?}"));
         origin.ok_or_else(create_error)?.into_report(&bundle.summary)
     });

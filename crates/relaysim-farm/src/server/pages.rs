@@ -14,7 +14,7 @@ use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::middleware::Next;
 use axum::response::{Html, IntoResponse, Response};
 use relaysim_campaign::store::parse_bundle_key;
-use relaysim_campaign::{CampaignError, CampaignId, SubmissionProgress, WorkerState, WorkerStatus};
+use relaysim_campaign::{CampaignError, CampaignProgress, ResultSetId, WorkerActivity, WorkerStatus};
 use relaysim_format::Bundle;
 use relaysim_runner::format_count;
 use std::time::Duration;
@@ -44,7 +44,7 @@ impl PageQuery {
 #[derive(Template)]
 #[template(path = "campaigns.html")]
 struct CampaignsPage {
-    campaigns: Vec<SubmissionProgress>,
+    campaigns: Vec<CampaignProgress>,
     query: PageQuery,
     has_next_page: bool,
 }
@@ -54,8 +54,8 @@ struct CampaignsPage {
 struct FailurePage {
     title: String,
     key: String,
-    /// The submissions whose range contains the seed.
-    submission_ids: Vec<i64>,
+    /// The campaigns whose range contains the seed.
+    campaign_ids: Vec<i64>,
     section: String,
 }
 
@@ -71,7 +71,7 @@ struct ErrorPage {
 #[derive(Template)]
 #[template(path = "workers.html")]
 struct WorkersPage {
-    state_counts: Vec<(WorkerState, usize)>,
+    state_counts: Vec<(WorkerActivity, usize)>,
     workers: Vec<WorkerStatus>,
 }
 
@@ -90,7 +90,7 @@ pub(super) async fn render_error(request: Request, next: Next) -> Response {
 
 pub(super) async fn render_campaigns(state: State, Query(query): Query<PageQuery>) -> Result<Html<String>, HttpError> {
     let (offset, limit) = (u64::from(query.page) * u64::from(CAMPAIGNS_PER_PAGE), CAMPAIGNS_PER_PAGE + 1);
-    let list = state.ledger.run_operation(|ledger| async move { ledger.list_submission_page(offset, limit).await });
+    let list = state.ledger.run_operation(|ledger| async move { ledger.list_campaign_page(offset, limit).await });
     let mut campaigns = list.await?;
     let has_next_page = campaigns.len() == limit as usize;
     campaigns.truncate(CAMPAIGNS_PER_PAGE as usize);
@@ -111,27 +111,25 @@ pub(super) async fn render_failure(
 ) -> Result<Html<String>, HttpError> {
     let key = format!("failures/{name}");
     let bundle_url = format_origin(&state, &uri, &headers) + &format_bundle_path(&key);
-    let id = CampaignId(parse_bundle_key(&key).map_or(0, |(_, id)| id));
-    let submissions = state.ledger.run_operation(|ledger| async move { ledger.list_campaign_submissions(id).await });
-    let submissions = submissions.await?.into_iter().map(|progress| progress.submission);
+    let id = ResultSetId(parse_bundle_key(&key).map_or(0, |(_, id)| id));
+    let campaigns = state.ledger.run_operation(|ledger| async move { ledger.list_result_set_campaigns(id).await });
+    let campaigns = campaigns.await?.into_iter().map(|progress| progress.campaign);
     let bytes = download_bundle(state, Path(key.clone())).await?;
     let render_page = move || {
         let bundle = Bundle::decode(&bytes).map_err(|error| CampaignError::DamagedObject(error.to_string()))?;
         let (seed, section) = (bundle.spec.seed, relaysim_report::render_failure_section(&bundle, &bundle_url));
-        let submissions =
-            submissions.filter(|submission| (submission.seeds.first()..=submission.seeds.last()).contains(&seed));
-        let submission_ids = submissions.map(|submission| submission.id.0).collect();
+        let campaigns = campaigns.filter(|campaign| (campaign.seeds.first()..=campaign.seeds.last()).contains(&seed));
+        let campaign_ids = campaigns.map(|campaign| campaign.id.0).collect();
         Ok(Html(
-            FailurePage { title: format!("{} seed {seed}", bundle.spec.test), key, submission_ids, section }
-                .to_string(),
+            FailurePage { title: format!("{} seed {seed}", bundle.spec.test), key, campaign_ids, section }.to_string(),
         ))
     };
     tokio::task::spawn_blocking(render_page).await.map_err(CampaignError::from)?
 }
 
-pub(super) fn count_worker_states(workers: &[WorkerStatus]) -> Vec<(WorkerState, usize)> {
+pub(super) fn count_worker_states(workers: &[WorkerStatus]) -> Vec<(WorkerActivity, usize)> {
     let count_workers = |state| workers.iter().filter(|worker| worker.get_state() == state).count();
-    WorkerState::iter().map(|state| (state, count_workers(state))).collect()
+    WorkerActivity::iter().map(|state| (state, count_workers(state))).collect()
 }
 
 /// Returns the URL at which the browser reached the farm, without a final slash.

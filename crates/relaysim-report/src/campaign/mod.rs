@@ -214,7 +214,9 @@ pub struct RunTimePercentiles {
 
 impl RunTimePercentiles {
     fn from_distribution(distribution: &Distribution) -> Option<Self> {
-        let ValueStatistics { count, mean, p50, p90, p99, max, .. } = distribution.clone().into();
+        let ValueStatistics { count, p50, p90, p99, max, .. } = distribution.clone().into();
+        // Rounding to whole nanoseconds removes the error of the sum, which depends on the order of the seeds.
+        let mean = (distribution.sum * 1e9).round() / 1e9 / count as f64;
         (count > 0).then_some(Self { mean, p50, p90, p99, max })
     }
 

@@ -185,6 +185,11 @@ impl CampaignSummary {
         self.count_causes() > cause_count
     }
 
+    /// The merged expectations of the verdicts.
+    pub fn expectations(&self) -> &Expectations {
+        &self.expectations
+    }
+
     /// Returns the number of verdicts.
     pub fn count_verdicts(&self) -> u64 {
         self.wall_seconds.count + self.wall_seconds.non_finite_count

@@ -22,6 +22,9 @@ pub struct Batch {
     pub passed_seeds: SeedSet,
     /// The other verdicts, in ascending order.
     pub passes: EncodedPasses,
+    /// The size of `passes` as JSON.
+    #[serde(default)]
+    pub decoded_pass_bytes: u64,
     /// The totals of `passes`.
     pub pass_totals: CampaignSummary,
     /// The wall times of `passes`.
@@ -51,6 +54,7 @@ impl Batch {
             batch.passed_seeds = passes.iter().map(|verdict| verdict.seed).collect();
             let machine_names = passes.iter().filter_map(find_unverified_machine).dedup().unique();
             batch.unverified_machines = machine_names.map_into().collect();
+            batch.decoded_pass_bytes = crate::count_json_bytes(&passes);
             batch.passes = EncodedPasses::new(passes);
         }
         batch

@@ -3,7 +3,7 @@
 use super::Scheduler;
 use super::result_set::OpenSeed;
 use super::workers::Worker;
-use crate::{AttemptError, ResultSetId, get_machine_name};
+use crate::{AttemptError, ResultSetId};
 use relaysim_format::AbandonmentReason;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -37,8 +37,8 @@ impl Attempts {
         self.failures.iter().filter(|failure| failure.is_counted == is_counted).count()
     }
 
-    pub fn count_machine_failures(&self, machine_name: &str) -> usize {
-        self.failures.iter().filter(|failure| get_machine_name(&failure.worker) == machine_name).count()
+    pub fn count_worker_failures(&self, worker_name: &str) -> usize {
+        self.failures.iter().filter(|failure| failure.worker == worker_name).count()
     }
 
     /// Returns whether the seed failed so often that it may be what kills its workers.
@@ -72,15 +72,15 @@ impl Scheduler {
         let attempts = result_set.open_leased_seed(seed, token).attempts.get_or_insert_default();
         match error {
             AttemptError::Failed(error) => {
-                let machine_failure_count = attempts.count_machine_failures(get_machine_name(&worker_name));
-                let has_failed_elsewhere = attempts.failures.len() > machine_failure_count;
+                let worker_failure_count = attempts.count_worker_failures(&worker_name);
+                let has_failed_elsewhere = attempts.failures.len() > worker_failure_count;
                 self.add_failed_attempt(id, token, seed, error.clone(), false);
                 let worker = self.state.workers.get_mut(&worker_name).expect("a holder exists");
                 worker.failed_attempt_count += 1;
                 (worker.is_failing, worker.last_error) = (true, Some(error.clone()));
                 let is_seed_suspect = has_failed_elsewhere && worker.execution_count > 0;
-                if machine_failure_count == 0 && !is_seed_suspect && worker.description.scope.is_none() {
-                    self.record_machine_failure(id, &worker_name, error);
+                if worker_failure_count == 0 && !is_seed_suspect && worker.description.scope.is_none() {
+                    self.record_worker_failure(id, &worker_name, error);
                 }
                 return;
             }
@@ -97,6 +97,24 @@ impl Scheduler {
         }
         result_set.revoke_seed(seed, now_ms);
         self.apply_abandonment_limits(id);
+    }
+
+    /// Sets the failed attempts of `seed`, for the import of a ledger. With a `reason`, the seed is abandoned.
+    pub fn import_attempts(
+        &mut self,
+        id: ResultSetId,
+        seed: u64,
+        workers: Vec<String>,
+        last_error: String,
+        reason: Option<AbandonmentReason>,
+    ) {
+        let (now_ms, result_set) = (self.state.clock.now_ms, self.get_set_mut(id));
+        result_set.open_undecided_seeds(&(seed..=seed).into(), now_ms);
+        let Some(open_seed) = result_set.open_seeds.get_mut(&seed) else { return };
+        let create_failure = |worker| FailedAttempt { worker, memory_bytes: 0, is_counted: true, last_request: None };
+        let failures = workers.into_iter().map(create_failure).collect();
+        open_seed.attempts = Some(Attempts { failures, last_error, retry_at_ms: 0, abandonment_reason: reason }.into());
+        result_set.update_queue(seed, now_ms);
     }
 
     /// Ends the lease with `token`, whose worker is lost.
@@ -138,11 +156,11 @@ impl Scheduler {
         let is_better = |other: &Worker| {
             let is_healthier = !worker.is_healthy() && if is_lost { other.is_healthy() } else { !other.is_failing };
             (is_healthier || (has_more_memory(other, description.memory_bytes) && !other.is_failing))
-                && other.get_machine_name() != worker.get_machine_name()
-                && attempts.count_machine_failures(other.get_machine_name()) == 0
+                && other.description.name != description.name
+                && attempts.count_worker_failures(&other.description.name) == 0
         };
         let is_counted = attempts.count_failures(false) >= MAX_UNCOUNTED_ATTEMPT_COUNT
-            || (!is_lost && attempts.count_machine_failures(worker.get_machine_name()) > 0)
+            || (!is_lost && attempts.count_worker_failures(&worker.description.name) > 0)
             || !self.list_eligible_workers(id, description.scope, false).any(is_better);
         // After a lost lease, the lease duration has passed already.
         if is_counted && !is_lost {

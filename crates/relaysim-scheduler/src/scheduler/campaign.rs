@@ -82,7 +82,7 @@ pub struct Campaign {
     known_failure_counts: BTreeMap<usize, u64>,
     pub(super) timed_out_count: u64,
     /// The quarantines at its end.
-    pub(super) quarantined_workers: Vec<QuarantinedWorker>,
+    pub quarantined_workers: Vec<QuarantinedWorker>,
 }
 
 impl Campaign {
@@ -210,6 +210,16 @@ impl Scheduler {
             ids.extend(campaigns.map(|(id, _)| (*set_id, id)));
         }
         ids
+    }
+
+    /// Discards the result of a campaign's canary. A finished campaign is then active again.
+    pub fn forget_canary(&mut self, set_id: ResultSetId, id: CampaignId) {
+        if let Some(campaign) = self.get_set_mut(set_id).campaigns.get_mut(&id) {
+            campaign.canary_bundle_key = None;
+            if campaign.state == CampaignState::Finished {
+                campaign.state = CampaignState::Active;
+            }
+        }
     }
 
     /// Ends the leases of a campaign without waiting for their holders, which are dead or no longer needed.

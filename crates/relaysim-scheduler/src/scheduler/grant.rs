@@ -6,7 +6,7 @@ use super::sharing::{Share, Shares};
 use super::workers::RequestKind;
 use super::{RecordedRequests, Scheduler};
 use crate::seed_set::count_range;
-use crate::{ExchangeRequest, ExchangeResponse, Lease, LeaseId, Requirement, ResultSetId, SeedSet, get_machine_name};
+use crate::{ExchangeRequest, ExchangeResponse, Lease, LeaseId, Requirement, ResultSetId, SeedSet};
 use itertools::{Itertools, izip};
 use std::time::Duration;
 
@@ -46,11 +46,16 @@ impl Scheduler {
         }
         for (request, kind, response) in izip!(&requests, kinds, &mut responses) {
             self.complete_response(request, kind, response);
-            response.poll_interval = MIN_POLL_INTERVAL.max(POLL_INTERVAL_PER_WORKER * shares.live_worker_count);
-            response.batch_interval = MIN_BATCH_INTERVAL.max(BATCH_INTERVAL_PER_WORKER * shares.live_worker_count);
+            self.set_intervals(response, shares.live_worker_count);
             response.has_active_campaign = shares.shares.iter().any(|share| is_in_scope(request, share));
         }
         responses
+    }
+
+    pub(super) fn set_intervals(&self, response: &mut ExchangeResponse, live_worker_count: u32) {
+        response.lease_duration = self.policy.lease_duration;
+        response.poll_interval = MIN_POLL_INTERVAL.max(POLL_INTERVAL_PER_WORKER * live_worker_count);
+        response.batch_interval = MIN_BATCH_INTERVAL.max(BATCH_INTERVAL_PER_WORKER * live_worker_count);
     }
 
     /// If a duplicate is a straggler too, the seed is slow and not its worker. So it yields to seeds that wait.
@@ -98,7 +103,7 @@ impl Scheduler {
             if (request.worker.scope.is_none()
                 && core_count < result_set.options.shard_count.min(shares.max_core_count))
                 || request.stalled_builds.contains(&result_set.options.build_id)
-                || self.get_health_set(share.set_id).is_quarantined(get_machine_name(&request.worker.name))
+                || self.get_health_set(share.set_id).is_quarantined(&request.worker.name)
                 || (work == Work::Waiting && !share.accepts_worker(result_set, request))
             {
                 skipped_indexes.push(index);
@@ -251,7 +256,6 @@ impl Scheduler {
         let set_ids = lease_ids.map(|id| id.result_set_id).sorted().dedup();
         let find_timeout = |id| Some((id, self.get_result_set(id)?.run_times.compute_default_timeout()));
         response.default_run_timeouts = set_ids.filter_map(find_timeout).collect();
-        response.lease_duration = self.policy.lease_duration;
     }
 }
 
@@ -265,6 +269,7 @@ impl ResultSet {
             .list_open_seeds(&lease.seeds)
             .into_iter()
             .map(|seed| (seed, self.open_seeds[&seed].executions.clone()));
+        let first_seeds = self.campaigns.values().map(|campaign| campaign.options.seeds.first());
         Lease {
             id: LeaseId {
                 fencing_token,
@@ -275,7 +280,9 @@ impl ResultSet {
             campaign_id: lease.campaign_id,
             options: self.options.clone(),
             seeds: lease.seeds.clone(),
+            first_seeds: first_seeds.filter(|&seed| lease.seeds.contains(seed)).collect(),
             executions: executions.filter(|(_, executions)| !executions.is_empty()).collect(),
+            is_duplicate: lease.is_duplicate,
             mean_run_time: self.run_times.compute_mean(),
         }
     }

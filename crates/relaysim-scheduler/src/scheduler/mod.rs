@@ -28,7 +28,7 @@ pub use quarantine::QuarantinedWorker;
 pub use report::RecordedRequests;
 pub use result_set::ResultSet;
 pub use status::{CampaignStatus, RunningSeed};
-pub use workers::WorkerStatus;
+pub use workers::{WorkerActivity, WorkerStatus};
 
 use crate::tracked_map::TrackedMap;
 use crate::{Batch, DecodeError, Execution, ResultSetId, SeedSet, VerdictMismatch, decode_record, encode_record};
@@ -156,6 +156,11 @@ impl Scheduler {
     /// Returns the result set `id`, unless it is inactive.
     pub fn get_result_set(&self, id: ResultSetId) -> Option<&ResultSet> {
         self.state.result_sets.get(&id)
+    }
+
+    /// Iterates over the result sets with an active campaign.
+    pub fn list_result_sets(&self) -> impl Iterator<Item = &ResultSet> {
+        self.state.result_sets.values()
     }
 
     /// Iterates over the result sets that have changed since [`Self::take_changes`].

@@ -25,6 +25,17 @@ fn list_unverified_executions(open_seed: &OpenSeed) -> impl Iterator<Item = &Exe
         .filter(move |execution| !has_verdict || (execution.is_verdict && open_seed.is_distrusted))
 }
 
+/// Returns whether `machine_name` has executed `open_seed`, but another machine has got at least as far. Its further
+/// execution then confirms the other one's.
+fn is_matched_by_other_machine(open_seed: &OpenSeed, machine_name: &str) -> bool {
+    let (own_executions, others): (Vec<&Execution>, _) =
+        list_unverified_executions(open_seed).partition(|execution| execution.get_machine_name() == machine_name);
+    let [own_extent, other_extent] = [own_executions, others].map(|executions| {
+        executions.iter().map(|execution| (!execution.is_hang(), execution.outcome.counters.event_count)).max()
+    });
+    own_extent.is_some() && own_extent <= other_extent
+}
+
 impl Scheduler {
     /// Returns whether the queued `open_seed` has waited so long that a less suitable idle worker can take it.
     pub(super) fn is_overdue(&self, open_seed: &OpenSeed) -> bool {
@@ -47,7 +58,12 @@ impl Scheduler {
             matches!(resolution, Resolution::Execute(_)) && machine_names.any(|name| name == other.get_machine_name())
         };
         let forbids_self_verification = || self.get_health_set(set_id).has_distrusted_machine();
-        if is_verifier(worker) && forbids_self_verification() {
+        let is_forbidden = |other: &Worker| {
+            is_verifier(other)
+                && forbids_self_verification()
+                && !is_matched_by_other_machine(open_seed, other.get_machine_name())
+        };
+        if is_forbidden(worker) {
             return false;
         }
 
@@ -66,9 +82,9 @@ impl Scheduler {
         };
         if let Some(preferred) =
             preferred_execution.and_then(|execution| self.state.workers.get(&execution.outcome.worker))
-            && attempts.count_machine_failures(preferred.get_machine_name()) == 0
+            && attempts.count_worker_failures(&preferred.description.name) == 0
             && self.is_live(preferred)
-            && !self.get_health_set(set_id).is_quarantined(preferred.get_machine_name())
+            && !self.get_health_set(set_id).is_quarantined(&preferred.description.name)
         {
             return preferred.description == worker.description || self.is_overdue(open_seed);
         }
@@ -78,14 +94,14 @@ impl Scheduler {
             let is_small = failed_memory_bytes > 0 && !has_more_memory(other, failed_memory_bytes);
             let is_unhealthy = !other.is_healthy() && attempts.count_failures(false) >= MAX_UNHEALTHY_WORKER_COUNT;
             SMALL_OR_UNHEALTHY_PENALTY * usize::from(is_small || is_unhealthy)
-                + FAILED_ATTEMPT_PENALTY * attempts.count_machine_failures(other.get_machine_name())
+                + FAILED_ATTEMPT_PENALTY * attempts.count_worker_failures(&other.description.name)
                 + SELF_VERIFICATION_PENALTY * usize::from(is_verifier(other))
         };
         let penalty = compute_penalty(worker);
         let is_suspect_verifier = is_verifier(worker) && (worker.has_recorded_mismatch || open_seed.is_distrusted);
         let is_fallback = is_idle
             && penalty == SELF_VERIFICATION_PENALTY
-            && attempts.count_machine_failures(worker.get_machine_name()) == 0
+            && attempts.count_worker_failures(&worker.description.name) == 0
             && open_seed.holders.is_empty()
             && !is_suspect_verifier;
         if penalty == 0 || (is_fallback && self.is_overdue(open_seed)) {
@@ -95,9 +111,7 @@ impl Scheduler {
         let includes_lost = is_suspect_verifier && self.list_eligible_workers(set_id, scope, false).all(is_verifier);
         let min_core_count = worker.description.core_count.min(result_set.options.shard_count);
         !self.list_eligible_workers(set_id, scope, includes_lost).any(|other| {
-            compute_penalty(other) < penalty
-                && other.description.core_count >= min_core_count
-                && !(is_verifier(other) && forbids_self_verification())
+            compute_penalty(other) < penalty && other.description.core_count >= min_core_count && !is_forbidden(other)
         })
     }
 }

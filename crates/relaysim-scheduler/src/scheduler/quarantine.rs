@@ -29,7 +29,8 @@ pub struct QuarantinedWorker {
     pub unconfirmed_failures: Vec<(u64, UnconfirmedFailure)>,
 }
 
-/// The evidence against a machine.
+/// The evidence against a name. Mismatches count against a machine, and failed attempts against one worker, because
+/// that can have its own `--runner` or limits.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct MachineHealth {
     /// The number of consecutive seeds on which its attempts failed.
@@ -42,8 +43,9 @@ pub(super) struct MachineHealth {
 }
 
 impl ResultSet {
-    pub(super) fn is_quarantined(&self, machine_name: &str) -> bool {
-        self.machines.get(machine_name).is_some_and(|health| health.quarantine.is_some())
+    pub(super) fn is_quarantined(&self, worker_name: &str) -> bool {
+        self.machines.get(worker_name).is_some_and(|health| health.quarantine.is_some())
+            || self.machines.get(get_machine_name(worker_name)).is_some_and(|health| health.is_distrusted)
     }
 
     pub(super) fn has_distrusted_machine(&self) -> bool {
@@ -98,7 +100,7 @@ impl Scheduler {
         self.state.workers.values().filter(move |worker| {
             worker.description.scope == scope
                 && (self.is_live(worker) || (includes_lost && self.is_recent(worker)))
-                && !health_set.is_quarantined(worker.get_machine_name())
+                && !health_set.is_quarantined(&worker.description.name)
         })
     }
 
@@ -112,17 +114,16 @@ impl Scheduler {
     pub(super) fn record_completed_executions(&mut self, set_id: ResultSetId, worker_name: &str, count: u64) {
         let worker = self.state.workers.get_mut(worker_name).expect("a holder exists");
         (worker.execution_count, worker.is_failing) = (worker.execution_count + count, false);
-        if let Some(health) = self.get_set_mut(set_id).machines.get_mut(get_machine_name(worker_name)) {
+        if let Some(health) = self.get_set_mut(set_id).machines.get_mut(worker_name) {
             health.failed_seed_count = 0;
         }
     }
 
-    pub(super) fn record_machine_failure(&mut self, set_id: ResultSetId, worker_name: &str, error: String) {
-        let machine_name = get_machine_name(worker_name);
-        let health = self.get_set_mut(set_id).machines.get_or_insert_default(machine_name.to_owned());
+    pub(super) fn record_worker_failure(&mut self, set_id: ResultSetId, worker_name: &str, error: String) {
+        let health = self.get_set_mut(set_id).machines.get_or_insert_default(worker_name.to_owned());
         health.failed_seed_count += 1;
         if health.failed_seed_count >= QUARANTINE_SEED_COUNT && health.quarantine.is_none() {
-            self.quarantine_machine(set_id, machine_name, error, false);
+            self.quarantine_machine(set_id, worker_name, error, false);
         }
     }
 
@@ -170,7 +171,7 @@ impl Scheduler {
         let [machine_name, other_machine_name] = [worker_name, other_name].map(get_machine_name);
         let result_set = self.get_set(set_id);
         if machine_name == other_machine_name
-            || [machine_name, other_machine_name].iter().any(|name| result_set.is_quarantined(name))
+            || [worker_name, other_name].iter().any(|name| result_set.is_quarantined(name))
         {
             return;
         }
@@ -219,21 +220,22 @@ impl Scheduler {
         let canaries =
             self.find_active_campaigns(|_, campaign| campaign.options.canary_of.is_some_and(|(id, _)| id == set_id));
         for id in canaries.into_iter().map(|(id, _)| id).chain([set_id]) {
-            self.discard_attempts(id, machine_name);
+            self.discard_attempts(id, |name| machine_name == if is_distrusted { get_machine_name(name) } else { name });
         }
     }
 
-    fn discard_attempts(&mut self, set_id: ResultSetId, machine_name: &str) {
+    fn discard_attempts(&mut self, set_id: ResultSetId, is_quarantined: impl Fn(&str) -> bool) {
         let (now_ms, result_set) = (self.state.clock.now_ms, self.get_set_mut(set_id));
-        for token in result_set.leases.find_keys(|lease| get_machine_name(&lease.worker) == machine_name) {
+        for token in result_set.leases.find_keys(|lease| is_quarantined(&lease.worker)) {
             result_set.revoke_lease(token, now_ms);
         }
-        for seed in result_set.open_seeds.find_keys(|open| open.get_attempts().count_machine_failures(machine_name) > 0)
-        {
+        let has_failed =
+            |open: &OpenSeed| open.get_attempts().failures.iter().any(|failure| is_quarantined(&failure.worker));
+        for seed in result_set.open_seeds.find_keys(has_failed) {
             let attempts =
                 result_set.open_seeds.get_mut(&seed).expect("the seed is open").attempts.get_or_insert_default();
             for failure in &mut attempts.failures {
-                if get_machine_name(&failure.worker) == machine_name && std::mem::take(&mut failure.is_counted) {
+                if is_quarantined(&failure.worker) && std::mem::take(&mut failure.is_counted) {
                     attempts.abandonment_reason.take_if(|reason| *reason == AbandonmentReason::FailedAttempts);
                 }
             }

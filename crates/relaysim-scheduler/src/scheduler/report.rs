@@ -80,6 +80,7 @@ impl Scheduler {
         for (seed, execution) in executions.iter().filter(|(seed, _)| held_seeds.contains(*seed)) {
             result_set.open_leased_seed(*seed, token);
             result_set.run_times.add_executions(1, execution.outcome.wall_seconds);
+            result_set.run_times.failure_count += u64::from(execution.is_failure());
             execution_count += u64::from(errors.iter().all(|(failed_seed, _)| failed_seed != seed));
         }
         let executed_seeds = Vec::from_iter(executions.iter().map(|(seed, execution)| (*seed, execution.is_hang())));
@@ -164,6 +165,7 @@ impl Scheduler {
         result_set.leases.get_mut(&token).expect("the lease is current").seeds.remove_set(&seeds);
         let failure_seconds: f64 = batch.failures.iter().map(|verdict| verdict.outcome.wall_seconds).sum();
         result_set.run_times.add_executions(seeds.count_seeds(), batch.pass_seconds.sum + failure_seconds);
+        result_set.run_times.failure_count += batch.failures.len() as u64;
         result_set.run_times.passes.add_distribution(&batch.pass_seconds);
         let open_seeds = result_set.list_open_seeds(&seeds);
         let closed_seeds = Vec::from_iter(open_seeds.into_iter().map(|seed| (seed, result_set.close_seed(seed))));

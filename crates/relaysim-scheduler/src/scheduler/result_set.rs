@@ -67,6 +67,7 @@ impl OpenSeed {
 pub(super) struct RunTimes {
     pub passes: Distribution,
     pub count: u64,
+    pub failure_count: u64,
     pub total_seconds: f64,
     /// Until an execution has ended: the longest time for which one has run.
     pub lower_bound: Duration,
@@ -116,6 +117,16 @@ impl ResultSet {
     /// How its seeds run.
     pub fn options(&self) -> &ResultSetOptions {
         &self.options
+    }
+
+    /// Returns its campaign `id`.
+    pub fn get_campaign(&self, id: CampaignId) -> Option<&Campaign> {
+        self.campaigns.get(&id)
+    }
+
+    /// Returns whether its campaign is a canary.
+    pub fn is_canary(&self) -> bool {
+        self.campaigns.values().any(|campaign| campaign.options.canary_of.is_some())
     }
 
     /// Iterates over its campaigns that have changed in this transaction.

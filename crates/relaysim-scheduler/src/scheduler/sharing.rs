@@ -1,6 +1,7 @@
 //! The division of the cores among campaigns, and the size of their leases.
 
 use super::result_set::LeaseRecord;
+use super::result_set::RunTimes;
 use super::{ResultSet, Scheduler};
 use crate::seed_set::{count_range, to_range};
 use crate::{CampaignId, ExchangeRequest, Requirement, ResultSetId, get_machine_name};
@@ -21,6 +22,8 @@ const MIN_WORK_PER_DOWNLOAD: f64 = 2.0;
 const MIN_MACHINE_COUNT: usize = 8;
 /// A worker keeps the bundles of short sampled passes in memory, so a lease has at most about this many.
 const MAX_SAMPLED_SEED_COUNT: u64 = 40;
+/// A failure waits for its upload, and its second execution for a free core, so a lease has at most about this many.
+const MAX_FAILED_SEED_COUNT: u64 = 8;
 /// The run time that is assumed until an execution has taken longer.
 const INITIAL_RUN_TIME: Duration = Duration::from_millis(10);
 /// A straggler is older than this plus 1.5 times its expected duration.
@@ -137,8 +140,10 @@ impl Shares {
         let verification_ppm = result_set.options.verification_rate.map_or(0, |rate| rate.parts_per_million);
         let max_size =
             (MAX_SAMPLED_SEED_COUNT * 1_000_000 / u64::from(verification_ppm.max(1))).min(MAX_LEASE_SEED_COUNT);
+        let RunTimes { count, failure_count, .. } = result_set.run_times;
+        let max_size = max_size.min(MAX_FAILED_SEED_COUNT * count / failure_count.max(1));
         // The mean of few executions is uncertain.
-        (size as u64).min(result_set.run_times.count).min(max_size).max(1)
+        (size as u64).min(count).min(max_size).max(1)
     }
 }
 

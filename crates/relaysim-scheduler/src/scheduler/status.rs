@@ -22,6 +22,13 @@ pub struct RunningSeed {
     pub elapsed_ms: u64,
 }
 
+impl RunningSeed {
+    /// Returns `elapsed_ms` in whole seconds, such as `12m 5s`.
+    pub fn format_elapsed_time(&self) -> String {
+        humantime::format_duration(std::time::Duration::from_secs(self.elapsed_ms / 1000)).to_string()
+    }
+}
+
 /// The seeds of a campaign that have no verdict, and its quarantines.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CampaignStatus {
@@ -79,12 +86,14 @@ impl ResultSet {
             || self.open_seeds.iter().any(|(seed, open_seed)| self.find_unconfirmed_failure(*seed, open_seed).is_some())
     }
 
-    /// Returns whether a lease has an execution with the bundle `key`.
-    pub fn is_bundle_leased(&self, key: &str) -> bool {
-        let open_seeds = self.open_seeds.values().filter(|open_seed| !open_seed.holders.is_empty());
-        open_seeds
-            .flat_map(|open_seed| &open_seed.executions)
-            .any(|execution| execution.bundle_key.as_deref() == Some(key))
+    /// Returns whether an unconfirmed failure of a seed without a lease has the bundle `key`.
+    pub fn has_unconfirmed_bundle(&self, key: &str) -> bool {
+        let has_key = |execution: &Execution| execution.bundle_key.as_deref() == Some(key);
+        let open_seeds =
+            self.open_seeds.iter().filter(|(_, open)| open.holders.is_empty() && open.executions.iter().any(has_key));
+        let mut failures = open_seeds.filter_map(|(seed, open_seed)| self.find_unconfirmed_failure(*seed, open_seed));
+        failures.any(|failure| failure.bundle == key)
+            || self.list_excluded_failures().any(|failure| failure.bundle == key)
     }
 
     /// Returns the number of the campaign's decided seeds that still need an execution, for a comparison.

@@ -2,7 +2,7 @@
 
 use super::Scheduler;
 use crate::execution::is_default;
-use crate::{ExchangeRequest, ResultSetId, WorkerDescription, get_machine_name};
+use crate::{ExchangeRequest, ExchangeResponse, ResultSetId, WorkerDescription, get_machine_name};
 use serde::{Deserialize, Serialize};
 
 /// An idle worker polls up to four times per second, but its record changes only this often.
@@ -76,6 +76,32 @@ pub struct WorkerStatus {
     pub quarantine_count: usize,
 }
 
+/// The summary of a [`WorkerStatus`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumIter)]
+#[strum(serialize_all = "snake_case")]
+pub enum WorkerActivity {
+    /// It holds a lease.
+    Busy,
+    /// It holds no lease.
+    Idle,
+    /// An active result set excludes it.
+    Quarantined,
+    /// It has exited, or its last heartbeat is older than the lease duration.
+    Lost,
+}
+
+impl WorkerStatus {
+    /// Returns the most severe state that applies.
+    pub fn get_state(&self) -> WorkerActivity {
+        match self {
+            Self { is_live: false, .. } => WorkerActivity::Lost,
+            Self { quarantine_count: 1.., .. } => WorkerActivity::Quarantined,
+            Self { lease_count: 1.., .. } => WorkerActivity::Busy,
+            _ => WorkerActivity::Idle,
+        }
+    }
+}
+
 /// How a request relates to the earlier ones under its worker's name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum RequestKind {
@@ -125,6 +151,38 @@ impl Scheduler {
         let worker = self.update_worker(request);
         (worker.last_seen_at_ms, worker.heartbeat_at_ms) = (clock.now_ms, clock.ledger_time_ms);
         kind
+    }
+
+    /// Returns the responses to idle `requests`, if no campaign is active and their heartbeats can wait. The names are
+    /// those of the workers that need [`Self::record_heartbeat`] within a quarter of the lease duration.
+    pub fn answer_idle_requests(&self, requests: &[ExchangeRequest]) -> Option<(Vec<ExchangeResponse>, Vec<String>)> {
+        let (interval_ms, mut due_names) = (self.policy.get_lease_ms() / HEARTBEATS_PER_LEASE_DURATION, Vec::new());
+        for request in requests {
+            let worker = self.state.workers.get(&request.worker.name).filter(|worker| {
+                self.state.result_sets.is_empty()
+                    && worker.description == request.worker
+                    && worker.leases.is_empty()
+                    && !worker.has_exited
+            })?;
+            let age_ms = self.state.clock.ledger_time_ms - worker.heartbeat_at_ms;
+            if !(0..2 * interval_ms).contains(&age_ms) {
+                return None;
+            }
+            due_names.extend((age_ms >= interval_ms).then(|| request.worker.name.clone()));
+        }
+        let live_worker_count = self.state.workers.values().filter(|worker| self.is_live(worker)).count();
+        let mut response = ExchangeResponse::default();
+        self.set_intervals(&mut response, live_worker_count as u32);
+        Some((vec![response; requests.len()], due_names))
+    }
+
+    /// Records a heartbeat that has waited. If it has waited so long that its worker is lost, it does nothing.
+    pub fn record_heartbeat(&mut self, name: &str) {
+        let (clock, lease_ms) = (self.state.clock, self.policy.get_lease_ms());
+        if self.state.workers.get(name).is_some_and(|worker| clock.ledger_time_ms - worker.heartbeat_at_ms < lease_ms) {
+            let worker = self.state.workers.get_mut(name).expect("the worker exists");
+            (worker.last_seen_at_ms, worker.heartbeat_at_ms) = (clock.now_ms, clock.ledger_time_ms);
+        }
     }
 
     /// Returns the record of the sender of `request`, which from now on counts as committed.
@@ -184,7 +242,7 @@ impl Scheduler {
                 execution_count: worker.execution_count,
                 failed_attempt_count: worker.failed_attempt_count,
                 last_error: worker.last_error.clone(),
-                quarantine_count: result_sets.filter(|set| set.is_quarantined(worker.get_machine_name())).count(),
+                quarantine_count: result_sets.filter(|set| set.is_quarantined(&worker.description.name)).count(),
             }
         };
         let workers = self.state.workers.values().filter(|worker| worker.description.scope.is_none());

@@ -108,6 +108,18 @@ fn contradicted_worker_loses_its_leases_and_outcomes_and_stays_quarantined() {
 }
 
 #[test]
+fn worker_whose_execution_hung_verifies_that_of_the_only_other_one_after_a_quarantine() {
+    let fixture = Fixture::new(LONG_LEASES);
+    let campaign = fixture.submit_sampled_seeds("0..11");
+    fixture.contradict_worker(FAULTY);
+    assert_eq!(fixture.list_quarantined_workers(&campaign), [FAULTY.0]);
+    fixture.send_result("a", fixture.acquire_leases("a", 1)[0].id, create_saved_failure("a", FailureKind::Hang));
+    let task = fixture.acquire_leases("b", 1).remove(0);
+    fixture.send_result("b", task.id, TaskResult::Undecided(vec![repeat_execution(&task, create_outcome("b"))], None));
+    assert_eq!([fixture.acquire_seeds("b", 1), fixture.acquire_seeds("a", 1)], [vec![], vec![10]]);
+}
+
+#[test]
 fn failure_of_a_contradicted_worker_is_kept_but_not_counted() {
     let fixture = Fixture::new(LONG_LEASES);
     let campaign = fixture.submit_sampled_seeds("0..11");

@@ -1,7 +1,7 @@
 //! The sharing of workers, the size of leases, and the work for idle cores.
 
 use crate::fixture::*;
-use relaysim_format::Outcome;
+use relaysim_format::{FailureKind, Outcome};
 use relaysim_scheduler::*;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -96,6 +96,21 @@ fn leases_grow_to_ten_seconds_and_shrink_towards_the_end() {
     assert_eq!(sizes[..11], [1, 1, 2, 4, 8, 16, 32, 64, 128, 256, 512]);
     assert!(sizes[11..13].iter().all(|size| (999..=1000).contains(size)), "{sizes:?}");
     assert!(sizes[13..].is_sorted_by(|first, second| first >= second) && sizes.len() < 24, "{sizes:?}");
+}
+
+#[test]
+fn leases_of_failing_seeds_stay_short() {
+    let fixture = Fixture::new(LONG_LEASES);
+    fixture.describe_worker("a", 1, 0);
+    fixture.submit_seeds("0..100000");
+    let run_failing_seeds = |_| {
+        let tasks = fixture.acquire_leases("a", 1);
+        let outcome = Outcome { wall_seconds: 0.01, ..create_failure(0, "a", FailureKind::Panic).outcome };
+        let results = tasks.iter().map(|task| (task.id, create_provisional(outcome.clone())));
+        fixture.send_request(fixture.create_request("a", 0, results.collect()));
+        tasks.len()
+    };
+    assert_eq!((0..8).map(run_failing_seeds).max(), Some(8));
 }
 
 #[test]

@@ -1,128 +1,98 @@
 //! Campaigns and seeds that end without all of their verdicts.
 
-use super::{Promise, Violations};
-use crate::leases::{Report, SeedHistories, SeedHistory, list_seed_histories, parse_duration};
-use crate::timeline::Timeline;
-use crate::{Campaign, Evidence};
+use super::{Promise, SeedChecker, Violations};
+use crate::index::{Index, SeedHistory, SeedResult};
+use crate::{AttemptError, Campaign};
 use itertools::Itertools;
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 const REJECTION_SEED_COUNT: usize = 10;
 const MIN_TIMED_OUT_SEED_COUNT: usize = 10;
 const MIN_DEFAULT_RUN_TIMEOUT_MS: u64 = 600_000;
 
-pub(super) fn check_ending(
-    evidence: &Evidence,
-    campaign: &Campaign,
-    histories: &SeedHistories,
-    violations: &mut Violations,
-) {
-    let Campaign { id, status, .. } = campaign;
-    let mut ended_seeds = HashSet::new();
+pub(super) fn check_ending(index: &Index, campaign: &Campaign, violations: &mut Violations) {
+    let (Campaign { id, status, .. }, result_set) = (campaign, index.get_result_set(campaign.result_set_id));
+    // Only a run timeout and a usage error are also results. Failed attempts must not cost a verdict.
+    let mut reasons = HashMap::new();
     for entry in campaign.list_abandoned_seeds() {
-        let reports =
-            entry["seed"].as_u64().and_then(|seed| histories.get(&(*id, seed))).map(|history| &history.reports);
-        let reports = reports.into_iter().flatten().filter(|report| !report.is_rejected);
-        // Only `run_timeout` and `usage_error` are also results. Failed attempts must not cost a verdict.
-        let has_cause =
-            |report: &Report| entry["reason"].as_str().is_some_and(|reason| !report.result[reason].is_null());
-        if reports.clone().any(has_cause) {
-            ended_seeds.insert(entry["seed"].as_u64());
-        }
-        let mut accepted_reports = reports.filter(|report| {
-            report.acceptance_index.is_some() && !campaign.list_quarantined_workers().contains(report.worker)
-        });
+        let seed = entry["seed"].as_u64().unwrap_or_default();
+        let results = result_set.get_results(seed..=seed);
+        let mut sent_reasons =
+            results.iter().filter(|result| result.can_be_accepted()).filter_map(SeedResult::get_abandonment_reason);
+        reasons.extend(sent_reasons.find(|reason| entry["reason"] == *reason).map(|reason| (seed, reason)));
         // A later execution replaces a hang.
-        let has_saved_failure = accepted_reports.any(|report| {
-            report.result["provisional"]["outcome"]["failure"]["kind"].as_str().is_some_and(|kind| kind != "hang")
+        let has_saved_failure = results.iter().any(|result| {
+            let is_failure = result
+                .get_outcome()
+                .is_some_and(|outcome| outcome.summary.failure.is_some() && !outcome.summary.is_hang());
+            let is_counted = !campaign.list_distrusted_machines().contains(&result.sender.get_machine());
+            is_failure && is_counted && result.commit_index.is_some() && result.get_bundle_key().is_some()
         });
-        let is_shown = entry["unconfirmed_failure"]["bundle"]
-            .as_str()
-            .is_some_and(|key| evidence.bundle_digests.get(key).is_some_and(Result::is_ok) || campaign.is_removed);
+        let key = entry["unconfirmed_failure"]["bundle"].as_str();
+        let is_shown = key.is_some_and(|key| index.evidence.has_bundle(campaign, key));
         violations.check_promise(Promise::UnconfirmedFailure, is_shown || !has_saved_failure, || {
             format!("campaign {id} lacks the saved failure or its bundle in {entry}")
         });
     }
-    violations.check_promise(Promise::Completeness, has_valid_state(evidence, campaign, &ended_seeds), || {
+    violations.check_promise(Promise::Completeness, has_valid_state(index, campaign, &reasons), || {
         format!("campaign {id} has the status {status}")
     });
-    ended_seeds.extend(campaign.verdicts.iter().map(|verdict| verdict["seed"].as_u64()));
-    for seed in campaign.seeds.clone().take_while(|_| status["state"] == "finished") {
-        violations.check_promise(Promise::Completeness, ended_seeds.contains(&Some(seed)), || {
-            format!("campaign {id} seed {seed} has no verdict, run timeout or usage error")
-        });
+    if status["state"] == "finished" {
+        let ended_seeds = campaign.verdicts.iter().map(|verdict| verdict.seed).chain(reasons.into_keys());
+        let pairs = campaign.seeds.clone().merge_join_by(ended_seeds.sorted(), u64::cmp);
+        for seed in pairs.filter_map(|pair| pair.just_left()) {
+            violations.check_promise(Promise::Completeness, false, || {
+                format!("campaign {id} seed {seed} has no verdict, run timeout or usage error")
+            });
+        }
     }
 }
 
-/// An abandoned seed justifies the state only if it is in `ended_seeds`, which requires a worker's result.
-fn has_valid_state(evidence: &Evidence, campaign: &Campaign, ended_seeds: &HashSet<Option<u64>>) -> bool {
-    let list_seeds = |reason: &'static str| {
-        campaign
-            .list_abandoned_seeds()
-            .filter(move |entry| entry["reason"] == reason)
-            .map(|entry| entry["seed"].as_u64())
-            .filter(|seed| ended_seeds.contains(seed))
-    };
+/// An abandoned seed justifies the state only if it is in `reasons`, which requires a worker's result.
+fn has_valid_state(index: &Index, campaign: &Campaign, reasons: &HashMap<u64, &str>) -> bool {
     match campaign.status["state"].as_str() {
         Some("finished") => campaign.status["canary_bundle_key"].is_string(),
-        Some("stopped") => evidence.has_reached_failure_limit(campaign),
-        Some("rejected") => campaign
-            .seeds
-            .clone()
-            .take(REJECTION_SEED_COUNT)
-            .all(|seed| list_seeds("usage_error").contains(&Some(seed))),
+        Some("stopped") => index.has_reached_failure_limit(campaign),
+        Some("rejected") => {
+            campaign.seeds.clone().take(REJECTION_SEED_COUNT).all(|seed| reasons.get(&seed) == Some(&"usage_error"))
+        }
         Some("aborted") => {
-            list_seeds("run_timeout").count() >= MIN_TIMED_OUT_SEED_COUNT.max(9 * campaign.verdicts.len())
+            let count = reasons.values().filter(|reason| **reason == "run_timeout").count();
+            count >= MIN_TIMED_OUT_SEED_COUNT.max(9 * campaign.verdicts.len())
         }
         _ => false,
     }
 }
 
-pub(super) fn check_run_timeouts(
-    subject: &str,
-    history: &SeedHistory,
-    timeline: &Timeline,
-    violations: &mut Violations,
-) {
-    for report in &history.reports {
-        let (Some(timeout_ms), Some(end_index), Some(grant)) = (
-            report.result["run_timeout"]["run_timeout_ms"].as_u64(),
-            report.acceptance_index,
-            history.grants.iter().find(|grant| grant.token == report.token),
-        ) else {
-            continue;
+impl SeedChecker<'_> {
+    /// Checks the time of a run timeout, and that only another submission retries a seed after that or a usage error.
+    pub(super) fn check_abandonment(&mut self, history: SeedHistory, result: &SeedResult) {
+        let (index, Some(_), Some(end_index)) =
+            (self.index, result.get_abandonment_reason(), result.get_acceptance_index())
+        else {
+            return;
         };
-        let is_valid = match parse_duration(&grant.lease["run_timeout"]) {
-            Some(timeout) => u128::from(timeout_ms) == timeout.as_millis(),
-            None => timeout_ms >= MIN_DEFAULT_RUN_TIMEOUT_MS,
-        };
-        let elapsed_ms = timeline.get_time_ms(end_index).saturating_sub(timeline.get_time_ms(grant.response_index));
-        violations.check_promise(Promise::RunTimeout, is_valid && elapsed_ms >= timeout_ms, || {
-            format!(
-                "{subject}: a timeout of {timeout_ms} ms was reported {elapsed_ms} ms after the lease {}",
-                grant.lease
-            )
-        });
-    }
-}
-
-/// Checks that only a repeated submission retries a seed after its run timeout or usage error.
-pub(super) fn check_retries(
-    evidence: &Evidence,
-    campaign: &Campaign,
-    histories: &SeedHistories,
-    violations: &mut Violations,
-) {
-    if evidence.is_resubmitted(campaign.id) {
-        return;
-    }
-    for (seed, history) in list_seed_histories(histories, campaign.id) {
-        let end_indexes =
-            history.reports.iter().filter(|report| report.abandons_seed()).filter_map(|report| report.acceptance_index);
-        let is_retried =
-            end_indexes.min().is_some_and(|index| history.grants.iter().any(|grant| grant.request_index > index));
-        violations.check_promise(Promise::RunTimeout, !is_retried, || {
-            format!("campaign {} seed {seed} was leased after its run timeout or usage error", campaign.id)
+        if let (Some(&AttemptError::RunTimeout { run_timeout_ms }), Some(grant)) =
+            (result.get_error(), history.list_own_grants(result).next())
+        {
+            let is_valid = match grant.lease.options.run_timeout {
+                Some(timeout) => u128::from(run_timeout_ms) == timeout.as_millis(),
+                None => run_timeout_ms >= MIN_DEFAULT_RUN_TIMEOUT_MS,
+            };
+            let [start_ms, end_ms] = [grant.response_index, end_index].map(|entry| index.timeline.get_time_ms(entry));
+            // The shards of a run use CPU time together.
+            let max_cpu_ms = end_ms.saturating_sub(start_ms) * u64::from(grant.lease.options.shard_count.max(1));
+            self.check_promise(Promise::RunTimeout, result.seed, is_valid && max_cpu_ms >= run_timeout_ms, || {
+                format!("a timeout of {run_timeout_ms} ms was reported at most {max_cpu_ms} ms after {:?}", grant.lease)
+            });
+        }
+        let campaigns = self.campaigns.iter().filter(|campaign| campaign.seeds.contains(&result.seed));
+        let mut submissions = campaigns.flat_map(|campaign| index.get_submissions(campaign.id));
+        let first_key = submissions.next().map(|(request, _)| &request.idempotency_key);
+        let is_resubmitted = submissions.any(|(request, _)| Some(&request.idempotency_key) != first_key);
+        let is_retried = history.list_grants().any(|grant| grant.send_index > end_index);
+        self.check_promise(Promise::RunTimeout, result.seed, is_resubmitted || !is_retried, || {
+            "it was leased after its run timeout or usage error".into()
         });
     }
 }

@@ -1,90 +1,116 @@
 //! Late and repeated requests.
 
-use super::{Promise, Violations};
-use crate::leases::{Grant, Report, SeedHistories, SeedHistory, list_seed_histories};
-use crate::{Campaign, Evidence};
+use super::{Promise, SeedChecker, Violations};
+use crate::index::{Acceptance, Grant, Index, SeedHistory, SeedResult};
 use itertools::Itertools;
 
 const MAX_LEASES_PER_SEED: usize = 3;
 
-pub(super) fn check_receipts(evidence: &Evidence, histories: &SeedHistories, violations: &mut Violations) {
-    let calls = evidence.calls.iter().filter_map(|call| call.match_success("POST", "/api/campaigns"));
-    for (key, receipts) in calls.map(|(request, response)| (&request.idempotency_key, &response.body)).into_group_map()
+pub(super) fn check_receipts(index: &Index, violations: &mut Violations) {
+    let submissions = index.evidence.history.list_submissions();
+    for (key, receipts) in
+        submissions.map(|(request, response)| (&request.idempotency_key, &response.body)).into_group_map()
     {
         violations.check_promise(Promise::Idempotency, receipts.iter().all_equal(), || {
             format!("idempotency key {key:?} has the receipts {}", receipts.iter().join(", "))
         });
     }
-    for id in histories.keys().map(|(id, _)| id.abs()).unique() {
-        let has_receipt = evidence.campaigns.iter().any(|campaign| campaign.id == id);
-        violations
-            .check_promise(Promise::Idempotency, has_receipt, || format!("campaign {id} has leases but no receipt"));
-    }
-}
-
-pub(super) fn check_leases(subject: &str, history: &SeedHistory, violations: &mut Violations) {
-    for (first, second) in history.grants.iter().tuple_combinations() {
-        let is_concurrent = second.request_index < first.response_index;
-        let is_ordered = first.token < second.token || (is_concurrent && first.token != second.token);
-        violations.check_promise(Promise::Fencing, is_ordered, || {
-            let index = second.response_index;
-            format!("{subject}: response {index} grants token {} after token {}", second.token, first.token)
+    let leases = index.result_sets.values().flat_map(|result_set| &result_set.grants).map(|grant| grant.lease);
+    for (id, result_set_id) in leases.map(|lease| (lease.campaign_id, lease.id.result_set_id)).unique() {
+        let has_receipt = index.evidence.campaigns.iter().any(|campaign| {
+            [(campaign.id, campaign.result_set_id), (-campaign.id, -campaign.id)].contains(&(id, result_set_id))
         });
-    }
-    let accepted_reports = history.reports.iter().filter(|report| report.acceptance_index.is_some()).collect_vec();
-    violations.check_promise(Promise::Fencing, accepted_reports.iter().map(|report| report.token).all_unique(), || {
-        format!("{subject}: two results were accepted with one token")
-    });
-    for report in accepted_reports {
-        let Report { token, worker, request_index, .. } = *report;
-        let mut grants = history.grants.iter().filter(|grant| grant.response_index < request_index);
-        let is_holder = grants.any(|grant| grant.lease["id"] == *report.lease_id && grant.worker == worker);
-        violations.check_promise(Promise::Fencing, is_holder && !is_superseded(history, report), || {
-            format!("{subject}: request {request_index} was accepted although {worker} did not hold token {token}")
+        violations.check_promise(Promise::Idempotency, has_receipt, || {
+            format!("campaign {id} has leases in result set {result_set_id}, but no such receipt")
         });
     }
 }
 
-/// After the outcome of a concurrent lease, a lease can deliver a second execution, but no verdict that ignores the first.
-pub(super) fn check_concurrent_verdicts(
-    evidence: &Evidence,
-    campaign: &Campaign,
-    histories: &SeedHistories,
-    violations: &mut Violations,
-) {
-    // A quarantine discards the outcomes of its worker.
-    let is_retained = |report: &&Report| {
-        report.result["provisional"].is_object()
-            && !evidence.is_faulty(report.worker)
-            && !campaign.list_quarantined_workers().contains(report.worker)
-    };
-    for (seed, history) in list_seed_histories(histories, campaign.id) {
-        let reports = history.reports.iter().filter(|report| report.acceptance_index.is_some());
-        for report in reports.clone().filter(|report| report.result["verdict"].is_object()) {
-            let Some(grant) = history.grants.iter().find(|grant| grant.token == report.token) else { continue };
-            let ignores_outcome = reports.clone().filter(is_retained).any(|other| {
-                other.request_index > grant.response_index && other.is_accepted_before(report.request_index)
+/// Checks that no two leases have one token, and that no lease has a higher token than one that was requested after it.
+pub(super) fn check_tokens(index: &Index, violations: &mut Violations) {
+    let grants = index.result_sets.values().flat_map(|result_set| &result_set.grants);
+    let mut last_request: Option<&Grant> = None;
+    for grant in grants.sorted_by_key(|grant| grant.get_token()) {
+        if let Some(lower) = last_request {
+            let is_ordered = lower.get_token() < grant.get_token() && lower.send_index < grant.response_index;
+            violations.check_promise(Promise::Fencing, is_ordered, || {
+                let (index, token) = (lower.response_index, grant.get_token());
+                format!("response {index} grants token {} after token {token}", lower.get_token())
             });
-            violations.check_promise(Promise::Fencing, !ignores_outcome, || {
-                let (id, index) = (campaign.id, report.request_index);
-                format!("campaign {id} seed {seed}: the verdict of request {index} ignores a concurrent outcome")
+        }
+        last_request = last_request.filter(|lower| lower.send_index > grant.send_index).or(Some(grant));
+    }
+    let tokens = index.result_sets.values().flat_map(|result_set| &result_set.grants).map(Grant::get_token);
+    for token in tokens.duplicates() {
+        violations.check_promise(Promise::Fencing, false, || format!("two leases have the token {token}"));
+    }
+}
+
+impl SeedChecker<'_> {
+    pub(super) fn check_holder_count(&mut self, history: SeedHistory) {
+        for grant in history.list_grants().skip(MAX_LEASES_PER_SEED) {
+            let holders = history.results.iter().filter(|result| {
+                result.acceptance == Acceptance::Accepted
+                    && result.send_index > grant.response_index
+                    && history.list_own_grants(result).any(|other| other.response_index < grant.send_index)
+            });
+            let count = holders.map(|result| result.lease_id.fencing_token).unique().count();
+            self.check_promise(Promise::Fencing, history.seed, count < MAX_LEASES_PER_SEED, || {
+                format!("response {} leases it beside {count} current leases", grant.response_index)
             });
         }
     }
-}
 
-/// A lease ends when a newer one does not list it as concurrent, and with the seed's verdict.
-fn is_superseded(history: &SeedHistory, report: &Report) -> bool {
-    let is_listed = |grant: &Grant| {
-        let tokens = grant.lease["concurrent_tokens"].as_array();
-        tokens.is_some_and(|tokens| tokens.len() < MAX_LEASES_PER_SEED && tokens.contains(&report.token.into()))
-    };
-    let mut earlier_grants = history.grants.iter().filter(|grant| grant.response_index < report.request_index);
-    let mut earlier_reports = history.reports.iter().filter(|other| other.is_accepted_before(report.request_index));
-    // After the first outcome of a concurrent lease, this one continues as the second execution.
-    let newer_outcome_count =
-        earlier_reports.clone().filter(|other| other.token > report.token && other.get_outcome().is_some()).count();
-    earlier_grants.any(|grant| grant.token > report.token && !is_listed(grant))
-        || earlier_reports.any(|other| other.token > report.token && other.result["verdict"].is_object())
-        || newer_outcome_count > 1
+    pub(super) fn check_fence(&mut self, history: SeedHistory, result: &SeedResult) {
+        let SeedResult { seed, lease_id, sender, send_index, .. } = *result;
+        if result.acceptance != Acceptance::Accepted {
+            return;
+        }
+        let is_holder = history.list_own_grants(result).any(|grant| grant.request.worker.name == sender);
+        self.check_promise(Promise::Fencing, seed, is_holder && !self.is_superseded(history, result), || {
+            format!("request {send_index} was accepted although {sender} did not hold token {}", lease_id.fencing_token)
+        });
+        // An error can follow the executions of its attempt.
+        let is_repeated = history.results.iter().any(|other| {
+            !std::ptr::eq(other, result)
+                && (other.lease_id, other.acceptance) == (lease_id, Acceptance::Accepted)
+                && (other.send_index != send_index || other.get_verdict().is_some())
+        });
+        self.check_promise(Promise::Fencing, seed, !is_repeated, || {
+            format!("two results were accepted with token {}", lease_id.fencing_token)
+        });
+        if result.get_verdict().is_some() {
+            self.check_known_executions(history, result);
+        }
+    }
+
+    /// A lease loses a seed when a response says so, when a newer lease is no duplicate, and with the seed's verdict.
+    fn is_superseded(&self, history: SeedHistory, result: &SeedResult) -> bool {
+        let (token, send_index) = (result.lease_id.fencing_token, result.send_index);
+        let mut revocations = self.index.revocations.get(&token).into_iter().flatten();
+        let mut newer_grants = history.list_grants().filter(|grant| grant.get_token() > token);
+        let is_comparison = || history.list_leased_executions(result).any(|execution| execution.is_verdict);
+        revocations.any(|(index, seeds)| *index < send_index && seeds.contains(result.seed))
+            || newer_grants.any(|grant| grant.response_index < send_index && !grant.lease.is_duplicate)
+            || history
+                .results
+                .iter()
+                .any(|other| other.get_verdict().is_some() && other.is_accepted_before(send_index) && !is_comparison())
+    }
+
+    /// Checks that the worker of an accepted verdict knew each execution that the ledger had recorded.
+    fn check_known_executions(&mut self, history: SeedHistory, result: &SeedResult) {
+        for other in history.results.iter().filter(|other| other.is_committed_before(result.send_index)) {
+            let Some(outcome) = other.get_outcome() else { continue };
+            // A rejected `nondeterminism` only repeats the executions of its lease.
+            let is_known = self.distrusted_machines.contains(&outcome.worker.get_machine())
+                || history.list_leased_executions(result).any(|execution| execution.outcome.has_same_run(outcome));
+            self.check_promise(Promise::Fencing, history.seed, is_known, || {
+                format!(
+                    "the verdict of request {} ignores the execution of request {}",
+                    result.send_index, other.send_index
+                )
+            });
+        }
+    }
 }

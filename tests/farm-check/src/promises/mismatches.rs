@@ -1,47 +1,40 @@
 //! Executions that differ from the verdict of their seed.
 
-use super::executions::summarize_outcome;
-use super::hangs::is_hang;
-use super::quarantine::list_contradicted_workers;
 use super::{Promise, Violations};
-use crate::leases::{Report, SeedHistories, SeedHistory};
-use crate::{Campaign, Evidence};
-use serde_json::Value;
+use crate::index::{Content, Index, SeedResult};
+use crate::{Campaign, Summary, Verdict};
+use itertools::Itertools;
+use std::collections::HashMap;
 
-pub(super) fn check_mismatches(
-    evidence: &Evidence,
-    campaign: &Campaign,
-    histories: &SeedHistories,
-    violations: &mut Violations,
-) {
-    for verdict in &campaign.verdicts {
-        let (id, seed, outcome) = (campaign.id, verdict["seed"].as_u64().unwrap_or_default(), &verdict["outcome"]);
-        let contradictions = list_contradictions(evidence, campaign, histories, verdict);
-        let Some(conflict) = campaign.list_conflicts().find(|conflict| conflict["seed"] == seed) else {
+pub(super) fn check_mismatches(index: &Index, campaign: &Campaign, violations: &mut Violations) {
+    let conflicts =
+        HashMap::<_, _>::from_iter(campaign.list_conflicts().map(|conflict| (conflict["seed"].as_u64(), conflict)));
+    let (id, spec_sets) = (campaign.id, index.list_spec_sets(campaign));
+    for (verdict, contradictions) in list_contradictions(index, campaign) {
+        let Some(conflict) = conflicts.get(&Some(verdict.seed)) else {
             violations.check_promise(Promise::Mismatch, contradictions.is_empty(), || {
                 format!(
-                    "campaign {id} seed {seed}: request {} contradicts the verdict",
-                    contradictions[0].request_index
+                    "campaign {id} seed {}: request {} contradicts the verdict",
+                    verdict.seed, contradictions[0].send_index
                 )
             });
             continue;
         };
-        let campaigns = evidence.campaigns.iter().filter(|other| other.spec == campaign.spec);
-        let reports =
-            campaigns.filter_map(|other| histories.get(&(other.id, seed))).flat_map(SeedHistory::list_executions);
+        let results = spec_sets.iter().flat_map(|result_set| result_set.get_results(verdict.seed..=verdict.seed));
         let causes =
-            Vec::from_iter(reports.filter_map(Report::get_execution).filter(|other| is_different(outcome, other)));
+            results.filter(|result| is_contradiction(verdict, result) || has_failed_prefix_check(result)).collect_vec();
         let has_cause = !causes.is_empty();
         // A failure without a bundle is named in preference to a pass with one.
-        let can_be_named = |report: &&&Report| {
-            report.get_execution().is_some_and(|other| !other["failure"].is_null())
-                || causes.iter().all(|other| other["failure"].is_null())
-        };
-        let results = contradictions.iter().filter(can_be_named).map(|report| report.result);
-        let mut sources = results.flat_map(|result| [&result["verdict"], &result["provisional"]]).chain([verdict]);
+        let is_failure =
+            |result: &&SeedResult| result.get_outcome().is_some_and(|outcome| outcome.summary.failure.is_some());
+        let nameable_results =
+            contradictions.iter().filter(|result| is_failure(result) || !causes.iter().any(is_failure));
         let has_bundle = match conflict["bundle_key"].as_str() {
-            Some(key) => evidence.bundle_digests.get(key).is_some_and(Result::is_ok) || campaign.is_removed,
-            None => sources.all(|source| source["bundle_key"].is_null()),
+            Some(key) => index.evidence.has_bundle(campaign, key),
+            None => nameable_results
+                .map(|result| result.get_bundle_key())
+                .chain([verdict.bundle_key])
+                .all(|key| key.is_none()),
         };
         violations.check_promise(Promise::Mismatch, has_cause && has_bundle, || {
             format!("campaign {id} has {conflict}; has_cause is {has_cause}, has_bundle is {has_bundle}")
@@ -49,46 +42,39 @@ pub(super) fn check_mismatches(
     }
 }
 
-/// Returns the acknowledged reports for which `campaign` must show a mismatch with `verdict`.
+/// Returns each verdict of `campaign`, with the committed results for which it must show a mismatch.
 pub(super) fn list_contradictions<'a>(
-    evidence: &Evidence,
-    campaign: &Campaign,
-    histories: &'a SeedHistories<'a>,
-    verdict: &Value,
-) -> Vec<&'a Report<'a>> {
-    let (seed, outcome) = (verdict["seed"].as_u64().unwrap_or_default(), &verdict["outcome"]);
-    let mut contradictions = Vec::new();
-    for other in evidence.campaigns.iter().filter(|other| other.shared_id == campaign.shared_id) {
-        let reports = histories.get(&(other.id, seed)).into_iter().flat_map(SeedHistory::list_executions);
-        contradictions.extend(reports.filter(|report| {
-            outcome["failure"]["kind"] != "nondeterminism"
-                && report.response_index.is_some()
-                && report.get_execution().is_some_and(|execution| is_different(outcome, execution))
-                && !is_discounted(other, report)
-        }));
-    }
-    contradictions
+    index: &'a Index,
+    campaign: &'a Campaign,
+) -> impl Iterator<Item = (&'a Verdict, Vec<&'a SeedResult<'a>>)> {
+    let result_set = index.get_result_set(campaign.result_set_id);
+    let distrusted_machines =
+        index.list_campaigns(campaign.result_set_id).flat_map(Campaign::list_distrusted_machines).collect_vec();
+    campaign.verdicts.iter().map(move |verdict| {
+        let results = result_set.get_results(verdict.seed..=verdict.seed).iter().filter(|result| {
+            let mut machines =
+                result.get_verdict().into_iter().flat_map(Verdict::list_machines).chain([result.sender.get_machine()]);
+            result.commit_index.is_some()
+                && is_contradiction(verdict, result)
+                && !verdict.outcome.summary.is_nondeterminism()
+                && !machines.any(|machine| distrusted_machines.contains(&machine))
+        });
+        (verdict, results.collect())
+    })
 }
 
-/// Returns whether `report` depends on a worker that its own `campaign` has quarantined for mismatches.
-fn is_discounted(campaign: &Campaign, report: &Report) -> bool {
-    let [verdict, provisional] = [&report.result["verdict"], &report.result["provisional"]];
-    let workers = [
-        report.worker,
-        &verdict["outcome"]["worker"],
-        &verdict["compared_worker"],
-        &provisional["contradicted_worker"],
-    ];
-    list_contradicted_workers(campaign).any(|worker| workers.contains(&worker))
+fn has_failed_prefix_check(result: &SeedResult) -> bool {
+    matches!(result.content, Content::Execution(execution) if execution.prefix_checks.iter().any(|check| !check.is_prefix))
 }
 
 /// The history has no traces, so a hang that is shorter than the other execution counts as its prefix. Only a
 /// `verdict` that is a hang differs from every completed execution.
-fn is_different(verdict: &Value, other: &Value) -> bool {
-    let count_events = |outcome: &Value| outcome["counters"]["event_count"].as_u64();
-    let can_be_prefix = |prefix: &Value, whole: &Value| {
-        is_hang(prefix) && (count_events(prefix) < count_events(whole) || prefix["trace_hash"] == whole["trace_hash"])
+fn is_contradiction(verdict: &Verdict, result: &SeedResult) -> bool {
+    let can_be_prefix = |prefix: &Summary, whole: &Summary| {
+        prefix.is_hang() && (prefix.event_count < whole.event_count || prefix.trace_hash == whole.trace_hash)
     };
-    summarize_outcome(verdict) != summarize_outcome(other)
-        && !(is_hang(other) && (can_be_prefix(verdict, other) || can_be_prefix(other, verdict)))
+    let verdict = &verdict.outcome.summary;
+    result.get_outcome().map(|outcome| &outcome.summary).is_some_and(|other| {
+        verdict != other && !(other.is_hang() && (can_be_prefix(verdict, other) || can_be_prefix(other, verdict)))
+    })
 }

@@ -5,7 +5,7 @@ mod endings;
 mod executions;
 pub(crate) mod fairness;
 mod fencing;
-pub(crate) mod hangs;
+mod hangs;
 mod isolation;
 mod mismatches;
 mod quarantine;
@@ -13,9 +13,8 @@ mod reads;
 mod storage;
 mod verdicts;
 
-use crate::Evidence;
-use crate::leases::index_exchanges;
-use crate::timeline::Timeline;
+use crate::index::{Index, ResultSet, SeedHistory};
+use crate::{Campaign, Evidence};
 
 /// A statement of the farm's documentation. docs/farm-check.md has the full wording.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -25,15 +24,16 @@ pub enum Promise {
     /// Every campaign ends by a documented rule. A finished one has its canary's bundle, and for each seed a verdict, a
     /// run timeout or a usage error.
     Completeness,
-    /// No seed has two verdicts, even in overlapping campaigns, and no campaign acknowledges two.
+    /// No seed has two verdicts, even in overlapping campaigns, and no two are acknowledged.
     Uniqueness,
-    /// A verdict that was acknowledged to a worker is the final one, unless an overlapping campaign was first.
+    /// A verdict that was acknowledged to a worker is the final one.
     Durability,
-    /// Every verdict is a result that a worker sent and the ledger did not reject.
+    /// Every verdict is a result that a worker sent and the ledger did not reject, and every execution in a lease was sent.
     Provenance,
     /// A failure or a sampled pass is decided only after two executions.
     Verification,
-    /// Fencing tokens increase, and a lease is accepted once, from its holder, while it is current.
+    /// Fencing tokens increase, a seed of a lease is accepted once, from its holder, while it is current, and no
+    /// verdict ignores an earlier execution.
     Fencing,
     /// One idempotency key has one receipt, and no seed runs for a campaign without a receipt.
     Idempotency,
@@ -51,9 +51,11 @@ pub enum Promise {
     Retention,
     /// A hang is reported only after its timeout, and never overrules a completed execution.
     Hang,
-    /// A worker is quarantined if it fails or is contradicted on 10 consecutive seeds, and never without a cause.
+    /// A worker that fails on 10 consecutive seeds is quarantined, and so is a machine that is contradicted on them. None is
+    /// quarantined without a cause.
     Quarantine,
-    /// An idle core goes to the command with the fewest leases, and to its campaign with the fewest.
+    /// A core goes to the command with the fewest cores for its priority, and to its campaign with the fewest. New seeds
+    /// start in ascending order.
     Fairness,
     /// Each client's exit code is the highest that the final states of its campaigns imply.
     ExitCode,
@@ -61,7 +63,7 @@ pub enum Promise {
     RunTimeout,
     /// A seed without a verdict shows the failure that a worker saved for it, with a bundle that downloads.
     UnconfirmedFailure,
-    /// A lease has the timeouts of its campaign's request, and no request with other options joins an active campaign.
+    /// A lease has the seeds, timeouts and sample of its campaign's request, and no request with other options joins an active campaign.
     Options,
     /// Two live processes never work under one name.
     WorkerName,
@@ -87,34 +89,80 @@ impl Violations {
     }
 }
 
-/// Checks every promise. An error means that a message does not have the expected fields.
+/// Checks every promise. Its time grows with the size of the evidence, times a logarithm.
 pub fn find_violations(evidence: &Evidence) -> anyhow::Result<Vec<Violation>> {
-    let histories = index_exchanges(&evidence.calls)?;
-    let mut violations = Violations::default();
-    let timeline = Timeline::new(evidence);
-    executions::check_executions(evidence, &histories, &mut violations);
-    fencing::check_receipts(evidence, &histories, &mut violations);
-    for ((id, seed), history) in &histories {
-        let subject = format!("campaign {id} seed {seed}");
-        executions::check_attributions(&subject, history, &mut violations);
-        fencing::check_leases(&subject, history, &mut violations);
-        endings::check_run_timeouts(&subject, history, &timeline, &mut violations);
-        hangs::check_hangs(evidence, &subject, history, &mut violations);
+    let (index, mut violations) = (&Index::new(evidence)?, Violations::default());
+    fencing::check_receipts(index, &mut violations);
+    fencing::check_tokens(index, &mut violations);
+    let reference = executions::index_reference(evidence);
+    for (&id, result_set) in &index.result_sets {
+        let checker = SeedChecker::new(index, id, &mut violations);
+        let mut checker = SeedChecker { reference: checker.find_reference(&reference), ..checker };
+        result_set.list_seeds().for_each(|history| checker.check_seed(history));
     }
     for campaign in &evidence.campaigns {
-        verdicts::check_campaign(&evidence.campaigns, campaign, &histories, &mut violations);
-        fencing::check_concurrent_verdicts(evidence, campaign, &histories, &mut violations);
-        endings::check_ending(evidence, campaign, &histories, &mut violations);
-        endings::check_retries(evidence, campaign, &histories, &mut violations);
-        isolation::check_options(evidence, campaign, &histories, &mut violations);
-        mismatches::check_mismatches(evidence, campaign, &histories, &mut violations);
-        quarantine::check_quarantines(evidence, campaign, &histories, &mut violations);
-        reads::check_reads(evidence, campaign, &histories, &mut violations)?;
+        executions::check_campaign(index, campaign, &reference, &mut violations);
+        verdicts::check_campaign(index, campaign, &mut violations);
+        endings::check_ending(index, campaign, &mut violations);
+        isolation::check_options(index, campaign, &mut violations);
+        mismatches::check_mismatches(index, campaign, &mut violations);
+        quarantine::check_quarantines(index, campaign, &mut violations);
+        reads::check_reads(index, campaign, &mut violations)?;
     }
-    fairness::check_choices(evidence, &histories, &mut violations);
-    isolation::check_worker_names(evidence, &timeline, &mut violations);
-    clients::check_clients(evidence, &histories, &mut violations);
-    storage::check_objects(evidence, &histories, &mut violations);
+    fairness::check_choices(index, &mut violations);
+    isolation::check_worker_names(index, &mut violations);
+    clients::check_clients(index, &mut violations);
+    storage::check_objects(index, &mut violations);
     storage::check_removals(evidence, &mut violations);
     Ok(violations.0)
+}
+
+/// The checks of one seed's leases and results.
+struct SeedChecker<'a> {
+    index: &'a Index<'a>,
+    result_set_id: i64,
+    /// Those of the result set.
+    campaigns: Vec<&'a Campaign>,
+    /// The machines that those have quarantined for mismatches. Their executions do not count.
+    distrusted_machines: Vec<&'a str>,
+    /// The result sets with the same spec, including this one.
+    spec_sets: Vec<&'a ResultSet<'a>>,
+    /// `None` for a canary or a nondeterministic test.
+    reference: Option<&'a executions::SeedReference<'a>>,
+    violations: &'a mut Violations,
+}
+
+impl<'a> SeedChecker<'a> {
+    fn new(index: &'a Index<'a>, result_set_id: i64, violations: &'a mut Violations) -> Self {
+        let campaigns = Vec::from_iter(index.list_campaigns(result_set_id));
+        let distrusted_machines = campaigns.iter().flat_map(|campaign| campaign.list_distrusted_machines()).collect();
+        let own_set = || vec![index.get_result_set(result_set_id)];
+        let spec_sets = campaigns.first().map_or_else(own_set, |campaign| index.list_spec_sets(campaign));
+        Self { index, result_set_id, campaigns, distrusted_machines, spec_sets, reference: None, violations }
+    }
+
+    fn check_seed(&mut self, history: SeedHistory) {
+        self.check_leased_executions(history);
+        self.check_holder_count(history);
+        self.check_verdict_count(history);
+        for result in history.results {
+            self.check_attribution(history, result);
+            self.check_determinism(result);
+            self.check_fence(history, result);
+            self.check_hang(history, result);
+            self.check_abandonment(history, result);
+        }
+    }
+
+    fn check_promise(
+        &mut self,
+        promise: Promise,
+        seed: u64,
+        is_satisfied: bool,
+        format_message: impl FnOnce() -> String,
+    ) {
+        let id = self.result_set_id;
+        self.violations
+            .check_promise(promise, is_satisfied, || format!("result set {id} seed {seed}: {}", format_message()));
+    }
 }

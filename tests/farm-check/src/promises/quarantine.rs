@@ -1,266 +1,249 @@
-//! Workers whose attempts fail, or whose outcomes are wrong.
+//! Machines whose attempts fail, or whose outcomes are wrong.
 
-use super::hangs::is_hang;
 use super::{Promise, Violations};
-use crate::leases::{Grant, Report, SeedHistories, SeedHistory, list_seed_histories};
-use crate::timeline::Timeline;
-use crate::{Call, Campaign, Evidence};
+use crate::index::{Acceptance, Grant, Index, ResultSet, SeedHistory, SeedResult};
+use crate::{AttemptError, Campaign, Name};
 use itertools::Itertools;
-use serde_json::Value;
+use std::collections::{BTreeMap, HashMap};
 
 const QUARANTINE_SEED_COUNT: usize = 10;
+/// The number of a machine's earlier faults that the search for a streak reads. It bounds the time of the check.
+const MAX_STREAK_LENGTH: usize = 1000;
 
-pub(super) fn check_quarantines(
-    evidence: &Evidence,
-    campaign: &Campaign,
-    histories: &SeedHistories,
-    violations: &mut Violations,
-) {
-    let (id, timeline) = (campaign.id, Timeline::new(evidence));
-    let farm_reports = histories.values().flat_map(|history| &history.reports);
-    let executions = farm_reports.filter(|report| !report.is_rejected && report.get_outcome().is_some());
-    let first_execution_indexes =
-        executions.map(|report| (report.worker, report.request_index)).into_grouping_map().min();
-    let histories = list_seed_histories(histories, id).map(|(_, history)| history).collect_vec();
-    let grants = histories.iter().flat_map(|history| &history.grants);
-    for worker in campaign.list_quarantined_workers() {
-        let is_failure = |report: &Report| report.worker == worker && is_failed_attempt(report);
-        let seed_count = histories.iter().filter(|history| history.reports.iter().any(is_failure)).count();
-        // A nondeterministic test makes healthy workers contradict each other.
-        let is_contradicted = campaign.spec["test"].as_str() == evidence.nondeterministic_test.as_deref()
-            && can_have_mismatch_streak(evidence, &histories, worker);
-        let has_cause = evidence.is_faulty(worker) || seed_count >= QUARANTINE_SEED_COUNT || is_contradicted;
+/// The results of one result set that the ledger can have counted for or against a name, in request order. Attempts
+/// count for a worker, and comparisons for a machine.
+#[derive(Default)]
+struct HealthRecord<'a> {
+    failed_attempts: Vec<&'a SeedResult<'a>>,
+    /// Its completed executions, one per request.
+    completions: Vec<&'a SeedResult<'a>>,
+    /// The verdicts in which another machine contradicted it, each with that machine.
+    mismatches: Vec<(&'a SeedResult<'a>, &'static str)>,
+    /// The verdicts of the seeds that it and another machine executed without a mismatch.
+    confirmations: Vec<&'a SeedResult<'a>>,
+    /// Those of them that name both machines, which certainly count.
+    named_confirmations: Vec<&'a SeedResult<'a>>,
+}
+
+fn is_failed_attempt(result: &SeedResult) -> bool {
+    matches!(result.get_error(), Some(AttemptError::Failed(_))) && result.can_be_accepted()
+}
+
+fn collect_records<'a>(result_set: &'a ResultSet) -> BTreeMap<&'a str, HealthRecord<'a>> {
+    let mut records = BTreeMap::<&str, HealthRecord>::new();
+    for results in result_set.get_all_results().chunk_by(|first, second| first.seed == second.seed) {
+        for result in results.iter().filter(|result| result.can_be_accepted()) {
+            let record = records.entry(&result.sender).or_default();
+            if is_failed_attempt(result) {
+                record.failed_attempts.push(result);
+            } else if result.get_outcome().is_some()
+                && record.completions.last().is_none_or(|last| last.send_index != result.send_index)
+            {
+                record.completions.push(result);
+            }
+            let Some(verdict) = result.get_verdict().filter(|_| results.len() > 1) else { continue };
+            let pair = verdict.list_machines().dedup().collect_tuple();
+            for (machine, other) in pair.into_iter().flat_map(|(first, second)| [(first, second), (second, first)]) {
+                let record = records.entry(machine).or_default();
+                match verdict.outcome.summary.is_nondeterminism() {
+                    true => record.mismatches.push((result, other)),
+                    false => record.named_confirmations.push(result),
+                }
+            }
+            let machines = results.iter().map(|other| other.sender.get_machine()).unique().collect_vec();
+            for machine in
+                machines.iter().filter(|_| machines.len() > 1 && !verdict.outcome.summary.is_nondeterminism())
+            {
+                records.entry(machine).or_default().confirmations.push(result);
+            }
+        }
+    }
+    for record in records.values_mut() {
+        for results in [
+            &mut record.failed_attempts,
+            &mut record.completions,
+            &mut record.confirmations,
+            &mut record.named_confirmations,
+        ] {
+            results.sort_by_key(|result| result.send_index);
+        }
+        record.mismatches.sort_by_key(|(result, _)| result.send_index);
+    }
+    records
+}
+
+pub(super) fn check_quarantines(index: &Index, campaign: &Campaign, violations: &mut Violations) {
+    let (id, evidence, result_set) = (campaign.id, index.evidence, index.get_result_set(campaign.result_set_id));
+    let records = collect_records(result_set);
+    for machine in campaign.list_quarantined_names() {
+        let record = records.get(machine);
+        let failures = record.into_iter().flat_map(|record| &record.failed_attempts);
+        let seed_count = failures.map(|result| result.seed).unique().count();
+        // A nondeterministic test makes healthy machines contradict each other, and so do two faulty ones.
+        let is_contradicted = record.is_some_and(|record| {
+            record.can_have_mismatch_streak(|other| !evidence.is_deterministic(campaign) || evidence.is_faulty(other))
+        });
+        let has_cause = evidence.is_faulty(machine) || seed_count >= QUARANTINE_SEED_COUNT || is_contradicted;
         violations.check_promise(Promise::Quarantine, has_cause, || {
-            format!("campaign {id} quarantined {worker}, which is not faulty and failed on {seed_count} seeds")
+            format!("campaign {id} quarantined {machine}, which is not faulty and failed on {seed_count} seeds")
         });
     }
-    let max_count = (count_workers_before_last_verdict(evidence, &histories) / 2).max(1);
-    let contradicted_workers = list_contradicted_workers(campaign).collect_vec();
-    let can_be_replaced = |worker: &Value| {
-        contradicted_workers.iter().any(|other| {
-            *other != worker
-                && starts_after_first_result(evidence, other, worker)
-                && has_overlap_before_quarantine(evidence, &histories, worker, other) != Some(true)
-        })
-    };
-    let contradicted_count = contradicted_workers.iter().filter(|worker| !can_be_replaced(worker)).count();
-    violations.check_promise(Promise::Quarantine, contradicted_count <= max_count, || {
-        format!("campaign {id} quarantined {contradicted_count} workers for mismatches, expected at most {max_count}")
-    });
-    // Submitting a campaign again ends its quarantines.
-    for worker in grants.clone().map(|grant| grant.worker).unique().filter(|_| !evidence.is_resubmitted(id)) {
-        let first_execution_index = first_execution_indexes.get(worker).copied().unwrap_or(usize::MAX);
-        let Some(index) = find_quarantine_index(evidence, &timeline, &histories, worker, first_execution_index) else {
-            continue;
+    check_distrusted_count(index, campaign, violations);
+    // A submission can end the quarantines, so only a streak that follows the last one must have an effect.
+    let siblings = index.list_campaigns(campaign.result_set_id).collect_vec();
+    let last_submission_index = index.find_last_submission_index(&siblings);
+    for (&name, record) in &records {
+        let failure_index = find_failure_streak(index, campaign, (name, record), last_submission_index);
+        let mismatch_index = find_mismatch_streak(index, campaign, (name, record), last_submission_index);
+        let Some(end_index) = failure_index.into_iter().chain(mismatch_index).min() else { continue };
+        let is_late = |worker: Name, send_index| {
+            let is_after = |end_index: Option<usize>| end_index.is_some_and(|end_index| send_index > end_index);
+            (*worker == *name && is_after(failure_index)) || (worker.get_machine() == name && is_after(mismatch_index))
         };
-        let lease_count = grants.clone().filter(|grant| grant.worker == worker && grant.request_index > index).count();
-        let is_late_outcome = |report: &&Report| {
-            let is_accepted = report.acceptance_index.is_some() && report.get_outcome().is_some();
-            is_accepted && report.worker == worker && evidence.is_faulty(worker) && report.request_index > index
-        };
-        let outcome_count = histories.iter().flat_map(|history| &history.reports).filter(is_late_outcome).count();
-        let is_named = campaign.list_quarantined_workers().contains(worker);
-        violations.check_promise(Promise::Quarantine, is_named && lease_count + outcome_count == 0, || {
+        let lease_count =
+            result_set.grants.iter().filter(|grant| is_late(grant.request.worker.name, grant.send_index)).count();
+        let results = result_set.get_all_results().iter().filter(|result| result.acceptance == Acceptance::Accepted);
+        let result_count = results.filter(|result| is_late(result.sender, result.send_index)).count();
+        // Another campaign of the result set can have ended before the quarantine.
+        let mut names = siblings.iter().flat_map(|campaign| campaign.list_quarantined_names());
+        let is_named = names.any(|other| other == name || other == Name::from(name).get_machine());
+        violations.check_promise(Promise::Quarantine, is_named && lease_count + result_count == 0, || {
             format!(
-                "campaign {id}: after response {index}, {worker} got {lease_count} leases and had {outcome_count} \
-                 outcomes accepted; is_named is {is_named}"
+                "campaign {id}: after response {end_index}, {name} got {lease_count} leases and had {result_count} \
+                 results accepted; is_named is {is_named}"
             )
         });
     }
 }
 
-/// Returns the workers that `campaign` has quarantined for mismatches.
-pub(super) fn list_contradicted_workers(campaign: &Campaign) -> impl Iterator<Item = &Value> {
-    let entries = campaign.status["quarantined_workers"].as_array().into_iter().flatten();
-    let is_mismatch = |error: &str| error.starts_with("two executions of the seed differ");
-    entries.filter(move |entry| entry["last_error"].as_str().is_some_and(is_mismatch)).map(|entry| &entry["worker"])
-}
-
-fn list_exchanges(evidence: &Evidence) -> impl Iterator<Item = &Call> {
-    evidence.calls.iter().filter(|call| call.request.target == "/api/exchange")
-}
-
-/// Returns whether a process named `successor` can have registered after the first result of `worker`.
-fn starts_after_first_result(evidence: &Evidence, successor: &Value, worker: &Value) -> bool {
-    let list_calls =
-        |name: &Value| list_exchanges(evidence).filter(|call| call.request.body["worker"] == *name).collect_vec();
-    let Some(first_call) = list_calls(worker).into_iter().find(|call| !call.request.body["results"][0].is_null())
-    else {
-        return false;
+/// Checks that at most half of the workers are quarantined for mismatches. One that was lost by then does not count.
+fn check_distrusted_count(index: &Index, campaign: &Campaign, violations: &mut Violations) {
+    let machines = campaign.list_distrusted_machines().collect_vec();
+    if machines.len() < 2 {
+        return;
+    }
+    let results = index.get_result_set(campaign.result_set_id).get_all_results().iter();
+    let verdicts = results.filter(|result| result.get_verdict().is_some());
+    let end_index = verdicts.map(|result| result.commit_index.unwrap_or(usize::MAX)).max().unwrap_or(0);
+    let mut last_indexes = HashMap::new();
+    for message in index.messages.iter().filter(|message| message.send_index < end_index) {
+        last_indexes.insert(message.body.worker.name, message.send_index);
+    }
+    let end_ms = index.timeline.get_time_ms(end_index);
+    let can_be_lost = |machine: &&str| {
+        let mut workers = last_indexes.iter().filter(|(name, _)| name.get_machine() == *machine).peekable();
+        workers.peek().is_some()
+            && workers.all(|(_, last_index)| {
+                index.timeline.get_time_ms(*last_index) + index.timeline.lease_duration_ms / 2 < end_ms
+            })
     };
-    let responses = list_calls(successor).into_iter().map(|call| {
-        let index = call.match_success("POST", "/api/exchange").map_or(usize::MAX, |pair| pair.1.index);
-        (&call.request.body["instance_id"], index)
+    let (count, max_count) =
+        (machines.into_iter().filter(|machine| !can_be_lost(machine)).count(), (last_indexes.len() / 2).max(1));
+    violations.check_promise(Promise::Quarantine, count <= max_count, || {
+        format!("campaign {} quarantined {count} machines for mismatches, expected at most {max_count}", campaign.id)
     });
-    responses.into_grouping_map().min().into_values().any(|index| index > first_call.request.index)
 }
 
-/// Returns whether `worker` had a lease between the start of `successor` and the earliest verdict that can quarantine
-/// that. Returns `None` if the history does not show it, as when `successor` is the name of several processes.
-fn has_overlap_before_quarantine(
-    evidence: &Evidence,
-    histories: &[&SeedHistory],
-    worker: &Value,
-    successor: &Value,
-) -> Option<bool> {
-    let calls = list_exchanges(evidence).filter(|call| call.request.body["worker"] == *successor);
-    calls.map(|call| &call.request.body["instance_id"]).all_equal_value().ok()?;
-    let verdict_indexes = list_verdicts(histories, successor).into_iter().map(|report| report.request_index);
-    let end_index = verdict_indexes.sorted().nth(QUARANTINE_SEED_COUNT - 1)?;
-    let (start_index, _) = find_narrowest_lifetime(evidence, successor, end_index)?;
-    Some(find_narrowest_lifetime(evidence, worker, end_index)?.1 > start_index)
+impl HealthRecord<'_> {
+    /// Returns whether two machines that satisfy `can_differ` can have contradicted it on enough seeds, with no
+    /// confirmation in between.
+    fn can_have_mismatch_streak(&self, can_differ: impl Fn(&str) -> bool) -> bool {
+        let resets =
+            self.named_confirmations.iter().filter_map(|reset| Some((reset.send_index, reset.get_acceptance_index()?)));
+        let resets = resets.collect_vec();
+        self.mismatches.iter().enumerate().any(|(offset, (first, _))| {
+            let first_index = first.get_acceptance_index().unwrap_or(usize::MAX);
+            let later_resets = &resets[resets.partition_point(|(send_index, _)| *send_index <= first_index)..];
+            let end_index =
+                later_resets.iter().take(MAX_STREAK_LENGTH).map(|reset| reset.1).min().unwrap_or(usize::MAX);
+            let candidates = self.mismatches[offset.saturating_sub(MAX_STREAK_LENGTH)..].iter();
+            let streak = candidates.take_while(|(result, _)| result.send_index < end_index);
+            let streak =
+                streak.filter(|(result, other)| !result.is_accepted_before(first.send_index) && can_differ(other));
+            streak.clone().map(|(result, _)| result.seed).unique().nth(QUARANTINE_SEED_COUNT - 1).is_some()
+                && !streak.map(|(_, other)| other).all_equal()
+        })
+    }
 }
 
-/// Returns an upper bound on the number of live workers at each verdict in `histories`.
-fn count_workers_before_last_verdict(evidence: &Evidence, histories: &[&SeedHistory]) -> usize {
-    let verdicts =
-        histories.iter().flat_map(|history| &history.reports).filter(|report| report.result["verdict"].is_object());
-    let end_index = verdicts.map(|report| report.response_index.unwrap_or(usize::MAX)).max();
-    let exchanges = list_exchanges(evidence).filter(|call| Some(call.request.index) < end_index);
-    exchanges.map(|call| &call.request.body["worker"]).unique().count()
-}
-
-fn is_failed_attempt(report: &Report) -> bool {
-    let is_unsaved = report.result["unsaved"].is_object() && !report.is_exiting;
-    (report.result["failed"].is_string() || is_unsaved) && !report.is_rejected
-}
-
-/// Returns the verdicts with an execution of `worker` that the ledger can have accepted.
-fn list_verdicts<'a>(histories: &[&'a SeedHistory], worker: &Value) -> Vec<&'a Report<'a>> {
-    let reports = histories.iter().flat_map(|history| &history.reports);
-    reports.filter(|report| !report.is_rejected && list_workers(report).contains(&worker)).collect()
-}
-
-/// Returns the verdicts in which another worker contradicted `worker`, and those in which one confirmed it.
-fn partition_comparisons<'a>(
-    histories: &[&'a SeedHistory],
-    worker: &Value,
-) -> (Vec<&'a Report<'a>>, Vec<&'a Report<'a>>) {
-    let is_comparison = |report: &&Report| list_workers(report).iter().any(|name| name.is_string() && *name != worker);
-    let is_mismatch = |report: &&Report| report.result["verdict"]["outcome"]["failure"]["kind"] == "nondeterminism";
-    list_verdicts(histories, worker).into_iter().filter(is_comparison).partition(is_mismatch)
-}
-
-/// Returns whether two distinct others can have contradicted `worker` on enough seeds, with no confirmation in between.
-fn can_have_mismatch_streak(evidence: &Evidence, histories: &[&SeedHistory], worker: &Value) -> bool {
-    let (mismatches, confirmations) = partition_comparisons(histories, worker);
-    let is_before = |earlier: &Report, later: &Report| earlier.is_accepted_before(later.request_index);
-    mismatches.iter().any(|first| {
-        let streak = mismatches.iter().filter(|report| {
-            !is_before(report, first)
-                && !confirmations.iter().any(|reset| is_before(first, reset) && is_before(reset, report))
-        });
-        streak.clone().map(|report| &report.lease_id["seed"]).unique().count() >= QUARANTINE_SEED_COUNT
-            && has_distinct_pair(streak.copied(), worker, |other| find_widest_lifetime(evidence, other))
-    })
-}
-
-/// Returns the index of the response after which `worker` must be quarantined, whatever became of unanswered requests.
-/// `first_execution_index` is that of the first request in which it completed an execution of any campaign.
-fn find_quarantine_index(
-    evidence: &Evidence,
-    timeline: &Timeline,
-    histories: &[&SeedHistory],
-    worker: &Value,
-    first_execution_index: usize,
+/// Returns the index of the response after which `worker` must be quarantined for failed attempts that follow
+/// `start_index`, whatever became of unanswered requests.
+fn find_failure_streak(
+    index: &Index,
+    campaign: &Campaign,
+    (worker, record): (&str, &HealthRecord),
+    start_index: usize,
 ) -> Option<usize> {
-    let failures = histories.iter().filter_map(|history| {
-        // A seed counts once, and a lease that expired is already its failed attempt.
-        let first_token = history.grants.iter().find(|grant| grant.worker == worker)?.token;
-        let report = history.reports.iter().find(|report| report.token == first_token && is_failed_attempt(report))?;
-        // For a worker that has completed an execution, it does not count after another's failed or expired lease.
-        let mut other_grants = history.grants.iter().filter(|grant| grant.worker != worker);
-        (report.is_accepted_before(first_execution_index)
-            || !other_grants.any(|grant| can_have_failed_before(timeline, history, grant, report)))
-        .then_some(report)
+    record.failed_attempts.get(QUARANTINE_SEED_COUNT - 1)?;
+    let result_set = index.get_result_set(campaign.result_set_id);
+    let own_messages = index.messages.iter().filter(|message| *message.body.worker.name == *worker);
+    let mut completing_messages = own_messages
+        .filter(|message| message.body.reports.iter().any(|report| report.batch.0.len() + report.executions.len() > 0));
+    let first_execution_index = completing_messages.next().map_or(usize::MAX, |message| message.send_index);
+    let failures = record.failed_attempts.iter().filter(|result| {
+        let history = result_set.get_seed(result.seed);
+        let (own_grants, other_grants): (Vec<&Grant>, _) =
+            history.list_grants().partition(|grant| *grant.request.worker.name == *worker);
+        // A seed counts once, and a lease that expired is already its failed attempt. For a worker that has completed
+        // an execution, it does not count after another's failed or expired lease.
+        result.send_index > start_index
+            && own_grants.first().is_some_and(|grant| grant.lease.id == *result.lease_id)
+            && (result.is_accepted_before(first_execution_index)
+                || !other_grants.iter().any(|grant| can_have_failed_before(index, history, grant, result)))
     });
-    let failure_index = find_streak_end(failures.collect(), &list_verdicts(histories, worker), |_| true);
-
-    let (mismatches, confirmations) = partition_comparisons(histories, worker);
-    let mismatch_index = find_streak_end(mismatches, &confirmations, |streak| {
-        let end_index = streak.iter().map(|report| report.request_index).max().unwrap_or_default();
-        let find_lifetime = |other: &Value| find_narrowest_lifetime(evidence, other, end_index);
-        evidence.is_faulty(worker) && has_distinct_pair(streak.iter().copied(), worker, find_lifetime)
-    });
-    failure_index.into_iter().chain(mismatch_index).min()
+    find_streak_end(failures.map(|result| (*result, "")), &record.completions, |_| true)
 }
 
-/// Returns whether the attempt of `grant` can have failed, or its lease expired, before the ledger accepted `report`.
-fn can_have_failed_before(timeline: &Timeline, history: &SeedHistory, grant: &Grant, report: &Report) -> bool {
-    let end_index = report.acceptance_index.unwrap_or(usize::MAX);
-    let mut results = history.reports.iter().filter(|other| other.token == grant.token);
+/// Like [`find_failure_streak`], for the mismatches of `machine`.
+fn find_mismatch_streak(
+    index: &Index,
+    campaign: &Campaign,
+    (machine, record): (&str, &HealthRecord),
+    start_index: usize,
+) -> Option<usize> {
+    // The quarantine of another machine discards its part of the count, and can reach the limit of half of them.
+    let is_only_suspect =
+        index.evidence.is_faulty(machine) && campaign.list_distrusted_machines().all(|other| other == machine);
+    let mismatches = record.mismatches.iter().filter(|(result, other)| {
+        result.send_index > start_index && is_only_suspect && !campaign.list_quarantined_names().contains(other)
+    });
+    find_streak_end(mismatches.copied(), &record.confirmations, |others| !others.iter().all_equal())
+}
+
+/// Returns whether the attempt of `grant` can have failed, or its lease expired, before the ledger accepted `result`.
+fn can_have_failed_before(index: &Index, history: SeedHistory, grant: &Grant, result: &SeedResult) -> bool {
+    let (timeline, end_index) = (&index.timeline, result.get_acceptance_index().unwrap_or(usize::MAX));
+    let mut results = history.results.iter().filter(|other| *other.lease_id == grant.lease.id);
     // A step of the ledger's clock can use up half of the lease duration.
-    let min_expiry_ms = timeline.get_time_ms(grant.renewal_index) + grant.duration.as_millis() as u64 / 2;
-    grant.request_index < end_index
-        && !results.clone().any(|other| other.acceptance_index.is_some() && !is_failed_attempt(other))
-        && (timeline.get_time_ms(end_index) >= min_expiry_ms
-            || results.any(|other| {
-                other.request_index < end_index
-                    && (is_failed_attempt(other) || other.get_outcome().is_some_and(is_hang))
-            }))
+    let min_expiry_ms = timeline.get_time_ms(grant.send_index) + timeline.lease_duration_ms / 2;
+    let can_count_as_failure = |other: &SeedResult| {
+        is_failed_attempt(other) || other.get_outcome().is_some_and(|outcome| outcome.summary.is_hang())
+    };
+    let has_completed = results.clone().any(|other| other.acceptance == Acceptance::Accepted);
+    grant.send_index < end_index
+        && (results.any(|other| other.send_index < end_index && can_count_as_failure(other))
+            || (!has_completed && timeline.get_time_ms(end_index) >= min_expiry_ms))
 }
 
-/// Returns whether two workers other than `worker` in `verdicts` differ in their base names, or overlap in their lifetimes.
-fn has_distinct_pair<'a>(
-    verdicts: impl Iterator<Item = &'a Report<'a>>,
-    worker: &Value,
-    find_lifetime: impl Fn(&Value) -> Option<(usize, usize)>,
-) -> bool {
-    let others = verdicts.flat_map(list_workers).filter(|name| *name != worker).unique();
-    let others = others.map(|name| (remove_random_parts(name), find_lifetime(name))).collect_vec();
-    others.iter().tuple_combinations().any(|(first, second)| {
-        first.0 != second.0
-            || first.1.zip(second.1).is_some_and(|(first, second)| first.0 < second.1 && second.0 < first.1)
-    })
-}
-
-fn remove_random_parts(name: &Value) -> String {
-    let is_random = |part: &str| part.len() == 8 && u32::from_str_radix(part, 16).is_ok();
-    name.as_str().unwrap_or_default().split('-').filter(|part| !is_random(part)).join("-")
-}
-
-/// Returns the indexes between which the ledger can have executed the requests of `worker`.
-fn find_widest_lifetime(evidence: &Evidence, worker: &Value) -> Option<(usize, usize)> {
-    let calls = list_exchanges(evidence).filter(|call| call.request.body["worker"] == *worker).collect_vec();
-    let get_end_index =
-        |call: &&Call| call.match_success("POST", "/api/exchange").map_or(usize::MAX, |pair| pair.1.index);
-    Some((calls.first()?.request.index, calls.iter().map(get_end_index).max()?))
-}
-
-/// Returns the first response and the last request with a lease of the process that has the name `worker` at `end_index`.
-fn find_narrowest_lifetime(evidence: &Evidence, worker: &Value, end_index: usize) -> Option<(usize, usize)> {
-    let exchanges = list_exchanges(evidence).filter_map(|call| call.match_success("POST", "/api/exchange"));
-    let exchanges = Vec::from_iter(exchanges.filter(|(request, response)| {
-        request.body["worker"] == *worker && response.index < end_index && response.body["is_name_taken"] != true
-    }));
-    let exchanges =
-        exchanges.chunk_by(|first, second| first.0.body["instance_id"] == second.0.body["instance_id"]).last()?;
-    // The ledger does not write each heartbeat of an idle worker.
-    let (last_request, _) = exchanges.iter().rfind(|(request, response)| {
-        let lists = [&request.body["results"], &request.body["held_leases"], &response.body["leases"]];
-        lists.iter().any(|list| !list[0].is_null())
-    })?;
-    Some((exchanges[0].1.index, last_request.index))
-}
-
-/// Returns the workers of a verdict's two executions.
-fn list_workers<'a>(report: &Report<'a>) -> [&'a Value; 2] {
-    let verdict = &report.result["verdict"];
-    [&verdict["outcome"]["worker"], &verdict["compared_worker"]]
-}
-
-/// Returns the first index at which enough `faults` were accepted since the last of `resets` to satisfy `is_sufficient`.
-fn find_streak_end(
-    faults: Vec<&Report>,
-    resets: &[&Report],
-    is_sufficient: impl Fn(&[&Report]) -> bool,
+/// Returns the first index at which enough `faults` were accepted since the last of `resets`, and their other machines
+/// satisfy `is_sufficient`.
+fn find_streak_end<'a>(
+    faults: impl Iterator<Item = (&'a SeedResult<'a>, &'a str)>,
+    resets: &[&SeedResult],
+    is_sufficient: impl Fn(&[&str]) -> bool,
 ) -> Option<usize> {
-    faults.iter().filter_map(|report| report.acceptance_index).sorted().find(|end_index| {
-        let earlier_resets = resets.iter().filter(|report| report.request_index < *end_index);
-        let start_index = earlier_resets.map(|report| report.acceptance_index.unwrap_or(usize::MAX)).max();
-        let is_in_streak =
-            |report: &&Report| Some(report.request_index) > start_index && report.is_accepted_before(end_index + 1);
-        let streak = faults.iter().copied().filter(is_in_streak).collect_vec();
-        streak.len() >= QUARANTINE_SEED_COUNT && is_sufficient(&streak)
+    let faults = faults.filter_map(|(result, other)| Some((result.get_acceptance_index()?, result.send_index, other)));
+    let faults = faults.sorted().collect_vec();
+    let (mut resets, mut start_index) = (resets.iter().peekable(), None);
+    faults.iter().enumerate().find_map(|(offset, &(end_index, ..))| {
+        while let Some(reset) = resets.next_if(|reset| reset.send_index < end_index) {
+            start_index = start_index.max(Some(reset.commit_index.unwrap_or(usize::MAX)));
+        }
+        let earlier_faults = faults[..=offset].iter().rev().take(MAX_STREAK_LENGTH);
+        let streak = earlier_faults
+            .filter(|(_, send_index, _)| Some(*send_index) > start_index)
+            .map(|fault| fault.2)
+            .collect_vec();
+        (streak.len() >= QUARANTINE_SEED_COUNT && is_sufficient(&streak)).then_some(end_index)
     })
 }

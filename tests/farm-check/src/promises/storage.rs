@@ -1,71 +1,76 @@
 //! Builds and bundles: saved before they are named, and unchanged afterwards.
 
-use super::executions::parse_divergent_hashes;
 use super::{Promise, Violations};
-use crate::Evidence;
-use crate::leases::SeedHistories;
+use crate::index::{Acceptance, Index};
+use crate::{Evidence, Name, Summary};
 use itertools::Itertools;
-use serde_json::Value;
 use std::collections::HashMap;
 
 /// The response index and the body's digest of each acknowledged upload, by path.
-type Uploads<'a> = HashMap<&'a str, Vec<(usize, &'a Value)>>;
+type Uploads<'a> = HashMap<&'a str, Vec<(usize, Name)>>;
 
-pub(super) fn check_objects(evidence: &Evidence, histories: &SeedHistories, violations: &mut Violations) {
-    let calls = evidence.calls.iter().filter_map(|call| call.match_success("PUT", &call.request.target));
-    let uploads = calls.map(|(request, response)| (&*request.target, (response.index, &request.body))).into_group_map();
-    check_save_order(evidence, histories, &uploads, violations);
+pub(super) fn check_objects(index: &Index, violations: &mut Violations) {
+    let evidence = index.evidence;
+    let calls = evidence.history.uploads.iter().filter_map(|call| Some((&call.request, call.response.as_ref()?)));
+    let uploads =
+        calls.map(|(request, response)| (&*request.target, (response.index, request.body.0))).into_group_map();
+    check_save_order(index, &uploads, violations);
     for campaign in evidence.campaigns.iter().filter(|campaign| !campaign.is_removed) {
         let build_id = campaign.spec["build_id"].as_str().unwrap_or_default();
         let digest = evidence.build_digests.get(build_id);
         violations.check_promise(Promise::Replay, digest == Some(&Ok(build_id.to_owned())), || {
             format!("the download of build {build_id} gave {digest:?}")
         });
-        let mut canary_reports = histories.get(&(-campaign.id, 0)).into_iter().flat_map(|history| &history.reports);
-        let canary_outcome = canary_reports.clone().filter_map(|report| report.get_outcome()).next();
-        let canary = canary_outcome.map(|outcome| (&campaign.status["canary_bundle_key"], outcome));
+        let (canary_key, canary_results) =
+            (campaign.status["canary_bundle_key"].as_str(), index.get_canary(campaign).results);
         // A campaign that ends early can do so between the two executions of its canary.
-        let is_decided =
-            canary_reports.any(|report| report.result["verdict"].is_object() && report.acceptance_index.is_some());
-        let canary = canary.filter(|(key, _)| is_decided || key.is_string() || campaign.status["state"] == "finished");
-        let verdicts = campaign.verdicts.iter().map(|verdict| (&verdict["bundle_key"], &verdict["outcome"]));
-        for (key, outcome) in verdicts.filter(|(_, outcome)| !outcome["failure"].is_null()).chain(canary) {
-            let is_deterministic = *key == campaign.status["canary_bundle_key"]
-                || campaign.spec["test"].as_str() != evidence.nondeterministic_test.as_deref();
-            let expected = list_expected_replay_texts(outcome, is_deterministic);
-            check_replay(evidence, &uploads, key.as_str().unwrap_or_default(), &expected, violations);
+        let has_canary = canary_key.is_some()
+            || campaign.status["state"] == "finished"
+            || canary_results
+                .iter()
+                .any(|result| result.get_verdict().is_some() && result.acceptance == Acceptance::Accepted);
+        if let Some(outcome) = canary_results.iter().find_map(|result| result.get_outcome()).filter(|_| has_canary) {
+            let expected = list_expected_replay_texts(&outcome.summary, true);
+            check_replay(evidence, &uploads, canary_key.unwrap_or_default(), &expected, violations);
+        }
+        for verdict in campaign.verdicts.iter().filter(|verdict| verdict.is_failure()) {
+            let expected = list_expected_replay_texts(&verdict.outcome.summary, evidence.is_deterministic(campaign));
+            check_replay(evidence, &uploads, &verdict.bundle_key.unwrap_or_default(), &expected, violations);
         }
     }
 }
 
 pub(super) fn check_removals(evidence: &Evidence, violations: &mut Violations) {
-    let requests = evidence.calls.iter().map(|call| &call.request).filter(|request| request.target == "/api/prune");
+    let requests = evidence.history.calls.iter().map(|call| &call.request);
+    let requests = requests.filter(|request| request.target == "/api/prune").collect_vec();
     for campaign in evidence.campaigns.iter().filter(|campaign| campaign.is_removed) {
-        let has_failure = campaign.verdicts.iter().any(|verdict| !verdict["outcome"]["failure"].is_null())
+        let has_failure = campaign.verdicts.iter().any(|verdict| verdict.is_failure())
             || campaign.list_conflicts().next().is_some()
             || campaign.list_abandoned_seeds().any(|entry| entry["unconfirmed_failure"].is_object());
-        let is_requested = requests.clone().any(|request| !has_failure || request.body["keeps_failures"] == false);
+        let is_requested = requests.iter().any(|request| !has_failure || request.body["keeps_failures"] == false);
         violations.check_promise(Promise::Retention, is_requested, || {
             format!("campaign {} is missing, and no request pruned it", campaign.id)
         });
     }
 }
 
-fn check_save_order(evidence: &Evidence, histories: &SeedHistories, uploads: &Uploads, violations: &mut Violations) {
-    let mut check_upload = |prefix: &str, name: &Value, request_index: usize| {
-        let path = format!("{prefix}{}", name.as_str().unwrap_or_default());
+fn check_save_order(index: &Index, uploads: &Uploads, violations: &mut Violations) {
+    let mut check_upload = |path: String, request_index: usize| {
         let is_saved = uploads.get(&*path).into_iter().flatten().any(|(index, _)| *index < request_index);
         violations.check_promise(Promise::SaveOrder, is_saved, || {
             format!("request {request_index} precedes every acknowledged upload of {path}")
         });
     };
-    for (request, _) in evidence.calls.iter().filter_map(|call| call.match_success("POST", "/api/campaigns")) {
-        check_upload("/api/builds/", &request.body["spec"]["build_id"], request.index);
+    for (request, _) in index.evidence.history.list_submissions() {
+        check_upload(
+            format!("/api/builds/{}", request.body["spec"]["build_id"].as_str().unwrap_or_default()),
+            request.index,
+        );
     }
-    for report in histories.values().flat_map(|history| &history.reports) {
-        let failure = report.result.get("verdict").filter(|verdict| !verdict["outcome"]["failure"].is_null());
-        if let Some(result) = failure.or(report.result.get("provisional")) {
-            check_upload("/bundles/", &result["bundle_key"], report.request_index);
+    let results = index.result_sets.values().flat_map(|result_set| result_set.get_all_results());
+    for result in results.filter(|result| result.acceptance != Acceptance::Upload) {
+        if result.get_bundle_key().is_some() || result.get_verdict().is_some_and(|verdict| verdict.is_failure()) {
+            check_upload(format!("/bundles/{}", result.get_bundle_key().unwrap_or_default()), result.send_index);
         }
     }
 }
@@ -79,7 +84,7 @@ fn check_replay(
 ) {
     let download = evidence.bundle_digests.get(key);
     let uploads = uploads.get(&*format!("/bundles/{key}")).into_iter().flatten();
-    let uploaded_digests = uploads.filter_map(|(_, digest)| digest.as_str()).dedup().collect_vec();
+    let uploaded_digests = uploads.map(|(_, digest)| &**digest).dedup().collect_vec();
     let digest = download.and_then(|result| result.as_deref().ok()).filter(|digest| uploaded_digests == [*digest]);
     violations.check_promise(Promise::Replay, digest.is_some(), || {
         format!("the download of {key:?} gave {download:?}, expected {uploaded_digests:?}")
@@ -94,10 +99,10 @@ fn check_replay(
 }
 
 /// Returns the parts of each acceptable output.
-fn list_expected_replay_texts(outcome: &Value, is_deterministic: bool) -> Vec<Vec<String>> {
-    let hash = outcome["trace_hash"].as_str().unwrap_or("null");
+fn list_expected_replay_texts(summary: &Summary, is_deterministic: bool) -> Vec<Vec<String>> {
+    let hash = format!("{:032x}", summary.trace_hash);
     let matching = vec!["exit status: 0".into(), format!("matched the record: trace hash {hash}")];
-    match parse_divergent_hashes(outcome) {
+    match summary.parse_divergent_hashes() {
         Some((first, second)) => {
             vec![["exit status: 3", "records two executions", first, second].map(String::from).into()]
         }

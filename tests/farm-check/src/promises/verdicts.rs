@@ -1,100 +1,84 @@
 //! The final verdicts, compared with the submitted seeds and with what workers sent.
 
-use super::executions::parse_divergent_hashes;
-use super::hangs::{get_hang_timeout_seconds, is_hang};
-use super::{Promise, Violations};
-use crate::Campaign;
-use crate::leases::{Report, SeedHistories, SeedHistory, list_shared_histories};
-use itertools::Itertools;
-use serde_json::Value;
+use super::hangs::get_hang_timeout_seconds;
+use super::{Promise, SeedChecker, Violations};
+use crate::index::{Acceptance, Index, SeedHistory, SeedResult};
+use crate::{Campaign, Verdict};
+use itertools::{EitherOrBoth, Itertools};
 
-pub(super) fn check_campaign(
-    campaigns: &[Campaign],
-    campaign: &Campaign,
-    histories: &SeedHistories,
-    violations: &mut Violations,
-) {
-    let id = &campaign.id;
-    let mut verdicts_by_seed = campaign.verdicts.iter().into_group_map_by(|verdict| verdict["seed"].as_u64());
-    for other in campaigns.iter().filter(|other| other.shared_id == campaign.shared_id && other.id < *id) {
-        let is_shared =
-            |verdict: &Value| verdicts_by_seed.get(&verdict["seed"].as_u64()).is_none_or(|own| *own == [verdict]);
-        violations.check_promise(Promise::Uniqueness, other.verdicts.iter().all(is_shared), || {
+impl SeedChecker<'_> {
+    pub(super) fn check_verdict_count(&mut self, history: SeedHistory) {
+        let results = history.results.iter().filter(|result| result.acceptance == Acceptance::Accepted);
+        let count = results.filter_map(SeedResult::get_verdict).count();
+        self.check_promise(Promise::Uniqueness, history.seed, count <= 1, || {
+            format!("{count} verdicts were acknowledged")
+        });
+    }
+}
+
+fn sort_verdicts(campaign: &Campaign) -> impl Iterator<Item = &Verdict> + Clone {
+    campaign.verdicts.iter().sorted_by_key(|verdict| verdict.seed)
+}
+
+pub(super) fn check_campaign(index: &Index, campaign: &Campaign, violations: &mut Violations) {
+    let (id, verdicts, result_set) =
+        (campaign.id, sort_verdicts(campaign), index.get_result_set(campaign.result_set_id));
+    for seed in verdicts.clone().map(|verdict| verdict.seed).dedup_with_count().filter(|(count, _)| *count > 1) {
+        violations.check_promise(Promise::Uniqueness, false, || format!("campaign {id} lists seed {} twice", seed.1));
+    }
+    for other in index.list_campaigns(campaign.result_set_id).filter(|other| other.id < id) {
+        let pairs = verdicts.clone().merge_join_by(sort_verdicts(other), |own, other| own.seed.cmp(&other.seed));
+        let is_shared = pairs.filter_map(EitherOrBoth::both).all(|(own, other)| own == other);
+        violations.check_promise(Promise::Uniqueness, is_shared, || {
             format!("campaigns {id} and {} have different verdicts for one seed", other.id)
         });
     }
-    for seed in campaign.seeds.clone() {
-        let verdicts = verdicts_by_seed.remove(&Some(seed)).unwrap_or_default();
-        let histories = list_shared_histories(histories, campaigns, campaign, seed);
-        check_seed(&format!("campaign {id} seed {seed}"), &verdicts, &histories, violations);
-    }
-    violations.check_promise(Promise::Provenance, verdicts_by_seed.is_empty(), || {
-        format!("campaign {id} has verdicts outside its range: {:?}", verdicts_by_seed.keys())
-    });
-}
-
-/// `histories` has one element for each campaign that ran the seed.
-fn check_seed(subject: &str, verdicts: &[&Value], histories: &[&SeedHistory], violations: &mut Violations) {
-    let reports =
-        histories.iter().flat_map(|history| list_verdict_reports(history).map(move |report| (*history, report)));
-    let is_accepted = |report: &&Report| report.acceptance_index.is_some();
-    let count_accepted = |history| list_verdict_reports(history).filter(is_accepted).count();
-    let accepted_count = histories.iter().copied().map(count_accepted).max().unwrap_or(0);
-    violations.check_promise(Promise::Uniqueness, verdicts.len() <= 1 && accepted_count <= 1, || {
-        format!("{subject} has {} listed and {accepted_count} acknowledged verdicts", verdicts.len())
-    });
-    for grant in histories.iter().flat_map(|history| &history.grants).filter(|grant| grant.lease["is_audit"] == true) {
-        let is_decided = reports.clone().any(|(_, report)| report.request_index < grant.response_index);
-        violations
-            .check_promise(Promise::Uniqueness, is_decided, || format!("{subject} has an audit before its verdict"));
-    }
-    let is_final = |report: &Report| verdicts.contains(&&report.result["verdict"]);
-    for (history, report) in reports.clone().filter(|(_, report)| report.acceptance_index.is_some()) {
-        let mut competitors = reports.clone().filter(|(other_history, _)| !std::ptr::eq(*other_history, history));
-        let is_preceded =
-            competitors.any(|(_, other)| is_final(other) && !report.is_accepted_before(other.request_index));
-        violations.check_promise(Promise::Durability, is_final(report) || is_preceded, || {
-            format!("{subject}: the acknowledged verdict of request {} is lost or changed", report.request_index)
+    let results = result_set.get_results(campaign.seeds.clone()).iter();
+    let accepted_verdicts = results.filter(|result| result.acceptance == Acceptance::Accepted);
+    let accepted_verdicts = accepted_verdicts.filter_map(|result| Some((result, result.get_verdict()?)));
+    for pair in accepted_verdicts.merge_join_by(verdicts.clone(), |(result, _), verdict| result.seed.cmp(&verdict.seed))
+    {
+        let (Some((result, accepted)), verdict) = pair.left_and_right() else { continue };
+        violations.check_promise(Promise::Durability, Some(accepted) == verdict, || {
+            let SeedResult { seed, send_index, .. } = result;
+            format!("campaign {id} seed {seed}: the acknowledged verdict of request {send_index} is lost or changed")
         });
     }
     for verdict in verdicts {
-        let source = reports.clone().find(|(_, report)| report.result["verdict"] == **verdict);
-        violations.check_promise(Promise::Provenance, source.is_some(), || {
-            format!("{subject}: no worker sent {verdict} with a current lease")
+        let history = result_set.get_seed(verdict.seed);
+        let mut sources =
+            history.results.iter().filter(|result| result.get_possible_verdict() == Some(verdict)).peekable();
+        let has_source = sources.peek().is_some();
+        violations.check_promise(Promise::Provenance, has_source && campaign.seeds.contains(&verdict.seed), || {
+            format!("campaign {id}: no worker sent {verdict:?} with a current lease of one of its seeds")
         });
-        let is_verified = source.is_none_or(|(history, report)| has_required_rerun(history, report));
+        let is_verified = !has_source || sources.any(|result| has_required_rerun(history, result, verdict));
         violations.check_promise(Promise::Verification, is_verified, || {
-            format!("{subject}: no earlier execution confirms {verdict}")
+            format!("campaign {id}: no second execution confirms {verdict:?}")
         });
     }
 }
 
-fn list_verdict_reports<'a>(history: &'a SeedHistory<'a>) -> impl Iterator<Item = &'a Report<'a>> + Clone {
-    // The result of an audit is only compared with the verdict.
-    let is_audit = |token| history.grants.iter().any(|grant| grant.token == token && grant.lease["is_audit"] == true);
-    let reports = history.reports.iter().filter(|report| !report.is_rejected && report.result["verdict"].is_object());
-    reports.filter(move |report| !is_audit(report.token))
-}
-
-fn has_required_rerun(history: &SeedHistory, report: &Report) -> bool {
-    let verdict = &report.result["verdict"];
-    let grant = history.grants.iter().find(|grant| grant.token == report.token);
-    let earlier = grant.map_or(&Value::Null, |grant| &grant.lease["provisional_outcome"]["outcome"]);
-    if *earlier == verdict["outcome"] && !is_hang(earlier) {
-        // A completed execution is the verdict if the second one hangs.
-        let min_seconds = get_hang_timeout_seconds(history, report.token);
-        return verdict["compared_worker"].is_null() && verdict["total_wall_seconds"].as_f64() >= min_seconds;
-    }
-    let needs_rerun = !verdict["outcome"]["failure"].is_null()
-        || (!verdict["compared_worker"].is_null() && !is_hang(earlier))
-        || history.grants.iter().any(|grant| grant.lease["is_sampled"] == true);
-    let (outcome, divergent_hashes) = (&verdict["outcome"], parse_divergent_hashes(&verdict["outcome"]));
-    // A `nondeterminism` verdict reports the first execution, and any other verdict the second.
-    let first_worker = if divergent_hashes.is_some() { &outcome["worker"] } else { &verdict["compared_worker"] };
-    let is_first_execution = |other: &Report| {
-        let is_provisional = other.result["provisional"].is_object() && !other.is_rejected;
-        let has_same_hash = other.get_outcome().is_some_and(|first| first["trace_hash"] == outcome["trace_hash"]);
-        is_provisional && has_same_hash && other.token < report.token && other.worker == first_worker
+fn has_required_rerun(history: SeedHistory, result: &SeedResult, verdict: &Verdict) -> bool {
+    let (outcome, mut earlier_outcomes) =
+        (&verdict.outcome, history.list_leased_executions(result).map(|execution| &execution.outcome));
+    let is_leased = earlier_outcomes.clone().any(|earlier| earlier.has_same_run(outcome));
+    let Some(compared_worker) = verdict.compared_worker else {
+        let is_sampled = history.list_own_grants(result).any(|grant| grant.lease.options.is_sampled(verdict.seed));
+        // A pass stands if its second execution hangs.
+        let mut has_hung = || {
+            earlier_outcomes.any(|earlier| earlier.summary.is_hang())
+                || Some(verdict.total_wall_seconds) >= get_hang_timeout_seconds(history, result)
+        };
+        return !verdict.is_failure() && (!is_sampled || (is_leased && has_hung()));
     };
-    !needs_rerun || history.reports.iter().any(is_first_execution)
+    if outcome.summary.is_nondeterminism() {
+        // It reports the first execution, and `Determinism` checks the second.
+        return is_leased;
+    }
+    let mut confirmations = earlier_outcomes.filter(|earlier| earlier.summary.trace_hash == outcome.summary.trace_hash);
+    let equal_count = confirmations.clone().count();
+    confirmations.any(|earlier| earlier.worker == compared_worker && (!earlier.has_same_run(outcome) || equal_count > 1))
+        // Two executions of one worker can have equal wall times.
+        || (is_leased && compared_worker.get_machine() == result.sender.get_machine() && verdict.total_wall_seconds > outcome.wall_seconds)
 }

@@ -5,7 +5,7 @@ use super::postgresql::PostgresqlServer;
 use super::servers::{execute_sql, start_postgresql};
 use crate::fixture::run_command;
 use relaysim_campaign::Ledger;
-use relaysim_campaign::protocol::ExchangeRequest;
+
 use std::process::Command;
 
 const BACKUP_SCRIPT: &str = "pg_dump --format custom --file farm.dump $0";
@@ -106,7 +106,7 @@ fn logical_restore_is_refused_until_the_coordinators_restart() {
     drop(worker);
 
     // An error ends a coordinator's connections, so each kind of request goes to another one.
-    let body = serde_json::to_string(&ExchangeRequest { worker: "a".into(), ..Default::default() }).unwrap();
+    let body = super::fixture::format_exchange(false);
     let mut assert_statuses = |expected_status| {
         for request_line in ["GET /api/campaigns", "GET /health", "POST /api/exchange", "GET /api/workers"] {
             let (status, response) = farm.send_request(TOKEN, request_line, &["--json", &body]);
@@ -164,11 +164,11 @@ fn health_check_fails_after_a_submission_that_finds_the_disk_full() {
     execute_sql(
         &postgresql,
         "CREATE FUNCTION fail_write() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE disk_full; END';
-         CREATE TRIGGER full_disk BEFORE INSERT ON submissions EXECUTE FUNCTION fail_write()",
+         CREATE TRIGGER full_disk BEFORE INSERT ON campaigns EXECUTE FUNCTION fail_write()",
     );
     let _client = farm.start_campaign(&["--seeds=1"]);
     wait_until(|| matches!(farm.send_request(TOKEN, "GET /health", &[]), (503, body) if body.contains("disk_full")));
-    execute_sql(&postgresql, "DROP TRIGGER full_disk ON submissions");
+    execute_sql(&postgresql, "DROP TRIGGER full_disk ON campaigns");
     wait_until(|| farm.send_request(TOKEN, "GET /health", &[]).0 == 200);
 }
 
@@ -182,9 +182,9 @@ fn health_check_fails_while_exchanges_do() {
     let wait_for_health =
         |expected: &str| wait_until(|| farm.send_request(TOKEN, "GET /health", &[]).1.contains(expected));
     let worker = farm.start_worker("a", "");
-    execute_sql("ALTER TABLE workers RENAME TO renamed");
+    execute_sql("ALTER TABLE scheduler_log RENAME TO renamed");
     wait_for_health("the last exchange failed");
-    execute_sql("ALTER TABLE renamed RENAME TO workers");
+    execute_sql("ALTER TABLE renamed RENAME TO scheduler_log");
     wait_for_health("ok\n");
 
     drop(worker);
@@ -228,8 +228,7 @@ fn restore_stays_refused_after_another_coordinator_has_written() {
     let postgresql = start_postgresql(&mut farm);
     let _coordinators = [0, 1].map(|index| farm.start_server(index, &["coordinator"]));
     // Unlike an idle poll, this request always writes.
-    let body =
-        serde_json::to_string(&ExchangeRequest { worker: "a".into(), is_exiting: true, ..Default::default() }).unwrap();
+    let body = super::fixture::format_exchange(true);
     let mut exchange_at_next_coordinator = || {
         farm.addresses.rotate_left(1);
         farm.send_request(TOKEN, "POST /api/exchange", &["--json", &body]).0

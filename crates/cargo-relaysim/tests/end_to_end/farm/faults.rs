@@ -1,6 +1,7 @@
 //! Processes that die or pause, and a store that fails.
 
 use super::fixture::{Farm, REFERENCE_OPTIONS, TOKEN, assert_reference_verdicts, wait_until};
+use relaysim_campaign::protocol::{Batch, ExchangeRequest, ExchangeResponse, Report, WorkerDescription};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use std::fs;
@@ -168,16 +169,16 @@ fn verdict_whose_bundle_the_store_has_lost_is_a_failed_attempt() {
     fs::remove_dir_all(farm.get_path(".relaysim-farm/store/failures")).unwrap();
 
     farm.start_campaign(&options).wait_for_text("Running");
-    let exchange_leases = |results: Value| {
-        let request = json!({
-            "version": env!("CARGO_PKG_VERSION"), "worker": "b", "results": results, "held_leases": [],
-            "requested_lease_count": 2, "prefetch_count": 0
-        });
-        send_json("POST /api/exchange", &["--header", "Content-Type: application/json", "--data", &request.to_string()])
+    let exchange_leases = |sequence, reports| {
+        let worker = WorkerDescription { name: "b".into(), core_count: 2, ..Default::default() };
+        let request = ExchangeRequest { worker, sequence, reports, idle_core_count: 2, ..Default::default() };
+        let body = json!(relaysim_farm::api::VersionedRequest::new(request)).to_string();
+        serde_json::from_value::<ExchangeResponse>(send_json("POST /api/exchange", &["--json", &body])).unwrap()
     };
     // The first lease is that of the canary.
-    let response =
-        exchange_leases(json!([[exchange_leases(json!([]))["leases"][1]["id"], { "verdict": page["verdicts"][0] }]]));
-    assert_eq!(response["stale_leases"], json!([]));
+    let batch = Batch::new(vec![serde_json::from_value(page["verdicts"][0].clone()).unwrap()]);
+    let report =
+        Report { lease_id: exchange_leases(1, Vec::new()).leases[1].id, batch: Some(batch), ..Default::default() };
+    assert_eq!(exchange_leases(2, vec![report]).revoked_seeds, []);
     assert_eq!(farm.list_campaigns()[0]["failed_count"], 0);
 }

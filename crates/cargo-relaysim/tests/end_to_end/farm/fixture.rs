@@ -50,6 +50,13 @@ pub fn assert_reference_verdicts(output: CommandOutput) -> Vec<Value> {
 }
 
 #[track_caller]
+/// Returns the JSON of a request of worker `a` that asks for no seed.
+pub fn format_exchange(is_exiting: bool) -> String {
+    let mut request = relaysim_campaign::protocol::ExchangeRequest { is_exiting, ..Default::default() };
+    request.worker.name = "a".into();
+    serde_json::to_string(&relaysim_farm::api::VersionedRequest::new(request)).unwrap()
+}
+
 pub fn wait_until(mut condition: impl FnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_mins(5);
     while !condition() {

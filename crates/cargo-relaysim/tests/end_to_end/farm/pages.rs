@@ -138,7 +138,7 @@ fn pages_show_progress_errors_and_every_campaign_and_seed() {
 
     let spec = read_page(&format!("api/specs/{id}"));
     for seed in 0..100 {
-        let request = relaysim_campaign::SubmissionRequest {
+        let request = relaysim_campaign::CampaignRequest {
             spec: serde_json::from_str(&spec).unwrap(),
             seeds: seed.to_string().parse().unwrap(),
             verification_rate: "0%".parse().unwrap(),
@@ -148,6 +148,7 @@ fn pages_show_progress_errors_and_every_campaign_and_seed() {
             known_failures: Default::default(),
             run_timeout: None,
             command_id: None,
+            priority: std::num::NonZeroU32::MIN,
         };
         let options = ["--header", "idempotency-key: key", "--json", &serde_json::to_string(&request).unwrap()];
         assert_eq!(farm.send_request(TOKEN, "POST /api/campaigns", &options).0, 200);

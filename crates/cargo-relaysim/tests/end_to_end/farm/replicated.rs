@@ -3,7 +3,7 @@
 use super::fixture::{Farm, Process, REFERENCE_OPTIONS, TOKEN, assert_reference_verdicts, wait_until};
 use super::servers::{S3Server, execute_sql, start_postgresql};
 use crate::fixture::run_command;
-use relaysim_campaign::protocol::ExchangeRequest;
+
 use rustix::process::Signal;
 use std::fs;
 use std::process::Command;
@@ -31,7 +31,7 @@ fn primary_without_its_synchronous_standby_reports_no_verdict() {
         (format!("PUT /bundles/{bundle_key}"), 200),
         ("GET /bundles/provisional/1/1-1".into(), 404),
     ];
-    let body = serde_json::to_string(&ExchangeRequest { worker: "a".into(), ..Default::default() }).unwrap();
+    let body = super::fixture::format_exchange(false);
     let get_body = |request_line: &str| if request_line.starts_with("PUT") { "@canary.bundle" } else { &body };
     let send_request = |request_line: &str| farm.send_request(TOKEN, request_line, &["--json", get_body(request_line)]);
     let restart_with_standby = |name: &str| {

@@ -73,7 +73,7 @@ fn prune_counts_what_it_deleted_before_an_error_of_the_store() {
         let (_, body) = farm.send_request(TOKEN, "POST /api/prune", &["--json", &policy]);
         let removal = serde_json::from_str::<Removal>(&body).inspect_err(|_| error_count += 1).unwrap_or_default();
         (campaign_count, build_count) =
-            (campaign_count + removal.submission_ids.len(), build_count + removal.build_count);
+            (campaign_count + removal.campaign_ids.len(), build_count + removal.build_count);
         if error_count == 10 && moved_path.exists() {
             fs::remove_file(&store_path).and_then(|()| fs::rename(&moved_path, &store_path)).unwrap();
         }

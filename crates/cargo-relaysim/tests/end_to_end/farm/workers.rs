@@ -46,7 +46,7 @@ fn failing_worker_does_not_quarantine_another_with_its_name() {
     let _failing_worker = farm.start_worker("node", "exit 1");
     let worker = Process::spawn(&mut farm.create_command(&["farm", "worker", "--jobs=1", "--name=node"]));
     worker.wait_for_text("another live worker has the name node");
-    wait_until(|| farm.send_request(TOKEN, "GET /api/workers", &[]).1.contains("node-"));
+    wait_until(|| farm.send_request(TOKEN, "GET /api/workers", &[]).1.contains("node~"));
     assert_reference_verdicts(farm.run_campaign(&REFERENCE_OPTIONS));
 }
 

@@ -7,7 +7,7 @@ use askama::Template;
 use axum::extract::{Path, Query};
 use axum::http::{HeaderMap, Uri};
 use axum::response::Html;
-use relaysim_campaign::{CampaignError, SubmissionId, SubmissionProgress, SubmissionStatus, VerdictCursor};
+use relaysim_campaign::{CampaignError, CampaignId, CampaignProgress, CampaignStatus, VerdictCursor, VerdictSelection};
 use relaysim_report::{CampaignSummary, CauseKey};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -19,13 +19,13 @@ const SEEDS_PER_PAGE: usize = 1000;
 /// The rate is measured from the last load of the page that is at least this old, or from a later request.
 const RATE_WINDOW_MS: u64 = 120_000;
 
-pub(in crate::server) type SummaryCache = moka::future::Cache<SubmissionId, Arc<Mutex<CachedSummary>>>;
+pub(in crate::server) type SummaryCache = moka::future::Cache<CampaignId, Arc<Mutex<CachedSummary>>>;
 
 pub(in crate::server) fn create_summary_cache() -> SummaryCache {
     SummaryCache::builder().max_capacity(32).time_to_idle(Duration::from_mins(10)).build()
 }
 
-/// A reload reads only the verdicts after the cursor.
+/// The failures of a campaign. A reload reads only those after the cursor.
 #[derive(Default)]
 pub(in crate::server) struct CachedSummary {
     summary: CampaignSummary,
@@ -40,7 +40,7 @@ pub(in crate::server) struct CachedSummary {
 
 impl CachedSummary {
     /// Returns the verdicts per second.
-    fn measure_rate(&mut self, progress: &SubmissionProgress, (requested_at_ms, resumed_count): (u64, u64)) -> f64 {
+    fn measure_rate(&mut self, progress: &CampaignProgress, (requested_at_ms, resumed_count): (u64, u64)) -> f64 {
         let (now_ms, verdict_count) = (progress.elapsed_ms, progress.passed_count + progress.failed_count);
         self.samples.push_back((now_ms, verdict_count));
         while let Some(sample) = self.samples.pop_front_if(|(time_ms, _)| now_ms.abs_diff(*time_ms) >= RATE_WINDOW_MS) {
@@ -55,8 +55,8 @@ impl CachedSummary {
 #[derive(Template)]
 #[template(path = "campaign.html")]
 struct CampaignPage<'a> {
-    progress: &'a SubmissionProgress,
-    status: &'a SubmissionStatus,
+    progress: &'a CampaignProgress,
+    status: &'a CampaignStatus,
     /// `None` unless the campaign is active.
     activity: Option<Activity>,
     findings: String,
@@ -68,7 +68,7 @@ struct Activity {
 }
 
 impl Activity {
-    fn format_time_left(&self, progress: &SubmissionProgress) -> String {
+    fn format_time_left(&self, progress: &CampaignProgress) -> String {
         let seconds = (progress.count_remaining_seeds() as f64 / self.verdicts_per_second).ceil();
         let duration = Duration::try_from_secs_f64(seconds).ok().filter(|_| self.live_worker_count > 0);
         duration.map_or("unknown".into(), |duration| humantime::format_duration(duration).to_string())
@@ -78,7 +78,7 @@ impl Activity {
 #[derive(Template)]
 #[template(path = "failed_seeds.html")]
 struct FailedSeedsPage<'a> {
-    progress: &'a SubmissionProgress,
+    progress: &'a CampaignProgress,
     query: &'a PageQuery,
     failures: Vec<(&'a u64, &'a (String, String))>,
     has_next_page: bool,
@@ -86,24 +86,19 @@ struct FailedSeedsPage<'a> {
 
 async fn update_summary(
     state: &State,
-    progress: &SubmissionProgress,
+    progress: &CampaignProgress,
 ) -> Result<OwnedMutexGuard<CachedSummary>, CampaignError> {
-    let submission = progress.submission;
-    let mut cached = state.summary_cache.get_with(submission.id, async { Arc::default() }).await.lock_owned().await;
+    let campaign = progress.campaign;
+    let mut cached = state.summary_cache.get_with(campaign.id, async { Arc::default() }).await.lock_owned().await;
     let mut is_reset = false;
     loop {
-        if progress.has_pruned_passes && cached.summary.count_verdicts() == 0 {
-            let passes =
-                state.ledger.run_operation(|ledger| async move { ledger.read_pruned_passes(submission.id).await });
-            cached.summary = passes.await?.unwrap_or_default();
-        }
         let mut cursor = cached.cursor;
-        let page = state
-            .ledger
-            .run_operation(|ledger| async move { Ok((ledger.read_verdicts(&submission, &mut cursor).await?, cursor)) });
+        let page = state.ledger.run_operation(|ledger| async move {
+            Ok((ledger.read_verdicts(&campaign, VerdictSelection::Failures, &mut cursor).await?, cursor))
+        });
         let verdicts;
         (verdicts, cached.cursor) = match page.await {
-            // The cached verdicts precede a rollback, or `farm prune --drop-passes`.
+            // The cached verdicts precede a rollback.
             Err(CampaignError::InconsistentLedger(_)) if !is_reset => {
                 (*cached, is_reset) = (CachedSummary::default(), true);
                 continue;
@@ -116,7 +111,7 @@ async fn update_summary(
                 cached.failures.insert(verdict.seed, (CauseKey::new(failure).compute_id(), key.clone()));
             }
         }
-        if verdicts.is_empty() || cached.summary.count_verdicts() >= progress.passed_count + progress.failed_count {
+        if verdicts.is_empty() || cached.summary.count_verdicts() >= progress.failed_count {
             return Ok(cached);
         }
     }
@@ -124,24 +119,25 @@ async fn update_summary(
 
 pub(in crate::server) async fn render_campaign(
     state: State,
-    Path(id): Path<SubmissionId>,
+    Path(id): Path<CampaignId>,
     uri: Uri,
     headers: HeaderMap,
 ) -> Result<Html<String>, HttpError> {
     let rows = state.ledger.run_operation(|ledger| async move {
         let status = ledger.read_status(id).await?;
-        let spec = ledger.read_spec(status.progress.submission.campaign_id).await?;
+        let spec = ledger.read_spec(status.progress.campaign.result_set_id).await?;
         let workers = if status.progress.is_active() { Some(ledger.list_workers().await?) } else { None };
-        Ok((status, spec, workers, ledger.read_history(id).await?))
+        Ok((status, spec, workers, ledger.read_history(id).await?, ledger.read_pass_totals(id).await?))
     });
-    let (status, spec, workers, history) = rows.await?;
+    let (status, spec, workers, history, mut summary) = rows.await?;
     let (progress, origin) = (&status.progress, format_origin(&state, &uri, &headers));
     let mut cached = update_summary(&state, progress).await?;
-    cached.summary.known_failures = history.known_failures;
+    summary.merge(&cached.summary);
+    summary.known_failures = history.known_failures;
     let locate_bundle = |key: &str| origin.clone() + &format_bundle_path(key);
-    let seed_count = progress.submission.seeds.count_seeds();
-    let mut report = cached.summary.create_report(&spec.test, spec.build_id, seed_count, locate_bundle);
-    let files = locate_campaign_files(progress.submission.campaign_id, &spec, |path| origin.clone() + path);
+    let seed_count = progress.campaign.seeds.count_seeds();
+    let mut report = summary.create_report(&spec.test, spec.build_id, seed_count, locate_bundle);
+    let files = locate_campaign_files(progress.campaign.result_set_id, &spec, |path| origin.clone() + path);
     status.complete_report(&mut report, &spec, &files, locate_bundle);
     report.context = history.context;
     report.apply_history(history.earlier_campaigns);
@@ -155,7 +151,7 @@ pub(in crate::server) async fn render_campaign(
 
 pub(in crate::server) async fn render_failed_seeds(
     state: State,
-    Path(id): Path<SubmissionId>,
+    Path(id): Path<CampaignId>,
     Query(query): Query<PageQuery>,
 ) -> Result<Html<String>, HttpError> {
     let progress = &state.ledger.run_operation(|ledger| async move { ledger.read_progress(id).await }).await?;

@@ -8,7 +8,9 @@ pub use s3::open_s3_store;
 
 use super::ledger_pool::LedgerPool;
 use bytes::Bytes;
-use relaysim_campaign::protocol::{AttemptResult, ExchangeRequest};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use relaysim_campaign::protocol::{AttemptError, ExchangeRequest, Execution, Report};
 use relaysim_campaign::{CampaignError, Ledger, Store};
 use std::sync::Arc;
 use std::time::Duration;
@@ -86,8 +88,10 @@ impl FarmStore {
     /// leases, so without a timely answer the acknowledgement of the upload stands.
     pub async fn check_separate_bundles(&self, request: &mut ExchangeRequest) {
         let Self::Separate(store) = self else { return };
-        let checks = request.results.iter_mut().map(|(_, result)| reject_if_missing(store, result));
-        let _ = tokio::time::timeout(BUNDLE_CHECK_TIMEOUT, futures_util::future::join_all(checks)).await;
+        let find_missing_key = async |key: String| matches!(store.load_object(&key).await, Ok(None)).then_some(key);
+        let checks = FuturesUnordered::from_iter(list_bundle_keys(request).map(find_missing_key));
+        let missing_keys: Vec<_> = checks.take_until(tokio::time::sleep(BUNDLE_CHECK_TIMEOUT)).collect().await;
+        reject_failures(request, "store", |key| missing_keys.iter().flatten().any(|missing| missing == key));
     }
 
     /// Turns each verdict whose bundle `ledger` lacks into a failed attempt. A restore, or a failover without synchronous
@@ -97,33 +101,32 @@ impl FarmStore {
         ledger: &Ledger,
         requests: &mut [ExchangeRequest],
     ) -> Result<(), CampaignError> {
-        let get_bundle_key = |result: &AttemptResult| match result {
-            AttemptResult::Verdict(verdict) => verdict.bundle_key.clone(),
-            _ => None,
-        };
-        let mut results = Vec::new();
-        for request in requests {
-            results
-                .extend(request.results.iter_mut().filter_map(|(_, result)| Some((get_bundle_key(result)?, result))));
-        }
-        if matches!(self, Self::Separate(_)) || results.is_empty() {
+        let keys = Vec::from_iter(requests.iter().flat_map(list_bundle_keys));
+        if matches!(self, Self::Separate(_)) || keys.is_empty() {
             return Ok(());
         }
-        let keys = Vec::from_iter(results.iter().map(|(key, _)| key.clone()));
         let stored_keys = ledger.find_stored_keys(&keys).await?;
-        for (key, result) in results.into_iter().filter(|(key, _)| !stored_keys.contains(key)) {
-            *result = AttemptResult::Failed(format!("the ledger has lost the saved bundle {key}"));
-        }
+        requests.iter_mut().for_each(|request| reject_failures(request, "ledger", |key| !stored_keys.contains(key)));
         Ok(())
     }
 }
 
-async fn reject_if_missing(store: &Store, result: &mut AttemptResult) {
-    if let AttemptResult::Verdict(verdict) = result
-        && let Some(key) = &verdict.bundle_key
-        && let Ok(None) = store.load_object(key).await
-    {
-        let error = format!("the store has lost the saved bundle {key}");
-        *result = AttemptResult::Unsaved { outcome: verdict.outcome.clone(), error };
+fn list_bundle_keys(request: &ExchangeRequest) -> impl Iterator<Item = String> {
+    let batches = request.reports.iter().flat_map(|report| &report.batch);
+    batches.flat_map(|batch| &batch.failures).filter_map(|verdict| verdict.bundle_key.clone())
+}
+
+/// Turns the failed verdicts whose bundle `is_missing` into executions without one, and failed attempts.
+fn reject_failures(request: &mut ExchangeRequest, store_name: &str, is_missing: impl Fn(&str) -> bool) {
+    for Report { batch, executions, errors, .. } in &mut request.reports {
+        let Some(batch) = batch else { continue };
+        for mut verdict in
+            batch.failures.extract_if(.., |verdict| verdict.bundle_key.as_deref().is_some_and(&is_missing))
+        {
+            let error =
+                format!("the {store_name} has lost the saved bundle {}", verdict.bundle_key.take().unwrap_or_default());
+            errors.push((verdict.seed, AttemptError::Failed(error)));
+            executions.push((verdict.seed, Execution::from_rejected_verdict(verdict)));
+        }
     }
 }

@@ -1,12 +1,14 @@
 //! Campaigns under faults, recorded and checked by the independent checker.
 
 mod corruptions;
+mod edits;
 
 use super::fixture::{Farm, Process, REFERENCE, REFERENCE_OPTIONS, TOKEN, wait_until};
 use super::postgresql::PostgresqlServer;
 use super::servers::{S3Server, start_postgresql};
 use relaysim_farm_check::{Evidence, EvidenceSources, Proxy, collect_evidence, compute_statistics, find_violations};
 use rustix::process::Signal;
+use serde_json::Value;
 use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -58,24 +60,56 @@ impl<'a> RecordedFarm<'a> {
             clients: Vec::new(),
             seed_count: 0,
         };
-        this.workers = (0..3).map(|_| this.start_worker()).collect();
-        this.start_fresh_campaign();
+        this.start_with_expired_leases();
         this
     }
 
-    fn start_worker(&self) -> Process {
-        let mut command = self.farm.create_command(&["farm", "worker", "--jobs=1", &self.farm_option]);
-        Process::spawn(command.args(&self.runner_option))
+    /// Starts the first campaign and three workers. One other worker dies with a lease, and one reports after its expiry.
+    fn start_with_expired_leases(&mut self) {
+        let [killed_worker, paused_worker] = ["killed", "paused"].map(|name| {
+            let statement = format!("touch {name}; until [ -e is-released ] || [ ! -e $0 ]; do sleep 0.05; done");
+            self.start_worker(name, Some(&self.farm.create_runner(name, &statement)))
+        });
+        self.spawn_fresh_campaign();
+        wait_until(|| ["killed", "paused"].iter().all(|name| self.farm.get_path(name).exists()));
+        drop(killed_worker);
+        paused_worker.send_signal(Signal::STOP);
+        fs::write(self.farm.get_path("is-released"), "").unwrap();
+        self.workers = (0..3).map(|index| self.start_numbered_worker(index)).collect();
+        let read_paused_worker = || {
+            let workers: Vec<Value> =
+                serde_json::from_str(&self.farm.send_request(TOKEN, "GET /api/workers", &[]).1).ok()?;
+            workers.into_iter().find(|worker| worker["name"] == "paused")
+        };
+        wait_until(|| read_paused_worker().is_some_and(|worker| worker["lease_count"] == 0));
+        paused_worker.send_signal(Signal::CONT);
+        wait_until(|| read_paused_worker().is_some_and(|worker| worker["is_live"] == true));
+        paused_worker.send_signal(Signal::TERM);
+        paused_worker.wait_for_exit().assert_exit_code(0);
+        self.clients[0].0.wait_for_text("\"verdict\"");
+    }
+
+    fn start_worker(&self, name: &str, runner_option: Option<&String>) -> Process {
+        let mut command = self.farm.create_command(&["farm", "worker", "--jobs=1", "--name", name, &self.farm_option]);
+        Process::spawn(command.args(runner_option))
+    }
+
+    fn start_numbered_worker(&self, index: usize) -> Process {
+        self.start_worker(&format!("worker-{index}"), self.runner_option.as_ref())
     }
 
     /// Starts a campaign and returns at its first verdict, so that the next fault occurs under load.
     fn start_fresh_campaign(&mut self) {
+        self.spawn_fresh_campaign().wait_for_text("\"verdict\"");
+    }
+
+    fn spawn_fresh_campaign(&mut self) -> &Process {
         if self.runner_option.is_some() {
             let parameters = ["--parameter=mode=pass", "--parameter=step_count=10"];
             let options = ["--fresh", "--seeds=0..60", "--verify=50%", "--hang-timeout=200ms"];
-            return self.start_client(&[&options[..], &parameters].concat(), 60, 3);
+            return self.spawn_client(&[&options[..], &parameters].concat(), 60, 3);
         }
-        self.start_client(&[&["--fresh"], &REFERENCE_OPTIONS[..]].concat(), REFERENCE.1.len(), 1);
+        self.spawn_client(&[&["--fresh"], &REFERENCE_OPTIONS[..]].concat(), REFERENCE.1.len(), 1)
     }
 
     fn start_client(&mut self, options: &[&str], seed_count: usize, exit_code: i32) {
@@ -96,7 +130,7 @@ impl<'a> RecordedFarm<'a> {
         // This campaign shares the verdicts of the first.
         self.start_client(&["--seeds=40..180", REFERENCE_OPTIONS[1]], 140, 1);
         self.workers[0].send_signal(Signal::KILL);
-        self.workers[0] = self.start_worker();
+        self.workers[0] = self.start_numbered_worker(0);
         self.start_fresh_campaign();
         pause_process(&self.workers[1]);
         self.start_fresh_campaign();
@@ -227,9 +261,7 @@ fn farm_on_postgresql_and_s3_passes_the_check() {
     let mut recorded_farm = inject_ledger_faults(&farm, &postgresql);
     // The paused workers cannot save the failures of this campaign before the outage.
     recorded_farm.workers.iter().for_each(|worker| worker.send_signal(Signal::STOP));
-    recorded_farm
-        .spawn_client(&[&["--fresh"], &REFERENCE_OPTIONS[..]].concat(), REFERENCE.1.len(), 1)
-        .wait_for_text("Running");
+    recorded_farm.spawn_fresh_campaign().wait_for_text("Running");
     drop(s3_process);
     recorded_farm.workers.iter().for_each(|worker| worker.send_signal(Signal::CONT));
     wait_until(|| {

@@ -1,0 +1,308 @@
+//! The append-only table of verdicts.
+
+use super::sql::{decode_seed, encode_seed, implement_from_row};
+use super::{Ledger, WriteTransaction};
+use crate::{CampaignError, CampaignKey, ResultSetId};
+use futures_util::TryStreamExt;
+use relaysim_format::Verdict;
+use relaysim_scheduler::{
+    AcceptedBatch, EncodedPasses, SeedSet, VerdictQuery, count_json_bytes, decode_record, encode_record,
+};
+use serde::{Deserialize, Serialize};
+use sqlx::{AnyConnection, AssertSqlSafe};
+use std::ops::RangeInclusive;
+
+/// The limits on a page, which only its first row can exceed.
+const MAX_PAGE_BYTES: i64 = 8 << 20;
+const MAX_PAGE_ROW_COUNT: usize = 1024;
+/// The totals of fewer passes would take more space than the passes.
+const MIN_SUMMED_PASS_COUNT: u64 = 256;
+/// A query for late results reads the rows around a part of its seeds that has no larger gap.
+const MAX_SEED_GAP: u64 = 100_000;
+
+/// Selects the rows of result set `$1` that can have seeds from `$2` to `$3`.
+pub(super) const SEED_CONDITION: &str = "result_set_id = $1 AND last_seed >= $2 AND first_seed <= $3";
+/// The same for failures.
+pub(super) const FAILURE_CONDITION: &str =
+    "result_set_id = $1 AND first_seed BETWEEN $2 AND $3 AND failure_kind IS NOT NULL";
+pub(super) const ROW_COLUMNS: &str = "revision, first_seed, last_seed, verdict_count, failure_kind, verdicts";
+
+/// A position in the commit order of a result set's verdicts. The default precedes the first verdict.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct VerdictCursor {
+    revision: i64,
+    seed: u64,
+    /// The hash of the row at this position. While that row exists, no rollback has removed an earlier one.
+    checksum: Option<u32>,
+}
+
+/// The verdicts that a reader gets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum VerdictSelection {
+    /// Every one that the ledger has.
+    #[default]
+    All,
+    /// The failed ones. The totals of the passes stand for the others.
+    Failures,
+}
+
+pub(super) struct BatchRow {
+    revision: i64,
+    pub first_seed: String,
+    pub last_seed: String,
+    verdict_count: i64,
+    failure_kind: Option<String>,
+    pub verdicts: Vec<u8>,
+}
+
+implement_from_row!(BatchRow { columns: [revision, first_seed, last_seed, verdict_count, failure_kind, verdicts] });
+
+impl BatchRow {
+    fn to_cursor(&self) -> Result<VerdictCursor, CampaignError> {
+        let checksum = Some(xxhash_rust::xxh3::xxh3_64(&self.verdicts) as u32);
+        Ok(VerdictCursor { revision: self.revision, seed: decode_seed(&self.first_seed)?, checksum })
+    }
+
+    /// Without `includes_statistics`, passes have no fault statistics.
+    pub fn decode_verdicts(self, includes_statistics: bool) -> Result<Vec<Verdict>, CampaignError> {
+        let result = match self.failure_kind {
+            Some(_) => decode_record(&self.verdicts).map(|verdict| vec![verdict]),
+            None if includes_statistics => EncodedPasses(self.verdicts).decode_verdicts(),
+            None => EncodedPasses(self.verdicts).decode_without_statistics(),
+        };
+        let (first_seed, last_seed) = (decode_seed(&self.first_seed)?, decode_seed(&self.last_seed)?);
+        let create_error = |cause| CampaignError::InconsistentLedger(format!("the batch of seed {first_seed} {cause}"));
+        let verdicts = result.map_err(|error| create_error(format!("cannot be read: {error}")))?;
+        let get_seed = |verdict: Option<&Verdict>| verdict.map(|verdict| verdict.seed);
+        let has_kind =
+            |verdict: &Verdict| verdict.outcome.get_failure_kind().map(|kind| kind.to_string()) == self.failure_kind;
+        if [verdicts.first(), verdicts.last()].map(get_seed) != [Some(first_seed), Some(last_seed)]
+            || verdicts.len() as i64 != self.verdict_count
+            || !verdicts.iter().all(has_kind)
+        {
+            return Err(create_error("contradicts its columns".into()));
+        }
+        Ok(verdicts)
+    }
+}
+
+/// Calls `visit` for each row that satisfies the SQL `condition`, whose parameters are `id` and the bounds of `seeds`.
+pub(super) async fn visit_rows(
+    connection: &mut AnyConnection,
+    condition: &str,
+    (id, seeds): (ResultSetId, &RangeInclusive<u64>),
+    mut visit: impl FnMut(BatchRow) -> Result<(), CampaignError>,
+) -> Result<(), CampaignError> {
+    let query = sqlx::query_as(AssertSqlSafe(format!("SELECT {ROW_COLUMNS} FROM batches WHERE {condition}")));
+    let mut rows = query.bind(id.0).bind(encode_seed(*seeds.start())).bind(encode_seed(*seeds.end())).fetch(connection);
+    while let Some(row) = rows.try_next().await? {
+        visit(row)?;
+    }
+    Ok(())
+}
+
+impl Ledger {
+    /// Returns whether a verdict of the result set names the bundle `key`.
+    pub async fn has_bundle(&self, id: ResultSetId, key: &str) -> Result<bool, CampaignError> {
+        let query = sqlx::query(
+            "SELECT 1 FROM batches WHERE result_set_id = $1 AND failure_kind IS NOT NULL AND bundle_key = $2",
+        );
+        Ok(query.bind(id.0).bind(key).fetch_optional(&self.pool).await?.is_some())
+    }
+
+    /// Returns the next page of the campaign's verdicts and advances `cursor`. An empty page means none is left.
+    pub async fn read_verdicts(
+        &self,
+        campaign: &CampaignKey,
+        selection: VerdictSelection,
+        cursor: &mut VerdictCursor,
+    ) -> Result<Vec<Verdict>, CampaignError> {
+        let seeds = campaign.seeds.first()..=campaign.seeds.last();
+        loop {
+            let (rows, next_cursor) = self.read_row_page(campaign, selection, *cursor).await?;
+            let (is_last_page, seeds) = (rows.is_empty(), seeds.clone());
+            let decode_rows = move || {
+                let verdicts = rows.into_iter().map(|row| row.decode_verdicts(true));
+                let verdicts = itertools::Itertools::flatten_ok(verdicts);
+                itertools::Itertools::filter_ok(verdicts, |verdict| seeds.contains(&verdict.seed))
+                    .collect::<Result<Vec<_>, _>>()
+            };
+            let verdicts = if is_last_page { Vec::new() } else { tokio::task::spawn_blocking(decode_rows).await?? };
+            *cursor = next_cursor;
+            if is_last_page || !verdicts.is_empty() {
+                return Ok(verdicts);
+            }
+        }
+    }
+
+    /// Returns the selected rows after `cursor`, and the cursor that follows them.
+    async fn read_row_page(
+        &self,
+        CampaignKey { result_set_id, seeds, .. }: &CampaignKey,
+        selection: VerdictSelection,
+        cursor: VerdictCursor,
+    ) -> Result<(Vec<BatchRow>, VerdictCursor), CampaignError> {
+        let connection = &mut *self.pool.acquire().await?;
+        let create_query = |clause: &str| {
+            let sql = format!("SELECT {ROW_COLUMNS} FROM batches WHERE result_set_id = $1 {clause}");
+            sqlx::query_as::<_, BatchRow>(AssertSqlSafe(sql)).bind(result_set_id.0)
+        };
+        // Every row up to this one is committed, so the cursor can pass those that are not selected.
+        let last_row = create_query("ORDER BY revision DESC, first_seed DESC LIMIT 1").fetch_optional(&mut *connection);
+        let end_cursor = last_row.await?.as_ref().map(BatchRow::to_cursor).transpose()?.unwrap_or_default();
+        if end_cursor == cursor {
+            return Ok((Vec::new(), cursor));
+        }
+        let query =
+            create_query("AND revision = $2 AND first_seed = $3").bind(cursor.revision).bind(encode_seed(cursor.seed));
+        let cursor_row = query.fetch_optional(&mut *connection).await?;
+        let query = sqlx::query("SELECT 1 FROM result_sets WHERE id = $1 AND has_pruned_passes = 1");
+        let has_pruned_passes = query.bind(result_set_id.0).fetch_optional(&mut *connection).await?.is_some();
+        if cursor.checksum.is_some()
+            && !has_pruned_passes
+            && cursor_row.as_ref().map(BatchRow::to_cursor).transpose()? != Some(cursor)
+        {
+            let message = format!("it no longer has the verdict of seed {} that it returned", cursor.seed);
+            return Err(CampaignError::InconsistentLedger(message));
+        }
+
+        // Without `CASE`, a planner can choose the index of the seeds, and sort the whole result set.
+        let selects_failures = selection == VerdictSelection::Failures || has_pruned_passes;
+        let clause = format!(
+            "AND (revision, first_seed) > ($2, $3) AND (revision, first_seed) <= ($4, $5) {}
+             AND CASE WHEN last_seed >= $6 AND first_seed <= $7 THEN 1 ELSE 0 END = 1 ORDER BY revision, first_seed",
+            if selects_failures { "AND failure_kind IS NOT NULL" } else { "" }
+        );
+        let [first_seed, last_seed] = [seeds.first(), seeds.last()].map(encode_seed);
+        let query = sqlx::query_as::<_, (i64, String, i64)>(AssertSqlSafe(format!(
+            "SELECT revision, first_seed, decoded_bytes FROM batches WHERE result_set_id = $1 {clause} LIMIT {MAX_PAGE_ROW_COUNT}"
+        )));
+        let query = query.bind(result_set_id.0).bind(cursor.revision).bind(encode_seed(cursor.seed));
+        let query =
+            query.bind(end_cursor.revision).bind(encode_seed(end_cursor.seed)).bind(&first_seed).bind(&last_seed);
+        let (keys, mut byte_count) = (query.fetch_all(&mut *connection).await?, 0);
+        let page_keys = keys.iter().enumerate().take_while(|(index, (.., decoded_bytes))| {
+            byte_count += decoded_bytes;
+            *index == 0 || byte_count <= MAX_PAGE_BYTES
+        });
+        let Some((last_index, (end_revision, end_seed, _))) = page_keys.last() else {
+            let is_later = (end_cursor.revision, end_cursor.seed) > (cursor.revision, cursor.seed);
+            return Ok((Vec::new(), if is_later { end_cursor } else { cursor }));
+        };
+        let query = create_query(&clause).bind(cursor.revision).bind(encode_seed(cursor.seed));
+        let rows =
+            query.bind(end_revision).bind(end_seed).bind(first_seed).bind(last_seed).fetch_all(connection).await?;
+        let has_all_rows = last_index + 1 == keys.len() && keys.len() < MAX_PAGE_ROW_COUNT;
+        let page_cursor = rows.last().filter(|_| !has_all_rows).map(BatchRow::to_cursor).transpose()?;
+        Ok((rows, page_cursor.unwrap_or(end_cursor)))
+    }
+}
+
+/// The columns of a new row.
+struct NewRow<'a> {
+    result_set_id: ResultSetId,
+    seeds: RangeInclusive<u64>,
+    verdict_count: u64,
+    decoded_bytes: u64,
+    failure: Option<&'a Verdict>,
+    unverified_machine: Option<&'a str>,
+    totals: Vec<u8>,
+    verdicts: Vec<u8>,
+}
+
+fn list_rows(AcceptedBatch { result_set_id, batch }: &AcceptedBatch) -> impl Iterator<Item = NewRow<'_>> {
+    let failure_rows = batch.failures.iter().map(|verdict| NewRow {
+        result_set_id: *result_set_id,
+        seeds: verdict.seed..=verdict.seed,
+        verdict_count: 1,
+        decoded_bytes: count_json_bytes(verdict),
+        failure: Some(verdict),
+        unverified_machine: None,
+        totals: Vec::new(),
+        verdicts: encode_record(verdict),
+    });
+    let verdict_count = batch.passed_seeds.count_seeds();
+    let pass_row = batch.passed_seeds.get_bounds().map(|seeds| NewRow {
+        result_set_id: *result_set_id,
+        seeds,
+        verdict_count,
+        decoded_bytes: batch.decoded_pass_bytes,
+        failure: None,
+        unverified_machine: match &batch.unverified_machines[..] {
+            [] => None,
+            [name] => Some(name),
+            _ => Some(""),
+        },
+        totals: if verdict_count < MIN_SUMMED_PASS_COUNT { Vec::new() } else { encode_record(&batch.pass_totals) },
+        verdicts: batch.passes.0.clone(),
+    });
+    failure_rows.chain(pass_row)
+}
+
+impl WriteTransaction {
+    pub(super) async fn insert_batches(&mut self, batches: &[AcceptedBatch]) -> Result<(), CampaignError> {
+        let columns = "result_set_id, revision, first_seed, last_seed, verdict_count, decoded_bytes, failure_kind, \
+                       bundle_key, unverified_machine, totals, verdicts";
+        let (rows, revision) = (Vec::from_iter(batches.iter().flat_map(list_rows)), self.revision);
+        self.insert_rows("batches", columns, "", &rows, |query, row| {
+            let query = query.bind(row.result_set_id.0).bind(revision);
+            let query = query.bind(encode_seed(*row.seeds.start())).bind(encode_seed(*row.seeds.end()));
+            Ok(query
+                .bind(row.verdict_count as i64)
+                .bind(row.decoded_bytes.min(i32::MAX as u64) as i64)
+                .bind(row.failure.and_then(|verdict| verdict.outcome.get_failure_kind()).map(|kind| kind.to_string()))
+                .bind(row.failure.and_then(|verdict| verdict.bundle_key.clone()))
+                .bind(row.unverified_machine.map(super::sql::encode_text))
+                .bind(row.totals.clone())
+                .bind(row.verdicts.clone()))
+        })
+        .await
+    }
+
+    /// Returns the verdicts of `seeds`, without their fault statistics.
+    ///
+    /// It omits damaged rows, which their clients report. An error here would fail the exchanges of every campaign.
+    pub(super) async fn load_verdicts(
+        &mut self,
+        id: ResultSetId,
+        seeds: &SeedSet,
+    ) -> Result<Vec<Verdict>, CampaignError> {
+        let parts = itertools::Itertools::coalesce(seeds.list_ranges(), |part, next| {
+            if next.start() - part.end() <= MAX_SEED_GAP { Ok(*part.start()..=*next.end()) } else { Err((part, next)) }
+        });
+        let mut verdicts = Vec::new();
+        for part in Vec::from_iter(parts) {
+            let seeds = seeds.intersection(&part.clone().into());
+            visit_rows(&mut self.connection, SEED_CONDITION, (id, &part), |row| {
+                let bounds = decode_seed(&row.first_seed).unwrap_or(0)..=decode_seed(&row.last_seed).unwrap_or(0);
+                if seeds.overlaps(&bounds) {
+                    let decoded = row.decode_verdicts(false).unwrap_or_default().into_iter();
+                    verdicts.extend(decoded.filter(|verdict| seeds.contains(verdict.seed)));
+                }
+                Ok(())
+            })
+            .await?;
+        }
+        Ok(verdicts)
+    }
+
+    pub(super) async fn answer_query(&mut self, query: &VerdictQuery) -> Result<Vec<Verdict>, CampaignError> {
+        let (id, machine_name) = match query {
+            VerdictQuery::Seeds(id, seeds) => return self.load_verdicts(*id, seeds).await,
+            VerdictQuery::UnverifiedPasses(id, machine_name) => (id, machine_name),
+        };
+        let sql =
+            format!("SELECT {ROW_COLUMNS} FROM batches WHERE result_set_id = $1 AND unverified_machine IN ($2, '')");
+        let query = sqlx::query_as::<_, BatchRow>(AssertSqlSafe(sql)).bind(id.0).bind(machine_name.clone());
+        let (mut rows, mut verdicts) = (query.fetch(&mut *self.connection), Vec::new());
+        while let Some(row) = rows.try_next().await? {
+            let decoded = row.decode_verdicts(false).unwrap_or_default().into_iter();
+            verdicts.extend(
+                decoded.filter(|verdict| relaysim_scheduler::get_machine_name(&verdict.outcome.worker) == machine_name),
+            );
+        }
+        Ok(verdicts)
+    }
+}

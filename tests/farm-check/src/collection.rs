@@ -1,0 +1,173 @@
+//! Reads the evidence from files and from the farm, after the faults have ended.
+
+use crate::{Campaign, Evidence, History, Page, Verdict, read_json_lines};
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, stream};
+use itertools::Itertools;
+use serde::Deserialize;
+use serde_json::Value;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The inputs of [`collect_evidence`].
+#[derive(clap::Args)]
+pub struct EvidenceSources {
+    /// The proxy's history, which must begin with an empty farm
+    #[arg(long = "history", value_name = "FILE")]
+    pub history_path: PathBuf,
+    /// The JSON output of a local campaign with the same build, test, parameters and seeds
+    #[arg(long = "reference", value_name = "FILE")]
+    pub reference_path: PathBuf,
+    /// The URL of a coordinator
+    #[arg(long = "farm", value_name = "URL")]
+    pub farm_url: String,
+    /// The program that replays the failures
+    #[arg(long = "relaysim", value_name = "PROGRAM", default_value = "relaysim")]
+    pub relaysim_path: PathBuf,
+    /// A test whose executions may differ, and which therefore has no reference
+    #[arg(long = "nondeterministic", value_name = "TEST")]
+    pub nondeterministic_test: Option<String>,
+    /// A machine that was set up to report wrong outcomes. Can be repeated
+    #[arg(long = "faulty-worker", value_name = "NAME")]
+    pub faulty_workers: Vec<String>,
+    /// The JSON output of each `run --farm` or `farm attach` command. Its exit code is read from CLIENT_OUTPUT.exit-code,
+    /// if that exists
+    #[arg(value_name = "CLIENT_OUTPUT", required = true)]
+    pub client_output_paths: Vec<PathBuf>,
+}
+
+/// Reads the files of `sources` and the farm's final state, and replays each distinct bundle from its URL.
+pub async fn collect_evidence(sources: &EvidenceSources, token: &str) -> Result<Evidence> {
+    let farm = FarmReader { http: crate::http::create_client()?, sources, token };
+    let (history, reference) = (History::read_file(&sources.history_path)?, read_json_lines(&sources.reference_path)?);
+    let campaigns = farm.read_campaigns(&history).await?;
+    let nondeterministic_test = sources.nondeterministic_test.clone();
+    let mut evidence = Evidence { history, reference, nondeterministic_test, campaigns, ..Evidence::default() };
+    evidence.faulty_workers.clone_from(&sources.faulty_workers);
+    for path in &sources.client_output_paths {
+        evidence.client_outputs.insert(path.clone(), read_json_lines(path)?);
+        let code_path = path.with_added_extension("exit-code");
+        if code_path.exists() {
+            let code = std::fs::read_to_string(&code_path)?.trim().parse();
+            evidence
+                .exit_codes
+                .insert(path.clone(), code.with_context(|| format!("cannot parse {}", code_path.display()))?);
+        }
+    }
+    let mut keys_by_digest = BTreeMap::new();
+    for campaign in evidence.campaigns.iter().filter(|campaign| !campaign.is_removed) {
+        let build_id = campaign.spec["build_id"].as_str().context("a spec has no build_id")?;
+        if !evidence.build_digests.contains_key(build_id) {
+            let build = farm.read_body(&format!("/api/builds/{build_id}")).await;
+            let build = build.and_then(|bytes| Ok(zstd::decode_all(&*bytes)?));
+            evidence.build_digests.insert(build_id.to_owned(), compute_digest(build));
+        }
+        for key in campaign.list_bundle_keys() {
+            let digest = compute_digest(farm.read_body(&format!("/bundles/{key}")).await);
+            keys_by_digest.extend(digest.clone().map(|digest| (digest, key)));
+            evidence.bundle_digests.insert(key.to_owned(), digest);
+        }
+    }
+    let cache_directory = tempfile::tempdir()?;
+    let replays = stream::iter(keys_by_digest).map(async |(digest, key)| {
+        (digest, farm.replay_bundle(key, cache_directory.path()).await.map_err(|error| format!("{error:#}")))
+    });
+    evidence.replay_outputs = replays.buffer_unordered(std::thread::available_parallelism()?.get()).collect().await;
+    Ok(evidence)
+}
+
+fn compute_digest(download: Result<Vec<u8>>) -> Result<String, String> {
+    download.map(|bytes| blake3::hash(&bytes).to_string()).map_err(|error| format!("{error:#}"))
+}
+
+/// Returns the last status and the distinct verdicts that clients read of campaign `id`.
+fn restore_campaign(history: &History, id: i64) -> (Value, Vec<Verdict>) {
+    let (status_path, page_path) = (format!("/api/campaigns/{id}"), format!("/api/campaigns/{id}/verdicts"));
+    let status = history.calls.iter().rev().find_map(|call| call.match_success("GET", &status_path));
+    let pages = history.pages.iter().filter_map(|call| call.match_success("GET", &page_path));
+    // A second verdict of a seed is then a violation of `Immutability`.
+    let verdicts = pages.flat_map(|(_, response)| &response.body.verdicts).unique_by(|verdict| verdict.seed);
+    (status.map(|(_, response)| response.body.clone()).unwrap_or_default(), verdicts.cloned().collect())
+}
+
+struct FarmReader<'a> {
+    http: reqwest::Client,
+    sources: &'a EvidenceSources,
+    token: &'a str,
+}
+
+impl FarmReader<'_> {
+    async fn read_campaigns(&self, history: &History) -> Result<Vec<Campaign>> {
+        let mut submissions = BTreeMap::new();
+        for (request, response) in history.list_submissions() {
+            let submission = &response.body["submission"];
+            let result_set_id = i64::deserialize(&submission["campaign_id"])?;
+            submissions.insert(i64::deserialize(&submission["id"])?, (result_set_id, &request.body));
+        }
+        ensure!(!submissions.is_empty(), "the history has no acknowledged submission");
+        let mut campaigns = Vec::new();
+        let listing: Vec<Value> = serde_json::from_slice(&self.read_body("/api/campaigns?limit=1000000").await?)?;
+        for (id, (result_set_id, request)) in submissions {
+            let seeds = request["seeds"].as_str().and_then(parse_seeds).context("a submission has invalid seeds")?;
+            let is_removed = listing.iter().all(|status| status["id"] != id);
+            let (status, verdicts) = if is_removed {
+                restore_campaign(history, id)
+            } else {
+                let status = self.read_body(&format!("/api/campaigns/{id}")).await?;
+                (serde_json::from_slice(&status)?, self.read_verdicts(id).await?)
+            };
+            let spec = request["spec"].clone();
+            campaigns.push(Campaign { id, result_set_id, spec, seeds, status, verdicts, is_removed });
+        }
+        Ok(campaigns)
+    }
+
+    async fn read_verdicts(&self, id: i64) -> Result<Vec<Verdict>> {
+        let (mut verdicts, mut query) = (Vec::new(), String::new());
+        loop {
+            let page = self.read_body(&format!("/api/campaigns/{id}/verdicts{query}")).await?;
+            let page: Page = serde_json::from_slice(&page)?;
+            if page.verdicts.is_empty() {
+                return Ok(verdicts);
+            }
+            query = format!("?{}", page.format_cursor());
+            verdicts.extend(page.verdicts);
+        }
+    }
+
+    async fn read_body(&self, target: &str) -> Result<Vec<u8>> {
+        let deadline = Instant::now() + RETRY_TIMEOUT;
+        loop {
+            let request = self.http.get(format!("{}{target}", self.sources.farm_url));
+            let response = request.bearer_auth(self.token).timeout(RETRY_TIMEOUT).send().await?;
+            let (status, body) = (response.status(), response.bytes().await?);
+            if status != 503 || Instant::now() >= deadline {
+                ensure!(status == 200, "GET {target}: {status}: {}", String::from_utf8_lossy(&body));
+                return Ok(body.into());
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    async fn replay_bundle(&self, key: &str, cache_directory: &Path) -> Result<String> {
+        let mut command = tokio::process::Command::new(&self.sources.relaysim_path);
+        command.args(["replay", "--quiet", &format!("{}/bundles/{key}", self.sources.farm_url)]);
+        let output = command.env("RELAYSIM_TOKEN", self.token).env("XDG_CACHE_HOME", cache_directory).output().await?;
+        let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+        ensure!(matches!(output.status.code(), Some(0 | 3)), "{}: {stdout}{stderr}", output.status);
+        Ok(format!("{}\n{stdout}{stderr}", output.status))
+    }
+}
+
+fn parse_seeds(text: &str) -> Option<RangeInclusive<u64>> {
+    let Some((first, end)) = text.split_once("..") else { return text.parse().ok().map(|seed| seed..=seed) };
+    let last = match end.strip_prefix('=') {
+        Some(last) => last.parse().ok()?,
+        None => end.parse::<u64>().ok()?.checked_sub(1)?,
+    };
+    Some(first.parse().ok()?..=last)
+}

@@ -1,0 +1,79 @@
+#!/bin/bash
+# Measures a scratch farm with the load generator. docs/farm.md has the results.
+#
+# Usage: tests/farm-load.sh BUILD sqlite|POSTGRESQL_URL throughput|failures|sharing WORKER_COUNT SECONDS
+# BUILD is an archived build of examples/relay-chain. The database must be empty.
+set -eu
+build=$(realpath "$1") ledger=$2 workload=$3 worker_count=$4 seconds=$5
+programs=${PROGRAM_DIRECTORY:-$PWD/target/release}
+address=${ADDRESS:-127.0.0.1:7400}
+directory=$(mktemp -d)
+export RELAYSIM_TOKEN=0123456789abcdef0123456789abcdef RELAYSIM_FARM=http://$address
+trap 'kill $(jobs -p) 2> /dev/null; wait; rm -rf "$directory"' EXIT
+ulimit -n 20000
+cd "$directory"
+
+run_campaign() {
+    exec timeout "${time_limit:-0}" "$programs/relaysim" run relay_chain --farm "$RELAYSIM_FARM" --executable "$@" \
+        --parameter duration=40s --parameter session_count=10
+}
+
+# Prints the wall time and the peak memory of a command.
+measure_command() {
+    python3 -c 'import resource, subprocess, sys, time
+start_time = time.monotonic()
+code = subprocess.call(sys.argv[2:], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+peak_mib = resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss >> 10
+print(f"{sys.argv[1]}: {time.monotonic() - start_time:.2f} s, {peak_mib} MiB, exit code {code}")' "$@"
+}
+
+if [ "$ledger" != sqlite ]; then export RELAYSIM_LEDGER_URL=$ledger; fi
+"$programs/relaysim" farm coordinator --listen "$address" --data-directory farm > coordinator.log 2>&1 &
+coordinator_pid=$!
+until "$programs/relaysim" farm list > /dev/null 2>&1; do sleep 0.2; done
+options=(--seeds 0..1000000000)
+if [ "$workload" = failures ]; then
+    printf '[[fault]]\nat = "1s"\nkind = "isolate"\nhost = "server-*"\nduration = "1h"\n' > schedule.toml
+    options+=(--max-failures 1000000000 --schedule schedule.toml)
+fi
+run_campaign "$build" "${options[@]}" > /dev/null 2> client.log &
+until "$programs/relaysim" farm list | grep -q active; do sleep 0.2; done
+
+if [ "$workload" = sharing ]; then
+    for index in $(seq 200); do { cat "$build"; echo "$index"; } > "build-$index"; chmod +x "build-$index"; done
+fi
+# One process of the load generator uses several cores, but is limited by its locks.
+process_count=$(((worker_count + 2499) / 2500)) interval_count=4 load_pids=()
+for index in $(seq "$process_count"); do
+    "$programs/examples/load" --farm "$RELAYSIM_FARM" --worker-count $((worker_count / process_count)) \
+        --interval $((seconds / interval_count))s --interval-count $interval_count > "load-$index.log" 2>&1 &
+    load_pids+=($!)
+done
+if [ "$workload" = sharing ]; then
+    sleep $((seconds / interval_count))
+    start_seconds=$SECONDS client_pids=()
+    for index in $(seq 200); do
+        time_limit=$((seconds - seconds / interval_count)) run_campaign "build-$index" --seeds 0..1000 > /dev/null 2>&1 &
+        client_pids+=($!)
+    done
+    passed_count=0
+    for pid in "${client_pids[@]}"; do if wait "$pid"; then passed_count=$((passed_count + 1)); fi; done
+    echo "$passed_count of 200 campaigns passed in $((SECONDS - start_seconds)) s"
+fi
+wait "${load_pids[@]}"
+cat load-1.log
+echo "coordinator: $(ps -o times= -p $coordinator_pid | xargs) s of CPU, $(grep VmHWM /proc/$coordinator_pid/status | xargs)"
+
+header="Authorization: Bearer $RELAYSIM_TOKEN"
+read -r id verdict_count < <(curl -s -H "$header" "$RELAYSIM_FARM/api/campaigns?limit=1000" | python3 -c 'import json, sys
+print(*max(((row["id"], row["passed_count"] + row["failed_count"]) for row in json.load(sys.stdin)), key=lambda row: row[1]))')
+"$programs/relaysim" farm cancel "$id" > /dev/null 2>&1
+if [ "$ledger" = sqlite ]; then
+    byte_count=$(stat -c %s farm/farm.sqlite)
+else
+    byte_count=$(psql -At "$ledger" -c "SELECT pg_total_relation_size('batches')")
+fi
+echo "$verdict_count verdicts, $((byte_count / verdict_count)) bytes each"
+measure_command page curl -fs -H "$header" "$RELAYSIM_FARM/campaigns/$id"
+measure_command "attach with a report" "$programs/relaysim" farm attach "$id" --report report.json
+measure_command prune "$programs/relaysim" farm prune --older-than 0s --drop-passes
