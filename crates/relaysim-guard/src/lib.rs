@@ -55,7 +55,7 @@ pub use policy::files::HostFileSystems;
 pub use policy::program_allocator::register_allocator;
 pub use policy::reclamation::MemoryReclaimer;
 pub use run::{enter, exit_print_scope, finish_run};
-pub use shard_wait::{get_variant, print_error, read_time_ns, sleep_on_word, spin_until, wake_sleeper};
+pub use shard_wait::{sleep_on_word, spin_until, wake_sleeper};
 pub use shards::{ForkedProcess, ShardProcesses, fork_shards};
 pub use shared_state::{SharedStateDetector, enable_shared_state_detection};
 pub use snapshot::{allow_debugger, restore_huge_pages, serve_forks, wait_for_debugger};

@@ -18,21 +18,6 @@ const SLEEP_PERIOD_FACTOR: u64 = 32;
 /// The monotonic time until which the shard does not spin, or 0.
 static SLEEP_END_NS: AtomicU64 = AtomicU64::new(0);
 
-/// EXPERIMENT: the nanoseconds of the hang timeout select the variant.
-pub fn get_variant() -> u32 {
-    state::get_options().map_or(0, |options| options.hang_cpu_timeout.subsec_nanos())
-}
-
-/// EXPERIMENT
-pub fn read_time_ns() -> u64 {
-    read_clock_ns(libc::CLOCK_MONOTONIC)
-}
-
-/// EXPERIMENT
-pub fn print_error(text: &str) {
-    let _ = std::io::Write::write_all(&mut crate::sys::stdio::RealStream(2), text.as_bytes());
-}
-
 pub(crate) fn select_wait_policy(shard_count: usize) {
     let mut mask = [0_u64; 128];
     // SAFETY: `mask` is writable for its size.
@@ -77,25 +62,6 @@ fn yield_core() -> bool {
 
 /// Calls `is_ready` until that returns true, or until the shard turns out to share its core.
 pub fn spin_until(is_ready: &dyn Fn() -> bool) {
-    match get_variant() % 10 {
-        1 => {
-            while !(0..if SLEEP_END_NS.load(Relaxed) == 0 { SPIN_COUNT } else { 1 })
-                .inspect(|_| pause_processor())
-                .any(|_| is_ready())
-            {
-                let _ = unsafe { call_kernel(libc::SYS_sched_yield, []) };
-                state::report_progress();
-            }
-            return;
-        }
-        2 => {
-            return while !is_ready() {
-                pause_processor()
-            };
-        }
-        3 => return,
-        _ => {}
-    }
     match SLEEP_END_NS.load(Relaxed) {
         0 => {}
         end_ns if end_ns == u64::MAX || read_clock_ns(libc::CLOCK_MONOTONIC) < end_ns => return,

@@ -113,12 +113,10 @@ pub(super) fn advance_shard(world: &mut World, timeout: Duration, timeout_tick: 
             }
             return None;
         }
-        get_shard(&mut world.shard).end_phase(0);
         let is_busy = match finish_round(world, next_tick) {
             Ok(is_busy) => is_busy,
             Err(message) => return Some(RunResult::UsageError(message)),
         };
-        get_shard(&mut world.shard).end_phase(1);
         if current_tick == timeout_tick {
             return Some(stop_shard(world, Some(Stall::Timeout(timeout)), is_busy));
         }
@@ -129,12 +127,8 @@ pub(super) fn advance_shard(world: &mut World, timeout: Duration, timeout_tick: 
                 _ => get_shard(&mut world.shard).wait_for_batches(),
             }
         });
-        get_shard(&mut world.shard).end_phase(2);
         match outcome {
-            RoundOutcome::Continue(next_tick) => {
-                start_round(world, next_tick);
-                get_shard(&mut world.shard).end_phase(3)
-            }
+            RoundOutcome::Continue(next_tick) => start_round(world, next_tick),
             RoundOutcome::Stop => return Some(stop_shard(world, None, is_busy)),
             RoundOutcome::Deadlock => return Some(stop_shard(world, Some(Stall::Deadlock), is_busy)),
         }

@@ -27,8 +27,8 @@ pub(crate) struct EpochSchedule {
 
 impl EpochSchedule {
     /// No packet reaches another shard in fewer than `lookahead` ticks, which must be positive.
-    pub(super) fn new(lookahead: u64, min_delay: u64) -> Self {
-        let epoch_length = (lookahead / if min_delay == 0 { MIN_DELAY } else { min_delay }).max(1);
+    pub(super) fn new(lookahead: u64) -> Self {
+        let epoch_length = (lookahead / MIN_DELAY).max(1);
         let delay = lookahead / epoch_length;
         let mut rounds = VecDeque::with_capacity(delay as usize);
         rounds.push_back(Round { epoch: 0, arrival_tick: u64::MAX });
@@ -85,7 +85,7 @@ mod tests {
             lookahead in 1..70_u64,
             extra_delays in prop::collection::vec(prop_oneof![0..3_u64, 0..100_u64, 0..1_000_000_u64], 1..30),
         ) {
-            let mut schedule = EpochSchedule::new(lookahead, 0);
+            let mut schedule = EpochSchedule::new(lookahead);
             let (mut delays, mut headers) = (extra_delays.iter().map(|delay| lookahead + delay), Vec::new());
             let (mut local_tick, mut round_count) = (0, 0);
             loop {

@@ -55,7 +55,6 @@ pub(super) struct Exchange {
     arena_count: u64,
     arena_size: usize,
     header_size: usize,
-    is_eager: bool,
     published_count: u64,
     /// By shard, a lower bound of the rounds that it has published.
     known_counts: Vec<u64>,
@@ -103,17 +102,7 @@ impl Exchange {
         let arena_size = ((arena_size / STATUS_SIZE - 1) | 1) * STATUS_SIZE;
         let header_size = (size_of::<RoundHeader>() + shard_count * size_of::<u32>()).next_multiple_of(BATCH_ALIGNMENT);
         let known_counts = vec![0; shard_count];
-        Self {
-            runtime,
-            memory,
-            index,
-            arena_count,
-            arena_size,
-            header_size,
-            is_eager: runtime.get_variant() / 10 % 10 == 1,
-            published_count: 0,
-            known_counts,
-        }
+        Self { runtime, memory, index, arena_count, arena_size, header_size, published_count: 0, known_counts }
     }
 
     pub(super) fn get_shard_count(&self) -> usize {
@@ -176,7 +165,7 @@ impl Exchange {
         unsafe { self.locate_arena(self.index, self.published_count).cast::<RoundHeader>().write(header) };
         self.published_count += 1;
         self.store_published_count(self.published_count);
-        if self.is_eager || self.published_count.is_multiple_of(self.arena_count / 2) {
+        if self.published_count.is_multiple_of(self.arena_count / 2) {
             self.wake_sleepers();
         }
     }

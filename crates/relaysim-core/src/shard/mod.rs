@@ -48,8 +48,6 @@ pub(crate) struct Shard {
     runtime: &'static dyn ShardRuntime,
     exchange: Exchange,
     pub(crate) epochs: EpochSchedule,
-    times_ns: [u64; 4],
-    latest_ns: u64,
     lookahead: u64,
     history: History,
     /// What the shard is about to send to all shards. It is otherwise empty.
@@ -90,14 +88,12 @@ impl Shard {
         lookahead: u64,
         view: ShardView<'_>,
     ) -> Self {
-        let epochs = EpochSchedule::new(lookahead, (runtime.get_variant() / 100).into());
+        let epochs = EpochSchedule::new(lookahead);
         Self {
             runtime,
             exchange: Exchange::new(runtime, memory, index, shard_count, epochs.get_delay()),
             epochs,
             lookahead,
-            times_ns: [0; 4],
-            latest_ns: 0,
             history: History::default(),
             fault_observations: Vec::new(),
             set_up_event_count: view.timeline.trace.event_count(),
@@ -105,17 +101,6 @@ impl Shard {
             busy_tick: 0,
             client_summary: None,
             end_reason: None,
-        }
-    }
-
-    /// EXPERIMENT: times the phases of three rounds in 31.
-    pub(crate) fn end_phase(&mut self, phase: usize) {
-        if self.exchange.get_published_count() % 31 < 3 {
-            let time_ns = self.runtime.read_time_ns();
-            self.times_ns[phase] += if self.latest_ns == 0 { 0 } else { time_ns - self.latest_ns };
-            self.latest_ns = time_ns;
-        } else {
-            self.latest_ns = 0;
         }
     }
 
@@ -242,7 +227,6 @@ impl Shard {
     pub(crate) fn report_end(&self, hooks: &Hooks, view: ShardView<'_>, prefix: &TracePrefix, client_count: usize) {
         hooks.call_on_side_heap(|| {
             self.exchange.publish_end();
-            self.runtime.print_error(&format!("{:?}\n", self.times_ns));
             let (mut history, totals) = (self.history.clone(), self.get_totals(view.timeline, prefix.event_count));
             history.record_totals(totals);
             for definition in self.list_new_definitions(view) {

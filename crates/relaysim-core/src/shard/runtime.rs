@@ -33,16 +33,6 @@ pub trait ShardRuntime {
     /// Returns in the supervisor, and in `count` copies of its state.
     fn start_shards(&self, count: ShardCount) -> ShardRole;
 
-    /// EXPERIMENT
-    fn get_variant(&self) -> u32 {
-        0
-    }
-    /// EXPERIMENT
-    fn read_time_ns(&self) -> u64 {
-        0
-    }
-    /// EXPERIMENT
-    fn print_error(&self, _: &str) {}
     /// In a shard: calls `is_ready` until that returns true, or until the shard should give its core away by sleeping.
     fn spin_until(&self, is_ready: &dyn Fn() -> bool);
 

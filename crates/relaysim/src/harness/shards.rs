@@ -32,15 +32,6 @@ impl ShardRuntime for ForkingRuntime {
         }
     }
 
-    fn get_variant(&self) -> u32 {
-        guard::get_variant()
-    }
-    fn read_time_ns(&self) -> u64 {
-        guard::read_time_ns()
-    }
-    fn print_error(&self, text: &str) {
-        guard::print_error(text)
-    }
     fn spin_until(&self, is_ready: &dyn Fn() -> bool) {
         guard::spin_until(is_ready);
     }
