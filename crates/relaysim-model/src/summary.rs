@@ -150,6 +150,10 @@ pub struct TraceExcerpt {
     /// The `FaultStart` events before those: all that had not ended by then, and at least one of each fault.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier_fault_starts: Vec<(u64, TraceRecord)>,
+    /// For a sharded run that ends within a tick: the index of that tick's first event. The trace has only one shard's
+    /// events in it, which have other indices in a run that completes the tick.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partial_tick_index: Option<u64>,
     /// The event index of `final_records[0]`. It is 0 if the whole trace fits in 256 KiB.
     pub final_start_index: u64,
     /// The last events of the run.

@@ -34,10 +34,12 @@ pub(crate) fn is_truncation(prefix: &RunSummary, whole: &RunSummary) -> bool {
     let start_index = prefix.trace.final_start_index.max(whole.trace.final_start_index).saturating_add(1);
     let [prefix_records, whole_records] =
         [prefix, whole].map(|summary| get_records_from(summary, start_index).unwrap_or_default());
+    let event_count = prefix.trace.partial_tick_index.unwrap_or(prefix.counters.event_count);
+    let record_count = event_count.saturating_sub(start_index) as usize;
     is_hang(prefix)
-        && prefix.counters.event_count <= whole.counters.event_count
+        && event_count <= whole.counters.event_count
         && compare_checkpoints(prefix, whole).all(|(_, is_equal)| is_equal)
-        && prefix_records.iter().zip(whole_records).all(|(left, right)| left == right)
+        && prefix_records.iter().zip(whole_records).take(record_count).all(|(left, right)| left == right)
         && (whole.trace.requested_checkpoint).is_none_or(|checkpoint| {
             checkpoint.event_count != prefix.counters.event_count || checkpoint.hash == prefix.trace_hash
         })

@@ -64,8 +64,12 @@ pub enum Comparison {
 pub fn compare_outcomes(first: &Outcome, second: &Outcome) -> Comparison {
     // Load changes in which poll a trace ends, but not the hash of a given number of events.
     let can_be_prefix = |prefix: &Outcome, whole: &Outcome| {
+        // A failure in the hang's own tick can hash other hosts of that tick, and count the events of another shard.
+        let fails_in_same_tick = whole.failure.is_some() && !is_hang(whole) && whole.end_time_ns == prefix.end_time_ns;
         is_hang(prefix)
-            && (prefix.counters.event_count < whole.counters.event_count || prefix.trace_hash == whole.trace_hash)
+            && (prefix.counters.event_count < whole.counters.event_count
+                || fails_in_same_tick
+                || prefix.trace_hash == whole.trace_hash)
     };
     // The other fields are derived by the runner, whose release can differ between the two.
     let [first_result, second_result] =
@@ -186,6 +190,7 @@ mod tests {
             (Some(hang), later_hang, false, Rerun),
             (Some(hang), divergent_hang, false, ReportNondeterminism),
             (Some(pass), &create_outcome(Some(FailureKind::Hang), 6, 10), true, ReportNondeterminism),
+            (Some(hang), &create_outcome(Some(FailureKind::Deadlock), 7, 4), false, Rerun),
             (Some(hang), pass, false, AcceptCurrent),
             (Some(hang), pass, true, Rerun),
             (Some(hang), panic, false, Rerun),

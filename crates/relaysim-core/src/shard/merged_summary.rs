@@ -46,6 +46,8 @@ impl ShardMerger {
         summary.counters = self.sum_totals(|shard| self.get_unmerged_tick(shard)).counters;
         summary.trace_hash = self.compute_trace_hash(end_tick, end);
         summary.trace = self.merge_excerpts(end_tick, summary.counters.event_count);
+        summary.trace.partial_tick_index =
+            matches!(end, RunEnd::Failure(_)).then(|| self.sum_totals(|_| end_tick).counters.event_count);
         self.merge_observations(&mut summary);
         self.merge_process_outputs(&mut summary);
         RunSummary { names: self.set_up.names, ..summary }

@@ -284,6 +284,7 @@ impl Trace {
             final_start_index: end - prefix.final_records.len() as u64,
             final_records: prefix.final_records,
             divergent_event: None,
+            partial_tick_index: None,
             requested_checkpoint: self.requested_checkpoint.filter(|checkpoint| checkpoint.event_count <= end),
         }
     }
