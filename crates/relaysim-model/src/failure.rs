@@ -138,6 +138,12 @@ pub struct Failure {
     /// For a hang: the frames that do not return. For a deadlock or timeout: those of each client task that has stalled.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stack_samples: Option<Vec<StackSamples>>,
+    /// For a deadlock or timeout: the host of each of `stack_samples`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sampled_hosts: Vec<crate::HostId>,
+    /// If the last note names a task that waits for a lock: whether that is a thread, and its host. The least is named.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lock_waiter: Option<(bool, crate::HostId)>,
     /// For `memory_limit`: the owner of the most memory, without any size.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub memory_owner: Option<String>,
@@ -178,6 +184,8 @@ impl Failure {
             waiting_tasks: Vec::new(),
             unfinished_clients: BTreeSet::new(),
             stack_samples: None,
+            sampled_hosts: Vec::new(),
+            lock_waiter: None,
             memory_owner: None,
             backtrace: Vec::new(),
             required_layer: None,

@@ -89,7 +89,7 @@ pub enum ShardEndReason {
     },
     /// It has reached the timeout, or no shard has a pending event. Its summary lists its waiting tasks.
     Stall {
-        /// The tick since which nothing is pending, if that is so.
+        /// In a deadlock: the tick since which nothing is pending in this shard.
         idle_tick: Option<u64>,
     },
     /// Every client has returned, another shard has ended, or two shards have shared the test's state.

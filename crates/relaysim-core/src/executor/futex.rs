@@ -98,8 +98,11 @@ impl Executor {
             waiter
         } else {
             let lock_waiters = self.blocking.futexes.waiters.iter().filter(|(_, waiter)| waiter.backtrace.is_some());
-            let oldest = lock_waiters.min_by_key(|((_, sequence_number), waiter)| (waiter.is_thread, sequence_number));
+            // Only the waits of one host have the same order for every shard count.
+            let get_rank = |waiter: &Waiter| (waiter.is_thread, self.get_task_host(waiter.task));
+            let oldest = lock_waiters.min_by_key(|((_, sequence_number), waiter)| (get_rank(waiter), sequence_number));
             let Some((_, waiter)) = oldest else { return };
+            failure.lock_waiter = Some(get_rank(waiter));
             waiter
         };
         let task = describe_task(waiter.task);

@@ -11,6 +11,11 @@ use rustc_hash::FxHashSet;
 const MAX_JOIN_DEPTH: usize = 4;
 
 impl Executor {
+    /// `task` must be alive.
+    pub(crate) fn get_task_host(&self, task: TaskKey) -> relaysim_model::HostId {
+        self.get_incarnation(self.slots[task.index()].owner).host
+    }
+
     /// Returns the tasks that have a timer up to `end_tick`.
     pub(crate) fn list_timer_tasks(&self, timeline: &Timeline, end_tick: u64) -> impl Iterator<Item = TaskId> {
         let timers = self.list_timers(timeline).into_iter().take_while(move |&(tick, _)| tick <= end_tick);

@@ -19,16 +19,20 @@ pub(crate) struct FaultDeclarations {
 }
 
 impl FaultDeclarations {
-    pub(crate) fn add_fault(&mut self, location: &'static Location<'static>, fault: ScheduledFault) {
+    pub(crate) fn add_fault(
+        &mut self,
+        location: &'static Location<'static>,
+        fault: ScheduledFault,
+    ) -> Result<(), String> {
         if self.faults.len() == FaultSchedule::MAX_FAULT_COUNT {
-            let message = format!(
+            return Err(format!(
                 "the test schedules more than {} faults; use longer faults or patterns of hosts, or model a recorded \
                  link with a packet filter",
                 FaultSchedule::MAX_FAULT_COUNT
-            );
-            crate::outcome::reject_usage(location, message);
+            ));
         }
         self.faults.push((location, fault));
+        Ok(())
     }
 
     /// Lists each trigger with the time from which it counts events. The profiles must be valid for the run's `timeout`.

@@ -113,30 +113,30 @@ pub(super) fn advance_shard(world: &mut World, timeout: Duration, timeout_tick: 
             }
             return None;
         }
-        let is_busy = match finish_round(world, next_tick) {
-            Ok(is_busy) => is_busy,
-            Err(message) => return Some(RunResult::UsageError(message)),
-        };
-        if current_tick == timeout_tick {
-            return Some(stop_shard(world, Some(Stall::Timeout(timeout)), is_busy));
+        if let Err(message) = finish_round(world, next_tick) {
+            return Some(RunResult::UsageError(message));
         }
         // The tick of a conflict depends on the progress of other shards, so it must not reach the run's stack.
         let outcome = world.with_side_heap(|world| {
             match world.hooks.shared_state.and_then(|detector| detector.get_conflict_tick()) {
                 Some(tick) if tick <= last_tick => RoundOutcome::Stop,
+                _ if current_tick == timeout_tick => get_shard(&mut world.shard).wait_for_last_round(),
                 _ => get_shard(&mut world.shard).wait_for_batches(),
             }
         });
         match outcome {
+            RoundOutcome::Continue(_) if current_tick == timeout_tick => {
+                return Some(stop_shard(world, Some(Stall::Timeout(timeout))));
+            }
             RoundOutcome::Continue(next_tick) => start_round(world, next_tick),
-            RoundOutcome::Stop => return Some(stop_shard(world, None, is_busy)),
-            RoundOutcome::Deadlock => return Some(stop_shard(world, Some(Stall::Deadlock), is_busy)),
+            RoundOutcome::Stop => return Some(stop_shard(world, None)),
+            RoundOutcome::Deadlock => return Some(stop_shard(world, Some(Stall::Deadlock))),
         }
     }
 }
 
 /// It runs on the side heap, because a generator has observations that its saved schedule lacks.
-fn finish_round(world: &mut World, next_tick: u64) -> Result<bool, String> {
+fn finish_round(world: &mut World, next_tick: u64) -> Result<(), String> {
     world.with_side_heap(|world| {
         if world.faults.needs_observations() {
             with_observations(world, |world, observations| {
@@ -176,10 +176,10 @@ fn start_round(world: &mut World, next_tick: u64) {
 
 /// The supervisor replaces the result by that of the run.
 #[cold]
-fn stop_shard(world: &mut World, stall: Option<Stall>, is_busy: bool) -> RunResult {
+fn stop_shard(world: &mut World, stall: Option<Stall>) -> RunResult {
     let shard = get_shard(&mut world.shard);
     world.hooks.isolation.inspect(|isolation| isolation.publish_uses(shard.get_index()));
-    let idle_tick = (!is_busy).then_some(shard.busy_tick);
+    let idle_tick = matches!(stall, Some(Stall::Deadlock)).then_some(shard.busy_tick);
     shard.end_reason = Some(if stall.is_some() { ShardEndReason::Stall { idle_tick } } else { ShardEndReason::Stop });
     stall.map_or(RunResult::Passed, |stall| describe_stall(world, stall).into())
 }

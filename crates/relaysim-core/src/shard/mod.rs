@@ -146,14 +146,14 @@ impl Shard {
 
     /// Exports the packets and `fault_observations`. `next_tick` is that of the shard's own next event, or `u64::MAX`.
     ///
-    /// Returns whether anything is pending, including exported packets, or why they cannot be exported.
+    /// The error says why the packets cannot be exported.
     pub(crate) fn finish_round(
         &mut self,
         timeline: &Timeline,
         network: &mut Network,
         next_tick: u64,
         running_client_count: usize,
-    ) -> Result<bool, String> {
+    ) -> Result<(), String> {
         let first_cause = self.fault_observations.iter().find(|observation| observation.can_start_fault());
         let mut arrival_tick = first_cause.map_or(u64::MAX, |observation| observation.tick + self.lookahead);
         let result = self.exchange.write_batches(&self.fault_observations, |destination, space| {
@@ -172,7 +172,7 @@ impl Shard {
             (running_client_count as u32, self.fault_observations.len() as u32);
         self.exchange.publish_round(RoundHeader { next_tick, running_client_count, observation_count });
         self.fault_observations.clear();
-        Ok(next_tick != u64::MAX)
+        Ok(())
     }
 
     fn get_imported_round(&self) -> Option<u64> {
@@ -181,7 +181,15 @@ impl Shard {
 
     /// Waits for the batches that the next round imports. Call it on the side heap.
     pub(crate) fn wait_for_batches(&mut self) -> RoundOutcome {
-        let Some(round) = self.get_imported_round() else { return RoundOutcome::Continue(0) };
+        self.get_imported_round().map_or(RoundOutcome::Continue(0), |round| self.wait_for_outcome(round))
+    }
+
+    /// Waits until every shard has finished the round that this one has, which is the last. Call it on the side heap.
+    pub(crate) fn wait_for_last_round(&mut self) -> RoundOutcome {
+        self.wait_for_outcome(self.exchange.get_published_count() - 1)
+    }
+
+    fn wait_for_outcome(&mut self, round: u64) -> RoundOutcome {
         if !self.exchange.wait_for_round(round) {
             return RoundOutcome::Stop;
         }

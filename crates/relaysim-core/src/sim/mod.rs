@@ -240,7 +240,7 @@ impl Sim {
     /// Starts `fault` at virtual time `at`.
     #[track_caller]
     pub fn schedule_fault(&mut self, at: Duration, fault: Fault) {
-        self.fault_declarations.add_fault(Location::caller(), ScheduledFault { at, fault, trigger: None });
+        self.declare_fault(ScheduledFault { at, fault, trigger: None });
     }
 
     /// Starts `fault` at `delay` after the event that `trigger` selects.
@@ -249,7 +249,13 @@ impl Sim {
     #[track_caller]
     pub fn schedule_fault_after(&mut self, trigger: Trigger, delay: Duration, fault: Fault) {
         let trigger = Some(Trigger { delay, ..trigger });
-        self.fault_declarations.add_fault(Location::caller(), ScheduledFault { at: Duration::ZERO, fault, trigger });
+        self.declare_fault(ScheduledFault { at: Duration::ZERO, fault, trigger });
+    }
+
+    #[track_caller]
+    fn declare_fault(&mut self, fault: ScheduledFault) {
+        let location = Location::caller();
+        self.fault_declarations.add_fault(location, fault).unwrap_or_else(|message| reject_usage(location, message));
     }
 
     /// Adds faults that are drawn from the seed.

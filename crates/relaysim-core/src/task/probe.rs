@@ -6,7 +6,7 @@
 use crate::hooks::Observation;
 use crate::run_local::run_local;
 use crate::task_key::TaskKey;
-use crate::world::{World, with_world};
+use crate::world::{MAX_STACK_SAMPLE_COUNT, World, with_world};
 use relaysim_model::{EventKind, RunResult, RunSummary, StackSamples};
 use rustc_hash::FxHashSet;
 use std::cell::Cell;
@@ -17,7 +17,6 @@ use std::task::{Context, RawWaker, RawWakerVTable, Waker};
 /// A task is active if it runs within this fraction of the run's length, before or after the end. The line at which an
 /// active task waits is a matter of chance.
 const ACTIVE_PERIOD_DIVISOR: u64 = 10;
-const MAX_PROBE_COUNT: usize = 32;
 
 static PROBE_VTABLE: RawWakerVTable = RawWakerVTable::new(record_backtrace, |_| {}, |_| {}, |_| {});
 
@@ -46,10 +45,11 @@ pub(crate) fn sample_stalled_clients(mut summary: RunSummary) -> RunSummary {
         world.timeline.trace.set_observation(Observation::default());
         tasks
     });
+    let sampled_hosts = with_world(|world| tasks.iter().map(|&task| world.executor.get_task_host(task)).collect());
     let stack_samples = tasks.into_iter().map(|task| probe_task(task, capture_backtrace).unwrap_or_default()).collect();
     let mut summary = with_world(|world| *world.summary.take().expect("the summary was stored above"));
     if let RunResult::Failed(failure) = &mut summary.result {
-        failure.stack_samples = Some(stack_samples);
+        (failure.stack_samples, failure.sampled_hosts) = (Some(stack_samples), sampled_hosts);
     }
     summary
 }
@@ -78,7 +78,7 @@ fn list_stalled_tasks(world: &World, summary: &RunSummary) -> Vec<TaskKey> {
             *chain = executor.list_stalled_chain(task, &active_tasks);
         }
     }
-    chains.into_values().flatten().take(MAX_PROBE_COUNT).collect()
+    chains.into_values().flatten().take(MAX_STACK_SAMPLE_COUNT).collect()
 }
 
 /// Returns `None` if the task continued, as it does after a lost wake.

@@ -1,7 +1,7 @@
 //! The hash of a trace. It depends on the order of each host's events, but not on the order between hosts.
 //!
 //! Each event advances the hash chain of its host, and the digest is the sum of all values that the chains have had.
-//! The sums of several shards therefore add up to that of one. journal/trace-hash.md has the alternatives.
+//! The sums of several shards therefore add up to that of one. journal/hash-chains.md has the alternatives.
 
 use relaysim_model::{AddressId, EventKind, SiteId, TraceEvent, TraceHash, TraceRecord};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};

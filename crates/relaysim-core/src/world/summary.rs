@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const MAX_WAITING_TASK_COUNT: usize = 32;
+pub(crate) const MAX_STACK_SAMPLE_COUNT: usize = 32;
 
 /// Why the clients cannot finish.
 #[derive(Clone, Copy)]
@@ -56,7 +57,9 @@ pub(crate) fn describe_stall(world: &World, stall: Stall) -> Failure {
 /// Combines the results of [`describe_stall`] in all shards.
 pub(crate) fn merge_stalls(world: &World, stall: Stall, stalls: Vec<ShardStall<'_>>) -> Failure {
     let mut merged = stall.create_failure(stalls.iter().map(|&(_, client_count)| client_count).sum());
-    for (failure, _) in stalls {
+    let lock_waiter = stalls.iter().filter_map(|(failure, _)| failure.lock_waiter).min();
+    let mut lock_note = None;
+    for &(failure, _) in &stalls {
         // A wait for a lock can make a stall another kind of failure.
         if !matches!(failure.kind, FailureKind::Deadlock | FailureKind::Timeout) {
             return failure.clone();
@@ -64,20 +67,35 @@ pub(crate) fn merge_stalls(world: &World, stall: Stall, stalls: Vec<ShardStall<'
         merged.waiting_tasks.extend_from_slice(&failure.waiting_tasks);
         merged.unfinished_clients.extend(failure.unfinished_clients.iter().cloned());
         merged.notes.extend_from_slice(&failure.notes);
-        if let Some(samples) = &failure.stack_samples {
-            let merged_samples = merged.stack_samples.get_or_insert_default();
-            let new_samples = Vec::from_iter(samples.iter().filter(|sample| !merged_samples.contains(sample)).cloned());
-            merged_samples.extend(new_samples);
-        }
-        if merged.backtrace.is_empty() {
-            merged.backtrace.clone_from(&failure.backtrace);
+        let note = merged.notes.pop_if(|_| failure.lock_waiter.is_some());
+        if failure.lock_waiter == lock_waiter {
+            (lock_note, merged.lock_waiter, merged.backtrace) = (note, lock_waiter, failure.backtrace.clone());
         }
     }
+    merged.notes.extend(lock_note);
+    merge_stack_samples(world, &stalls, &mut merged);
     let host_ranks = world.hosts.iter().enumerate().map(|(index, host)| (&host.name, (!host.is_client, index)));
     let host_ranks = BTreeMap::from_iter(host_ranks);
     merged.waiting_tasks.sort_by_key(|task| host_ranks[&task.host]);
     merged.waiting_tasks.truncate(MAX_WAITING_TASK_COUNT);
     merged
+}
+
+/// As with one shard, the first sampled client represents those whose names differ only in digits.
+fn merge_stack_samples(world: &World, stalls: &[ShardStall<'_>], merged: &mut Failure) {
+    let mut chains = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
+    for (failure, _) in stalls {
+        merged.stack_samples = merged.stack_samples.take().or(failure.stack_samples.as_ref().map(|_| Vec::new()));
+        for (&host, samples) in failure.sampled_hosts.iter().zip(failure.stack_samples.iter().flatten()) {
+            let name = world.hosts.get_host(host).name.replace(char::is_numeric, "");
+            chains.entry(name).or_default().entry(host).or_default().push((host, samples.clone()));
+        }
+    }
+    let first_chains = chains.into_values().filter_map(|chains| chains.into_values().next());
+    for (host, samples) in first_chains.flatten().take(MAX_STACK_SAMPLE_COUNT) {
+        merged.sampled_hosts.push(host);
+        merged.stack_samples.get_or_insert_default().push(samples);
+    }
 }
 
 fn get_trace_end(world: &World, result: &RunResult) -> TraceEnd {

@@ -245,6 +245,17 @@ fn deadlock_and_timeout_list_the_tasks_of_all_shards() {
 }
 
 #[test]
+fn first_of_the_stalled_clients_with_one_name_is_sampled() {
+    let summary = assert_equal_runs(&create_inputs(0), &|sim| {
+        sim.add_client("viewer-0", async { OK });
+        for name in ["viewer-1", "viewer-2", "publisher-0", "viewer-3"] {
+            sim.add_client(name, async { receive_datagram(&bind_socket()).await.map(drop) });
+        }
+    });
+    assert_eq!(get_failure(&summary).stack_samples.as_ref().unwrap().len(), 2);
+}
+
+#[test]
 fn features_that_need_one_shard_are_usage_errors() {
     let cases: [(SetUp<'_>, _); _] = [
         (&|sim| sim.add_invariant("limit", || OK), "the invariant \"limit\" cannot be used with several shards"),

@@ -1,6 +1,7 @@
 //! Runs each shard on a thread of the test. Instead of a fork, each repeats the set-up function.
 
-use relaysim_core::{RunOptions, ShardMerger, ShardRole, ShardRuntime, SharedMemory, Sim, run};
+use relaysim_core::process::get_process_index;
+use relaysim_core::{Hooks, RunOptions, ShardMerger, ShardRole, ShardRuntime, SharedMemory, Sim, run};
 use relaysim_model::{Branch, FaultSchedule, RunSummary, ShardCount, ShardMessage};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Condvar, Mutex};
@@ -77,9 +78,11 @@ impl ShardRuntime for ThreadRuntime {
 pub fn run_shards(shard_count: usize, inputs: &Inputs, set_up: &(dyn Fn(&mut Sim) + Sync)) -> RunSummary {
     let run_process = |runtime: ThreadRuntime| {
         let Inputs { seed, schedule, branch } = inputs.clone();
+        // Every stalled task gets one sample, so the result shows which were selected.
+        let hooks = Hooks { capture_backtrace: Some(|| vec![get_process_index() as u64]), ..Hooks::default() };
         let runtime: &dyn ShardRuntime = Box::leak(Box::new(runtime));
         let shards = (shard_count > 1).then(|| (shard_count.try_into().unwrap(), runtime));
-        run(RunOptions { seed, schedule, branch, shards, ..RunOptions::default() }, set_up)
+        run(RunOptions { seed, schedule, branch, shards, hooks, ..RunOptions::default() }, set_up)
     };
     let (mut memory, (sender, receiver)) = (vec![0_u8; MEMORY_SIZE + 128], channel());
     let memory_address = (memory.as_mut_ptr() as usize).next_multiple_of(128);
