@@ -47,6 +47,7 @@ pub(crate) enum Tag {
     /// As `BranchRequest`, for a build without shards.
     ShardedRequest = 18,
     ShardMessage = 19,
+    Breakpoint = 20,
     Snapshot = 24,
     Tasks = 25,
     TlsSecret = 26,
@@ -100,6 +101,8 @@ pub enum Frame<'a> {
     TlsSecret(TlsSecret),
     /// Only from a shard to its supervisor, which writes the output of the run.
     ShardMessage(Box<ShardMessage>),
+    /// The ID of the process that waits at [`Capture::shard_breakpoint`](crate::Capture::shard_breakpoint).
+    Breakpoint(u32),
     /// The last frame. Without it the attempt failed.
     Summary(Box<RunSummary>),
 }
@@ -158,6 +161,7 @@ impl<'a> Frame<'a> {
             Self::ShardMessage(message) => {
                 write_json_with_bytes(output, Tag::ShardMessage, message, &message.tick_blocks)
             }
+            Self::Breakpoint(process_id) => write_json(output, Tag::Breakpoint, process_id),
             Self::Summary(summary) => write_summary(output, summary),
         }
     }
@@ -184,6 +188,7 @@ impl<'a> Frame<'a> {
                 let (json, tick_blocks) = split_json(payload)?;
                 Self::ShardMessage(Box::new(ShardMessage { tick_blocks: tick_blocks.to_vec(), ..decode_json(json)? }))
             }
+            Tag::Breakpoint => Self::Breakpoint(decode_json(payload)?),
             Tag::Summary => Self::Summary(Box::new(decode_summary(payload)?)),
             Tag::Request | Tag::BranchRequest | Tag::ShardedRequest | Tag::BundleHeader => {
                 return Err(create_data_error(format!("unexpected {tag:?} frame")));

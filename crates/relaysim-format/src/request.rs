@@ -59,6 +59,9 @@ pub struct Capture {
     pub filter: EventFilter,
     /// The run calls the function `relaysim_breakpoint` at the first event in this window.
     pub breakpoint: Option<EventWindow>,
+    /// For a run with several shards: the shard of this event sends a breakpoint frame there, and waits for a debugger.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shard_breakpoint: Option<crate::EventName>,
     /// Whether `Send` events carry their payload.
     pub payloads: bool,
     /// Whether to stream the secrets that rustls derives at the times of `events`.

@@ -26,6 +26,11 @@ pub(crate) fn select_wait_policy(shard_count: usize) {
     SLEEP_END_NS.store(if (core_count as usize) < shard_count { u64::MAX } else { 0 }, Relaxed);
 }
 
+/// Makes every wait a sleep, because another shard will stop in a debugger.
+pub fn disable_spinning() {
+    SLEEP_END_NS.store(u64::MAX, Relaxed);
+}
+
 /// The build replaces the two-byte `pause` of `std::hint::spin_loop`, which only slows code under test.
 fn pause_processor() {
     // SAFETY: this is `pause` with a redundant prefix.

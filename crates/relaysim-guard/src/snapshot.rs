@@ -108,6 +108,12 @@ pub fn allow_debugger() {
     let _ = unsafe { call_kernel(libc::SYS_prctl, [libc::PR_SET_PTRACER as usize, libc::PR_SET_PTRACER_ANY as usize]) };
 }
 
+/// Returns the real ID of the process.
+pub fn get_process_id() -> u32 {
+    // SAFETY: `getpid` takes no argument.
+    unsafe { call_kernel(libc::SYS_getpid, []) }.expect("getpid cannot fail") as u32
+}
+
 /// Returns once a debugger has attached to the process and continued it.
 pub fn wait_for_debugger() {
     while !has_debugger().unwrap_or_else(|error| abandon_attempt("read /proc/self/status", &error)) {

@@ -320,7 +320,26 @@ define_event_kinds! {
     }
 }
 
+/// Identifies an event for every shard count, unlike its index. The event must be [ordered](EventKind::is_ordered).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EventName {
+    /// The event's virtual time.
+    pub time_ns: u64,
+    /// The event's host.
+    pub host: HostId,
+    /// The number of the host's earlier ordered events at that time.
+    pub ordinal: u64,
+}
+
 impl EventKind {
+    /// Whether the event has one position among those of its host for every shard count.
+    pub fn is_ordered(self) -> bool {
+        !matches!(
+            self,
+            Self::Drop { .. } | Self::Corruption { .. } | Self::AddressDefined { .. } | Self::SiteDefined { .. }
+        )
+    }
+
     /// Returns the index of the `Send` event whose packet this event concerns.
     pub fn get_send_index(self) -> Option<u64> {
         match self {

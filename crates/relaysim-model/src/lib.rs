@@ -41,7 +41,7 @@ pub use branch::Branch;
 pub use clock_reading::ClockReading;
 pub use distribution::Distribution;
 pub use duration::{MAX_VIRTUAL_TIME, parse_duration};
-pub use event::{DropReason, EventKind, Protocol, TraceEvent};
+pub use event::{DropReason, EventKind, EventName, Protocol, TraceEvent};
 pub use expectation::Expectations;
 pub use failure::{Failure, FailureKind, SourceFingerprint, TaskDescription};
 pub use fault::{Fault, FaultKind, FaultSchedule, FaultType, ScheduledFault};

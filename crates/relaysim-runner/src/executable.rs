@@ -365,6 +365,11 @@ impl Executable {
         }
     }
 
+    /// Starts a process without supervision, for a debugger that attaches to one of its shards.
+    pub fn spawn_unsupervised_run(&self) -> io::Result<ResumedRun> {
+        ResumedRun::spawn_process(self.create_command(protocol::PAUSABLE_RUN_ARGUMENT).map_err(io::Error::other)?)
+    }
+
     pub(crate) fn spawn_pausable_run(&self, spec: &RunSpec) -> Result<ResumedRun, AttemptError> {
         if !spec.shard_count.is_one() {
             return Err(AttemptError::UnsupportedSnapshot("a run with several shards has no snapshots"));
@@ -464,8 +469,8 @@ pub fn remove_secret_variables(command: &mut Command) {
 }
 
 /// Reads the `output` of a run that another program, such as a debugger, supervises.
-pub fn read_summary(output: impl io::Read) -> io::Result<RunSummary> {
-    Ok(read_frames(output, &mut |_| {})?.into_execution()?.summary)
+pub fn read_summary(output: impl io::Read, mut on_frame: impl FnMut(&Frame<'_>)) -> io::Result<RunSummary> {
+    Ok(read_frames(output, &mut on_frame)?.into_execution()?.summary)
 }
 
 pub(crate) fn read_frames(output: impl io::Read, on_frame: &mut dyn FnMut(&Frame<'_>)) -> io::Result<Ending> {

@@ -174,7 +174,7 @@ fn killed_process_voids_the_attempt_and_leaves_no_shard() {
     for kills_supervisor in [false, true] {
         let (mut child, shards) = spawn_run(&create_traffic_request(3, &[("action", "spin")]));
         kill_process(if kills_supervisor { Pid::from_child(&child) } else { shards[1] }, Signal::KILL).unwrap();
-        assert!(relaysim_runner::read_summary(child.stdout.take().unwrap()).is_err());
+        assert!(relaysim_runner::read_summary(child.stdout.take().unwrap(), |_| {}).is_err());
         // Every shard holds this pipe until it ends.
         let mut errors = String::new();
         child.stderr.take().unwrap().read_to_string(&mut errors).unwrap();
@@ -220,4 +220,38 @@ fn campaign_compares_its_first_seed_with_one_shard() {
     assert!(text.contains("passes with 2 shards, but fails") && text.contains("1 passed, 1 failed"), "{text}");
     run_campaign("fails_on_one_shard", "--verify 0% --fresh", 0);
     assert!(run_campaign("two_leaders", "", 2).contains("different shards"));
+}
+
+/// The last shard has the poll. Its tick also has a restart in an earlier shard, which the trace of the hang lacks.
+#[test]
+fn long_poll_that_a_first_attempt_takes_for_a_hang_is_no_mismatch() {
+    let mut request = create_traffic_request(5, &[("action", "long_poll"), ("action_ms", "99")]);
+    request.hang_timeout = RunRequest::SINGLE_ATTEMPT_HANG_TIMEOUT;
+    let complete = execute_request(&request).summary;
+    request.hang_timeout = Duration::from_millis(20);
+    let hang = execute_request(&request).summary;
+    assert_eq!((&complete.result, hang.get_failure().unwrap().kind), (&RunResult::Passed, FailureKind::Hang));
+    assert!(!relaysim_runner::has_divergent_hang(&hang, &complete));
+    request.spec.seed = 1;
+    assert!(relaysim_runner::has_divergent_hang(&execute_request(&request).summary, &complete));
+}
+
+#[test]
+#[ignore = "needs gdb, qemu-user"]
+fn run_that_depends_on_addresses_replays_under_an_emulator_and_stops_in_a_debugger() {
+    let (directory, bundle) =
+        record_bundle(create_traffic_request(4, &[("action", "panic"), ("sends_addresses", "true")]));
+    let expected = format!("replay matched the record: trace hash {}", bundle.summary.trace_hash);
+    #[cfg(target_arch = "x86_64")]
+    assert_replay(&directory, &["--runner", "qemu-x86_64 -cpu Haswell"], 0, &[&expected]);
+    // Only the failing poll reaches that line.
+    let source = include_str!("../fixtures/harness/tests/scenarios/shards.rs");
+    let line = 1 + source.lines().position(|line| line.contains("expected panic")).unwrap();
+    let debugger = format!("gdb --batch --nx -ex 'tbreak scenarios/shards.rs:{line}' -ex continue -ex continue");
+    assert_replay(
+        &directory,
+        &["--debug", "--debugger", &debugger],
+        0,
+        &["relaysim_breakpoint", "breakpoint 3", &expected],
+    );
 }

@@ -1,6 +1,7 @@
 //! Starts gdb or lldb on an archived build, stopped at one event.
 
 mod script;
+mod shards;
 
 use crate::DebugError;
 use crate::source::replay_frames;
@@ -30,7 +31,7 @@ pub fn debug_run(
     let directory = tempfile::tempdir().map_err(DebugError::TemporaryFile)?;
     let [request_path, reply_path, goto_path, locals_path] =
         ["request", "reply", "goto.gdb", "async_locals.py"].map(|name| directory.path().join(name));
-    let mut run = DebuggedRun { executable, bundle, directory: directory.path(), fork: None };
+    let mut run = DebuggedRun { executable, bundle, directory: directory.path(), fork: None, shard_id: None };
     let prepare_files = || {
         [&request_path, &reply_path].iter().try_for_each(|path| mkfifoat(CWD, *path, Mode::RUSR | Mode::WUSR))?;
         fs::write(&locals_path, include_str!("async_locals.py"))?;
@@ -86,6 +87,8 @@ struct DebuggedRun<'a> {
     directory: &'a Path,
     /// The fork of a snapshot, and the thread that reads its output.
     fork: Option<(ResumedRun, JoinHandle<io::Result<RunSummary>>)>,
+    /// The process ID of the shard that stops, if `fork` is the supervisor of several.
+    shard_id: Option<i32>,
 }
 
 impl DebuggedRun<'_> {
@@ -95,6 +98,14 @@ impl DebuggedRun<'_> {
             hang_timeout: Duration::from_hours(24),
             ..relaysim_runner::create_default_replay_request(self.bundle)
         };
+        if !request.spec.shard_count.is_one() {
+            self.fork = None;
+            request.capture.shard_breakpoint =
+                Some(shards::find_event_name(self.executable, self.bundle, &breakpoint)?);
+            let (supervisor, reader, process_id) = shards::run_to_breakpoint(self.executable, &request)?;
+            (self.fork, self.shard_id) = (Some((supervisor, reader)), Some(process_id));
+            return Ok(Target::Attach { process_id });
+        }
         request.capture.breakpoint = Some(breakpoint.clone());
         let client = self.executable.get_snapshot_client();
         let Some(fork) = client.and_then(|client| client.resume_run(&request, &breakpoint.into())) else {
@@ -105,12 +116,15 @@ impl DebuggedRun<'_> {
         };
         protocol::write_request(&mut &fork.socket, &request)?;
         let (output, process_id) = (fork.socket.try_clone()?, fork.process_id);
-        self.fork = Some((fork, thread::spawn(|| read_summary(output))));
+        self.fork = Some((fork, thread::spawn(|| read_summary(output, |_| {}))));
         Ok(Target::Attach { process_id })
     }
 
     fn into_summary(self) -> io::Result<RunSummary> {
-        let Some((fork, reader)) = self.fork else { return read_summary(File::open(self.directory.join("output"))?) };
+        let Some((fork, reader)) = self.fork else {
+            return read_summary(File::open(self.directory.join("output"))?, |_| {});
+        };
+        self.shard_id.inspect(|&process_id| shards::wait_for_supervisor(process_id, &reader));
         drop(fork);
         reader.join().expect("read_summary does not panic")
     }

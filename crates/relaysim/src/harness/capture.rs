@@ -3,7 +3,7 @@
 use super::{output, task_list};
 use relaysim_core::{Observation, PublicationStack, process};
 use relaysim_format::protocol::{CapturedEvent, Frame, TlsSecret};
-use relaysim_format::{Capture, Checkpoint, EventKind, EventSelector, TraceRecord};
+use relaysim_format::{Capture, Checkpoint, EventKind, EventName, EventSelector, TraceEvent, TraceRecord};
 use relaysim_guard::with_side_heap;
 use std::hint::black_box;
 use std::sync::Mutex;
@@ -33,6 +33,9 @@ fn access_state<T>(access: impl FnOnce(&mut CaptureState) -> T) -> T {
 /// The supervisor selects again.
 pub(super) fn enter_shard() {
     access_state(|CaptureState { capture, selector, .. }| {
+        if capture.shard_breakpoint.is_some() {
+            relaysim_guard::disable_spinning();
+        }
         let Some(window) = &mut capture.events else { return };
         window.indices = 0..u64::MAX;
         if !capture.filter.selects_all_packets() {
@@ -55,7 +58,10 @@ pub(super) fn write_merged_checkpoint(checkpoint: Checkpoint) {
 pub(super) fn create_observation() -> Observation {
     let state = STATE.lock().expect("no event is being captured");
     let capture = &state.as_ref().expect("the selection is stored first").capture;
-    let needs_events = capture.events.is_some() || capture.breakpoint.is_some() || needs_last_polls(capture);
+    let needs_events = capture.events.is_some()
+        || capture.breakpoint.is_some()
+        || capture.shard_breakpoint.is_some()
+        || needs_last_polls(capture);
     Observation {
         on_event: needs_events.then_some(capture_event),
         on_checkpoint: capture.checkpoints.then_some(capture_checkpoint),
@@ -98,6 +104,13 @@ pub(super) fn process_event(mut event: CapturedEvent<'_>) {
         }
         relaysim_breakpoint();
     }
+    if capture.shard_breakpoint.take_if(|name| count_down_to_event(name, event.record)).is_some() {
+        relaysim_guard::allow_debugger();
+        output::write_frame(&Frame::Breakpoint(relaysim_guard::get_process_id()));
+        output::flush_frames();
+        relaysim_guard::wait_for_debugger();
+        relaysim_breakpoint();
+    }
     if needs_last_polls(capture) {
         task_list::record_poll(&event);
     }
@@ -115,6 +128,16 @@ pub(super) fn process_event(mut event: CapturedEvent<'_>) {
         _ => {}
     }
     output::write_frame(&Frame::Event(event));
+}
+
+/// Returns whether `record` is the event `name`, whose ordinal counts the remaining events.
+fn count_down_to_event(name: &mut EventName, record: TraceRecord) -> bool {
+    let is_counted = |event: TraceEvent| event.host == name.host && event.kind.is_ordered();
+    if record.get_time_ns() != name.time_ns || !record.decode().is_some_and(is_counted) {
+        return false;
+    }
+    name.ordinal = name.ordinal.wrapping_sub(1);
+    name.ordinal == u64::MAX
 }
 
 /// `relaysim replay --debug` sets a breakpoint on this symbol.

@@ -144,6 +144,11 @@ impl ShardStream {
                         self.is_complete = merger.add_summary(shard, *summary);
                         continue;
                     }
+                    frame @ Frame::Breakpoint(_) => {
+                        output::write_frame(&frame);
+                        output::flush_frames();
+                        continue;
+                    }
                     Frame::Log(line) => (line.time_ns, Frame::Log(line)),
                     Frame::TlsSecret(secret) => (secret.time_ns, Frame::TlsSecret(secret)),
                     Frame::Tasks(tasks) => (capture::get_task_list_time_ns(), Frame::Tasks(tasks)),
