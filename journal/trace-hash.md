@@ -1,5 +1,7 @@
 # The strength of the trace hash
 
+Records have since moved to [hash chains](hash-chains.md). The rest applies to payloads.
+
 ## Problem
 
 The trace hash has 128 bits, but blocks of records and long payloads were first reduced, per 64-bit lane, to a plain sum
