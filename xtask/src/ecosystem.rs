@@ -1,6 +1,7 @@
 //! `cargo xtask test-ecosystem` and `test-crates`: the examples of third-party crates, which take long to compile.
 
 use std::env;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::thread;
@@ -74,12 +75,16 @@ pub struct Arguments {
     seeds: String,
 }
 
-pub fn run_examples(arguments: &Arguments) -> Result<()> {
+pub fn run_examples(arguments: &Arguments, deletes_builds: bool) -> Result<()> {
     let cli_path = cargo::build_cli()?.with_file_name("relaysim");
     let run_group = |&(name, checks): &(&str, &[Check])| {
         let runner =
             Runner { cli_path: &cli_path, target_directory: get_target_directory().join("ecosystem").join(name) };
-        checks.iter().try_for_each(|check| runner.run_check(check, &arguments.seeds))
+        checks.iter().try_for_each(|check| runner.run_check(check, &arguments.seeds))?;
+        if deletes_builds {
+            fs::remove_dir_all(&runner.target_directory)?;
+        }
+        Ok(())
     };
     thread::scope(|scope| {
         let threads = Vec::from_iter(GROUPS.iter().map(|group| scope.spawn(move || run_group(group))));

@@ -33,7 +33,13 @@ enum Task {
     /// Install the servers, the browser, the debuggers and the emulator that `test --ignored` needs
     InstallPrerequisites,
     /// Run the examples that use third-party crates
-    TestEcosystem(ecosystem::Arguments),
+    TestEcosystem {
+        /// Delete the builds of each group of examples as soon as it has passed
+        #[arg(long)]
+        delete_builds: bool,
+        #[command(flatten)]
+        arguments: ecosystem::Arguments,
+    },
     /// Run published crates through the entry points of their documentation. It needs cmake and OpenSSL's headers
     TestCrates {
         /// A feature of examples/published-crates
@@ -63,10 +69,10 @@ fn main() -> ExitCode {
             );
         }),
         Task::Test { ecosystem_arguments, .. } => run_all_tests()
-            .and(ecosystem::run_examples(&ecosystem_arguments))
+            .and(ecosystem::run_examples(&ecosystem_arguments, false))
             .and(ecosystem::run_published_crates("extended", &ecosystem_arguments)),
         Task::TestCrates { selection, arguments } => ecosystem::run_published_crates(&selection, &arguments),
-        Task::TestEcosystem(arguments) => ecosystem::run_examples(&arguments),
+        Task::TestEcosystem { delete_builds, arguments } => ecosystem::run_examples(&arguments, delete_builds),
         Task::InstallPrerequisites => prerequisites::install_prerequisites(),
         Task::CheckTokioApi => tokio_api::check_facade(),
         Task::TestInstallation => installation::test_installation(),

@@ -63,8 +63,8 @@ fn format_example_test(example: &str) -> String {
     if example.contains("#[relaysim::test") {
         return example.replace("/* ... */", "add_relays(sim); add_viewers(sim);");
     }
-    let relays =
-        if example.contains("add_host(") || example.contains("add_program(") { "" } else { "add_relays(sim);" };
+    let adds_relay = example.contains("add_program(") || example.contains("add_host(") && !example.contains("Redis");
+    let relays = if adds_relay { "" } else { "add_relays(sim);" };
     let viewers = if example.contains("add_client(") { "" } else { "add_viewers(sim);" };
     let state = "let leaders = Rc::new(RefCell::new([\"edge-0\"]));";
     format!("#[relaysim::test]\nfn example(sim: &mut Sim) {{\n{state} {relays} {viewers}\n{example}}}\n")
