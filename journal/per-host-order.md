@@ -15,6 +15,7 @@ already had its own random stream, but the executor still coupled hosts:
 | One list held the tasks that wait for a preempted poll. Any process's release requeued all, and a fault deferred all | A list per process. A poll that must finish before a fault bypasses the queue |
 | One livelock count, with an allowance per slot | A count per process, with an allowance per task that it has had at one time |
 | The order of turns came from one stream | Each process draws a rank, and a batch of turns is sorted |
+| Found later, by an independent test: the identifiers of runtimes and the descriptors of files came from run-wide counters | A counter per process, and interleaved numbers per host |
 
 ## Options for the slots
 

@@ -36,6 +36,8 @@ The aim was twice the first row, and only one thread meets it. A thread per sess
 
 ## Open work
 
-- With many threads, a quarter of the time is the first touch of a cold stack and of thread-locals. The stack has to be prefetched when its task is queued, as futures are.
+- With many threads, a quarter of the time is the first touch of a cold stack and of thread-locals. Prefetching the stacks of the next four queued tasks at each
+  resumption gained nothing: 1.03x with a thread per session, 1.00x for 16 receivers of a channel and 0.97x for 16 readers, all within the ranges of 3 rounds. Its commit is
+  "Prefetch the stacks of the next threads". Page table misses are the next suspect, because stacks are 8 MiB apart.
 - A blocking receive tries the socket three times before it waits, and looks up its descriptor several times.
 - Among 16 receivers of a channel, each yield still switches, because another one is spinning too.

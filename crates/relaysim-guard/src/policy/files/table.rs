@@ -36,7 +36,8 @@ pub(super) struct FileTable {
     /// The contents of `/etc/hosts`, once all hosts have been added.
     hosts_file: Option<&'static str>,
     descriptors: BTreeMap<c_int, (HostId, Rc<OpenFile>)>,
-    descriptor_count: usize,
+    /// How many numbers each host has tried for a descriptor.
+    descriptor_counts: BTreeMap<HostId, usize>,
     mappings: FileMappings,
     unmeasured_count: usize,
     /// Ends the run when the current call has left the side stack, so that the failure has the caller's frames.
@@ -138,11 +139,22 @@ impl HostFiles<'_> {
     }
 
     /// A number is reused as late as possible, so that a stream of a dead process cannot reach another file.
+    ///
+    /// Each host has its own numbers, which no other host affects. The test's precede them.
     pub(super) fn add_descriptor(&mut self, file: Rc<OpenFile>) -> CallResult {
         self.check_descriptor_limit()?;
-        let FileTable { descriptors, descriptor_count, .. } = self.table;
-        while descriptors.len() < MAX_DESCRIPTOR_COUNT {
-            let descriptor = DESCRIPTORS.start + (*descriptor_count % DESCRIPTORS.len()) as c_int;
+        let FileTable { descriptors, descriptor_counts, host_names, .. } = self.table;
+        let (first_offset, stride, number_count) = match self.context.host.0 as usize {
+            index if index >= host_names.len() => (0, 1, MAX_DESCRIPTOR_COUNT),
+            index => (
+                MAX_DESCRIPTOR_COUNT + index,
+                host_names.len(),
+                (DESCRIPTORS.len() - MAX_DESCRIPTOR_COUNT) / host_names.len(),
+            ),
+        };
+        let descriptor_count = descriptor_counts.entry(self.context.host).or_default();
+        for _ in 0..if descriptors.len() < MAX_DESCRIPTOR_COUNT { number_count } else { 0 } {
+            let descriptor = DESCRIPTORS.start + (first_offset + *descriptor_count % number_count * stride) as c_int;
             *descriptor_count += 1;
             if let std::collections::btree_map::Entry::Vacant(entry) = descriptors.entry(descriptor) {
                 entry.insert((self.context.host, file));

@@ -214,3 +214,18 @@ fn preempted_poll_cannot_sync_after_a_power_loss(sim: &mut Sim) {
     sim.schedule_fault_after(relaysim::Trigger::marker("crash point"), 0 * SECOND, Fault::power_loss("server", 9 * SECOND));
     add_checking_client(sim, || with_host("server", || assert!(!fs::exists("commit").unwrap() || fs::read("state").unwrap() == b"record")));
 }
+
+#[relaysim::test]
+fn descriptor_of_a_file_depends_on_no_other_host(sim: &mut Sim) {
+    let open_file = || fs::File::create("file").unwrap().as_raw_fd();
+    sim.virtualize_std();
+    sim.add_client("other", async move {
+        tokio::time::sleep(SECOND).await;
+        Ok::<_, ()>((0..5).for_each(|_| _ = open_file()))
+    });
+    sim.add_client("client", async move {
+        let [first, second] = [open_file(), open_file()];
+        tokio::time::sleep(2 * SECOND).await;
+        Ok::<_, ()>(assert_eq!(open_file() - second, second - first))
+    });
+}
