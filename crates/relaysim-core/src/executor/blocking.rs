@@ -64,8 +64,6 @@ pub(crate) struct BlockingState {
     pub(crate) free_stacks: StackPool,
     /// The suspended worker to which the running one yields.
     pub(crate) successor: Option<SuspendedWorker>,
-    /// By slot, the frames of the coroutine of its task, until they are prefetched.
-    pub(super) suspended_frames: Vec<std::ops::Range<usize>>,
     pub(crate) futexes: FutexTable,
     /// The tasks that are in the hook of a panic that fails the run, oldest first.
     pub(crate) fatal_panic_hooks: Vec<(IncarnationId, TaskKey)>,

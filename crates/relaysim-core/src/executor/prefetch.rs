@@ -112,26 +112,6 @@ impl Executor {
         self.prefetcher.prefetch_objects(tasks.map(|task| &self.slots[task.index()]));
     }
 
-    /// Records the `frames` of the coroutine on which the current task is suspended.
-    pub(crate) fn record_suspended_frames(&mut self, frames: Range<usize>) {
-        let Some(task) = self.current_task else { return };
-        let all_frames = &mut self.blocking.suspended_frames;
-        all_frames.resize(all_frames.len().max(task.index() + 1), 0..0);
-        all_frames[task.index()] = frames;
-    }
-
-    /// Prefetches the stacks of the current task and of the next few. A process with one thread usually has more.
-    pub(crate) fn prefetch_stacks(&mut self) {
-        const LOOKAHEAD: usize = 4;
-        const MAX_LINE_COUNT: usize = 24;
-        let next_tasks = self.run_queue.list_entries().take(LOOKAHEAD).map(|entry| entry.get_task());
-        for task in self.current_task.into_iter().chain(next_tasks) {
-            let frames = self.blocking.suspended_frames.get_mut(task.index()).map_or(0..0, std::mem::take);
-            let line_count = frames.len().div_ceil(relaysim_prefetch::CACHE_LINE_SIZE).min(MAX_LINE_COUNT);
-            relaysim_prefetch::prefetch_lines(frames.start as *const u8, line_count);
-        }
-    }
-
     /// Called once per tick, before its polls.
     #[inline]
     pub(crate) fn update_working_sets(&mut self) {

@@ -8,12 +8,14 @@ use crate::run_local::run_local;
 use crate::task::unwinding::catch_unwind;
 use crate::world::with_world;
 use corosensei::{CoroutineResult, Yielder};
-use relaysim_prefetch::CACHE_LINE_SIZE;
+use relaysim_prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 use std::cell::Cell;
 use std::mem::{ManuallyDrop, replace, take};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::ptr::NonNull;
+
+const MAX_PREFETCHED_LINE_COUNT: usize = 24;
 
 #[derive(Clone, Copy)]
 struct RunningCoroutine {
@@ -70,22 +72,15 @@ impl<R> Coroutine<R> {
     /// Returns `None` if the coroutine suspends or has already returned. Its panic propagates.
     pub(super) fn resume_execution(&mut self, reason: ResumeReason) -> Option<R> {
         let inner = self.inner.as_mut()?;
-        let is_blocking_call = matches!(self.stack_kind, StackKind::BlockingCall(_));
-        if is_blocking_call {
-            with_world(|world| world.executor.prefetch_stacks());
-        }
+        // The frames return one after another, so their cache misses would not overlap.
+        let line_count = self.frames.len().div_ceil(CACHE_LINE_SIZE).min(MAX_PREFETCHED_LINE_COUNT);
+        prefetch_lines(std::ptr::without_provenance::<u8>(self.frames.start - CACHE_LINE_SIZE), line_count + 1);
         let (outer_thread, outer_slot) =
             with_world(|world| (take(&mut world.executor.blocking.thread), world.executor.statics.get_thread()));
         let outer_yielder = RUNNING_COROUTINE.take();
         let result = match leave_stack(|_| inner.resume(reason)) {
             CoroutineResult::Yield(suspension_address) => {
                 self.frames.start = suspension_address;
-                if is_blocking_call {
-                    // The saved registers are below `suspension_address`.
-                    with_world(|world| {
-                        world.executor.record_suspended_frames(suspension_address - CACHE_LINE_SIZE..self.frames.end)
-                    });
-                }
                 None
             }
             CoroutineResult::Return(result) => Some(result),
@@ -96,7 +91,7 @@ impl<R> Coroutine<R> {
         }
         with_world(|world| {
             // The event loop selects the thread of each poll itself.
-            if is_blocking_call {
+            if matches!(self.stack_kind, StackKind::BlockingCall(_)) {
                 world.executor.select_thread(outer_slot);
             }
             replace(&mut world.executor.blocking.thread, outer_thread)
