@@ -62,4 +62,7 @@ a process's tasks, the end of the last turn, or the separate lists. They do not 
 
 A clock fault on any host also made every host's timers divide 128-bit numbers. A clock without drift no longer does.
 
+With these, and with the hash chains, the shards and the other changes of that time, `relay-chain` has 5,824 instructions per delivery, and its speed against 7153d485 is
+1.007 (0.941-1.094) over 6 rounds on a busy machine. An earlier build measured 0.946: a third of its poll loop's samples were one 16-byte load of the hash chain, just after two 8-byte stores.
+
 What remains of the loop is about 150 instructions per poll, half of them the event and its hash. Checks per turn instead of per poll would save about 35 per delivery (an estimate).
