@@ -20,7 +20,7 @@ const MAX_LOOKAHEAD_LENGTH: usize = 128;
 const TASK_PREFETCH_DISTANCE: usize = 2;
 /// The processor drops a part of a batch's prefetches, so each header is prefetched again this many packets early.
 const HEADER_PREFETCH_DISTANCE: usize = 16;
-/// The addresses of fewer hosts stay in the cache.
+/// The addresses and interfaces of fewer hosts stay in the cache.
 const MIN_PREFETCHED_HOST_COUNT: usize = 1024;
 
 impl Network {
@@ -98,8 +98,11 @@ impl Network {
             }
         }
         if self.interfaces.len() >= MIN_PREFETCHED_HOST_COUNT {
-            let addresses = packets.clone().flat_map(|packet| [packet.source_address, packet.destination_address]);
-            addresses.for_each(|address| self.addresses.prefetch_entry(address));
+            for packet in packets.clone() {
+                self.addresses.prefetch_entry(packet.source_address);
+                self.addresses.prefetch_entry(packet.destination_address);
+                prefetch_lines(self.interfaces.as_ptr().wrapping_add(packet.destination_host.0 as usize), 1);
+            }
         }
         self.prefetch_udp_sockets(executor, packets.clone());
         if predicts_tasks {

@@ -58,6 +58,8 @@ impl From<Packet> for QueuedPacket {
 struct Queue {
     packets: BandwidthQueue<QueuedPacket>,
     kind: QueueKind,
+    /// The link that has used the queue last.
+    link: Option<LinkQueueKey>,
     /// Set until the event is handled or cancelled.
     event: Option<EntryHandle>,
     /// The send index of the latest broadcast or multicast datagram, and whether it was accepted.
@@ -65,7 +67,7 @@ struct Queue {
 }
 
 fn add_queue(queues: &mut Vec<Queue>, kind: QueueKind, limit: Bandwidth) -> QueueId {
-    queues.push(Queue { packets: BandwidthQueue::new(limit), kind, event: None, latest_group_send: None });
+    queues.push(Queue { packets: BandwidthQueue::new(limit), kind, link: None, event: None, latest_group_send: None });
     QueueId(queues.len() as u32 - 1)
 }
 
@@ -101,12 +103,12 @@ impl QueueTable {
             self.free_link_queues.extend(is_idle.then_some(*id));
             !is_idle
         });
-        *self.link_queues.entry(key).or_insert_with(|| match self.free_link_queues.pop() {
-            Some(id) => {
-                self.queues[id.0 as usize].packets.reset(limit);
-                id
-            }
-            None => add_queue(&mut self.queues, QueueKind::Link, limit),
+        *self.link_queues.entry(key).or_insert_with(|| {
+            let id = self.free_link_queues.pop().unwrap_or_else(|| add_queue(&mut self.queues, QueueKind::Link, limit));
+            let queue = &mut self.queues[id.0 as usize];
+            queue.packets.reset(limit);
+            queue.link = Some(key);
+            id
         })
     }
 
@@ -190,6 +192,14 @@ impl Network {
         (self.queues.get_queue(id).event, self.arrivals.accepts_due_packets) = (None, true);
         self.forward_departures(timeline, executor, id);
         self.arrivals.accepts_due_packets = false;
+        // The next link then reuses a queue that is in the cache. Only a packet from an egress queue could still reach
+        // this link before the current time, and find it busy.
+        if let Queue { link: Some(key), event: None, .. } = *self.queues.get_queue(id)
+            && !self.get_interface(key.source).is_extended()
+        {
+            self.queues.link_queues.remove(&key);
+            self.queues.free_link_queues.push(id);
+        }
     }
 
     /// Passes the packets that have left a queue to their next stage.

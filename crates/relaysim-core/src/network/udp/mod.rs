@@ -340,7 +340,15 @@ impl Network {
         }
         let mut sockets = SmallVec::<[_; PREDICTION_BATCH_LENGTH]>::new();
         for packet in packets {
-            if let [socket, ..] = *self.list_bound_sockets(packet) {
+            let interface = self.get_interface(packet.destination_host);
+            // A gateway has yet to translate the port.
+            let socket = if interface.gateway.is_some() {
+                self.nat.prefetch_mapping(interface.recent_mapping);
+                interface.primary_udp_binding.map(|(_, socket)| socket)
+            } else {
+                self.list_bound_sockets(packet).first().copied()
+            };
+            if let Some(socket) = socket {
                 udp.prefetch_socket(socket);
                 sockets.push(socket);
             }
