@@ -163,7 +163,7 @@ fn client_reads_and_later_modifies_a_static(sim: &mut Sim) {
 #[relaysim::test]
 fn client_reads_a_reference_in_a_tuple(sim: &mut Sim) {
     add_servers(sim, handle_request);
-    add_checker(sim, || assert!(with_host("stable", || (0, &NEXT_ID)).1.load(Relaxed) > 30));
+    add_checker(sim, || assert!(with_host("stable", || (0, black_box(&NEXT_ID))).1.load(Relaxed) > 30));
 }
 
 #[relaysim::test]

@@ -49,6 +49,19 @@ fn pointers_and_offsets_lead_to_the_copy_of_the_process(sim: &mut Sim) {
 }
 
 #[relaysim::test]
+fn statics_keep_an_alignment_above_the_page_size(sim: &mut Sim) {
+    #[repr(align(65536))]
+    struct Arena(AtomicU32);
+    static ZEROED_ARENA: Arena = Arena(AtomicU32::new(0));
+    static ARENA: Arena = Arena(AtomicU32::new(1));
+    sim.isolate_statics("*ARENA");
+    add_servers(sim, |number| {
+        let counts = [&ZEROED_ARENA, &ARENA].map(|arena| black_box(&arena.0));
+        assert_eq!(counts.map(|count| (count.as_ptr().addr() % 65536, count.fetch_add(1, Relaxed))), [(0, number - 1), (0, number)]);
+    });
+}
+
+#[relaysim::test]
 fn hosts_have_their_own_addresses(sim: &mut Sim) {
     let addresses = Rc::new(RefCell::new(BTreeSet::new()));
     let host_addresses = addresses.clone();
