@@ -26,7 +26,7 @@ Only the last was built. The others were rejected by analysis.
 `--emit-relocs` does not help: lld writes a reference to a local symbol as one to the output section. The object files still have the addend,
 and the linked value minus the addend is the target. So the rustc wrapper is also the linker of a test: it asks for a link map, and keeps hard
 links to the objects that rustc then deletes. `-Csave-temps` would write the whole bitcode several times, and a second link with another layout
-gives no section boundaries. The graph is cached, and the objects are deleted.
+gives no section boundaries. The graph is cached, and the objects are deleted. Reading it takes an unoptimized CLI 0.9 s for `examples/process-state`.
 
 Each such instruction has a 32-bit field, so a jump always fits. The stub tests its table entry with `jrcxz`, which changes no flag, and
 keeps registers in static slots, so it writes nothing to the stack. Its CFI makes it a call that has pushed nothing, so a backtrace from a crash
@@ -35,7 +35,7 @@ or a hang inside it is complete.
 A constant that points to a variable, such as `[&A, &B]` or the table of a `match`, gets a copy too. A section stays at its linked address, with
 everything that it points to, if any reference to it cannot be redirected: an indirect call, a 32-bit address in C, a pointer in the
 simulator's data, an exported symbol. In the test fixtures and the benchmark programs that left only the classes `Shared` and `Inherited`, and a
-variable in a custom section. With bfd, or after any doubt about the map, the build prints a note and relocates nothing.
+variable in a custom section. In `examples/process-state` it also left 7 of 467 variables, among them SQLite's tables of functions. With bfd, or after any doubt about the map, the build prints a note and relocates nothing.
 
 ## Loops
 
@@ -43,6 +43,10 @@ A static address is a constant, so the compiler leaves `TABLE(%rax)` inside a lo
 0.40 ns, 1.33 ns with a stub, and 1.19 ns with a stub that saves no register: the two jumps are the cost. That would have cancelled the gain for a
 lazy table of CRCs or of GF(256) products. The build therefore copies each loop of up to 512 bytes that indexes a section, and keeps the section's
 address in a register that the loop does not use. The first indexed access enters the copy, and each call or branch out of the loop leaves it.
+
+`benchmarks/relaysim/tests/statics.rs` echoes 800,000 packets of 1,200 bytes (quick profile, 3 alternating runs on a busy machine). It took 0.67 to
+0.86 s without statics, 0.99 to 1.18 s with a lookup per byte in a constant table, and 1.11 to 1.44 s in a lazy one. 64 counters that are used by
+name took 0.83 to 1.17 s, and a histogram of 1 MiB 1.03 to 1.25 s.
 
 ## Who gets a copy
 
@@ -81,6 +85,7 @@ is a usage error. Comparing all statics at each switch would have given the tick
 
 - The first version made `with_host` on clients 39 to 266 times as slow: the inspection gave the client the linked address, whose page was then
   closed for each check. `with_host` now has a second table for each client, with relocated copies.
+- With LTO, `with_host(.., || (0, &COUNT))` returns a constant, so the caller names the static itself and gets its own copy. The rule for clients names that.
 - Each fault examined all open pages. 272 processes that wrote 8 MiB each through the pager took 147 s.
 - Sections of one name and size were expected to be unique in an object file. `__sancov_guards` is not, and the first version then relocated
   nothing without saying so. Every test passed. `hosts_have_their_own_addresses` now fails in that case.
