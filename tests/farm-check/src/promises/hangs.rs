@@ -1,6 +1,7 @@
 //! Executions that the CPU timeout ended.
 
 use super::{Promise, SeedChecker};
+use crate::Verdict;
 use crate::index::{Acceptance, SeedHistory, SeedResult};
 
 /// The factor by which a second execution's hang timeout exceeds the lease's.
@@ -23,11 +24,13 @@ impl SeedChecker<'_> {
         });
         let has_completed_execution = history.results.iter().any(|other| {
             let is_completed = other.get_outcome().is_some_and(|outcome| !outcome.summary.is_hang());
-            let machine = other.sender.get_machine();
+            let mut machines =
+                other.get_verdict().into_iter().flat_map(Verdict::list_machines).chain([other.sender.get_machine()]);
             is_completed
                 && other.is_committed_before(result.send_index)
-                && !self.index.evidence.is_faulty(machine)
-                && !self.distrusted_machines.contains(&machine)
+                && !machines.any(|machine| {
+                    self.index.evidence.is_faulty(machine) || self.distrusted_machines.contains(&machine)
+                })
         });
         let is_verdict = result.get_verdict().is_some_and(|verdict| match result.acceptance {
             Acceptance::Unknown => self.campaigns.iter().any(|campaign| campaign.verdicts.contains(verdict)),

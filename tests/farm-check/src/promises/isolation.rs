@@ -5,6 +5,7 @@ use crate::index::Index;
 use crate::{Campaign, Lease};
 use itertools::Itertools;
 use serde_json::{Value, json};
+use std::collections::HashMap;
 
 /// Checks the leases of `campaign`, and each request that joined it or its result set while it had a lease.
 pub(super) fn check_options(index: &Index, campaign: &Campaign, violations: &mut Violations) {
@@ -52,6 +53,14 @@ pub(super) fn check_worker_names(index: &Index, violations: &mut Violations) {
         exit_requests.map(|request| (request.body.worker.session_id, request.index)).into_grouping_map().min();
     let exchanges = exchanges.filter_map(|call| Some((&call.request, call.response.as_ref()?)));
     let exchanges = exchanges.filter(|(_, response)| !response.body.is_name_taken);
+    // A request that arrives after a later one of its process is no heartbeat.
+    let mut sequences = HashMap::new();
+    let exchanges = exchanges.sorted_by_key(|(_, response)| response.index).filter(|(request, _)| {
+        let sequence = sequences.entry(request.body.worker.session_id).or_insert(0);
+        *sequence = request.body.sequence.max(*sequence);
+        *sequence == request.body.sequence
+    });
+    let exchanges = exchanges.sorted_by_key(|(request, _)| request.index);
     for (worker, exchanges) in exchanges.into_group_map_by(|(request, _)| request.body.worker.name) {
         for ((earlier, earlier_response), (later, response)) in exchanges.into_iter().tuple_windows() {
             let session_ids = [earlier, later].map(|request| request.body.worker.session_id);
