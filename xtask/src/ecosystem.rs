@@ -25,6 +25,13 @@ enum Check {
 
 /// The groups run concurrently. The examples of each have similar dependencies, and share a target directory.
 const GROUPS: &[(&str, &[Check])] = &[
+    (
+        "farm",
+        &[
+            Passes("../tests/farm-simulation"),
+            Fails("../tests/farm-simulation", "0..32 --parameter=planted_bug=true", "the farm broke the promise"),
+        ],
+    ),
     ("media", &[Passes("quic-relay"), Passes("turn-relay")]),
     (
         "redis",
@@ -135,7 +142,7 @@ impl Runner<'_> {
         command
     }
 
-    /// The campaign must find the failure with `expected_message` and no other, and its first bundle must replay.
+    /// The campaign must find only failures that start with `expected_message`, and its first bundle must replay.
     fn check_known_failure(&self, example: &str, arguments: &str, expected_message: &str) -> Result<()> {
         let mut command = self.create_campaign_command(example, arguments);
         let output = command.arg("--message-format=json").stderr(Stdio::inherit()).output()?;
@@ -144,7 +151,8 @@ impl Runner<'_> {
             Deserializer::from_slice(&output.stdout).into_iter().collect::<Result<_, _>>()?;
         failures.retain(|line| line["type"] == "verdict" && line["status"] == "failed");
         for failure in &failures {
-            ensure!(failure["message"] == expected_message, "{example} has an unexpected failure: {failure}");
+            let is_expected = failure["message"].as_str().is_some_and(|message| message.starts_with(expected_message));
+            ensure!(is_expected, "{example} has an unexpected failure: {failure}");
         }
         let bundle_path = failures.first().and_then(|failure| failure["bundle"].as_str());
         let bundle_path = bundle_path.with_context(|| format!("{example} saved no bundle"))?;

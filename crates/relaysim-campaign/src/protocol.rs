@@ -83,6 +83,9 @@ impl ReleaseVersion {
 
 /// A worker's access to the ledger and the store. An implementation retries transient errors itself.
 pub trait Coordinator: Send + Sync + 'static {
+    /// False in a simulation, which has only [`Self::intercept_execution`]. A worker then searches for no divergence.
+    const HAS_EXECUTABLE_BUILDS: bool = true;
+
     /// Returns whether the bundles of passing seeds are saved too.
     fn saves_passes(&self) -> bool {
         false

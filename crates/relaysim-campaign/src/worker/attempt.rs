@@ -470,6 +470,9 @@ impl<C: Coordinator> Attempt<C> {
 
     /// Tries to find the first differing event of the two executions in `bundle`.
     async fn capture_divergence(&self, mut bundle: Bundle) -> Result<Bundle, Interruption> {
+        if !C::HAS_EXECUTABLE_BUILDS {
+            return Ok(bundle);
+        }
         let (build, _permit) = self.acquire_resources().await?;
         let hang_timeout = self.task.lease.options.hang_timeout;
         let capture = self.with_executable(&build, move |executable, cancellation| {
