@@ -30,7 +30,8 @@ lost reset could pass ([bug-nat-gateway.md](bug-nat-gateway.md)). It now stays f
 
 **Sweeping at full capacity was too late for mappings.** 62 live mappings per host gave a table of 224, and the case above took
 1,068 MiB after 240 s. A host now sweeps at 1.5 times its live mappings: 750 MiB, of which about 350 are the hosts and
-their tasks. A run of its full 600 s has not finished: the one attempt, before this change, exceeded 280 s of CPU time on a very busy machine.
+their tasks. Its full 600 s pass in 860 MiB and 116 s. An attempt before this change exceeded 280 s of CPU time on a very busy
+machine, for a reason that was not found.
 
 **Rejected: reusing address identifiers.** A summary names each identifier once, so earlier events would show a wrong address.
 
