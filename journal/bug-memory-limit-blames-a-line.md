@@ -34,4 +34,7 @@ exceeds the whole limit keeps its line.
 **Limits.** The sum of queued bytes omits spare capacity, which is shown as the simulator's. It is at most the data's size, so that
 much is deducted before ranking. Two leaks in one group of hosts have one cause.
 
+**Open.** The time that the owner's selection adds to a full-size run has not been measured. Compare the commit "Count a datagram as the simulator's memory" with the
+parent of "Name the limit on signals of generated code", which also shows what the detector of shards costs one shard.
+
 **Test.** `memory_limit_names_the_largest_holder_and_no_task_of_another_host` named the client's line before the fix.
