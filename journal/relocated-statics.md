@@ -79,7 +79,9 @@ read. Watching only the first client of a type would have missed a late read by 
 
 With shards, a client's shard may have no host that modifies the static, and an independent test got a false pass from that. Each shard now publishes
 which pages its clients have only read and its processes have modified, in the round in which it stops. The order of the two is lost, so a match
-is a usage error. Comparing all statics at each switch would have given the tick of the modification, and brought the cliff back.
+is a usage error. Comparing all statics at each switch would have given the tick of the modification, and brought the cliff back. A first
+modification within one lookahead after the end of the run counts too. A second false pass was a static of the test that a shard's only host modified:
+that shard never switched, so it now checks after each instant.
 
 ## Wrong guesses
 

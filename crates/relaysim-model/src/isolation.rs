@@ -82,6 +82,8 @@ pub trait Isolation: Sync {
     fn guard_client(&self);
     /// Follows [`Self::guard_client`]. A client is not checked for a static that another of `client_type` has written to.
     fn set_client_type(&self, client_type: ClientType);
+    /// Ends the run if the current process has made a modification that needs a declaration. A switch does that too.
+    fn check_modifications(&self);
     /// Precedes the fork of a run's shards.
     fn prepare_shards(&self, shard_count: usize);
     /// Tells the supervisor which statics the processes of this shard, which stops, have read and modified.

@@ -79,6 +79,7 @@ const EXPECTED_FAILURES: &[(&str, &str, &str)] = &[
     ("shared_application_statics", "panic", "NEXT_ID is shared"),
     ("undeclared_test_static", "shared_static", "tokio::TEST_COUNT was modified"),
     ("undeclared_test_static_in_the_last_poll", "shared_static", "tokio::TEST_COUNT was modified"),
+    ("single_host_modifies_a_test_static", "shared_static", "tokio::TEST_COUNT was modified"),
     ("undeclared_test_thread_local", "shared_static", "tokio::TEST_NUMBERS was modified"),
     ("undeclared_set_up_change", "shared_static", "modified statics::REQUEST_COUNT, statics::SESSIONS"),
     ("invariant_reads_the_copy_of_the_test", "shared_static", "the test's own copy of statics::NEXT_ID"),
@@ -176,6 +177,7 @@ fn client_that_reads_a_static_of_another_shard_is_a_usage_error() {
     for (test, name) in [("client_reads_under_a_mutex", "LOCKED_COUNT"), ("client_reads_a_lazy_static", "SESSIONS")] {
         run_shards(test).assert_exit_code(2).assert_contains(&format!("{name}, which a process of another shard"));
     }
+    run_shards("single_host_modifies_a_test_static").assert_exit_code(1).assert_contains("TEST_COUNT was modified");
     for test in ["client_reads_a_declared_static", "client_modifies_another_field_than_hosts"] {
         run_shards(test).assert_exit_code(0);
     }

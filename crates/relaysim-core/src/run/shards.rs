@@ -89,6 +89,8 @@ fn get_shard(shard: &mut Option<Box<Shard>>) -> &mut Shard {
 /// Call it at the end of an instant. It starts the next one, or returns the result with which the shard ends.
 #[inline(never)]
 pub(super) fn advance_shard(world: &mut World, timeout: Duration, timeout_tick: u64) -> Option<RunResult> {
+    // A shard may not switch to another process before the run ends.
+    world.hooks.isolation.inspect(|isolation| isolation.check_modifications());
     if let Some(feature) = world.network.take_shard_conflict() {
         return Some(RunResult::UsageError(describe_unshardable_feature(&feature)));
     }

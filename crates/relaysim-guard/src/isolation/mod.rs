@@ -280,6 +280,15 @@ impl Isolation for ProcessIsolation {
         with_side_heap(|| with_state(|state| state.lazy_guard.add_client(state.pager.set_client_type(client_type))));
     }
 
+    fn check_modifications(&self) {
+        with_state(|State { threads, pager, .. }| {
+            if let Some(symbol) = threads.constant_symbols.iter().find(|symbol| threads.is_modified(symbol)) {
+                pager.violation = Some(Violation { restriction: Restriction::Modification, symbol });
+            }
+            pager.save_restricted_pages();
+        });
+    }
+
     fn prepare_shards(&self, shard_count: usize) {
         with_state(|state| state.map_use_table(shard_count));
     }

@@ -351,6 +351,16 @@ impl Pager {
         (0..self.open_indices.len()).for_each(|position| self.save_page(self.open_indices[position]));
     }
 
+    /// As `save_open_pages`, for the pages that the current process must not modify.
+    pub fn save_restricted_pages(&mut self) {
+        for position in 0..self.open_indices.len() {
+            let index = self.open_indices[position];
+            if matches!(self.pages[index].restriction, Restriction::Modification | Restriction::ModificationByHost) {
+                self.save_page(index);
+            }
+        }
+    }
+
     /// Gives `process`, which must not be the current one, the initial values.
     pub fn reset_process(&mut self, process: ProcessSlot) {
         self.free_relocated_process(process);

@@ -95,6 +95,12 @@ fn undeclared_test_static_in_the_last_poll(sim: &mut Sim) {
 }
 
 #[relaysim::test]
+fn single_host_modifies_a_test_static(sim: &mut Sim) {
+    sim.add_host("server", || async { (sleep(DELAY).await, count_request(1), std::future::pending::<Result<(), ()>>().await).2 });
+    add_client(sim, "client", async { sleep(2 * DELAY).await });
+}
+
+#[relaysim::test]
 fn unmodified_test_static(sim: &mut Sim) {
     static LIMIT: Mutex<u32> = Mutex::new(1000);
     add_servers(sim, |number| assert!(number < *LIMIT.lock().unwrap()));
