@@ -53,18 +53,35 @@ The first run of the ported tests found three bugs: the errors of an exiting wor
 
 ## Measurements
 
-`tests/farm-load.sh`, one run each on an idle virtual machine with 32 cores, which also ran the load generator.
+`tests/farm-load.sh`, with `--verify 5%`. One run each, of 48 to 120 s, on a virtual machine with 32 cores that ran only the coordinator, the database
+and the load generator. The generator had `opt-level = 3`. A rate is the mean of the intervals after the first. The earlier figures are prototype results.
 
-| Workload | SQLite | PostgreSQL 15 |
-| --- | --- | --- |
-| 1,000 workers, verdicts/s | 26,000 | 25,400 |
-| 10,000 workers | 45,000 to 51,000 | 33,000 |
-| Every seed fails, 1,000 workers | 420 | 530 |
+| Workload | Before | SQLite | PostgreSQL 15 | Target |
+| --- | --- | --- | --- | --- |
+| 1,000 workers, verdicts/s | 2,500 to 4,700 | 56,700, 90% busy | 59,700, 89% busy | 50,000: met |
+| 10,000 workers | 42 | 80,000 (57,000 to 128,000) | 58,000 (39,000 to 71,000) | 100,000: **missed** |
+| The same, with `opt-level = 3` for the coordinator | | 71,000 (39,000 to 104,000) | | No gain, so not adopted |
+| Page, `attach` with a report, and `prune --drop-passes`, for 2.3 million verdicts | 7 s to 37 min for 10^7 | 0.24, 0.22 and 0.37 s | 0.24, 0.26 and 0.18 s | Not run at 10^8 |
+| The same for 3 to 5 million, right after the load of 10,000 workers | | 2.3, 1.9 and 2.7 s | 1.3, 1.5 and 0.6 s | |
+| 200 campaigns of 1,000 seeds with their own builds, beside a long one | 43 in 300 s | All in 81 s | | 90 s: met |
+| Their downloads each | 600 | 25 | | 30: met |
+| The farm's rate meanwhile | | 15,500 to 20,300 of 57,000 | | Half for the long one: **missed** |
+| Every seed fails, 1,000 workers, last of three intervals of 6 s | 150 to 240/s | 420/s | 530/s | 1,000/s: **missed** |
+| The CLI's CPU time per seed of a local campaign, on an overloaded machine | 0.9 to 2.8 ms | 1.8 ms | | 0.3 ms: **missed** |
 
-With 1,000 workers the coordinator used 0.4 cores, and the generator was the limit: its workers shared the lock of one build.
+- **A wrong first result.** 1,000 workers first gave 26,000 verdicts/s with a coordinator at 0.4 cores. The generator's workers shared the lock of one
+  build's digest. With a cache per worker, the rate doubled. The row of failures still has that generator.
+- With 10,000 workers, an exchange takes 0.5 to 5 s, and the coordinator uses 1.0 to 1.3 cores and 1.3 to 1.5 GiB. The generator uses most of the other cores, so
+  both can be the limit. A profile with 2,000 workers was flat: allocation, JSON and B-trees. The likely cost is the record of each sampled seed.
+- With 200 campaigns, the coordinator peaked at 4.3 GiB. The 200 concurrent uploads are the suspect; that was not profiled.
+- A profile of the failures had 45% in the kernel, for the store's files.
+- SQLite's thread takes 0.11 ms of a local seed. The profile puts the rest in the start of the process and the reading of its output.
+- The import of a real ledger of version 8 with 1,400 verdicts took under 0.6 s, and kept every hash. The file does not shrink without `VACUUM`.
 
 ## Open
 
+- The missed targets above. For 10,000 workers, first move the generator to other machines. For the 200 campaigns, bound the memory of concurrent uploads.
+- Nobody but the authors has recorded the traffic under faults at peak load.
 - `cargo test` still uses the runner's pairwise `resolve_seed`. Moving it to the scheduler's needs that function in a crate that compiles quickly.
 - Trials exist only in the core: a result set without a `verification_rate` runs each index once. No spec has a list of trials yet.
 - Each failure is uploaded twice, provisionally and finally.
