@@ -77,7 +77,16 @@ epoch. A shard now spins until a yield has cost it 0.7 ms and a context switch, 
 So yielding is a little better where only shards compete, and sleeping is needed where other processes do. The cases with one and
 two cores, and with eight busy processes, all exceeded the 20 s that the experiment allowed, and so gave no figure.
 
+## State at the end
+
+A check that runs when a shard stops sees a later tick than the end of the run. An independent test found
+three wrong verdicts of that kind: a panic whose hook was waiting at the end and returned later passed, one that
+began after the end failed, and a modified static of the test went unnoticed. Each shard now logs its waiting panic by tick. Every new
+check at the end of a run needs such a log.
+
 ## Open work
+
+No full-size run of 600 virtual seconds has been timed, nor 8 shards on one core, nor 12,000 hosts.
 
 1. **Assignment by load.** Take each host's event count from a short training run, store it in the run's input, and deal the hosts
    out by weight. A probe inside each run was rejected on paper: it cannot know the run's length, so it can double a short, dense run.

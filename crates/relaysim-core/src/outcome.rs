@@ -1,7 +1,7 @@
 //! Ending a run.
 
 use crate::run_local::run_local;
-use crate::world::{is_run_active, summarize_run, with_world};
+use crate::world::{get_trace_end, is_run_active, summarize_run_until, with_world};
 use relaysim_model::{Failure, FailureKind, Isolation, RunResult, RunSummary};
 use std::any::Any;
 use std::cell::Cell;
@@ -49,8 +49,12 @@ pub(crate) fn record_result(result: RunResult) {
     let EndCallbacks { find_unfinished_panic, sample_stalled_clients, .. } =
         with_world(|_| END_CALLBACKS.get().expect("each run sets the callbacks"));
     let is_usage_error = matches!(result, RunResult::UsageError(_));
-    let result = find_unfinished_panic().filter(|_| !is_usage_error).map_or(result, RunResult::from);
-    let summary = with_world(|world| world.summary.is_none().then(|| summarize_run(world, result)));
+    // For a shard that merely stops, the supervisor decides whether a hook was waiting when the run ended.
+    let has_stopped = with_world(|world| world.shard.as_ref().is_some_and(|shard| shard.end_reason.is_some()));
+    let end = with_world(|world| get_trace_end(world, &result));
+    let panic = (!has_stopped).then(find_unfinished_panic).flatten();
+    let result = panic.filter(|_| !is_usage_error).map_or(result, RunResult::from);
+    let summary = with_world(|world| world.summary.is_none().then(|| summarize_run_until(world, result, end)));
     summary.map(sample_stalled_clients).into_iter().for_each(record_summary);
 }
 

@@ -1,6 +1,6 @@
 //! What a shard tells the supervisor of its run. Both are processes of one build, so the types have no versions.
 
-use crate::{Distribution, RunCounters, RunSummary};
+use crate::{Distribution, Failure, RunCounters, RunSummary};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -75,6 +75,8 @@ pub struct ShardEnding {
     pub running_client_count: usize,
     /// The markers and values that its summary omits, because they may be later than the end of the run.
     pub observations: Vec<ShardObservation>,
+    /// The oldest fatal panic whose hook was waiting, from the end of each tick in which that changed.
+    pub waiting_panics: Vec<(u64, Option<Failure>)>,
 }
 
 /// Why a shard has ended.

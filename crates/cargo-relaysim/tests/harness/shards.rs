@@ -77,6 +77,19 @@ fn crash_after_the_last_client_does_not_count() {
 }
 
 #[test]
+fn panic_counts_if_its_hook_waits_at_the_last_tick() {
+    for (panic_ms, hook_ms, is_counted) in [("20", "1000", true), ("95", "8", true), ("103", "1000", false)] {
+        let [one, two] = [1, 2].map(|count| {
+            let parameters = [("panic_ms", panic_ms), ("hook_ms", hook_ms)];
+            let summary = execute_request(&create_sharded_request("waiting_panic_hook", count, &parameters)).summary;
+            (summary.result, summary.end_time_ns, summary.trace_hash)
+        });
+        assert_eq!(matches!(one.0, RunResult::Failed(_)), is_counted, "panic at {panic_ms} ms");
+        assert_eq!(two, one, "panic at {panic_ms} ms");
+    }
+}
+
+#[test]
 fn counter_of_the_test_is_a_usage_error_instead_of_a_pass() {
     let [one, two] = [1, 2].map(|count| execute_request(&create_sharded_request("two_leaders", count, &[])).summary);
     assert_eq!(one.get_failure().unwrap().message, "\"two leaders\"");

@@ -111,6 +111,9 @@ fn run_event_loop(timeout: Duration, timeout_tick: u64) -> RunResult {
             invariants::check_instant(timeout_tick);
         }
         pause::pause_if_due(timeout_tick);
+        if with_world(|world| world.shard.is_some()) {
+            shards::record_waiting_panic();
+        }
         let result = with_world(|world| {
             let (injector, mut context) = world.borrow_injector();
             let fault_tick = injector.plan_next_fault_tick(&mut context);

@@ -3,6 +3,7 @@
 use crate::fault::FaultObservation;
 use crate::outcome::{end_run, record_summary};
 use crate::shard::{Assignment, RoundOutcome, Shard, ShardMerger, ShardRole, ShardRuntime, ShardView, assign_hosts};
+use crate::task::unwinding::find_waiting_hook;
 use crate::world::{Stall, World, describe_stall, merge_stalls, summarize_state, with_world};
 use relaysim_model::{RunResult, ShardCount, ShardEndReason};
 use std::time::Duration;
@@ -84,6 +85,27 @@ fn update_shard<T>(world: &mut World, operation: impl FnOnce(&mut Shard, ShardVi
 
 fn get_shard(shard: &mut Option<Box<Shard>>) -> &mut Shard {
     shard.as_mut().expect("the process is a shard")
+}
+
+/// Call it at the end of an instant. If the run ends there, a fatal panic whose hook has not returned is its result.
+#[inline(never)]
+pub(super) fn record_waiting_panic() {
+    let has_changed = with_world(|World { executor, shard, .. }| {
+        let task = executor.blocking.fatal_panic_hooks.first().map(|&(_, task)| task);
+        std::mem::replace(&mut get_shard(shard).panicking_task, task) != task
+    });
+    if has_changed {
+        with_world(|world| world.hooks).call_on_side_heap(|| {
+            let mut panic = find_waiting_hook(None);
+            with_world(|World { executor, hosts, timeline, shard, .. }| {
+                if let Some(failure) = &mut panic {
+                    failure.task = executor.current_task.take().map(|task| hosts.describe_task(executor, task));
+                    failure.truncate_message();
+                }
+                get_shard(shard).waiting_panics.push((timeline.clock.get_current_tick(), panic));
+            });
+        });
+    }
 }
 
 /// Call it at the end of an instant. It starts the next one, or returns the result with which the shard ends.

@@ -3,9 +3,7 @@
 use super::history::get_checkpoint_interval;
 use super::merger::{RunEnd, ShardMerger};
 use crate::trace::{HashState, LifecycleLog, MAX_FINAL_RECORD_COUNT};
-use relaysim_model::{
-    Failure, FailureKind, RunResult, RunSummary, ShardEndReason, TraceExcerpt, TraceHash, TraceRecord,
-};
+use relaysim_model::{Failure, FailureKind, RunSummary, ShardEndReason, TraceExcerpt, TraceHash, TraceRecord};
 
 /// The failure of one shard at a deadlock or timeout, and its number of unfinished clients.
 pub(crate) type ShardStall<'a> = (&'a Failure, usize);
@@ -39,8 +37,8 @@ impl ShardMerger {
             let failures = self.list_summaries().map(|summary| summary.get_failure().expect("the shard has stalled"));
             summary.result = merge_stalls(kind, failures.zip(client_counts).collect()).into();
         }
-        if let Some(panic) = self.find_unfinished_panic().filter(|_| !matches!(end, RunEnd::Failure(_))) {
-            summary.result = panic.clone();
+        if let Some(panic) = self.find_waiting_panic(end_tick).filter(|_| !matches!(end, RunEnd::Failure(_))) {
+            summary.result = panic.clone().into();
         }
         summary.end_time_ns = end_tick * self.resolution_ns;
         summary.counters = self.sum_totals(|shard| self.get_unmerged_tick(shard)).counters;
@@ -53,14 +51,13 @@ impl ShardMerger {
         RunSummary { names: self.set_up.names, ..summary }
     }
 
-    /// A panic whose hook still waits replaces the result with which its shard has stopped.
-    fn find_unfinished_panic(&self) -> Option<&RunResult> {
-        let summaries = self.list_summaries().zip(&self.shards);
-        let mut summaries =
-            summaries.filter(|(_, record)| !matches!(record.get_ending().reason, ShardEndReason::Failure { .. }));
-        let is_panic =
-            |summary: &RunSummary| summary.get_failure().is_some_and(|failure| failure.kind == FailureKind::Panic);
-        summaries.find(|(summary, _)| is_panic(summary)).map(|(summary, _)| &summary.result)
+    /// Returns the oldest fatal panic whose hook was waiting at the end of the run.
+    fn find_waiting_panic(&self, end_tick: u64) -> Option<&Failure> {
+        let panics = self.shards.iter().filter_map(|record| {
+            let (tick, panic) = record.get_ending().waiting_panics.iter().rfind(|&&(tick, _)| tick <= end_tick)?;
+            Some((tick, panic.as_ref()?))
+        });
+        panics.min_by_key(|&(tick, _)| tick).map(|(_, panic)| panic)
     }
 
     fn compute_trace_hash(&self, end_tick: u64, end: RunEnd) -> TraceHash {

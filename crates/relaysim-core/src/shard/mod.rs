@@ -58,6 +58,9 @@ pub(crate) struct Shard {
     /// The latest tick that started while an event was pending.
     pub(crate) busy_tick: u64,
     pub(crate) client_summary: Option<RunSummary>,
+    /// The task of the last of `waiting_panics`.
+    pub(crate) panicking_task: Option<crate::task_key::TaskKey>,
+    pub(crate) waiting_panics: Vec<(u64, Option<relaysim_model::Failure>)>,
     /// `None` while the shard runs, and if it fails.
     pub(crate) end_reason: Option<ShardEndReason>,
 }
@@ -100,6 +103,8 @@ impl Shard {
             definition_counts: view.count_definitions(),
             busy_tick: 0,
             client_summary: None,
+            panicking_task: None,
+            waiting_panics: Vec::new(),
             end_reason: None,
         }
     }
@@ -249,6 +254,7 @@ impl Shard {
                 client_summary: self.client_summary.clone(),
                 running_client_count: client_count,
                 observations,
+                waiting_panics: self.waiting_panics.clone(),
             };
             self.runtime.send_message(ShardMessage { ending: Some(Box::new(ending)), ..message });
         });

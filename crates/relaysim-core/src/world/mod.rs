@@ -21,7 +21,10 @@ pub(crate) use access::{
 };
 pub(crate) use invariant::Invariant;
 pub(crate) use memory_usage::format_memory_size;
-pub(crate) use summary::{MAX_STACK_SAMPLE_COUNT, Stall, describe_stall, merge_stalls, summarize_run, summarize_state};
+pub(crate) use summary::{
+    MAX_STACK_SAMPLE_COUNT, Stall, describe_stall, get_trace_end, merge_stalls, summarize_run, summarize_run_until,
+    summarize_state,
+};
 pub(crate) use waker::create_waker;
 
 use crate::executor::{Executor, IncarnationId, Interruption, StartedPoll};

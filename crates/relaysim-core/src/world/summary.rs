@@ -98,7 +98,7 @@ fn merge_stack_samples(world: &World, stalls: &[ShardStall<'_>], merged: &mut Fa
     }
 }
 
-fn get_trace_end(world: &World, result: &RunResult) -> TraceEnd {
+pub(crate) fn get_trace_end(world: &World, result: &RunResult) -> TraceEnd {
     let RunResult::Failed(failure) = result else { return TraceEnd::AfterInstant };
     match (failure.kind, world.executor.current_task) {
         (FailureKind::Hang, _) => TraceEnd::BeforeStep,
@@ -108,7 +108,13 @@ fn get_trace_end(world: &World, result: &RunResult) -> TraceEnd {
 }
 
 /// Ends the run, or this shard of it.
-pub(crate) fn summarize_run(world: &World, mut result: RunResult) -> RunSummary {
+pub(crate) fn summarize_run(world: &World, result: RunResult) -> RunSummary {
+    let end = get_trace_end(world, &result);
+    summarize_run_until(world, result, end)
+}
+
+/// As [`summarize_run`], for a result that has replaced the one which decided `end`.
+pub(crate) fn summarize_run_until(world: &World, mut result: RunResult, end: TraceEnd) -> RunSummary {
     world.report_tasks();
     if let RunResult::Failed(failure) = &mut result {
         failure.task = world.executor.current_task.map(|task| world.hosts.describe_task(&world.executor, task));
@@ -127,7 +133,7 @@ pub(crate) fn summarize_run(world: &World, mut result: RunResult) -> RunSummary 
         world.executor.annotate_lock_wait(failure, |task| world.hosts.describe_task(&world.executor, task));
         failure.truncate_message();
     }
-    let prefix = world.timeline.trace.get_prefix(get_trace_end(world, &result));
+    let prefix = world.timeline.trace.get_prefix(end);
     if let Some(shard) = &world.shard {
         shard.report_end(&world.hooks, world.get_shard_view(), &prefix, world.hosts.running_client_count);
     }
