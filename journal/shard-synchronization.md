@@ -99,3 +99,15 @@ No full-size run of 600 virtual seconds has been timed, nor 8 shards on one core
 7. **Reports.** They lack each shard's shares of time, the busiest hosts and the link that limits the lookahead, and do not suggest
    `--shards`. `trace` does not print an `EventName`, and `tasks` lists tasks by shard.
 8. **Late work.** Coverage counters and missing files include what a shard does within one lookahead after the end.
+
+## Open differences near the end of a run
+
+In each case the links have 20 ms, the client returns after 100 ms, and a host runs `sleep(T); COUNT.fetch_add(1); pending()`.
+
+| `COUNT` | T | One shard | Two shards |
+| --- | --- | --- | --- |
+| A static of the test file | 100 ms, the end tick | **Passes** | `shared_static` |
+| The same | 20 ms | `shared_static` at 101 ms, or a later panic | `shared_static` at 21 ms, with another hash |
+| A static of a library, which the client reads | 101 to 115 ms | Passes | A usage error |
+
+The line of a `hang` also differed between 1 and 3 shards in 4 of 4 seeds, with equal hashes and cause IDs. That was not investigated.

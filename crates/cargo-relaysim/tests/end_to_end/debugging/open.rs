@@ -1,4 +1,4 @@
-use super::{RECORDING, run_subcommand};
+use super::{RECORDING, read_trace, run_subcommand};
 use relaysim_format::protocol::Frame;
 use relaysim_format::{Branch, RunRequest, RunSpec};
 use relaysim_runner::{Cancellation, open_build, read_bundle};
@@ -128,10 +128,9 @@ fn variants_share_a_prefix_and_equal_runs_from_the_start() {
             assert!((actual.summary, actual.log_tail) == (expected.summary, expected.log_tail), "variant {index}");
         }
     };
-    check_variants(&RECORDING.traffic_bundle, &|spec, seed| RunSpec {
-        branch: Some(Branch { time_ns: 400_000_000, seed }),
-        ..spec
-    });
+    // The snapshot precedes the branch by 250 ms, and must follow the checkpoint, whose time depends on the losses.
+    let time_ns = read_trace(&RECORDING.traffic_bundle, &[])[128]["time_ns"].as_u64().unwrap() + 260_000_000;
+    check_variants(&RECORDING.traffic_bundle, &|spec, seed| RunSpec { branch: Some(Branch { time_ns, seed }), ..spec });
     check_variants(&RECORDING.counter_bundle, &|mut spec, index| {
         spec.schedule.as_mut().unwrap().faults.remove(4 + index as usize);
         spec
