@@ -5,6 +5,7 @@ use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use integer_encoding::VarIntReader;
 use serde::Deserialize;
+use serde_json::value::RawValue;
 use std::io::Write;
 
 /// The verdicts of one report.
@@ -39,7 +40,8 @@ fn read_slice<'a>(input: &mut &'a [u8], length: usize) -> Result<&'a [u8]> {
     input.split_off(..length).context("the passes of a batch are truncated")
 }
 
-/// The sections are the hashes, the columns of the other fields, the seeds' differences, and both wall times.
+/// The sections are the hashes, the columns of the other fields, the seeds' differences, both wall times, and the
+/// columns of the fault statistics.
 fn decode_passes(input: &mut &[u8]) -> Result<Vec<Verdict>> {
     let hash_bytes = input.read_varint::<usize>()?.saturating_mul(size_of::<u128>());
     let hashes = read_slice(input, hash_bytes)?.as_chunks().0;
@@ -54,6 +56,17 @@ fn decode_passes(input: &mut &[u8]) -> Result<Vec<Verdict>> {
     }
     for verdict in &mut verdicts {
         verdict.total_wall_seconds = read_seconds(input)?.unwrap_or(verdict.outcome.wall_seconds);
+    }
+    let text = join_columns(input)?;
+    let statistics: Vec<Option<&RawValue>> = serde_json::from_slice(&text)?;
+    ensure!(
+        statistics.len() == verdicts.len(),
+        "a batch has {} passes and {} statistics",
+        verdicts.len(),
+        statistics.len()
+    );
+    for (verdict, json) in verdicts.iter_mut().zip(statistics) {
+        json.inspect(|json| verdict.outcome.add_fault_statistics(json.get().as_bytes()));
     }
     Ok(verdicts)
 }

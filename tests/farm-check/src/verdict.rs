@@ -1,5 +1,6 @@
 //! What the farm and its clients say about one seed, in a form of which 10^7 fit in memory.
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use std::collections::HashSet;
@@ -106,7 +107,7 @@ pub struct Outcome {
     pub wall_seconds: f64,
     /// The JSON object that says which expectations of the test it met, or `null`.
     pub expectations: Name,
-    /// Covers the other fields, apart from the fault statistics, which a batch stores in another form.
+    /// Covers the other fields.
     pub digest: u64,
 }
 
@@ -120,6 +121,9 @@ impl TryFrom<Value> for Outcome {
         let fields = value.as_object().into_iter().flatten();
         fields.filter(|(name, _)| is_covered(name)).for_each(|field| field.hash(&mut hasher));
         outcome.digest = hasher.finish();
+        if let Some(text) = value["fault_statistics"].as_str() {
+            outcome.add_fault_statistics(&zstd::decode_all(&*BASE64_STANDARD.decode(text)?)?);
+        }
         outcome.expectations = value["expectations"].to_string().as_str().into();
         Ok(outcome)
     }
@@ -136,6 +140,11 @@ impl Outcome {
         };
         let (worker, wall_seconds) = (Name::deserialize(&value["worker"])?, f64::deserialize(&value["wall_seconds"])?);
         Ok(Self { summary, worker, wall_seconds, ..Self::default() })
+    }
+
+    /// A verdict has its statistics compressed, and a batch has them in columns, so the digest covers their `json`.
+    pub(crate) fn add_fault_statistics(&mut self, json: &[u8]) {
+        self.digest ^= xxhash_rust::xxh3::xxh3_64(json);
     }
 
     /// Returns whether `other` can be another report of this execution, whatever failure it states.
@@ -223,5 +232,24 @@ impl TryFrom<Value> for Line {
             })
         };
         Ok(Self { build_id, test, seed, content })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use itertools::Itertools;
+
+    #[test]
+    fn outcomes_with_other_fault_statistics_differ() {
+        let outcomes = [None, Some("[1]"), Some("[2]")].map(|json| {
+            let statistics = json.map(|json| BASE64_STANDARD.encode(zstd::encode_all(json.as_bytes(), 1).unwrap()));
+            let value = serde_json::json!({
+                "trace_hash": "0", "end_time_ns": 0, "counters": { "event_count": 0 }, "worker": "a", "wall_seconds": 0,
+                "fault_statistics": statistics,
+            });
+            Outcome::try_from(value).unwrap()
+        });
+        assert!(outcomes.iter().tuple_combinations().all(|(first, second)| first != second));
     }
 }

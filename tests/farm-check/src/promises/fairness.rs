@@ -23,7 +23,7 @@ pub(crate) struct Choice {
 
 pub(super) fn check_choices(index: &Index, violations: &mut Violations) {
     let shares = list_shares(index);
-    for share in shares.iter().filter(|share| share.has_own_seeds) {
+    for share in &shares {
         check_seed_order(index, share, violations);
     }
     visit_choices(index, &shares, |choice| {
@@ -67,9 +67,7 @@ struct Share<'a> {
     submission_index: usize,
     receipt_index: usize,
     priority: u64,
-    /// Whether it was submitted once, and shares its seeds with no other campaign.
-    has_own_seeds: bool,
-    /// The first lease of each seed that is the first such seed of that lease, by seed.
+    /// By seed, the leases that were the first of a seed that no other campaign has. Empty if it was submitted twice.
     new_seeds: Vec<(u64, &'a Grant<'a>)>,
     /// The times in which a lease certainly counted for a core.
     certain_leases: Intervals,
@@ -108,17 +106,21 @@ fn list_shares<'a>(index: &'a Index) -> Vec<Share<'a>> {
         let grants = result_set.grants.iter().filter(|grant| grant.lease.campaign_id == campaign.id);
         // A core can get two leases at once, and only the last one counts for it.
         let last_grants = grants.clone().rev().unique_by(|grant| grant.send_index);
-        let has_own_seeds =
-            !index.is_resubmitted(campaign.id) && index.list_campaigns(campaign.result_set_id).count() == 1;
-        let first_grants = result_set.list_seeds().filter_map(|history| {
-            Some((history.seed, history.list_grants().min_by_key(|grant| grant.get_token()).filter(|_| has_own_seeds)?))
-        });
+        let siblings =
+            index.list_campaigns(campaign.result_set_id).filter(|other| other.id != campaign.id).collect_vec();
+        let is_submitted_once = !index.is_resubmitted(campaign.id);
+        let is_own = |seed| {
+            is_submitted_once
+                && campaign.seeds.contains(&seed)
+                && siblings.iter().all(|other| !other.seeds.contains(&seed))
+        };
+        let first_grants = (result_set.list_seeds().filter(|history| is_own(history.seed)))
+            .filter_map(|history| Some((history.seed, history.list_grants().min_by_key(|grant| grant.get_token())?)));
         Some(Share {
             campaign,
             submission_index: index.find_submission_index(campaign),
             receipt_index: response.index,
             priority: request.body["priority"].as_u64().unwrap_or(1),
-            has_own_seeds,
             new_seeds: first_grants.dedup_by(|first, second| first.1.get_token() == second.1.get_token()).collect(),
             certain_leases: Intervals::new(
                 last_grants

@@ -21,7 +21,7 @@ struct HealthRecord<'a> {
     mismatches: Vec<(&'a SeedResult<'a>, &'static str)>,
     /// The verdicts of the seeds that it and another machine executed without a mismatch.
     confirmations: Vec<&'a SeedResult<'a>>,
-    /// Those of them that name both machines, which certainly count.
+    /// Those of them that name both machines and are no hangs, which certainly count.
     named_confirmations: Vec<&'a SeedResult<'a>>,
 }
 
@@ -47,6 +47,7 @@ fn collect_records<'a>(result_set: &'a ResultSet) -> BTreeMap<&'a str, HealthRec
                 let record = records.entry(machine).or_default();
                 match verdict.outcome.summary.is_nondeterminism() {
                     true => record.mismatches.push((result, other)),
+                    false if verdict.outcome.summary.is_hang() => {}
                     false => record.named_confirmations.push(result),
                 }
             }
@@ -75,10 +76,15 @@ fn collect_records<'a>(result_set: &'a ResultSet) -> BTreeMap<&'a str, HealthRec
 pub(super) fn check_quarantines(index: &Index, campaign: &Campaign, violations: &mut Violations) {
     let (id, evidence, result_set) = (campaign.id, index.evidence, index.get_result_set(campaign.result_set_id));
     let records = collect_records(result_set);
+    let siblings = index.list_campaigns(campaign.result_set_id).collect_vec();
+    let submission_indexes = siblings.iter().map(|campaign| index.find_submission_index(campaign)).collect_vec();
     for machine in campaign.list_quarantined_names() {
         let record = records.get(machine);
         let failures = record.into_iter().flat_map(|record| &record.failed_attempts);
-        let seed_count = failures.map(|result| result.seed).unique().count();
+        // A submission gives its seeds new attempts, so one seed can count again.
+        let count_submissions =
+            |result: &SeedResult| submission_indexes.iter().filter(|index| **index < result.send_index).count();
+        let seed_count = failures.map(|result| (result.seed, count_submissions(result))).unique().count();
         // A nondeterministic test makes healthy machines contradict each other, and so do two faulty ones.
         let is_contradicted = record.is_some_and(|record| {
             record.can_have_mismatch_streak(|other| !evidence.is_deterministic(campaign) || evidence.is_faulty(other))
@@ -90,7 +96,6 @@ pub(super) fn check_quarantines(index: &Index, campaign: &Campaign, violations: 
     }
     check_distrusted_count(index, campaign, violations);
     // A submission can end the quarantines, so only a streak that follows the last one must have an effect.
-    let siblings = index.list_campaigns(campaign.result_set_id).collect_vec();
     let last_submission_index = index.find_last_submission_index(&siblings);
     for (&name, record) in &records {
         let failure_index = find_failure_streak(index, campaign, (name, record), last_submission_index);

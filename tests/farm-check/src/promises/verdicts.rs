@@ -2,7 +2,7 @@
 
 use super::hangs::get_hang_timeout_seconds;
 use super::{Promise, SeedChecker, Violations};
-use crate::index::{Acceptance, Index, SeedHistory, SeedResult};
+use crate::index::{Acceptance, Grant, Index, SeedHistory, SeedResult};
 use crate::{Campaign, Verdict};
 use itertools::{EitherOrBoth, Itertools};
 
@@ -78,7 +78,16 @@ fn has_required_rerun(history: SeedHistory, result: &SeedResult, verdict: &Verdi
     }
     let mut confirmations = earlier_outcomes.filter(|earlier| earlier.summary.trace_hash == outcome.summary.trace_hash);
     let equal_count = confirmations.clone().count();
-    confirmations.any(|earlier| earlier.worker == compared_worker && (!earlier.has_same_run(outcome) || equal_count > 1))
-        // Two executions of one worker can have equal wall times.
-        || (is_leased && compared_worker.get_machine() == result.sender.get_machine() && verdict.total_wall_seconds > outcome.wall_seconds)
+    if confirmations
+        .any(|earlier| earlier.worker == compared_worker && (!earlier.has_same_run(outcome) || equal_count > 1))
+    {
+        return true;
+    }
+    // The sender's own execution confirms a leased one, so the total exceeds the time of all leased ones.
+    let sum_seconds = |grant: &Grant| {
+        grant.get_executions(verdict.seed).iter().map(|earlier| earlier.outcome.wall_seconds).sum::<f64>()
+    };
+    is_leased
+        && compared_worker == result.sender
+        && history.list_own_grants(result).any(|grant| verdict.total_wall_seconds > sum_seconds(grant) + 1e-6)
 }

@@ -185,6 +185,13 @@ const CORRUPTIONS: &[Corruption] = &[
         append_campaign(evidence, 1);
         [1, 0].into_iter().for_each(|seed| _ = append_lease_of_last_campaign(evidence, seed));
     }),
+    (Fairness, |evidence| {
+        // The starved campaign shares its first seed with another.
+        append_starved_campaign(evidence, true, 3, 1);
+        let result_set_id = evidence.campaigns.last().unwrap().id;
+        let campaign = append_campaign(evidence, 1);
+        (campaign.result_set_id, campaign.seeds, campaign.status["command_id"]) = (result_set_id, 0..=0, (-3).into());
+    }),
     (ExitCode, |evidence| *evidence.exit_codes.values_mut().next().unwrap() = 0),
     (ExitCode, |evidence| {
         append_conflict(evidence);
@@ -284,6 +291,13 @@ pub fn assert_corruptions_are_detected(original: &Evidence) {
     };
     let results = [list_unexpected_results(CORRUPTIONS, true), list_unexpected_results(VALID_EDITS, false)];
     assert!(results.iter().all(Vec::is_empty), "undetected corruptions, and rejected valid edits: {results:#?}");
+    // A straggler with a duplicate and 9 failed attempts break no promise at all, apart from having seeds of no campaign.
+    let mut evidence = original.clone();
+    append_concurrent_leases(&mut evidence, 2, [create_error(), create_error()]);
+    append_attempts(&mut evidence, 9, create_error());
+    let mut violations = find_violations(&evidence).unwrap();
+    violations.retain(|violation| violation.promise != Options || !violation.message.contains("SeedSet([(100"));
+    assert!(violations.is_empty(), "{violations:#?}");
 }
 
 fn create_pass() -> Content {

@@ -1,0 +1,50 @@
+# The farm under relaysim, and a checker in linear time
+
+**Problem.** The farm was tested only in wall time, at a few histories per minute. Its checker searched JSON values for each seed: 50,000 seeds took 244 s, and 200,000
+had no result after 760 s (measured on the previous release). Range leases also changed every message that it reads.
+
+## The checker
+
+It parses the history once into typed values, sorts leases and results by result set and seed, and answers each question with a binary search. It has its own decoder of batches, so
+a loss in the farm's shows as a changed verdict. A repeated request does not repeat which results were rejected. So a result counts as accepted only if every copy that preceded
+the first response was answered. `Lease::is_duplicate` is in the protocol because the checker could not otherwise tell a fenced lease from a straggler's.
+
+| Verdicts of `relay-chain` | CPU time | Wall time | Peak memory | Violations |
+| --- | --- | --- | --- | --- |
+| 1,000,100 | 31 s | 81 s | 509 MiB | 0 |
+| 3,000,100 | 85 s | 200 s | 1,474 MiB | 0 |
+
+One run each, at `opt-level = 1` and a load average above 100: SQLite, 300 workers of the load generator, 1% of the messages repeated or lost, no reference and no client that
+printed the verdicts. The times include reading all verdicts from the coordinator, and precede the comparison of fault statistics. 10^7 was not run; it extrapolates to 5 minutes of CPU time and 5 GiB.
+
+Ranges and repeated responses removed the lost leases that the recorded tests used to get by chance, and their check for them failed. Each now starts with one killed and one paused lease holder.
+
+## The simulation
+
+The first plan was to drive `WorkerState` with a mock of the attempt. With `Coordinator::intercept_execution`, the product's whole `Worker` runs instead, with its bundles, uploads and shutdown.
+That costs a build of sqlx and SQLite. A seed takes 0.3 s in a quick build. A `--release` build was ended after 10 minutes of CPU time in its link-time optimization.
+
+| Finding | Seeds | Result |
+| --- | --- | --- |
+| After a quarantine for mismatches, a seed that had hung on one of two machines and passed on the other was queued for ever | 5 of 400 | Fixed in `placement.rs`. The first fix also changed which worker is preferred, and failed another test |
+| Five attempts did not outlast the faults | 4 of 50 | As documented. The simulation allows 40 |
+| The checker took an obsolete request for a heartbeat, and a faulty machine's rejected mismatch for a completed execution | 8 of 2,000, with clock steps | Fixed in the checker. With clock steps, `WorkerName` is not checked |
+| The checker found too few causes for a quarantine | 3 of 15574 | It now counts a seed again after a new submission, as the scheduler does, and no equal hangs as a confirmation. The causes were inferred from the code; the three schedules then passed |
+
+In all, about 26,000 seeds ran after the scheduler's fix, and none showed a lost, second or wrong verdict.
+
+| Planted bug | Seeds that found it |
+| --- | --- |
+| `planted_bug=true`: the batch of an expired lease is accepted | 18 of 32 |
+| In `apply_fence`: no comparison with `changed_at_token` | 19 of 100 |
+| In `apply_fence`: a current lease decides seeds that it has lost | 3 of 1,100 |
+
+## Open
+
+- Run 100,000 seeds, which takes about 8 core-hours, and time the checker on 10^7 verdicts. Record a history under kills at peak load.
+- The simulation has no SQL, clients, pruning, run timeouts, shards, or two result sets of one spec.
+- The checker is more lenient than its predecessor where the scheduler's rules changed:
+  - A worker without the build may prefer another campaign, and seeds that two campaigns share are not checked for starvation.
+  - A quarantine belongs to a result set, so one in any of its campaigns excuses that machine's executions, also in the check of hangs.
+  - Only a streak after the result set's last submission must cause a quarantine.
+  - The second execution of a `nondeterminism` verdict, or a confirmation, can be the sender's own, of which the history shows only the time.
