@@ -51,6 +51,17 @@ verdicts (200 workers, on an overloaded machine). A failure waits for its upload
 The first run of the ported tests found three bugs: the errors of an exiting worker counted, repeated failures of one worker did not, and a
 `nondeterminism` verdict was accepted after its evidence had been quarantined.
 
+A review of the code found six more, each of which a new test then showed:
+
+| Bug | Fix |
+| --- | --- |
+| A replay of a quarantined machine's schedule still counted, and could pass the seed alone | An execution names the machine whose schedule it replayed. Replays alone never pass a seed |
+| Repeating a command erased the failures that its quarantine had excluded, so a prune deleted them | They outlast the quarantine |
+| A rejected `nondeterminism` from the comparison with one shard was discarded as redundant | It counts as an execution |
+| The import counted the executions that a quarantine had excluded, which gave a false `MISMATCH` | They stay excluded |
+| The import finished a campaign that lacked only its canary | Canaries start first |
+| The import kept the old counts although it dropped a damaged verdict, so that seed counted twice | It counts the intact verdicts |
+
 ## Measurements
 
 `tests/farm-load.sh`, with `--verify 5%`. One run each, of 48 to 120 s, on a virtual machine with 32 cores that ran only the coordinator, the database
@@ -87,3 +98,12 @@ and the load generator. The generator had `opt-level = 3`. A rate is the mean of
 - Each failure is uploaded twice, provisionally and finally.
 - The history ignores campaigns that are active on a farm.
 - The import's speed on a large ledger, several coordinators at peak load, and 10^8 verdicts in one campaign have not been measured.
+- The import logs a damaged verdict, and then deletes it. Its tests for version 8 and PostgreSQL insert their rows by hand; the samples are SQLite files of versions 2 to 4.
+- No test runs a real worker whose replay meets a quarantine; the scheduler's tests set `replayed_machine` themselves.
+- Some ported tests assert less: that a step of `prune --drop-passes` rescans nothing, that a late hang which is reported again in a later request starts no second comparison,
+  the values in the history of a large campaign, and 3 instead of 5 writes for idle polls. Two tests of quarantines ask the scheduler instead of running a prune.
+- The checker asserts less than it did:
+  - Nothing detects the starvation of a campaign that shares a result set, and workers without the cached build are exempt from fairness.
+  - Fault statistics are not compared. A `nondeterminism` verdict needs only a leased first execution, and a confirmation on one machine can rest on `total_wall_seconds`.
+  - A quarantine in any campaign of the result set excuses a result, only streaks after its last submission must cause one, and distrusted machines are exempt from the check of hangs.
+  - The control for valid edits in `corruptions.rs` checks one promise per edit, instead of requiring no violation.

@@ -29,6 +29,7 @@ pub struct FailureOrigin {
     missing_guard_layers: Vec<String>,
     generation: u32,
     prefix_checks: Vec<PrefixCheck>,
+    replayed_machine: Option<String>,
 }
 
 /// An execution that failed, or differs from another, and whose bundle is durable.
@@ -41,18 +42,23 @@ pub struct ReportedFailure {
 
 impl FailureOrigin {
     pub(crate) fn new(task_id: TaskId, execution: &Execution) -> Self {
-        let Execution { outcome, generation, prefix_checks, .. } = execution.clone();
+        let Execution { outcome, generation, prefix_checks, replayed_machine, bundle_key: _, is_verdict: _ } =
+            execution.clone();
         let Outcome { worker, wall_seconds, missing_guard_layers, .. } = outcome;
-        Self { task_id, worker, wall_seconds, missing_guard_layers, generation, prefix_checks }
+        Self { task_id, worker, wall_seconds, missing_guard_layers, generation, prefix_checks, replayed_machine }
     }
 
     /// Returns the report of the execution whose bundle has `summary`.
     pub fn into_report(self, summary: &RunSummary) -> Result<ReportedFailure, CampaignError> {
-        let Self { task_id, worker, wall_seconds, missing_guard_layers, generation, prefix_checks } = self;
+        let Self { task_id, worker, wall_seconds, missing_guard_layers, generation, prefix_checks, replayed_machine } =
+            self;
         let outcome = Outcome::from_summary(summary, Duration::ZERO, &worker).map_err(CampaignError::InvalidInput)?;
         let execution = Execution::new(Outcome { wall_seconds, missing_guard_layers, ..outcome });
         let bundle_key = Some(crate::store::format_provisional_key(task_id));
-        Ok(ReportedFailure { task_id, execution: Execution { generation, prefix_checks, bundle_key, ..execution } })
+        Ok(ReportedFailure {
+            task_id,
+            execution: Execution { generation, prefix_checks, replayed_machine, bundle_key, ..execution },
+        })
     }
 }
 
@@ -132,4 +138,22 @@ pub trait Coordinator: Send + Sync + 'static {
 
     /// Returns the bundle saved under `key`, or `None` if it does not exist.
     fn load_bundle(&self, key: &str) -> impl Future<Output = Result<Option<Vec<u8>>, CampaignError>> + Send;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use relaysim_format::RunResult;
+
+    #[test]
+    fn origin_restores_the_execution_of_its_bundle() {
+        let summary = RunSummary { result: RunResult::Passed, ..RunSummary::from_usage_error(String::new()) };
+        let expected = Execution {
+            generation: 1,
+            replayed_machine: Some("faulty".into()),
+            bundle_key: Some(crate::store::format_provisional_key(TaskId::default())),
+            ..Execution::new(Outcome::from_summary(&summary, Duration::from_secs(1), "a").unwrap())
+        };
+        assert_eq!(FailureOrigin::new(TaskId::default(), &expected).into_report(&summary).unwrap().execution, expected);
+    }
 }

@@ -20,6 +20,9 @@ pub struct Execution {
     /// Its worker's comparisons with the traces of earlier executions.
     #[serde(default, skip_serializing_if = "is_default")]
     pub prefix_checks: Vec<PrefixCheck>,
+    /// If it replayed a failure: the machine that recorded the schedule, which can differ from the seed's own.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub replayed_machine: Option<String>,
     /// Whether it stands for the seed's committed verdict.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_verdict: bool,
@@ -45,7 +48,14 @@ impl Execution {
         let outcome =
             Outcome { fault_statistics, coverage_counts, markers, values, missing_files, expectations, ..outcome };
         let outcome = Outcome { wall_seconds: round_seconds(outcome.wall_seconds), ..outcome };
-        Self { outcome, generation: 0, bundle_key: None, prefix_checks: Vec::new(), is_verdict: false }
+        Self {
+            outcome,
+            generation: 0,
+            bundle_key: None,
+            prefix_checks: Vec::new(),
+            replayed_machine: None,
+            is_verdict: false,
+        }
     }
 
     /// Describes the execution of a `verdict` that was not accepted.
@@ -71,6 +81,11 @@ impl Execution {
     /// Returns whether it stands for two executions that differ.
     pub fn is_nondeterminism(&self) -> bool {
         self.outcome.get_failure_kind() == Some(FailureKind::Nondeterminism)
+    }
+
+    /// Returns the machine that recorded the schedule of its replay.
+    pub fn get_schedule_machine(&self) -> &str {
+        self.replayed_machine.as_deref().unwrap_or(self.get_machine_name())
     }
 
     pub(crate) fn get_machine_name(&self) -> &str {

@@ -90,6 +90,8 @@ pub fn resolve_seed(executions: &[Execution], requirement: Requirement) -> Resol
         earlier_executions.iter().copied().min_by_key(|other| other.get_machine_name() == longest.get_machine_name());
     let is_confirmed = match requirement {
         Requirement::SingleExecution => true,
+        // A replay has the schedule of a failure, which can differ from the seed's own.
+        _ if !longest.is_failure() && equal_executions.iter().all(|other| other.replayed_machine.is_some()) => false,
         Requirement::ConfirmFailure if verdict.is_some() || !longest.is_failure() => true,
         _ if longest.is_hang() => confirmation.is_some() && longest.generation > 0,
         // The second execution of a pass can be too slow for its hang timeout, and has then verified all that it ran.

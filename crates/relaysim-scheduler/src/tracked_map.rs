@@ -60,10 +60,6 @@ impl<K: Ord + Clone, V> TrackedMap<K, V> {
         Some(value)
     }
 
-    pub fn clear(&mut self) {
-        self.changed_keys.extend(std::mem::take(&mut self.entries).into_keys());
-    }
-
     /// Returns the keys of the entries that satisfy `predicate`.
     pub fn find_keys(&self, mut predicate: impl FnMut(&V) -> bool) -> Vec<K> {
         self.entries.iter().filter(|(_, value)| predicate(value)).map(|(key, _)| key.clone()).collect()

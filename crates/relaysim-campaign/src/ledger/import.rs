@@ -102,6 +102,7 @@ impl WriteTransaction {
         for (set_id, id) in query.fetch_all(&mut *self.connection).await? {
             self.start_canary(ResultSetId(set_id), CampaignId(id)).await?;
         }
+        self.get_scheduler().finish_campaigns();
         Ok(())
     }
 
@@ -154,9 +155,11 @@ impl WriteTransaction {
             quarantines.push((CampaignId(row.try_get("submission_id")?), quarantine));
         }
         for ((id, mut campaign, campaign_totals), row) in campaigns.into_iter().zip(&campaign_rows) {
-            // The old counts let a client notice a verdict that was too damaged to import.
-            [campaign.passed_count, campaign.failed_count] =
-                [row.try_get::<i64, _>("passed_count")?, row.try_get("failed_count")?].map(i64::cast_unsigned);
+            // The old count includes damaged verdicts, but release 0.1.0 kept no totals of pruned passes.
+            campaign.passed_count = match has_pruned_passes {
+                true => row.try_get::<i64, _>("passed_count")?.cast_unsigned(),
+                false => campaign_totals.passes.count_verdicts(),
+            };
             let own_quarantines =
                 quarantines.iter().filter(|(other_id, _)| *other_id == id && campaign.state != CampaignState::Active);
             campaign.quarantined_workers = own_quarantines.map(|(_, quarantine)| quarantine.clone()).collect();
@@ -164,8 +167,10 @@ impl WriteTransaction {
             totals.push((id, campaign_totals));
         }
         self.replace_totals(totals).await?;
+        let executions = self.read_old_executions(id, &mut result_set).await?;
         self.get_scheduler().insert_result_set(id, result_set);
-        self.import_executions(id).await?;
+        self.get_scheduler().add_executions(id, executions);
+        self.apply_effects().await?;
         self.import_jobs(id, jobs).await
     }
 
@@ -196,7 +201,7 @@ impl WriteTransaction {
                 {
                     Some(verdict) => verdicts.push(verdict),
                     None => tracing::warn!(
-                        "the verdict of seed {seed} of spec {} is damaged, and is dropped",
+                        "the verdict of seed {seed} of spec {} is damaged, so the seed has none: {text:.2000}",
                         result_set_id.0
                     ),
                 }
@@ -215,7 +220,12 @@ impl WriteTransaction {
         }
     }
 
-    async fn import_executions(&mut self, id: ResultSetId) -> Result<(), CampaignError> {
+    /// Returns the executions that count, and adds the other failures to `result_set`.
+    async fn read_old_executions(
+        &mut self,
+        id: ResultSetId,
+        result_set: &mut ResultSet,
+    ) -> Result<Vec<(u64, Execution)>, CampaignError> {
         let sql = "SELECT * FROM executions WHERE campaign_id = $1 AND state <> 'truncated' ORDER BY seed, lease_key";
         let mut executions: Vec<(u64, Execution)> = Vec::new();
         for row in self.query_rows(sql, id).await? {
@@ -225,6 +235,11 @@ impl WriteTransaction {
             let mut execution =
                 Execution { bundle_key, generation: compared_worker.is_some().into(), ..Execution::new(outcome) };
             let is_contradiction = execution.bundle_key.as_ref().is_some_and(|key| key.starts_with("provisional/"));
+            execution.replayed_machine = compared_worker.clone().filter(|_| is_contradiction);
+            if row.try_get::<String, _>("state")? == "discounted" {
+                result_set.keep_excluded_failure(seed, &execution);
+                continue;
+            }
             // Only their traces showed that a hang and this execution differ.
             let earlier_executions =
                 executions.iter().rev().take_while(|(other_seed, _)| *other_seed == seed && is_contradiction);
@@ -236,8 +251,7 @@ impl WriteTransaction {
                 .collect();
             executions.push((seed, execution));
         }
-        self.get_scheduler().add_executions(id, executions);
-        self.apply_effects().await
+        Ok(executions)
     }
 
     async fn import_jobs(&mut self, id: ResultSetId, jobs: Vec<AnyRow>) -> Result<(), CampaignError> {
@@ -258,7 +272,6 @@ impl WriteTransaction {
                 self.get_scheduler().import_attempts(id, seed, get_json(&job, "failed_workers")?, last_error, reason);
             }
         }
-        self.get_scheduler().finish_campaigns();
         Ok(())
     }
 }

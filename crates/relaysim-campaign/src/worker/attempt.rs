@@ -262,7 +262,7 @@ impl<C: Coordinator> Attempt<C> {
             true => ReplayError::Rejected(message).into(),
             false => Interruption::UsageError(message),
         })?;
-        let mut execution = self.add_execution(&current.outcome, Vec::new());
+        let mut execution = self.add_execution(&current.outcome, repeated.filter(|_| is_replay), Vec::new());
         for other in self.task.get_executions() {
             if compare_outcomes(&other.outcome, &current.outcome) == Comparison::PossiblyTruncated {
                 let is_requested =
@@ -279,10 +279,16 @@ impl<C: Coordinator> Attempt<C> {
         Ok((execution, current))
     }
 
-    fn add_execution(&self, outcome: &Outcome, prefix_checks: Vec<PrefixCheck>) -> Execution {
+    fn add_execution(
+        &self,
+        outcome: &Outcome,
+        replayed: Option<&Execution>,
+        prefix_checks: Vec<PrefixCheck>,
+    ) -> Execution {
         let mut executions = self.lock_new_executions();
         let generation = (self.task.get_executions().len() + executions.len()) as u32;
-        let execution = Execution { generation, prefix_checks, ..Execution::new(outcome.clone()) };
+        let replayed_machine = replayed.map(|execution| execution.get_schedule_machine().to_owned());
+        let execution = Execution { generation, prefix_checks, replayed_machine, ..Execution::new(outcome.clone()) };
         executions.push(execution.clone());
         execution
     }
@@ -371,7 +377,8 @@ impl<C: Coordinator> Attempt<C> {
             && needs_replay(&bundle, &confirmed_specs)
             && let Some(replay) = self.replay_failure(bundle.clone()).await?
         {
-            self.add_execution(&replay.outcome, vec![PrefixCheck { other_hash: outcome.trace_hash, is_prefix: false }]);
+            let prefix_check = PrefixCheck { other_hash: outcome.trace_hash, is_prefix: false };
+            self.add_execution(&replay.outcome, Some(execution), vec![prefix_check]);
             return self.save_last_execution(&replay.bundle, true).await.map(|()| Some(None));
         }
         let Outcome { worker, wall_seconds, missing_guard_layers, .. } = execution.outcome.clone();
@@ -465,7 +472,12 @@ impl<C: Coordinator> Attempt<C> {
         let comparison = self.with_executable(&build, move |executable, cancellation| {
             compare_with_one_shard(executable, &mut execution, hang_timeout, cancellation).map(|()| execution)
         });
-        Ok(comparison.await??)
+        let mut execution = comparison.await??;
+        if execution.bundle.divergent_summary.is_some() {
+            // The scheduler recognizes this mismatch by the field, also if the hashes are equal.
+            execution.outcome.one_shard_hash.get_or_insert(execution.outcome.trace_hash);
+        }
+        Ok(execution)
     }
 
     /// Tries to find the first differing event of the two executions in `bundle`.

@@ -41,6 +41,11 @@ async fn replaced_ledger_rejects_a_lease_with_equal_ids() {
     assert!(!fixture.send_result("a", old_id, create_pass(7, "a")).await);
     assert_eq!(fixture.ledger.list_campaigns(1).await.unwrap()[0].passed_count, 0);
     assert!(fixture.acquire_leases("b", 1).await.is_empty());
+    // The seed has gained an execution, so only a further lease decides it, and that one gets both results.
+    assert!(!fixture.send_result("a", id, create_panic(7)).await);
+    let task = fixture.acquire_leases("a", 1).await.remove(0);
+    assert_eq!(task.get_executions().len(), 2);
+    assert!(fixture.send_result("a", task.id, create_panic(7)).await);
 }
 
 #[tokio::test]

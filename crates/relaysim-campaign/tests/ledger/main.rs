@@ -6,6 +6,7 @@ mod consistency;
 mod executions;
 
 mod farm;
+mod import;
 mod postgresql;
 
 mod retention;

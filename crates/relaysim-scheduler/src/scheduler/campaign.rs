@@ -171,7 +171,7 @@ impl Scheduler {
         }
         let result_set = self.get_set_mut(set_id);
         if !result_set.is_active() || result_set.campaigns.contains_key(&id) {
-            result_set.machines.clear();
+            result_set.end_quarantines();
         }
         let open_seeds = result_set.open_seeds.range(to_range(campaign.options.seeds));
         for seed in Vec::from_iter(open_seeds.filter(|(_, open)| open.attempts.is_some()).map(|(seed, _)| *seed)) {

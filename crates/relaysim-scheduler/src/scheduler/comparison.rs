@@ -43,7 +43,9 @@ impl Scheduler {
                 continue;
             };
             // The verdict `nondeterminism` adds nothing to its two executions, of which a quarantine can have excluded one.
+            // The execution on one shard is recorded nowhere else.
             let is_redundant = execution.is_nondeterminism()
+                && execution.outcome.one_shard_hash.is_none()
                 && !open_seed.has_verdict()
                 && (open_seed.executions.len() > 1 || has_distrusted_machine);
             if !is_redundant && insert_execution(&mut open_seed.executions, execution) {

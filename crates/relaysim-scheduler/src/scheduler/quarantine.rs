@@ -40,6 +40,17 @@ pub(super) struct MachineHealth {
     pub quarantine: Option<QuarantinedWorker>,
     /// Whether the cause of `quarantine` is its results.
     is_distrusted: bool,
+    /// The failures that its ended quarantines excluded. They keep their campaigns and bundles from a prune.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_failures: Vec<(u64, UnconfirmedFailure)>,
+}
+
+impl MachineHealth {
+    fn end_quarantine(&mut self) {
+        let Self { quarantine, mut earlier_failures, .. } = std::mem::take(self);
+        earlier_failures.extend(quarantine.into_iter().flat_map(|quarantine| quarantine.unconfirmed_failures));
+        self.earlier_failures = earlier_failures;
+    }
 }
 
 impl ResultSet {
@@ -54,8 +65,40 @@ impl ResultSet {
 
     /// Adds a quarantine as it is, for the import of a ledger.
     pub fn insert_quarantine(&mut self, quarantine: QuarantinedWorker, is_distrusted: bool) {
-        let name = quarantine.worker.clone();
-        self.machines.insert(name, MachineHealth { quarantine: Some(quarantine), is_distrusted, ..Default::default() });
+        let health = self.machines.get_or_insert_default(quarantine.worker.clone());
+        health.end_quarantine();
+        (health.quarantine, health.is_distrusted) = (Some(quarantine), is_distrusted);
+    }
+
+    /// Discards all evidence against machines, but not their failures.
+    pub(super) fn end_quarantines(&mut self) {
+        for name in self.machines.find_keys(|_| true) {
+            let health = self.machines.get_mut(&name).expect("the machine exists");
+            health.end_quarantine();
+            if health.earlier_failures.is_empty() {
+                self.machines.remove(&name);
+            }
+        }
+    }
+
+    /// Returns the distrusted machine that ran `execution` or recorded its schedule.
+    fn find_distrusted_machine<'a>(&self, execution: &'a Execution) -> Option<&'a str> {
+        let names = [execution.get_machine_name(), execution.get_schedule_machine()];
+        names.into_iter().find(|name| self.machines.get(*name).is_some_and(|health| health.is_distrusted))
+    }
+
+    /// Keeps the failure of `execution`, which does not count, with its current or ended quarantine.
+    pub fn keep_excluded_failure(&mut self, seed: u64, execution: &Execution) {
+        let Some(failure) = describe_failure(execution).map(|failure| (seed, failure)) else { return };
+        let name = self.find_distrusted_machine(execution).unwrap_or(execution.get_machine_name());
+        let health = self.machines.get_or_insert_default(name.to_owned());
+        let failures = match &mut health.quarantine {
+            Some(quarantine) => &mut quarantine.unconfirmed_failures,
+            None => &mut health.earlier_failures,
+        };
+        if !failures.contains(&failure) {
+            failures.push(failure);
+        }
     }
 
     /// Returns the current quarantines, with the failures in the range of `campaign`.
@@ -73,15 +116,11 @@ impl ResultSet {
         mut executions: Vec<(u64, Execution)>,
     ) -> Vec<(u64, Execution)> {
         executions.retain(|(seed, execution)| {
-            let machine_name = execution.get_machine_name();
-            if execution.is_verdict || !self.machines.get(machine_name).is_some_and(|health| health.is_distrusted) {
-                return true;
+            let is_excluded = !execution.is_verdict && self.find_distrusted_machine(execution).is_some();
+            if is_excluded {
+                self.keep_excluded_failure(*seed, execution);
             }
-            let quarantine = self.machines.get_mut(machine_name).and_then(|health| health.quarantine.as_mut());
-            let failures = &mut quarantine.expect("a distrusted machine is quarantined").unconfirmed_failures;
-            let failure = describe_failure(execution).map(|failure| (*seed, failure));
-            failures.extend(failure.filter(|failure| !failures.contains(failure)));
-            false
+            !is_excluded
         });
         executions
     }
@@ -204,8 +243,11 @@ impl Scheduler {
             QuarantinedWorker { worker: machine_name.into(), last_error, unconfirmed_failures: Vec::new() };
         result_set.insert_quarantine(quarantine, is_distrusted);
         if is_distrusted {
-            let is_affected =
-                |open: &OpenSeed| open.executions.iter().any(|execution| execution.get_machine_name() == machine_name);
+            let is_affected = |open: &OpenSeed| {
+                open.executions.iter().any(|execution| {
+                    [execution.get_machine_name(), execution.get_schedule_machine()].contains(&machine_name)
+                })
+            };
             for seed in result_set.open_seeds.find_keys(is_affected) {
                 let executions =
                     result_set.open_seeds[&seed].executions.iter().map(|execution| (seed, execution.clone()));

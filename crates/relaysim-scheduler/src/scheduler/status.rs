@@ -76,7 +76,11 @@ impl ResultSet {
     fn list_excluded_failures(&self) -> impl Iterator<Item = &UnconfirmedFailure> {
         let quarantines = self.campaigns.values().flat_map(|campaign| &campaign.quarantined_workers);
         let quarantines = quarantines.chain(self.machines.values().filter_map(|health| health.quarantine.as_ref()));
-        quarantines.flat_map(|quarantine| &quarantine.unconfirmed_failures).map(|(_, failure)| failure)
+        let earlier_failures = self.machines.values().flat_map(|health| &health.earlier_failures);
+        quarantines
+            .flat_map(|quarantine| &quarantine.unconfirmed_failures)
+            .chain(earlier_failures)
+            .map(|(_, failure)| failure)
     }
 
     /// Returns whether it has a failure or a mismatch that is no verdict.

@@ -92,6 +92,39 @@ fn campaign_finishes_once_a_revoked_lease_has_answered_or_expired() {
 }
 
 #[test]
+fn failure_of_a_worker_with_failed_attempts_contradicts_a_later_pass() {
+    let fixture = Fixture::new(LONG_LEASES);
+    let campaign = fixture.submit_seeds("0..20");
+    fixture.acquire_leases("good", 0);
+    let id = fixture.acquire_leases("faulty", 1)[0].id;
+    fixture.send_result("faulty", id, create_saved_failure("faulty", FailureKind::Panic));
+    fixture.fail_available_seeds("faulty");
+    assert_eq!(fixture.read_status(&campaign).quarantined_workers.len(), 1);
+    let id = fixture.acquire_leases("good", 1)[0].id;
+    fixture.send_result("good", id, create_provisional(create_outcome("good")));
+    let task = fixture.acquire_leases("good", 1).remove(0);
+    assert!(matches!(resolve_seed(task.get_executions(), task.get_requirement()), Resolution::Mismatch(_)));
+}
+
+#[test]
+fn late_differing_verdict_is_a_mismatch_of_each_overlapping_campaign() {
+    for (trace_hash, expected_count) in [(create_outcome("slow").trace_hash, 0), (TraceHash(1), 1)] {
+        let fixture = Fixture::new(LONG_LEASES);
+        let (narrow_campaign, id) = fixture.create_straggler();
+        let wide_campaign = fixture.submit_seeds("0..3");
+        fixture.pass_available_seeds("b");
+        assert!(!fixture.send_result(
+            "slow",
+            id,
+            create_verdict(id.seed, Outcome { trace_hash, ..create_outcome("slow") })
+        ));
+        for campaign in [narrow_campaign, wide_campaign] {
+            assert_eq!(fixture.read_status(&campaign).mismatches.len(), expected_count);
+        }
+    }
+}
+
+#[test]
 fn late_hang_is_compared_with_a_further_execution() {
     for (kind, is_prefix, expected_state) in
         [(None, true, "finished"), (None, false, "mismatch"), (Some(FailureKind::Hang), true, "incomplete")]
@@ -110,6 +143,7 @@ fn late_hang_is_compared_with_a_further_execution() {
         execution.prefix_checks[0].is_prefix = is_prefix;
         fixture.send_result("b", task.id, TaskResult::Undecided(vec![execution], None));
         assert_eq!(fixture.read_state(&campaign), expected_state);
+        assert_eq!(fixture.read_status(&campaign).abandoned_seeds.len(), usize::from(expected_state == "incomplete"));
         assert_eq!(fixture.has_finding(&campaign), expected_state != "finished");
     }
 }

@@ -435,3 +435,62 @@ fn seeds_that_fail_everywhere_quarantine_no_worker() {
     fixture.fail_available_seeds("b");
     assert_eq!(fixture.read_status(&campaign).quarantined_workers, []);
 }
+
+/// Quarantines `FAULTY`, after it has failed seed 10 and `replay` has been reported for that seed.
+fn quarantine_worker_with_failure(replay: Option<Execution>) -> (Fixture, CampaignKey) {
+    let fixture = Fixture::new(LONG_LEASES);
+    let campaign = fixture.submit_sampled_seeds("0..11");
+    fixture.execute_seeds(FAULTY, 10);
+    fixture.acquire_leases(HEALTHY[0].0, 0);
+    let id = fixture.acquire_leases(FAULTY.0, 1)[0].id;
+    let failure = create_saved_execution(create_failure(10, FAULTY.0, FailureKind::Panic).outcome);
+    fixture.send_result(FAULTY.0, id, TaskResult::Undecided([failure].into_iter().chain(replay).collect(), None));
+    for worker in HEALTHY {
+        fixture.execute_seeds(worker, 5);
+    }
+    assert_eq!(fixture.list_quarantined_workers(&campaign), [FAULTY.0]);
+    (fixture, campaign)
+}
+
+fn create_passing_replay() -> Execution {
+    Execution { replayed_machine: Some(FAULTY.0.into()), generation: 1, ..create_saved_execution(create_outcome("c")) }
+}
+
+#[test]
+fn replay_of_a_contradicted_workers_schedule_does_not_count() {
+    let (fixture, _) = quarantine_worker_with_failure(Some(create_passing_replay()));
+    let task = fixture.acquire_leases("a", 1).remove(0);
+    assert_eq!((task.id.seed, task.get_executions()), (10, &[][..]));
+}
+
+#[test]
+fn replay_alone_does_not_pass_a_seed() {
+    let executions = [create_passing_replay()];
+    assert!(matches!(resolve_seed(&executions, Requirement::ConfirmFailure), Resolution::Execute(_)));
+}
+
+#[test]
+fn excluded_failure_outlasts_its_quarantine() {
+    let (fixture, campaign) = quarantine_worker_with_failure(None);
+    fixture.finish_campaign(&campaign, &HEALTHY);
+    for _ in 0..2 {
+        assert_eq!(fixture.submit_sampled_seeds("0..11").id, campaign.id);
+        assert!(fixture.list_quarantined_workers(&campaign).is_empty());
+        assert!(fixture.ledger.borrow().read_result_set(campaign.set_id).unwrap().has_unconfirmed_failure());
+    }
+}
+
+#[test]
+fn rejected_mismatch_with_one_shard_is_kept() {
+    let fixture = Fixture::new(LONG_LEASES);
+    fixture.submit_sampled_seeds("0");
+    let [first_id, second_id] = ["a", "b"].map(|worker| fixture.acquire_leases(worker, 1)[0].id);
+    for (worker, id) in [("a", first_id), ("b", second_id)] {
+        fixture.send_result(worker, id, create_provisional(create_outcome(worker)));
+    }
+    let mut verdict = create_failure(0, "b", FailureKind::Nondeterminism);
+    verdict.outcome.one_shard_hash = Some(TraceHash(7));
+    assert!(!fixture.send_result("b", second_id, TaskResult::Verdict(verdict)));
+    let task = ["a", "b"].iter().flat_map(|worker| fixture.acquire_leases(worker, 1)).next().unwrap();
+    assert!(matches!(resolve_seed(task.get_executions(), task.get_requirement()), Resolution::Mismatch(_)));
+}

@@ -124,7 +124,7 @@ fn uploaded_failure_counts_although_its_result_never_arrives() {
     worker.send_signal(Signal::TERM);
     worker.wait_for_exit();
     let _worker = farm.start_worker("b", "");
-    let output = client.wait_for_exit().assert_exit_code(3).assert_contains("é a");
+    let output = client.wait_for_exit().assert_exit_code(3).assert_contains("failed on worker é a");
     farm.run_relaysim(&["replay", &find_nondeterminism_bundle(&output)]).assert_contains("this execution is unlucky");
 }
 

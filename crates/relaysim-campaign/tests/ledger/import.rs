@@ -1,0 +1,112 @@
+//! The import of schema version 8, with states that no sample has. These tests also run on PostgreSQL.
+
+use super::*;
+use relaysim_campaign::{CampaignId, ResultSetId};
+use serde_json::json;
+use sqlx::migrate::Migrator;
+
+impl Fixture {
+    /// Imports a ledger with the campaign 1 for the seeds 0..3, of which `passed_seeds` have passed, after `sql`.
+    async fn import_version_8(state: &str, passed_seeds: &[u64], sql: &str) -> (Self, CampaignKey) {
+        let mut fixture = Self::new(LONG_LEASES).await;
+        match fixture.url.split_once("[search_path]=") {
+            Some((_, schema)) => {
+                fixture.execute_sql(&format!("DROP SCHEMA {schema} CASCADE; CREATE SCHEMA {schema}")).await
+            }
+            None => fixture.url += "-8?mode=rwc",
+        }
+        let directory = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("migrations");
+        let mut migrator =
+            Migrator::with_migrations(Migrator::new(directory).await.unwrap().iter().take(8).cloned().collect());
+        let pool = sqlx::AnyPool::connect(&fixture.url).await.unwrap();
+        migrator.set_locking(false).run(&pool).await.unwrap();
+        pool.close().await;
+
+        let spec = create_request("0..3").spec;
+        let (digest, build_id, spec) = (spec.compute_digest(), spec.build_id, json!(spec));
+        let mut statements = format!(
+            "UPDATE ledger SET revision = 9;
+             INSERT INTO campaigns (id, spec_digest, spec, verification_ppm, created_at_ms, build_id)
+             VALUES (1, '{digest}', '{spec}', 50000, 0, '{build_id}');
+             INSERT INTO submissions (id, campaign_id, first_seed, last_seed, state, hang_timeout_ms, passed_count)
+             VALUES (1, 1, '{:020}', '{:020}', '{state}', 5000, {});",
+            0,
+            2,
+            passed_seeds.len()
+        );
+        for &seed in passed_seeds {
+            let TaskResult::Verdict(verdict) = create_pass(seed, "old") else { unreachable!() };
+            let text = json!(verdict).to_string();
+            let checksum = xxhash_rust::xxh3::xxh3_64(text.as_bytes()) as u32;
+            statements += &format!("INSERT INTO verdicts VALUES (1, '{seed:020}', 2, NULL, '{text}', {checksum});");
+        }
+        fixture.execute_sql(&(statements + sql)).await;
+        let ledger = match fixture.url.starts_with("sqlite:") {
+            true => Ledger::open_sqlite(&fixture.directory.path().join("ledger.sqlite-8")).await,
+            false => connect_postgresql(&fixture.url).await,
+        };
+        fixture.ledger = ledger.unwrap().with_policy(LONG_LEASES);
+        let campaign = fixture.ledger.read_progress(CampaignId(1)).await.unwrap().campaign;
+        (fixture, campaign)
+    }
+}
+
+/// Returns the statement that records a failure of seed 1 on `worker`.
+fn format_failure_insertion(state: &str, worker: &str, contradicted_worker: Option<&str>) -> String {
+    let outcome =
+        Outcome { failure: Some((&Failure::new(FailureKind::Panic, "planned")).into()), ..create_outcome(worker) };
+    let execution =
+        json!({"outcome": outcome, "bundle_key": "provisional/1/1.bundle", "compared_worker": contradicted_worker});
+    format!("INSERT INTO executions VALUES (1, '{:020}', 1, 'key', '{state}', 1, '{execution}');", 1)
+}
+
+#[tokio::test]
+async fn active_campaign_runs_only_its_remaining_seed() {
+    let (fixture, campaign) = Fixture::import_version_8("active", &[0, 2], "").await;
+    assert_eq!(fixture.pass_available_seeds("a").await, [1]);
+    assert_eq!(fixture.read_state(&campaign).await, "finished");
+    assert_eq!(fixture.read_verdicts(&campaign).await, [(0, "old".into()), (1, "a".into()), (2, "old".into())]);
+}
+
+#[tokio::test]
+async fn discounted_failure_is_kept_but_contradicts_no_verdict() {
+    let quarantine_sql = "INSERT INTO worker_failures VALUES (1, 'faulty', 10, 1, 'planned');";
+    for (sql, expected_state, expected_listed_count) in [
+        (format_failure_insertion("counted", "faulty", None), "mismatch", 0),
+        (format_failure_insertion("discounted", "faulty", None), "finished", 0),
+        (format_failure_insertion("discounted", "healthy", Some("faulty")) + quarantine_sql, "finished", 1),
+    ] {
+        let (fixture, campaign) = Fixture::import_version_8("finished", &[0, 1, 2], &sql).await;
+        assert_eq!(fixture.read_state(&campaign).await, expected_state, "{sql}");
+        let quarantines = fixture.read_status(&campaign).await.quarantined_workers;
+        assert_eq!(quarantines.iter().flat_map(|other| &other.unconfirmed_failures).count(), expected_listed_count);
+        assert!(fixture.ledger.needs_provisional_bundles(ResultSetId(1)).await.unwrap());
+        fixture.submit_seeds("0..3").await;
+        assert!(fixture.survives_pruning().await);
+    }
+}
+
+#[tokio::test]
+async fn campaign_that_lacks_only_its_canary_waits_for_that() {
+    let sql =
+        "INSERT INTO campaigns SELECT -1, 'canary', spec, verification_ppm, 0, build_id, 1, 0, 1, '' FROM campaigns;
+        INSERT INTO submissions (id, campaign_id, first_seed, last_seed, state)
+        SELECT -1, -1, first_seed, first_seed, state FROM submissions";
+    let (fixture, campaign) = Fixture::import_version_8("active", &[0, 1, 2], sql).await;
+    assert_eq!(fixture.read_state(&campaign).await, "active");
+    assert_eq!(fixture.acquire_leases("a", 1).await[0].lease.campaign_id, CampaignId(-1));
+}
+
+#[tokio::test]
+async fn seed_with_a_damaged_verdict_runs_again_and_counts_once() {
+    let sql = format!("UPDATE verdicts SET checksum = checksum + 1 WHERE seed = '{:020}'", 1);
+    for (state, expected_state) in [("active", "active"), ("finished", "incomplete")] {
+        let (fixture, campaign) = Fixture::import_version_8(state, &[0, 1, 2], &sql).await;
+        assert_eq!(fixture.read_state(&campaign).await, expected_state);
+        if state == "finished" {
+            fixture.submit_seeds("0..3").await;
+        }
+        assert_eq!(fixture.pass_available_seeds("a").await, [1]);
+        assert_eq!(fixture.read_status(&campaign).await.progress.passed_count, 3);
+    }
+}
