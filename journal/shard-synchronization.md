@@ -106,8 +106,9 @@ In each case the links have 20 ms, the client returns after 100 ms, and a host r
 
 | `COUNT` | T | One shard | Two shards |
 | --- | --- | --- | --- |
-| A static of the test file | 100 ms, the end tick | **Passes** | `shared_static` |
-| The same | 20 ms | `shared_static` at 101 ms, or a later panic | `shared_static` at 21 ms, with another hash |
+| A static of the test file | 20 ms | `shared_static` at 101 ms, or a later panic | `shared_static` at 21 ms, with another hash |
 | A static of a library, which the client reads | 101 to 115 ms | Passes | A usage error |
+
+With T = 100 ms, one shard passed if the host had the last turn, because only a switch checked the static. The end of the run now checks it too.
 
 The line of a `hang` also differed between 1 and 3 shards in 4 of 4 seeds, with equal hashes and cause IDs. That was not investigated.

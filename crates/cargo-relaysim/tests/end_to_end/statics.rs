@@ -80,6 +80,7 @@ const EXPECTED_FAILURES: &[(&str, &str, &str)] = &[
     ("undeclared_test_static", "shared_static", "tokio::TEST_COUNT was modified"),
     ("undeclared_test_static_in_the_last_poll", "shared_static", "tokio::TEST_COUNT was modified"),
     ("single_host_modifies_a_test_static", "shared_static", "tokio::TEST_COUNT was modified"),
+    ("host_modifies_a_test_static_in_the_last_tick", "shared_static", "tokio::TEST_COUNT was modified"),
     ("undeclared_test_thread_local", "shared_static", "tokio::TEST_NUMBERS was modified"),
     ("undeclared_set_up_change", "shared_static", "modified statics::REQUEST_COUNT, statics::SESSIONS"),
     ("invariant_reads_the_copy_of_the_test", "shared_static", "the test's own copy of statics::NEXT_ID"),

@@ -122,6 +122,8 @@ fn run_event_loop(timeout: Duration, timeout_tick: u64) -> RunResult {
             } else if world.shard.is_some() {
                 shards::advance_shard(world, timeout, timeout_tick)
             } else if world.hosts.running_client_count == 0 {
+                // No switch follows the last turn.
+                world.hooks.isolation.inspect(|isolation| isolation.check_modifications());
                 Some(RunResult::Passed)
             } else if invariants::is_deadlocked(world, timeout_tick) {
                 Some(describe_stall(world, Stall::Deadlock).into())

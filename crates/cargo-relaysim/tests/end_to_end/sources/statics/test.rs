@@ -100,6 +100,17 @@ fn single_host_modifies_a_test_static(sim: &mut Sim) {
     add_client(sim, "client", async { sleep(2 * DELAY).await });
 }
 
+/// The seed decides whether the host or the client has the last turn.
+#[relaysim::test]
+fn host_modifies_a_test_static_in_the_last_tick(sim: &mut Sim) {
+    sim.add_host("server", || async {
+        sleep(DELAY).await;
+        count_request(1);
+        std::future::pending::<Result<(), ()>>().await
+    });
+    add_client(sim, "client", async { sleep(DELAY).await });
+}
+
 #[relaysim::test]
 fn unmodified_test_static(sim: &mut Sim) {
     static LIMIT: Mutex<u32> = Mutex::new(1000);
