@@ -86,7 +86,7 @@ check at the end of a run needs such a log.
 
 ## Open work
 
-No full-size run of 600 virtual seconds has been timed, nor 8 shards on one core, nor 12,000 hosts.
+[Full-size runs](where-the-time-goes.md#eight-shards) have been timed, but not 8 shards on one core, nor 12,000 hosts.
 
 1. **Assignment by load.** Take each host's event count from a short training run, store it in the run's input, and deal the hosts
    out by weight. A probe inside each run was rejected on paper: it cannot know the run's length, so it can double a short, dense run.

@@ -1,0 +1,123 @@
+# Where the time goes
+
+**On one shard, f30e0f0c is slower than 7153d485 on all eight programs: the geometric mean of its speed is 0.88x.** With 8 shards, each
+mean is under 60 s, and the geometric mean is 3.3x. The commits in between added the [order per host](per-host-order.md),
+[relocated statics](relocated-statics.md), the [prefetch hint](prefetch-hint.md), [network state per host](network-host-independence.md) and
+[shards](shard-synchronization.md). Most of them had been timed in short runs on a busy machine.
+
+## The earlier measurement: campaigns of 7153d485
+
+100 one-core AMD EPYC machines (family 25) with busy neighbours, one coordinator with SQLite, profile-guided builds, one campaign each.
+Shares are from `/proc/stat`. This was not repeated for f30e0f0c, which has another ledger.
+
+| | 600 full-size `relay-chain` seeds | 200,000 small ones |
+| --- | --- | --- |
+| Duration, without the build | 488 s | 288 s |
+| The farm's limit: the time of all executions, per worker | 411 s, with 19 s of second runs | 233 s |
+| The hardware's limit: that, with each run at [its limit](#the-limit) | 111 s | |
+| Half, 90% and all of the machines had started a run | 5, 5 and 6 s | |
+| Half, 90% and all had ended their last run | 415, 450 and 488 s | |
+| Computing, kernel, steal, disk, idle; up to the 90% (small: in mid-campaign) | 87, 2, 3, 0, 8% | 76, 7, 3, 0, 14% |
+| One run: mean, p50, p99 | 67, 64 and 121 s | 111, 108 and 216 ms |
+| Why the last was last | A slow machine: a seed of equal work took 117 s | |
+
+The machines were busy, so the run itself was the bottleneck.
+
+## Method
+
+An otherwise idle 32-vCPU AMD EPYC VM (family 25, model 1), whose host has other tenants. Builds have `--release` and **not `--pgo`**. The seven
+[programs](../benchmarks/programs/README.md) were built with `--workspace --all-features`, so QUIC and SRTP have fast cryptography. Each ran as
+
+```sh
+taskset -c CORE relaysim run --executable BUILD --seeds 7341 --jobs 1 --verify 0% --parameter size=full --message-format json
+```
+
+The seed is new. The commits alternated for three rounds, 7153d485 first, without a warm-up. Each commit's eleven one-shard runs started
+together on separate vCPUs, so they shared caches and memory bandwidth. The runs with `--shards 8` followed those of f30e0f0c, three at a time
+on 8 vCPUs each. **They have only two rounds**, because the experiment reached its time limit.
+
+Times are the verdict's `wall_seconds`, and speeds are ratios of means. All 82 runs passed. Each program's runs of one commit had the same first
+32 bits of the hash and the same delivery count, with 1 and with 8 shards. The commits' delivery counts differ by under 0.1%.
+
+## One shard
+
+| Program | Deliveries | 7153d485 (s) | f30e0f0c (s) | Speed | Speed in each round |
+| --- | --- | --- | --- | --- | --- |
+| `relay-chain` | 5.87e7 | 58.6, 52.3, 51.5 | 73.4, 63.9, 62.6 | **0.81** | 0.80, 0.82, 0.82 |
+| `tcp-proxy` | 5.30e7 | 44.7, 37.0, 37.1 | 41.5, 41.3, 45.2 | 0.93 | 1.08, 0.90, 0.82 |
+| `video-fanout` | 1.33e8 | 218.4, 205.4, 202.4 | 222.5, 225.5, 255.6 | 0.89 | 0.98, 0.91, 0.79 |
+| `signalling` | 3.90e7 | 111.8, 105.0, 105.8 | 118.4, 110.0, 131.8 | 0.90 | 0.94, 0.95, 0.80 |
+| `srtp-forwarder` | 3.15e7 | 163.3, 154.0, 149.3 | 174.0, 171.8, 187.2 | 0.88 | 0.94, 0.90, 0.80 |
+| `quic-chain` | 8.49e6 | 114.0, 97.4, 99.7 | 116.4, 113.6, 117.8 | 0.89 | 0.98, 0.86, 0.85 |
+| `segment-cache` | 2.89e7 | 69.8, 54.7, 53.0 | 61.4, 60.9, 70.0 | 0.92 | 1.14, 0.90, 0.76 |
+| `voice-rooms` | 3.22e7 | 62.6, 55.1, 54.6 | 68.2, 61.6, 70.4 | 0.86 | 0.92, 0.89, 0.78 |
+| **Geometric mean** | | | | **0.88** | 0.97, 0.89, 0.80 |
+
+The target is 1.2x with none slower, defined with `--pgo`. These figures miss both parts. The programs vary together between rounds, which suggests
+load on the host, so the size of the loss is uncertain. But 22 of the 24 pairs are slower, and the ranges are disjoint for
+`relay-chain`, `video-fanout` and `srtp-forwarder`. **The cause is not known.** The 1.26x that the prefetch hint gave `video-fanout` on a busy
+machine does not appear in the total.
+
+A UDP echo through relays, for 600 virtual seconds and 6.0e7 deliveries, ran beside them. It is not in this repository.
+
+| Case | 7153d485 (s) | f30e0f0c (s) | Speed | Time against the plain case: before, after |
+| --- | --- | --- | --- | --- |
+| Plain: 200 hosts, 5,000 sessions | 35.4, 31.9, 30.1 | 39.3, 35.0, 34.3 | 0.90 | |
+| 12,000 viewer hosts, each with a NAT and an access link | 126.1, 103.9, 111.2 | 70.8, 60.3, 69.0 | **1.70** | 3.5x, 1.8x |
+| 12,000 in production style: a binary with logs, spans and metrics | 144.8, 134.3, 129.5 | 124.2, 114.6, 135.7 | 1.09 | 4.2x, 3.4x |
+
+The target of 3x the plain case is met with access links, and missed in production style.
+
+## Eight shards
+
+| Program | f30e0f0c (s) | Against 7153d485 | Against its own one shard |
+| --- | --- | --- | --- |
+| `relay-chain` | 24.3, 22.2 | 2.3x | 2.9x |
+| `tcp-proxy` | 14.9, 15.7 | 2.6x | 2.8x |
+| `video-fanout` | 55.0, 55.6 | 3.8x | 4.2x |
+| `signalling` | 31.6, 30.9 | 3.4x | 3.8x |
+| `srtp-forwarder` | 39.0, 36.5 | 4.1x | 4.7x |
+| `quic-chain` | 28.0, 27.6 | 3.7x | 4.2x |
+| `segment-cache` | 15.7, 16.6 | 3.7x | 4.0x |
+| `voice-rooms` | 16.1, 16.5 | 3.5x | 4.1x |
+| **Geometric mean** | | **3.3x** | 3.8x |
+
+The targets, defined on 8-core farm machines, are each mean under 60 s, which holds here, and 4x against 7153d485, which does not.
+
+The shares below are from [another experiment](shard-synchronization.md#where-the-time-goes): 40 virtual seconds of seed 1, and QUIC with real cryptography.
+
+| Program | Computing | Exchanging (export and import) | Waiting | Least and most computing of a shard |
+| --- | --- | --- | --- | --- |
+| `video-fanout` | 69% | 10% | 20% | 62%, 81% |
+| `signalling` | 62% | 5% | 32% | 48%, 79% |
+| `quic-chain` | 58% | 1% | 41% | 51%, 69% |
+| `tcp-proxy` | 51% | 17% | 30% | 41%, 65% |
+| `relay-chain` | 45% | 7% | 48% | 31%, 72% |
+
+Shards wait for the busiest one, because hosts are assigned in order and not by load.
+
+## The limit
+
+The limit was derived for 7153d485 on another family 25 VM. It is the program's own instructions per delivery, plus those of a prototype's minimal
+delivery (890; 1,750 for video), at the instruction rate of a run that fits the cache. It is unreachable: cache misses, faults and isolation cost nothing in it.
+
+| Program | Limit per delivery | Limit per run | f30e0f0c, one shard | An eighth of the limit | f30e0f0c, 8 shards |
+| --- | --- | --- | --- | --- | --- |
+| `relay-chain` | 351 ns | 21 s | 67 s, 3.2x | 2.6 s | 23 s, 9x |
+| `voice-rooms` | 342 ns | 11 s | 67 s, 6.1x | 1.4 s | 16 s, 12x |
+| `video-fanout` | 421 ns | 56 s | 235 s, 4.2x | 7.0 s | 55 s, 8x |
+| `signalling` | 1,337 ns | 52 s | 120 s, 2.3x | 6.5 s | 31 s, 5x |
+
+## Not measured
+
+- `--pgo` builds, other seeds, farm machines and other processors. One seed gives no p99.
+- A campaign of f30e0f0c, and so its phases, its long tail and its workers' shares.
+- Each change's own cost at full size, any profile of these runs, and their memory.
+- The shards' shares over 600 virtual seconds, and shards with 12,000 hosts.
+
+## Open work
+
+1. Bisect the one-shard loss with full-size `relay-chain` on an idle machine, where it is steadiest. Alternate the builds on one core in short slices, which removes the drift between rounds.
+2. Time the prefetch hint on and off on an idle machine, and on each model of family 25. It is selected by family, and was timed only under load.
+3. Repeat this table with `--pgo`, and the campaign on a farm.
+4. Assign hosts to shards by load.
