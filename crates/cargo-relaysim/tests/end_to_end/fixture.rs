@@ -152,7 +152,7 @@ impl Project {
 
     /// For a test that changes the rustflags or the linking. Its long build then does not delay the other projects.
     pub fn separate_target_directory(mut self) -> Self {
-        self.target_directory.set_file_name("fixture target flags");
+        self.target_directory.as_mut_os_string().push(" flags");
         self
     }
 

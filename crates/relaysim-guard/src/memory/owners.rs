@@ -81,7 +81,7 @@ impl Owner {
     }
 }
 
-/// Makes [`Owner::SIMULATOR`] the owner of the blocks that are allocated while the word at `flag` is zero.
+/// Makes the simulator the owner of the blocks that are allocated while the word at `flag` is zero.
 ///
 /// # Safety
 /// `flag` must stay valid for reads.
