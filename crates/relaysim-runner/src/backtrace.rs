@@ -154,7 +154,7 @@ struct CallSites {
 fn locate_in_dependency(roots: Option<&SourceRoots>, location: &str) -> Option<String> {
     let SourceOrigin::Dependency(path) = classify_source(roots, location.as_ref()) else { return None };
     // The executor runs every task on a stack of corosensei.
-    Some(path.display().to_string()).filter(|path| !path.starts_with("relaysim") && !path.starts_with("corosensei-"))
+    Some(path.display().to_string()).filter(|path| !path.starts_with("relaysim") && !path.starts_with("corosensei"))
 }
 
 /// Replaces a location that is missing, or inside a dependency, with the innermost frame in the user's code.

@@ -28,7 +28,8 @@ fn clone_nothing<T>(_: &T) -> Box<dyn std::any::Any> {
 
 /// Calls `access` as the host with the number `shard_index`.
 fn call_in_shard<T>(shard_index: u32, tick: u64, access: impl FnOnce() -> T) {
-    (HOST.store(shard_index, Relaxed), TICK.store(tick, Relaxed));
+    HOST.store(shard_index, Relaxed);
+    TICK.store(tick, Relaxed);
     SharedStateDetector
         .enter_shard(shard_index, || MemoryAccess { tick: TICK.load(Relaxed), host: HostId(HOST.load(Relaxed)) });
     black_box(black_box(access)());
@@ -174,7 +175,7 @@ pub fn run_probe(name: &str) -> String {
                 [unshared, shared]
             };
             let counters = set_up(create_counters, clone_nothing);
-            [0, 1].map(|shard_index| call_in_shard(shard_index, 1, || counters[1].set(1)));
+            (0..2).for_each(|shard_index| call_in_shard(shard_index, 1, || counters[1].set(1)));
             let conflict = SharedStateDetector.find_conflict(1).unwrap();
             conflict.backtrace.iter().map(|address| format!("{address:x} ")).collect()
         }
