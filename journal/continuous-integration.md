@@ -81,3 +81,35 @@ wrapper now adds that flag, and fixtures use three target directories. The end-t
 
 The difference between the last two was not explained; load is the likely cause. The target of 25 is out of this design's
 reach: the workspace takes 10, the fat-LTO fixture 4 to 6, and each further set of flags compiles the simulator again.
+
+## One queue
+
+A cold run took 30 to 43 minutes and 29 GB. The aim was 15 minutes and 20 GB on 32 idle cores.
+
+| Cause | Change |
+| --- | --- |
+| The ignored tests started after all others | One nextest queue, long tests first. `share_fixture!` builds a fixture once for all test processes |
+| About 80 projects waited for one build lock | A target directory per test group. A group has projects with equal features, so a developer who runs one module still fills one directory. A pool of leased directories would compile each set of features in several of them |
+| Each project left two executables of 60 MB | They are deleted with the project, as is the directory of a fat-LTO build |
+| Eleven campaigns, two installations and 19 lints ran in sequence | Concurrent groups and jobs, whose directories are deleted when they pass |
+| Four campaigns spent 2 to 3 CPU-minutes each in the unoptimized CLI, probably in debug information | Level 1 for the crates that read it. The CLI's sampled total fell from 37 to 23 CPU-minutes, in runs under different load |
+
+A nextest setup script was not used for the fixtures, because it delays every test.
+
+| Cold runs on 32 cores | Duration | CPU-minutes | Peak disk use, with temporary files |
+| --- | --- | --- | --- |
+| All projects with other flags in one directory; one small build beside it | 20 min 16 s | 476 | 35 GB |
+
+**Both aims are missed, and the disk use grew.** No core was idle for the first 14.5 minutes, so 476 CPU-minutes cannot fit 15 minutes: the
+tests take 308, the examples 103, the installations 26 and the lints 12. The simulator is compiled about 60 times, which took about a third
+of a sampled run. The last four minutes of that run used three cores.
+
+Wrong guesses:
+
+- Giving every build a low priority, to protect the farm's timeouts, starved the fat-LTO builds, which are serial. They now have the normal priority.
+- Scheduling alone was expected to suffice. Concurrent groups also raise the disk's peak: 16 stacks have 13 GB of temporary files while the
+  builds have 14 GB.
+- Starting `xtask` directly, to avoid cargo's lock, lost `RUSTUP_TOOLCHAIN`, and a dependency's rust-toolchain.toml then selected a missing compiler.
+
+Not tried: one workspace for the examples (features would unify, such as both providers of rustls), a simulator that does not depend on the
+features of `syn` and `libc`, one build for the three fat-LTO fixtures, and smaller write-ahead logs in the stacks.
