@@ -102,8 +102,4 @@ and the load generator. The generator had `opt-level = 3`. A rate is the mean of
 - No test runs a real worker whose replay meets a quarantine; the scheduler's tests set `replayed_machine` themselves.
 - Some ported tests assert less: that a step of `prune --drop-passes` rescans nothing, that a late hang which is reported again in a later request starts no second comparison,
   the values in the history of a large campaign, and 3 instead of 5 writes for idle polls. Two tests of quarantines ask the scheduler instead of running a prune.
-- The checker asserts less than it did:
-  - Nothing detects the starvation of a campaign that shares a result set, and workers without the cached build are exempt from fairness.
-  - Fault statistics are not compared. A `nondeterminism` verdict needs only a leased first execution, and a confirmation on one machine can rest on `total_wall_seconds`.
-  - A quarantine in any campaign of the result set excuses a result, only streaks after its last submission must cause one, and distrusted machines are exempt from the check of hangs.
-  - The control for valid edits in `corruptions.rs` checks one promise per edit, instead of requiring no violation.
+- The checker asserts less than it did; [its entry](farm-simulation.md#open) has the list.
