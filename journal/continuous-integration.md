@@ -109,6 +109,8 @@ Wrong guesses:
 - Giving every build a low priority, to protect the farm's timeouts, starved the fat-LTO builds, which are serial. They now have the normal priority.
 - Scheduling alone was expected to suffice. Concurrent groups also raise the disk's peak: 16 stacks have 13 GB of temporary files while the
   builds have 14 GB.
+- 16 stacks at once, beside the builds, overload the machine: in one of two runs, a write to etcd timed out before the test's first fault.
+  The limit is 8 again, which has not been timed.
 - Starting `xtask` directly, to avoid cargo's lock, lost `RUSTUP_TOOLCHAIN`, and a dependency's rust-toolchain.toml then selected a missing compiler.
 
 Not tried: one workspace for the examples (features would unify, such as both providers of rustls), a simulator that does not depend on the
