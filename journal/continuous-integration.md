@@ -99,8 +99,9 @@ A nextest setup script was not used for the fixtures, because it delays every te
 | Cold runs on 32 cores | Duration | CPU-minutes | Peak disk use, with temporary files |
 | --- | --- | --- | --- |
 | All projects with other flags in one directory; one small build beside it | 20 min 16 s | 476 | 35 GB |
+| Those projects in a directory per group, and started early | 18 min 10 s | 465 | 41 GB |
 
-**Both aims are missed, and the disk use grew.** No core was idle for the first 14.5 minutes, so 476 CPU-minutes cannot fit 15 minutes: the
+**Both aims are missed, and the disk use grew.** No core was idle for the first 14.5 minutes of the first run, so 476 CPU-minutes cannot fit 15 minutes: the
 tests take 308, the examples 103, the installations 26 and the lints 12. The simulator is compiled about 60 times, which took about a third
 of a sampled run. The last four minutes of that run used three cores.
 
