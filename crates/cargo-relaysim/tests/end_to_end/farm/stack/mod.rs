@@ -52,7 +52,8 @@ pub(super) fn run_in_namespaces(run_test: impl FnOnce(Farm)) {
         "--exact",
         std::thread::current().name().unwrap(),
     ]);
-    command.env(REFERENCE_PATH_VARIABLE, reference_path).env("TMPDIR", directory.path());
+    // No fault here discards the page cache. On a disk, each fsync of etcd would wait for the other tests' builds.
+    command.env(REFERENCE_PATH_VARIABLE, reference_path).env("TMPDIR", "/dev/shm");
     run_command(&mut command).assert_exit_code(0).assert_contains("1 passed");
 }
 
