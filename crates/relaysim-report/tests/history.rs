@@ -122,7 +122,7 @@ fn rate_of_a_campaign_with_other_parameters_is_marked() {
     let mut report = create_report("a", 10, &failures);
     [&report, &other].into_iter().for_each(|report| history.add_campaign(report.to_record()));
     report.apply_history(history);
-    assert!(report.to_string().contains("10%, 0% (other parameters or schedule), 10%"), "{report}");
+    assert!(report.to_string().contains("10%, 0% (other parameters, schedule or shards), 10%"), "{report}");
 }
 
 #[test]

@@ -94,7 +94,10 @@ fn campaigns_with_other_parameters_are_not_compared() {
     let mut earlier = create_report(0, UNIFORM);
     earlier.context.parameters.insert("faults".into(), "false".into());
     let text = compare_reports(&earlier, create_report(1, Workload { scale: 40.0, ..UNIFORM }));
-    assert!(!text.contains("(now ") && text.contains("other parameters or another schedule"), "{text}");
+    assert!(
+        !text.contains("(now ") && text.contains("other parameters, another schedule or another shard count"),
+        "{text}"
+    );
 }
 
 #[test]

@@ -58,6 +58,7 @@ impl CampaignSpec {
             seeds: seeds.to_string(),
             parameters: self.parameters.clone(),
             schedule: self.schedule.as_ref().map(relaysim_format::format_schedule),
+            shard_count: self.shard_count,
             ..Default::default()
         }
     }
@@ -101,8 +102,7 @@ impl Ledger {
             if let Some((earlier_context, record)) = self.load_record(entry).await?
                 && earlier_context.has_same_target(&context)
             {
-                if (&earlier_context.parameters, &earlier_context.schedule) != (&context.parameters, &context.schedule)
-                {
+                if earlier_context.compute_configuration_digest() != context.compute_configuration_digest() {
                     earlier_campaigns.add_campaign(record);
                     continue;
                 }

@@ -23,7 +23,7 @@ impl CampaignReport {
             let has_candidate = candidates.clone().next().is_some();
             let Some((campaign, distribution)) = candidates.find(|(other, _)| other.configuration_digest == *digest)
             else {
-                let reason = "the earlier campaigns had other parameters or another schedule";
+                let reason = "the earlier campaigns had other parameters, another schedule or another shard count";
                 (value.baseline, value.incomparable_reason) = (None, has_candidate.then(|| reason.into()));
                 continue;
             };

@@ -136,7 +136,7 @@ impl CampaignReport {
 }
 
 pub(crate) fn describe_comparability(is_comparable: bool) -> &'static str {
-    if is_comparable { "" } else { " (other parameters or schedule)" }
+    if is_comparable { "" } else { " (other parameters, schedule or shards)" }
 }
 
 /// The failures with one cause.

@@ -7,7 +7,7 @@ pub use baseline::{Baseline, BaselineCampaign};
 pub use trend::{CauseRate, CauseStatus, CauseTrend};
 
 use crate::{CauseKey, SeedVariation};
-use relaysim_format::{BuildId, Distribution, SeedRange};
+use relaysim_format::{BuildId, Distribution, SeedRange, ShardCount};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt::{self, Display, Formatter};
@@ -31,6 +31,9 @@ pub struct CampaignContext {
     pub parameters: BTreeMap<String, String>,
     /// The faults of `--schedule`, as TOML.
     pub schedule: Option<String>,
+    /// The value of `--shards`.
+    #[serde(skip_serializing_if = "ShardCount::is_one")]
+    pub shard_count: ShardCount,
     /// The time of its submission, in RFC 3339 format.
     pub submitted_at: Option<String>,
 }
@@ -41,9 +44,17 @@ impl CampaignContext {
         self.target.is_none() || other.target.is_none() || self.target == other.target
     }
 
+    /// Returns a digest of its parameters, schedule and shard count.
+    pub fn compute_configuration_digest(&self) -> String {
+        // Stored records have the digest of one shard without a count.
+        crate::cause::compute_short_digest(&match self.shard_count {
+            ShardCount::ONE => serde_json::json!([self.parameters, self.schedule]),
+            shard_count => serde_json::json!([self.parameters, self.schedule, shard_count]),
+        })
+    }
+
     pub(crate) fn to_reference(&self, build_id: BuildId) -> CampaignReference {
-        let configuration = serde_json::json!([self.parameters, self.schedule]);
-        let configuration_digest = crate::cause::compute_short_digest(&configuration);
+        let configuration_digest = self.compute_configuration_digest();
         let Self { campaign_id, commit, seeds, submitted_at, .. } = self.clone();
         CampaignReference { campaign_id, commit, build_id, seeds, submitted_at, configuration_digest }
     }
@@ -58,7 +69,7 @@ pub struct CampaignReference {
     pub build_id: BuildId,
     pub seeds: String,
     pub submitted_at: Option<String>,
-    /// Equal for campaigns with equal parameters and schedules.
+    /// Equal for campaigns with equal parameters, schedules and shard counts.
     pub configuration_digest: String,
 }
 
