@@ -64,6 +64,7 @@ impl From<DebugError> for CommandError {
         let status = match error {
             DebugError::Mismatch(_) => ExitStatus::HashMismatch,
             DebugError::Attempt(_)
+            | DebugError::Farm(_)
             | DebugError::Output(_)
             | DebugError::TemporaryFile(_)
             | DebugError::DebuggerFailed { .. } => ExitStatus::Incomplete,

@@ -71,3 +71,25 @@ CREATE INDEX receipts_by_campaign ON receipts (campaign_id);
 
 -- The size of the compressed build, or 0 if an earlier release stored it.
 ALTER TABLE builds ADD COLUMN byte_count BIGINT NOT NULL DEFAULT 0;
+
+-- 1 if its seeds are the indexes of a list of trials.
+ALTER TABLE result_sets ADD COLUMN has_trials BIGINT NOT NULL DEFAULT 0;
+
+-- The inputs of the active lists of trials.
+CREATE TABLE trials (
+    result_set_id BIGINT NOT NULL,
+    trial_index BIGINT NOT NULL,
+    trial BYTEA NOT NULL,
+    PRIMARY KEY (result_set_id, trial_index)
+);
+
+-- The rows of `verdicts` that the import could not read. Each stays as it was, until a prune deletes its result set.
+CREATE TABLE damaged_verdicts (
+    result_set_id BIGINT NOT NULL,
+    seed TEXT NOT NULL,
+    revision BIGINT NOT NULL,
+    failure_kind TEXT,
+    verdict TEXT NOT NULL,
+    checksum BIGINT,
+    PRIMARY KEY (result_set_id, seed)
+);

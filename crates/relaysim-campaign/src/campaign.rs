@@ -22,6 +22,9 @@ pub struct CampaignSpec {
     /// The number of processes among which each run divides its hosts.
     #[serde(default, skip_serializing_if = "ShardCount::is_one")]
     pub shard_count: ShardCount,
+    /// If set, the seeds are the indexes in the [list of trials](crate::TrialRequest) with this digest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trials_digest: Option<String>,
     /// What the build was compiled from. It is not part of the spec's identity, so the first commit is kept.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub description: Option<relaysim_format::BuildDescription>,
@@ -36,6 +39,7 @@ impl CampaignSpec {
             parameters: BTreeMap::new(),
             schedule: None,
             shard_count: ShardCount::ONE,
+            trials_digest: None,
             description: None,
         }
     }

@@ -14,6 +14,7 @@ mod local;
 pub mod protocol;
 mod status_report;
 pub mod store;
+mod trials;
 mod verdict_audit;
 mod verified_build;
 mod worker;
@@ -34,6 +35,7 @@ pub use relaysim_scheduler::{
 };
 pub use status_report::{CampaignFiles, format_mismatch};
 pub use store::Store;
+pub use trials::{EncodedTrial, TrialRequest};
 pub use verdict_audit::VerdictAudit;
 pub use verified_build::VerifiedBuild;
 pub use worker::{Worker, WorkerOptions};

@@ -1,6 +1,6 @@
 //! A worker's access to its coordinator, independent of the transport. `relaysim-scheduler` defines the exchanges.
 
-use crate::{CampaignError, CampaignSpec, ResultSetId, VerifiedBuild};
+use crate::{CampaignError, CampaignSpec, EncodedTrial, ResultSetId, VerifiedBuild};
 use relaysim_format::{BuildId, Outcome, RunRequest, RunSummary};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -117,6 +117,15 @@ pub trait Coordinator: Send + Sync + 'static {
         &self,
         result_set_id: ResultSetId,
     ) -> impl Future<Output = Result<CampaignSpec, CampaignError>> + Send;
+
+    /// Returns the trial with `index` in the active list whose spec has `spec_digest`. Only a farm has trials.
+    fn fetch_trial(
+        &self,
+        spec_digest: &str,
+        index: u64,
+    ) -> impl Future<Output = Result<EncodedTrial, CampaignError>> + Send {
+        std::future::ready(Err(CampaignError::NotFound(format!("trial {index} of spec {spec_digest}"))))
+    }
 
     /// Returns the local copy of a build, which remains while the result is held.
     fn fetch_build(&self, build_id: BuildId) -> impl Future<Output = Result<Arc<VerifiedBuild>, CampaignError>> + Send;

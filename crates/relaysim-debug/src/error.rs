@@ -24,6 +24,8 @@ pub enum DebugError {
     UnknownEvent { index: u64 },
     #[error(transparent)]
     Attempt(#[from] AttemptError),
+    #[error("the farm did not run the trials: {0}")]
+    Farm(String),
     #[error("cannot read the saved trace {path}: {error}; without that file, the trace is regenerated")]
     SavedTrace { path: PathBuf, error: io::Error },
     #[error("cannot write the output: {0}")]

@@ -14,6 +14,7 @@ mod source;
 mod task_list;
 mod trace;
 mod trace_tail;
+mod trial_executor;
 
 pub use causality::{CausalityOptions, measure_causality};
 pub use debugger::{debug_run, find_failing_poll};
@@ -24,3 +25,4 @@ pub use shrink::{FailureRate, Recommendation, Reliability, ShrinkOptions, Shrink
 pub use source::{TraceSource, get_trace_path, save_full_trace};
 pub use task_list::list_tasks;
 pub use trace::{TraceFormat, TraceQuery, TraceTotals, write_trace};
+pub use trial_executor::{LocalTrialExecutor, TrialExecutor, TrialList};

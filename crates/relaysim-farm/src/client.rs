@@ -5,18 +5,19 @@ mod transport;
 
 pub use connector::{ClientSecurity, PLAIN_HTTP_VARIABLE};
 
-use crate::Token;
 use crate::api::{self, BuildStatus, VerdictPage};
 use crate::build_archive::{compress_build, extract_build};
+use crate::{Token, TrialResults};
 use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use relaysim_campaign::protocol::{ExchangeRequest, ExchangeResponse, FailureOrigin};
 use relaysim_campaign::{
-    CampaignError, CampaignId, CampaignProgress, CampaignRequest, CampaignSpec, CampaignStatus, Removal, ResultSetId,
-    RetentionPolicy, SubmissionResponse, VerdictCursor, VerdictSelection, WorkerStatus,
+    CampaignError, CampaignId, CampaignProgress, CampaignRequest, CampaignSpec, CampaignStatus, EncodedTrial, Removal,
+    ResultSetId, RetentionPolicy, SubmissionResponse, TrialRequest, VerdictCursor, VerdictSelection, WorkerStatus,
 };
 use relaysim_format::BuildId;
 use reqwest::{Method, RequestBuilder, Url};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::convert::identity;
 use std::path::{Path, PathBuf};
@@ -132,9 +133,24 @@ impl FarmClient {
 
     /// Creates or resumes a campaign, whose build must be uploaded.
     pub async fn submit_campaign(&self, campaign: &CampaignRequest) -> Result<SubmissionResponse, CampaignError> {
+        self.submit_request("/api/campaigns", campaign).await
+    }
+
+    /// Starts a list of trials, whose build must be uploaded.
+    pub async fn submit_trials(&self, request: &TrialRequest) -> Result<TrialResults, CampaignError> {
+        let spec = request.to_campaign_request()?.spec;
+        Ok(TrialResults::new(self.clone(), &spec, self.submit_request("/api/trials", request).await?.campaign))
+    }
+
+    async fn submit_request(&self, path: &str, body: &impl Serialize) -> Result<SubmissionResponse, CampaignError> {
         let key = uuid::Uuid::new_v4().to_string();
-        let configure = |request: RequestBuilder| request.header(api::IDEMPOTENCY_HEADER, &key).json(campaign);
-        self.request_json(Method::POST, "/api/campaigns", configure).await
+        let configure = |request: RequestBuilder| request.header(api::IDEMPOTENCY_HEADER, &key).json(body);
+        self.request_json(Method::POST, path, configure).await
+    }
+
+    /// Returns the trial with `index` in the active list whose spec has `spec_digest`.
+    pub async fn read_trial(&self, spec_digest: &str, index: u64) -> Result<EncodedTrial, CampaignError> {
+        self.get_json(&format!("/api/trials/{spec_digest}/{index}")).await
     }
 
     /// Returns at most `limit` campaigns: the active ones, then the others, each newest first.

@@ -9,6 +9,7 @@ mod client;
 mod remote;
 mod server;
 mod token;
+mod trial_results;
 
 pub use client::{ClientSecurity, FarmClient, PLAIN_HTTP_VARIABLE};
 pub use remote::RemoteCoordinator;
@@ -18,3 +19,4 @@ pub use server::{
     open_s3_store, serve_farm,
 };
 pub use token::Token;
+pub use trial_results::{TrialResult, TrialResults};

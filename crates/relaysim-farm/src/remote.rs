@@ -3,7 +3,7 @@
 use crate::FarmClient;
 use crate::build_cache::BuildCache;
 use relaysim_campaign::protocol::{Coordinator, ExchangeRequest, ExchangeResponse, FailureOrigin};
-use relaysim_campaign::{CampaignError, CampaignSpec, ResultSetId, VerifiedBuild};
+use relaysim_campaign::{CampaignError, CampaignSpec, EncodedTrial, ResultSetId, VerifiedBuild};
 use relaysim_format::BuildId;
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -38,6 +38,10 @@ impl Coordinator for RemoteCoordinator {
 
     async fn fetch_spec(&self, result_set_id: ResultSetId) -> Result<CampaignSpec, CampaignError> {
         self.client.read_spec(result_set_id).await
+    }
+
+    async fn fetch_trial(&self, spec_digest: &str, index: u64) -> Result<EncodedTrial, CampaignError> {
+        self.client.read_trial(spec_digest, index).await
     }
 
     async fn fetch_build(&self, build_id: BuildId) -> Result<Arc<VerifiedBuild>, CampaignError> {

@@ -27,6 +27,7 @@ mod snapshot;
 mod source_origin;
 mod storage;
 mod task_digest;
+mod trial;
 pub mod verdict_policy;
 mod verification;
 
@@ -64,4 +65,5 @@ pub use source_origin::{is_user_source, read_source_roots};
 pub use storage::{
     StorageError, archive_build, find_build, get_build_path, read_bounded, read_bundle, read_schedule, verify_build,
 };
+pub use trial::{Trial, execute_until};
 pub use verification::{VerificationRate, VerificationRateError};

@@ -29,7 +29,7 @@ mod tracked_map;
 mod worker;
 
 pub use batch::{Batch, EncodedPasses};
-pub use encoding::{DecodeError, count_json_bytes, decode_record, encode_record};
+pub use encoding::{DecodeError, base64_text, count_json_bytes, decode_record, encode_record};
 pub use execution::{Execution, PrefixCheck};
 pub use memory_ledger::MemoryLedger;
 pub use protocol::{

@@ -68,6 +68,11 @@ impl ResultSetOptions {
         xxhash_rust::xxh3::xxh3_64(self.spec_digest.as_bytes()) as u32
     }
 
+    /// Returns whether the seeds are indexes of trials. The first result of each stands, and none is compared.
+    pub fn has_trials(&self) -> bool {
+        self.verification_rate.is_none()
+    }
+
     /// Returns what the verdict of `seed` needs.
     pub fn get_requirement(&self, seed: u64) -> Requirement {
         match self.verification_rate {

@@ -23,7 +23,7 @@ const PREFETCH_LATENCY_FACTOR: u32 = 3;
 const MAX_PREFETCH_TIME: Duration = Duration::from_secs(2);
 /// If no seed starts for this time plus two mean run times, the queued ones are released to other workers.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The longest time for which a failure or an error waits for others to share its commit.
+/// The longest time for which a failure, an error or the result of a trial waits for others to share its commit.
 const MAX_FAILURE_DELAY: Duration = Duration::from_millis(50);
 /// Results of this size as JSON are sent at once, which bounds requests and pages.
 const MAX_UNSENT_BYTES: u64 = 2 << 20;
@@ -191,8 +191,9 @@ impl WorkerState {
                     *seconds = round_seconds(*seconds);
                 }
                 self.unsent_bytes += crate::count_json_bytes(&verdict);
+                let is_urgent = verdict.outcome.failure.is_some() || progress.lease.options.has_trials();
                 progress.verdicts.push(verdict);
-                progress.verdicts.last().is_some_and(|verdict| verdict.outcome.failure.is_some())
+                is_urgent
             }
             TaskResult::Undecided(executions, error) => {
                 let is_urgent = error.is_some() || executions.iter().any(|execution| execution.bundle_key.is_some());
@@ -246,7 +247,11 @@ impl WorkerState {
         let progress_times = first_tasks.flat_map(|progress| progress.running_tasks.values()).map(|task| {
             self.response_time + self.response_time.saturating_sub(task.start_time).max(FIRST_PROGRESS_DELAY)
         });
-        let times = [demand_time, self.report_time, self.compute_queue_deadline()].into_iter().flatten();
+        // Most lists of trials are cancelled, and their next list then waits for these cores.
+        let has_trials = self.leases.values().any(|progress| progress.lease.options.has_trials());
+        let revocation_time = has_trials.then(|| self.response_time + self.poll_delay);
+        let times =
+            [demand_time, revocation_time, self.report_time, self.compute_queue_deadline()].into_iter().flatten();
         times.chain(progress_times).fold(heartbeat_time, Duration::min)
     }
 

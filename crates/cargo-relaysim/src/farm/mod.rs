@@ -6,6 +6,7 @@ mod coordinator;
 mod copy_store;
 pub mod download;
 mod service;
+pub mod trials;
 mod up;
 mod worker;
 

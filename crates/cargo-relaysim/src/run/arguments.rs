@@ -147,7 +147,7 @@ pub fn parse_job_count(text: &str) -> anyhow::Result<NonZeroUsize> {
     count.with_context(|| format!("expected an integer from 1 to {MAX_JOB_COUNT}"))
 }
 
-fn parse_priority(text: &str) -> anyhow::Result<NonZeroU32> {
+pub fn parse_priority(text: &str) -> anyhow::Result<NonZeroU32> {
     let priority = text.parse().ok().filter(|priority: &NonZeroU32| priority.get() <= CampaignRequest::MAX_PRIORITY);
     priority.with_context(|| format!("expected an integer from 1 to {}", CampaignRequest::MAX_PRIORITY))
 }

@@ -12,8 +12,8 @@ mod results;
 mod running_seeds;
 mod selection;
 
-pub use arguments::{Arguments, MessageFormat, count_cores, parse_job_count};
-pub use remote::{AttachArguments, attach_campaign};
+pub use arguments::{Arguments, MessageFormat, count_cores, parse_job_count, parse_priority};
+pub use remote::{AttachArguments, FIRST_CONTACT_TIMEOUT, attach_campaign};
 
 use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult, ExitStatus};
@@ -85,6 +85,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     let command_id = Some(uuid::Uuid::new_v4().as_fields().0);
     let requests = tests.into_iter().map(|test| CampaignRequest {
         spec: CampaignSpec {
+            trials_digest: None,
             build_id: test.build_id,
             test: test.name,
             description: test.description,

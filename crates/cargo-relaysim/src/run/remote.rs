@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 /// Outlasts a failover of the ledger. Once the farm has answered, a command retries without limit.
-const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(60);
+pub const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct AttachArguments {

@@ -2,7 +2,9 @@
 
 use super::sql::{encode_seed, encode_text};
 use super::{Ledger, WriteTransaction};
-use crate::{CampaignError, CampaignId, CampaignKey, CampaignRequest, CampaignSpec, ResultSetId, VerificationRate};
+use crate::{
+    CampaignError, CampaignId, CampaignKey, CampaignRequest, CampaignSpec, EncodedTrial, ResultSetId, VerificationRate,
+};
 use relaysim_report::KnownFailures;
 use relaysim_scheduler::{Campaign, CampaignOptions, CampaignState, ResultSet, ResultSetOptions, SeedSet};
 use serde::{Deserialize, Serialize};
@@ -42,6 +44,19 @@ impl Ledger {
         request: &CampaignRequest,
         idempotency_key: &str,
     ) -> Result<SubmissionResponse, CampaignError> {
+        if request.spec.trials_digest.is_some() {
+            return Err(CampaignError::InvalidInput("the spec of a campaign cannot have a trials_digest".into()));
+        }
+        self.submit_farm_request(request, &[], idempotency_key).await
+    }
+
+    /// Without `trials`, `request` is an ordinary campaign.
+    pub(super) async fn submit_farm_request(
+        &self,
+        request: &CampaignRequest,
+        trials: &[EncodedTrial],
+        idempotency_key: &str,
+    ) -> Result<SubmissionResponse, CampaignError> {
         // With the request in the key, a key that is reused for another request cannot return the wrong campaign.
         let key = blake3::hash(&serde_json::to_vec(&(idempotency_key, request))?).to_string();
         let mut transaction = self.begin_write().await?;
@@ -51,7 +66,11 @@ impl Ledger {
             None => {
                 super::retention::query_build_prefix(&mut transaction.connection, request.spec.build_id).await?;
                 let response = transaction.submit_campaign(request, true).await?;
-                transaction.start_canary(response.campaign.result_set_id, response.campaign.id).await?;
+                let CampaignKey { id, result_set_id, .. } = response.campaign;
+                match trials {
+                    [] => transaction.start_canary(result_set_id, id).await?,
+                    _ => transaction.insert_trials(result_set_id, trials).await?,
+                }
                 transaction.get_scheduler().finish_campaigns();
                 let query =
                     sqlx::query("INSERT INTO receipts VALUES ($1, $2, $3)").bind(&key).bind(response.campaign.id.0);
@@ -115,13 +134,14 @@ impl WriteTransaction {
              WHERE result_sets.id = $1",
         );
         let (verification_ppm, build_bytes): (i64, i64) = query.bind(set_id.0).fetch_one(&mut *self.connection).await?;
+        let has_trials = request.spec.trials_digest.is_some();
         let options = ResultSetOptions {
             spec_digest: request.spec.compute_digest(),
             build_id: request.spec.build_id,
             download_time: Duration::from_secs_f64(build_bytes as f64 / DOWNLOAD_BYTES_PER_SECOND),
             // The jobs of a local worker are runs, and those of a farm's worker are cores.
             shard_count: if is_farm { request.spec.shard_count.get() as u32 } else { 1 },
-            verification_rate: Some(VerificationRate { parts_per_million: verification_ppm as u32 }),
+            verification_rate: (!has_trials).then_some(VerificationRate { parts_per_million: verification_ppm as u32 }),
             hang_timeout: request.hang_timeout,
             run_timeout: request.run_timeout,
         };
@@ -136,7 +156,7 @@ impl WriteTransaction {
             command_id: request.get_command_id().into(),
             priority: request.priority,
             max_failure_count: request.max_failure_count,
-            stops_if_most_fail: is_farm,
+            stops_if_most_fail: is_farm && !has_trials,
             known_failures: request.known_failures.clone(),
             canary_of: None,
         });
@@ -145,7 +165,9 @@ impl WriteTransaction {
         let id;
         (id, campaign.canary_bundle_key) = self.upsert_campaign(set_id, request, resumed_count).await?;
         self.replace_totals(vec![(id, totals)]).await?;
-        self.append_to_history(id, &request.spec).await?;
+        if !has_trials {
+            self.append_to_history(id, &request.spec).await?;
+        }
         self.get_scheduler().start_campaign(set_id, options, id, campaign);
         Ok(SubmissionResponse {
             campaign: CampaignKey { id, result_set_id: set_id, seeds: request.seeds },

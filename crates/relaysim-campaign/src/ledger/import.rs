@@ -11,7 +11,7 @@ use relaysim_format::{AbandonmentReason, Outcome, Verdict};
 use relaysim_report::KnownFailures;
 use relaysim_scheduler::{
     AcceptedBatch, Batch, Campaign, CampaignOptions, CampaignState, Execution, PrefixCheck, QuarantinedWorker,
-    ResultSet, ResultSetOptions, SeedSet,
+    ResultSet, ResultSetOptions, SeedSet, get_machine_name,
 };
 use serde::Deserialize;
 use sqlx::any::AnyRow;
@@ -149,9 +149,13 @@ impl WriteTransaction {
                    WHERE result_set_id = $1 AND seed_count >= 10";
         let mut quarantines = Vec::new();
         for row in self.query_rows(sql, id).await? {
-            let (worker, last_error) = (row.try_get("worker")?, row.try_get("last_error")?);
+            let (worker, is_distrusted): (String, _) =
+                (row.try_get("worker")?, row.try_get::<i64, _>("is_mismatch")? == 1);
+            // Mismatches count against a machine.
+            let worker = if is_distrusted { get_machine_name(&worker).into() } else { worker };
+            let last_error = row.try_get("last_error")?;
             let quarantine = QuarantinedWorker { worker, last_error, unconfirmed_failures: Vec::new() };
-            result_set.insert_quarantine(quarantine.clone(), row.try_get::<i64, _>("is_mismatch")? == 1);
+            result_set.insert_quarantine(quarantine.clone(), is_distrusted);
             quarantines.push((CampaignId(row.try_get("submission_id")?), quarantine));
         }
         for ((id, mut campaign, campaign_totals), row) in campaigns.into_iter().zip(&campaign_rows) {
@@ -200,10 +204,7 @@ impl WriteTransaction {
                     .filter(|verdict| is_intact && seed.parse() == Ok(verdict.seed))
                 {
                     Some(verdict) => verdicts.push(verdict),
-                    None => tracing::warn!(
-                        "the verdict of seed {seed} of spec {} is damaged, so the seed has none: {text:.2000}",
-                        result_set_id.0
-                    ),
+                    None => self.keep_damaged_verdict(result_set_id, &seed).await?,
                 }
                 last_seed = seed;
             }
@@ -218,6 +219,19 @@ impl WriteTransaction {
             verdicts.retain(|verdict| verdict.outcome.failure.is_some() || !has_pruned_passes);
             self.insert_batches(&[AcceptedBatch { result_set_id, batch: Batch::new(verdicts) }]).await?;
         }
+    }
+
+    async fn keep_damaged_verdict(&mut self, id: ResultSetId, seed: &str) -> Result<(), CampaignError> {
+        let query = sqlx::query(
+            "INSERT INTO damaged_verdicts SELECT campaign_id, seed, revision, failure_kind, verdict, checksum
+             FROM verdicts WHERE campaign_id = $1 AND seed = $2",
+        );
+        query.bind(id.0).bind(seed).execute(&mut *self.connection).await?;
+        tracing::warn!(
+            "the verdict of seed {seed} of spec {} is damaged, so the seed has none; the table damaged_verdicts keeps it",
+            id.0
+        );
+        Ok(())
     }
 
     /// Returns the executions that count, and adds the other failures to `result_set`.
@@ -235,7 +249,8 @@ impl WriteTransaction {
             let mut execution =
                 Execution { bundle_key, generation: compared_worker.is_some().into(), ..Execution::new(outcome) };
             let is_contradiction = execution.bundle_key.as_ref().is_some_and(|key| key.starts_with("provisional/"));
-            execution.replayed_machine = compared_worker.clone().filter(|_| is_contradiction);
+            execution.replayed_machine =
+                compared_worker.as_deref().filter(|_| is_contradiction).map(|name| get_machine_name(name).into());
             if row.try_get::<String, _>("state")? == "discounted" {
                 result_set.keep_excluded_failure(seed, &execution);
                 continue;

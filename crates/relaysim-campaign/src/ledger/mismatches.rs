@@ -108,7 +108,8 @@ impl WriteTransaction {
         }
         let query = sqlx::query_as::<_, (i64, i64, String)>(AssertSqlSafe(format!(
             "SELECT own.id, other.id, own.spec_digest FROM result_sets AS own
-             JOIN result_sets AS other ON other.spec_digest = own.spec_digest AND other.id <> own.id WHERE own.id {}",
+             JOIN result_sets AS other ON other.spec_digest = own.spec_digest AND other.id <> own.id
+             WHERE own.has_trials = 0 AND own.id {}",
             self.dialect.id_membership_test
         )));
         let pairs = query.bind(serde_json::to_string(&ids)?).fetch_all(&mut *self.connection).await?;

@@ -24,6 +24,7 @@ mod scheduler_log;
 mod sql;
 mod status;
 mod totals;
+mod trials;
 
 pub use batches::{VerdictCursor, VerdictSelection};
 pub use campaigns::SubmissionResponse;

@@ -199,8 +199,9 @@ impl WriteTransaction {
         [is_shared, is_fresh]: [bool; 2],
     ) -> Result<(), CampaignError> {
         sqlx::query(
-            "INSERT INTO result_sets (id, spec_digest, spec, verification_ppm, created_at_ms, build_id, is_shared, is_fresh)
-             VALUES ($1, $2, $3, $4, $5, $6, $7, $8)
+            "INSERT INTO result_sets (id, spec_digest, spec, verification_ppm, created_at_ms, build_id, is_shared, is_fresh,
+                                      has_trials)
+             VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)
              ON CONFLICT (id) DO NOTHING",
         )
         .bind(id.0)
@@ -211,6 +212,7 @@ impl WriteTransaction {
         .bind(spec.build_id.to_string())
         .bind(i64::from(is_shared))
         .bind(i64::from(is_fresh))
+        .bind(i64::from(spec.trials_digest.is_some()))
         .execute(&mut *self.connection)
         .await?;
         Ok(())

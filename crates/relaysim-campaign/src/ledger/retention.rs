@@ -26,7 +26,7 @@ const OLD_RESULT_SETS_QUERY: &str = "SELECT result_set_id FROM campaigns GROUP B
 pub struct RetentionPolicy {
     /// The minimum time since the campaign stopped, and since it was last requested.
     pub min_age: Duration,
-    /// Whether to keep every campaign that has a failure.
+    /// Whether to keep every campaign that has a failure. The failures of trials do not count.
     pub keeps_failures: bool,
     /// Whether to delete the passing verdicts of the old campaigns that are kept.
     #[serde(default)]
@@ -151,8 +151,9 @@ impl WriteTransaction {
     ) -> Result<Vec<CampaignId>, CampaignError> {
         let query = sqlx::query_as::<_, (i64, i64)>(AssertSqlSafe(format!(
             "SELECT id, result_set_id FROM campaigns WHERE result_set_id =
-             ({OLD_RESULT_SETS_QUERY} AND ($2 = 0 OR MAX(failed_count) = 0 AND result_set_id NOT IN (
-                 SELECT result_set_id FROM verdict_mismatches
+             ({OLD_RESULT_SETS_QUERY} AND ($2 = 0 OR result_set_id IN (SELECT id FROM result_sets WHERE has_trials = 1)
+             OR MAX(failed_count) = 0 AND result_set_id NOT IN (
+                 SELECT result_set_id FROM verdict_mismatches UNION SELECT result_set_id FROM damaged_verdicts
                  UNION SELECT id FROM inactive_result_sets WHERE has_unconfirmed_failure = 1
              )) AND result_set_id NOT IN (
                  SELECT campaigns.result_set_id FROM campaigns JOIN verdict_mismatches AS kept
@@ -177,6 +178,7 @@ impl WriteTransaction {
                     ("DELETE FROM campaigns WHERE id = $1", id),
                     ("DELETE FROM inactive_result_sets WHERE id = $1", result_set_id),
                     ("DELETE FROM verdict_mismatches WHERE result_set_id = $1", result_set_id),
+                    ("DELETE FROM damaged_verdicts WHERE result_set_id = $1", result_set_id),
                     // No request resumes a result set without a digest.
                     ("UPDATE result_sets SET spec_digest = '' WHERE id = $1", result_set_id),
                 ] {

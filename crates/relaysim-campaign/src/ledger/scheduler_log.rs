@@ -163,6 +163,9 @@ impl WriteTransaction {
         self.save_campaign_states().await?;
         let mut inactive_sets = self.get_scheduler().take_inactive_result_sets();
         inactive_sets.retain(|(_, result_set)| !result_set.is_canary());
+        for (id, _) in inactive_sets.iter().filter(|(_, result_set)| result_set.options().has_trials()) {
+            self.delete_trials(*id).await?;
+        }
         let columns = "id, has_unconfirmed_failure, state";
         self.upsert_rows("inactive_result_sets", columns, 1, &inactive_sets, |query, (id, result_set)| {
             Ok(query.bind(id.0).bind(i64::from(result_set.has_unconfirmed_failure())).bind(encode_record(result_set)))

@@ -140,14 +140,15 @@ impl CampaignProgress {
 }
 
 impl Ledger {
-    /// Returns at most `limit` campaigns: the active ones, then the others, each newest first.
+    /// Returns at most `limit` campaigns: the active ones, then the others, each newest first. It omits lists of trials.
     pub async fn list_campaigns(&self, limit: u32) -> Result<Vec<CampaignProgress>, CampaignError> {
         self.list_campaign_page(0, limit).await
     }
 
     /// Like [`Self::list_campaigns`], without the first `offset` campaigns.
     pub async fn list_campaign_page(&self, offset: u64, limit: u32) -> Result<Vec<CampaignProgress>, CampaignError> {
-        let clause = format!("ORDER BY state = 'active' DESC, campaigns.id DESC LIMIT $1 OFFSET {offset}");
+        let clause =
+            format!("WHERE has_trials = 0 ORDER BY state = 'active' DESC, campaigns.id DESC LIMIT $1 OFFSET {offset}");
         self.query_progress(&clause, limit.into()).await
     }
 

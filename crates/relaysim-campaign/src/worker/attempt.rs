@@ -6,17 +6,17 @@ use crate::error::format_error;
 use crate::protocol::{AttemptError, Coordinator, Execution, FailureOrigin, PrefixCheck, TaskId};
 use crate::store::{format_pass_key, format_provisional_key};
 use crate::{CampaignError, CampaignSpec, VerifiedBuild};
-use relaysim_format::{Bundle, BundleError, Outcome, RunRequest, Verdict};
+use relaysim_format::{Bundle, BundleError, Outcome, RunRequest, RunResult, RunSummary, Verdict};
 use relaysim_runner::verdict_policy::{Comparison, compare_outcomes};
 use relaysim_runner::{
     Cancellation, EarlierExecution, Executable, LocationCache, ReplayError, RunTimeout, SeedExecution,
-    capture_bundle_divergence, check_hang_prefix, compare_with_one_shard, create_seed_request, format_failure_key,
-    is_compared_with_one_shard, merge_mismatch, needs_replay, replay_failure,
+    capture_bundle_divergence, check_hang_prefix, compare_with_one_shard, create_seed_request, execute_until,
+    format_failure_key, is_compared_with_one_shard, merge_mismatch, needs_replay, replay_failure,
 };
 use relaysim_scheduler::{NextExecution, Resolution, Task, TaskResult, resolve_seed};
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit, mpsc};
 use tokio_util::sync::CancellationToken;
 
@@ -145,6 +145,9 @@ impl<C: Coordinator> Attempt<C> {
     /// Returns `None` if the seed stays undecided, or has a verdict already.
     async fn find_verdict(&self) -> Result<Option<Verdict>, Interruption> {
         let spec = self.run_until_cancelled(self.wait_for_build()).await?;
+        if self.task.lease.options.has_trials() {
+            return Box::pin(self.execute_trial(spec)).await;
+        }
         let (known_executions, requirement) = (self.task.get_executions(), self.task.get_requirement());
         let resolution = resolve_seed(known_executions, requirement);
         let repeated = match resolution {
@@ -183,6 +186,35 @@ impl<C: Coordinator> Attempt<C> {
             self.save_last_execution(&current.bundle, is_failure).await?;
         }
         Ok(None)
+    }
+
+    /// A trial that reaches its cutoff, or whose input the test rejects, is reported as a pass without events.
+    async fn execute_trial(&self, spec: &CampaignSpec) -> Result<Option<Verdict>, Interruption> {
+        let (options, index) = (&self.task.lease.options, self.task.id.seed);
+        let fetch = async { Ok(self.context.coordinator.fetch_trial(&options.spec_digest, index).await?) };
+        let trial = self.run_until_cancelled(fetch).await?.decode_trial()?;
+        let mut request = trial.create_request(&spec.to_run_spec(index), options.hang_timeout);
+        let (run_spec, (build, permit)) = (request.spec.clone(), self.acquire_resources().await?);
+        let start_time = Instant::now();
+        let execute = self.with_executable(&build, move |executable, cancellation| {
+            executable.check_guard_layers()?;
+            execute_until(executable, &mut request, cancellation, |time| time > trial.cutoff)
+        });
+        let execution = execute.await??;
+        drop(permit);
+        if execution.is_none() && self.cancellation.is_cancelled() {
+            return Ok(None);
+        }
+        let execution = execution.filter(|execution| !matches!(execution.summary.result, RunResult::UsageError(_)));
+        let execution = execution.unwrap_or_else(|| relaysim_runner::Execution {
+            summary: RunSummary { result: RunResult::Passed, ..RunSummary::from_usage_error(String::new()) },
+            log_tail: Vec::new(),
+            missing_layers: Vec::new(),
+            wall_time: start_time.elapsed(),
+        });
+        let result =
+            SeedExecution::new(spec.build_id, spec.description.clone(), run_spec, execution, &self.worker_name);
+        self.finalize_verdict(result.map_err(Interruption::UsageError)?, None).await.map(Some)
     }
 
     /// Returns the spec, once the build is there too.

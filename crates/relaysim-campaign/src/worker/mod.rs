@@ -198,25 +198,26 @@ impl<C: Coordinator> Worker<C> {
     /// Waits for the end of an attempt or for an event of its build, and records that.
     async fn handle_event(&mut self) {
         tokio::select! {
-                    biased;
-                    Some((id, event)) = self.build_events.recv() => match event {
-                        BuildEvent::Stalled => self.state.mark_stalled(id),
-                        BuildEvent::Fetched => self.state.mark_started(id, self.start_time.elapsed()),
-                    },
-                    Some(joined) = self.results.join_next() => match joined {
-        Ok((id, result)) => self.record_result(id, result),
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and drops this task next.
-        Err(_) => std::future::pending().await,
-        },
-                }
+            biased;
+            Some((id, event)) = self.build_events.recv() => match event {
+                BuildEvent::Stalled => self.state.mark_stalled(id),
+                BuildEvent::Fetched => self.state.mark_started(id, self.start_time.elapsed()),
+            },
+            Some(joined) = self.results.join_next() => match joined {
+                Ok((id, result)) => self.record_result(id, result),
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                // The runtime is shutting down, and drops this task next.
+                Err(_) => std::future::pending().await,
+            },
+        }
     }
 
     fn record_result(&mut self, id: TaskId, result: TaskResult) {
         let attempt = self.running_attempts.remove(&id).expect("the attempt was running");
         match &result {
             TaskResult::Undecided(_, Some(AttemptError::Failed(error))) => {
-                if self.context.options.local_campaign.is_none() {
+                // The trials of a list that has just been cancelled no longer exist. Its client reports any other error.
+                if self.context.options.local_campaign.is_none() && !attempt.task.lease.options.has_trials() {
                     let (campaign_id, error) =
                         (attempt.task.lease.campaign_id.0, relaysim_runner::escape_control_characters(error));
                     tracing::warn!("an attempt of seed {} of campaign {campaign_id} failed: {error}", id.seed);

@@ -70,11 +70,11 @@ async fn active_campaign_runs_only_its_remaining_seed() {
 
 #[tokio::test]
 async fn discounted_failure_is_kept_but_contradicts_no_verdict() {
-    let quarantine_sql = "INSERT INTO worker_failures VALUES (1, 'faulty', 10, 1, 'planned');";
+    let quarantine_sql = "INSERT INTO worker_failures VALUES (1, 'faulty~1', 10, 1, 'planned');";
     for (sql, expected_state, expected_listed_count) in [
         (format_failure_insertion("counted", "faulty", None), "mismatch", 0),
         (format_failure_insertion("discounted", "faulty", None), "finished", 0),
-        (format_failure_insertion("discounted", "healthy", Some("faulty")) + quarantine_sql, "finished", 1),
+        (format_failure_insertion("discounted", "healthy", Some("faulty~2")) + quarantine_sql, "finished", 1),
     ] {
         let (fixture, campaign) = Fixture::import_version_8("finished", &[0, 1, 2], &sql).await;
         assert_eq!(fixture.read_state(&campaign).await, expected_state, "{sql}");
@@ -98,7 +98,7 @@ async fn campaign_that_lacks_only_its_canary_waits_for_that() {
 }
 
 #[tokio::test]
-async fn seed_with_a_damaged_verdict_runs_again_and_counts_once() {
+async fn damaged_verdict_is_kept_and_its_seed_runs_again_and_counts_once() {
     let sql = format!("UPDATE verdicts SET checksum = checksum + 1 WHERE seed = '{:020}'", 1);
     for (state, expected_state) in [("active", "active"), ("finished", "incomplete")] {
         let (fixture, campaign) = Fixture::import_version_8(state, &[0, 1, 2], &sql).await;
@@ -108,5 +108,12 @@ async fn seed_with_a_damaged_verdict_runs_again_and_counts_once() {
         }
         assert_eq!(fixture.pass_available_seeds("a").await, [1]);
         assert_eq!(fixture.read_status(&campaign).await.progress.passed_count, 3);
+        let pool = sqlx::AnyPool::connect(&fixture.url).await.unwrap();
+        let read_rows = || sqlx::query_scalar::<_, String>("SELECT verdict FROM damaged_verdicts").fetch_all(&pool);
+        let TaskResult::Verdict(verdict) = create_pass(1, "old") else { unreachable!() };
+        assert!(fixture.survives_pruning().await);
+        assert_eq!(read_rows().await.unwrap(), [json!(verdict).to_string()]);
+        fixture.prune_campaigns(RetentionPolicy::default()).await;
+        assert!(read_rows().await.unwrap().is_empty());
     }
 }

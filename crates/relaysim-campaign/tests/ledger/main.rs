@@ -6,11 +6,13 @@ mod consistency;
 mod executions;
 
 mod farm;
+mod history;
 mod import;
 mod postgresql;
 
 mod retention;
 mod scheduler_log;
+mod trials;
 
 use relaysim_campaign::protocol::{
     AttemptError, Batch, ExchangeRequest, ExchangeResponse, Execution, HeldLease, LeaseId, Report, TaskId,

@@ -3,7 +3,7 @@
 mod bisection;
 mod entries;
 
-use crate::cutoff::{execute_until, get_cutoff};
+use crate::cutoff::get_cutoff;
 use crate::search::find_first_result;
 use crate::{DebugError, TraceSource};
 use itertools::Itertools;
@@ -11,7 +11,7 @@ use regex::Regex;
 use relaysim_format::{Branch, Bundle, Capture, FaultSchedule, HostId, RunRequest, RunSpec, RunSummary};
 use relaysim_report::{BranchPoint, Causality, CauseKey};
 use relaysim_runner::{
-    AttemptError, Cancellation, Executable, Execution, find_trial_hang_timeout, format_virtual_time,
+    AttemptError, Cancellation, Executable, Execution, execute_until, find_trial_hang_timeout, format_virtual_time,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::{NonZeroU32, NonZeroUsize};

@@ -12,13 +12,13 @@ mod trial;
 
 use crate::cutoff::get_cutoff;
 use crate::source::verify_execution;
-use crate::{DebugError, TraceSource, explain_failure};
+use crate::{DebugError, TraceSource, TrialExecutor, explain_failure};
 use candidate::Candidate;
 pub use regression::{FailureRate, Recommendation, Reliability};
 use relaysim_format::{Bundle, Capture, FaultSchedule, RunRequest, RunSummary};
 use relaysim_report::Explanation;
 use relaysim_runner::{AttemptError, Cancellation, Executable, create_replay_request, find_trial_hang_timeout};
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::num::NonZeroU32;
 use std::time::Duration;
 use trial::TrialRunner;
 
@@ -32,8 +32,6 @@ const MAX_LISTED_FAULT_COUNT: usize = 64;
 /// The effort that shrinking may take.
 #[derive(Clone, Copy, Debug)]
 pub struct ShrinkOptions {
-    /// The number of concurrent runs.
-    pub job_count: NonZeroUsize,
     /// The number of seeds for a candidate that runs as long as the original failure.
     pub seeds_per_candidate: NonZeroU32,
     /// Whether to shorten and weaken the faults that remain.
@@ -47,7 +45,7 @@ pub struct ShrinkOptions {
 pub struct ShrinkResult {
     /// Its bundle. `spec.schedule` is set, and a second execution has confirmed the hash unless the timeout had passed.
     pub bundle: Bundle,
-    /// The number of trials that were started.
+    /// The number of trials that have ended.
     pub run_count: u64,
     /// Whether the timeout ended the search.
     pub is_timed_out: bool,
@@ -56,8 +54,11 @@ pub struct ShrinkResult {
 }
 
 /// Shrinks the failure of `original`, and passes each smaller failure to `on_progress` as it is found.
+///
+/// `executor` runs the trials. The replays of the original and of the result use `executable`.
 pub fn shrink_failure(
     executable: &Executable,
+    executor: &dyn TrialExecutor,
     original: &Bundle,
     options: ShrinkOptions,
     on_progress: &(dyn Fn(&Bundle) -> Result<(), DebugError> + Sync),
@@ -73,7 +74,7 @@ pub fn shrink_failure(
         let request = create_replay_request(executable, original, &Cancellation::new())?;
         executable.execute(&request, &Cancellation::new())?.check_required_layer(&original.summary)?;
     }
-    let trials = TrialRunner::new(executable, original, cause, hang_timeout, options);
+    let trials = TrialRunner::new(executor, original, cause, hang_timeout, options);
     let mut smallest = original.clone();
     smallest.spec.schedule = Some(original.summary.schedule.clone());
     on_progress(&smallest)?;

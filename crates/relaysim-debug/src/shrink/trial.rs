@@ -2,11 +2,11 @@
 
 use super::candidate::Candidate;
 use super::{FailureRate, ShrinkOptions};
-use crate::cutoff::{execute_until, get_cutoff};
-use crate::search;
-use relaysim_format::{Bundle, FaultSchedule, RunRequest, RunSpec, RunSummary};
+use crate::cutoff::get_cutoff;
+use crate::{DebugError, TrialExecutor, TrialList};
+use relaysim_format::{Bundle, FaultSchedule, RunSummary};
 use relaysim_report::CauseKey;
-use relaysim_runner::{AttemptError, Cancellation, Executable, Execution};
+use relaysim_runner::{Cancellation, Trial};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -23,7 +23,7 @@ pub(super) fn get_cause(summary: &RunSummary) -> Option<CauseKey> {
 }
 
 pub(super) struct TrialRunner<'a> {
-    executable: &'a Executable,
+    executor: &'a dyn TrialExecutor,
     pub(super) original: &'a Bundle,
     cause: CauseKey,
     hang_timeout: Duration,
@@ -36,14 +36,14 @@ pub(super) struct TrialRunner<'a> {
 
 impl<'a> TrialRunner<'a> {
     pub(super) fn new(
-        executable: &'a Executable,
+        executor: &'a dyn TrialExecutor,
         original: &'a Bundle,
         cause: CauseKey,
         hang_timeout: Duration,
         options: ShrinkOptions,
     ) -> Self {
         Self {
-            executable,
+            executor,
             original,
             cause,
             hang_timeout,
@@ -74,13 +74,8 @@ impl<'a> TrialRunner<'a> {
     pub(super) fn find_first_failure(
         &self,
         trials: &[(&Candidate, u64)],
-    ) -> Result<Option<(usize, Bundle)>, AttemptError> {
-        let indices = Vec::from_iter(0..trials.len());
-        let result = search::find_first_result(&indices, self.options.job_count, |&index, cancellation| {
-            let (candidate, seed) = trials[index];
-            Some(self.run_trial(candidate, seed, cancellation).transpose()?.map(|bundle| (index, bundle)))
-        });
-        result.transpose()
+    ) -> Result<Option<(usize, Bundle)>, DebugError> {
+        self.run_trials(trials, |has_same_cause| has_same_cause)
     }
 
     /// Runs `schedule` with seeds that the search has not used. `summary` is a failure with these faults, or more.
@@ -88,50 +83,45 @@ impl<'a> TrialRunner<'a> {
         &self,
         schedule: &FaultSchedule,
         summary: &RunSummary,
-    ) -> Result<FailureRate, AttemptError> {
+    ) -> Result<FailureRate, DebugError> {
         // With another seed, any fault can be the cause, even one that follows this failure.
         let failure_time = Duration::from_nanos(summary.end_time_ns.max(1));
         let cutoff = get_cutoff(2 * schedule.faults.iter().map(|fault| fault.at).fold(failure_time, Duration::max));
         let candidate = Candidate { schedule: schedule.clone(), cutoff };
         let event_count = summary.counters.event_count as f64 * cutoff.div_duration_f64(failure_time);
         let seed_count = (RATE_EVENT_COUNT / event_count) as u64;
-        let offsets = Vec::from_iter(0..seed_count.clamp(RATE_SEED_COUNT_LIMITS.0, RATE_SEED_COUNT_LIMITS.1));
+        let offsets = 0..seed_count.clamp(RATE_SEED_COUNT_LIMITS.0, RATE_SEED_COUNT_LIMITS.1);
+        let trials = offsets.map(|offset| (&candidate, self.original.spec.seed.wrapping_add(NEW_SEED_OFFSET + offset)));
         let (failure_count, seed_count) = (AtomicU64::new(0), AtomicU64::new(0));
-        let error = search::find_first_result(&offsets, self.options.job_count, |offset, cancellation| {
-            let result = self.run_trial(
-                &candidate,
-                self.original.spec.seed.wrapping_add(NEW_SEED_OFFSET + offset),
-                cancellation,
-            );
-            if !self.is_timed_out() {
-                seed_count.fetch_add(1, Relaxed);
-                failure_count.fetch_add(matches!(result, Ok(Some(_))).into(), Relaxed);
-            }
-            result.err()
-        });
-        error.map_or(
-            Ok(FailureRate { failure_count: failure_count.into_inner(), seed_count: seed_count.into_inner() }),
-            Err,
-        )
+        self.run_trials(&Vec::from_iter(trials), |has_same_cause| {
+            seed_count.fetch_add(1, Relaxed);
+            failure_count.fetch_add(has_same_cause.into(), Relaxed);
+            false
+        })?;
+        Ok(FailureRate { failure_count: failure_count.into_inner(), seed_count: seed_count.into_inner() })
     }
 
-    fn run_trial(
+    /// The argument of `is_selected` is whether a trial has failed with the original cause.
+    fn run_trials(
         &self,
-        candidate: &Candidate,
-        seed: u64,
-        cancellation: &Cancellation,
-    ) -> Result<Option<Bundle>, AttemptError> {
-        if self.is_timed_out() {
+        trials: &[(&Candidate, u64)],
+        is_selected: impl Fn(bool) -> bool + Sync,
+    ) -> Result<Option<(usize, Bundle)>, DebugError> {
+        if trials.is_empty() || self.is_timed_out() {
             return Ok(None);
         }
-        self.run_count.fetch_add(1, Relaxed);
-        let schedule = Some(candidate.schedule.clone());
-        let mut request = RunRequest::new(RunSpec { seed, schedule, ..self.original.spec.clone() });
-        request.hang_timeout = self.hang_timeout;
-        let cancellation = self.add_deadline(cancellation);
-        let execution = execute_until(self.executable, &mut request, &cancellation, |time| time > candidate.cutoff)?;
-        let Some(Execution { summary, log_tail, .. }) = execution else { return Ok(None) };
-        let has_same_cause = summary.get_failure().is_some_and(|failure| self.cause.is_cause_of(failure));
-        Ok(has_same_cause.then(|| Bundle { spec: request.spec, summary, log_tail, ..self.original.clone() }))
+        let trials = Vec::from_iter(trials.iter().map(|&(candidate, seed)| Trial {
+            seed,
+            schedule: Some(candidate.schedule.clone()),
+            branch: self.original.spec.branch,
+            cutoff: candidate.cutoff,
+        }));
+        let deadline = self.start_time.checked_add(self.timeout);
+        let list = TrialList { original: self.original, trials: &trials, hang_timeout: self.hang_timeout, deadline };
+        self.executor.find_first_failure(list, &|bundle| {
+            self.run_count.fetch_add(1, Relaxed);
+            let failure = bundle.and_then(|bundle| bundle.summary.get_failure());
+            is_selected(failure.is_some_and(|failure| self.cause.is_cause_of(failure)))
+        })
     }
 }

@@ -7,8 +7,8 @@ use axum::Json;
 use axum::extract::{Path, Query};
 use axum::http::HeaderMap;
 use relaysim_campaign::{
-    CampaignId, CampaignProgress, CampaignRequest, CampaignSpec, CampaignStatus, Removal, ResultSetId, RetentionPolicy,
-    SubmissionResponse, VerdictCursor, VerdictSelection, WorkerStatus,
+    CampaignError, CampaignId, CampaignProgress, CampaignRequest, CampaignSpec, CampaignStatus, EncodedTrial, Removal,
+    ResultSetId, RetentionPolicy, SubmissionResponse, TrialRequest, VerdictCursor, VerdictSelection, WorkerStatus,
 };
 use relaysim_runner::format_digest_suffix;
 use std::time::{Duration, Instant};
@@ -16,7 +16,8 @@ use std::time::{Duration, Instant};
 const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeout for a reader of only the failures, whose progress comes with each response.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Results that follow each other closely, as those of trials do, are read with little delay.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 type JsonResult<T> = Result<Json<T>, HttpError>;
@@ -34,11 +35,8 @@ pub(super) async fn check_health(state: State) -> Result<&'static str, HttpError
     Ok("ok\n")
 }
 
-pub(super) async fn submit_campaign(
-    state: State,
-    headers: HeaderMap,
-    Json(request): Json<CampaignRequest>,
-) -> JsonResult<SubmissionResponse> {
+/// Returns the idempotency key.
+fn validate_submission<'a>(headers: &'a HeaderMap, request: &CampaignRequest) -> Result<&'a str, CampaignError> {
     let key = headers.get(IDEMPOTENCY_HEADER).and_then(|value| value.to_str().ok()).unwrap_or_default();
     require_input(!key.is_empty(), || format!("the {IDEMPOTENCY_HEADER} header is missing"))?;
     require_input(CampaignRequest::HANG_TIMEOUT_RANGE.contains(&request.hang_timeout), || {
@@ -51,7 +49,31 @@ pub(super) async fn submit_campaign(
     require_input(request.priority.get() <= CampaignRequest::MAX_PRIORITY, || {
         format!("priority must be at most {}", CampaignRequest::MAX_PRIORITY)
     })?;
-    let request = &request;
+    Ok(key)
+}
+
+pub(super) async fn submit_trials(
+    state: State,
+    headers: HeaderMap,
+    Json(request): Json<TrialRequest>,
+) -> JsonResult<SubmissionResponse> {
+    let key = validate_submission(&headers, &request.to_campaign_request()?)?;
+    let submission = state.ledger.run_committing_operation(async |ledger| ledger.submit_trials(&request, key).await);
+    Ok(Json(submission.await?))
+}
+
+pub(super) async fn read_trial(state: State, Path((digest, index)): Path<(String, u64)>) -> JsonResult<EncodedTrial> {
+    // The digest determines the trial, so no failover can change it.
+    let read = state.ledger.run_on_primary(Duration::ZERO, async |ledger| ledger.read_trial(&digest, index).await);
+    Ok(Json(read.await?))
+}
+
+pub(super) async fn submit_campaign(
+    state: State,
+    headers: HeaderMap,
+    Json(request): Json<CampaignRequest>,
+) -> JsonResult<SubmissionResponse> {
+    let (key, request) = (validate_submission(&headers, &request)?, &request);
     let campaign = state.ledger.run_operation(|ledger| async move {
         let receipt = ledger.submit_farm_campaign(request, key).await?;
         Ok((receipt, ledger.read_progress(receipt.campaign.id).await?.canary_bundle_key))
@@ -118,7 +140,7 @@ pub(super) async fn read_verdicts(
     let sums_passes = selection == VerdictSelection::Failures;
     let deadline = Instant::now() + if sums_passes { PROGRESS_INTERVAL } else { LONG_POLL_TIMEOUT };
     let page = state.ledger.run_operation(|ledger| async move {
-        let (mut poll_interval, mut last_count) = (MIN_POLL_INTERVAL, None);
+        let (mut poll_interval, mut last_count) = (if sums_passes { 5 } else { 1 } * MIN_POLL_INTERVAL, None);
         loop {
             // Reading the state first ensures that no verdict of a stopped campaign is missed.
             let progress = ledger.read_progress(id).await?;
@@ -133,7 +155,7 @@ pub(super) async fn read_verdicts(
                 return Ok(VerdictPage { verdicts, progress, pass_totals, cursor, is_last });
             }
             tokio::time::sleep(poll_interval).await;
-            poll_interval = MAX_POLL_INTERVAL.min(2 * poll_interval);
+            poll_interval = MAX_POLL_INTERVAL.min(poll_interval * 3 / 2);
         }
     });
     Ok(page.await.map(Json)?)

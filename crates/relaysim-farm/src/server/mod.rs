@@ -142,6 +142,7 @@ fn create_router(grants: &[(Token, Permission)]) -> Router<Arc<ServerState>> {
     let shared_routes = Router::new()
         .route("/health", get(campaigns::check_health))
         .route("/api/specs/{id}", get(campaigns::read_spec))
+        .route("/api/trials/{spec_digest}/{index}", get(campaigns::read_trial))
         .route("/api/builds/{id}", get(objects::download_build))
         .route("/bundles/{*key}", get(objects::download_bundle))
         .route_layer(require_any(&[Permission::Read, Permission::Work, Permission::Submit]));
@@ -171,6 +172,7 @@ fn create_router(grants: &[(Token, Permission)]) -> Router<Arc<ServerState>> {
         .route("/api/builds/{id}/status", get(objects::read_build_status))
         .route("/api/campaigns", post(campaigns::submit_campaign))
         .route("/api/campaigns/{id}/cancel", post(campaigns::cancel_campaign))
+        .route("/api/trials", post(campaigns::submit_trials))
         .route("/api/prune", post(campaigns::prune_campaigns))
         .route_layer(map_request(client_version::check_client_version))
         .route_layer(require_any(&[Permission::Submit]));

@@ -26,7 +26,7 @@ fn insert_execution(executions: &mut Vec<Execution>, execution: Execution) -> bo
 impl Scheduler {
     /// Records `executions`, each of its seed. A repetition changes nothing.
     pub fn add_executions(&mut self, set_id: ResultSetId, executions: Vec<(u64, Execution)>) {
-        if executions.is_empty() {
+        if executions.is_empty() || self.get_set(set_id).options.has_trials() {
             return;
         }
         let (clock, result_set) = (self.state.clock, self.get_set_mut(set_id));

@@ -134,6 +134,8 @@ impl Shares {
         let core_count = core_count.max(share.core_count as f64) / f64::from(result_set.options.shard_count);
         // With half of an equal part, the leases end at nearly the same time.
         let part_size = share.count_waiting_seeds(result_set) / (2.0 * core_count.max(1.0));
+        // A client reads trials in order, so a long lease would delay all later results.
+        let part_size = if result_set.options.has_trials() { 0.0 } else { part_size };
         let min_work = MIN_LEASE_WORK.max(MIN_LEASE_WORK_PER_CORE * live_core_count);
         let size =
             part_size.max(min_work.as_secs_f64() / mean_seconds).min(MAX_LEASE_WORK.as_secs_f64() / mean_seconds);

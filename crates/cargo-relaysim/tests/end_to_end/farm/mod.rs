@@ -22,4 +22,5 @@ mod servers;
 mod several_tests;
 mod stack;
 mod stores;
+mod trials;
 mod workers;
