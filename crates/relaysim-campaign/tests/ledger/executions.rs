@@ -2,6 +2,24 @@
 
 use super::*;
 
+impl Fixture {
+    /// Lets the worker `faulty` fail `seed_count` seeds, and two other machines contradict it on ten.
+    async fn contradict_faulty_worker(&self, seed_count: u32) {
+        for Task { id, .. } in self.acquire_leases("faulty", seed_count).await {
+            self.send_result("faulty", id, create_saved_failure("faulty", FailureKind::Panic)).await;
+        }
+        for worker in ["a", "b"] {
+            for Task { id, .. } in self.acquire_leases(worker, 5).await {
+                let verdict = Verdict {
+                    compared_worker: Some(worker.into()),
+                    ..create_failure(id.seed, "faulty", FailureKind::Nondeterminism)
+                };
+                self.send_result(worker, id, TaskResult::Verdict(verdict)).await;
+            }
+        }
+    }
+}
+
 #[tokio::test]
 async fn result_of_an_expired_lease_contradicts_the_verdict_of_a_stopped_campaign() {
     let mismatch = TaskResult::Verdict(create_failure(7, "slow", FailureKind::Nondeterminism));
@@ -64,19 +82,49 @@ async fn passes_of_a_contradicted_machine_run_again() {
     fixture.submit_seeds("103..105").await;
     fixture.pass_available_seeds("a").await;
     fixture.submit_seeds("0..10").await;
-    for Task { id, .. } in fixture.acquire_leases("faulty", 10).await {
-        fixture.send_result("faulty", id, create_saved_failure("faulty", FailureKind::Panic)).await;
-    }
-    for worker in ["a", "b"] {
-        for Task { id, .. } in fixture.acquire_leases(worker, 5).await {
-            let verdict = Verdict {
-                compared_worker: Some(worker.into()),
-                ..create_failure(id.seed, "faulty", FailureKind::Nondeterminism)
-            };
-            fixture.send_result(worker, id, TaskResult::Verdict(verdict)).await;
-        }
-    }
+    fixture.contradict_faulty_worker(10).await;
     assert!(fixture.acquire_leases("a", 9).await.iter().map(|task| task.id.seed).eq(100..103));
+}
+
+#[tokio::test]
+async fn excluded_failure_outlasts_its_quarantine_until_a_prune_includes_failures() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let campaign = fixture.submit_seeds("0..11").await;
+    fixture.contradict_faulty_worker(11).await;
+    assert_eq!(fixture.pass_available_seeds("a").await, [10]);
+    assert_eq!(fixture.read_status(&campaign).await.quarantined_workers[0].unconfirmed_failures[0].0, 10);
+    for _ in 0..2 {
+        assert_eq!(fixture.read_state(&campaign).await, "finished");
+        // Without the ten verdicts, only the excluded failure keeps the campaign.
+        fixture.execute_sql("UPDATE campaigns SET failed_count = 0; DELETE FROM history").await;
+        assert!(fixture.survives_pruning().await);
+        assert_eq!(fixture.ledger.list_provisional_bundle_keys().await.unwrap(), ["faulty"]);
+        assert_eq!(fixture.submit_seeds("0..11").await, campaign);
+        assert!(fixture.pass_available_seeds("a").await.is_empty());
+    }
+    fixture.prune_campaigns(RetentionPolicy::default()).await;
+    assert_eq!(fixture.ledger.list_campaigns(1).await.unwrap(), []);
+    assert!(fixture.ledger.list_provisional_bundle_keys().await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn late_result_that_differs_is_a_mismatch_of_each_overlapping_campaign() {
+    let other_hash = Outcome { trace_hash: TraceHash(1), ..create_outcome("slow") };
+    let hang = create_failure(1, "slow", FailureKind::Hang).outcome;
+    let divergent_hang = Outcome { trace_hash: TraceHash(1), ..hang.clone() };
+    for (outcome, expected_count) in [(create_outcome("slow"), 0), (other_hash, 1), (hang, 0), (divergent_hang, 1)] {
+        let fixture = Fixture::new(EXPIRED_LEASES).await;
+        let narrow_campaign = fixture.submit_seeds("1..3").await;
+        let slow_id = fixture.acquire_leases("slow", 1).await[0].id;
+        let wide_campaign = fixture.submit_seeds("0..3").await;
+        fixture.acquire_leases("a", 0).await;
+        fixture.pass_available_seeds("a").await;
+        assert!(!fixture.send_result("slow", slow_id, create_verdict(1, outcome)).await);
+        for campaign in [narrow_campaign, wide_campaign] {
+            assert_eq!(fixture.read_status(&campaign).await.verdict_conflicts.len(), expected_count);
+        }
+        assert_eq!(fixture.survives_pruning().await, expected_count > 0);
+    }
 }
 
 #[tokio::test]

@@ -131,19 +131,22 @@ async fn reader_continues_after_the_pass_at_its_cursor_is_dropped() {
 #[tokio::test]
 async fn record_of_many_failures_continues_after_an_interruption() {
     let fixture = Fixture::new(LONG_LEASES).await;
-    fixture.submit_seeds("0..8500").await;
+    fixture.submit_seeds("0..8900").await;
     let create_result = |seed| {
         let mut verdict = create_failure(seed, "a", FailureKind::Panic);
         verdict.outcome.wall_seconds = 0.001;
-        TaskResult::Verdict(verdict)
+        if seed < 8500 { TaskResult::Verdict(verdict) } else { create_short_pass(seed) }
     };
     fixture.run_available_seeds("a", 1, create_result).await;
     let campaign = fixture.submit_seeds("9000").await;
     let damaged_count = "verdict_count = CASE WHEN CAST(first_seed AS BIGINT) =";
-    fixture.execute_sql(&format!("UPDATE batches SET {damaged_count} 8499 THEN 2 ELSE 1 END")).await;
+    let condition = "WHERE failure_kind IS NOT NULL";
+    fixture.execute_sql(&format!("UPDATE batches SET {damaged_count} 8499 THEN 2 ELSE 1 END {condition}")).await;
     fixture.ledger.read_history(campaign.id).await.unwrap_err();
-    fixture.execute_sql(&format!("UPDATE batches SET {damaged_count} 0 THEN 2 ELSE 1 END")).await;
-    assert_eq!(fixture.read_earlier_campaigns(campaign).await["causes"][0]["rates"][0]["seed_count"], 8500);
+    fixture.execute_sql(&format!("UPDATE batches SET {damaged_count} 0 THEN 2 ELSE 1 END {condition}")).await;
+    let history = fixture.read_earlier_campaigns(campaign).await;
+    assert_eq!(history["causes"][0]["rates"][0]["seed_count"], 8500);
+    assert_eq!(history["values"][0][1]["seed"]["count"], 400);
 }
 
 #[tokio::test]

@@ -132,7 +132,8 @@ fn late_hang_is_compared_with_a_further_execution() {
         let fixture = Fixture::new(LeasePolicy { max_attempt_count: 1, ..LONG_LEASES });
         let (campaign, id) = fixture.create_straggler();
         fixture.pass_available_seeds("b");
-        fixture.send_result("slow", id, create_saved_failure("slow", FailureKind::Hang));
+        let request = fixture.create_request("slow", 0, vec![(id, create_saved_failure("slow", FailureKind::Hang))]);
+        fixture.send_request(request.clone());
         let task = fixture.acquire_leases("b", 1).remove(0);
         let next = resolve_seed(task.get_executions(), task.get_requirement());
         assert!(
@@ -142,6 +143,9 @@ fn late_hang_is_compared_with_a_further_execution() {
         let mut execution = repeat_execution(&task, outcome);
         execution.prefix_checks[0].is_prefix = is_prefix;
         fixture.send_result("b", task.id, TaskResult::Undecided(vec![execution], None));
+        // A repeated request starts no second comparison.
+        fixture.send_request(request);
+        assert!(fixture.acquire_leases("b", 1).is_empty());
         assert_eq!(fixture.read_state(&campaign), expected_state);
         assert_eq!(fixture.read_status(&campaign).abandoned_seeds.len(), usize::from(expected_state == "incomplete"));
         assert_eq!(fixture.has_finding(&campaign), expected_state != "finished");
@@ -198,7 +202,12 @@ fn failure_counts_although_failed_attempts_quarantine_its_worker() {
     assert_eq!(fixture.read_status(&campaign).quarantined_workers.len(), 1);
     let task = fixture.acquire_leases("good", 1).remove(0);
     assert!(task.id.seed == 0 && task.get_executions()[0].is_failure());
-    fixture.send_result("good", task.id, create_panic(0));
+    let execution = repeat_execution(&task, create_outcome("good"));
+    fixture.send_result("good", task.id, TaskResult::Undecided(vec![execution], None));
+    let task = fixture.acquire_leases("good", 1).remove(0);
+    let resolution = resolve_seed(task.get_executions(), task.get_requirement());
+    assert!(matches!(resolution, Resolution::Mismatch([first, _]) if first.bundle_key == Some("faulty".into())));
+    fixture.send_result("good", task.id, TaskResult::Verdict(create_failure(0, "faulty", FailureKind::Nondeterminism)));
     assert_eq!(fixture.pass_available_seeds("good").len(), 19);
     assert_eq!(fixture.read_state(&campaign), "active");
     fixture.send_result("faulty", tasks[1].id, create_saved_failure("faulty", FailureKind::Panic));
