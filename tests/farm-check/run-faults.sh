@@ -26,6 +26,10 @@ runners=()
     [35]="qemu-x86_64 -cpu Nehalem" [36]="qemu-x86_64 -cpu max" [37]=false
     [38]="'$faulty_runner' '.spec += {test: \"relaysim-canary\", parameters: {}}'"
 )
+# Each of the first four hosts then runs a quarter of these workers in the load generator.
+load_worker_count=${LOAD_WORKER_COUNT:-0}
+# The generator repeats the executions of 16 seeds. With this runner, they are the true results of all others.
+load_runner="'$faulty_runner' '.spec.seed %= 16'"
 readonly WORKERS=(31 32 33 34 "${!runners[@]}")
 readonly MEMBER_LIST=$SUBNET.10,$SUBNET.11,$SUBNET.12
 # A host is named by the last byte of its address.
@@ -63,6 +67,10 @@ start_host() {
         2?) command=(relaysim farm coordinator --listen "$SUBNET.$1:7400" --plain-http --data-directory "$disk" --lease-duration 6s) ;;
         3?) command=(env "TMPDIR=$disk" relaysim farm worker --jobs 1 --name "worker-$1") ;;
     esac
+    if ((load_worker_count > 0)) && [[ $1 == 3[1-4] ]]; then
+        command=(env "TMPDIR=$disk" load --farm "$RELAYSIM_FARM" --worker-count $((load_worker_count / 4))
+            --runner "$load_runner" --interval-count 1000000)
+    fi
     [[ ! -v runners[$1] ]] || command+=(--runner "${runners[$1]}")
     # The loop replaces systemd's Restart=always.
     (ip netns exec "host-$1" sh -c 'while true; do "$@"; sleep 1; done' sh "${command[@]}" &>>"host-$1.log" &)
@@ -211,8 +219,24 @@ run_client() {
     done
 }
 
+# Keeps the load generator busy. A client without JSON output reads only the failures and the totals.
+run_load_client() {
+    local arguments
+    read -ra arguments <<<"$LOAD_RUN_ARGUMENTS"
+    while [[ ! -e stop ]]; do
+        relaysim run "${arguments[@]}" --output-directory local --fresh --farm "$RELAYSIM_FARM" &>>load-client.log ||
+            log_event "VIOLATION: a campaign of LOAD_RUN_ARGUMENTS exited with $?"
+    done
+}
+
+reference_options=(--jobs 4) check_options=()
+if ((load_worker_count > 0)); then
+    ulimit -n 20000
+    # A bundle has the seed of its verdict, but the trace of one of the 16.
+    reference_options+=(--runner "$load_runner") check_options+=(--max-replay-count 0)
+fi
 mkdir "$output_directory"
-relaysim "${run_arguments[@]}" --jobs 4 >"$output_directory/reference.jsonl" || (($? == 1 || $? == 4)) || exit 2
+relaysim "${run_arguments[@]}" "${reference_options[@]}" >"$output_directory/reference.jsonl" || (($? == 1 || $? == 4)) || exit 2
 cd "$output_directory"
 
 mount --mkdir --types tmpfs namespaces /run/netns
@@ -227,6 +251,7 @@ for host in "${coordinators[@]}"; do
     RELAYSIM_FARM+=${RELAYSIM_FARM:+,}http://$SUBNET.1:74$host
 done
 relaysim-farm-check record --history history.jsonl --fault-probability 0.01 "${routes[@]}" &
+proxy_id=$!
 for host in "${members[@]}"; do
     create_host "$host"
     start_host "$host"
@@ -247,6 +272,10 @@ for name in a b; do
     run_client "$name" &
     client_ids+=($!)
 done
+if ((load_worker_count > 0)); then
+    run_load_client &
+    client_ids+=($!)
+fi
 while true; do
     relaysim farm list --limit 4 &>/dev/null || true
     sleep 0.5
@@ -263,11 +292,12 @@ done
 log_event "the faults have ended"
 touch stop
 wait "${client_ids[@]}"
+log_event "the proxy has used $(ps -o times= -p "$proxy_id" | xargs) s of CPU time"
 
 # A restart empties the coordinator's cache, so the build is read from the store.
 inject_kill 21 1
 RELAYSIM_FARM=http://$SUBNET.21:7400
 until relaysim farm list &>/dev/null; do sleep 1; done
-relaysim-farm-check check --history history.jsonl --reference reference.jsonl --farm "$RELAYSIM_FARM" \
-    --faulty-worker worker-38 client-*.jsonl | tee check.log
+time relaysim-farm-check check --history history.jsonl --reference reference.jsonl --farm "$RELAYSIM_FARM" \
+    "${check_options[@]}" --faulty-worker worker-38 client-*.jsonl | tee check.log
 ! grep VIOLATION events.log

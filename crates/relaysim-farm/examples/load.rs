@@ -9,7 +9,7 @@ use relaysim_campaign::protocol::{ExchangeRequest, ExchangeResponse, FailureOrig
 use relaysim_campaign::{CampaignError, CampaignSpec, Coordinator, ResultSetId, VerifiedBuild, Worker, WorkerOptions};
 use relaysim_farm::{FarmClient, RemoteCoordinator, Token, Url};
 use relaysim_format::{BuildId, RunRequest};
-use relaysim_runner::Execution;
+use relaysim_runner::{Execution, RunnerCommand};
 use std::collections::{BTreeSet, HashMap};
 use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -43,6 +43,9 @@ struct Arguments {
     interval: humantime::Duration,
     #[arg(long, default_value_t = 9)]
     interval_count: u32,
+    /// The wrapper of the real executions, as for `farm worker`
+    #[arg(long)]
+    runner: Option<RunnerCommand>,
 }
 
 /// What all workers share.
@@ -50,7 +53,7 @@ struct Workload {
     arguments: Arguments,
     /// Keeps one copy of each build.
     remote: RemoteCoordinator,
-    /// By test and `seed % RECORDING_COUNT`.
+    /// By test, parameters and `seed % RECORDING_COUNT`.
     recordings: Mutex<HashMap<(String, u64), Recording>>,
     busy_us: AtomicU64,
     download_count: AtomicU64,
@@ -71,7 +74,7 @@ impl Coordinator for MockCoordinator {
         execution: impl Future<Output = Result<Execution, E>> + Send,
     ) -> Result<Execution, E> {
         let (workload, spec) = (&self.workload, &request.spec);
-        let key = (spec.test.clone(), spec.seed % RECORDING_COUNT);
+        let key = (format!("{} {:?}", spec.test, spec.parameters), spec.seed % RECORDING_COUNT);
         let cell = workload.recordings.lock().expect("no holder of the lock panics").entry(key).or_default().clone();
         let recording = cell.get_or_try_init(|| execution).await?;
         let wall_time = workload.arguments.run_duration.mul_f64(0.8 + 0.4 * fastrand::Rng::with_seed(spec.seed).f64());
@@ -132,8 +135,9 @@ async fn main() -> anyhow::Result<()> {
     let mut workers = JoinSet::new();
     for index in 0..workload.arguments.worker_count {
         let name = format!("load{}x{index}", std::process::id());
+        let runner = workload.arguments.runner.clone();
         let options =
-            WorkerOptions { name, job_count: NonZeroUsize::MIN, memory_bytes: 0, runner: None, local_campaign: None };
+            WorkerOptions { name, job_count: NonZeroUsize::MIN, memory_bytes: 0, runner, local_campaign: None };
         let client = create_client()?;
         client.select_random_coordinator();
         let worker = Worker::new(
