@@ -1,17 +1,18 @@
 //! Reads the evidence from files and from the farm, after the faults have ended.
 
-use crate::{Campaign, Evidence, History, Page, Verdict, read_json_lines};
+use crate::{Campaign, Evidence, History, Line, Page, Verdict, read_json_lines};
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use itertools::Itertools;
 use serde::Deserialize;
 use serde_json::Value;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+const CONCURRENT_DOWNLOAD_COUNT: usize = 16;
 
 /// The inputs of [`collect_evidence`].
 #[derive(clap::Args)]
@@ -19,9 +20,13 @@ pub struct EvidenceSources {
     /// The proxy's history, which must begin with an empty farm
     #[arg(long = "history", value_name = "FILE")]
     pub history_path: PathBuf,
-    /// The JSON output of a local campaign with the same build, test, parameters and seeds
+    /// The JSON output of a local campaign with the same build, test and parameters. The executions of any other seed
+    /// are compared with each other
     #[arg(long = "reference", value_name = "FILE")]
-    pub reference_path: PathBuf,
+    pub reference_path: Option<PathBuf>,
+    /// Replay at most this many distinct bundles, chosen at random. All are downloaded
+    #[arg(long, value_name = "COUNT")]
+    pub max_replay_count: Option<usize>,
     /// The URL of a coordinator
     #[arg(long = "farm", value_name = "URL")]
     pub farm_url: String,
@@ -36,15 +41,16 @@ pub struct EvidenceSources {
     pub faulty_workers: Vec<String>,
     /// The JSON output of each `run --farm` or `farm attach` command. Its exit code is read from CLIENT_OUTPUT.exit-code,
     /// if that exists
-    #[arg(value_name = "CLIENT_OUTPUT", required = true)]
+    #[arg(value_name = "CLIENT_OUTPUT")]
     pub client_output_paths: Vec<PathBuf>,
 }
 
-/// Reads the files of `sources` and the farm's final state, and replays each distinct bundle from its URL.
+/// Reads the files of `sources` and the farm's final state, and replays distinct bundles from their URLs.
 pub async fn collect_evidence(sources: &EvidenceSources, token: &str) -> Result<Evidence> {
     let farm = FarmReader { http: crate::http::create_client()?, sources, token };
-    let (history, reference) = (History::read_file(&sources.history_path)?, read_json_lines(&sources.reference_path)?);
+    let history = History::read_file(&sources.history_path)?;
     let campaigns = farm.read_campaigns(&history).await?;
+    let reference = sources.reference_path.as_ref().map_or(Ok(Vec::new()), |path| read_reference(path, &campaigns))?;
     let nondeterministic_test = sources.nondeterministic_test.clone();
     let mut evidence = Evidence { history, reference, nondeterministic_test, campaigns, ..Evidence::default() };
     evidence.faulty_workers.clone_from(&sources.faulty_workers);
@@ -58,7 +64,7 @@ pub async fn collect_evidence(sources: &EvidenceSources, token: &str) -> Result<
                 .insert(path.clone(), code.with_context(|| format!("cannot parse {}", code_path.display()))?);
         }
     }
-    let mut keys_by_digest = BTreeMap::new();
+    let mut keys = BTreeSet::new();
     for campaign in evidence.campaigns.iter().filter(|campaign| !campaign.is_removed) {
         let build_id = campaign.spec["build_id"].as_str().context("a spec has no build_id")?;
         if !evidence.build_digests.contains_key(build_id) {
@@ -66,18 +72,31 @@ pub async fn collect_evidence(sources: &EvidenceSources, token: &str) -> Result<
             let build = build.and_then(|bytes| Ok(zstd::decode_all(&*bytes)?));
             evidence.build_digests.insert(build_id.to_owned(), compute_digest(build));
         }
-        for key in campaign.list_bundle_keys() {
-            let digest = compute_digest(farm.read_body(&format!("/bundles/{key}")).await);
-            keys_by_digest.extend(digest.clone().map(|digest| (digest, key)));
-            evidence.bundle_digests.insert(key.to_owned(), digest);
-        }
+        keys.extend(campaign.list_bundle_keys());
     }
+    let downloads = stream::iter(keys)
+        .map(async |key| (key.to_owned(), compute_digest(farm.read_body(&format!("/bundles/{key}")).await)));
+    evidence.bundle_digests = downloads.buffer_unordered(CONCURRENT_DOWNLOAD_COUNT).collect().await;
+    let digests = evidence.bundle_digests.iter().filter_map(|(key, digest)| Some((digest.clone().ok()?, key)));
+    let mut keys_by_digest = Vec::from_iter(BTreeMap::from_iter(digests));
+    fastrand::shuffle(&mut keys_by_digest);
+    let replay_count = sources.max_replay_count.unwrap_or(usize::MAX).min(keys_by_digest.len());
+    evidence.unreplayed_digests = keys_by_digest.drain(replay_count..).map(|(digest, _)| digest).collect();
     let cache_directory = tempfile::tempdir()?;
     let replays = stream::iter(keys_by_digest).map(async |(digest, key)| {
         (digest, farm.replay_bundle(key, cache_directory.path()).await.map_err(|error| format!("{error:#}")))
     });
     evidence.replay_outputs = replays.buffer_unordered(std::thread::available_parallelism()?.get()).collect().await;
     Ok(evidence)
+}
+
+fn read_reference(path: &Path, campaigns: &[Campaign]) -> Result<Vec<Line>> {
+    let lines: Vec<Line> = read_json_lines(path)?;
+    let is_used = |line: &Line| {
+        campaigns.iter().any(|Campaign { spec, .. }| spec["build_id"] == *line.build_id && spec["test"] == *line.test)
+    };
+    ensure!(lines.iter().any(is_used), "no campaign has the build and the test of a line in {}", path.display());
+    Ok(lines)
 }
 
 fn compute_digest(download: Result<Vec<u8>>) -> Result<String, String> {

@@ -2,7 +2,7 @@
 
 use crate::{History, Line, Verdict};
 use serde_json::Value;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
@@ -82,6 +82,8 @@ pub struct Evidence {
     pub bundle_digests: BTreeMap<String, Result<String, String>>,
     /// The exit status and the output of `relaysim replay`, by bundle digest.
     pub replay_outputs: BTreeMap<String, Result<String, String>>,
+    /// The digests of the bundles outside the sample of replays.
+    pub unreplayed_digests: BTreeSet<String>,
 }
 
 impl Evidence {

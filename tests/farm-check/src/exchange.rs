@@ -36,6 +36,7 @@ pub struct VerificationRate {
 #[derive(Clone, Debug, Default, Deserialize)]
 pub struct LeaseOptions {
     pub build_id: Name,
+    pub download_time: Duration,
     pub shard_count: u32,
     pub verification_rate: Option<VerificationRate>,
     pub hang_timeout: Duration,
@@ -58,7 +59,10 @@ pub struct PrefixCheck {
 #[derive(Clone, Debug, Default, Deserialize)]
 pub struct Execution {
     pub outcome: Outcome,
+    #[serde(default)]
+    pub generation: usize,
     pub bundle_key: Option<Name>,
+    pub replayed_machine: Option<Name>,
     #[serde(default)]
     pub prefix_checks: Vec<PrefixCheck>,
     #[serde(default)]
@@ -81,6 +85,7 @@ pub struct Lease {
 pub struct Worker {
     pub name: Name,
     pub session_id: u32,
+    pub core_count: u32,
 }
 
 #[derive(Clone, Debug, Deserialize)]

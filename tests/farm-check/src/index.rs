@@ -324,16 +324,13 @@ impl<'a> Index<'a> {
 
     /// Returns the index of the first request for `campaign`, whether or not that got an answer.
     pub fn find_submission_index(&self, campaign: &Campaign) -> usize {
-        let key = self.get_submissions(campaign.id).first().map(|(request, _)| &request.idempotency_key);
-        let mut requests = self.evidence.history.calls.iter().map(|call| &call.request);
-        requests.find(|request| Some(&request.idempotency_key) == key).map_or(0, |request| request.index)
+        self.get_submissions(campaign.id).first().map_or(0, |(request, _)| self.find_first_copy_index(request))
     }
 
-    /// Returns the index of the last receipt for any of `campaigns`, or 0 if they were submitted only once in all.
-    pub fn find_last_submission_index(&self, campaigns: &[&Campaign]) -> usize {
-        let submissions = campaigns.iter().flat_map(|campaign| self.get_submissions(campaign.id));
-        let indexes = submissions.map(|(request, response)| (&request.idempotency_key, response.index));
-        indexes.into_grouping_map().min().into_values().sorted().skip(1).last().unwrap_or(0)
+    /// Returns the index of the first request with the idempotency key of `submission`.
+    pub fn find_first_copy_index(&self, submission: &Request) -> usize {
+        let mut requests = self.evidence.history.calls.iter().map(|call| &call.request);
+        requests.find(|request| request.idempotency_key == submission.idempotency_key).unwrap_or(submission).index
     }
 
     pub fn has_reached_failure_limit(&self, campaign: &Campaign) -> bool {

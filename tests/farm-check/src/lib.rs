@@ -20,6 +20,7 @@ mod promises;
 mod proxy;
 mod statistics;
 mod timeline;
+mod timings;
 pub mod trace;
 #[cfg(feature = "http")]
 mod upload;
@@ -35,4 +36,5 @@ pub use promises::{Promise, Violation, find_violations};
 #[cfg(feature = "http")]
 pub use proxy::Proxy;
 pub use statistics::compute_statistics;
+pub use timings::format_timings;
 pub use verdict::{Failure, Line, LineContent, Name, Outcome, Summary, Verdict};

@@ -8,7 +8,8 @@ use clap::Parser;
 use itertools::Itertools;
 use relaysim_farm_check::trace::check_trace;
 use relaysim_farm_check::{
-    EvidenceSources, Proxy, collect_evidence, compute_statistics, find_violations, read_json_lines,
+    Evidence, EvidenceSources, History, Proxy, collect_evidence, compute_statistics, find_violations, format_timings,
+    read_json_lines,
 };
 use serde_json::Value;
 use std::path::PathBuf;
@@ -36,6 +37,12 @@ enum Command {
     },
     /// Check a history after every campaign has finished. The token is read from RELAYSIM_TOKEN
     Check(EvidenceSources),
+    /// Print where the workers' time went, from the first submission to the last result
+    Timings {
+        /// The proxy's history
+        #[arg(long = "history", value_name = "FILE")]
+        history_path: PathBuf,
+    },
     /// Check the output of `relaysim trace --format json`, and count its events
     CheckTrace {
         /// The whole trace of a scenario whose only log lines are `elapsed_ns=N`
@@ -44,7 +51,7 @@ enum Command {
     },
 }
 
-#[tokio::main(flavor = "current_thread")]
+#[tokio::main]
 async fn main() -> ExitCode {
     execute_command(Command::parse()).await.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
@@ -69,6 +76,11 @@ async fn execute_command(command: Command) -> Result<ExitCode> {
                 }
             }
             servers.join_next().await.expect("clap requires a route")??;
+            Ok(ExitCode::SUCCESS)
+        }
+        Command::Timings { history_path } => {
+            let evidence = Evidence { history: History::read_file(&history_path)?, ..Evidence::default() };
+            println!("{}", format_timings(&evidence)?);
             Ok(ExitCode::SUCCESS)
         }
         Command::CheckTrace { trace_path } => {

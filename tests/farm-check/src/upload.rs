@@ -30,6 +30,7 @@ pub(crate) fn describe_uploaded_failure(target: &str, headers: &HeaderMap, bundl
     let execution = json!({
         "outcome": outcome,
         "bundle_key": target.strip_prefix("/bundles/")?,
+        "replayed_machine": origin["replayed_machine"],
         "prefix_checks": origin["prefix_checks"].as_array().cloned().unwrap_or_default(),
     });
     Some(json!({ "lease_id": origin["lease_id"], "seed": origin["seed"], "execution": execution }))

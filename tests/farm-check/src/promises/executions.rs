@@ -1,7 +1,7 @@
-//! The comparison of every execution, accepted or not, with the reference campaign.
+//! The comparison of every execution, accepted or not, with the reference campaign or else with the others of its seed.
 
 use super::{Promise, SeedChecker, Violations};
-use crate::index::{Content, Index, SeedHistory, SeedResult};
+use crate::index::{Content, Index, ResultSet, SeedHistory, SeedResult};
 use crate::{Campaign, Evidence, LineContent, Outcome, Summary, Verdict};
 use itertools::Itertools;
 use std::collections::HashMap;
@@ -28,11 +28,26 @@ fn has_reason(content: &LineContent, expected: &str) -> bool {
     matches!(content, LineContent::NotRun(Some(reason), _) if **reason == *expected)
 }
 
-/// Returns whether `actual` is the result of the reference. If it `can_be_interrupted`, it can be a hang in any poll of that.
-fn matches_reference(actual: &Summary, expected: Option<&&LineContent>, can_be_interrupted: bool) -> bool {
-    let Some(LineContent::Verdict(Verdict { outcome: Outcome { summary: expected, .. }, .. })) = expected else {
-        return expected.is_some_and(|content| has_reason(content, "run_timeout"));
-    };
+/// Returns the result of `seed` in `reference`. If that has none, returns the longest execution of a healthy machine.
+fn find_expected_summary<'a>(
+    evidence: &Evidence,
+    (reference, spec_sets): (&SeedReference<'a>, &[&'a ResultSet]),
+    seed: u64,
+) -> Option<&'a Summary> {
+    match reference.get(&seed) {
+        Some(LineContent::Verdict(verdict)) => Some(&verdict.outcome.summary),
+        Some(content) if !has_reason(content, "run_timeout") => None,
+        _ => (spec_sets.iter().flat_map(|result_set| result_set.get_results(seed..=seed)))
+            .filter_map(SeedResult::get_outcome)
+            .filter(|outcome| !outcome.summary.is_nondeterminism() && !evidence.is_faulty(outcome.worker.get_machine()))
+            .map(|outcome| &outcome.summary)
+            .max_by_key(|summary| (!summary.is_hang(), summary.event_count)),
+    }
+}
+
+/// Returns whether `actual` is the `expected` result. If it `can_be_interrupted`, it can be a hang in any poll of that.
+fn matches_reference(actual: &Summary, expected: Option<&Summary>, can_be_interrupted: bool) -> bool {
+    let Some(expected) = expected else { return false };
     let is_shorter = (actual.event_count, true) <= (expected.event_count, !expected.is_hang());
     actual == expected || (can_be_interrupted && actual.is_hang() && is_shorter)
 }
@@ -58,7 +73,7 @@ impl<'a> SeedChecker<'a> {
         else {
             return;
         };
-        let expected = reference.get(&result.seed);
+        let expected = find_expected_summary(evidence, (reference, &self.spec_sets), result.seed);
         let is_valid = matches_reference(&outcome.summary, expected, result.get_verdict().is_none())
             || evidence.is_faulty(outcome.worker.get_machine())
             || result.get_verdict().is_some_and(|verdict| is_detected_fault(evidence, verdict));
@@ -120,8 +135,10 @@ impl<'a> SeedChecker<'a> {
 pub(super) fn check_campaign(index: &Index, campaign: &Campaign, reference: &Reference, violations: &mut Violations) {
     let (evidence, id) = (index.evidence, campaign.id);
     if let Some(reference) = reference.get(&get_reference_key(campaign)) {
+        let spec_sets = index.list_spec_sets(campaign);
         for verdict in &campaign.verdicts {
-            let (Outcome { summary, worker, .. }, expected) = (&verdict.outcome, reference.get(&verdict.seed));
+            let Outcome { summary, worker, .. } = &verdict.outcome;
+            let expected = find_expected_summary(evidence, (reference, &spec_sets), verdict.seed);
             let is_valid = matches_reference(summary, expected, false)
                 || is_detected_fault(evidence, verdict)
                 || is_undetectable_fault(evidence, verdict);

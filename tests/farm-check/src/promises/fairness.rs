@@ -6,9 +6,14 @@
 
 use super::{Promise, Violations};
 use crate::Campaign;
-use crate::index::{Grant, Index};
+use crate::index::{Grant, Index, ResultSet};
 use itertools::Itertools;
 use std::collections::{HashMap, HashSet};
+
+/// A campaign with leases on fewer machines accepts any worker.
+const MIN_MACHINE_COUNT: usize = 8;
+/// So does one whose mean run takes this multiple of a download.
+const MIN_WORK_PER_DOWNLOAD: f64 = 2.0;
 
 /// A lease, and another campaign that could have had its core.
 #[derive(Debug)]
@@ -24,7 +29,7 @@ pub(crate) struct Choice {
 pub(super) fn check_choices(index: &Index, violations: &mut Violations) {
     let shares = list_shares(index);
     for share in &shares {
-        check_seed_order(index, share, violations);
+        share.segments.iter().for_each(|segment| check_seed_order(index, share, segment, violations));
     }
     visit_choices(index, &shares, |choice| {
         let Choice { response_index, campaign_ids: [chosen_id, other_id], core_counts, priorities } = choice;
@@ -61,14 +66,26 @@ impl Intervals {
     }
 }
 
+/// A maximal range of seeds that the same campaigns have. Whichever of them gets a core takes its lowest unissued seed.
+struct Segment<'a> {
+    /// The index of the first request for any of those campaigns.
+    start_index: usize,
+    /// By seed, the leases that were the first of a seed.
+    new_seeds: Vec<(u64, &'a Grant<'a>)>,
+}
+
 /// The cores of one campaign over time.
 struct Share<'a> {
     campaign: &'a Campaign,
     submission_index: usize,
     receipt_index: usize,
     priority: u64,
-    /// By seed, the leases that were the first of a seed that no other campaign has. Empty if it was submitted twice.
-    new_seeds: Vec<(u64, &'a Grant<'a>)>,
+    /// Empty if it was submitted twice.
+    segments: Vec<Segment<'a>>,
+    /// The number of machines with any of its leases.
+    machine_count: usize,
+    /// The index from which each known run of its result set pays for a download.
+    long_run_index: Option<usize>,
     /// The times in which a lease certainly counted for a core.
     certain_leases: Intervals,
     /// The times in which a lease can have counted.
@@ -96,6 +113,31 @@ pub(crate) fn find_lease_ends(index: &Index) -> HashMap<u64, usize> {
     end_indexes
 }
 
+fn list_segments<'a>(index: &'a Index, campaign: &Campaign) -> Vec<Segment<'a>> {
+    let (result_set, siblings) =
+        (index.get_result_set(campaign.result_set_id), index.list_campaigns(campaign.result_set_id).collect_vec());
+    let bounds = siblings.iter().flat_map(|other| [Some(*other.seeds.start()), other.seeds.end().checked_add(1)]);
+    let bounds = bounds.flatten().sorted().collect_vec();
+    let histories = result_set.list_seeds().filter(|history| campaign.seeds.contains(&history.seed));
+    let first_grants = histories
+        .filter_map(|history| Some((history.seed, history.list_grants().min_by_key(|grant| grant.get_token())?)));
+    let chunks = first_grants.chunk_by(|(seed, _)| bounds.partition_point(|bound| bound <= seed));
+    let segments = chunks.into_iter().map(|(_, chunk)| {
+        let new_seeds = chunk.dedup_by(|first, second| first.1.get_token() == second.1.get_token()).collect_vec();
+        let owners = siblings.iter().filter(|other| other.seeds.contains(&new_seeds[0].0));
+        Segment { start_index: owners.map(|other| index.find_submission_index(other)).min().unwrap_or(0), new_seeds }
+    });
+    segments.collect()
+}
+
+fn find_long_run_index(result_set: &ResultSet) -> Option<usize> {
+    let download_time = result_set.grants.iter().map(|grant| grant.lease.options.download_time).max()?;
+    let results = result_set.get_all_results().iter().filter_map(|result| Some((result, result.get_outcome()?)));
+    let min_seconds = MIN_WORK_PER_DOWNLOAD * download_time.as_secs_f64();
+    results.clone().all(|(_, outcome)| outcome.wall_seconds > min_seconds).then_some(())?;
+    results.filter_map(|(result, _)| result.get_acceptance_index()).min()
+}
+
 fn list_shares<'a>(index: &'a Index) -> Vec<Share<'a>> {
     let end_indexes = find_lease_ends(index);
     let get_widest_interval =
@@ -106,22 +148,14 @@ fn list_shares<'a>(index: &'a Index) -> Vec<Share<'a>> {
         let grants = result_set.grants.iter().filter(|grant| grant.lease.campaign_id == campaign.id);
         // A core can get two leases at once, and only the last one counts for it.
         let last_grants = grants.clone().rev().unique_by(|grant| grant.send_index);
-        let siblings =
-            index.list_campaigns(campaign.result_set_id).filter(|other| other.id != campaign.id).collect_vec();
-        let is_submitted_once = !index.is_resubmitted(campaign.id);
-        let is_own = |seed| {
-            is_submitted_once
-                && campaign.seeds.contains(&seed)
-                && siblings.iter().all(|other| !other.seeds.contains(&seed))
-        };
-        let first_grants = (result_set.list_seeds().filter(|history| is_own(history.seed)))
-            .filter_map(|history| Some((history.seed, history.list_grants().min_by_key(|grant| grant.get_token())?)));
         Some(Share {
             campaign,
             submission_index: index.find_submission_index(campaign),
             receipt_index: response.index,
             priority: request.body["priority"].as_u64().unwrap_or(1),
-            new_seeds: first_grants.dedup_by(|first, second| first.1.get_token() == second.1.get_token()).collect(),
+            segments: if index.is_resubmitted(campaign.id) { Vec::new() } else { list_segments(index, campaign) },
+            machine_count: grants.clone().map(|grant| grant.request.worker.name.get_machine()).unique().count(),
+            long_run_index: find_long_run_index(result_set),
             certain_leases: Intervals::new(
                 last_grants
                     .filter_map(|grant| Some((grant.response_index, *index.last_use_indexes.get(&grant.get_token())?))),
@@ -136,10 +170,10 @@ fn list_shares<'a>(index: &'a Index) -> Vec<Share<'a>> {
 }
 
 /// Checks that a seed's first lease precedes that of each higher seed, unless an unanswered exchange can have had it.
-fn check_seed_order(index: &Index, share: &Share, violations: &mut Violations) {
-    for (&(seed, grant), &(higher_seed, higher_grant)) in share.new_seeds.iter().tuple_windows() {
+fn check_seed_order(index: &Index, share: &Share, segment: &Segment, violations: &mut Violations) {
+    for (&(seed, grant), &(higher_seed, higher_grant)) in segment.new_seeds.iter().tuple_windows() {
         let is_valid = grant.get_token() < higher_grant.get_token()
-            || index.timeline.count_unknown_cores(share.submission_index, higher_grant.response_index) > 0;
+            || index.timeline.count_unknown_cores(segment.start_index, higher_grant.response_index) > 0;
         violations.check_promise(Promise::Fairness, is_valid, || {
             format!("campaign {} leased seed {higher_seed} before seed {seed}", share.campaign.id)
         });
@@ -147,15 +181,16 @@ fn check_seed_order(index: &Index, share: &Share, violations: &mut Violations) {
 }
 
 impl Share<'_> {
-    /// Returns whether the campaign certainly had an unleased seed throughout the exchange of `grant`.
-    fn has_unleased_seed(&self, index: &Index, grant: &Grant) -> bool {
-        let offset = self.new_seeds.partition_point(|(_, new)| new.send_index < grant.response_index);
-        let Some((_, next)) = self.new_seeds.get(offset).filter(|(_, next)| next.send_index > grant.response_index)
-        else {
+    /// Returns whether the campaign was certainly active, with an unleased seed in `segment`, throughout the exchange of `grant`.
+    fn has_unleased_seed(&self, index: &Index, Segment { start_index, new_seeds }: &Segment, grant: &Grant) -> bool {
+        let offset = new_seeds.partition_point(|(_, new)| new.send_index < grant.response_index);
+        let Some((_, next)) = new_seeds.get(offset).filter(|(_, next)| {
+            next.send_index > grant.response_index
+                && (next.lease.campaign_id == self.campaign.id || self.campaign.status["state"] == "finished")
+        }) else {
             return false;
         };
-        let previous_index =
-            self.new_seeds[..offset].last().map_or(self.submission_index, |(_, previous)| previous.send_index);
+        let previous_index = new_seeds[..offset].last().map_or(*start_index, |(_, previous)| previous.send_index);
         let [start_ms, end_ms] = [previous_index, next.response_index].map(|entry| index.timeline.get_time_ms(entry));
         // An unknown lease of that seed must have expired since. A stored heartbeat can be a quarter of a lease duration
         // old, and a step of the ledger's clock can use up half of one.
@@ -164,12 +199,19 @@ impl Share<'_> {
                 || index.timeline.count_unknown_cores(previous_index, grant.response_index) == 0)
     }
 
-    /// Returns whether the worker of `grant` can run its seeds without a download.
-    fn accepts_worker(&self, grant: &Grant) -> bool {
-        let Some(options) = self.new_seeds.first().map(|(_, grant)| &grant.lease.options) else { return false };
+    /// Returns whether the worker of `grant` has the build, or certainly should download it.
+    fn accepts_worker(&self, index: &Index, grant: &Grant) -> bool {
+        let Some(options) = self.segments.first().map(|segment| &segment.new_seeds[0].1.lease.options) else {
+            return false;
+        };
         let worker = grant.request.worker.name;
+        let lease_count = self.possible_leases.count_open(grant.response_index, grant.send_index);
+        let max_machine_count = lease_count.min(self.machine_count as u64)
+            + index.timeline.count_unknown_cores(self.submission_index, grant.response_index);
         options.shard_count <= 1
-            && grant.request.cached_builds.contains(&options.build_id)
+            && (grant.request.cached_builds.contains(&options.build_id)
+                || max_machine_count < MIN_MACHINE_COUNT as u64
+                || self.long_run_index.is_some_and(|long_run_index| long_run_index < grant.send_index))
             && !grant.request.stalled_builds.contains(&options.build_id)
             && self.campaign.list_quarantined_names().all(|name| ![&worker, worker.get_machine()].contains(&name))
     }
@@ -188,7 +230,8 @@ fn visit_choices(index: &Index, shares: &[Share], mut visit_choice: impl FnMut(C
         };
         let (send_index, response_index) = (grant.send_index, grant.response_index);
         for other in stable_shares.iter().filter(|other| other.campaign.id != chosen.campaign.id) {
-            if !other.has_unleased_seed(index, grant) || !other.accepts_worker(grant) {
+            let has_unleased_seed = other.segments.iter().any(|segment| other.has_unleased_seed(index, segment, grant));
+            if !has_unleased_seed || !other.accepts_worker(index, grant) {
                 continue;
             }
             let is_one_command = chosen.campaign.status["command_id"] == other.campaign.status["command_id"];

@@ -103,7 +103,7 @@ impl SeedChecker<'_> {
         for other in history.results.iter().filter(|other| other.is_committed_before(result.send_index)) {
             let Some(outcome) = other.get_outcome() else { continue };
             // A rejected `nondeterminism` only repeats the executions of its lease.
-            let is_known = self.distrusted_machines.contains(&outcome.worker.get_machine())
+            let is_known = self.distrust.can_exclude_result(history, other, result.send_index)
                 || history.list_leased_executions(result).any(|execution| execution.outcome.has_same_run(outcome));
             self.check_promise(Promise::Fencing, history.seed, is_known, || {
                 format!(

@@ -1,7 +1,6 @@
 //! Executions that the CPU timeout ended.
 
 use super::{Promise, SeedChecker};
-use crate::Verdict;
 use crate::index::{Acceptance, SeedHistory, SeedResult};
 
 /// The factor by which a second execution's hang timeout exceeds the lease's.
@@ -23,14 +22,11 @@ impl SeedChecker<'_> {
             format!("{} reported a hang after {actual} s, expected {expected:?} s", result.sender)
         });
         let has_completed_execution = history.results.iter().any(|other| {
-            let is_completed = other.get_outcome().is_some_and(|outcome| !outcome.summary.is_hang());
-            let mut machines =
-                other.get_verdict().into_iter().flat_map(Verdict::list_machines).chain([other.sender.get_machine()]);
-            is_completed
+            // A rejected `nondeterminism` can stand for two hangs.
+            let summary = other.get_outcome().map(|outcome| &outcome.summary);
+            summary.is_some_and(|summary| !summary.is_hang() && !summary.is_nondeterminism())
                 && other.is_committed_before(result.send_index)
-                && !machines.any(|machine| {
-                    self.index.evidence.is_faulty(machine) || self.distrusted_machines.contains(&machine)
-                })
+                && !self.distrust.can_exclude_result(history, other, result.send_index)
         });
         let is_verdict = result.get_verdict().is_some_and(|verdict| match result.acceptance {
             Acceptance::Unknown => self.campaigns.iter().any(|campaign| campaign.verdicts.contains(verdict)),

@@ -1,5 +1,6 @@
 //! Executions that differ from the verdict of their seed.
 
+use super::distrust::Distrust;
 use super::{Promise, Violations};
 use crate::index::{Content, Index, SeedResult};
 use crate::{Campaign, Summary, Verdict};
@@ -48,16 +49,17 @@ pub(super) fn list_contradictions<'a>(
     campaign: &'a Campaign,
 ) -> impl Iterator<Item = (&'a Verdict, Vec<&'a SeedResult<'a>>)> {
     let result_set = index.get_result_set(campaign.result_set_id);
-    let distrusted_machines =
-        index.list_campaigns(campaign.result_set_id).flat_map(Campaign::list_distrusted_machines).collect_vec();
+    let distrust = Distrust::new(index, campaign.result_set_id);
     campaign.verdicts.iter().map(move |verdict| {
-        let results = result_set.get_results(verdict.seed..=verdict.seed).iter().filter(|result| {
-            let mut machines =
-                result.get_verdict().into_iter().flat_map(Verdict::list_machines).chain([result.sender.get_machine()]);
-            result.commit_index.is_some()
-                && is_contradiction(verdict, result)
+        let history = result_set.get_seed(verdict.seed);
+        let sources = history.results.iter().filter(|result| result.get_possible_verdict() == Some(verdict));
+        let results = history.results.iter().filter(|result| {
+            is_contradiction(verdict, result)
                 && !verdict.outcome.summary.is_nondeterminism()
-                && !machines.any(|machine| distrusted_machines.contains(&machine))
+                && result.commit_index.is_some_and(|commit_index| {
+                    let verdict_index = sources.clone().map(|source| source.commit_index.unwrap_or(usize::MAX)).max();
+                    !distrust.can_exclude_result(history, result, commit_index.max(verdict_index.unwrap_or(0)))
+                })
         });
         (verdict, results.collect())
     })

@@ -1,6 +1,7 @@
 //! The promises, and the pure functions that check them.
 
 mod clients;
+mod distrust;
 mod endings;
 mod executions;
 pub(crate) mod fairness;
@@ -19,7 +20,7 @@ use crate::{Campaign, Evidence};
 /// A statement of the farm's documentation. docs/farm-check.md has the full wording.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Promise {
-    /// Every execution and verdict has the result and the trace hash of the reference campaign.
+    /// Every execution and verdict has the result and the trace hash of the reference campaign, or else of the others.
     Determinism,
     /// Every campaign ends by a documented rule. A finished one has its canary's bundle, and for each seed a verdict, a
     /// run timeout or a usage error.
@@ -123,8 +124,7 @@ struct SeedChecker<'a> {
     result_set_id: i64,
     /// Those of the result set.
     campaigns: Vec<&'a Campaign>,
-    /// The machines that those have quarantined for mismatches. Their executions do not count.
-    distrusted_machines: Vec<&'a str>,
+    distrust: distrust::Distrust<'a>,
     /// The result sets with the same spec, including this one.
     spec_sets: Vec<&'a ResultSet<'a>>,
     /// `None` for a canary or a nondeterministic test.
@@ -135,10 +135,10 @@ struct SeedChecker<'a> {
 impl<'a> SeedChecker<'a> {
     fn new(index: &'a Index<'a>, result_set_id: i64, violations: &'a mut Violations) -> Self {
         let campaigns = Vec::from_iter(index.list_campaigns(result_set_id));
-        let distrusted_machines = campaigns.iter().flat_map(|campaign| campaign.list_distrusted_machines()).collect();
+        let distrust = distrust::Distrust::new(index, result_set_id);
         let own_set = || vec![index.get_result_set(result_set_id)];
         let spec_sets = campaigns.first().map_or_else(own_set, |campaign| index.list_spec_sets(campaign));
-        Self { index, result_set_id, campaigns, distrusted_machines, spec_sets, reference: None, violations }
+        Self { index, result_set_id, campaigns, distrust, spec_sets, reference: None, violations }
     }
 
     fn check_seed(&mut self, history: SeedHistory) {

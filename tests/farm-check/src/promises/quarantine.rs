@@ -5,8 +5,9 @@ use crate::index::{Acceptance, Grant, Index, ResultSet, SeedHistory, SeedResult}
 use crate::{AttemptError, Campaign, Name};
 use itertools::Itertools;
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 
-const QUARANTINE_SEED_COUNT: usize = 10;
+pub(super) const QUARANTINE_SEED_COUNT: usize = 10;
 /// The number of a machine's earlier faults that the search for a streak reads. It bounds the time of the check.
 const MAX_STREAK_LENGTH: usize = 1000;
 
@@ -95,23 +96,23 @@ pub(super) fn check_quarantines(index: &Index, campaign: &Campaign, violations: 
         });
     }
     check_distrusted_count(index, campaign, violations);
-    // A submission can end the quarantines, so only a streak that follows the last one must have an effect.
-    let last_submission_index = index.find_last_submission_index(&siblings);
-    for (&name, record) in &records {
-        let failure_index = find_failure_streak(index, campaign, (name, record), last_submission_index);
-        let mismatch_index = find_mismatch_streak(index, campaign, (name, record), last_submission_index);
+    for (period, (&name, record)) in list_periods(index, &siblings).into_iter().cartesian_product(&records) {
+        let is_in_period = |end_index: &usize| *end_index < period.end;
+        let failure_index = find_failure_streak(index, campaign, (name, record), period.start).filter(is_in_period);
+        let mismatch_index = find_mismatch_streak(index, campaign, (name, record), period.start).filter(is_in_period);
         let Some(end_index) = failure_index.into_iter().chain(mismatch_index).min() else { continue };
         let is_late = |worker: Name, send_index| {
             let is_after = |end_index: Option<usize>| end_index.is_some_and(|end_index| send_index > end_index);
             (*worker == *name && is_after(failure_index)) || (worker.get_machine() == name && is_after(mismatch_index))
         };
-        let lease_count =
-            result_set.grants.iter().filter(|grant| is_late(grant.request.worker.name, grant.send_index)).count();
-        let results = result_set.get_all_results().iter().filter(|result| result.acceptance == Acceptance::Accepted);
+        let grants = result_set.grants.iter().filter(|grant| grant.response_index < period.end);
+        let lease_count = grants.filter(|grant| is_late(grant.request.worker.name, grant.send_index)).count();
+        let results = result_set.get_all_results().iter().filter(|result| result.is_accepted_before(period.end));
         let result_count = results.filter(|result| is_late(result.sender, result.send_index)).count();
-        // Another campaign of the result set can have ended before the quarantine.
+        // Another campaign of the result set can have ended before the quarantine, and a later request can have ended that.
         let mut names = siblings.iter().flat_map(|campaign| campaign.list_quarantined_names());
-        let is_named = names.any(|other| other == name || other == Name::from(name).get_machine());
+        let is_named = names.any(|other| other == name || other == Name::from(name).get_machine())
+            || (period.end < usize::MAX && siblings.iter().any(|campaign| index.is_resubmitted(campaign.id)));
         violations.check_promise(Promise::Quarantine, is_named && lease_count + result_count == 0, || {
             format!(
                 "campaign {id}: after response {end_index}, {name} got {lease_count} leases and had {result_count} \
@@ -119,6 +120,33 @@ pub(super) fn check_quarantines(index: &Index, campaign: &Campaign, violations: 
             )
         });
     }
+}
+
+/// Returns the ranges of history indexes between the submissions that can have ended the quarantines of the result set
+/// of `campaigns`. Those are a repeated campaign, and a new one unless another was active.
+fn list_periods(index: &Index, campaigns: &[&Campaign]) -> Vec<Range<usize>> {
+    let mut submissions = Vec::new();
+    for campaign in campaigns {
+        let own_submissions = index.get_submissions(campaign.id).iter();
+        for (offset, (request, response)) in
+            own_submissions.unique_by(|(request, _)| &request.idempotency_key).enumerate()
+        {
+            let start_index = index.find_first_copy_index(request);
+            let mut grants = index.get_result_set(campaign.result_set_id).grants.iter();
+            let joins_active_set = offset == 0
+                && grants.any(|grant| {
+                    grant.response_index < start_index
+                        && index.last_use_indexes.get(&grant.get_token()) > Some(&response.index)
+                });
+            submissions.extend((!joins_active_set).then_some((start_index, response.index)));
+        }
+    }
+    let (mut periods, mut start_index) = (Vec::new(), 0);
+    for (request_index, response_index) in submissions.into_iter().sorted().chain([(usize::MAX, 0)]) {
+        periods.extend((start_index < request_index).then_some(start_index..request_index));
+        start_index = start_index.max(response_index);
+    }
+    periods
 }
 
 /// Checks that at most half of the workers are quarantined for mismatches. One that was lost by then does not count.

@@ -89,7 +89,7 @@ fn check_replay(
     violations.check_promise(Promise::Replay, digest.is_some(), || {
         format!("the download of {key:?} gave {download:?}, expected {uploaded_digests:?}")
     });
-    if let Some(digest) = digest {
+    if let Some(digest) = digest.filter(|digest| !evidence.unreplayed_digests.contains(*digest)) {
         let output = evidence.replay_outputs.get(digest);
         let is_match = matches!(output, Some(Ok(text)) if expected.iter().any(|parts| parts.iter().all(|part| text.contains(part))));
         violations.check_promise(Promise::Replay, is_match, || {

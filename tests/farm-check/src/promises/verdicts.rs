@@ -3,7 +3,7 @@
 use super::hangs::get_hang_timeout_seconds;
 use super::{Promise, SeedChecker, Violations};
 use crate::index::{Acceptance, Grant, Index, SeedHistory, SeedResult};
-use crate::{Campaign, Verdict};
+use crate::{Campaign, Outcome, Verdict};
 use itertools::{EitherOrBoth, Itertools};
 
 impl SeedChecker<'_> {
@@ -73,8 +73,7 @@ fn has_required_rerun(history: SeedHistory, result: &SeedResult, verdict: &Verdi
         return !verdict.is_failure() && (!is_sampled || (is_leased && has_hung()));
     };
     if outcome.summary.is_nondeterminism() {
-        // It reports the first execution, and `Determinism` checks the second.
-        return is_leased;
+        return is_leased && has_second_execution(history, result, verdict);
     }
     let mut confirmations = earlier_outcomes.filter(|earlier| earlier.summary.trace_hash == outcome.summary.trace_hash);
     let equal_count = confirmations.clone().count();
@@ -83,11 +82,36 @@ fn has_required_rerun(history: SeedHistory, result: &SeedResult, verdict: &Verdi
     {
         return true;
     }
-    // The sender's own execution confirms a leased one, so the total exceeds the time of all leased ones.
+    // The verdict has the later of two executions. That is the leased one only if its worker knew executions that a
+    // quarantine has since excluded.
+    let is_later = |grant: &Grant| {
+        let executions = grant.get_executions(verdict.seed);
+        executions.iter().any(|earlier| earlier.outcome.has_same_run(outcome) && earlier.generation >= executions.len())
+    };
+    history.list_own_grants(result).any(is_later) && has_own_execution(history, result, verdict)
+}
+
+/// Returns whether the execution of the compared worker is known, for a `verdict` that is `nondeterminism`.
+fn has_second_execution(history: SeedHistory, result: &SeedResult, verdict: &Verdict) -> bool {
+    let (outcome, executions) = (&verdict.outcome, history.list_leased_executions(result));
+    let hashes = outcome.summary.parse_divergent_hashes();
+    let is_second = |second: &Outcome| {
+        Some(second.worker) == verdict.compared_worker
+            && !second.has_same_run(outcome)
+            && hashes.is_none_or(|(_, hash)| hash == format!("{:032x}", second.summary.trace_hash))
+    };
+    // A worker reports a new mismatch as an execution, so the lease has both. Only if the store has lost their bundles
+    // does it run the seed again. A rejected `nondeterminism` stands for both of its executions.
+    executions.clone().any(|second| is_second(&second.outcome) || second.outcome.summary.is_nondeterminism())
+        || (executions.map(|execution| &execution.outcome.summary).dedup().nth(1).is_some()
+            && has_own_execution(history, result, verdict))
+}
+
+/// Returns whether the sender is the compared worker, and the total time exceeds that of all leased executions.
+fn has_own_execution(history: SeedHistory, result: &SeedResult, verdict: &Verdict) -> bool {
     let sum_seconds = |grant: &Grant| {
         grant.get_executions(verdict.seed).iter().map(|earlier| earlier.outcome.wall_seconds).sum::<f64>()
     };
-    is_leased
-        && compared_worker == result.sender
+    verdict.compared_worker == Some(result.sender)
         && history.list_own_grants(result).any(|grant| verdict.total_wall_seconds > sum_seconds(grant) + 1e-6)
 }

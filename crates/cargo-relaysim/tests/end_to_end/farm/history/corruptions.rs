@@ -25,6 +25,14 @@ const CORRUPTIONS: &[Corruption] = &[
         });
     }),
     (Determinism, |evidence| abandon_failing_seed(evidence, "usage_error")),
+    (Determinism, |evidence| {
+        evidence.reference.clear();
+        get_sent_failure(evidence).outcome.summary.trace_hash = 0;
+    }),
+    (Determinism, |evidence| {
+        evidence.reference.clear();
+        set_mismatch(get_failure(evidence), WORKER);
+    }),
     (Completeness, |evidence| _ = evidence.campaigns[0].verdicts.pop()),
     (Completeness, |evidence| evidence.campaigns[0].status["canary_bundle_key"] = Value::Null),
     (Completeness, |evidence| {
@@ -64,6 +72,12 @@ const CORRUPTIONS: &[Corruption] = &[
     (Verification, |evidence| {
         get_sent_failure(evidence).compared_worker = None;
         get_failure(evidence).compared_worker = None;
+    }),
+    (Verification, |evidence| append_unreported_execution(evidence, 0, false)),
+    (Verification, |evidence| append_unreported_execution(evidence, 0, true)),
+    (Fencing, |evidence| {
+        append_concurrent_leases(evidence, 2, [Content::Execution(create_execution(WORKER)), create_pass()]);
+        append_contradicted_worker(evidence, 0, true);
     }),
     (Fencing, |evidence| {
         let task = (append_lease(evidence, WORKER, NEW_SEED).id, NEW_SEED);
@@ -149,15 +163,26 @@ const CORRUPTIONS: &[Corruption] = &[
             (status["state"], status["canary_bundle_key"]) = ("stopped".into(), Value::Null);
         }
     }),
+    (Replay, |evidence| evidence.replay_outputs.clear()),
     (Retention, |evidence| evidence.campaigns[0].is_removed = true),
+    (Hang, append_overruling_hang),
     (Hang, |evidence| {
-        append_attempts(evidence, 1, Content::Execution(create_execution(WORKER)));
-        append_attempts(evidence, 1, Content::Verdict(create_verdict(create_hang(1000.0))));
+        append_overruling_hang(evidence);
+        evidence.faulty_workers.push(WORKER.into());
+    }),
+    (Hang, |evidence| {
+        append_overruling_hang(evidence);
+        append_contradicted_worker(evidence, 0, true);
     }),
     (Hang, |evidence| append_attempts(evidence, 1, Content::Execution(create_hang(4.9)))),
     (Hang, |evidence| append_attempts(evidence, 1, Content::Verdict(create_verdict(create_hang(29.9))))),
     (Quarantine, |evidence| evidence.campaigns[0].status["quarantined_workers"] = json!([{ "worker": "healthy" }])),
     (Quarantine, |evidence| append_attempts(evidence, 10, create_error())),
+    (Quarantine, |evidence| {
+        append_attempts(evidence, 10, create_error());
+        append_sibling(evidence, 0);
+    }),
+    (Quarantine, |evidence| append_divided_streak(evidence, true)),
     (Quarantine, |evidence| append_retries(evidence, "new")),
     (Quarantine, |evidence| append_contradicted_worker(evidence, 5, true)),
     (Quarantine, |evidence| append_contradicted_worker(evidence, 0, false)),
@@ -188,9 +213,16 @@ const CORRUPTIONS: &[Corruption] = &[
     (Fairness, |evidence| {
         // The starved campaign shares its first seed with another.
         append_starved_campaign(evidence, true, 3, 1);
-        let result_set_id = evidence.campaigns.last().unwrap().id;
-        let campaign = append_campaign(evidence, 1);
-        (campaign.result_set_id, campaign.seeds, campaign.status["command_id"]) = (result_set_id, 0..=0, (-3).into());
+        append_sibling(evidence, evidence.campaigns.len() - 1).seeds = 0..=0;
+    }),
+    (Fairness, |evidence| {
+        // It shares all of them.
+        append_starved_campaign(evidence, true, 3, 1);
+        append_sibling(evidence, evidence.campaigns.len() - 1);
+    }),
+    (Fairness, |evidence| {
+        append_starved_campaign(evidence, false, 3, 1);
+        evidence.history.exchanges.iter_mut().for_each(|call| call.request.body.cached_builds.clear());
     }),
     (ExitCode, |evidence| *evidence.exit_codes.values_mut().next().unwrap() = 0),
     (ExitCode, |evidence| {
@@ -240,6 +272,17 @@ const CORRUPTIONS: &[Corruption] = &[
         append_conflict(evidence);
         evidence.campaigns[0].status["verdict_conflicts"][0]["bundle_key"] = Value::Null;
     }),
+    (Mismatch, |evidence| {
+        append_late_pass(evidence);
+        append_contradicted_worker(evidence, 0, true);
+    }),
+    (Mismatch, |evidence| {
+        // The quarantine in the other campaign of the result set has ended before the lease.
+        evidence.campaigns[1].status["quarantined_workers"] = create_quarantine(WORKER);
+        let Campaign { id, status, .. } = evidence.campaigns[1].clone();
+        append_call(evidence, &format!("GET /api/campaigns/{id}"), (Value::Null, status));
+        append_late_pass(evidence);
+    }),
     (Mismatch, append_uploaded_failure),
     (WorkerName, |evidence| {
         (0..2).for_each(|_| _ = append_exchange(evidence, WORKER));
@@ -257,6 +300,16 @@ const VALID_EDITS: &[Corruption] = &[
     (Fencing, |evidence| append_concurrent_leases(evidence, 2, [create_error(), create_pass()])),
     (Hang, |evidence| append_attempts(evidence, 1, Content::Execution(create_hang(5.0)))),
     (Hang, |evidence| append_attempts(evidence, 1, Content::Verdict(create_verdict(create_hang(1000.0))))),
+    (Hang, |evidence| {
+        append_contradicted_worker(evidence, 0, true);
+        append_overruling_hang(evidence);
+    }),
+    (Verification, |evidence| append_unreported_execution(evidence, 1, false)),
+    (Quarantine, |evidence| append_divided_streak(evidence, false)),
+    (Mismatch, |evidence| {
+        append_contradicted_worker(evidence, 0, true);
+        append_late_pass(evidence);
+    }),
     (Mismatch, append_conflict),
     (ExitCode, append_conflict),
     (Mismatch, |evidence| {
@@ -292,7 +345,10 @@ pub fn assert_corruptions_are_detected(original: &Evidence) {
     let results = [list_unexpected_results(CORRUPTIONS, true), list_unexpected_results(VALID_EDITS, false)];
     assert!(results.iter().all(Vec::is_empty), "undetected corruptions, and rejected valid edits: {results:#?}");
     // A straggler with a duplicate and 9 failed attempts break no promise at all, apart from having seeds of no campaign.
+    // Neither do a check without a reference, and one without replays.
     let mut evidence = original.clone();
+    evidence.reference.clear();
+    evidence.unreplayed_digests = std::mem::take(&mut evidence.replay_outputs).into_keys().collect();
     append_concurrent_leases(&mut evidence, 2, [create_error(), create_error()]);
     append_attempts(&mut evidence, 9, create_error());
     let mut violations = find_violations(&evidence).unwrap();
@@ -308,6 +364,48 @@ fn create_hang(wall_seconds: f64) -> Execution {
     let mut execution = create_execution(WORKER);
     (execution.outcome.summary.failure, execution.outcome.wall_seconds) = (create_failure("hang"), wall_seconds);
     execution
+}
+
+fn append_overruling_hang(evidence: &mut Evidence) {
+    append_attempt(evidence, WORKER, 2 * NEW_SEED, Content::Execution(create_execution(WORKER)));
+    append_attempt(evidence, WORKER, 2 * NEW_SEED, Content::Verdict(create_verdict(create_hang(1000.0))));
+}
+
+/// Appends a final verdict with the outcome of a leased execution of `generation`. Only its total time shows another.
+fn append_unreported_execution(evidence: &mut Evidence, generation: usize, is_mismatch: bool) {
+    let execution = Execution { generation, ..create_execution("other") };
+    let mut verdict = Verdict { seed: NEW_SEED, total_wall_seconds: 1.0, ..create_verdict(execution.clone()) };
+    verdict.compared_worker = Some(WORKER.into());
+    if is_mismatch {
+        set_mismatch(&mut verdict, WORKER);
+    }
+    let lease = append_lease(evidence, WORKER, NEW_SEED);
+    lease.executions.insert(NEW_SEED, vec![execution]);
+    let id = lease.id;
+    append_result(evidence, WORKER, (id, NEW_SEED), Content::Verdict(verdict.clone()));
+    evidence.campaigns[0].verdicts.push(verdict);
+}
+
+/// Appends a command with the result set and the seeds of the campaign at `campaign_index`.
+fn append_sibling(evidence: &mut Evidence, campaign_index: usize) -> &mut Campaign {
+    let result_set_id = evidence.campaigns[campaign_index].result_set_id;
+    let campaign = append_campaign(evidence, 1);
+    (campaign.result_set_id, campaign.status["command_id"]) = (result_set_id, (-3).into());
+    campaign
+}
+
+/// Appends ten failed attempts, with a submission after five. If the result set `is_active`, that ends no streak.
+fn append_divided_streak(evidence: &mut Evidence, is_active: bool) {
+    let id = append_lease(evidence, "other", PASSING_SEED).id;
+    for seed in NEW_SEED..NEW_SEED + 10 {
+        if seed == NEW_SEED + 5 {
+            append_sibling(evidence, 0);
+        }
+        append_attempt(evidence, WORKER, seed, create_error());
+    }
+    if is_active {
+        append_result(evidence, "other", (id, PASSING_SEED), create_error());
+    }
 }
 
 /// Leases one seed `lease_count` times. The newest lease then ends with the first of `contents`, and the others with the second.

@@ -128,7 +128,7 @@ pub fn append_client_read(evidence: &mut Evidence, status: Value) {
 
 pub fn append_exchange<'a>(evidence: &'a mut Evidence, worker: &str) -> &'a mut Exchange {
     let request = ExchangeRequest {
-        worker: Worker { name: worker.into(), session_id: 0 },
+        worker: Worker { name: worker.into(), session_id: 0, core_count: 1 },
         sequence: evidence.history.exchanges.len() as u64,
         idle_core_count: 1,
         cached_builds: vec![evidence.campaigns[0].spec["build_id"].as_str().unwrap().into()],

@@ -161,7 +161,11 @@ impl<'a> RecordedFarm<'a> {
                 })
                 .collect(),
             history_path: self.farm.get_path("history.jsonl"),
-            reference_path: write_file("reference", REFERENCE.1.iter().map(|line| line.to_string() + "\n").collect()),
+            reference_path: Some(write_file(
+                "reference",
+                REFERENCE.1.iter().map(|line| line.to_string() + "\n").collect(),
+            )),
+            max_replay_count: None,
             farm_url: format!("http://{}", self.farm.addresses[0]),
             nondeterministic_test: self.runner_option.as_ref().map(|_| "periodic".into()),
             faulty_workers: Vec::new(),
