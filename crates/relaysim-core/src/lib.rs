@@ -49,4 +49,6 @@ pub use relaysim_model::Link;
 pub use rng::Rng;
 pub use run::{RunOptions, run};
 pub use shard::{ShardMerger, ShardRole, ShardRuntime, SharedMemory};
-pub use sim::{HostState, Program, ProgramEntry, Sim, consume_cpu, reach_marker, record_value, with_host};
+pub use sim::{
+    HostState, Monitor, Program, ProgramEntry, Sim, ValueSource, consume_cpu, reach_marker, record_value, with_host,
+};

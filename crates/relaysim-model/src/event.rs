@@ -308,6 +308,20 @@ define_event_kinds! {
         /// XXH3-64 of the name.
         name_hash: u64 = 64,
     }
+    /// The host sent a value to a monitor of the test. The attachment is the monitor's name.
+    MonitorSend = 32 {
+        /// The number of monitors that the test added earlier.
+        monitor_index: u32 = 32,
+        /// XXH3-64 of the serialized value.
+        value_hash: u64 = 64,
+    }
+    /// A monitor received the next value. The event has no host. The attachment is the monitor's name.
+    MonitorReceive = 33 {
+        /// The number of monitors that the test added earlier.
+        monitor_index: u32 = 32,
+        /// The host that sent the value.
+        source_host: HostId = 24,
+    }
     /// A fault began on the host. The attachment is its text form.
     FaultStart = 12 {
         /// Index of the fault in the run's schedule.

@@ -1,6 +1,6 @@
 //! What a shard tells the supervisor of its run. Both are processes of one build, so the types have no versions.
 
-use crate::{Distribution, Failure, RunCounters, RunSummary};
+use crate::{Distribution, Failure, RunCounters};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -69,8 +69,6 @@ pub struct ShardEnding {
     pub tick: u64,
     /// Why the shard has ended.
     pub reason: ShardEndReason,
-    /// The shard's summary at the end of the first tick after which it had no running client.
-    pub client_summary: Option<RunSummary>,
     /// The number of its clients that have not returned.
     pub running_client_count: usize,
     /// The markers and values that its summary omits, because they may be later than the end of the run.
@@ -85,15 +83,17 @@ pub enum ShardEndReason {
     /// Its summary has a failure or a usage error.
     Failure {
         /// Of two failures in one tick, one shard would meet that with the lower value first.
-        order: (u32, u32),
-        /// The hash chain of the host that failed.
-        chain: [u64; 2],
+        order: (u32, (u32, u32)),
+        /// The hash chain of the host that failed, or `None` if every task of the tick had run.
+        chain: Option<[u64; 2]>,
     },
     /// It has reached the timeout, or no shard has a pending event. Its summary lists its waiting tasks.
     Stall {
         /// In a deadlock: the tick since which nothing is pending in this shard.
         idle_tick: Option<u64>,
     },
-    /// Every client has returned, another shard has ended, or two shards have shared the test's state.
+    /// Every client has returned.
+    Pass,
+    /// Another shard has ended, or two shards have shared the test's state.
     Stop,
 }

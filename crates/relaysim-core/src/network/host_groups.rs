@@ -34,9 +34,6 @@ impl DisjointSets {
 impl Network {
     /// Describes a part of the set-up with which a sender reads the state of other hosts.
     pub(crate) fn find_unshardable_feature(&self) -> Option<String> {
-        if let Some(host) = self.list_hosts().find(|&host| self.get_settings(host).has_filters) {
-            return Some(format!("the packet filter of {}", self.get_host(host).name));
-        }
         let gateway = self.nat.list_gateways().iter().find(|gateway| gateway.routes_by_bound_ports())?;
         Some(format!(
             "`preserve_ports` on the gateway that {} shares with other hosts",

@@ -1,11 +1,9 @@
 //! When the invariants are checked.
 
+use super::checks::MAX_CHECK_COUNT;
 use super::run_until_idle;
 use crate::sim::{check_invariants, repeat_final_checks};
 use crate::world::{World, with_world};
-
-/// Limits the checks of one instant, because an invariant may wake a task in each of them.
-const MAX_CHECK_COUNT: u32 = 8;
 
 /// Checks the due invariants, and again after the tasks that they wake and the faults that they trigger.
 #[inline(never)]
@@ -42,6 +40,7 @@ fn is_last_instant(world: &mut World, timeout_tick: u64) -> bool {
 #[inline]
 pub(super) fn is_deadlocked(world: &mut World, timeout_tick: u64) -> bool {
     if world.has_pending_event()
+        || world.monitors.get_next_tick(&world.timeline) != u64::MAX
         || get_next_check_tick(world) != u64::MAX
             && world.timeline.clock.get_current_tick() < world.faults.window_end_tick.min(timeout_tick)
     {

@@ -1,5 +1,6 @@
 //! The main loop of a run.
 
+mod checks;
 mod faults;
 mod filters;
 mod invariants;
@@ -107,6 +108,9 @@ fn run_event_loop(timeout: Duration, timeout_tick: u64) -> RunResult {
         apply_due_faults(get_current_tick());
         with_world(|world| world.network.start_poll_phase());
         run_until_idle();
+        if with_world(|world| !(world.checked_hosts.is_empty() && world.monitors.entries.is_empty())) {
+            checks::check_hosts_and_monitors();
+        }
         if with_world(|world| !world.invariants.is_empty()) {
             invariants::check_instant(timeout_tick);
         }
@@ -116,14 +120,12 @@ fn run_event_loop(timeout: Duration, timeout_tick: u64) -> RunResult {
         }
         let result = with_world(|world| {
             let (injector, mut context) = world.borrow_injector();
-            let fault_tick = injector.plan_next_fault_tick(&mut context);
+            injector.plan_next_fault_tick(&mut context);
             if let Some(summary) = &world.summary {
                 Some(summary.result.clone())
             } else if world.shard.is_some() {
                 shards::advance_shard(world, timeout, timeout_tick)
             } else if world.hosts.running_client_count == 0 {
-                // No switch follows the last turn.
-                world.hooks.isolation.inspect(|isolation| isolation.check_modifications());
                 Some(RunResult::Passed)
             } else if invariants::is_deadlocked(world, timeout_tick) {
                 Some(describe_stall(world, Stall::Deadlock).into())
@@ -133,13 +135,14 @@ fn run_event_loop(timeout: Duration, timeout_tick: u64) -> RunResult {
                 }
                 Some(describe_stall(world, Stall::Timeout(timeout)).into())
             } else {
-                let limit_tick = fault_tick.unwrap_or(u64::MAX).min(invariants::get_next_check_tick(world));
+                let limit_tick = world.get_limit_tick().min(invariants::get_next_check_tick(world));
                 world.dispatch_next_tick(limit_tick.min(world.stop_tick));
                 None
             }
         });
         match result {
-            Some(RunResult::Passed) => return filters::find_thread_local_use().map_or(RunResult::Passed, Into::into),
+            Some(RunResult::Passed) if with_world(|world| world.shard.is_some()) => return shards::finish_shard(),
+            Some(RunResult::Passed) => return checks::check_pass(),
             Some(result) => return result,
             None => {}
         }

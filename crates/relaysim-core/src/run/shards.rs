@@ -1,10 +1,11 @@
 //! Starts the shards of a run, and advances the clock of each.
 
+use super::checks::check_pass;
 use crate::fault::FaultObservation;
 use crate::outcome::{end_run, record_summary};
 use crate::shard::{Assignment, RoundOutcome, Shard, ShardMerger, ShardRole, ShardRuntime, ShardView, assign_hosts};
 use crate::task::unwinding::find_waiting_hook;
-use crate::world::{Stall, World, describe_stall, merge_stalls, summarize_state, with_world};
+use crate::world::{Monitors, Stall, World, describe_stall, merge_stalls, summarize_state, with_world};
 use relaysim_model::{RunResult, ShardCount, ShardEndReason};
 use std::time::Duration;
 
@@ -52,15 +53,20 @@ pub(super) fn start_shards(runtime: &'static dyn ShardRuntime, shard_count: Shar
 /// Assigns the hosts and prepares the detection of shared state, or describes what needs one shard.
 fn plan_shards(world: &World, shard_count: ShardCount) -> Result<Assignment, String> {
     let World { timeline, network, faults, invariants, .. } = world;
-    let invariant = invariants.first().map(|invariant| format!("the invariant {:?}", invariant.name));
-    if let Some(feature) = invariant.or_else(|| network.find_unshardable_feature()) {
+    if let Some(name) = invariants.first().map(|invariant| &invariant.name) {
+        return Err(format!(
+            "the invariant {name:?} cannot be used with several shards; \
+             replace it by Sim::add_host_invariant or Sim::add_monitor, or omit --shards"
+        ));
+    }
+    if let Some(feature) = network.find_unshardable_feature() {
         return Err(describe_unshardable_feature(&feature));
     }
     let (resolution_ns, fault_list) = (timeline.clock.resolution_ns, faults.list_faults());
     let assignment = assign_hosts(shard_count.get(), resolution_ns, |lookahead| {
         network.group_hosts(timeline, &fault_list, lookahead)
     });
-    let lookahead = faults.limit_lookahead(assignment.lookahead, resolution_ns)?;
+    let lookahead = faults.limit_lookahead(assignment.lookahead.min(Monitors::get_delay(timeline)), resolution_ns)?;
     world.hooks.shared_state.map(|detector| detector.prepare_shards(shard_count.get() as u32)).transpose()?;
     world.hooks.isolation.inspect(|isolation| isolation.prepare_shards(shard_count.get()));
     Ok(Assignment { lookahead, ..assignment })
@@ -117,21 +123,17 @@ pub(super) fn advance_shard(world: &mut World, timeout: Duration, timeout_tick: 
         return Some(RunResult::UsageError(describe_unshardable_feature(&feature)));
     }
     update_shard(world, Shard::record_events);
-    if world.hosts.running_client_count == 0 && get_shard(&mut world.shard).client_summary.is_none() {
-        world.with_side_heap(|world| {
-            get_shard(&mut world.shard).client_summary = Some(summarize_state(world));
-        });
-    }
     let current_tick = world.timeline.clock.get_current_tick();
     if current_tick == world.stop_tick {
         world.start_pending_branch(timeout_tick);
     }
+    if world.hosts.running_client_count == 0 && get_shard(&mut world.shard).is_leading() {
+        world.with_side_heap(|world| get_shard(&mut world.shard).start_following(current_tick));
+    }
     loop {
-        let (next_tick, last_tick) = (world.find_next_tick(), get_shard(&mut world.shard).epochs.get_last_tick());
+        let (next_tick, last_tick) = (world.find_next_tick(), get_shard(&mut world.shard).get_last_tick());
         if next_tick.min(world.stop_tick) <= last_tick && current_tick < world.stop_tick {
-            world.dispatch_next_tick(
-                last_tick.min(world.stop_tick).min(world.faults.get_next_tick().unwrap_or(u64::MAX)),
-            );
+            world.dispatch_next_tick(last_tick.min(world.stop_tick).min(world.get_limit_tick()));
             if next_tick != u64::MAX {
                 get_shard(&mut world.shard).busy_tick = world.timeline.clock.get_current_tick();
             }
@@ -144,8 +146,7 @@ pub(super) fn advance_shard(world: &mut World, timeout: Duration, timeout_tick: 
         let outcome = world.with_side_heap(|world| {
             match world.hooks.shared_state.and_then(|detector| detector.get_conflict_tick()) {
                 Some(tick) if tick <= last_tick => RoundOutcome::Stop,
-                _ if current_tick == timeout_tick => get_shard(&mut world.shard).wait_for_last_round(),
-                _ => get_shard(&mut world.shard).wait_for_batches(),
+                _ => get_shard(&mut world.shard).wait_for_outcome(current_tick == timeout_tick),
             }
         });
         match outcome {
@@ -153,6 +154,12 @@ pub(super) fn advance_shard(world: &mut World, timeout: Duration, timeout_tick: 
                 return Some(stop_shard(world, Some(Stall::Timeout(timeout))));
             }
             RoundOutcome::Continue(next_tick) => start_round(world, next_tick),
+            RoundOutcome::Pass => {
+                if current_tick < last_tick {
+                    world.dispatch_next_tick(last_tick);
+                }
+                return Some(RunResult::Passed);
+            }
             RoundOutcome::Stop => return Some(stop_shard(world, None)),
             RoundOutcome::Deadlock => return Some(stop_shard(world, Some(Stall::Deadlock))),
         }
@@ -168,8 +175,10 @@ fn finish_round(world: &mut World, next_tick: u64) -> Result<(), String> {
                 injector.take_observations(&mut context, observations);
             });
         }
-        let World { shard, timeline, network, hosts, .. } = world;
-        get_shard(shard).finish_round(timeline, network, next_tick, hosts.running_client_count)
+        let World { shard, timeline, network, monitors, .. } = world;
+        let result = get_shard(shard).finish_round(timeline, network, monitors.get_exports(timeline), next_tick);
+        monitors.clear_exports();
+        result
     })
 }
 
@@ -193,16 +202,38 @@ fn start_round(world: &mut World, next_tick: u64) {
     });
     let event_count = world.timeline.trace.event_count();
     get_shard(&mut world.shard).import_batches(&mut world.timeline, &mut world.network);
+    if !world.monitors.entries.is_empty() {
+        get_shard(&mut world.shard).import_values(1, |values| world.monitors.import_values(values));
+    }
     if world.timeline.trace.event_count() != event_count {
         update_shard(world, Shard::record_events);
     }
+}
+
+/// Ends a shard that has not failed. Unless it has stopped, it is at the tick of the last client's return.
+#[cold]
+pub(super) fn finish_shard() -> RunResult {
+    if with_world(|world| get_shard(&mut world.shard).end_reason.is_some()) {
+        return RunResult::Passed;
+    }
+    with_world(|World { shard, monitors, .. }| {
+        get_shard(shard).import_values(u64::MAX, |values| monitors.import_values(values))
+    });
+    let result = check_pass();
+    if result == RunResult::Passed {
+        with_world(|world| {
+            let shard = get_shard(&mut world.shard);
+            world.hooks.isolation.inspect(|isolation| isolation.publish_uses(shard.get_index()));
+            shard.end_reason = Some(ShardEndReason::Pass);
+        });
+    }
+    result
 }
 
 /// The supervisor replaces the result by that of the run.
 #[cold]
 fn stop_shard(world: &mut World, stall: Option<Stall>) -> RunResult {
     let shard = get_shard(&mut world.shard);
-    world.hooks.isolation.inspect(|isolation| isolation.publish_uses(shard.get_index()));
     let idle_tick = matches!(stall, Some(Stall::Deadlock)).then_some(shard.busy_tick);
     shard.end_reason = Some(if stall.is_some() { ShardEndReason::Stall { idle_tick } } else { ShardEndReason::Stop });
     stall.map_or(RunResult::Passed, |stall| describe_stall(world, stall).into())

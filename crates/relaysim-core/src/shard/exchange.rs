@@ -20,12 +20,14 @@ use std::mem::MaybeUninit;
 /// Two cache lines, because the processor fetches them in pairs.
 const STATUS_SIZE: usize = 128;
 const STATUS_TABLE_SIZE: usize = 1 << 16;
-/// The table has a word per shard: 0, or the round for which it sleeps as `encode_round` returns it.
+/// The table has a word per shard: 0, `FOLLOWER`, or the round for which it sleeps as `encode_round` returns it.
 const SLEEPER_TABLE_OFFSET: usize = ShardCount::MAX.get() * STATUS_SIZE;
 const BATCH_ALIGNMENT: usize = 64;
 const MAX_ARENA_SIZE: usize = 1 << 30;
 /// The `published_count` of a shard that has ended.
 const ENDED: u64 = u64::MAX;
+/// The sleeper's word of a shard in [`Exchange::wait_for_tick`].
+const FOLLOWER: u32 = 2;
 
 const _: () = assert!(SLEEPER_TABLE_OFFSET + ShardCount::MAX.get() * size_of::<u32>() <= STATUS_TABLE_SIZE);
 
@@ -35,6 +37,10 @@ struct Status {
     published_count: u64,
     /// The last value of `published_count` before `ENDED`.
     final_count: u64,
+    /// Twice a tick that the run reaches unless it fails, plus 1 if the shard will not raise that tick.
+    run_extent: u64,
+    /// While the shard sleeps as a `FOLLOWER`: the argument of its [`Exchange::wait_for_tick`].
+    awaited_tick: u64,
 }
 
 /// What a shard tells all others at the end of a round.
@@ -43,8 +49,9 @@ struct Status {
 pub(super) struct RoundHeader {
     /// No event of the shard, and no packet that it has exported, is earlier. `u64::MAX` means that none is pending.
     pub(super) next_tick: u64,
-    pub(super) running_client_count: u32,
     pub(super) observation_count: u32,
+    /// The size of the values for monitors, which follow the observations.
+    pub(super) value_size: u32,
 }
 
 /// An arena starts with a [`RoundHeader`], followed by the end offset of each batch as a `u32`.
@@ -131,12 +138,13 @@ impl Exchange {
     }
 
     /// Calls `write_batch` for each other shard, with the free space. It returns the length that it has initialized.
-    /// Instead of a batch for this shard, it writes `observations` for all.
+    /// Instead of a batch for this shard, it writes `observations` and `values` for all.
     ///
     /// Returns `None` if that call does. [`Self::wait_for_round`] must have returned true for the round `delay` earlier.
     pub(super) fn write_batches(
         &mut self,
         observations: &[FaultObservation],
+        values: &[u8],
         mut write_batch: impl FnMut(usize, &mut [MaybeUninit<u8>]) -> Option<usize>,
     ) -> Option<()> {
         let (arena, mut offset) = (self.locate_arena(self.index, self.published_count), self.header_size);
@@ -145,8 +153,12 @@ impl Exchange {
             unsafe {
                 let space = std::slice::from_raw_parts_mut(arena.add(offset).cast(), self.arena_size - offset);
                 let length = if destination == self.index {
-                    let target: &mut [MaybeUninit<u8>] = space.get_mut(..size_of_val(observations))?;
+                    let target: &mut [MaybeUninit<u8>] = space.get_mut(..size_of_val(observations) + values.len())?;
                     target.as_mut_ptr().cast::<FaultObservation>().copy_from(observations.as_ptr(), observations.len());
+                    target[size_of_val(observations)..]
+                        .as_mut_ptr()
+                        .cast::<u8>()
+                        .copy_from(values.as_ptr(), values.len());
                     target.len()
                 } else {
                     write_batch(destination, space)?
@@ -202,12 +214,19 @@ impl Exchange {
     /// Wakes each shard whose round is ready.
     fn wake_sleepers(&self) {
         order_all_accesses();
-        for address in (0..self.get_shard_count()).map(|shard| self.locate_sleeper(shard)) {
+        for shard in 0..self.get_shard_count() {
+            let address = self.locate_sleeper(shard);
             // SAFETY: the word is mapped and aligned. A sleeper checks its round again after each wake.
             unsafe {
                 let word = address.read_volatile();
                 let offset = word.wrapping_sub(encode_round(self.published_count)).cast_signed() >> 1;
-                if word != 0 && self.is_round_ready(self.published_count.wrapping_add_signed(offset.into())) {
+                let read_awaited_tick = || (&raw const (*self.locate_status(shard)).awaited_tick).read_volatile();
+                let is_ready = match word {
+                    0 => false,
+                    FOLLOWER => self.find_last_tick(read_awaited_tick()).is_some(),
+                    _ => self.is_round_ready(self.published_count.wrapping_add_signed(offset.into())),
+                };
+                if is_ready {
                     address.write_volatile(0);
                     self.runtime.wake_sleeper(address);
                 }
@@ -216,26 +235,66 @@ impl Exchange {
     }
 
     #[cold]
-    fn wait_until_ready(&self, round: u64) {
+    fn wait_until_ready(&self, word: u32, is_ready: &dyn Fn() -> bool) {
         self.wake_sleepers();
-        self.runtime.spin_until(&|| self.is_round_ready(round));
+        self.runtime.spin_until(is_ready);
         let address = self.locate_sleeper(self.index);
-        while !self.is_round_ready(round) {
+        while !is_ready() {
             // SAFETY: the word is mapped and aligned.
-            unsafe { address.write_volatile(encode_round(round)) };
+            unsafe { address.write_volatile(word) };
             order_all_accesses();
-            if !self.is_round_ready(round) {
-                self.runtime.sleep_on_word(address, encode_round(round));
+            if !is_ready() {
+                self.runtime.sleep_on_word(address, word);
             }
             // SAFETY: as above.
             unsafe { address.write_volatile(0) };
         }
     }
 
+    fn read_run_extent(&self, shard: usize) -> u64 {
+        // SAFETY: the status is mapped, and its words are aligned.
+        unsafe { (&raw const (*self.locate_status(shard)).run_extent).read_volatile() }
+    }
+
+    /// Tells the other shards that the run reaches `tick` unless it fails, and whether this shard will name no later one.
+    ///
+    /// A caller that `is_final` must then wait or end, either of which wakes the sleepers.
+    pub(super) fn publish_run_extent(&self, tick: u64, is_final: bool) {
+        let extent = self.read_run_extent(self.index);
+        if tick > extent >> 1 || is_final {
+            let extent = (extent >> 1).max(tick) << 1 | u64::from(is_final);
+            // SAFETY: only this shard writes its status.
+            unsafe { (&raw mut (*self.locate_status(self.index)).run_extent).write_volatile(extent) };
+        }
+    }
+
+    /// Returns the lesser of `tick` and the last tick that any shard will publish, if that is known.
+    fn find_last_tick(&self, tick: u64) -> Option<u64> {
+        let mut last_tick = Some(0);
+        for extent in (0..self.get_shard_count()).map(|shard| self.read_run_extent(shard)) {
+            if extent >> 1 >= tick {
+                return Some(tick);
+            }
+            last_tick = last_tick.filter(|_| extent & 1 == 1).map(|last_tick| last_tick.max(extent >> 1));
+        }
+        last_tick
+    }
+
+    /// Waits for the result of [`Self::find_last_tick`], which does not depend on timing.
+    pub(super) fn wait_for_tick(&self, tick: u64) -> u64 {
+        self.find_last_tick(tick).unwrap_or_else(|| {
+            // SAFETY: only this shard writes its status.
+            unsafe { (&raw mut (*self.locate_status(self.index)).awaited_tick).write_volatile(tick) };
+            order_accesses();
+            self.wait_until_ready(FOLLOWER, &|| self.find_last_tick(tick).is_some());
+            self.find_last_tick(tick).expect("an extent only grows")
+        })
+    }
+
     /// Waits until every shard has published `round` or ended. Returns whether all have published it.
     pub(super) fn wait_for_round(&mut self, round: u64) -> bool {
         if !self.is_round_ready(round) {
-            self.wait_until_ready(round);
+            self.wait_until_ready(encode_round(round), &|| self.is_round_ready(round));
         }
         for shard in 0..self.get_shard_count() {
             if self.known_counts[shard] <= round {
@@ -272,6 +331,11 @@ impl Exchange {
         let (header, batch) = self.read_arena(source, round, source);
         // SAFETY: `write_batches` has copied that many observations to the batch, which is aligned.
         unsafe { std::slice::from_raw_parts(batch.as_ptr().cast(), header.observation_count as usize) }
+    }
+
+    pub(super) fn read_values(&self, source: usize, round: u64) -> &[u8] {
+        let (header, batch) = self.read_arena(source, round, source);
+        &batch[header.observation_count as usize * size_of::<FaultObservation>()..][..header.value_size as usize]
     }
 
     /// Passes the packets of `round` to `network`, in the order of their shards.

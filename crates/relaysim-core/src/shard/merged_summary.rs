@@ -3,7 +3,9 @@
 use super::history::get_checkpoint_interval;
 use super::merger::{RunEnd, ShardMerger};
 use crate::trace::{HashState, LifecycleLog, MAX_FINAL_RECORD_COUNT};
-use relaysim_model::{Failure, FailureKind, RunSummary, ShardEndReason, TraceExcerpt, TraceHash, TraceRecord};
+use relaysim_model::{
+    Failure, FailureKind, RunResult, RunSummary, ShardEndReason, TraceExcerpt, TraceHash, TraceRecord,
+};
 
 /// The failure of one shard at a deadlock or timeout, and its number of unfinished clients.
 pub(crate) type ShardStall<'a> = (&'a Failure, usize);
@@ -25,11 +27,8 @@ impl ShardMerger {
         let (end_tick, end) = self.end.expect("the runtime has called find_end");
         // Every shard applies every fault, so any summary of the last tick has the faults of the run.
         let mut summary = match end {
-            RunEnd::Failure(shard) => self.get_summary(shard).clone(),
-            RunEnd::Pass(shard) => {
-                self.shards[shard].get_ending().client_summary.clone().expect("the shard has passed")
-            }
-            RunEnd::Deadlock | RunEnd::Timeout | RunEnd::Conflict => self.get_summary(0).clone(),
+            RunEnd::Failure(shard) | RunEnd::FailedCheck(shard) => self.get_summary(shard).clone(),
+            RunEnd::Pass | RunEnd::Deadlock | RunEnd::Timeout | RunEnd::Conflict => self.get_summary(0).clone(),
         };
         if let RunEnd::Deadlock | RunEnd::Timeout = end {
             let kind = if end == RunEnd::Deadlock { FailureKind::Deadlock } else { FailureKind::Timeout };
@@ -37,7 +36,9 @@ impl ShardMerger {
             let failures = self.list_summaries().map(|summary| summary.get_failure().expect("the shard has stalled"));
             summary.result = merge_stalls(kind, failures.zip(client_counts).collect()).into();
         }
-        if let Some(panic) = self.find_waiting_panic(end_tick).filter(|_| !matches!(end, RunEnd::Failure(_))) {
+        if let Some(panic) =
+            self.find_waiting_panic(end).filter(|_| !matches!(summary.result, RunResult::UsageError(_)))
+        {
             summary.result = panic.clone().into();
         }
         summary.end_time_ns = end_tick * self.resolution_ns;
@@ -51,10 +52,12 @@ impl ShardMerger {
         RunSummary { names: self.set_up.names, ..summary }
     }
 
-    /// Returns the oldest fatal panic whose hook was waiting at the end of the run.
-    fn find_waiting_panic(&self, end_tick: u64) -> Option<&Failure> {
-        let panics = self.shards.iter().filter_map(|record| {
-            let (tick, panic) = record.get_ending().waiting_panics.iter().rfind(|&&(tick, _)| tick <= end_tick)?;
+    /// Returns the oldest fatal panic whose hook was waiting at the end of the run. A failed shard has reported its own.
+    fn find_waiting_panic(&self, end: RunEnd) -> Option<&Failure> {
+        let records = self.shards.iter().zip(0..).filter(|&(_, shard)| end != RunEnd::Failure(shard));
+        let panics = records.filter_map(|(record, shard)| {
+            let (tick, panic) =
+                record.get_ending().waiting_panics.iter().rfind(|&&(tick, _)| tick < self.get_unmerged_tick(shard))?;
             Some((tick, panic.as_ref()?))
         });
         panics.min_by_key(|&(tick, _)| tick).map(|(_, panic)| panic)
@@ -63,7 +66,7 @@ impl ShardMerger {
     fn compute_trace_hash(&self, end_tick: u64, end: RunEnd) -> TraceHash {
         let sum_before = |tick| HashState(self.sum_totals(|_| tick).hash_sum);
         if let RunEnd::Failure(shard) = end
-            && let ShardEndReason::Failure { chain, .. } = self.shards[shard].get_ending().reason
+            && let ShardEndReason::Failure { chain: Some(chain), .. } = self.shards[shard].get_ending().reason
         {
             return sum_before(end_tick).hash_with_chain(HashState(chain));
         }
@@ -134,7 +137,7 @@ impl ShardMerger {
         (summary.markers, summary.values) = (markers, values);
     }
 
-    /// These have no ticks, so they include what a shard has done within one lookahead after the end.
+    /// These have no ticks, so after a failure they include what other shards have done within one lookahead.
     fn merge_process_outputs(&self, summary: &mut RunSummary) {
         summary.missing_files = self.list_summaries().flat_map(|summary| summary.missing_files.clone()).collect();
         summary.missing_files.sort_unstable();

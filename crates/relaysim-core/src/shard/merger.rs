@@ -37,7 +37,9 @@ impl ShardRecord {
 pub(super) enum RunEnd {
     /// Of the last tick, only the events of this shard count.
     Failure(usize),
-    Pass(usize),
+    /// A check in this shard has failed after all polls of the last tick.
+    FailedCheck(usize),
+    Pass,
     Deadlock,
     Timeout,
     /// Two shards have shared the test's state.
@@ -127,27 +129,26 @@ impl ShardMerger {
     pub fn find_end(&mut self) {
         let endings = || self.shards.iter().map(ShardRecord::get_ending).enumerate();
         let failures = endings().filter_map(|(shard, ending)| match ending.reason {
-            ShardEndReason::Failure { order, .. } => Some((ending.tick, order, shard)),
+            ShardEndReason::Failure { order, chain } => Some((ending.tick, order, shard, chain)),
             _ => None,
         });
-        let failure = failures.min().map(|(tick, _, shard)| (tick, RunEnd::Failure(shard)));
-        let client_ends = endings()
-            .map(|(shard, ending)| Some((ending.client_summary.as_ref()?.end_time_ns / self.resolution_ns, shard)));
-        let pass = client_ends.collect::<Option<Vec<_>>>().into_iter().flatten().max();
+        let failure = failures.min().map(|(tick, _, shard, chain)| {
+            (tick, if chain.is_some() { RunEnd::Failure(shard) } else { RunEnd::FailedCheck(shard) })
+        });
         let idle_ticks = endings().map(|(_, ending)| match ending.reason {
             ShardEndReason::Stall { idle_tick } => Some(idle_tick),
             _ => None,
         });
         let first_end_tick = endings().map(|(_, ending)| ending.tick).min().unwrap_or(0);
-        // Of equal ticks, the first wins: one shard checks for a pass only at the end of an instant.
-        let ends = [failure, pass.map(|(tick, shard)| (tick, RunEnd::Pass(shard)))];
-        let end = ends.into_iter().flatten().min_by_key(|&(tick, _)| tick).unwrap_or_else(|| {
-            match idle_ticks.collect::<Option<Vec<_>>>().map(Option::<Vec<_>>::from_iter) {
+        let end =
+            failure.unwrap_or_else(|| match idle_ticks.collect::<Option<Vec<_>>>().map(Option::<Vec<_>>::from_iter) {
                 Some(Some(idle_ticks)) => (idle_ticks.into_iter().max().unwrap_or(0), RunEnd::Deadlock),
                 Some(None) => (first_end_tick, RunEnd::Timeout),
+                None if endings().all(|(_, ending)| ending.reason == ShardEndReason::Pass) => {
+                    (first_end_tick, RunEnd::Pass)
+                }
                 None => (first_end_tick, RunEnd::Conflict),
-            }
-        });
+            });
         (self.end, self.latest_count) = (Some(end), None);
         self.merge_ticks(end.0 + 1);
     }

@@ -4,6 +4,7 @@
 //! time decides only how long it waits.
 
 mod assignment;
+mod end_tick;
 mod epoch;
 mod exchange;
 mod history;
@@ -22,12 +23,11 @@ use crate::fault::FaultObservation;
 use crate::hooks::Hooks;
 use crate::network::Network;
 use crate::timeline::Timeline;
-use crate::trace::TracePrefix;
 use epoch::EpochSchedule;
 use exchange::{Exchange, RoundHeader};
 use history::History;
 use relaysim_model::{
-    RunCounters, RunSummary, ShardDefinition, ShardEndReason, ShardEnding, ShardMessage, ShardObservation, ShardTotals,
+    RunCounters, ShardDefinition, ShardEndReason, ShardEnding, ShardMessage, ShardObservation, ShardTotals,
 };
 
 /// The supervisor holds the output of all shards until each has sent a message, and each message wakes it.
@@ -37,7 +37,9 @@ const ROUNDS_PER_MESSAGE: u64 = 512;
 pub(crate) enum RoundOutcome {
     /// No shard has an event before this tick.
     Continue(u64),
-    /// Every client has returned, or a shard has ended.
+    /// Every client has returned, and every shard has finished the round of that tick.
+    Pass,
+    /// A shard has ended.
     Stop,
     /// No shard has a pending event.
     Deadlock,
@@ -57,7 +59,8 @@ pub(crate) struct Shard {
     definition_counts: [usize; 2],
     /// The latest tick that started while an event was pending.
     pub(crate) busy_tick: u64,
-    pub(crate) client_summary: Option<RunSummary>,
+    /// `None` while the shard has a running client. Otherwise the last tick of the round that is part of the run.
+    follower_tick: Option<u64>,
     /// The task of the last of `waiting_panics`.
     pub(crate) panicking_task: Option<crate::task_key::TaskKey>,
     pub(crate) waiting_panics: Vec<(u64, Option<relaysim_model::Failure>)>,
@@ -102,7 +105,7 @@ impl Shard {
             set_up_event_count: view.timeline.trace.event_count(),
             definition_counts: view.count_definitions(),
             busy_tick: 0,
-            client_summary: None,
+            follower_tick: None,
             panicking_task: None,
             waiting_panics: Vec::new(),
             end_reason: None,
@@ -149,19 +152,21 @@ impl Shard {
         self.history.record_observation(ShardObservation { tick, name, value_bits });
     }
 
-    /// Exports the packets and `fault_observations`. `next_tick` is that of the shard's own next event, or `u64::MAX`.
+    /// Exports the packets, `fault_observations` and the `values` for monitors, the first of which is due at `value_tick`.
+    /// `next_tick` is that of the shard's own next event, or `u64::MAX`.
     ///
     /// The error says why the packets cannot be exported.
     pub(crate) fn finish_round(
         &mut self,
         timeline: &Timeline,
         network: &mut Network,
+        (values, value_tick): (&[u8], u64),
         next_tick: u64,
-        running_client_count: usize,
     ) -> Result<(), String> {
         let first_cause = self.fault_observations.iter().find(|observation| observation.can_start_fault());
-        let mut arrival_tick = first_cause.map_or(u64::MAX, |observation| observation.tick + self.lookahead);
-        let result = self.exchange.write_batches(&self.fault_observations, |destination, space| {
+        let mut arrival_tick =
+            first_cause.map_or(u64::MAX, |observation| observation.tick + self.lookahead).min(value_tick);
+        let result = self.exchange.write_batches(&self.fault_observations, values, |destination, space| {
             let (length, first_tick) = network.export_packets(timeline, destination as u8, space)?;
             arrival_tick = arrival_tick.min(first_tick);
             Some(length)
@@ -173,9 +178,9 @@ impl Shard {
             )
         })?;
         let next_tick = next_tick.min(self.epochs.record_exports(arrival_tick));
-        let (running_client_count, observation_count) =
-            (running_client_count as u32, self.fault_observations.len() as u32);
-        self.exchange.publish_round(RoundHeader { next_tick, running_client_count, observation_count });
+        let (observation_count, value_size) = (self.fault_observations.len() as u32, values.len() as u32);
+        self.extend_run(self.epochs.get_last_tick() + 1);
+        self.exchange.publish_round(RoundHeader { next_tick, observation_count, value_size });
         self.fault_observations.clear();
         Ok(())
     }
@@ -184,27 +189,20 @@ impl Shard {
         self.exchange.get_published_count().checked_sub(self.epochs.get_delay())
     }
 
-    /// Waits for the batches that the next round imports. Call it on the side heap.
-    pub(crate) fn wait_for_batches(&mut self) -> RoundOutcome {
-        self.get_imported_round().map_or(RoundOutcome::Continue(0), |round| self.wait_for_outcome(round))
-    }
-
-    /// Waits until every shard has finished the round that this one has, which is the last. Call it on the side heap.
-    pub(crate) fn wait_for_last_round(&mut self) -> RoundOutcome {
-        self.wait_for_outcome(self.exchange.get_published_count() - 1)
-    }
-
-    fn wait_for_outcome(&mut self, round: u64) -> RoundOutcome {
+    /// Waits for the batches that the next round imports or, after the last round, for those of that one. Call it on the
+    /// side heap.
+    pub(crate) fn wait_for_outcome(&mut self, is_timeout: bool) -> RoundOutcome {
+        let has_passed = self.is_last_round();
+        let last_round = (has_passed || is_timeout).then(|| self.exchange.get_published_count() - 1);
+        let Some(round) = last_round.or(self.get_imported_round()) else { return RoundOutcome::Continue(0) };
         if !self.exchange.wait_for_round(round) {
             return RoundOutcome::Stop;
         }
         let headers = (0..self.exchange.get_shard_count()).map(|source| self.exchange.read_header(source, round));
-        match headers.fold((0, u64::MAX), |(client_count, tick), header| {
-            (client_count + header.running_client_count, header.next_tick.min(tick))
-        }) {
-            (0, _) => RoundOutcome::Stop,
-            (_, u64::MAX) => RoundOutcome::Deadlock,
-            (_, next_tick) => RoundOutcome::Continue(next_tick),
+        match headers.fold(u64::MAX, |tick, header| header.next_tick.min(tick)) {
+            _ if has_passed => RoundOutcome::Pass,
+            u64::MAX => RoundOutcome::Deadlock,
+            next_tick => RoundOutcome::Continue(next_tick),
         }
     }
 
@@ -213,6 +211,8 @@ impl Shard {
     /// `commit_observation` receives the markers and values that are now known to be part of the run.
     pub(crate) fn start_round(&mut self, next_tick: u64, commit_observation: impl FnMut(ShardObservation)) {
         self.history.commit_ticks(self.epochs.start_round(next_tick)).for_each(commit_observation);
+        self.extend_run(self.epochs.get_first_tick());
+        self.update_follower_tick();
     }
 
     /// Lets the supervisor write the output of the committed ticks, in every few rounds. Call it on the side heap.
@@ -227,6 +227,18 @@ impl Shard {
         self.get_imported_round().inspect(|&round| self.exchange.import_packets(round, timeline, network));
     }
 
+    /// In shard 0, passes the values for monitors to `import_values`: those that the started round imports or, with a
+    /// `round_count` of `u64::MAX` after [`RoundOutcome::Pass`], all that are left.
+    pub(crate) fn import_values(&self, round_count: u64, mut import_values: impl FnMut(&[u8])) {
+        let published_count = self.exchange.get_published_count();
+        let first_round = published_count.saturating_sub(self.epochs.get_delay());
+        let end_round = published_count.saturating_add(round_count).saturating_sub(self.epochs.get_delay());
+        for round in (first_round..end_round.min(published_count)).filter(|_| self.get_index() == 0) {
+            (0..self.exchange.get_shard_count())
+                .for_each(|source| import_values(self.exchange.read_values(source, round)));
+        }
+    }
+
     /// Moves the observations of all shards that the started round imports to `observations`. Call it on the side heap.
     pub(crate) fn import_observations(&self, observations: &mut Vec<FaultObservation>) {
         let Some(round) = self.get_imported_round() else { return };
@@ -236,22 +248,27 @@ impl Shard {
         observations.sort_by_key(|observation| observation.tick);
     }
 
-    /// Releases the other shards, and sends the last message. The shard's trace ends with `prefix`.
-    pub(crate) fn report_end(&self, hooks: &Hooks, view: ShardView<'_>, prefix: &TracePrefix, client_count: usize) {
+    /// Releases the other shards, and sends the last message. Without an `end_reason`, it reports `failure`.
+    pub(crate) fn report_end(
+        &self,
+        hooks: &Hooks,
+        view: ShardView<'_>,
+        event_count: u64,
+        failure: ShardEndReason,
+        client_count: usize,
+    ) {
         hooks.call_on_side_heap(|| {
+            self.stop_leading(self.get_tick(view.timeline));
             self.exchange.publish_end();
-            let (mut history, totals) = (self.history.clone(), self.get_totals(view.timeline, prefix.event_count));
+            let (mut history, totals) = (self.history.clone(), self.get_totals(view.timeline, event_count));
             history.record_totals(totals);
             for definition in self.list_new_definitions(view) {
                 history.record_definition(totals.tick, definition);
             }
             let (message, observations) = history.into_last_message();
-            let create_failure =
-                || ShardEndReason::Failure { order: view.executor.get_turn_position(), chain: prefix.chain.0 };
             let ending = ShardEnding {
                 tick: totals.tick,
-                reason: self.end_reason.clone().unwrap_or_else(create_failure),
-                client_summary: self.client_summary.clone(),
+                reason: self.end_reason.clone().unwrap_or(failure),
                 running_client_count: client_count,
                 observations,
                 waiting_panics: self.waiting_panics.clone(),

@@ -4,7 +4,7 @@ use super::{allocate_unshared, require_host};
 use crate::executor::IncarnationId;
 use crate::outcome::reject_usage;
 use crate::task_key::TaskKey;
-use crate::world::with_world;
+use crate::world::{CheckPhase, with_world};
 use relaysim_model::HostId;
 use std::collections::BTreeMap;
 use std::panic::Location;
@@ -83,14 +83,18 @@ impl<T: Default> HostState<T> {
     /// Calls `read` with the value of the host `host_name`, for example in an invariant. Calls can be nested.
     ///
     /// The check at the end of the run still gets the volatile values of the clients that returned at that instant.
+    /// So does the invariant of a client.
     #[track_caller]
     pub fn read_value<R>(&self, host_name: &str, read: impl FnOnce(&T) -> R) -> R {
         let host = require_host(host_name);
         let (is_current, has_value) = with_world(|world| {
             let host = world.hosts.get_host(host);
-            let has_ended_run = host.is_client
-                && world.hosts.running_client_count == 0
-                && host.exit_ns == Some(world.timeline.clock.now_ns());
+            let is_last_check = match world.check_phase {
+                Some(phase) => matches!(phase, CheckPhase::HostInvariant(_)),
+                None => world.hosts.running_client_count == 0,
+            };
+            let has_returned = host.is_client && host.exit_ns == Some(world.timeline.clock.now_ns());
+            let has_ended_run = has_returned && is_last_check && world.executor.current_task.is_none();
             let has_value = self.is_persistent || host.incarnation != IncarnationId::NONE || has_ended_run;
             (world.executor.get_current_incarnation() == host.incarnation, has_value)
         });

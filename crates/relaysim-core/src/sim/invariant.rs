@@ -1,14 +1,16 @@
-//! Conditions over all hosts, checked whenever every task is idle.
+//! Conditions over one host or all hosts, checked whenever every task is idle.
 
-use super::Sim;
+use super::{Sim, with_host};
 use crate::duration::to_nanoseconds;
 use crate::executor::IncarnationId;
 use crate::outcome::{describe_panic, fail_run};
 use crate::task::call_outlined;
-use crate::world::{Invariant, with_world};
-use relaysim_model::{Failure, FailureKind, Isolation, Substitution, ThreadSlot};
+use crate::world::{CheckPhase, HostInvariant, Invariant, with_world};
+use relaysim_model::{Failure, FailureKind, HostId, Isolation, Substitution, ThreadSlot};
+use std::cell::RefCell;
 use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, Location, catch_unwind};
+use std::rc::Rc;
 use std::time::Duration;
 
 type CheckResult = Result<(), Box<Failure>>;
@@ -25,7 +27,8 @@ type CheckResult = Result<(), Box<Failure>>;
 impl Sim {
     /// Calls `check` at the end of each instant, when every task is idle. An error or a panic fails the run.
     ///
-    /// `check` belongs to no host, and reads state that the hosts share with the test.
+    /// `check` belongs to no host, and reads state that the hosts share with the test. It therefore needs one shard,
+    /// unlike [`Sim::add_host_invariant`] and [`Sim::add_monitor`].
     ///
     /// ```
     /// # use std::{cell::Cell, rc::Rc};
@@ -59,6 +62,56 @@ impl Sim {
             check: Box::new(move || check().map_err(|error| format!("{error:#}"))),
         };
         with_world(|world| world.invariants.push(invariant));
+    }
+
+    /// Calls `check` with the name of each host that matches `hosts`, at the end of each instant in which that host had
+    /// an event. An error or a panic fails the run. It works with `--shards`.
+    ///
+    /// `check` runs inside [`with_host`], so it has the host's statics and files.
+    ///
+    /// ```
+    /// # use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+    /// # static SESSION_COUNT: AtomicU32 = AtomicU32::new(0);
+    /// # fn set_up(sim: &mut relaysim_core::Sim) {
+    /// sim.add_host_invariant("edge-*", "session limit", |host| match SESSION_COUNT.load(Relaxed) {
+    ///     0..=100 => Ok(()),
+    ///     count => Err(format!("{host} has {count} sessions")),
+    /// });
+    /// # }
+    /// ```
+    #[track_caller]
+    pub fn add_host_invariant<E: Display>(
+        &mut self,
+        hosts: impl Into<String>,
+        name: &str,
+        mut check: impl FnMut(&str) -> Result<(), E> + 'static,
+    ) {
+        let (hosts, name, location) = (hosts.into(), name.to_owned(), Location::caller());
+        let check = Box::new(move |host: &str| check(host).map_err(|error| format!("{error:#}")));
+        self.defer_step(move |world| {
+            let invariant = Rc::new(HostInvariant { name: name.as_str().into(), location, check: RefCell::new(check) });
+            for host in world.network.match_hosts(&hosts)? {
+                world.checked_hosts.entry(host).or_default().invariants.push(invariant.clone());
+            }
+            Ok(())
+        });
+    }
+}
+
+/// Checks the invariants of `host`, which must have some.
+pub(crate) fn check_host(host: HostId) {
+    let host_name = with_world(|world| world.hosts.get_host(host).name.clone());
+    let get_invariant = |index| with_world(|world| world.checked_hosts[&host].invariants.get(index).cloned());
+    for invariant in (0..).map_while(get_invariant) {
+        let HostInvariant { name, location, check }: &HostInvariant = &invariant;
+        with_world(|world| {
+            world.enter_check(CheckPhase::HostInvariant(host), host);
+            world.executor.enter_code_under_test(&mut world.timeline, IncarnationId::NONE);
+        });
+        if let Err(mut failure) = call_check(name, &mut || with_host(&host_name, || check.borrow_mut()(&host_name))) {
+            failure.notes.push(format!("the invariant was checked for {host_name}"));
+            fail_run(failure.with_location(location));
+        }
     }
 }
 
@@ -94,21 +147,21 @@ fn check_if_due(invariant: &mut Invariant, is_final: bool) -> bool {
         invariant.thread_index = (invariant.thread_index + 1) % isolation.count_thread_slots();
         check_with_thread_locals(invariant, isolation, ThreadSlot(invariant.thread_index), Substitution::Check)
     });
-    if let Err(failure) = result.unwrap_or_else(|| call_check(invariant)) {
+    if let Err(failure) = result.unwrap_or_else(|| call_check(&invariant.name, &mut invariant.check)) {
         fail_run(failure.with_location(invariant.location));
     }
     true
 }
 
-fn call_check(invariant: &mut Invariant) -> CheckResult {
+pub(super) fn call_check(name: &str, check: &mut dyn FnMut() -> Result<(), String>) -> CheckResult {
     let mut result = Ok(Ok(()));
-    let mut check = || result = call_outlined(|| catch_unwind(AssertUnwindSafe(&mut invariant.check)));
+    let mut check = || result = call_outlined(|| catch_unwind(AssertUnwindSafe(&mut *check)));
     match with_world(|world| world.hooks.isolation) {
         Some(isolation) => isolation.guard_invariant(&mut check),
         None => check(),
     }
     let result = result.unwrap_or_else(|payload| Err(describe_panic(&*payload).message));
-    result.map_err(|cause| Failure::new(FailureKind::Invariant, format!("{}: {cause}", invariant.name)).into())
+    result.map_err(|cause| Failure::new(FailureKind::Invariant, format!("{name}: {cause}")).into())
 }
 
 /// Checks `invariant` with the thread-locals of `thread`, unless that has modified none.
@@ -120,14 +173,16 @@ fn check_with_thread_locals(
 ) -> Option<CheckResult> {
     let check_thread = |invariant: &mut Invariant| {
         let mut result = Ok(());
-        let name = isolation.substitute_thread_locals(thread, substitution, &mut || result = call_check(invariant));
+        let name = isolation.substitute_thread_locals(thread, substitution, &mut || {
+            result = call_check(&invariant.name, &mut invariant.check)
+        });
         Some((name?, result))
     };
     let (name, result) = check_thread(invariant)?;
     let Err(failure) = result else { return Some(Ok(())) };
     let _repetition = start_repetition();
     let depends_on_thread = list_repetitions().take(16).all(|is_substituted| match is_substituted {
-        false => call_check(invariant).is_ok(),
+        false => call_check(&invariant.name, &mut invariant.check).is_ok(),
         true => matches!(check_thread(invariant), Some((_, Err(_)))),
     });
     if !depends_on_thread {

@@ -9,6 +9,7 @@ mod inspection;
 mod invariant;
 mod marker;
 mod memory_limit;
+mod monitor;
 mod network;
 mod program;
 mod recorded_value;
@@ -19,10 +20,12 @@ pub use cpu::consume_cpu;
 pub use host_state::HostState;
 pub use inspection::with_host;
 pub(crate) use invariant::{
-    check_invariants, describe_wrong_copy, list_repetitions, repeat_final_checks, start_repetition,
+    check_host, check_invariants, describe_wrong_copy, list_repetitions, repeat_final_checks, start_repetition,
 };
 pub use marker::{get_watched_verbosity, observe_log_message, reach_marker};
 pub(crate) use memory_limit::enforce_memory_limit;
+pub(crate) use monitor::deliver_value;
+pub use monitor::{Monitor, ValueSource};
 pub use program::{Program, ProgramEntry, exit_program};
 pub use recorded_value::record_value;
 
@@ -345,7 +348,12 @@ fn require_host(name: &str) -> HostId {
     let host = with_world(|world| world.network.find_added_host(name))
         .unwrap_or_else(|message| reject_usage(location, message));
     if with_world(|world| world.timeline.trace.is_remote_host(host)) {
-        reject_usage(location, format!("{name} is on another shard, so its state cannot be read; omit --shards"));
+        reject_usage(
+            location,
+            format!(
+                "{name} is on another shard, so its state cannot be read; let it send values to a monitor (Sim::add_monitor), or omit --shards"
+            ),
+        );
     }
     host
 }

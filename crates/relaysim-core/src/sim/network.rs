@@ -143,6 +143,8 @@ impl Sim {
         filter: impl FnMut(&FilteredPacket<'_>) -> FilterAction + 'static,
     ) {
         let patterns = [sources.into(), destinations.into()];
+        // A sharded run watches this block, so it notices a filter whose state changes in two shards.
+        let filter = Box::new(filter);
         self.defer_step(move |world| world.network.add_packet_filter(&patterns, Rc::new(RefCell::new(filter))));
     }
 

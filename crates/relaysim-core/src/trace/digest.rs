@@ -119,6 +119,11 @@ impl Digest {
         self.sum.set(self.sum.get().add_state(HashState::INITIAL.absorb_record(record).absorb_record(record)));
     }
 
+    /// Returns the default value for [`HostId::NONE`](relaysim_model::HostId::NONE).
+    pub(super) fn get_chain(&self, host: relaysim_model::HostId) -> HashState {
+        self.chains.get(host.0 as usize).copied().unwrap_or_default()
+    }
+
     pub(super) fn count_addresses(&self) -> usize {
         self.address_hashes.len()
     }

@@ -151,6 +151,15 @@ impl Trace {
         self.digest.sum.get()
     }
 
+    pub(crate) fn get_chain(&self, host: HostId) -> HashState {
+        self.digest.get_chain(host)
+    }
+
+    /// Makes `host` the one whose chain a trace covers if it ends before the next event.
+    pub(crate) fn select_chain(&mut self, host: HostId) {
+        self.digest.latest_chain.set(self.digest.get_chain(host));
+    }
+
     #[inline]
     pub(crate) fn count_addresses(&self) -> usize {
         self.digest.count_addresses()

@@ -5,6 +5,7 @@ mod branch;
 mod invariant;
 mod marker;
 mod memory_usage;
+mod monitor;
 mod shard;
 mod shared_state;
 mod signal_masks;
@@ -19,8 +20,9 @@ pub(crate) use access::{
     apply_deferred_updates, enter_world, inspect_interrupted_world, is_run_active, try_with_world, update_world,
     with_idle_world, with_world,
 };
-pub(crate) use invariant::Invariant;
+pub(crate) use invariant::{CheckPhase, HostInvariant, Invariant};
 pub(crate) use memory_usage::format_memory_size;
+pub(crate) use monitor::{MonitorEntry, Monitors, PendingValue};
 pub(crate) use summary::{
     MAX_STACK_SAMPLE_COUNT, Stall, describe_stall, get_trace_end, merge_stalls, summarize_run, summarize_run_until,
     summarize_state,
@@ -55,6 +57,11 @@ pub(crate) struct World {
     pub(crate) is_triggered_fault_due: bool,
     pub(crate) markers: Markers,
     pub(crate) invariants: Vec<Invariant>,
+    /// Those of this shard.
+    pub(crate) checked_hosts: BTreeMap<relaysim_model::HostId, invariant::CheckedHost>,
+    pub(crate) monitors: Monitors,
+    /// `None` until the polls of an instant have ended.
+    pub(crate) check_phase: Option<CheckPhase>,
     /// The arguments of `record_value`, on the side heap.
     pub(crate) values: BTreeMap<String, relaysim_model::Distribution>,
     /// `None` in a run with one shard, and in the supervisor of several.
@@ -79,6 +86,9 @@ impl World {
             is_triggered_fault_due: false,
             markers: Markers::default(),
             invariants: Vec::new(),
+            checked_hosts: BTreeMap::new(),
+            monitors: Monitors::default(),
+            check_phase: None,
             values: BTreeMap::new(),
             shard: None,
             summary: None,
@@ -137,6 +147,7 @@ impl World {
     /// Advances to the next event, or to `limit_tick`, and handles all events of that tick before any task runs.
     #[inline(never)]
     pub(crate) fn dispatch_next_tick(&mut self, limit_tick: u64) {
+        self.check_phase = None;
         let Self { timeline, executor, network, .. } = self;
         executor.reschedule_deadline_checks(timeline);
         let packet_tick = network.arrivals.find_next_tick(timeline.clock.get_current_tick()).unwrap_or(u64::MAX);

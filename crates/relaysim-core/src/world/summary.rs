@@ -1,11 +1,11 @@
 //! The summary of a run, collected from every component.
 
-use super::World;
+use super::{CheckPhase, World};
 use crate::executor::IncarnationId;
 use crate::fault::Topology;
 use crate::shard::ShardStall;
 use crate::trace::{TraceEnd, TracePrefix};
-use relaysim_model::{Failure, FailureKind, RunCounters, RunResult, RunSummary, TraceNames};
+use relaysim_model::{Failure, FailureKind, RunCounters, RunResult, RunSummary, ShardEndReason, TraceNames};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -102,6 +102,8 @@ pub(crate) fn get_trace_end(world: &World, result: &RunResult) -> TraceEnd {
     let RunResult::Failed(failure) = result else { return TraceEnd::AfterInstant };
     match (failure.kind, world.executor.current_task) {
         (FailureKind::Hang, _) => TraceEnd::BeforeStep,
+        _ if matches!(world.check_phase, Some(CheckPhase::HostInvariant(_))) => TraceEnd::WithinInstant,
+        _ if world.check_phase.is_some() => TraceEnd::AfterInstant,
         (FailureKind::Deadlock | FailureKind::Timeout | FailureKind::Invariant, None) => TraceEnd::AfterInstant,
         _ => TraceEnd::WithinInstant,
     }
@@ -135,7 +137,17 @@ pub(crate) fn summarize_run_until(world: &World, mut result: RunResult, end: Tra
     }
     let prefix = world.timeline.trace.get_prefix(end);
     if let Some(shard) = &world.shard {
-        shard.report_end(&world.hooks, world.get_shard_view(), &prefix, world.hosts.running_client_count);
+        let phase = world.check_phase.map_or(0, |phase| match phase {
+            CheckPhase::HostInvariant(host) => 1 + host.0,
+            CheckPhase::Monitor => u32::MAX - 1,
+            CheckPhase::Pass => u32::MAX,
+        });
+        let failure = ShardEndReason::Failure {
+            order: (phase, world.executor.get_turn_position()),
+            chain: (end != TraceEnd::AfterInstant).then_some(prefix.chain.0),
+        };
+        let client_count = world.hosts.running_client_count;
+        shard.report_end(&world.hooks, world.get_shard_view(), prefix.event_count, failure, client_count);
     }
     create_summary(world, result, prefix)
 }

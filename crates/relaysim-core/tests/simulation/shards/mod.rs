@@ -1,5 +1,6 @@
 //! A run has one result, end and hash for every shard count.
 
+mod checks;
 mod network;
 mod threads;
 mod traffic;
@@ -70,8 +71,8 @@ fn assert_equal_runs(inputs: &Inputs, set_up: SetUp<'_>) -> RunSummary {
 
 #[track_caller]
 fn assert_equal_summaries(actual: &RunSummary, expected: &RunSummary, context: &str) {
-    // Other hosts can be anywhere in the instant at which a task fails.
-    let is_last_instant_complete = expected.get_failure().is_none_or(|failure| failure.task.is_none());
+    // Other hosts can be anywhere in the instant at which one fails.
+    let is_last_instant_complete = actual.trace.partial_tick_index.is_none();
     if is_last_instant_complete && actual.trace.final_start_index == 0 && expected.trace.final_start_index == 0 {
         let differences = (0..expected.names.hosts.len() as u32).filter_map(|host| {
             let [actual, expected] = [actual, expected].map(|summary| describe_events(summary, HostId(host)));

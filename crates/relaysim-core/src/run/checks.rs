@@ -1,0 +1,59 @@
+//! When the checks that work for every shard count run: those of single hosts, the monitors, and those of a pass.
+
+use super::filters::find_thread_local_use;
+use super::run_until_idle;
+use crate::sim::{check_host, deliver_value};
+use crate::world::{CheckPhase, World, with_world};
+use relaysim_model::{HostId, RunResult};
+use std::ops::Bound;
+
+/// Limits the checks of one instant, because an invariant may wake a task in each of them.
+pub(super) const MAX_CHECK_COUNT: u32 = 8;
+
+/// Call it when every task is idle.
+#[inline(never)]
+pub(super) fn check_hosts_and_monitors() {
+    let mut start = Bound::Unbounded;
+    while let Some(host) = with_world(|world| find_unchecked_host(world, start)) {
+        for _ in 0..MAX_CHECK_COUNT {
+            check_host(host);
+            with_world(|world| {
+                let checked_host = world.checked_hosts.get_mut(&host).expect("the host has invariants");
+                checked_host.checked_chain = world.timeline.trace.get_chain(host);
+            });
+            run_until_idle();
+            if with_world(|world| find_unchecked_host(world, Bound::Included(host))) != Some(host) {
+                break;
+            }
+        }
+        start = Bound::Excluded(host);
+    }
+    if deliver_values(super::get_current_tick()) {
+        run_until_idle();
+    }
+    with_world(|world| world.check_phase = None);
+}
+
+/// Returns the first host from `start` that has invariants, and an event since their latest check.
+fn find_unchecked_host(world: &World, start: Bound<HostId>) -> Option<HostId> {
+    let mut hosts = world.checked_hosts.range((start, Bound::Unbounded));
+    hosts.find(|&(&host, state)| state.checked_chain != world.timeline.trace.get_chain(host)).map(|(&host, _)| host)
+}
+
+/// Delivers the values that are due by `tick`, and returns whether there was one.
+fn deliver_values(tick: u64) -> bool {
+    let pop_value = || with_world(|world| world.monitors.pop_due_value(&world.timeline, tick));
+    std::iter::from_fn(pop_value).map(deliver_value).count() > 0
+}
+
+/// Returns the result of a run whose last client has returned in this instant.
+#[cold]
+pub(super) fn check_pass() -> RunResult {
+    deliver_values(u64::MAX);
+    with_world(|world| {
+        world.enter_check(CheckPhase::Pass, HostId::NONE);
+        // No switch follows the last turn.
+        world.hooks.isolation.inspect(|isolation| isolation.check_modifications());
+    });
+    find_thread_local_use().map_or(RunResult::Passed, Into::into)
+}
