@@ -2,7 +2,7 @@
 
 #![forbid(unsafe_code)]
 
-mod monitor;
+mod liveness;
 
 use std::cell::Cell;
 use std::io;
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use relaysim::{FaultProfile, Link, Nat, NatType, Sim};
 
-pub use monitor::{Activity, Monitor};
+pub use liveness::{Activities, add_checking_client};
 
 const FAULT_WINDOW_START: Duration = Duration::from_secs(5);
 /// The default `max_duration` of a profile whose window has 40 s or more.
@@ -57,6 +57,10 @@ impl Size {
 
     pub fn get_session_count(&self) -> usize {
         self.user_host_count * self.sessions_per_host
+    }
+
+    pub fn list_session_names(&self) -> Vec<String> {
+        (0..self.get_session_count()).map(|id| format!("session {id}")).collect()
     }
 }
 

@@ -2,18 +2,17 @@
 
 use std::cell::RefCell;
 use std::collections::{HashMap, HashSet};
-use std::net::Ipv4Addr;
+use std::net::IpAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-use relaysim::Sim;
-use scenario::{Activity, Monitor, Process, Size, add_tier, get_address, select_zipf_index};
+use relaysim::{Monitor, Sim};
+use scenario::{Activities, Process, Size, add_tier, get_address, select_zipf_index};
 use udp_system::controller::{Registry, run_controller};
 use udp_system::message::Role;
 use udp_system::server::run_server;
-use udp_system::table::Table;
 use udp_system::viewer::{PlaylistEntry, Session, run_viewer};
-use udp_system::{Config, Event};
+use udp_system::{Bug, Config, Event};
 
 const PLAYLIST_LENGTH: usize = 8;
 /// Viewers join after all servers have registered.
@@ -22,45 +21,36 @@ const SERVER_STARTUP_DURATION: Duration = Duration::from_secs(3);
 #[relaysim::test]
 fn udp_system(sim: &mut Sim) {
     let size = scenario::get_size(sim);
-    let bug = sim.get_parameter("bug");
-    let mut monitor = Monitor::default();
-    let checker = Rc::new(RefCell::new(Checker::default()));
-    let host_checker = checker.clone();
-    let report_event: Rc<dyn Fn(Event)> = Rc::new(move |event| host_checker.borrow_mut().check_event(event));
-    let create_config = move |process: Process| Config {
-        address: process.address,
-        boot_count: process.boot_count,
-        bug,
-        report_event: report_event.clone(),
-    };
-
-    let (create_controller_config, disk) = (create_config.clone(), Rc::new(RefCell::new(Registry::default())));
-    add_tier(sim, "controller", 1, move |process| {
-        let (saved_registry, disk) = (disk.borrow().clone(), disk.clone());
-        run_controller(create_controller_config(process), saved_registry, move |registry| {
-            disk.borrow_mut().clone_from(registry)
-        })
-    });
-
-    for (tier, role, host_count) in [
+    let tiers = [
         ("origin", Role::Origin, size.origin_count),
         ("relay", Role::Relay, size.relay_count),
         ("edge", Role::Edge, size.edge_count),
-    ] {
-        let create_config = create_config.clone();
-        add_tier(sim, tier, host_count, move |process| run_server(create_config(process), role, "controller-0"));
-        for index in 0..host_count {
-            let activity = monitor.add_activity(format!("the table synchronization of {tier}-{index}"));
-            checker.borrow_mut().server_activities.insert(get_address(sim, tier, index), activity);
-        }
+    ];
+    let server_names = tiers.map(|(tier, _, count)| (0..count).map(move |index| format!("{tier}-{index}")));
+    let server_names = Vec::from_iter(server_names.into_iter().flatten());
+    let checks = Checks::new(sim, &size, server_names.clone());
+    // Only the controller reports on servers.
+    let server_indices = Rc::new(RefCell::new(HashMap::new()));
+
+    let (indices, disk) = (server_indices.clone(), Rc::new(RefCell::new(Registry::default())));
+    add_tier(sim, "controller", 1, move |process| {
+        let (saved_registry, disk) = (disk.borrow().clone(), disk.clone());
+        run_controller(checks.create_config(process, indices.borrow().clone()), saved_registry, move |registry| {
+            disk.borrow_mut().clone_from(registry)
+        })
+    });
+    for (tier, role, host_count) in tiers {
+        add_tier(sim, tier, host_count, move |process| {
+            run_server(checks.create_config(process, HashMap::new()), role, "controller-0")
+        });
     }
+    server_indices.borrow_mut().extend(server_names.iter().map(|name| sim.get_host_address(name)).zip(0..));
 
     let sessions = draw_sessions(sim, &size);
-    checker.borrow_mut().session_activities =
-        sessions.iter().map(|session| monitor.add_activity(format!("session {}", session.id))).collect();
     let sessions_by_host: Rc<[Vec<Session>]> = sessions.chunks(size.sessions_per_host).map(Vec::from).collect();
     add_tier(sim, "user", size.user_host_count, move |process| {
-        let viewer = run_viewer(create_config(process), sessions_by_host[process.host_index].clone());
+        let config = checks.create_config(process, HashMap::new());
+        let viewer = run_viewer(config, sessions_by_host[process.host_index].clone());
         async move {
             if process.boot_count == 1 {
                 tokio::time::sleep(SERVER_STARTUP_DURATION).await;
@@ -69,7 +59,7 @@ fn udp_system(sim: &mut Sim) {
         }
     });
 
-    monitor.add_client(sim, &size);
+    scenario::add_checking_client(sim, &size, [checks.servers, checks.sessions]);
     scenario::configure_environment(sim, &size);
 }
 
@@ -87,34 +77,58 @@ fn draw_sessions(sim: &Sim, size: &Size) -> Vec<Session> {
     (0..size.get_session_count()).map(draw_session).collect()
 }
 
-#[derive(Default)]
-struct Checker {
-    server_activities: HashMap<Ipv4Addr, Activity>,
-    session_activities: Vec<Activity>,
-    tables_by_version: HashMap<u64, Table>,
-    started_epochs: HashSet<(usize, u64)>,
+/// The version of a table, its shards as origins and epochs, and its relays.
+type TableContent = (u64, Vec<(u32, u64)>, Vec<u32>);
+
+#[derive(Clone, Copy)]
+struct Checks {
+    bug: Option<Bug>,
+    servers: Activities,
+    sessions: Activities,
+    tables: Monitor<TableContent>,
+    /// Receives the index of a shard and an epoch.
+    encoders: Monitor<(usize, u64)>,
 }
 
-impl Checker {
-    fn check_event(&mut self, event: Event) {
-        match event {
-            Event::ServerSynchronized { address } => self.server_activities[&address].record_progress(),
+impl Checks {
+    fn new(sim: &mut Sim, size: &Size, server_names: Vec<String>) -> Self {
+        let (mut tables_by_version, mut started_epochs) = (HashMap::new(), HashSet::new());
+        Self {
+            bug: sim.get_parameter("bug"),
+            servers: Activities::new(sim, size, "table synchronization", server_names),
+            sessions: Activities::new(sim, size, "playback", size.list_session_names()),
+            tables: sim.add_monitor("one table per version", move |table: TableContent, _| {
+                let is_equal = *tables_by_version.entry(table.0).or_insert_with(|| table.clone()) == table;
+                is_equal.then_some(()).ok_or_else(|| format!("two different tables have version {}", table.0))
+            }),
+            encoders: sim.add_monitor("one encoder per epoch", move |(shard_index, epoch), _| {
+                let is_first_start = started_epochs.insert((shard_index, epoch));
+                is_first_start
+                    .then_some(())
+                    .ok_or_else(|| format!("two encoders use epoch {epoch} of shard {shard_index}"))
+            }),
+        }
+    }
+
+    fn create_config(self, process: Process, server_indices: HashMap<IpAddr, usize>) -> Config {
+        let (servers, sessions) = (self.servers.create_reporter(), self.sessions.create_reporter());
+        let report_event = Rc::new(move |event: Event| match event {
+            Event::ServerSynchronized { address } => servers.record_progress(server_indices[&IpAddr::V4(address)]),
             Event::TableInstalled { table } => {
-                let first_table = self.tables_by_version.entry(table.version).or_insert_with(|| table.clone());
-                assert!(first_table == table, "two different tables have version {}", table.version);
+                let shards = table.shards.iter().map(|shard| (shard.origin.to_bits(), shard.epoch)).collect();
+                let relays = table.relays.iter().map(|relay| relay.to_bits()).collect();
+                self.tables.send_value(&(table.version, shards, relays));
             }
-            Event::EncoderStarted { shard_index, epoch } => {
-                let is_first_start = self.started_epochs.insert((shard_index, epoch));
-                assert!(is_first_start, "two encoders use epoch {epoch} of shard {shard_index}");
-            }
+            Event::EncoderStarted { shard_index, epoch } => self.encoders.send_value(&(shard_index, epoch)),
             Event::FrameReceived { session_id, stream_id, frame } => {
                 let (picture, expected) = (frame.picture, [stream_id, frame.epoch, frame.sequence]);
                 assert!(
                     picture == expected,
                     "session {session_id} received picture {picture:?}, expected {expected:?}"
                 );
-                self.session_activities[session_id].record_progress();
+                sessions.record_progress(session_id);
             }
-        }
+        });
+        Config { address: process.address, boot_count: process.boot_count, bug: self.bug, report_event }
     }
 }
