@@ -14,6 +14,7 @@
 //! ```
 #![deny(unsafe_code)]
 
+mod disk_access;
 mod duration;
 mod executor;
 mod fault;
@@ -43,7 +44,7 @@ mod world;
 
 pub use fault::FaultProfile;
 pub use hooks::{Continuation, Hooks, Observation, PublicationStack};
-pub use host::MemoryLimit;
+pub use host::{DiskLatency, MemoryLimit};
 pub use outcome::fail_run;
 pub use relaysim_model::Link;
 pub use rng::Rng;

@@ -1,5 +1,6 @@
 //! What the guarded process asks of the run. These functions can be called at any time.
 
+pub use crate::disk_access::{get_file_context, request_disk, wait_for_disk};
 pub use crate::outcome::record_panic;
 pub use crate::sim::{exit_program, get_watched_verbosity, observe_log_message};
 pub use crate::task::blocking::{QueuedReader, abandon_dead_destructor, can_suspend, is_killed, wake_futex};
@@ -18,7 +19,7 @@ use crate::host::ThreadKey;
 use crate::time::Timer;
 use crate::trace::PROGRESS;
 use crate::world::{World, inspect_interrupted_world, summarize_run, with_idle_world};
-use relaysim_model::{ClockReading, Failure, FileContext, HostId, RunSummary, TaskId};
+use relaysim_model::{ClockReading, Failure, HostId, RunSummary, TaskId};
 use std::fmt::Debug;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -102,22 +103,6 @@ pub fn sleep_thread(duration: Duration) -> Option<Duration> {
     let mut timer = Timer::new(clocks.monotonic_ns + to_nanoseconds(duration));
     crate::task::block_on(std::future::poll_fn(move |context| timer.poll_elapsed(context)));
     Some(Duration::ZERO)
-}
-
-/// Returns whose file system the caller uses, or `None` outside a run.
-pub fn get_file_context() -> Option<FileContext> {
-    with_idle_world(|World { timeline, executor, .. }| {
-        let (host, is_alive) = (
-            executor.blocking.thread.inspected_host.unwrap_or(executor.get_current_host()),
-            executor.is_current_alive() && !executor.is_poll_cancelled(),
-        );
-        FileContext {
-            host,
-            is_alive,
-            is_virtualized: timeline.is_std_virtualized,
-            wall_ns: timeline.read_clocks(host).wall_ns,
-        }
-    })
 }
 
 /// Returns the current context, or `None` outside a run.

@@ -1,6 +1,6 @@
 //! What the harness passes to the guard.
 
-use relaysim_format::{ClockReading, Failure, FileContext, StaticTable};
+use relaysim_format::{ClockReading, DiskRequest, DiskResponse, Failure, FileContext, StaticTable};
 use std::time::Duration;
 
 /// The configuration of a guarded run.
@@ -33,6 +33,10 @@ pub struct Hooks {
     pub is_std_virtualized: fn() -> bool,
     /// Returns whose files the caller uses, or `None` outside a run.
     pub get_file_context: fn() -> Option<FileContext>,
+    /// Precedes each operation on an impaired disk. It runs on the side heap.
+    pub request_disk: fn(DiskRequest<'_>) -> DiskResponse,
+    /// Blocks the current thread after [`DiskResponse::Wait`].
+    pub wait_for_disk: fn(latency_ms: u64),
     /// Returns the limit on the current host's descriptors, if the test has set one.
     pub get_descriptor_limit: fn() -> Option<u32>,
     /// Returns the current host's number of cores, at most 1,024, if the test has set it.

@@ -181,6 +181,16 @@ define_event_kinds! {
     PowerOff = 55 {}
     /// The power loss dropped unsynced data or an unsynced directory entry. The attachment is the path.
     FileLoss = 38 {}
+    /// A thread began to wait for the host's disk. The attachment is the operation and the path.
+    DiskWait = 36 {
+        /// The drawn latency. A stall prolongs the wait.
+        latency_ms: u64 = 64,
+    }
+    /// A disk fault failed a file operation. The attachment is the operation and the path.
+    DiskError = 37 {
+        /// The error's number on Linux.
+        errno: u16 = 16,
+    }
     /// The host booted.
     PowerOn = 56 {}
     /// The host's wall clock was set.

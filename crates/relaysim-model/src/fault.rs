@@ -28,6 +28,11 @@ use std::time::Duration;
 ///     Fault::clock_backward("edge-0", secs(1), secs(10)),
 ///     Fault::clock_drift("edge-0", -500, secs(60)),
 /// ];
+/// let disk_faults = [
+///     Fault::disk_stall("edge-0", secs(2)),
+///     Fault::disk_full("edge-0", secs(30)),
+///     Fault::disk_error("edge-0", 0.1, secs(30)),
+/// ];
 /// let network_faults = [
 ///     Fault::loss("edge-0", 0.2, secs(10)),
 ///     Fault::delay("edge-0", ms(300), secs(10)),
@@ -165,6 +170,15 @@ pub enum FaultKind {
     SendError,
     /// See [`Fault::reset_connections`].
     ResetConnections,
+    /// See [`Fault::disk_stall`].
+    DiskStall,
+    /// See [`Fault::disk_full`].
+    DiskFull,
+    /// See [`Fault::disk_error`].
+    DiskError {
+        /// The probability, from 0 to 1, that an operation fails.
+        probability: f64,
+    },
 }
 
 impl FaultType {
@@ -253,6 +267,11 @@ impl fmt::Display for Fault {
             }
             FaultKind::ChangeAddress => write!(formatter, "address change of {host} (down {duration})"),
             FaultKind::ResetConnections => write!(formatter, "reset of the connections of {host}"),
+            FaultKind::DiskStall => write!(formatter, "disk stall on {host} for {duration}"),
+            FaultKind::DiskFull => write!(formatter, "full disk on {host} for {duration}"),
+            FaultKind::DiskError { probability } => {
+                write!(formatter, "disk errors {}% on {host} for {duration}", (probability * 100.0) as f32)
+            }
             FaultKind::SendError => write!(formatter, "send errors on {host} for {duration}"),
         }?;
         self.traffic.iter().try_for_each(|traffic| write!(formatter, ", only {traffic}"))

@@ -14,11 +14,58 @@ pub struct FileContext {
     pub is_virtualized: bool,
     /// The host's wall clock.
     pub wall_ns: u64,
+    /// Whether the disk can delay or fail an operation of the caller.
+    pub is_disk_impaired: bool,
+    /// Whether a `disk_full` fault applies to the caller.
+    pub is_disk_full: bool,
 }
 
 impl FileContext {
     /// That of a constructor.
-    pub const OUTSIDE_RUN: Self = Self { host: HostId::NONE, is_alive: true, is_virtualized: false, wall_ns: 0 };
+    pub const OUTSIDE_RUN: Self = Self {
+        host: HostId::NONE,
+        is_alive: true,
+        is_virtualized: false,
+        wall_ns: 0,
+        is_disk_impaired: false,
+        is_disk_full: false,
+    };
+}
+
+/// What a file operation does on the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum DiskOperation {
+    /// Reads the data of a file.
+    Read,
+    /// Changes the data or the length of a file, or a directory.
+    Write,
+    /// Makes changes durable.
+    Sync,
+}
+
+/// A file operation that has not had an effect yet.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskRequest<'a> {
+    /// It selects the latency.
+    pub operation: DiskOperation,
+    /// The absolute path of the file.
+    pub path: &'a [u8],
+    /// Whether the operation allocates a block or a file.
+    pub needs_space: bool,
+    /// False if the caller has waited for this operation, or cannot be suspended.
+    pub can_wait: bool,
+}
+
+/// The answer to a [`DiskRequest`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskResponse {
+    /// The operation takes effect now.
+    Ready,
+    /// The caller waits for this many milliseconds and for the end of any stall, and then repeats the request.
+    Wait(u64),
+    /// The operation fails with this `errno` value.
+    Error(i32),
 }
 
 /// The file system of each host.

@@ -1,4 +1,4 @@
-//! Faults of a host's process and clocks.
+//! Faults of a host's process, clocks and disk.
 
 use crate::{Fault, FaultKind};
 use serde::{Deserialize, Serialize};
@@ -81,6 +81,21 @@ impl Fault {
     /// Stops the tasks, the network interface and the monotonic clock of `host`. Its wall clock advances.
     pub fn suspend(host: impl Into<String>, duration: Duration) -> Self {
         Self::new(FaultKind::Suspend, host, duration)
+    }
+
+    /// Blocks each thread of `host` that reads, changes or syncs a file, until `duration` has passed.
+    pub fn disk_stall(host: impl Into<String>, duration: Duration) -> Self {
+        Self::new(FaultKind::DiskStall, host, duration)
+    }
+
+    /// Fails each operation of `host` that needs a new block or file with `ENOSPC`.
+    pub fn disk_full(host: impl Into<String>, duration: Duration) -> Self {
+        Self::new(FaultKind::DiskFull, host, duration)
+    }
+
+    /// Fails each read, change and sync of a file of `host` with `EIO`, with `probability`.
+    pub fn disk_error(host: impl Into<String>, probability: f64, duration: Duration) -> Self {
+        Self::new(FaultKind::DiskError { probability }, host, duration)
     }
 
     /// Sets the wall clock of `host` forward by `offset`, and back after `duration`.

@@ -47,7 +47,7 @@ pub use failure::{Failure, FailureKind, SourceFingerprint, TaskDescription};
 pub use fault::{Fault, FaultKind, FaultSchedule, FaultType, ScheduledFault};
 pub use fault_interval::FaultInterval;
 pub use fault_statistics::FaultStatistics;
-pub use file_systems::{FileContext, FileSystems};
+pub use file_systems::{DiskOperation, DiskRequest, DiskResponse, FileContext, FileSystems};
 pub use host_fault::{ClockDirection, Signal};
 pub use host_pattern::{match_host_pattern, normalize_name};
 pub use identifier::{AddressId, Endpoint, HostId, SiteId, TaskId, TraceHash};

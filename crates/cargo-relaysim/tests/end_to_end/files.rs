@@ -58,6 +58,14 @@ fn quick_dynamic_build() {
         "unsupported"
     );
 
+    let [expected_hashes, sharded_hashes] = ["--shards=1", "--shards=2"].map(|shards| {
+        let output = project.run_campaign(&["recorder_under_disk_faults", "--seeds=0..4", shards]).assert_passed(4);
+        BTreeSet::from_iter(output.parse_verdicts().iter().map(|verdict| verdict["trace_hash"].to_string()))
+    });
+    assert_eq!(sharded_hashes, expected_hashes);
+    let arguments = ["run", "recorder_under_disk_faults", "--seeds=0..4", "--parameter=is_strict=true"];
+    project.run_relaysim(&arguments).assert_exit_code(1).assert_contains(" of /app/recording at ");
+
     let arguments = ["restart_keeps_stores_to_a_mapping", "--seeds=0", "--parameter=maps_twice=true"];
     project.run_campaign(&arguments).assert_exit_code(1).assert_contains("a second shared mapping");
 }

@@ -5,7 +5,7 @@ use crate::host::Hosts;
 use crate::marker::{Markers, check_marker_name};
 use crate::network::Network;
 use crate::timeline::Timeline;
-use relaysim_model::{Fault, HostId, ScheduledFault, Trigger, TriggerEvent};
+use relaysim_model::{Fault, FaultType, HostId, ScheduledFault, Trigger, TriggerEvent};
 use std::time::Duration;
 
 /// The state from which faults are drawn, and against which they are checked.
@@ -38,6 +38,10 @@ impl FaultContext<'_> {
     }
 }
 
+pub(super) fn uses_disk(fault_type: FaultType) -> bool {
+    matches!(fault_type, FaultType::DiskStall | FaultType::DiskFull | FaultType::DiskError)
+}
+
 impl Topology<'_> {
     pub(crate) fn check_fault(&self, ScheduledFault { fault, trigger, .. }: &ScheduledFault) -> Result<(), String> {
         self.resolve_fault(fault)
@@ -48,6 +52,9 @@ impl Topology<'_> {
     /// Returns the hosts that `fault` affects, or why it is invalid.
     pub(super) fn resolve_fault(&self, fault: &Fault) -> Result<Vec<HostId>, String> {
         let hosts = self.network.match_hosts(&fault.host)?;
+        if uses_disk(FaultType::from(&fault.kind)) && !self.timeline.is_std_virtualized {
+            return Err("hosts have no disk unless the test calls Sim::virtualize_std".to_owned());
+        }
         self.hosts.check_host_fault(&fault.kind, &hosts)?;
         self.network.check_network_fault(fault, &hosts)?;
         Ok(hosts)

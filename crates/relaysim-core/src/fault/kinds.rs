@@ -1,6 +1,6 @@
 //! What a profile knows about each fault type: where it applies, and the distributions of its parameters.
 
-use super::context::Topology;
+use super::context::{Topology, uses_disk};
 use super::degradation::{MAX_HOST_BITS_PER_SECOND, draw_bandwidth, draw_degraded_link};
 use super::distribution::{choose_item, draw_log_uniform, draw_magnitude};
 use crate::executor::IncarnationId;
@@ -21,6 +21,7 @@ impl Topology<'_> {
             FaultType::Restart | FaultType::Stop | FaultType::PowerLoss => !self.hosts.get_host(host).is_client,
             FaultType::Partition | FaultType::Hold | FaultType::Link => self.hosts.len() > 1,
             FaultType::NatRebind => self.network.is_behind_nat(host),
+            _ if uses_disk(fault_type) => self.timeline.is_std_virtualized,
             _ => true,
         }
     }
@@ -123,6 +124,9 @@ pub(super) fn draw_kind(
             FaultKind::Bandwidth { bits_per_second, queue_size }
         }
         FaultType::ChangeAddress => FaultKind::ChangeAddress,
+        FaultType::DiskStall => FaultKind::DiskStall,
+        FaultType::DiskFull => FaultKind::DiskFull,
+        FaultType::DiskError => FaultKind::DiskError { probability: draw_magnitude(100, rng).max(1) as f64 / 100.0 },
         FaultType::SendError => FaultKind::SendError,
         FaultType::ResetConnections => FaultKind::ResetConnections,
     };

@@ -1,4 +1,4 @@
-//! Faults of a host's process and clocks. They may overlap in any way, so each effect is counted or summed.
+//! Faults of a host's process, clocks and disk. They may overlap in any way, so each effect is counted or summed.
 
 use super::signal::SignalHandlers;
 use super::{Host, Hosts, RunningProgram};
@@ -6,7 +6,7 @@ use crate::executor::{Executor, IncarnationId, WaiterList};
 use crate::network::Network;
 use crate::task_key::TaskKey;
 use crate::timeline::{MAX_DRIFT_PPM, Timeline};
-use relaysim_model::{ClockDirection, EventKind, FaultKind, HostId, Signal, TaskId};
+use relaysim_model::{ClockDirection, EventKind, FaultKind, HostId, Signal, TaskId, check_probability};
 use std::collections::BTreeMap;
 
 /// The state that process faults keep per host.
@@ -31,6 +31,8 @@ pub(crate) struct ProcessState {
     pub(crate) signal_masks: super::SignalMasks,
     /// Woken when the wall clock or the boot clock moves against the monotonic one.
     pub(crate) clock_watchers: WaiterList,
+    /// Woken when an operation of `tokio::fs` ends.
+    pub(crate) file_operation_waiters: WaiterList,
     /// The arguments of `atexit`.
     pub(crate) exit_handlers: Vec<extern "C" fn()>,
 }
@@ -69,6 +71,7 @@ impl Hosts {
             FaultKind::ClockDrift { ppm } if i64::from(ppm).abs() > MAX_DRIFT_PPM => {
                 Err(format!("ppm {ppm} is not between -{MAX_DRIFT_PPM} and {MAX_DRIFT_PPM}"))
             }
+            FaultKind::DiskError { probability } => check_probability("disk error", probability),
             FaultKind::ClockSet { offset, .. } if i64::try_from(offset.as_nanos()).is_err() => {
                 Err("the offset exceeds the limit of 292 years".to_owned())
             }
@@ -145,6 +148,9 @@ impl Hosts {
                 self.change_clock_rate(timeline, executor, host, (if is_end { -ppm } else { ppm }).into());
                 network.reschedule_tcp_timers(timeline, host);
             }
+            FaultKind::DiskStall | FaultKind::DiskFull | FaultKind::DiskError { .. } => {
+                self.get_host_mut(host).disk.get_or_insert_default().apply_fault(executor, kind, is_end)
+            }
             _ => {}
         }
         let process = &self.get_host(host).process;
@@ -202,6 +208,7 @@ impl Hosts {
     /// Adds the tasks that wait for a signal, or that were woken and cannot run yet.
     pub(crate) fn collect_waits(&self, waits: &mut crate::executor::TaskWaits) {
         self.collect_signal_waits(waits);
+        self.iter().filter_map(|host| host.disk.as_ref()).for_each(|disk| disk.collect_waits(waits));
         let parked_tasks = self.iter().flat_map(|host| host.process.parked_tasks.values().map(|&(task, _)| task));
         waits.add_woken_tasks(parked_tasks, "the end of its host's pause");
     }

@@ -7,6 +7,8 @@ mod restart;
 mod signal;
 mod signal_masks;
 
+pub(crate) use disk::Disk;
+pub use disk::DiskLatency;
 pub use memory_limit::MemoryLimit;
 pub(crate) use restart::{ProcessChange, RunningProgram};
 pub(crate) use signal::{SignalDeliveries, SignalHandler};
@@ -39,6 +41,7 @@ pub(crate) struct Host {
     pub(crate) is_client: bool,
     pub(crate) allows_task_panics: bool,
     pub(crate) memory_limit: Option<Box<MemoryLimit>>,
+    pub(crate) disk: Option<Box<Disk>>,
     pub(crate) cpu: CpuSettings,
     /// Its main function runs the constructors, which depend on the program of the incarnation.
     pub(crate) runs_program: bool,
@@ -65,6 +68,7 @@ impl Host {
             is_client,
             allows_task_panics: false,
             memory_limit: None,
+            disk: None,
             cpu: CpuSettings::default(),
             runs_program: false,
             create_main,
@@ -79,8 +83,8 @@ pub(crate) struct Hosts {
     hosts: Vec<Host>,
     pub(crate) running_client_count: usize,
     pub(crate) pending_changes: VecDeque<ProcessChange>,
-    /// The latest loss of each file, latest first. It is on the side heap.
-    pub(crate) file_loss_notes: Vec<String>,
+    /// The latest loss, stall and error of each file, latest first. It is on the side heap.
+    pub(crate) disk_notes: Vec<String>,
 }
 
 impl Hosts {
@@ -90,7 +94,7 @@ impl Hosts {
             hosts: Vec::new(),
             running_client_count: 0,
             pending_changes: VecDeque::new(),
-            file_loss_notes: Vec::new(),
+            disk_notes: Vec::new(),
         }
     }
 
@@ -146,9 +150,10 @@ impl Hosts {
             Some(executor.spawn_task(timeline, host.incarnation, main, host.location, Affinity::Main).0);
     }
 
-    /// Redraws the streams of later incarnations and power losses.
+    /// Redraws the streams of later incarnations, disk operations and power losses.
     pub(crate) fn apply_branch_key(&mut self, branch_key: u64) {
         self.seed ^= branch_key;
+        self.hosts.iter_mut().filter_map(|host| host.disk.as_mut()).for_each(|disk| disk.rng = None);
     }
 
     /// Ends the live incarnation of `host`, if there is one, and enters it. Returns its futures for the caller to drop.

@@ -1,15 +1,18 @@
-//! The files that hosts start with.
+//! The files that hosts start with, and the latency of their disks.
 
 use super::Sim;
+use crate::host::DiskLatency;
 use crate::world::{World, with_world};
 use std::path::Path;
 
-/// Initial files.
+/// Initial files and disks.
 ///
 /// ```
-/// # use relaysim_core::Sim;
+/// # use {relaysim_core::{DiskLatency, Sim}, std::time::Duration};
 /// # fn set_up(sim: &mut Sim) {
 /// sim.write_file("edge-*", "config/relay.toml", "port = 7000");
+/// let ms = Duration::from_millis;
+/// sim.set_disk_latency("edge-*", DiskLatency::new().read(ms(0)..=ms(1)).write(ms(0)..=ms(1)).sync(ms(2)..=ms(20)));
 /// # }
 /// ```
 impl Sim {
@@ -24,6 +27,22 @@ impl Sim {
             let (hosts, file_systems) = (world.network.match_hosts(&hosts)?, world.hooks.file_systems);
             let result = file_systems.ok_or("the run has no file systems")?.write_file(&hosts, &path, &contents);
             result.map_err(|error| format!("cannot write the file {path:?}: {}", error.kind()))
+        });
+    }
+
+    /// Makes the file operations of the hosts that match `hosts` block their threads. The last matching call applies.
+    #[track_caller]
+    pub fn set_disk_latency(&mut self, hosts: impl Into<String>, latency: DiskLatency) {
+        let hosts = hosts.into();
+        self.defer_step(move |world| {
+            latency.validate()?;
+            if !world.timeline.is_std_virtualized {
+                return Err("hosts have no disk unless the test calls Sim::virtualize_std".to_owned());
+            }
+            for host in world.network.match_hosts(&hosts)? {
+                world.hosts.get_host_mut(host).disk.get_or_insert_default().latency = latency.clone();
+            }
+            Ok(())
         });
     }
 }

@@ -87,6 +87,7 @@ pub struct Sim {
 /// sim.set_livelock_poll_limit(10_000_000);
 /// if sim.seed() % 2 == 0 { sim.virtualize_std() } else { sim.virtualize_std_clocks() }
 /// sim.set_wall_clock(std::time::UNIX_EPOCH + secs(1_800_000_000));
+/// sim.set_uptime(secs(30 * 86_400));
 /// sim.add_process("edge-0", run_relay);
 /// sim.allow_task_panics("edge-*");
 ///
@@ -176,6 +177,17 @@ impl Sim {
             reject_usage(Location::caller(), format!("wall clock {time:?} is not between 1970 and 2262-04-11"))
         };
         with_world(|world| world.timeline.wall_start_ns = time_ns);
+    }
+
+    /// Sets the monotonic clock of every host at virtual time 0, up to 100 years. Call it before any clock is read.
+    ///
+    /// By default it is drawn from the seed, and is often just below a wrap of 32 bits of milliseconds or microseconds.
+    #[track_caller]
+    pub fn set_uptime(&mut self, uptime: Duration) {
+        if uptime > Duration::from_hours(100 * 365 * 24) {
+            reject_usage(Location::caller(), format!("uptime {uptime:?} exceeds the limit of 100 years"));
+        }
+        with_world(|world| world.timeline.start_uptime_ns = uptime.as_nanos() as u64);
     }
 
     /// Lets the spawned tasks, blocking calls and threads of the hosts that match `hosts` panic without failing the run.

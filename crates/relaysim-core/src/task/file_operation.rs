@@ -1,17 +1,17 @@
 //! The operations of `tokio::fs` and of tokio's standard streams, which tokio runs in its pool of blocking threads.
 //!
-//! None of them waits, so each is a task with one poll, and needs no stack or thread.
+//! Unless the disk can block, each is a task with one poll, and needs no stack or thread.
 
-use super::blocking::can_suspend;
-use super::preemption::yield_once;
+use super::blocking::{call_blocking, can_suspend};
 use super::{JoinHandle, TaskGroup, spawn_parallel};
 use crate::world::{World, update_world, with_world};
 use rustc_hash::FxHashMap;
+use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-/// Operations take no virtual time, so a process reads all its files in one instant. Only one in this many counts
+/// By default operations take no virtual time, so a process reads all its files in one instant. Only one in this many counts
 /// towards the livelock limit, which still ends an endless loop.
 const LIVELOCK_SAMPLING_INTERVAL: u16 = 16;
 
@@ -53,7 +53,9 @@ pub fn start_file_operation<T: 'static>(is_inline: bool, operation: impl FnOnce(
                 Some(reservation) => Some(reservation.await),
                 None => None,
             };
-            (operation(), drop(guard)).0
+            let can_block = with_world(|world| world.find_current_disk().is_some_and(|disk| disk.can_block()));
+            let output = if can_block { Box::pin(call_blocking(operation)).await } else { operation() };
+            (output, drop(guard)).0
         })
     }
 }
@@ -76,20 +78,28 @@ fn get_operation_counts(World { executor, .. }: &mut World, group: TaskGroup) ->
 }
 
 fn count_operation(group: TaskGroup) -> impl Drop {
+    let host = with_world(|world| world.executor.get_current_host());
     with_world(|world| *get_operation_counts(world, group).entry(group).or_default() += 1);
-    scopeguard::guard(group, |group| {
+    scopeguard::guard(group, move |group| {
         update_world(move |world| {
             get_operation_counts(world, group).retain(|&other_group, count| {
                 *count -= usize::from(other_group == group);
                 *count > 0
             });
+            world.hosts.get_host_mut(host).process.file_operation_waiters.wake_all(&mut world.executor);
         });
     })
 }
 
-/// Completes when `group` has no unfinished operation. Its blocking pool must be idle, so that each is runnable.
+/// Completes when `group` has no unfinished operation.
 pub async fn wait_for_file_operations(group: TaskGroup) {
-    while with_world(|world| get_operation_counts(world, group).contains_key(&group)) {
-        yield_once().await;
-    }
+    let poll_operations = |world: &mut World, context: &mut Context<'_>| {
+        if !get_operation_counts(world, group).contains_key(&group) {
+            return Poll::Ready(());
+        }
+        let process = &mut world.hosts.get_host_mut(world.executor.get_current_host()).process;
+        process.file_operation_waiters.register(&mut world.executor, context.waker());
+        Poll::Pending
+    };
+    poll_fn(|context| with_world(|world| poll_operations(world, context))).await
 }

@@ -5,13 +5,12 @@
 use super::Timeline;
 use relaysim_model::{ClockReading, HostId};
 
-/// The monotonic clock starts at 30 days, so that `Instant::now() - duration` does not underflow.
-const MONOTONIC_START_NS: u64 = 30 * 86_400 * 1_000_000_000;
 /// 2027-01-01T00:00:00Z.
 pub(super) const DEFAULT_WALL_START_NS: i64 = 1_798_761_600 * 1_000_000_000;
 const NOMINAL_RATE_PPM: u128 = 1_000_000;
 pub(crate) const MAX_DRIFT_PPM: i64 = 500_000;
 
+/// Its monotonic and boot clocks count from the start of the run. `Timeline` adds the uptime.
 #[derive(Clone)]
 pub(crate) struct HostClock {
     /// The virtual time at which the current linear segment starts.
@@ -28,8 +27,8 @@ pub(crate) struct HostClock {
 impl HostClock {
     const UNDISTURBED: Self = Self {
         anchor_ns: 0,
-        anchor_monotonic_ns: MONOTONIC_START_NS,
-        anchor_boot_ns: MONOTONIC_START_NS,
+        anchor_monotonic_ns: 0,
+        anchor_boot_ns: 0,
         drift_ppm: 0,
         wall_offset_ns: 0,
         is_suspended: false,
@@ -45,7 +44,7 @@ impl HostClock {
             elapsed_ns = (u128::from(elapsed_ns) * self.get_rate_ppm() / NOMINAL_RATE_PPM) as u64;
         }
         let boot_ns = self.anchor_boot_ns + elapsed_ns;
-        let wall_ns = i128::from(wall_start_ns) + i128::from(boot_ns - MONOTONIC_START_NS) + self.wall_offset_ns;
+        let wall_ns = i128::from(wall_start_ns) + i128::from(boot_ns) + self.wall_offset_ns;
         ClockReading {
             monotonic_ns: self.anchor_monotonic_ns + if self.is_suspended { 0 } else { elapsed_ns },
             boot_ns,
@@ -85,21 +84,23 @@ impl Timeline {
 
     #[inline(never)]
     pub(crate) fn read_clocks(&self, host: HostId) -> ClockReading {
-        self.get_host_clock(host).read_clocks(self.clock.now_ns(), self.wall_start_ns)
+        let reading = self.get_host_clock(host).read_clocks(self.clock.now_ns(), self.wall_start_ns);
+        let [monotonic_ns, boot_ns] = [reading.monotonic_ns, reading.boot_ns].map(|ns| self.start_uptime_ns + ns);
+        ClockReading { monotonic_ns, boot_ns, ..reading }
     }
 
     #[inline]
     pub(crate) fn get_monotonic_ns(&self, get_host: impl FnOnce() -> HostId) -> u64 {
-        if self.host_clocks.is_empty() {
-            return MONOTONIC_START_NS + self.clock.now_ns();
-        }
-        self.read_clocks(get_host()).monotonic_ns
+        self.get_kernel_time_ns(get_host) + self.start_uptime_ns
     }
 
     /// The time that the monotonic clock of a host has counted since the start of the run.
     #[inline]
     pub(crate) fn get_kernel_time_ns(&self, get_host: impl FnOnce() -> HostId) -> u64 {
-        self.get_monotonic_ns(get_host) - MONOTONIC_START_NS
+        if self.host_clocks.is_empty() {
+            return self.clock.now_ns();
+        }
+        self.get_host_clock(get_host()).read_past_monotonic_ns(self.clock.now_ns())
     }
 
     /// The first tick at which that time has reached the future `deadline_ns`, unless `host` is suspended.
@@ -108,7 +109,7 @@ impl Timeline {
         let time_ns = match self.host_clocks.get(host.0 as usize) {
             None => deadline_ns,
             Some(clock) if clock.is_suspended => return None,
-            Some(clock) => clock.convert_deadline(MONOTONIC_START_NS + deadline_ns - 1) + 1,
+            Some(clock) => clock.convert_deadline(deadline_ns - 1) + 1,
         };
         Some(self.clock.round_up_to_tick(time_ns))
     }
@@ -117,18 +118,18 @@ impl Timeline {
     #[inline]
     pub(crate) fn get_timer_monotonic_ns(&self, get_host: impl FnOnce() -> HostId) -> u64 {
         if self.host_clocks.is_empty() {
-            return MONOTONIC_START_NS + self.clock.get_timer_time_ns();
+            return self.start_uptime_ns + self.clock.get_timer_time_ns();
         }
-        self.get_host_clock(get_host()).read_past_monotonic_ns(self.clock.get_timer_time_ns())
+        self.start_uptime_ns + self.get_host_clock(get_host()).read_past_monotonic_ns(self.clock.get_timer_time_ns())
     }
 
     /// The tick at which a timer of a host fires. `deadline_ns` must not have elapsed.
     #[inline]
     pub(crate) fn get_expiry_tick(&self, deadline_ns: u64, get_host: impl FnOnce() -> HostId) -> u64 {
         let time_ns = if self.host_clocks.is_empty() {
-            deadline_ns - MONOTONIC_START_NS
+            deadline_ns - self.start_uptime_ns
         } else {
-            self.get_host_clock(get_host()).convert_deadline(deadline_ns)
+            self.get_host_clock(get_host()).convert_deadline(deadline_ns - self.start_uptime_ns)
         };
         self.clock.find_next_timer_tick(time_ns)
     }
@@ -158,10 +159,9 @@ mod tests {
         fn converted_deadline_is_the_last_time_before_expiry(
             drift_ppm in -MAX_DRIFT_PPM..=MAX_DRIFT_PPM,
             anchor_ns in 0..1u64 << 50,
-            remaining_ns in 0..1u64 << 50,
+            deadline_ns in 0..1u64 << 50,
         ) {
             let clock = HostClock { drift_ppm, anchor_ns, ..HostClock::UNDISTURBED };
-            let deadline_ns = MONOTONIC_START_NS + remaining_ns;
             let time_ns = clock.convert_deadline(deadline_ns);
             assert!(clock.read_clocks(time_ns, 0).monotonic_ns <= deadline_ns);
             assert!(clock.read_clocks(time_ns + 1, 0).monotonic_ns > deadline_ns);

@@ -3,6 +3,7 @@
 mod clock;
 mod event_queue;
 mod host_clock;
+mod uptime;
 mod wheel;
 
 pub(crate) use clock::Clock;
@@ -21,6 +22,8 @@ pub(crate) struct Timeline {
     pub(crate) clock: Clock,
     /// Indexed by host. Empty until the first clock fault.
     host_clocks: Vec<HostClock>,
+    /// The monotonic clock of every host at virtual time 0.
+    pub(crate) start_uptime_ns: u64,
     /// The wall clock of every host at virtual time 0.
     pub(crate) wall_start_ns: i64,
     pub(crate) has_virtual_std_clocks: bool,
@@ -38,6 +41,7 @@ impl Timeline {
         Self {
             clock: Clock::default(),
             host_clocks: Vec::new(),
+            start_uptime_ns: 0,
             wall_start_ns: host_clock::DEFAULT_WALL_START_NS,
             has_virtual_std_clocks: false,
             is_std_virtualized: false,

@@ -71,13 +71,21 @@ pub(crate) struct World {
 }
 
 impl World {
+    /// Returns the disk whose latency and faults apply to the caller. Those of the test's checks see none.
+    pub(crate) fn find_current_disk(&mut self) -> Option<&crate::host::Disk> {
+        let is_host_code = self.executor.is_in_poll() && self.executor.blocking.thread.inspected_host.is_none();
+        let host = Some(self.executor.get_current_host())
+            .filter(|&host| is_host_code && host != relaysim_model::HostId::NONE)?;
+        self.hosts.get_host(host).disk.as_deref()
+    }
+
     pub(crate) fn new(seed: u64, hooks: Hooks) -> Self {
         Self {
             seed,
             hooks,
             stop_tick: u64::MAX,
             pending_branch_key: None,
-            timeline: Timeline::new(hooks),
+            timeline: Timeline::new(hooks).with_drawn_uptime(seed),
             executor: Executor::new(seed, hooks, &TASK_WAKER_VTABLE),
             network: Network::new(seed, hooks),
             hosts: Hosts::new(seed),

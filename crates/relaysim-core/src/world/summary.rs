@@ -121,7 +121,8 @@ pub(crate) fn summarize_run_until(world: &World, mut result: RunResult, end: Tra
     if let RunResult::Failed(failure) = &mut result {
         failure.task = world.executor.current_task.map(|task| world.hosts.describe_task(&world.executor, task));
         failure.notes.extend(world.network.describe_stale_deliveries());
-        failure.notes.extend(world.hosts.file_loss_notes.iter().cloned());
+        failure.notes.extend(world.hosts.disk_notes.iter().cloned());
+        failure.notes.extend(world.timeline.describe_clock_wrap());
         if matches!(failure.kind, FailureKind::Panic | FailureKind::Error | FailureKind::Invariant)
             && let Some(name) = world.hooks.isolation.and_then(|isolation| isolation.find_unmodified_copy())
         {

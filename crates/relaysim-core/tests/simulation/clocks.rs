@@ -2,8 +2,9 @@ use crate::scenario::*;
 use relaysim_core::process::read_std_clocks;
 use relaysim_core::task::{Cancelled, spawn};
 use relaysim_core::time::get_monotonic_ns;
-use relaysim_model::{DropReason, EventKind, Fault, RunResult};
+use relaysim_model::{DropReason, EventKind, Fault, RunResult, RunSummary};
 use std::future::pending;
+use std::time::Duration;
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -228,4 +229,35 @@ fn wall_clock_advances_while_a_host_has_no_process_or_power() {
     }));
     let start_times_ns = Vec::from_iter(start_times_ns.try_iter());
     assert_eq!(start_times_ns[1] - start_times_ns[0], 11_000_000_000);
+}
+
+/// Returns the run of a client that fails if 32 bits of its clock, in units of `unit_ns`, decrease within 10 seconds.
+fn run_truncating_client(seed: u64, unit_ns: u64, is_signed: bool, uptime: Option<Duration>) -> RunSummary {
+    let read_counter = move || (get_monotonic_ns() / unit_ns) as u32 ^ u32::from(is_signed) << 31;
+    run_seed(seed, |sim| {
+        sim.virtualize_std_clocks();
+        uptime.inspect(|&uptime| sim.set_uptime(uptime));
+        let start_counter = read_counter();
+        sim.add_client("client", async move {
+            sleep(ms(10_000)).await;
+            if read_counter() > start_counter { Ok(()) } else { Err("the counter wrapped") }
+        });
+    })
+}
+
+#[test]
+fn drawn_uptime_often_precedes_a_wrap() {
+    for (unit_ns, is_signed) in [(1_000_000, true), (1_000_000, false), (1000, true), (1000, false)] {
+        let results = (0..200).map(|seed| run_truncating_client(seed, unit_ns, is_signed, None).result);
+        let failure_count = results.filter(|result| *result != RunResult::Passed).count();
+        assert!((3..100).contains(&failure_count), "{failure_count} with unit_ns {unit_ns}, is_signed {is_signed}");
+    }
+}
+
+#[test]
+fn failure_names_the_wrap_of_an_explicit_uptime() {
+    let summary = run_truncating_client(0, 1_000_000, false, Some(ms((1 << 32) - 2500)));
+    let expected_note = "CLOCK_MONOTONIC as u32 milliseconds wrapped at 2.500s; see Sim::set_uptime";
+    assert_eq!(get_failure(&summary).notes, [expected_note]);
+    assert_passed(&run_truncating_client(0, 1_000_000, false, Some(Duration::ZERO)));
 }

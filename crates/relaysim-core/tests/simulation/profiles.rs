@@ -39,6 +39,9 @@ pub(crate) fn run_pairs_with(options: RunOptions, profile: FaultProfile) -> RunS
                 OK
             });
         }
+        if sim.get_parameter("has_disks") == Some(true) {
+            sim.virtualize_std();
+        }
         sim.set_resolution(ms(1) / [1, 1, 8][seed as usize % 3]);
         sim.add_nat("client-0", Nat::new(NatType::Symmetric));
         sim.generate_faults(profile);
@@ -119,7 +122,9 @@ fn seeds_cover_every_type_with_different_subsets() {
 
 fn assert_seeds_cover_types(profile: &FaultProfile, expected_types: &[FaultType]) {
     let list_types = |seed| {
-        let faults = run_pairs(seed, profile.clone().burst_count(100..=100), None).schedule.faults;
+        let parameters = [("has_disks".into(), "true".into())].into();
+        let options = RunOptions { seed, parameters, ..RunOptions::default() };
+        let faults = run_pairs_with(options, profile.clone().burst_count(100..=100)).schedule.faults;
         let is_present =
             |fault_type: &&FaultType| faults.iter().any(|entry| FaultType::from(&entry.fault.kind) == **fault_type);
         FaultType::ALL.iter().filter(is_present).collect::<Vec<_>>()

@@ -157,7 +157,9 @@ fn divide_duration(duration: Duration, divisor: u32) -> Option<Duration> {
 fn weaken_kind(kind: &FaultKind, divisor: u32) -> Option<FaultKind> {
     let mut kind = kind.clone();
     match &mut kind {
-        FaultKind::Loss { probability } if *probability / f64::from(divisor) >= MIN_LOSS_PROBABILITY => {
+        FaultKind::Loss { probability } | FaultKind::DiskError { probability }
+            if *probability / f64::from(divisor) >= MIN_LOSS_PROBABILITY =>
+        {
             *probability /= f64::from(divisor);
         }
         FaultKind::ClockDrift { ppm } if ppm.unsigned_abs() >= divisor => *ppm /= divisor as i32,
@@ -194,6 +196,7 @@ mod tests {
         for (kind, expected) in [
             (FaultKind::Loss { probability: 1.0 }, Some(FaultKind::Loss { probability: 0.5 })),
             (FaultKind::Loss { probability: 0.015 }, None),
+            (FaultKind::DiskError { probability: 0.5 }, Some(FaultKind::DiskError { probability: 0.25 })),
             (create_delay(1501), Some(create_delay(750))),
             (create_delay(1), None),
             (create_bandwidth(1000), Some(create_bandwidth(2000))),

@@ -73,6 +73,8 @@ pub struct Contents {
     current: Version,
     synced: Version,
     unsynced_blocks: BTreeSet<usize>,
+    /// The blocks of a failed sync. As on Linux, they stay readable, and no later sync stores them unless they change.
+    failed_blocks: BTreeSet<usize>,
     /// The previous version of each block that has been overwritten twice since the last sync.
     superseded_blocks: BTreeMap<usize, Rc<[u8; BLOCK_SIZE]>>,
     /// The shortest length since the last sync.
@@ -152,6 +154,7 @@ impl Contents {
         }
         self.current.set_length(length);
         self.unsynced_blocks.split_off(&length.div_ceil(BLOCK_SIZE));
+        self.failed_blocks.split_off(&length.div_ceil(BLOCK_SIZE));
         self.superseded_blocks.split_off(&(length / BLOCK_SIZE));
         self.min_length = self.min_length.min(length);
     }
@@ -159,6 +162,13 @@ impl Contents {
     pub fn sync_data(&mut self) {
         self.discard_snapshot();
         self.write_back(self.current.length, || true);
+    }
+
+    /// Follows a sync that has returned `EIO`.
+    pub fn fail_write_back(&mut self) {
+        self.discard_snapshot();
+        self.superseded_blocks.clear();
+        self.failed_blocks.append(&mut self.unsynced_blocks);
     }
 
     /// Stores the truncations, the appended bytes up to `length`, and each overwritten block that `is_stored` accepts.
@@ -169,6 +179,7 @@ impl Contents {
             let has_appended_bytes = length.min((index + 1) * BLOCK_SIZE) > self.min_length;
             if has_appended_bytes || is_stored() {
                 self.synced.blocks.insert(index, self.current.blocks[&index].clone());
+                self.failed_blocks.remove(&index);
             }
         }
         self.synced.length = self.current.length;
@@ -181,7 +192,7 @@ impl Contents {
         let snapshot = self.snapshot.take().filter(|_| rng.usize(..3) == 0);
         self.discard_snapshot();
         let is_restored = snapshot.map(|snapshot| self.restore_snapshot(*snapshot)).is_some();
-        if !self.has_unsynced_changes() {
+        if !self.has_unsynced_changes() && self.failed_blocks.is_empty() {
             return false;
         }
         let mut has_loss = is_restored || rng.usize(..3) == 0;
@@ -206,7 +217,7 @@ impl Contents {
         (self.current, self.min_length) = (self.synced.clone(), self.synced.length);
         self.unsynced_blocks.clear();
         self.superseded_blocks.clear();
-        has_loss
+        has_loss | !std::mem::take(&mut self.failed_blocks).is_empty()
     }
 
     /// Returns the number of blocks in memory.

@@ -12,11 +12,13 @@ pub const PARENT_PROCESS_ID: usize = 1;
 pub const USER_ID: usize = 1000;
 pub const MEMORY_SIZE_BYTES: u64 = 16 << 30;
 
-/// Returns the result of `sysinfo`, which glibc's `qsort` calls. The uptime and the load are zero.
+/// Returns the result of `sysinfo`, which glibc's `qsort` calls. The load is zero, and so is the uptime without virtual clocks.
 pub fn describe_memory() -> libc::sysinfo {
     // SAFETY: `sysinfo` consists of integers.
     let mut info: libc::sysinfo = unsafe { std::mem::zeroed() };
     (info.totalram, info.freeram, info.mem_unit, info.procs) = (MEMORY_SIZE_BYTES, MEMORY_SIZE_BYTES, 1, 1);
+    let reading = state::get_active_hooks().and_then(|hooks| (hooks.read_clocks)());
+    info.uptime = reading.map_or(0, |reading| reading.boot_ns.div_ceil(1_000_000_000) as _);
     info
 }
 

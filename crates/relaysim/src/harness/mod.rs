@@ -80,6 +80,8 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
             fill_entropy: process::fill_entropy,
             is_std_virtualized: process::is_std_virtualized,
             get_file_context: process::get_file_context,
+            request_disk: process::request_disk,
+            wait_for_disk: process::wait_for_disk,
             get_descriptor_limit: process::get_descriptor_limit,
             find_core_count: process::find_core_count,
             set_descriptor_limit: process::set_descriptor_limit,

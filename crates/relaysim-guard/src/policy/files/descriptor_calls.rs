@@ -1,15 +1,17 @@
 //! The system calls on an open file.
 
+use super::disk::{is_on_disk, with_host_disk};
 use super::file_mappings::WHOLE_FILE;
 use super::metadata::{describe_file_system, describe_inode, extend_metadata, set_times};
 use super::open_file::OpenFile;
-use super::table::{HostFiles, with_host_files};
+use super::table::HostFiles;
 use crate::filesystem::{BLOCK_SIZE, Errno, Inode, MAX_FILE_LENGTH};
 use crate::policy::CallResult;
 use crate::policy::arguments::{locate_buffer, write_result};
 use crate::policy::clock::sleep_thread;
 use crate::policy::escape::Escape;
 use libc::*;
+use relaysim_format::DiskOperation;
 use std::rc::Rc;
 
 const LOCK_RETRY_INTERVAL: timespec = timespec { tv_sec: 0, tv_nsec: 1_000_000 };
@@ -21,7 +23,7 @@ pub(super) unsafe fn emulate_open_file_call(number: c_long, arguments: [usize; 4
         if number == SYS_flock { arguments[1] as c_int & LOCK_NB == 0 } else { arguments[1] as c_int == F_OFD_SETLKW };
     loop {
         // SAFETY: the caller guarantees the arguments.
-        match with_host_files(|files| unsafe { files.serve_descriptor_call(number, arguments) }) {
+        match with_host_disk(|files| unsafe { files.serve_descriptor_call(number, arguments) }) {
             Err(EWOULDBLOCK) if may_wait => sleep_thread(LOCK_RETRY_INTERVAL),
             result => return result,
         };
@@ -38,7 +40,7 @@ fn check_range(offset: usize, length: usize) -> CallResult {
 }
 
 impl HostFiles<'_> {
-    unsafe fn serve_descriptor_call(
+    pub(super) unsafe fn serve_descriptor_call(
         &mut self,
         number: c_long,
         [first, second, third, fourth]: [usize; 4],
@@ -68,7 +70,7 @@ impl HostFiles<'_> {
                 (SYS_statx, _) => {
                     return write_result(second, extend_metadata(describe_inode(inode), inode.creation_ns));
                 }
-                (SYS_fstatfs, _) => return write_result(second, describe_file_system()),
+                (SYS_fstatfs, _) => return write_result(second, describe_file_system(self.context.is_disk_full)),
                 (SYS_dup, _) | (SYS_fcntl, F_DUPFD | F_DUPFD_CLOEXEC) => return self.add_descriptor(file),
                 (SYS_fcntl, F_GETFL) => return Ok(file.flags.get() as usize),
                 (SYS_fcntl, F_SETFL) => {
@@ -93,14 +95,23 @@ impl HostFiles<'_> {
                 (SYS_ftruncate, _) if access_mode != O_RDONLY => self.truncate_file(inode, second)?,
                 (SYS_fallocate, 0) => {
                     let length = inode.borrow_contents()?.get_length();
-                    self.truncate_file(inode, check_range(third, fourth)?.max(length))?;
+                    let end = check_range(third, fourth)?;
+                    if end > length.next_multiple_of(BLOCK_SIZE) {
+                        self.request_disk(DiskOperation::Write, true, || inode.get_path())?;
+                    }
+                    self.truncate_file(inode, end.max(length))?;
                 }
                 (SYS_fallocate, _) => return Err(EOPNOTSUPP),
                 (SYS_fsync | SYS_fdatasync, _) => {
                     self.get_mappings().store_changes(inode, WHOLE_FILE);
+                    let result = self.request_disk(DiskOperation::Sync, false, || inode.get_path());
+                    if let (Err(EIO), Ok(mut contents)) = (result, inode.borrow_contents()) {
+                        contents.fail_write_back();
+                    }
+                    result?;
                     self.get_tree().sync_inode(inode);
                 }
-                (SYS_syncfs, _) => self.sync_file_system(),
+                (SYS_syncfs, _) => self.sync_file_system()?,
                 _ => return Err(EINVAL),
             }
         }
@@ -109,6 +120,9 @@ impl HostFiles<'_> {
 
     fn read_file(&mut self, file: &OpenFile, offset: Option<usize>, buffer: &mut [u8]) -> CallResult {
         let start = offset.unwrap_or(file.offset.get()).min(MAX_FILE_LENGTH);
+        if !buffer.is_empty() && start < file.inode.borrow_contents()?.get_length() {
+            self.request_disk(DiskOperation::Read, false, || file.inode.get_path())?;
+        }
         self.get_mappings().store_changes(&file.inode, start..start + buffer.len());
         let Some(length) = file.inode.borrow_contents()?.read_at(start, buffer) else {
             return self.report_discarded_data(&file.inode);
@@ -120,26 +134,37 @@ impl HostFiles<'_> {
     fn write_file(&mut self, file: &OpenFile, offset: Option<usize>, bytes: &[u8]) -> CallResult {
         let length = file.inode.borrow_contents()?.get_length();
         let start = if file.flags.get() & O_APPEND != 0 { length } else { offset.unwrap_or(file.offset.get()) };
-        let bytes = if bytes.is_empty() {
+        let mut bytes = if bytes.is_empty() {
             bytes
         } else {
             &bytes[..bytes.len().min(self.check_size_limit(check_range(start, 1)?)? - start)]
         };
+        let (allocated_length, is_synced) = (length.next_multiple_of(BLOCK_SIZE), file.flags.get() & O_DSYNC != 0);
+        if self.context.is_disk_full && start < allocated_length && is_on_disk(&file.inode.get_path()) {
+            bytes = &bytes[..bytes.len().min(allocated_length - start)];
+        }
         let end = check_range(start, bytes.len())?;
+        if !bytes.is_empty() {
+            let operation = if is_synced { DiskOperation::Sync } else { DiskOperation::Write };
+            self.request_disk(operation, end > allocated_length, || file.inode.get_path())?;
+        }
         file.inode.borrow_contents()?.write_at(start, bytes);
         self.get_mappings().load_changes(&file.inode, start.min(length)..end);
         file.inode.modification_ns.set(self.get_tree().now_ns);
         file.offset.update(|previous_offset| offset.map_or(end, |_| previous_offset));
-        if file.flags.get() & O_DSYNC != 0 {
+        if is_synced {
             self.get_tree().sync_inode(&file.inode);
         }
         self.limit_usage(end.div_ceil(BLOCK_SIZE) - start / BLOCK_SIZE).map(|()| bytes.len())
     }
 
-    pub(super) fn truncate_file(&mut self, inode: &Inode, length: usize) -> Result<(), Errno> {
+    pub(super) fn truncate_file(&mut self, inode: &Rc<Inode>, length: usize) -> Result<(), Errno> {
         let previous_length = inode.borrow_contents()?.get_length();
         if check_range(length, 0)? > previous_length {
             self.check_size_limit(length)?;
+        }
+        if length != previous_length {
+            self.request_disk(DiskOperation::Write, false, || inode.get_path())?;
         }
         inode.borrow_contents()?.set_length(length);
         self.get_mappings().load_changes(inode, length..previous_length);

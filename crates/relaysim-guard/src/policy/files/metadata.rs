@@ -49,12 +49,15 @@ pub(super) fn extend_metadata(metadata: libc::stat, creation_ns: i64) -> libc::s
     output
 }
 
-pub(super) fn describe_file_system() -> libc::statfs {
+pub(super) fn describe_file_system(is_full: bool) -> libc::statfs {
     // SAFETY: `statfs` consists of integers.
     let mut totals: libc::statfs = unsafe { std::mem::zeroed() };
     (totals.f_type, totals.f_namelen) = (libc::EXT4_SUPER_MAGIC, 255);
     [totals.f_bsize, totals.f_frsize] = [BLOCK_SIZE as _; 2];
     [totals.f_blocks, totals.f_bfree, totals.f_bavail, totals.f_files, totals.f_ffree] = [BLOCK_COUNT; 5];
+    if is_full {
+        [totals.f_bfree, totals.f_bavail] = [0; 2];
+    }
     totals
 }
 

@@ -6,6 +6,7 @@
 
 mod descriptor_calls;
 mod devices;
+mod disk;
 mod file_mappings;
 mod metadata;
 mod missing_paths;
@@ -75,14 +76,27 @@ unsafe fn emulate_descriptor_call(number: c_long, arguments: [usize; 4]) -> Call
     unsafe { emulate_call(number, arguments) }
 }
 
-/// Serves a vectored call with the call `number` for each of its buffers.
+/// Serves a vectored call with the call `number` for each of its buffers. No other thread runs between those.
 unsafe fn transfer_parts(number: c_long, [descriptor, parts, part_count, offset]: [usize; 4]) -> CallResult {
-    // SAFETY: the caller guarantees the array and its buffers.
+    let transfer_all = |transfer_part: &mut dyn FnMut([usize; 4]) -> CallResult| {
+        let mut length = 0;
+        // SAFETY: the caller guarantees the array.
+        for part in unsafe { &*locate_buffer::<iovec>(parts, part_count as u32 as usize) } {
+            match transfer_part([descriptor, part.iov_base as usize, part.iov_len, offset.wrapping_add(length)]) {
+                Ok(part_length) if part_length < part.iov_len => return Ok(length + part_length),
+                Ok(part_length) => length += part_length,
+                Err(code) => return if length == 0 { Err(code) } else { Ok(length) },
+            }
+        }
+        Ok(length)
+    };
+    // SAFETY: the caller guarantees the buffers.
     unsafe {
-        (*locate_buffer::<iovec>(parts, part_count as u32 as usize)).iter().try_fold(0, |length, part| {
-            let arguments = [descriptor, part.iov_base as usize, part.iov_len, offset.wrapping_add(length)];
-            Ok(length + emulate_descriptor_call(number, arguments)?)
-        })
+        if table::DESCRIPTORS.contains(&(descriptor as c_int)) {
+            disk::with_host_disk(|files| transfer_all(&mut |arguments| files.serve_descriptor_call(number, arguments)))
+        } else {
+            transfer_all(&mut |arguments| devices::emulate_device_call(number, arguments))
+        }
     }
 }
 

@@ -1,15 +1,17 @@
 //! The system calls on a path.
 
+use super::disk::with_host_disk;
 use super::metadata::{describe_file_system, describe_inode, extend_metadata, set_times};
 use super::missing_paths::record_missing_path;
 use super::open_file::OpenFile;
-use super::table::{HostFiles, with_host_files};
+use super::table::HostFiles;
 use super::{SYS_realpath, SYS_renameat, WORKING_DIRECTORY};
 use crate::filesystem::{Entry, Errno, Inode, InodeKind};
 use crate::policy::CallResult;
 use crate::policy::arguments::{borrow_path, locate_buffer, write_result};
 use crate::policy::escape::Escape;
 use libc::*;
+use relaysim_format::DiskOperation;
 use std::ffi::CStr;
 use std::rc::Rc;
 
@@ -58,7 +60,7 @@ pub(super) unsafe fn emulate_path_call(number: c_long, arguments: [usize; 4]) ->
         _ => return None,
     };
     // SAFETY: the caller guarantees the arguments.
-    Some(with_host_files(|files| unsafe {
+    Some(with_host_disk(|files| unsafe {
         let path = borrow_path(arguments[1])?;
         let entry = files.resolve_path(arguments[0], path, follows_symlink(number, arguments));
         if !files.is_virtualized() {
@@ -139,6 +141,9 @@ impl HostFiles<'_> {
 
     unsafe fn serve_path_call(&mut self, number: c_long, entry: Entry, third: usize, fourth: usize) -> CallResult {
         let inode = entry.require_inode().cloned();
+        if matches!(number, SYS_unlinkat | SYS_linkat | SYS_renameat) && inode.is_ok() {
+            self.request_disk(DiskOperation::Write, false, || entry.get_path())?;
+        }
         // SAFETY: each arm accesses only the memory that the kernel would access for `number`.
         unsafe {
             match number {
@@ -149,7 +154,9 @@ impl HostFiles<'_> {
                         write_result(third, extend_metadata(describe_inode(&inode), inode.creation_ns))
                     });
                 }
-                SYS_statfs => return inode.and_then(|_| write_result(third, describe_file_system())),
+                SYS_statfs => {
+                    return inode.and_then(|_| write_result(third, describe_file_system(self.context.is_disk_full)));
+                }
                 SYS_readlinkat => {
                     let InodeKind::Symlink(target) = &inode?.kind else { return Err(EINVAL) };
                     return Ok(copy_prefix(target, &mut *locate_buffer(third, fourth)));
@@ -192,7 +199,8 @@ impl HostFiles<'_> {
                     self.truncate_file(&inode, third)?;
                 }
                 SYS_faccessat | SYS_faccessat2 => inode?.check_access(third as c_int)?,
-                SYS_sync => self.sync_file_system(),
+                // It reports no error.
+                SYS_sync => self.sync_file_system().or_else(|code| if code == EIO { Ok(()) } else { Err(code) })?,
                 // `chown`.
                 _ => _ = inode?,
             }
@@ -201,6 +209,8 @@ impl HostFiles<'_> {
     }
 
     fn create_file(&mut self, entry: Option<Entry>, kind: InodeKind, mode: usize) -> Result<Rc<Inode>, Errno> {
+        entry.as_ref().map(Entry::check_creation).transpose()?;
+        self.request_disk(DiskOperation::Write, true, || entry.as_ref().map_or(b"/".into(), Entry::get_path))?;
         let umask = if matches!(kind, InodeKind::Symlink(_)) { 0 } else { self.get_tree().umask };
         let inode = self.get_tree().create_inode(kind);
         inode.permissions.set(mode as u32 & !umask & 0o7777);

@@ -8,7 +8,7 @@ use crate::memory::heaps::with_side_heap;
 use crate::policy::CallResult;
 use crate::policy::escape::Escape;
 use crate::state;
-use relaysim_format::{FileContext, FileSystems, HostId};
+use relaysim_format::{DiskOperation, FileContext, FileSystems, HostId};
 use std::cell::RefMut;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::c_int;
@@ -49,7 +49,11 @@ pub(super) struct FileTable {
 /// The table, as the current host uses it.
 pub(super) struct HostFiles<'a> {
     table: &'a mut FileTable,
-    context: FileContext,
+    pub(super) context: FileContext,
+    /// Whether the call can still wait for the disk.
+    pub(super) can_wait: bool,
+    /// The latency for which it must wait.
+    pub(super) latency_ms: u64,
 }
 
 fn with_table<T>(operation: impl FnOnce(&mut FileTable) -> T) -> T {
@@ -64,7 +68,8 @@ pub(super) fn with_host_files(operation: impl FnOnce(&mut HostFiles<'_>) -> Call
     let (mut escape, mut raises_signal) = (None, false);
     let result = with_table(|table| {
         let context = state::get_active_hooks().and_then(|hooks| (hooks.get_file_context)());
-        let mut files = HostFiles { table, context: context.unwrap_or(FileContext::OUTSIDE_RUN) };
+        let context = context.unwrap_or(FileContext::OUTSIDE_RUN);
+        let mut files = HostFiles { table, context, can_wait: false, latency_ms: 0 };
         let result = if files.context.is_alive { operation(&mut files) } else { Err(libc::EIO) };
         escape = table.escape.take().map(Box::new);
         raises_signal = std::mem::take(&mut table.has_exceeded_size_limit);
@@ -99,9 +104,11 @@ impl HostFiles<'_> {
         &mut self.table.mappings
     }
 
-    pub(super) fn sync_file_system(&mut self) {
+    pub(super) fn sync_file_system(&mut self) -> Result<(), Errno> {
+        self.request_disk(DiskOperation::Sync, false, || b"/".into())?;
         self.table.mappings.store_host_changes(self.context.host);
         self.get_tree().sync_all();
+        Ok(())
     }
 
     pub(super) fn report_discarded_data<T>(&mut self, inode: &Rc<Inode>) -> Result<T, Errno> {

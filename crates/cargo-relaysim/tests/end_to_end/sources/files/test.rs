@@ -1,8 +1,8 @@
-use relaysim::{Fault, Program, Sim, reach_marker, with_host};
+use relaysim::{DiskLatency, Fault, FaultProfile, FaultType, Program, Sim, reach_marker, with_host};
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::{future::pending, os::fd::AsRawFd, path::Path, time::Duration};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -153,4 +153,125 @@ fn resolver_files_lead_to_the_simulated_names(sim: &mut Sim) {
         assert!(send_query(b"\x06absent\0\0\x01")?.starts_with(b"id\x81\x83"));
         io::Result::Ok(())
     });
+}
+
+fn get_errno<T>(result: io::Result<T>) -> Option<i32> {
+    result.err()?.raw_os_error()
+}
+
+#[relaysim::test]
+fn disk_stall_blocks_only_the_caller(sim: &mut Sim) {
+    sim.virtualize_std();
+    sim.write_file("client", "input", "data");
+    sim.schedule_fault(SECOND, Fault::disk_stall("client", 2 * SECOND));
+    sim.schedule_fault(2 * SECOND, Fault::disk_stall("client", 2 * SECOND));
+    let run_client = || {
+        let (start_time, runtime) = (Instant::now(), tokio::runtime::Builder::new_current_thread().enable_all().build()?);
+        let get_seconds = move || start_time.elapsed().as_secs();
+        let mut log = File::create("log")?;
+        std::thread::sleep(SECOND);
+        let writer = std::thread::spawn(move || log.write_all(b"line").map(|()| get_seconds()));
+        runtime.block_on(async {
+            let reader = tokio::spawn(async move { tokio::fs::read("input").await.map(|_| get_seconds()) });
+            sleep(SECOND).await;
+            fs::write("/dev/shm/state", "memory")?;
+            assert_eq!((fs::metadata("log")?.len(), get_seconds()), (0, 2));
+            assert_eq!([reader.await??, writer.join().unwrap()?], [4, 4]);
+            io::Result::Ok(())
+        })
+    };
+    sim.add_client("client", async move { std::thread::spawn(run_client).join().unwrap() });
+}
+
+#[relaysim::test]
+fn disk_stall_delays_an_exit_but_not_a_kill(sim: &mut Sim) {
+    sim.add_host("server", || async {
+        let mut log = File::options().append(true).create(true).open("log").map(tokio::fs::File::from_std)?;
+        sleep(SECOND).await;
+        // tokio returns before its blocking pool has written.
+        tokio::io::AsyncWriteExt::write_all(&mut log, b"1").await
+    });
+    sim.schedule_fault(SECOND / 2, Fault::disk_stall("server", 3 * SECOND));
+    sim.schedule_fault(3 * SECOND / 2, Fault::restart("server", SECOND / 2));
+    check_server(sim, || Ok(assert_eq!(fs::read_to_string("log")?, "1")));
+}
+
+#[relaysim::test]
+fn disk_latency_applies_once_per_call(sim: &mut Sim) {
+    sim.virtualize_std();
+    let [write_time, sync_time] = [SECOND / 10_000, SECOND / 50];
+    sim.set_disk_latency("*", DiskLatency::new().write(write_time..=write_time).sync(sync_time..=sync_time));
+    sim.add_client("client", async {
+        let (start_time, mut log) = (Instant::now(), File::create("log")?);
+        for _ in 1..100 {
+            assert_eq!(log.write_vectored(&[io::IoSlice::new(b"ab"); 3])?, 6);
+        }
+        assert_eq!(start_time.elapsed(), SECOND / 100);
+        log.sync_data()?;
+        assert_eq!((fs::read("log")?.len(), start_time.elapsed()), (594, 3 * SECOND / 100));
+        io::Result::Ok(())
+    });
+}
+
+#[relaysim::test]
+fn full_disk_fails_only_allocations(sim: &mut Sim) {
+    sim.virtualize_std();
+    sim.schedule_fault(SECOND, Fault::disk_full("client", SECOND));
+    sim.add_client("client", async {
+        let mut log = File::create("log")?;
+        log.write_all(&[1; 4000]).and(fs::write("old", "data"))?;
+        sleep(SECOND).await;
+        assert_eq!(log.write_vectored(&[io::IoSlice::new(&[2; 60]); 3])?, 96);
+        let errors = [log.write_all(b"x"), fs::write("new", ""), fs::create_dir("directory")].map(get_errno);
+        assert_eq!((errors, get_errno(fs::create_dir("/tmp"))), ([Some(libc::ENOSPC); 3], Some(libc::EEXIST)));
+        std::os::unix::fs::FileExt::write_all_at(&log, b"header", 0).and(log.sync_all()).and(fs::remove_file("old"))?;
+        let mut totals = unsafe { std::mem::zeroed::<libc::statfs>() };
+        assert_eq!((unsafe { libc::fstatfs(log.as_raw_fd(), &mut totals) }, totals.f_bavail), (0, 0));
+        sleep(SECOND).await;
+        log.write_all(b"x")
+    });
+}
+
+#[relaysim::test]
+fn retry_of_a_failed_sync_stores_nothing(sim: &mut Sim) {
+    sim.write_file("server", "state", "old");
+    sim.add_host("server", || async {
+        let mut file = File::options().write(true).open("state")?;
+        file.write_all(b"new")?;
+        sleep(SECOND).await;
+        let errors = [file.write_all(b"x"), fs::read("state").map(drop), file.sync_all()].map(get_errno);
+        assert_eq!(errors, [Some(libc::EIO); 3]);
+        sleep(SECOND).await;
+        file.sync_all()?;
+        Ok::<_, io::Error>(assert_eq!(fs::read("state")?, b"new"))
+    });
+    sim.schedule_fault(SECOND, Fault::disk_error("server", 1.0, SECOND));
+    sim.schedule_fault(3 * SECOND, Fault::power_loss("server", 9 * SECOND));
+    check_server(sim, || Ok(assert_eq!(fs::read("state")?, b"old")));
+}
+
+/// With `is_strict`, a profile draws the faults, and a write that fails or takes a second fails the run.
+#[relaysim::test]
+fn recorder_under_disk_faults(sim: &mut Sim) {
+    let is_strict = sim.get_parameter("is_strict").unwrap_or(false);
+    sim.virtualize_std();
+    sim.set_disk_latency("*", DiskLatency::new().sync(Duration::ZERO..=SECOND / 100));
+    for name in ["recorder-0", "recorder-1"] {
+        sim.add_client(name, async move {
+            let mut recording = File::create("recording")?;
+            for _ in 0..100 {
+                sleep(SECOND / 5).await;
+                let (start_time, result) = (Instant::now(), recording.write_all(&[0; 1200]).and(recording.sync_data()));
+                assert!(!is_strict || result.is_ok() && start_time.elapsed() < SECOND);
+            }
+            io::Result::Ok(())
+        });
+    }
+    if is_strict {
+        let fault_types = [FaultType::DiskStall, FaultType::DiskFull, FaultType::DiskError];
+        return sim.generate_faults(FaultProfile::new("*").window(SECOND..=20 * SECOND).only(fault_types));
+    }
+    sim.schedule_fault(SECOND, Fault::disk_error("*", 0.5, 4 * SECOND));
+    sim.schedule_fault(2 * SECOND, Fault::disk_stall("recorder-1", SECOND));
+    sim.schedule_fault(4 * SECOND, Fault::disk_full("recorder-0", 4 * SECOND));
 }
