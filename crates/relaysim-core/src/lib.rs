@@ -46,7 +46,7 @@ pub use fault::FaultProfile;
 pub use hooks::{Continuation, Hooks, Observation, PublicationStack};
 pub use host::{DiskLatency, MemoryLimit};
 pub use outcome::fail_run;
-pub use relaysim_model::Link;
+pub use relaysim_model::{Link, LinkTrace};
 pub use rng::Rng;
 pub use run::{RunOptions, run};
 pub use shard::{ShardMerger, ShardRole, ShardRuntime, SharedMemory};

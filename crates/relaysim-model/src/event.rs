@@ -85,6 +85,8 @@ pub enum DropReason {
     SendError = 30,
     /// A bandwidth queue of the source or the destination host is full.
     HostQueueFull = 31,
+    /// The packet would open a flow, and its NAT gateway has its `max_flow_count`.
+    NatTableFull = 32,
 }
 
 macro_rules! define_event_kinds {

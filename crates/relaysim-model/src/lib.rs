@@ -53,7 +53,7 @@ pub use host_pattern::{match_host_pattern, normalize_name};
 pub use identifier::{AddressId, Endpoint, HostId, SiteId, TaskId, TraceHash};
 pub use interface::Interface;
 pub use isolation::{ClientType, Isolation, ProcessSlot, Sharing, Substitution, ThreadSlot};
-pub use link::{Link, check_bandwidth, check_probability};
+pub use link::{Link, LinkTrace, check_bandwidth, check_probability};
 pub use process_memory::ProcessMemory;
 pub use record::TraceRecord;
 pub use segment::SegmentHeader;

@@ -12,6 +12,29 @@ const MIN_MTU: u16 = 576;
 /// The largest integer of TOML.
 pub(crate) const MAX_BITS_PER_SECOND: u64 = i64::MAX as u64;
 
+/// A recorded trace that `Sim::add_link_trace` has loaded, for [`Link::trace`].
+///
+/// [Example](../relaysim/struct.Sim.html#method.add_link_trace).
+#[derive(Clone, Copy, Debug)]
+pub struct LinkTrace {
+    index: u32,
+    mean_bits_per_second: u64,
+    offset: Option<Duration>,
+}
+
+impl LinkTrace {
+    #[doc(hidden)]
+    pub fn new(index: u32, mean_bits_per_second: u64) -> Self {
+        Self { index, mean_bits_per_second, offset: None }
+    }
+
+    /// Makes virtual time 0 the time `offset` of the trace, instead of its start.
+    #[must_use]
+    pub fn start_at(self, offset: Duration) -> Self {
+        Self { offset: Some(offset), ..self }
+    }
+}
+
 /// The behaviour of the path between two hosts. A field is `None` unless its method was called.
 ///
 /// ```
@@ -20,6 +43,7 @@ pub(crate) const MAX_BITS_PER_SECOND: u64 = i64::MAX as u64;
 /// let link = Link::new().latency(ms(10)..=ms(40)).loss(0.01).reorder(0.02, ms(60)).duplicate(0.001);
 /// let wireless = link.jitter(ms(15)).burst_loss(0.5, ms(200), ms(10_000)).corrupt(0.0001);
 /// let tunnel = link.bandwidth(1_000_000, 64_000).mtu(1400).drop_fragments();
+/// let (cellular, broken_tunnel) = (link.slots(ms(8)), link.mtu(1400).mtu_black_hole());
 /// assert_eq!((tunnel.validate(), tunnel.get_latency_range()), (Ok(()), ms(10)..=ms(40)));
 /// ```
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -62,6 +86,18 @@ pub struct Link {
     pub mtu: Option<u16>,
     /// See [`Link::drop_fragments()`].
     pub drop_fragments: Option<bool>,
+    /// See [`Link::mtu_black_hole()`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mtu_black_hole: Option<bool>,
+    /// See [`Link::slots`].
+    #[serde(with = "crate::duration::option", skip_serializing_if = "Option::is_none")]
+    pub slot_interval: Option<Duration>,
+    /// The number of traces that the test added before that of [`Link::trace`]. `bits_per_second` is then its mean rate.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trace_index: Option<u32>,
+    /// See [`LinkTrace::start_at`].
+    #[serde(with = "crate::duration::option", skip_serializing_if = "Option::is_none")]
+    pub trace_offset: Option<Duration>,
 }
 
 impl Link {
@@ -123,7 +159,23 @@ impl Link {
     /// Both count the IP and transport headers.
     #[must_use]
     pub fn bandwidth(self, bits_per_second: u64, queue_size: u32) -> Self {
-        Self { bits_per_second: Some(bits_per_second.min(MAX_BITS_PER_SECOND)), queue_size: Some(queue_size), ..self }
+        let (bits_per_second, queue_size) = (Some(bits_per_second.min(MAX_BITS_PER_SECOND)), Some(queue_size));
+        Self { bits_per_second, queue_size, trace_index: None, trace_offset: None, ..self }
+    }
+
+    /// As [`Link::bandwidth`], at the varying rate of `trace`, which repeats. Its delay and loss add to those of the link.
+    #[must_use]
+    pub fn trace(self, trace: LinkTrace, queue_size: u32) -> Self {
+        let link = self.bandwidth(trace.mean_bits_per_second, queue_size);
+        Self { trace_index: Some(trace.index), trace_offset: trace.offset, ..link }
+    }
+
+    /// Holds each packet until the next slot, as a cellular or Wi-Fi link that aggregates packets does.
+    ///
+    /// Each direction of each host pair has a slot every `interval`, with a seeded phase.
+    #[must_use]
+    pub fn slots(self, interval: Duration) -> Self {
+        Self { slot_interval: Some(interval), ..self }
     }
 
     /// Sets the size in bytes of the largest IP packet. By default there is no limit.
@@ -138,6 +190,12 @@ impl Link {
     #[must_use]
     pub fn drop_fragments(self) -> Self {
         Self { drop_fragments: Some(true), ..self }
+    }
+
+    /// As [`Link::drop_fragments()`], and new TCP connections do not know the MTU either, so they lose full segments.
+    #[must_use]
+    pub fn mtu_black_hole(self) -> Self {
+        Self { mtu_black_hole: Some(true), ..self }
     }
 
     /// Returns the range from which the latency is drawn.
@@ -172,10 +230,19 @@ impl Link {
             return Err("burst_loss needs a nonzero mean_burst and mean_gap".to_owned());
         }
         self.bits_per_second.map_or(Ok(()), check_bandwidth)?;
+        if self.slot_interval == Some(Duration::ZERO) {
+            return Err("slots need a nonzero slot_interval".to_owned());
+        }
+        if self.trace_index.map_or(self.trace_offset.is_some(), |_| self.bits_per_second.is_none()) {
+            return Err("trace_offset needs trace_index, which needs bits_per_second and queue_size".to_owned());
+        }
         match self.mtu {
             Some(mtu) if mtu < MIN_MTU => Err(format!("MTU {mtu} is below the minimum of {MIN_MTU}")),
             None if self.drop_fragments == Some(true) => {
                 Err("drop_fragments has no effect without an MTU; call Link::mtu".to_owned())
+            }
+            None if self.mtu_black_hole == Some(true) => {
+                Err("mtu_black_hole has no effect without an MTU; call Link::mtu".to_owned())
             }
             _ => Ok(()),
         }
@@ -204,8 +271,11 @@ impl fmt::Display for Link {
         let settings = [
             self.max_jitter.map(|max_jitter| format!("jitter {}", format_duration(max_jitter))),
             self.bits_per_second.map(format_bandwidth),
+            self.trace_index.map(|index| format!("trace {index}")),
+            self.slot_interval.map(|interval| format!("slots of {}", format_duration(interval))),
             self.mtu.map(|mtu| format!("MTU {mtu}")),
             (self.drop_fragments == Some(true)).then(|| "no fragments".to_owned()),
+            (self.mtu_black_hole == Some(true)).then(|| "MTU black hole".to_owned()),
         ];
         let probabilities =
             self.list_probabilities().map(|(name, probability)| format!("{name} {}%", (probability * 100.0) as f32));

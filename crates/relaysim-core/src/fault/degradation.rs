@@ -35,8 +35,11 @@ pub(super) fn merge_links(first: Link, second: Link) -> Link {
         }
         link = link.latency(min_latency..=first_latency.1.max(second_latency.1));
     }
-    let bandwidth = [first, second].iter().filter_map(|link| link.bits_per_second.zip(link.queue_size)).min();
-    (link.bits_per_second, link.queue_size) = bandwidth.unzip();
+    let limited_links = [first, second].into_iter().filter(|link| link.bits_per_second.is_some());
+    let slower = limited_links.min_by_key(|link| (link.bits_per_second, link.queue_size)).unwrap_or_default();
+    (link.bits_per_second, link.queue_size) = (slower.bits_per_second, slower.queue_size);
+    (link.trace_index, link.trace_offset) = (slower.trace_index, slower.trace_offset);
+    link.slot_interval = first.slot_interval.max(second.slot_interval);
     link.max_jitter = first.max_jitter.max(second.max_jitter);
     link.max_reorder_delay = first.max_reorder_delay.max(second.max_reorder_delay);
     link.loss_probability = get_maximum(|link| link.loss_probability);
@@ -45,6 +48,7 @@ pub(super) fn merge_links(first: Link, second: Link) -> Link {
     link.corruption_probability = get_maximum(|link| link.corruption_probability);
     link.mtu = first.mtu.into_iter().chain(second.mtu).min();
     link.drop_fragments = first.drop_fragments.max(second.drop_fragments);
+    link.mtu_black_hole = first.mtu_black_hole.max(second.mtu_black_hole);
     link
 }
 
@@ -60,7 +64,8 @@ pub(super) fn draw_degraded_link(link: Link, delay: Duration, max_delay: Duratio
         4 => (link.burst_loss(1.0, delay / 4, delay), Duration::ZERO),
         5 => {
             let mtu = link.mtu.unwrap_or(u16::MAX).min(*choose_item(&TUNNEL_MTUS, rng));
-            (link.mtu(mtu).drop_fragments(), Duration::ZERO)
+            let link = link.mtu(mtu).drop_fragments();
+            (if probability < 0.5 { link.mtu_black_hole() } else { link }, Duration::ZERO)
         }
         _ => {
             let max_rate = link.bits_per_second.unwrap_or(u64::MAX).min(MAX_LINK_BITS_PER_SECOND);

@@ -167,6 +167,7 @@ impl Hosts {
             network.discard_tcp_sockets(timeline, executor, host);
         }
         network.discard_learned_mtus(host);
+        network.clear_name_cache(host);
         self.drop_unsynced_files(timeline, executor, host);
     }
 

@@ -1,26 +1,44 @@
 //! Rate limits with tail-drop queues, for links and hosts.
+//!
+//! A queue that follows a trace has a constant rate too, on a service clock that counts the bytes which the trace could
+//! have sent. The service clock of any other queue is virtual time.
 
+use super::link_trace::Trace;
 use std::collections::VecDeque;
-use std::fmt::Debug;
 use std::num::NonZeroU64;
 
 /// The nanoseconds that one byte takes at one bit per second.
 const BYTE_DURATION_NS: u64 = 8_000_000_000;
 
-/// Ordered by rate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 pub(super) struct Bandwidth {
+    /// On the service clock.
     bits_per_second: NonZeroU64,
     pub(super) queue_size: u32,
+    pub(super) trace: Option<&'static Trace>,
 }
 
 impl Bandwidth {
     pub(super) fn new(bits_per_second: u64, queue_size: u32) -> Self {
-        Self { bits_per_second: bits_per_second.try_into().expect("the rate was checked"), queue_size }
+        Self { bits_per_second: bits_per_second.try_into().expect("the rate was checked"), queue_size, trace: None }
+    }
+
+    pub(super) fn with_trace(self, trace: Option<&'static Trace>) -> Self {
+        trace.map_or(self, |_| Self { trace, ..Self::new(BYTE_DURATION_NS, self.queue_size) })
+    }
+
+    /// Returns the one with the lower rate. Neither may have a trace.
+    pub(super) fn min(self, other: Self) -> Self {
+        std::cmp::min_by_key(self, other, |limit| (limit.bits_per_second, limit.queue_size))
+    }
+
+    #[inline]
+    fn read_service_clock(&self, time_ns: u64) -> u64 {
+        self.trace.map_or(time_ns, |trace| trace.count_bytes(time_ns))
     }
 
     pub(super) fn get_serialization_ns(self, size: u32) -> u64 {
-        u64::from(size) * BYTE_DURATION_NS / self.bits_per_second
+        u64::from(size) * BYTE_DURATION_NS / self.trace.map_or(self.bits_per_second.get(), Trace::get_mean_rate)
     }
 }
 
@@ -32,7 +50,7 @@ struct Entry<T> {
 
 pub(super) struct BandwidthQueue<T> {
     limit: Bandwidth,
-    /// When the last queued bit has been sent, rounded down.
+    /// When the last queued bit has been sent, on the service clock, rounded down.
     idle_ns: u64,
     /// The rest of that time, in units of `1 / bits_per_second` ns, so that no rounding accumulates.
     idle_remainder: u64,
@@ -61,15 +79,16 @@ impl<T> BandwidthQueue<T> {
 
     /// Whether the queue acts as a new one from `time_ns`.
     pub(super) fn is_idle(&self, time_ns: u64) -> bool {
-        self.entries.is_empty() && self.idle_ns < time_ns
+        self.entries.is_empty() && self.idle_ns < self.limit.read_service_clock(time_ns)
     }
 
     /// `time_ns` is exact, so it can precede the current tick.
     pub(super) fn push_packet(&mut self, packet: T, size: u32, time_ns: u64) {
-        if time_ns > self.idle_ns {
-            (self.idle_ns, self.idle_remainder) = (time_ns, 0);
+        let service_ns = self.limit.read_service_clock(time_ns);
+        if service_ns > self.idle_ns {
+            (self.idle_ns, self.idle_remainder) = (service_ns, 0);
         }
-        let departure_ns = self.extend_backlog(scale_size(size) as u64);
+        let departure_ns = self.extend_backlog(scale_size(size) as u64, time_ns);
         self.entries.push_back(Entry { departure_ns, size, packet });
     }
 
@@ -87,25 +106,28 @@ impl<T> BandwidthQueue<T> {
         let scaled_backlog = limit.map_or(0, |_| self.get_scaled_backlog(now_ns));
         let mut scaled_sent_size =
             self.entries.iter().map(|entry| scale_size(entry.size)).sum::<u128>().saturating_sub(scaled_backlog);
-        (self.limit, self.idle_ns, self.idle_remainder) = (limit.unwrap_or(self.limit), now_ns, 0);
+        self.limit = limit.unwrap_or(self.limit);
+        (self.idle_ns, self.idle_remainder) = (self.limit.read_service_clock(now_ns), 0);
         for index in 0..self.entries.len() {
             let scaled_size = scale_size(self.entries[index].size);
-            self.entries[index].departure_ns = self.extend_backlog(scaled_size.saturating_sub(scaled_sent_size) as u64);
+            self.entries[index].departure_ns =
+                self.extend_backlog(scaled_size.saturating_sub(scaled_sent_size) as u64, now_ns);
             scaled_sent_size = scaled_sent_size.saturating_sub(scaled_size);
         }
     }
 
-    /// Returns when the extended backlog has been sent, rounded up.
-    fn extend_backlog(&mut self, scaled_size: u64) -> u64 {
+    /// Returns when the extended backlog has been sent, rounded up. That is not before `time_ns`.
+    fn extend_backlog(&mut self, scaled_size: u64, time_ns: u64) -> u64 {
         let scaled_duration = self.idle_remainder + scaled_size;
         self.idle_ns = (self.idle_ns + scaled_duration / self.limit.bits_per_second).min(1 << 61);
         self.idle_remainder = scaled_duration % self.limit.bits_per_second;
-        self.idle_ns + u64::from(self.idle_remainder > 0)
+        let service_ns = self.idle_ns + u64::from(self.idle_remainder > 0);
+        self.limit.trace.map_or(service_ns, |trace| trace.find_time_ns(service_ns).max(time_ns))
     }
 
     /// The queued bytes at `time_ns`, times `BYTE_DURATION_NS`.
     fn get_scaled_backlog(&self, time_ns: u64) -> u128 {
-        let Some(backlog_ns) = self.idle_ns.checked_sub(time_ns) else { return 0 };
+        let Some(backlog_ns) = self.idle_ns.checked_sub(self.limit.read_service_clock(time_ns)) else { return 0 };
         u128::from(backlog_ns) * u128::from(self.limit.bits_per_second.get()) + u128::from(self.idle_remainder)
     }
 }

@@ -126,7 +126,7 @@ impl Network {
         }
         match &fault.kind {
             FaultKind::Loss { probability } => check_probability("loss", *probability),
-            FaultKind::Link { link, .. } => link.validate(),
+            FaultKind::Link { link, .. } => self.links.check_link(link),
             FaultKind::Bandwidth { bits_per_second, .. } => check_bandwidth(*bits_per_second),
             FaultKind::NatRebind => match hosts.iter().find(|&&host| !self.is_behind_nat(host)) {
                 Some(&host) => {

@@ -12,6 +12,7 @@ use super::incarnations::IncarnationHistory;
 use super::interface::PathKind;
 use super::port_search::PortSearch;
 use super::queues::HostQueues;
+use super::resolver::NameCache;
 use super::tcp::HostTcp;
 use super::udp::HostUdp;
 use crate::executor::WaiterList;
@@ -69,6 +70,9 @@ pub(super) struct Host {
     pub(super) descriptors: DescriptorUsage,
     /// The netlink sockets that wait for a change of the host's addresses.
     pub(super) address_watchers: WaiterList,
+    /// `rmem_max` and `wmem_max`, if the test has set them.
+    pub(super) buffer_size_limits: Option<[u32; 2]>,
+    pub(super) name_cache: Option<Box<NameCache>>,
     /// Created by the first name lookup.
     pub(super) lookup_rng: Option<Rng>,
     /// The first addresses without a receiver to which the host has sent datagrams.

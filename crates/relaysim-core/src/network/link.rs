@@ -4,6 +4,7 @@ use super::address::AddressTable;
 use super::bandwidth::Bandwidth;
 use super::burst_loss::BurstLoss;
 use super::jitter::get_jitter_ns;
+use super::link_trace::Trace;
 use super::packet::{PacketHeader, PacketMode};
 use crate::duration::to_nanoseconds;
 use crate::rng::Rng;
@@ -15,6 +16,7 @@ const MIN_TICK_COUNT: u64 = 5;
 const FULL_PACKET_SIZE: u32 = 1500;
 /// The spacing of a packet train is kept down to this value, which is about that of interrupt coalescing.
 const MIN_PACKET_SPACING_NS: u64 = 100_000;
+const SLOT_STREAM_KEY: u64 = 2;
 
 /// The time that a packet takes over a link.
 #[derive(Default)]
@@ -33,7 +35,7 @@ pub(super) struct LinkModel {
     /// A packet whose first draw is below the first value is lost. Below the second it is reordered, and below the
     /// third it is only duplicated.
     thresholds: [u64; 3],
-    /// Whether the link has a bandwidth, an MTU, burst loss or corruption.
+    /// Whether the link has a bandwidth, an MTU, slots, burst loss or corruption.
     pub(super) has_impairments: bool,
     max_jitter_ns: u64,
     loss_probability: f64,
@@ -41,6 +43,9 @@ pub(super) struct LinkModel {
     pub(super) bandwidth: Option<Bandwidth>,
     pub(super) mtu: Option<u16>,
     pub(super) drops_fragments: bool,
+    is_mtu_black_hole: bool,
+    /// 0 without slots.
+    slot_interval_ns: u64,
     corruption_probability: f64,
 }
 
@@ -89,15 +94,27 @@ impl LinkModel {
             has_impairments: burst_loss.is_some()
                 || bandwidth.is_some()
                 || link.mtu.is_some()
+                || link.slot_interval.is_some()
                 || corruption_probability > 0.0,
             loss_probability,
             max_jitter_ns,
             burst_loss,
             bandwidth,
             mtu: link.mtu,
-            drops_fragments: link.drop_fragments == Some(true),
+            drops_fragments: [link.drop_fragments, link.mtu_black_hole].contains(&Some(true)),
+            is_mtu_black_hole: link.mtu_black_hole == Some(true),
+            slot_interval_ns: link.slot_interval.map_or(0, to_nanoseconds),
             corruption_probability,
         }
+    }
+
+    pub(super) fn with_trace(self, trace: Option<&'static Trace>) -> Self {
+        Self { bandwidth: self.bandwidth.map(|bandwidth| bandwidth.with_trace(trace)), ..self }
+    }
+
+    /// Returns the MTU that a new connection knows. Behind a black hole, that is the MTU of its own interface.
+    pub(super) fn get_tcp_mtu(&self) -> Option<u16> {
+        self.mtu.map(|mtu| if self.is_mtu_black_hole { mtu.max(FULL_PACKET_SIZE as u16) } else { mtu })
     }
 
     /// Whether every packet arrives once, after the same delay.
@@ -111,7 +128,7 @@ impl LinkModel {
     }
 
     /// Lists upper bounds of the resolution, below which rounding hides none of the link's effects. 0 is no bound.
-    pub(super) fn list_resolution_limits(&self) -> [u64; 5] {
+    pub(super) fn list_resolution_limits(&self) -> [u64; 6] {
         let latency_ns = self.get_reference_latency_ns();
         let [spacing_ns, delay_limit_ns] = self.bandwidth.map_or([0; 2], |bandwidth| {
             let [spacing_ns, delay_limit_ns] = list_bandwidth_resolution_limits(bandwidth, latency_ns);
@@ -119,7 +136,7 @@ impl LinkModel {
         });
         let [jitter_limit_ns, reorder_limit_ns] =
             [self.max_jitter_ns, self.max_reorder_delay_ns].map(|max_delay_ns| max_delay_ns.div_ceil(MIN_TICK_COUNT));
-        [latency_ns, spacing_ns, delay_limit_ns, jitter_limit_ns, reorder_limit_ns]
+        [latency_ns, spacing_ns, delay_limit_ns, jitter_limit_ns, reorder_limit_ns, self.slot_interval_ns]
     }
 
     /// `pair_rng` is the stream of the host pair.
@@ -162,7 +179,7 @@ impl LinkModel {
         Ok(transit)
     }
 
-    /// Applies the jitter, burst loss and corruption to a packet that has left the link's queue at its
+    /// Applies the burst loss, slots, trace, jitter and corruption to a packet that has left the link's queue at its
     /// `scheduled_ns`. Returns the time from which its latency counts, and the index of a corrupted bit.
     #[inline]
     pub(super) fn apply_impairments(
@@ -184,6 +201,18 @@ impl LinkModel {
             && burst_loss.is_in_burst(&pair_rng.derive_stream(1 ^ context.branch_key), time_ns)
         {
             return Err(DropReason::BurstLoss);
+        }
+        if self.slot_interval_ns > 0 {
+            let mut direction_rng = pair_rng.derive_stream(SLOT_STREAM_KEY).derive_stream(source_key);
+            let phase_ns = direction_rng.draw_below(self.slot_interval_ns);
+            time_ns = (time_ns + phase_ns).next_multiple_of(self.slot_interval_ns) - phase_ns;
+        }
+        if let Some(trace) = self.bandwidth.and_then(|bandwidth| bandwidth.trace) {
+            let loss_probability;
+            (time_ns, loss_probability) = trace.apply_conditions(time_ns);
+            if (0..fragment_count).any(|_| rng.draw_bool(loss_probability)) {
+                return Err(DropReason::LinkLoss);
+            }
         }
         time_ns += self.get_jitter_ns(|| pair_rng, source_key, time_ns);
         if self.corruption_probability == 0.0 || !rng.draw_bool(self.corruption_probability) {

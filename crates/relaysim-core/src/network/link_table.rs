@@ -5,7 +5,9 @@
 
 use super::interface::Interface;
 use super::link::LinkModel;
+use super::link_trace::Trace;
 use super::path_rules::{HostClass, PathRules};
+use crate::duration::to_nanoseconds;
 use crate::rng::Rng;
 use relaysim_model::{HostId, Link};
 use rustc_hash::FxHashMap;
@@ -44,16 +46,26 @@ pub(super) struct LinkTable {
     recent_links: [(u64, LinkId); RECENT_LINK_COUNT],
     resolved_links: FxHashMap<[HostClass; 2], [LinkId; 2]>,
     latency_rng: Rng,
+    pub(super) traces: Vec<Trace>,
 }
 
 impl LinkTable {
     pub(super) fn new(seed: u64) -> Self {
-        let (definitions, paths, models, settings, link_ids, resolved_links) = Default::default();
+        let (definitions, paths, models, settings, link_ids, resolved_links, traces) = Default::default();
         let (recent_links, latency_rng) = ([(u64::MAX, LinkId(0)); _], Rng::from_name(seed, "latency"));
         let mut table =
-            Self { definitions, paths, models, settings, link_ids, recent_links, resolved_links, latency_rng };
+            Self { definitions, paths, models, settings, link_ids, recent_links, resolved_links, latency_rng, traces };
         table.define_link(Link::new());
         table
+    }
+
+    pub(super) fn check_link(&self, link: &Link) -> Result<(), String> {
+        match link.trace_index {
+            Some(index) if index as usize >= self.traces.len() => {
+                Err(format!("trace_index is {index}, but the test adds {} link traces", self.traces.len()))
+            }
+            _ => link.validate(),
+        }
     }
 
     /// Adds a valid link of the set-up function, and returns its index in `definitions`.
@@ -67,7 +79,10 @@ impl LinkTable {
     pub(super) fn intern_link(&mut self, link: Link) -> LinkId {
         *self.link_ids.entry(format!("{link:?}")).or_insert_with(|| {
             self.settings.push(link);
-            self.models.push(LinkModel::new(&link));
+            let offset_ns = link.trace_offset.map_or(0, to_nanoseconds);
+            let trace =
+                link.trace_index.map(|index| &*Box::leak(Box::new(self.traces[index as usize].with_offset(offset_ns))));
+            self.models.push(LinkModel::new(&link).with_trace(trace));
             LinkId(self.models.len() as u32 - 1)
         })
     }

@@ -1,6 +1,7 @@
-//! Name lookup. Names are case-insensitive, as in DNS. A lookup sends no packet, and nothing is cached.
+//! Name lookup. Names are case-insensitive, as in DNS. A lookup sends no packet.
 
 use super::faults::Effect;
+use super::sweep::sweep_if_full;
 use super::{Network, NetworkEvent};
 use crate::duration::to_nanoseconds;
 use crate::executor::Executor;
@@ -13,8 +14,20 @@ use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::panic::Location;
 use std::time::Duration;
+use wildmatch::WildMatch;
 
 const MAX_HOST_COUNT: usize = 1_000_000;
+const SECOND_NS: u64 = 1_000_000_000;
+
+pub(super) struct CachedAnswer {
+    /// Empty if the name does not exist.
+    addresses: Vec<IpAddr>,
+    arrival_ns: u64,
+    expiry_ns: u64,
+}
+
+/// The answers that a host's caching resolver has received, by name.
+pub(super) type NameCache = FxHashMap<String, CachedAnswer>;
 
 #[derive(Default)]
 pub(crate) struct Resolver {
@@ -25,6 +38,8 @@ pub(crate) struct Resolver {
     reservations: BTreeMap<String, (u32, &'static Location<'static>)>,
     /// The versions of each record, by the virtual time from which they apply.
     records: FxHashMap<String, BTreeMap<u64, Vec<IpAddr>>>,
+    /// The seconds for each pattern of names, in the order of the calls: for records, and for negative answers.
+    ttl_rules: [Vec<(WildMatch, u32)>; 2],
     /// Serves the lookups of code that runs on no host.
     set_up_rng: Option<Rng>,
     pub(crate) delay_range: Option<RangeInclusive<Duration>>,
@@ -70,6 +85,18 @@ impl Resolver {
     pub(crate) fn add_record(&mut self, at: Duration, name: &str, addresses: Vec<IpAddr>) -> Result<(), String> {
         self.records.entry(validate_name(name)?).or_default().insert(to_nanoseconds(at), addresses);
         Ok(())
+    }
+
+    pub(crate) fn set_ttl(&mut self, pattern: &str, ttl: Duration, is_negative: bool) -> Result<(), String> {
+        let seconds = i32::try_from(ttl.as_secs()).ok().filter(|_| ttl.subsec_nanos() == 0);
+        let seconds = seconds.ok_or_else(|| format!("TTL {ttl:?} is not a whole number of seconds below 2^31"))?;
+        self.ttl_rules[usize::from(is_negative)].push((WildMatch::new(&normalize_name(pattern)), seconds as u32));
+        Ok(())
+    }
+
+    fn find_ttl(&self, key: &str, is_negative: bool) -> Option<u32> {
+        let rule = self.ttl_rules[usize::from(is_negative)].iter().rfind(|(pattern, _)| pattern.matches(key));
+        rule.map(|&(_, seconds)| seconds)
     }
 }
 
@@ -159,6 +186,29 @@ impl Network {
         }
     }
 
+    pub(crate) fn add_name_cache(&mut self, pattern: &str) -> Result<(), String> {
+        for host in self.match_hosts(pattern)? {
+            self.get_host_mut(host).name_cache = Some(Box::default());
+        }
+        Ok(())
+    }
+
+    /// Follows a power loss of `host`.
+    pub(crate) fn clear_name_cache(&mut self, host: HostId) {
+        self.get_host_mut(host).name_cache.iter_mut().for_each(|cache| cache.clear());
+    }
+
+    fn find_cached_answer(&self, now_ns: u64, host: HostId, key: &str) -> Option<&CachedAnswer> {
+        self.hosts.get(host.0 as usize)?.name_cache.as_ref()?.get(key).filter(|answer| answer.expiry_ns > now_ns)
+    }
+
+    /// Returns the TTL in seconds of a record and of a negative answer for `key`, as `host` gets them now, if they are set.
+    pub(super) fn list_ttls(&self, now_ns: u64, host: HostId, key: &str) -> [Option<u32>; 2] {
+        let cached_answer = self.find_cached_answer(now_ns, host, key);
+        let max_seconds = cached_answer.map_or(u64::MAX, |answer| (answer.expiry_ns - now_ns) / SECOND_NS);
+        [false, true].map(|is_negative| Some(max_seconds.min(self.resolver.find_ttl(key, is_negative)?.into()) as u32))
+    }
+
     /// Returns the nanoseconds that a lookup by `host` takes, and its answer unless the server fails.
     pub(crate) fn start_lookup(
         &mut self,
@@ -166,6 +216,30 @@ impl Network {
         host: HostId,
         key: &str,
     ) -> (u64, Option<Vec<IpAddr>>) {
+        let now_ns = timeline.clock.now_ns();
+        let (delay_ns, answer) = match self.find_cached_answer(now_ns, host, key) {
+            Some(answer) => (answer.arrival_ns.saturating_sub(now_ns), Some(answer.addresses.clone())),
+            None => {
+                let (delay_ns, answer) = self.query_server(timeline, host, key);
+                if let Some(cache) = self.hosts.get_mut(host.0 as usize).and_then(|host| host.name_cache.as_mut())
+                    && let Some(addresses) = &answer
+                    && let Some(seconds @ 1..) = self.resolver.find_ttl(key, addresses.is_empty())
+                {
+                    let arrival_ns = now_ns + delay_ns;
+                    let expiry_ns = arrival_ns + u64::from(seconds) * SECOND_NS;
+                    sweep_if_full(cache, |_, answer| answer.expiry_ns > now_ns);
+                    cache.insert(key.to_owned(), CachedAnswer { addresses: addresses.clone(), arrival_ns, expiry_ns });
+                }
+                (delay_ns, answer)
+            }
+        };
+        let address_count = answer.as_ref().map_or(0, Vec::len) as u32;
+        timeline.record_event(host, EventKind::Lookup { address_count, delay_ns }, key.as_bytes());
+        (delay_ns, answer)
+    }
+
+    /// As [`Self::start_lookup`], without the cache and the trace event.
+    fn query_server(&mut self, timeline: &Timeline, host: HostId, key: &str) -> (u64, Option<Vec<IpAddr>>) {
         let resolver = &mut self.resolver;
         let (host_name, stream) = match self.hosts.get_mut(host.0 as usize) {
             Some(host) => (&*host.name, &mut host.lookup_rng),
@@ -186,9 +260,6 @@ impl Network {
                 _ => {}
             }
         }
-        let (delay_ns, answer) = (to_nanoseconds(delay), (!is_failure).then(|| self.find_addresses(timeline, key)));
-        let address_count = answer.as_ref().map_or(0, Vec::len) as u32;
-        timeline.record_event(host, EventKind::Lookup { address_count, delay_ns }, key.as_bytes());
-        (delay_ns, answer)
+        (to_nanoseconds(delay), (!is_failure).then(|| self.find_addresses(timeline, key)))
     }
 }

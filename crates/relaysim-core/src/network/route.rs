@@ -96,12 +96,12 @@ impl Network {
         Some(header)
     }
 
-    /// The MTU of the link that the TCP segments on `route` cross now or after its fault, if it has one.
+    /// The MTU of the link that the TCP segments on `route` cross now or after its fault, if it has one that TCP knows.
     pub(super) fn get_path_mtu(&mut self, route: Route, now_ns: u64) -> Option<u16> {
         let header = self.create_routed_header(Protocol::Tcp, route, now_ns)?;
         let (current_link, _) = self.find_packet_link(&header, PacketEnd::Source);
         let links = [current_link, self.get_configured_link(header.source_host, header.destination_host)];
-        links.into_iter().filter_map(|link| self.links.get_model(link).mtu).min()
+        links.into_iter().filter_map(|link| self.links.get_model(link).get_tcp_mtu()).min()
     }
 
     /// The link that the test has set from `source` to `destination`.

@@ -5,12 +5,13 @@ use super::address::get_subnet_ips;
 use super::bandwidth::Bandwidth;
 use super::filter::FilterFunction;
 use super::link::{LinkModel, list_bandwidth_resolution_limits};
+use super::link_trace::Trace;
 use super::nat::{GatewayId, Nat};
 use super::path_rules::{PathRules, PatternId};
 use super::service::Routing;
 use crate::rng::Rng;
 use crate::timeline::{Clock, Timeline};
-use relaysim_model::{HostId, Link, check_bandwidth};
+use relaysim_model::{HostId, Link, LinkTrace, check_bandwidth};
 use std::net::IpAddr;
 use std::panic::Location;
 
@@ -71,7 +72,19 @@ impl Network {
 
     /// Returns the `link_index` for [`Self::assign_link`]. Of the links that match a path, the last defined applies.
     pub(crate) fn define_link(&mut self, link: Link) -> Result<u32, String> {
-        link.validate().map(|()| self.links.define_link(link))
+        self.links.check_link(&link).map(|()| self.links.define_link(link))
+    }
+
+    pub(crate) fn add_link_trace(&mut self, trace: Trace) -> LinkTrace {
+        self.links.traces.push(trace);
+        LinkTrace::new(self.links.traces.len() as u32 - 1, trace.get_mean_rate())
+    }
+
+    pub(crate) fn set_buffer_size_limits(&mut self, pattern: &str, limits: [u32; 2]) -> Result<(), String> {
+        for host in self.match_hosts(pattern)? {
+            self.get_host_mut(host).buffer_size_limits = Some(limits);
+        }
+        Ok(())
     }
 
     pub(crate) fn assign_link(

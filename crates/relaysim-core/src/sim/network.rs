@@ -1,10 +1,10 @@
 //! The part of the set-up interface that describes the network.
 
 use super::Sim;
-use crate::network::{FilterAction, FilteredPacket, Nat, Routing};
+use crate::network::{FilterAction, FilteredPacket, MatrixCell, Nat, Routing, parse_latency_matrix, parse_link_trace};
 use crate::outcome::reject_usage;
 use crate::world::{World, with_world};
-use relaysim_model::{FaultKind, FaultSchedule, Link, check_probability};
+use relaysim_model::{FaultKind, FaultSchedule, Link, LinkTrace, check_probability};
 use std::cell::RefCell;
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
@@ -41,6 +41,7 @@ fn get_initial_ips(name: &str) -> [IpAddr; 2] {
 ///
 /// sim.set_host_bandwidth("edge-*", 1_000_000_000, 1 << 20);
 /// sim.set_descriptor_limit("edge-*", 1024);
+/// sim.set_socket_buffer_limits("edge-*", 212_992, 212_992);
 /// sim.set_udp_offload("edge-*", false);
 /// sim.add_host_address("edge-0", [192, 0, 2, 7]);
 ///
@@ -48,6 +49,9 @@ fn get_initial_ips(name: &str) -> [IpAddr; 2] {
 /// sim.schedule_dns_record(ms(60_000), "edge.example.com", [sim.get_host_address("edge-1")]);
 /// sim.set_dns_delay(ms(5)..=ms(200));
 /// sim.set_dns_failure_probability(0.01);
+/// sim.set_dns_ttl("edge.example.com", ms(30_000));
+/// sim.set_dns_negative_ttl("*.example.com", ms(1_800_000));
+/// sim.add_dns_cache("viewer-*");
 /// # }
 /// ```
 impl Sim {
@@ -63,6 +67,47 @@ impl Sim {
     #[track_caller]
     pub fn set_link_one_way(&mut self, sources: impl Into<String>, destinations: impl Into<String>, link: Link) {
         self.defer_link([sources.into(), destinations.into()], link, true);
+    }
+
+    /// Calls [`Sim::set_link_one_way`] for each cell of a CSV file, with `link` and the cell's one-way latency.
+    ///
+    /// The first column has the patterns of the sources, and the first row those of the destinations. A number without
+    /// a unit is in milliseconds. An empty cell has the latency of the opposite direction, if that has one.
+    ///
+    /// ```
+    /// # fn set_up(sim: &mut relaysim_core::Sim) {
+    /// sim.set_latency_matrix("from,eu-*,us-*\neu-*,1,42.5\nus-*,,1", relaysim_core::Link::new().loss(0.001));
+    /// sim.set_rtt_matrix("from,ap-*\neu-*,210\nus-*,150", relaysim_core::Link::new());
+    /// # }
+    /// ```
+    #[track_caller]
+    pub fn set_latency_matrix(&mut self, contents: impl AsRef<[u8]>, link: Link) {
+        self.defer_matrix(contents.as_ref(), link, 1);
+    }
+
+    /// As [`Sim::set_latency_matrix`], for a file of round-trip times. Each direction gets half.
+    #[track_caller]
+    pub fn set_rtt_matrix(&mut self, contents: impl AsRef<[u8]>, link: Link) {
+        self.defer_matrix(contents.as_ref(), link, 2);
+    }
+
+    /// Parses a trace in mahimahi's format, or a CSV file with a time and a rate, delay or loss, for [`Link::trace`].
+    ///
+    /// ```
+    /// # use {relaysim_core::{Link, Sim}, std::time::Duration};
+    /// # fn set_up(sim: &mut Sim) {
+    /// let trace = sim.add_link_trace("time_s,rate_mbps,delay_ms,loss_percent\n0,12,20,0\n5,0.8,90,2");
+    /// sim.set_link_one_way("edge-*", "viewer-0", Link::new().trace(trace, 256_000));
+    /// sim.set_link_one_way("edge-*", "viewer-1", Link::new().trace(trace.start_at(Duration::from_secs(3)), 256_000));
+    /// # }
+    /// ```
+    #[track_caller]
+    pub fn add_link_trace(&mut self, contents: impl AsRef<[u8]>) -> LinkTrace {
+        let contents = contents.as_ref();
+        apply_step(Location::caller(), |world| {
+            let trace = parse_link_trace(contents).map_err(|message| format!("invalid link trace: {message}"))?;
+            Ok(world.network.add_link_trace(trace))
+        })
     }
 
     /// Limits each host that matches `hosts` to `bits_per_second` per direction, shared by all its flows.
@@ -188,6 +233,36 @@ impl Sim {
         });
     }
 
+    /// Sets the TTL of the records whose names match `names`, a pattern with `*` and `?`. The default is zero.
+    ///
+    /// The last matching call applies. Only [`Sim::add_dns_cache`] and resolvers that send their own queries use a TTL.
+    #[track_caller]
+    pub fn set_dns_ttl(&mut self, names: &str, ttl: Duration) {
+        apply_step(Location::caller(), |world| world.network.resolver.set_ttl(names, ttl, false));
+    }
+
+    /// As [`Sim::set_dns_ttl`], for the answer that a name does not exist, or has no address of the requested family.
+    #[track_caller]
+    pub fn set_dns_negative_ttl(&mut self, names: &str, ttl: Duration) {
+        apply_step(Location::caller(), |world| world.network.resolver.set_ttl(names, ttl, true));
+    }
+
+    /// Makes the hosts that match `hosts` keep each answer for its TTL, as systemd-resolved does, also across restarts.
+    #[track_caller]
+    pub fn add_dns_cache(&mut self, hosts: impl Into<String>) {
+        let hosts = hosts.into();
+        self.defer_step(move |world| world.network.add_name_cache(&hosts));
+    }
+
+    /// Sets the largest `SO_RCVBUF` and `SO_SNDBUF` of the hosts that match `hosts`. Both defaults are 4 MiB.
+    ///
+    /// As on Linux, a larger request is lowered without an error. Many distributions have 212,992 for both.
+    #[track_caller]
+    pub fn set_socket_buffer_limits(&mut self, hosts: impl Into<String>, rmem_max: u32, wmem_max: u32) {
+        let hosts = hosts.into();
+        self.defer_step(move |world| world.network.set_buffer_size_limits(&hosts, [rmem_max, wmem_max]));
+    }
+
     /// Lets each process of the hosts that match `hosts` have `limit` socket descriptors open. There is no default.
     ///
     /// Beyond that, creating, accepting or cloning a socket fails with `EMFILE`. A connection stays in the accept queue.
@@ -215,6 +290,16 @@ impl Sim {
     fn defer_link(&mut self, patterns: [String; 2], link: Link, is_one_way: bool) {
         let link_index = apply_step(Location::caller(), |world| world.network.define_link(link));
         self.defer_step(move |world| world.network.assign_link(&patterns, link_index, is_one_way));
+    }
+
+    #[track_caller]
+    fn defer_matrix(&mut self, contents: &[u8], link: Link, divisor: u32) {
+        let parse = |_: &mut World| {
+            parse_latency_matrix(contents).map_err(|message| format!("invalid latency matrix: {message}"))
+        };
+        for MatrixCell { patterns, latency, is_one_way } in apply_step(Location::caller(), parse) {
+            self.defer_link(patterns, link.latency(latency / divisor..=latency / divisor), is_one_way);
+        }
     }
 
     /// Applies the deferred calls, and prepares for the faults of the set-up function and of `replacement_schedule`.

@@ -127,8 +127,9 @@ fn list_simpler_links(link: Link) -> impl Iterator<Item = Link> {
         |link| (link.reorder_probability, link.max_reorder_delay) = (None, None),
         |link| link.duplicate_probability = None,
         |link| link.corruption_probability = None,
-        |link| (link.bits_per_second, link.queue_size) = (None, None),
-        |link| (link.mtu, link.drop_fragments) = (None, None),
+        |link| (link.bits_per_second, link.queue_size, link.trace_index, link.trace_offset) = Default::default(),
+        |link| link.slot_interval = None,
+        |link| (link.mtu, link.drop_fragments, link.mtu_black_hole) = (None, None, None),
     ];
     removals.into_iter().filter_map(move |remove_setting| {
         let mut simpler_link = link;

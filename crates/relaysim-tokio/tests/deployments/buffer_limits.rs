@@ -185,3 +185,30 @@ fn burst_of_ten_buffers_can_overflow_a_busy_reader() {
     let has_loss = |seed| run_seed(seed, |sim| set_up_bursts(sim, 1, (1090, 1200), 1090)).result != RunResult::Passed;
     assert!(SEEDS.into_iter().any(has_loss), "KNOWN BUG unlimited-read-rate: every seed received all datagrams");
 }
+
+#[test]
+fn host_limits_the_requested_buffer_sizes() {
+    assert_seeds_pass(|sim| {
+        for (name, expected_sizes) in
+            [("small", [425_984, 200_000]), ("default", [8 << 20; 2]), ("large", [32 << 20; 2])]
+        {
+            sim.add_client(name, async move {
+                use relaysim_core::net::SocketOption::{ReceiveBufferSize, SendBufferSize};
+                let (tcp_socket, udp_socket) =
+                    (tokio::net::TcpSocket::new_v4()?, relaysim_core::net::UdpSocket::new(false)?);
+                tcp_socket.set_recv_buffer_size(16 << 20).and(tcp_socket.set_send_buffer_size(16 << 20))?;
+                udp_socket
+                    .set_option(ReceiveBufferSize, 16 << 20)
+                    .and(udp_socket.set_option(SendBufferSize, 16 << 20))?;
+                assert_eq!([tcp_socket.recv_buffer_size()?, tcp_socket.send_buffer_size()?], expected_sizes);
+                assert_eq!(
+                    [udp_socket.get_option(ReceiveBufferSize)?, udp_socket.get_option(SendBufferSize)?],
+                    expected_sizes
+                );
+                OK
+            });
+        }
+        sim.set_socket_buffer_limits("small", 212_992, 100_000);
+        sim.set_socket_buffer_limits("large", u32::MAX, 64 << 20);
+    });
+}

@@ -245,3 +245,22 @@ fn datagram_to_a_deleted_mapping_crosses_no_link_of_another_host() {
         });
     });
 }
+
+#[test]
+fn closed_connection_leaves_a_full_gateway_after_two_minutes() {
+    assert_passes_on_default_link(|sim| {
+        sim.add_nat("client", Nat::new(NatType::PortRestricted).max_flow_count(1));
+        sim.add_host("server", run_echo_server);
+        sim.add_client("client", async {
+            let connect = || timeout(secs(5), TcpStream::connect("server:7000"));
+            let mut stream = connect().await??;
+            assert!(connect().await.is_err());
+            exchange_byte(&mut stream).await?;
+            drop(stream);
+            sleep(secs(110)).await;
+            assert!(connect().await.is_err());
+            sleep(secs(6)).await;
+            exchange_byte(&mut connect().await??).await
+        });
+    });
+}

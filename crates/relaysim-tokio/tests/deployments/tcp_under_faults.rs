@@ -289,3 +289,24 @@ fn note_lists_only_the_segments_that_a_later_incarnation_receives() {
         assert_eq!(notes.iter().any(|note| note.contains("received a packet")), has_note, "{downtime:?}: {notes:?}");
     }
 }
+
+#[test]
+fn new_connection_loses_full_segments_only_in_a_black_hole() {
+    let tunnel = create_link().mtu(1380);
+    for (link, length, expects_echo) in [
+        (tunnel.drop_fragments(), 1900, true),
+        (tunnel.mtu_black_hole(), 1900, false),
+        (tunnel.mtu_black_hole(), 1328, true),
+    ] {
+        assert_seeds_pass(|sim| {
+            sim.set_link("*", "*", link);
+            sim.add_host("server", run_echo_server);
+            sim.add_client("client", async move {
+                let (mut stream, mut message) = (TcpStream::connect("server:7000").await?, vec![0; length]);
+                stream.write_all(&message).await?;
+                assert_eq!(timeout(secs(30), stream.read_exact(&mut message)).await.is_ok(), expects_echo);
+                OK
+            });
+        });
+    }
+}

@@ -157,13 +157,12 @@ impl Mapping {
         self.later_flows.as_ref().and_then(|later| later.flows.get(&peer)).is_some_and(|flow| flow.expiry_ns > now_ns)
     }
 
-    #[inline(always)]
-    pub(super) fn admits_inbound_packet(
+    /// Whether a packet without a live flow may enter.
+    pub(super) fn admits_inbound_flow(
         &self,
         &FlowPacket { protocol, peer, tcp_flags, now_ns, .. }: &FlowPacket,
     ) -> bool {
         match self.nat_type {
-            _ if self.has_live_flow(peer, now_ns) => true,
             _ if protocol == Protocol::Tcp && tcp_flags & SegmentHeader::SYN == 0 => false,
             NatType::FullCone => self.is_live(now_ns),
             NatType::AddressRestricted => {
@@ -181,6 +180,23 @@ impl Mapping {
     /// From when another mapping may take the public endpoint.
     pub(super) fn get_release_ns(&self) -> u64 {
         self.list_flows().filter(|flow| flow.peer_port != 0).map(Flow::get_release_ns).max().unwrap_or(0)
+    }
+
+    fn find_flow(&mut self, peer: Endpoint) -> Option<&mut Flow> {
+        if self.first_flow.get_peer() == peer {
+            Some(&mut self.first_flow)
+        } else {
+            self.later_flows.as_mut()?.flows.get_mut(&peer)
+        }
+    }
+
+    /// From when the flow with `peer` no longer counts towards the limit of the gateway.
+    pub(super) fn get_flow_release_ns(&mut self, peer: Endpoint) -> u64 {
+        self.find_flow(peer).map_or(0, |flow| flow.get_release_ns())
+    }
+
+    pub(super) fn expire_flow(&mut self, peer: Endpoint) {
+        self.find_flow(peer).into_iter().for_each(|flow| flow.expiry_ns = 0);
     }
 
     pub(super) fn list_expiries(&self) -> impl Iterator<Item = (Endpoint, u64)> {

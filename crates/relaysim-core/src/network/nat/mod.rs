@@ -3,6 +3,7 @@
 //! A gateway is adjacent to its private hosts: it translates a source when the packet leaves its host, and a destination
 //! when the packet arrives. Only those hosts use its mappings. Senders select a link as `routing` describes.
 
+mod flow_limit;
 mod mapping;
 mod port_queue;
 mod routing;
@@ -14,6 +15,7 @@ pub use settings::{Nat, NatType};
 use super::interface::Interface;
 use super::packet::PacketHeader;
 use crate::rng::Rng;
+use flow_limit::{FlowKey, FlowTable};
 use mapping::{Mapping, PrivateKey};
 use port_queue::{MIN_PUBLIC_PORT, PortQueue};
 use relaysim_model::{AddressId, DropReason, Endpoint, HostId, Protocol, SegmentHeader};
@@ -66,11 +68,23 @@ pub(super) struct Gateway {
     /// For UDP and TCP.
     port_queues: [Option<Box<PortQueue>>; 2],
     routes: routing::PortRoutes,
+    /// Only with a `max_flow_count`.
+    flows: Option<Box<FlowTable>>,
 }
 
 impl Gateway {
     fn get_port_queue(&mut self, protocol: Protocol) -> &mut Option<Box<PortQueue>> {
         &mut self.port_queues[usize::from(protocol == Protocol::Tcp)]
+    }
+
+    /// Follows every change that can end the flows of `mapping` with `peers` sooner.
+    #[inline(never)]
+    fn reset_bounds(&mut self, mapping: &Mapping, peers: impl IntoIterator<Item = Endpoint>) {
+        self.reset_port_bound(mapping);
+        if let Some(flows) = &mut self.flows {
+            let (host, mapping) = (mapping.host, mapping.get_private_key());
+            peers.into_iter().for_each(|peer| flows.set_bound(FlowKey { host, mapping, peer }, 0));
+        }
     }
 
     /// Follows every change that can make the public endpoint of `mapping` free sooner.
@@ -126,7 +140,7 @@ impl NatTable {
 
     pub(super) fn add_gateway(&mut self, settings: Nat, public_address: AddressId) -> GatewayId {
         let (hosts, port_queues, routes) = Default::default();
-        self.gateways.push(Gateway { settings, public_address, hosts, port_queues, routes });
+        self.gateways.push(Gateway { settings, public_address, hosts, port_queues, routes, flows: None });
         let id = GatewayId(NonZeroU32::new(self.gateways.len() as u32).expect("the table is not empty"));
         self.gateway_ids.insert(public_address, id);
         id
@@ -206,16 +220,18 @@ impl NatTable {
         };
         let Some(id) = self.find_live_mapping(host, key, now_ns) else {
             can_open_flow().then_some(()).ok_or(DropReason::NoNatMapping)?;
+            self.admit_flow(gateway, FlowKey { host, mapping: key, peer }, now_ns)?;
             let public = if is_ipv4 { self.choose_public_endpoint(gateway, host, key, now_ns) } else { key.private };
             let mapping = Mapping::new(&self.gateways[gateway.get_index()].settings, host, key, public, packet);
             interface.recent_mapping = self.insert_mapping(gateway, mapping, now_ns);
             return Ok(Translation::Created(public));
         };
         let mapping = &self.mappings[id.0 as usize];
-        if !(packet.protocol == Protocol::Icmp || mapping.has_live_flow(peer, now_ns) || can_open_flow()) {
-            return Err(DropReason::NoNatMapping);
-        }
         let public = mapping.public;
+        if packet.protocol != Protocol::Icmp && !mapping.has_live_flow(peer, now_ns) {
+            can_open_flow().then_some(()).ok_or(DropReason::NoNatMapping)?;
+            self.admit_flow(gateway, FlowKey { host, mapping: key, peer }, now_ns)?;
+        }
         interface.recent_mapping = id;
         self.record_packet(interface, packet);
         Ok(Translation::Existing(public))
@@ -238,12 +254,29 @@ impl NatTable {
             interface.recent_mapping = *self.public_index.get(&key).ok_or(DropReason::NoNatMapping)?;
         }
         let mapping = &self.mappings[interface.recent_mapping.0 as usize];
-        if mapping.host != host || !mapping.admits_inbound_packet(packet) {
-            return Err(DropReason::NoNatMapping);
-        }
         let private = mapping.private;
+        if mapping.host != host || !mapping.has_live_flow(packet.peer, packet.now_ns) {
+            self.open_inbound_flow(interface, host, packet)?;
+        }
         self.record_packet(interface, packet);
         Ok(private)
+    }
+
+    /// Filters a packet to `host` that has no flow in the `recent_mapping` of its `interface`.
+    #[cold]
+    fn open_inbound_flow(
+        &mut self,
+        interface: &Interface,
+        host: HostId,
+        packet: &FlowPacket,
+    ) -> Result<(), DropReason> {
+        let mapping = &self.mappings[interface.recent_mapping.0 as usize];
+        if mapping.host != host || !mapping.admits_inbound_flow(packet) {
+            return Err(DropReason::NoNatMapping);
+        }
+        let key = FlowKey { host, mapping: mapping.get_private_key(), peer: packet.peer };
+        let gateway = interface.gateway.filter(|_| packet.protocol != Protocol::Icmp);
+        gateway.map_or(Ok(()), |gateway| self.admit_flow(gateway, key, packet.now_ns))
     }
 
     /// Records a packet of the `recent_mapping` of `interface`.
@@ -254,7 +287,7 @@ impl NatTable {
         if packet.tcp_flags & (SegmentHeader::SYN | SegmentHeader::FIN | SegmentHeader::RST) != 0
             && let Some(gateway) = interface.gateway
         {
-            self.gateways[gateway.get_index()].reset_port_bound(mapping);
+            self.gateways[gateway.get_index()].reset_bounds(mapping, [packet.peer]);
         }
     }
 
@@ -272,7 +305,7 @@ impl NatTable {
         for (key, id) in private_host.mappings.drain() {
             let mapping = self.mappings.remove(id.0 as usize);
             self.public_index.remove(&PublicKey::from_mapping(&mapping));
-            self.gateways[gateway.get_index()].reset_port_bound(&mapping);
+            self.gateways[gateway.get_index()].reset_bounds(&mapping, mapping.list_expiries().map(|(peer, _)| peer));
             let flows =
                 mapping.list_expiries().filter(|&(_, expiry_ns)| key.protocol == Protocol::Tcp && expiry_ns > now_ns);
             private_host.rebound_flows.extend(flows.map(|(peer, expiry_ns)| ((key, peer), expiry_ns)));
@@ -306,6 +339,7 @@ impl NatTable {
             let evicted = self.mappings.remove(id.0 as usize);
             let evicted_host = self.private_hosts.get_mut(&evicted.host).expect("the host has a gateway");
             evicted_host.mappings.remove(&evicted.get_private_key());
+            self.gateways[gateway.get_index()].reset_bounds(&evicted, evicted.list_expiries().map(|(peer, _)| peer));
         }
         self.gateways[gateway.get_index()].reset_port_bound(&mapping);
         let PrivateHost { mappings: host_mappings, sweep_length, .. } =

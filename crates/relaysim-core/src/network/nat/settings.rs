@@ -25,6 +25,7 @@ pub enum NatType {
 /// # use {relaysim_core::net::{Nat, NatType}, std::time::Duration};
 /// let nat = Nat::new(NatType::PortRestricted).udp_timeout(Duration::from_secs(20));
 /// let gateway = nat.tcp_timeout(Duration::from_secs(350)).refresh_on_inbound(false).preserve_ports(true);
+/// let home_router = nat.max_flow_count(2048).evict_when_full(true);
 /// ```
 #[derive(Clone, Copy, Debug)]
 pub struct Nat {
@@ -33,13 +34,23 @@ pub struct Nat {
     tcp_timeout: Duration,
     pub(super) refreshes_on_inbound: bool,
     pub(super) preserves_ports: bool,
+    pub(super) max_flow_count: Option<usize>,
+    pub(super) evicts_when_full: bool,
 }
 
 impl Nat {
     /// A gateway whose idle flows expire after 30 seconds for UDP, and after 124 minutes for TCP.
     pub fn new(nat_type: NatType) -> Self {
         let (udp_timeout, tcp_timeout) = (Duration::from_secs(30), Duration::from_secs(124 * 60));
-        Self { nat_type, udp_timeout, tcp_timeout, refreshes_on_inbound: true, preserves_ports: false }
+        Self {
+            nat_type,
+            udp_timeout,
+            tcp_timeout,
+            refreshes_on_inbound: true,
+            preserves_ports: false,
+            max_flow_count: None,
+            evicts_when_full: false,
+        }
     }
 
     /// Sets how long an idle UDP flow lasts.
@@ -67,7 +78,24 @@ impl Nat {
         Self { preserves_ports, ..self }
     }
 
+    /// Limits the UDP and TCP flows of all hosts together, as `nf_conntrack_max` does. By default there is no limit.
+    ///
+    /// A full gateway drops each packet that would open a flow.
+    #[must_use]
+    pub fn max_flow_count(self, count: usize) -> Self {
+        Self { max_flow_count: Some(count), ..self }
+    }
+
+    /// Sets whether a new flow instead replaces the one that would expire first.
+    #[must_use]
+    pub fn evict_when_full(self, evicts_when_full: bool) -> Self {
+        Self { evicts_when_full, ..self }
+    }
+
     pub(in crate::network) fn validate(&self) -> Result<(), String> {
+        if self.max_flow_count.map_or(self.evicts_when_full, |count| count == 0) {
+            return Err("a NAT gateway's max_flow_count must be nonzero, and evict_when_full needs one".to_owned());
+        }
         if self.udp_timeout.is_zero() || self.tcp_timeout.is_zero() {
             return Err("a NAT gateway needs a nonzero udp_timeout and tcp_timeout".to_owned());
         }

@@ -196,8 +196,12 @@ impl Network {
         executor: &mut Executor,
         id: TcpSocketId,
         option: TcpOption,
-        value: u32,
+        mut value: u32,
     ) -> Result<(), Errno> {
+        if matches!(option, TcpOption::ReceiveBufferSize | TcpOption::SendBufferSize) {
+            let host = self.tcp.socket(id).route.source_host;
+            value = self.limit_buffer_size(host, option == TcpOption::SendBufferSize, value);
+        }
         let socket = self.tcp.socket_mut(id);
         match option {
             TcpOption::OnlyV6 | TcpOption::TrafficClass | TcpOption::UnicastHops if !socket.local.is_ipv6 => {

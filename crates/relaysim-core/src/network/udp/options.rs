@@ -5,13 +5,14 @@ use crate::network::Network;
 use crate::network::binding::{Device, LocalAddress};
 use crate::network::errno::Errno;
 use crate::network::packet::PacketMode;
+use relaysim_model::HostId;
 use std::fmt::Debug;
 use std::io;
 
 /// `rmem_default` and `wmem_default`.
 const DEFAULT_BUFFER_SIZE: u32 = 212_992;
-/// `rmem_max` and `wmem_max`.
-const MAX_REQUESTED_BUFFER_SIZE: u32 = 4 << 20;
+/// The default of `rmem_max` and `wmem_max`.
+const DEFAULT_BUFFER_SIZE_LIMIT: u32 = 4 << 20;
 /// `SOCK_MIN_RCVBUF`.
 const MIN_RECEIVE_BUFFER_SIZE: u32 = 2304;
 /// `SOCK_MIN_SNDBUF`.
@@ -86,12 +87,12 @@ impl SocketOption {
 
     /// Returns the size that results from setting `SO_SNDBUF` to `value`, on any kind of socket.
     pub fn convert_send_buffer_size(value: u32) -> u32 {
-        Self::SendBufferSize.convert_value(value).expect("every size is valid")
+        Self::SendBufferSize.convert_value(value.min(DEFAULT_BUFFER_SIZE_LIMIT)).expect("every size is valid")
     }
 
     /// Returns what the kernel stores for `value`, which it reads as signed.
     pub(in crate::network) fn convert_value(self, value: u32) -> Result<u32, Errno> {
-        let buffer_size = value.min(MAX_REQUESTED_BUFFER_SIZE) * 2;
+        let buffer_size = value.min(i32::MAX as u32 / 2) * 2;
         match self {
             Self::ReceiveBufferSize => Ok(buffer_size.max(MIN_RECEIVE_BUFFER_SIZE)),
             Self::SendBufferSize => Ok(buffer_size.max(MIN_SEND_BUFFER_SIZE)),
@@ -166,7 +167,21 @@ impl UdpTable {
 }
 
 impl Network {
-    pub(crate) fn set_udp_option(&mut self, socket: SocketId, option: SocketOption, value: u32) -> Result<(), Errno> {
+    /// Applies the `rmem_max` or `wmem_max` of `host` to the `value` of `SO_RCVBUF` or `SO_SNDBUF`.
+    pub(in crate::network) fn limit_buffer_size(&self, host: HostId, is_send_buffer: bool, value: u32) -> u32 {
+        let limits = self.hosts.get(host.0 as usize).and_then(|host| host.buffer_size_limits);
+        value.min(limits.map_or(DEFAULT_BUFFER_SIZE_LIMIT, |limits| limits[usize::from(is_send_buffer)]))
+    }
+
+    pub(crate) fn set_udp_option(
+        &mut self,
+        socket: SocketId,
+        option: SocketOption,
+        mut value: u32,
+    ) -> Result<(), Errno> {
+        if matches!(option, SocketOption::ReceiveBufferSize | SocketOption::SendBufferSize) {
+            value = self.limit_buffer_size(self.udp.socket(socket).host, option == SocketOption::SendBufferSize, value);
+        }
         if matches!(option, SocketOption::Ttl | SocketOption::UnicastHops) {
             self.register_hop_limit(value);
         }

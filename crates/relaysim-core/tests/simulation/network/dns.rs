@@ -100,3 +100,45 @@ fn record_change_is_a_lifecycle_event() {
     });
     assert!(changes.eq([(20_000_000, 1)]));
 }
+
+#[test]
+fn cache_keeps_each_answer_for_its_ttl() {
+    let observe_addresses = |has_cache| {
+        let answers = observe_lookups("edge.example", vec![0, 1999, 2000, 4999, 5000], |sim| {
+            sim.schedule_dns_record(ms(100), "edge.example", [IpAddr::from([192, 0, 2, 1])]);
+            sim.schedule_dns_record(ms(2100), "edge.example", [IpAddr::from([192, 0, 2, 2])]);
+            sim.set_dns_ttl("*", ms(60_000));
+            sim.set_dns_ttl("EDGE.example.", ms(3000));
+            sim.set_dns_negative_ttl("*.example", ms(2000));
+            if has_cache {
+                sim.add_dns_cache("client");
+            }
+        });
+        Vec::from_iter(answers.iter().map(|(_, answer)| answer.strip_prefix("[192.0.2.").unwrap_or("none]"))).concat()
+    };
+    assert_eq!([false, true].map(observe_addresses), ["none]1]1]2]2]", "none]none]1]1]2]"]);
+}
+
+#[test]
+fn name_server_sends_the_ttl_and_a_soa_record() {
+    let query = b"\0\x07\x01\0\0\x01\0\0\0\0\0\0\x04edge\0\0\x01\0\x01";
+    let observation = observe_network(|testbed| {
+        testbed.add_peer("client", async move |socket| {
+            for time_ms in [0, 2000, 10_000] {
+                sleep_until(time_ms).await;
+                send_datagram(socket, query, ([127, 0, 0, 53], 53));
+            }
+        });
+        testbed.sim.virtualize_std();
+        testbed.sim.schedule_dns_record(ms(1000), "edge", [IpAddr::from([192, 0, 2, 1])]);
+        testbed.sim.set_dns_ttl("edge", ms(30_000));
+        testbed.sim.set_dns_negative_ttl("*", ms(2000));
+        testbed.sim.add_dns_cache("client");
+    });
+    let responses = observation.map_arrivals("client", |arrival| arrival.payload.clone());
+    let (header, soa_record) = (&responses[0][2..12], &responses[0][query.len()..]);
+    assert_eq!(header, b"\x81\x83\0\x01\0\0\0\x01\0\0");
+    assert!(soa_record.starts_with(b"\0\0\x06\0\x01\0\0\0\x02\0\x16") && soa_record.ends_with(&[0, 0, 0, 2]));
+    let expected_ends = [30, 22].map(|ttl| [0, 0, 0, ttl, 0, 4, 192, 0, 2, 1]);
+    assert_eq!([1, 2].map(|index| *responses[index].last_chunk().unwrap()), expected_ends);
+}

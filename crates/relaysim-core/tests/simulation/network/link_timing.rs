@@ -153,3 +153,69 @@ fn waiting_reader_receives_the_whole_burst_of_a_released_hold() {
     let (numbers, _) = observe_probe(500, 10, |sim| sim.schedule_fault(ms(5), Fault::hold("a", "b", ms(400))));
     assert!(numbers.into_iter().eq(0..5000));
 }
+
+/// Returns the delays of a burst of four packets at 0 ms and another at 20 ms, without the latency of 1 ms.
+fn observe_trace(contents: &str, offset_ms: u64) -> Vec<u64> {
+    let (_, delays) = observe_probe(4, 2, |sim| {
+        let trace = sim.add_link_trace(contents).start_at(ms(offset_ms));
+        sim.set_resolution(ms(1) / 10);
+        sim.set_link("*", "*", create_link(1).trace(trace, 100_000));
+    });
+    delays.iter().map(|delay| delay - 1000).collect()
+}
+
+#[test]
+fn mahimahi_trace_sends_1500_bytes_per_line_and_repeats() {
+    let expected = [2000, 2000, 5000, 12_000, 4000, 6000, 6000, 9000];
+    assert_eq!(observe_trace("2\n2\n5\n12\n", 0), expected);
+    assert_eq!(observe_trace("\u{feff}# LTE\r\n2\r\n 2\r\n\r\n5\r\n12", 24), expected);
+    assert_eq!(observe_trace("2\n2\n5\n12\n", 3)[..4], [2000, 9000, 11_000, 11_000]);
+}
+
+#[test]
+fn csv_trace_sets_the_rate_the_delay_and_the_loss() {
+    let expected = [1000, 2000, 19_000, 21_000, 11_000, 12_000, 13_000, 14_000];
+    for contents in [
+        "time_ms,rate_mbps,delay_ms\n0,10,0\n2,0,0\n12,5,5\n20,10,10",
+        "\u{feff}Cell,\"Timestamp (s)\", RTT [us] ,DL Bitrate (kbit/s),\r\n\r\n\"a,b\",1700000000,0,1e4,\r\n,1700000000.002,0,0\r\n\
+         ,1700000000.012,10000,5000\r\n,1700000000.020,20000,10000\r\n,,,,\r\n",
+    ] {
+        assert_eq!(observe_trace(contents, 0), expected, "{contents:?}");
+    }
+    assert_eq!(observe_trace("time_ms,loss %\n0,0\n15,100", 0).len(), 4);
+}
+
+#[test]
+fn link_fault_takes_over_the_backlog_of_a_trace() {
+    let (_, delays) = observe_probe(4, 1, |sim| {
+        let trace = sim.add_link_trace("2\n100");
+        sim.set_link("*", "*", create_link(5).trace(trace, 100_000));
+        sim.schedule_fault(ms(10), Fault::link("a", "b", create_link(5).bandwidth(1_000_000, 100_000), ms(20)));
+    });
+    assert_eq!(delays, [7000, 23_000, 33_000, 105_000]);
+}
+
+#[test]
+fn slots_deliver_packets_together() {
+    let link = create_link(10).bandwidth(10_000_000, 100_000).slots(ms(8));
+    let (numbers, delays) = observe_probe(16, 1, |sim| sim.set_link("*", "*", link));
+    assert!(numbers.is_sorted() && numbers.len() == 16 && (11_000..19_000).contains(&delays[0]), "{delays:?}");
+    let slots = Vec::from_iter(delays.chunk_by(PartialEq::eq));
+    assert_eq!((slots[1].len(), slots[1][0] - slots[0][0]), (8, 8000));
+}
+
+#[test]
+fn matrix_sets_the_latency_of_each_direction() {
+    for (contents, expected_us) in [
+        ("from,a,b\na,0,12.5\nb,30,0", 12_500),
+        ("\u{feff},A*,b\r\n\r\nb, 30 ms ,-\r\n", 30_000),
+        ("from,*\n*,7\na,0.009s", 9000),
+    ] {
+        let observe_delay = |set_matrix: fn(&mut Sim, &'static str, Link)| {
+            let configure = |sim: &mut Sim| (sim.set_resolution(ms(1) / 100), set_matrix(sim, contents, Link::new())).1;
+            observe_probe(1, 1, configure).1[0]
+        };
+        let delays = [observe_delay(Sim::set_latency_matrix), observe_delay(Sim::set_rtt_matrix)];
+        assert_eq!(delays, [expected_us, expected_us / 2], "{contents:?}");
+    }
+}

@@ -196,3 +196,38 @@ fn free_port_is_preserved_until_a_rebinding() {
     });
     assert_eq!(observation.map_arrivals("server", |arrival| arrival.source.port() == PORT), [true, false, true, false]);
 }
+
+#[test]
+fn full_gateway_refuses_or_evicts_the_flows_of_all_its_hosts() {
+    for nat_type in [NatType::FullCone, NatType::Symmetric] {
+        // A full cone lets the server open the evicted flow again.
+        let after_eviction = if nat_type == NatType::FullCone { "pong@2 push@901" } else { "pong@2" };
+        for (evicts_when_full, expected_viewer_arrivals, expected_node_arrivals) in
+            [(false, "pong@1502", "pong@2 push@901"), (true, "pong@802 pong@1502", after_eviction)]
+        {
+            let observation = observe_network(|testbed| {
+                let get_mapping = track_first_source(testbed);
+                testbed.add_peer("server", async move |socket| {
+                    sleep_until(900).await;
+                    send_datagram(socket, "push", get_mapping());
+                });
+                testbed.add_peer("other", async |_| {});
+                testbed.add_peer("home-node", async |socket| {
+                    send_datagram(socket, "ping", get_address(0));
+                    send_timestamps(socket, 1, 8, [100]).await;
+                });
+                testbed.add_peer("home-viewer", async |socket| {
+                    for time_ms in [800, 1500] {
+                        sleep_until(time_ms).await;
+                        send_datagram(socket, "ping", get_address(0));
+                    }
+                });
+                let nat = Nat::new(nat_type).udp_timeout(ms(1000)).max_flow_count(2).evict_when_full(evicts_when_full);
+                testbed.sim.add_nat("home-*", nat);
+            });
+            assert_eq!(observation.format_arrivals("home-viewer"), expected_viewer_arrivals, "{nat_type:?}");
+            assert_eq!(observation.format_arrivals("home-node"), expected_node_arrivals, "{nat_type:?}");
+            assert_eq!(count_drops(&observation.summary, DropReason::NatTableFull), usize::from(!evicts_when_full));
+        }
+    }
+}

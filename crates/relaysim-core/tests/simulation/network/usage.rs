@@ -51,3 +51,44 @@ fn invalid_network_names_its_cause() {
     assert_usage_error(&[], "is empty", |sim| sim.set_dns_delay(ms(2)..=ms(1)));
     assert_usage_error(&[], "probability -1", |sim| sim.set_dns_failure_probability(-1.0));
 }
+
+#[test]
+fn invalid_trace_or_matrix_names_its_line() {
+    for (contents, expected_text) in [
+        (&b"\n"[..], "it is empty"),
+        (b"0\n0", "no line after time 0"),
+        (b"1\r\n\r\n# note\r\n2.5\r\n3", "line 4: \"2.5\" is not a whole number"),
+        (b"5\n4", "line 2: the time does not follow"),
+        (b"\xff\xfe1\0", "line 1: the text is not UTF-8"),
+        (b"0,12\n1,13", "line 1: expected a mahimahi timestamp, or a comma-separated header"),
+        (b"time_s;rate_mbps\n0;1", "line 1: expected a mahimahi timestamp"),
+        (b"time,rate_mbps\n0,1", "line 1: the column \"time\" must end with one of the units ms, s, us"),
+        (b"time_s,rate (MBps)\n0,1", "the column \"rate (MBps)\" must end"),
+        (b"time_s,delay_ms,rtt_ms\n0,1,2", "have the same quantity"),
+        (b"time_s,rate_mbps\n0,1,5", "line 2: \"5\" follows the last of 2 columns"),
+        (b"time_s,rate_mbps\n0,1\n1", "line 3: \"\" in the column \"rate_mbps\" is not a number"),
+        (b"time_s,loss_fraction\n0,5", "line 2: \"5\" in the column \"loss_fraction\" is not a number from 0 to 1"),
+        (b"time_s,rate_mbps\n0,NaN", "line 2"),
+        (b"time_s,rate_mbps\n0,0", "nonzero rate"),
+    ] {
+        assert_usage_error(&[], expected_text, |sim| _ = sim.add_link_trace(contents));
+    }
+    for (contents, expected_text) in [
+        ("from;client\nclient;1", "line 1: expected a corner cell"),
+        ("from,client\n\nclient,-1", "line 3: \"-1\" is not a latency"),
+        ("from,client\nclient,1,5", "line 2: \"5\" follows"),
+        ("from,client\nclient,1\nclient,2", "line 3: the latency from \"client\" to \"client\" is repeated"),
+        ("from,eu-*\nclient,1", "no host matches \"eu-*\""),
+        ("from,client", "it has no latency"),
+    ] {
+        assert_usage_error(&[], expected_text, |sim| sim.set_latency_matrix(contents, Link::new()));
+    }
+    let link = Link::new().trace(relaysim_core::LinkTrace::new(0, 1), 1);
+    assert_usage_error(&[], "the test adds 0 link traces", |sim| sim.set_link("*", "*", link));
+    assert_usage_error(&[], "nonzero slot_interval", |sim| sim.set_link("*", "*", Link::new().slots(ms(0))));
+    assert_usage_error(&[], "whole number of seconds", |sim| sim.set_dns_ttl("*", ms(1500)));
+    assert_usage_error(&[], "max_flow_count", |sim| {
+        _ = sim.add_nat("*", Nat::new(NatType::FullCone).max_flow_count(0))
+    });
+    assert_usage_error(&[], "virtualize_std", |sim| sim.schedule_fault(ms(1), Fault::disk_full("client", ms(1))));
+}

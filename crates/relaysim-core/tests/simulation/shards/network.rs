@@ -155,7 +155,7 @@ fn draw_fault(rng: &mut Rng, private_hosts: &[u64]) -> Fault {
     selectors.into_iter().filter(|_| rng.draw_bool(0.2)).fold(fault, Fault::only)
 }
 
-fn add_random_network(sim: &mut Sim) {
+fn add_random_network(sim: &mut Sim, configure_nat: fn(Nat) -> Nat) {
     let (mut rng, names) =
         (sim.create_rng("network"), Vec::from_iter((0..PEER_COUNT).map(|index| format!("peer-{index}"))));
     let mut ips: Vec<IpAddr> = names.iter().map(|name| sim.get_host_address(name)).take(5).collect();
@@ -165,7 +165,10 @@ fn add_random_network(sim: &mut Sim) {
         let types = [NatType::FullCone, NatType::AddressRestricted, NatType::PortRestricted, NatType::Symmetric];
         if let Some(&nat_type) = types.get(rng.draw_below(5) as usize) {
             let nat = Nat::new(nat_type).udp_timeout(ms(60)).preserve_ports(hosts.len() == 1);
-            ips.push(sim.add_nat(Vec::from_iter(hosts.iter().map(|&index| &*names[index as usize])).join(","), nat));
+            ips.push(sim.add_nat(
+                Vec::from_iter(hosts.iter().map(|&index| &*names[index as usize])).join(","),
+                configure_nat(nat),
+            ));
             private_hosts.splice(..0, hosts.iter().copied());
         }
     }
@@ -199,8 +202,24 @@ fn add_random_network(sim: &mut Sim) {
 fn random_network_is_equal() {
     // In seed 221, the reply to a stale segment is dropped.
     for inputs in list_seeds(12).chain([create_inputs(221)]) {
-        let summary = assert_equal_runs(&inputs, &add_random_network);
+        let summary = assert_equal_runs(&inputs, &|sim| add_random_network(sim, |nat| nat));
         assert_passed(&summary);
         assert!(summary.counters.delivery_count > 100, "seed {}", inputs.seed);
     }
+}
+
+#[test]
+fn traces_slots_black_holes_and_full_gateways_are_equal() {
+    let set_up = |sim: &mut Sim| {
+        let limits: [fn(Nat) -> Nat; _] =
+            [|nat| nat.max_flow_count(3), |nat| nat.max_flow_count(3).evict_when_full(true)];
+        add_random_network(sim, limits[sim.seed() as usize % 2]);
+        let mut rng = sim.create_rng("links");
+        let traces = ["1\n1\n4\n9", "time_ms,rate_mbps,delay_ms,loss_pct\n0,3,7,0\n20,0,0,0\n25,1,2,10"];
+        let [first_trace, second_trace] = traces.map(|contents| sim.add_link_trace(contents));
+        sim.set_link_one_way("peer-0", "*", draw_link(&mut rng).trace(first_trace, 10_000));
+        sim.set_link("peer-1", "*", draw_link(&mut rng).trace(second_trace.start_at(ms(7)), 10_000).slots(ms(3)));
+        sim.set_link("peer-2", "*", draw_link(&mut rng).mtu(1000).mtu_black_hole());
+    };
+    list_seeds(6).for_each(|inputs| assert_passed(&assert_equal_runs(&inputs, &set_up)));
 }
