@@ -494,3 +494,36 @@ fn rejected_mismatch_with_one_shard_is_kept() {
     let task = ["a", "b"].iter().flat_map(|worker| fixture.acquire_leases(worker, 1)).next().unwrap();
     assert!(matches!(resolve_seed(task.get_executions(), task.get_requirement()), Resolution::Mismatch(_)));
 }
+
+/// Submits seeds with 4 shards. The worker `small` has 2 cores, and all others have 100.
+fn submit_sharded_seeds(fixture: &Fixture, seeds: &str) {
+    fixture.descriptions.borrow_mut().insert("small".into(), WorkerDescription { core_count: 2, ..Default::default() });
+    fixture.acquire_leases(FAULTY.0, 0);
+    fixture.submit_campaign(1, seeds, |options, _| {
+        (options.shard_count, options.verification_rate) = (4, "all".parse().ok());
+    });
+    assert!(fixture.acquire_leases("small", 2).is_empty());
+}
+
+#[test]
+fn sharded_seed_does_not_wait_for_a_quarantined_larger_worker() {
+    let fixture = Fixture::new(LONG_LEASES);
+    submit_sharded_seeds(&fixture, "0..20");
+    for task in fixture.acquire_leases(FAULTY.0, 40) {
+        fixture.send_result(FAULTY.0, task.id, create_error("no space"));
+    }
+    assert_eq!(fixture.acquire_seeds("small", 2), [0]);
+}
+
+#[test]
+fn smaller_worker_verifies_a_sharded_seed_if_the_only_larger_one_must_not() {
+    let fixture = Fixture::new(LONG_LEASES);
+    submit_sharded_seeds(&fixture, "0..11");
+    assert_eq!(fixture.execute_seeds(FAULTY, 40), 10);
+    HEALTHY.into_iter().for_each(|worker| assert_eq!(fixture.execute_seeds(worker, 20), 5));
+    assert!(fixture.acquire_leases("small", 2).is_empty());
+    fixture.send_request(ExchangeRequest { is_exiting: true, ..fixture.create_request("b", 0, Vec::new()) });
+    assert_eq!(fixture.execute_seeds(HEALTHY[0], 4), 1);
+    assert!(fixture.acquire_leases("a", 4).is_empty());
+    assert_eq!(fixture.acquire_seeds("small", 2), [10]);
+}
