@@ -96,7 +96,8 @@ impl Database {
                 spec_digest: spec.compute_digest(),
                 build_id: spec.build_id,
                 download_time: DOWNLOAD_TIME,
-                shard_count: 1,
+                // The spec has one shard, because the comparison with one shard needs a real build.
+                shard_count: if set_id == result_set_id { submission.shard_count } else { 1 },
                 verification_rate,
                 hang_timeout: HANG_TIMEOUT,
                 run_timeout: None,

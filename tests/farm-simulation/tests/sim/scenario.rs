@@ -32,6 +32,7 @@ pub struct Submission {
     pub result_set_id: ResultSetId,
     pub program: Program,
     pub seeds: SeedRange,
+    pub shard_count: u32,
     pub verification_percent: u32,
     pub priority: NonZeroU32,
     pub max_failure_count: Option<NonZeroU32>,
@@ -62,18 +63,23 @@ impl Scenario {
             defect: defect.filter(|_| index == 0),
         }));
         let core_count: usize = machines.iter().map(|machine| machine.core_count.get()).sum();
-        let mut submissions = Vec::new();
+        let mut submissions = Vec::<Submission>::new();
         for result_set_id in 1..=random.i64(1..=2) {
-            let run_ms = 40 << random.u32(..7);
-            let program = Program {
-                run_ms,
+            let new_program = Program {
+                run_ms: 40 << random.u32(..7),
                 failure_period: [5, 23, 1000][random.usize(..3)],
                 has_endless_seeds: random.u8(..4) == 0,
                 has_invalid_seeds: random.u8(..4) == 0,
                 is_nondeterministic,
                 salt: result_set_id,
             };
-            let seed_count = (WORK_DURATION.as_millis() as u64 * core_count as u64 / run_ms).clamp(12, MAX_SEED_COUNT);
+            // As after `--fresh`, the second result set can have the spec of the first.
+            let (program, shard_count) = match submissions.first().filter(|_| random.u8(..3) == 0) {
+                Some(first) => (first.program, first.shard_count),
+                None => (new_program, [1, 1, 1, 2, 3][random.usize(..5)]),
+            };
+            let core_ms = program.run_ms * u64::from(shard_count);
+            let seed_count = (WORK_DURATION.as_millis() as u64 * core_count as u64 / core_ms).clamp(12, MAX_SEED_COUNT);
             let verification_percent = [0, 10, 50, 100][random.usize(..4)];
             // The second campaign of a result set overlaps the first.
             for first_seed in [0, seed_count / 3].into_iter().take(random.usize(1..=2)) {
@@ -83,6 +89,7 @@ impl Scenario {
                     result_set_id: ResultSetId(result_set_id),
                     program,
                     seeds: format!("{first_seed}..{}", first_seed + seed_count * 2 / 3).parse().expect("it has seeds"),
+                    shard_count,
                     verification_percent,
                     priority: NonZeroU32::MIN.saturating_add(random.u32(..3)),
                     max_failure_count: NonZeroU32::new(random.u32(..6)).filter(|_| random.u8(..6) == 0),
