@@ -28,7 +28,7 @@ runners=()
 )
 # Each of the first four hosts then runs a quarter of these workers in the load generator.
 load_worker_count=${LOAD_WORKER_COUNT:-0}
-# The generator repeats the executions of 16 seeds. With this runner, they are the true results of all others.
+# The generator repeats the executions of 16 seeds. With this runner, each of its processes has the same 16.
 load_runner="'$faulty_runner' '.spec.seed %= 16'"
 readonly WORKERS=(31 32 33 34 "${!runners[@]}")
 readonly MEMBER_LIST=$SUBNET.10,$SUBNET.11,$SUBNET.12
@@ -229,14 +229,15 @@ run_load_client() {
     done
 }
 
-reference_options=(--jobs 4) check_options=()
+mkdir "$output_directory"
 if ((load_worker_count > 0)); then
     ulimit -n 20000
     # A bundle has the seed of its verdict, but the trace of one of the 16.
-    reference_options+=(--runner "$load_runner") check_options+=(--max-replay-count 0)
+    check_options=(--max-replay-count 0)
+else
+    relaysim "${run_arguments[@]}" --jobs 4 >"$output_directory/reference.jsonl" || (($? == 1 || $? == 4)) || exit 2
+    check_options=(--reference reference.jsonl)
 fi
-mkdir "$output_directory"
-relaysim "${run_arguments[@]}" "${reference_options[@]}" >"$output_directory/reference.jsonl" || (($? == 1 || $? == 4)) || exit 2
 cd "$output_directory"
 
 mount --mkdir --types tmpfs namespaces /run/netns
@@ -298,6 +299,6 @@ log_event "the proxy has used $(ps -o times= -p "$proxy_id" | xargs) s of CPU ti
 inject_kill 21 1
 RELAYSIM_FARM=http://$SUBNET.21:7400
 until relaysim farm list &>/dev/null; do sleep 1; done
-time relaysim-farm-check check --history history.jsonl --reference reference.jsonl --farm "$RELAYSIM_FARM" \
+time relaysim-farm-check check --history history.jsonl --farm "$RELAYSIM_FARM" \
     "${check_options[@]}" --faulty-worker worker-38 client-*.jsonl | tee check.log
 ! grep VIOLATION events.log
