@@ -59,6 +59,7 @@ impl CampaignSpec {
             schedule: self.schedule.clone(),
             branch: None,
             shard_count: self.shard_count,
+            ..RunSpec::default()
         }
     }
 }

@@ -49,7 +49,7 @@ pub use outcome::fail_run;
 pub use relaysim_model::{Link, LinkTrace};
 pub use rng::Rng;
 pub use run::{RunOptions, run};
-pub use shard::{ShardMerger, ShardRole, ShardRuntime, SharedMemory};
+pub use shard::{ShardMerger, ShardOptions, ShardRole, ShardRuntime, SharedMemory};
 pub use sim::{
     HostState, Monitor, Program, ProgramEntry, Sim, ValueSource, consume_cpu, reach_marker, record_value, with_host,
 };

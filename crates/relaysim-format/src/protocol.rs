@@ -6,7 +6,9 @@
 //! the process.
 
 use crate::json::{decode_json, encode_json};
-use crate::{Checkpoint, RunRequest, RunSummary, ShardMessage, SnapshotState, TraceRecord};
+use crate::{
+    Checkpoint, RunRequest, RunSummary, ShardAssignment, ShardMessage, ShardProfile, SnapshotState, TraceRecord,
+};
 use serde::{Deserialize, Serialize};
 use std::io::{self, BufRead, Read, Write};
 
@@ -48,6 +50,8 @@ pub(crate) enum Tag {
     ShardedRequest = 18,
     ShardMessage = 19,
     Breakpoint = 20,
+    ShardAssignment = 22,
+    ShardProfile = 23,
     Snapshot = 24,
     Tasks = 25,
     TlsSecret = 26,
@@ -103,6 +107,10 @@ pub enum Frame<'a> {
     ShardMessage(Box<ShardMessage>),
     /// The ID of the process that waits at [`Capture::shard_breakpoint`](crate::Capture::shard_breakpoint).
     Breakpoint(u32),
+    /// What a run with [`RunSpec::is_probe`](crate::RunSpec::is_probe) proposes.
+    ShardAssignment(ShardAssignment),
+    /// Where the time of a run with several shards went.
+    ShardProfile(ShardProfile),
     /// The last frame. Without it the attempt failed.
     Summary(Box<RunSummary>),
 }
@@ -162,6 +170,8 @@ impl<'a> Frame<'a> {
                 write_json_with_bytes(output, Tag::ShardMessage, message, &message.tick_blocks)
             }
             Self::Breakpoint(process_id) => write_json(output, Tag::Breakpoint, process_id),
+            Self::ShardAssignment(assignment) => write_json(output, Tag::ShardAssignment, assignment),
+            Self::ShardProfile(profile) => write_json(output, Tag::ShardProfile, profile),
             Self::Summary(summary) => write_summary(output, summary),
         }
     }
@@ -189,6 +199,8 @@ impl<'a> Frame<'a> {
                 Self::ShardMessage(Box::new(ShardMessage { tick_blocks: tick_blocks.to_vec(), ..decode_json(json)? }))
             }
             Tag::Breakpoint => Self::Breakpoint(decode_json(payload)?),
+            Tag::ShardAssignment => Self::ShardAssignment(decode_json(payload)?),
+            Tag::ShardProfile => Self::ShardProfile(decode_json(payload)?),
             Tag::Summary => Self::Summary(Box::new(decode_summary(payload)?)),
             Tag::Request | Tag::BranchRequest | Tag::ShardedRequest | Tag::BundleHeader => {
                 return Err(create_data_error(format!("unexpected {tag:?} frame")));

@@ -1,7 +1,7 @@
 //! The input of a run.
 
 use crate::protocol::CapturedEvent;
-use crate::{Branch, Checkpoint, EventFilter, FaultSchedule, ShardCount};
+use crate::{Branch, Checkpoint, EventFilter, FaultSchedule, ShardAssignment, ShardCount};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -24,6 +24,12 @@ pub struct RunSpec {
     /// The number of processes among which the hosts are divided.
     #[serde(default, skip_serializing_if = "ShardCount::is_one")]
     pub shard_count: ShardCount,
+    /// How they are divided. Without it, they are dealt out in order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shard_assignment: Option<ShardAssignment>,
+    /// Whether a run with several shards ends early, and proposes a `shard_assignment`. Its summary is no verdict.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_probe: bool,
 }
 
 /// One execution of a [`RunSpec`]. Only `spec` affects the trace.

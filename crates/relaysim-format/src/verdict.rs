@@ -2,7 +2,7 @@
 
 use crate::{
     Compressed, Distribution, Expectations, FailureKind, FaultStatistics, RunCounters, RunResult, RunSummary,
-    SourceFingerprint, TraceHash,
+    ShardProfile, SourceFingerprint, TraceHash,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -88,6 +88,9 @@ pub struct Outcome {
     pub expectations: Expectations,
     /// The wall time of this execution.
     pub wall_seconds: f64,
+    /// With several shards: where that time went.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shard_profile: Option<Box<ShardProfile>>,
     /// The name of the worker that executed it.
     pub worker: String,
     /// The guard's kernel layers that the machine or the runner command refused.
@@ -118,6 +121,7 @@ impl Outcome {
             missing_files: summary.missing_files.clone(),
             expectations: summary.expectations.clone(),
             wall_seconds: wall_time.as_secs_f64(),
+            shard_profile: None,
             worker: worker.to_owned(),
             missing_guard_layers: Vec::new(),
         })

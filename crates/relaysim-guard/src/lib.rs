@@ -56,7 +56,7 @@ pub use policy::program_allocator::register_allocator;
 pub use policy::reclamation::MemoryReclaimer;
 pub use run::{enter, exit_print_scope, finish_run};
 pub use shard_wait::{disable_spinning, sleep_on_word, spin_until, wake_sleeper};
-pub use shards::{ForkedProcess, ShardProcesses, fork_shards};
+pub use shards::{ForkedProcess, ShardProcesses, fork_shards, set_shard_phase};
 pub use shared_state::{SharedStateDetector, enable_shared_state_detection};
 pub use snapshot::{allow_debugger, get_process_id, restore_huge_pages, serve_forks, wait_for_debugger};
 pub use sys::entry_point::set_command_line;

@@ -29,6 +29,7 @@ mod record;
 mod segment;
 mod shard_count;
 mod shard_message;
+mod shard_profile;
 mod shared_state;
 mod stack_samples;
 mod static_table;
@@ -59,6 +60,7 @@ pub use record::TraceRecord;
 pub use segment::SegmentHeader;
 pub use shard_count::ShardCount;
 pub use shard_message::{ShardDefinition, ShardEndReason, ShardEnding, ShardMessage, ShardObservation, ShardTotals};
+pub use shard_profile::{BusyHost, HostLoads, ShardAssignment, ShardPhase, ShardProfile, ShardStatistics};
 pub use shared_state::{MemoryAccess, SharedStateDetection, StateConflict};
 pub use stack_samples::StackSamples;
 pub use static_table::{

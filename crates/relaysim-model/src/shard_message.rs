@@ -1,6 +1,6 @@
 //! What a shard tells the supervisor of its run. Both are processes of one build, so the types have no versions.
 
-use crate::{Distribution, Failure, RunCounters};
+use crate::{Distribution, Failure, HostLoads, RunCounters};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -69,6 +69,8 @@ pub struct ShardEnding {
     pub tick: u64,
     /// Why the shard has ended.
     pub reason: ShardEndReason,
+    /// The work of its hosts.
+    pub loads: HostLoads,
     /// The number of its clients that have not returned.
     pub running_client_count: usize,
     /// The markers and values that its summary omits, because they may be later than the end of the run.

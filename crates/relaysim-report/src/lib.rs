@@ -12,7 +12,7 @@ mod variation;
 
 pub use campaign::{
     CampaignReport, CampaignSummary, FailedSeed, FailureGroup, FaultReport, MarkerCoverage, NotRunSeed,
-    RunTimePercentiles, SkippedItems, format_seed_count, format_test_name, render_junit_report,
+    RunTimePercentiles, ShardReport, SkippedItems, format_seed_count, format_test_name, render_junit_report,
 };
 pub use campaign::{SeedValue, ValueBaseline, ValueReport, ValueStatistics};
 use campaign::{format_number, format_rate};

@@ -1,6 +1,8 @@
 //! Grouping and statistics of campaign reports.
 
-use relaysim_format::{BuildId, Failure, FailureKind, Outcome, RunResult, RunSummary, Verdict};
+use relaysim_format::{
+    BuildId, BusyHost, Failure, FailureKind, Outcome, RunResult, RunSummary, ShardProfile, ShardStatistics, Verdict,
+};
 use relaysim_report::{CampaignReport, CampaignSummary, RunTimePercentiles, render_junit_report};
 use std::time::Duration;
 
@@ -99,4 +101,34 @@ fn seeds_after_the_failure_limit_are_skipped_in_junit() {
 fn campaign_without_verdicts_is_a_junit_error() {
     let document = render_junit_report(&[create_report(0..0)], &Default::default());
     assert!(document.contains("errors=\"1\"") && document.contains("103 seeds not run"), "{document}");
+}
+
+#[test]
+fn slow_run_gets_the_advice_to_use_shards_and_a_sharded_one_its_profile() {
+    let advice = "help: seed 61 took 61s on one core; `--shards 8`";
+    assert!(!create_report(1..=60).to_string().contains("--shards"));
+    assert!(create_report(1..=61).to_string().contains(advice));
+
+    let mut summary = CampaignSummary::default();
+    for seed in [70, 90, 80] {
+        let shard =
+            |event_count, phase_sample_counts| ShardStatistics { host_count: 3, event_count, phase_sample_counts };
+        let mut verdict = create_verdict(seed);
+        verdict.outcome.shard_profile = Some(Box::new(ShardProfile {
+            shards: vec![shard(300, [seed as u32, 6, 4]), shard(100, [0; 3])],
+            busiest_hosts: vec![BusyHost { name: "edge-0".into(), shard: 0, event_count: 200 }],
+            lookahead_ns: 500_000,
+            lookahead_limit: "the link from edge-0 to edge-1".into(),
+        }));
+        let mut other = CampaignSummary::default();
+        other.add_verdict(&verdict);
+        summary.merge(&serde_json::from_value(serde_json::json!(other)).unwrap());
+    }
+    let text = summary.create_report("test", BuildId::compute(b""), 3, str::to_owned).to_string();
+    let expected = "Shards of the slowest seed, 90:
+  shard 0: 3 host(s), 75% of the events; computing 90%, exchanging 6%, waiting 4%
+  shard 1: 3 host(s), 25% of the events
+  busiest hosts: edge-0 (50%, shard 0)
+  lookahead: 500µs, limited by the link from edge-0 to edge-1\n";
+    assert!(text.contains(expected) && !text.contains("--shards"), "{text}");
 }

@@ -9,7 +9,10 @@ use crate::run_timeout::{RunTimeout, describe_timed_out_run, is_interrupted};
 use crate::snapshot::{PrefixCache, ResumedRun, SnapshotClient};
 use crate::{describe_divergence, escape_control_characters};
 use relaysim_format::protocol::{self, Frame, LogLine};
-use relaysim_format::{RequiredOutput, RunRequest, RunResult, RunSpec, RunSummary, SnapshotState, TimedOutRun};
+use relaysim_format::{
+    FaultSchedule, RequiredOutput, RunRequest, RunResult, RunSpec, RunSummary, ShardAssignment, ShardProfile,
+    SnapshotState, TimedOutRun,
+};
 use std::ffi::OsString;
 use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
@@ -51,8 +54,12 @@ pub struct Execution {
     pub log_tail: Vec<LogLine>,
     /// The guard's kernel layers that were unavailable. Without them, an escape that bypasses libc goes undetected.
     pub missing_layers: Vec<String>,
-    /// The time from the start of the process to its exit.
+    /// The time from the start of the process, or of its probe, to its exit.
     pub wall_time: Duration,
+    /// What a probe has added to the spec of the request.
+    pub shard_assignment: Option<ShardAssignment>,
+    /// With several shards: where the time went.
+    pub shard_profile: Option<Box<ShardProfile>>,
 }
 
 /// What the last frame of a process reports.
@@ -75,6 +82,12 @@ pub const EMULATOR_HINT: &str = "probable cause: one execution ran under an emul
     the hardware's, as QEMU's does in the sign of a NaN; replay it natively";
 
 impl Execution {
+    /// Creates an execution that has nothing but `summary`.
+    pub fn new(summary: RunSummary) -> Self {
+        let (log_tail, missing_layers, wall_time, shard_assignment, shard_profile) = Default::default();
+        Self { summary, log_tail, missing_layers, wall_time, shard_assignment, shard_profile }
+    }
+
     /// As [`describe_divergence`], with the probable cause if this execution was emulated.
     pub fn describe_divergence(&self, expected: &RunSummary) -> Option<String> {
         let divergence = describe_divergence(expected, &self.summary)?;
@@ -281,9 +294,22 @@ impl Executable {
     }
 
     /// Like [`execute`](Self::execute), for an execution that decides a verdict and so needs every layer of the guard.
+    ///
+    /// A request for several shards without an assignment gets one from a probe.
     pub fn execute_seed(&self, request: &RunRequest, cancellation: &Cancellation) -> Result<Execution, AttemptError> {
         self.check_guard_layers()?;
-        self.require_layers(self.execute_streaming(request, cancellation, |_| {})?)
+        let RunRequest { spec, hang_timeout, .. } = request;
+        if spec.shard_count.is_one() || spec.shard_assignment.is_some() {
+            return self.require_layers(self.execute_streaming(request, cancellation, |_| {})?);
+        }
+        // Without faults, the probe is the same for a generator, its saved schedule and every branch.
+        let probe_spec =
+            RunSpec { schedule: Some(FaultSchedule::default()), branch: None, is_probe: true, ..spec.clone() };
+        let probe = RunRequest { hang_timeout: *hang_timeout, ..RunRequest::new(probe_spec) };
+        let Execution { shard_assignment, wall_time, .. } = self.execute(&probe, cancellation)?;
+        let spec = RunSpec { shard_assignment: shard_assignment.clone(), ..spec.clone() };
+        let execution = self.execute_streaming(&RunRequest { spec, ..request.clone() }, cancellation, |_| {})?;
+        self.require_layers(Execution { shard_assignment, wall_time: wall_time + execution.wall_time, ..execution })
     }
 
     /// Executes `request` in a fresh process.
@@ -341,8 +367,7 @@ impl Executable {
                 return Err(AttemptError::UnsupportedBranch);
             }
             let message = "the build's version of relaysim has no shards; upgrade the relaysim crate, or omit --shards";
-            let (summary, wall_time) = (RunSummary::from_usage_error(message.into()), start_time.elapsed());
-            return Ok(Execution { summary, log_tail: Vec::new(), missing_layers: Vec::new(), wall_time });
+            return Ok(Execution::new(RunSummary::from_usage_error(message.into())));
         }
         self.finish_execution(request, output.ok_or(AttemptError::NoSummary { status, stderr })?, start_time)
     }
@@ -477,6 +502,7 @@ pub(crate) fn read_frames(output: impl io::Read, on_frame: &mut dyn FnMut(&Frame
     let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, output);
     protocol::read_preamble(&mut reader)?;
     let (mut buffer, mut log_tail, mut missing_layers) = (Vec::new(), LogTail::default(), Vec::new());
+    let (mut shard_assignment, mut shard_profile) = (None, None);
     let summary = loop {
         let frame = match Frame::read_from(&mut reader, &mut buffer)? {
             Frame::Summary(summary) => break *summary,
@@ -487,9 +513,12 @@ pub(crate) fn read_frames(output: impl io::Read, on_frame: &mut dyn FnMut(&Frame
         match frame {
             Frame::Log(line) => log_tail.push(line),
             Frame::MissingLayers(names) => missing_layers = names,
+            Frame::ShardAssignment(assignment) => shard_assignment = Some(assignment),
+            Frame::ShardProfile(profile) => shard_profile = Some(Box::new(profile)),
             _ => {}
         }
     };
     let log_tail = log_tail.into_lines();
-    Ok(Ending::Summary(Box::new(Execution { summary, log_tail, missing_layers, wall_time: Duration::ZERO })))
+    let execution = Execution { log_tail, missing_layers, shard_assignment, shard_profile, ..Execution::new(summary) };
+    Ok(Ending::Summary(Box::new(execution)))
 }

@@ -27,6 +27,7 @@ pub fn compare_with_one_shard(
     }
     let spec = RunSpec {
         shard_count: ShardCount::ONE,
+        shard_assignment: None,
         schedule: Some(bundle.summary.schedule.clone()),
         ..bundle.spec.clone()
     };

@@ -23,12 +23,13 @@ impl SeedExecution {
         build_id: BuildId,
         description: Option<BuildDescription>,
         spec: RunSpec,
-        Execution { summary, log_tail, wall_time, missing_layers, .. }: Execution,
+        Execution { summary, log_tail, wall_time, missing_layers, shard_assignment, shard_profile }: Execution,
         worker_name: &str,
     ) -> Result<Self, String> {
         let outcome = Outcome::from_summary(&summary, wall_time, worker_name)?;
+        let spec = RunSpec { shard_assignment: shard_assignment.or(spec.shard_assignment), ..spec };
         Ok(Self {
-            outcome: Outcome { missing_guard_layers: missing_layers, ..outcome },
+            outcome: Outcome { missing_guard_layers: missing_layers, shard_profile, ..outcome },
             bundle: Bundle { build_id, description, spec, summary, log_tail, divergent_summary: None },
         })
     }

@@ -2,7 +2,7 @@
 
 use crate::{AttemptError, Cancellation, Executable, Execution};
 use relaysim_format::protocol::Frame;
-use relaysim_format::{Branch, FaultSchedule, RunRequest, RunSpec};
+use relaysim_format::{Branch, FaultSchedule, RunRequest, RunSpec, ShardAssignment};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -15,18 +15,30 @@ pub struct Trial {
     pub schedule: Option<FaultSchedule>,
     /// If set, the run draws differently from a virtual time.
     pub branch: Option<Branch>,
+    /// That of the original failure, if it has several shards.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shard_assignment: Option<ShardAssignment>,
     /// The run ends without a failure at its first checkpoint after this virtual time.
     pub cutoff: Duration,
 }
 
 impl Trial {
-    /// Returns its request, with the test, the parameters and the shards of `spec`.
+    /// Returns its request, with the test, the parameters and the shard count of `spec`.
     pub fn create_request(&self, spec: &RunSpec, hang_timeout: Duration) -> RunRequest {
-        let Self { seed, schedule, branch, cutoff: _ } = self.clone();
+        let Self { seed, schedule, branch, shard_assignment, cutoff: _ } = self.clone();
         let (test, parameters, shard_count) = (spec.test.clone(), spec.parameters.clone(), spec.shard_count);
         RunRequest {
             hang_timeout,
-            ..RunRequest::new(RunSpec { test, seed, parameters, schedule, branch, shard_count })
+            ..RunRequest::new(RunSpec {
+                test,
+                seed,
+                parameters,
+                schedule,
+                branch,
+                shard_count,
+                shard_assignment,
+                is_probe: false,
+            })
         }
     }
 }

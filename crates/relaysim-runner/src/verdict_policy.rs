@@ -140,6 +140,7 @@ mod tests {
     fn create_outcome(kind: Option<FailureKind>, hash: u128, event_count: u64) -> Outcome {
         Outcome {
             one_shard_hash: None,
+            shard_profile: None,
             failure: kind.map(|kind| FailureCause {
                 kind,
                 message: String::new(),

@@ -1,6 +1,6 @@
 //! The lines of `--message-format json`.
 
-use relaysim_format::{BuildId, Distribution, FailureCause, RunCounters, ShardCount, TraceHash};
+use relaysim_format::{BuildId, Distribution, FailureCause, RunCounters, ShardCount, ShardProfile, TraceHash};
 use relaysim_report::NotRunSeed;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -19,6 +19,8 @@ pub enum JsonLine<'a> {
         shard_count: ShardCount,
         #[serde(skip_serializing_if = "Option::is_none")]
         one_shard_hash: Option<TraceHash>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        shard_profile: Option<&'a ShardProfile>,
         wall_seconds: f64,
         total_wall_seconds: f64,
         worker: &'a str,

@@ -259,6 +259,7 @@ impl<'a> Reporter<'a> {
             trace_hash: outcome.trace_hash,
             shard_count: self.spec.shard_count,
             one_shard_hash: outcome.one_shard_hash,
+            shard_profile: outcome.shard_profile.as_deref(),
             wall_seconds: outcome.wall_seconds,
             total_wall_seconds: verdict.total_wall_seconds,
             worker: &outcome.worker,

@@ -3,8 +3,11 @@
 use crate::fixture::{EXECUTABLE, create_request_with, execute_request};
 use crate::replay::{BUNDLE_PATH, assert_replay, record_bundle, run_command};
 use relaysim_format::protocol::{self, Frame, LogLine};
-use relaysim_format::{EventKind, EventWindow, FailureKind, RunRequest, RunResult, RunSummary, TraceRecord};
-use relaysim_runner::{Cancellation, Executable};
+use relaysim_format::{
+    BuildId, EventKind, EventWindow, FailureKind, FaultSchedule, RunRequest, RunResult, RunSpec, RunSummary,
+    TraceRecord,
+};
+use relaysim_runner::{Cancellation, Executable, SeedExecution};
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs;
 use std::io::{BufReader, Read};
@@ -229,10 +232,34 @@ fn campaign_compares_its_first_seed_with_one_shard() {
     assert!(text.matches("\"shard_count\":2").count() == 2 && !text.contains("one shard"), "{text}");
     let text = run_campaign("traffic", "--parameter sends_addresses=true", 0);
     assert!(text.contains("another trace hash on one shard") && text.contains("  seed 7\n"), "{text}");
+    assert!(text.contains("  lookahead: 8ms, limited by the link from "), "{text}");
     let text = run_campaign("fails_on_one_shard", "", 3);
     assert!(text.contains("passes with 2 shards, but fails") && text.contains("1 passed, 1 failed"), "{text}");
     run_campaign("fails_on_one_shard", "--verify 0% --fresh", 0);
     assert!(run_campaign("two_leaders", "", 2).contains("different shards"));
+}
+
+#[test]
+fn probe_assigns_the_hosts_of_a_seed_and_its_bundle_records_that() {
+    let parameters = [("request_count", "2000"), ("sends_addresses", "true")];
+    let request = create_traffic_request(4, &parameters);
+    let execute_seed = |request: &RunRequest| {
+        let execution = EXECUTABLE.execute_seed(request, &Cancellation::new()).unwrap();
+        SeedExecution::new(BuildId::compute(b""), None, request.spec.clone(), execution, "worker").unwrap()
+    };
+    let SeedExecution { outcome, bundle } = execute_seed(&request);
+    let shards = outcome.shard_profile.unwrap().shards;
+    assert!(shards.len() == 4 && shards[0].phase_sample_counts != [0; 3], "{shards:?}");
+    assert_eq!(execute_request(&RunRequest::new(bundle.create_replay_spec())).summary, bundle.summary);
+    assert_ne!(
+        execute_request(&request).summary.trace_hash,
+        bundle.summary.trace_hash,
+        "addresses depend on the assignment"
+    );
+
+    let schedule = Some(FaultSchedule { faults: bundle.summary.schedule.faults[..1].to_vec(), ..Default::default() });
+    let other = execute_seed(&RunRequest::new(RunSpec { schedule, ..request.spec.clone() }));
+    assert_eq!(other.bundle.spec.shard_assignment, bundle.spec.shard_assignment);
 }
 
 /// The last shard has the poll. Its tick also has a restart in an earlier shard, which the trace of the hang lacks.

@@ -207,10 +207,11 @@ impl<C: Coordinator> Attempt<C> {
         }
         let execution = execution.filter(|execution| !matches!(execution.summary.result, RunResult::UsageError(_)));
         let execution = execution.unwrap_or_else(|| relaysim_runner::Execution {
-            summary: RunSummary { result: RunResult::Passed, ..RunSummary::from_usage_error(String::new()) },
-            log_tail: Vec::new(),
-            missing_layers: Vec::new(),
             wall_time: start_time.elapsed(),
+            ..relaysim_runner::Execution::new(RunSummary {
+                result: RunResult::Passed,
+                ..RunSummary::from_usage_error(String::new())
+            })
         });
         let result =
             SeedExecution::new(spec.build_id, spec.description.clone(), run_spec, execution, &self.worker_name);

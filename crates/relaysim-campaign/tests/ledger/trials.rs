@@ -5,7 +5,13 @@ use relaysim_campaign::TrialRequest;
 use relaysim_runner::Trial;
 
 fn create_trials(count: u64) -> Vec<Trial> {
-    let create_trial = |index| Trial { seed: 100 + index, schedule: None, branch: None, cutoff: Duration::MAX };
+    let create_trial = |index| Trial {
+        seed: 100 + index,
+        schedule: None,
+        branch: None,
+        shard_assignment: None,
+        cutoff: Duration::MAX,
+    };
     (0..count).map(create_trial).collect()
 }
 

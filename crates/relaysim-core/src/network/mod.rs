@@ -61,6 +61,7 @@ pub use descriptor::{FIRST_DESCRIPTOR, LOCAL_DESCRIPTORS};
 pub(crate) use descriptor::{HostDescriptor, OwnedDescriptor, SocketKey};
 pub(crate) use errno::Errno;
 pub use filter::{FilterAction, FilteredPacket};
+pub(crate) use host_groups::{Coupling, CouplingCause};
 pub(crate) use link_files::{MatrixCell, parse_latency_matrix, parse_link_trace};
 pub use nat::{Nat, NatType};
 pub(crate) use packet::Packet;

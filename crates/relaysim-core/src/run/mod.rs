@@ -11,7 +11,7 @@ mod shards;
 use crate::duration::to_nanoseconds;
 use crate::hooks::Hooks;
 use crate::outcome::{EndCallbacks, describe_panic, install_panic_hook, record_result, set_end_callbacks};
-use crate::shard::ShardRuntime;
+use crate::shard::ShardOptions;
 use crate::sim::{ProgramEntry, Sim};
 use crate::task::probe::sample_stalled_clients;
 use crate::task::release_std_locks;
@@ -21,7 +21,7 @@ use crate::world::{Stall, World, apply_deferred_updates, describe_stall, enter_w
 use faults::{apply_due_faults, apply_triggered_faults};
 use filters::apply_packet_filters;
 use processes::{kill_process, start_process};
-use relaysim_model::{Branch, FaultSchedule, RunResult, RunSummary, ShardCount};
+use relaysim_model::{Branch, FaultSchedule, RunResult, RunSummary};
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
@@ -37,8 +37,8 @@ pub struct RunOptions {
     pub schedule: Option<FaultSchedule>,
     /// Redraws the random streams and the generated faults from a virtual time.
     pub branch: Option<Branch>,
-    /// Divides the hosts among this many processes, which the runtime starts.
-    pub shards: Option<(ShardCount, &'static dyn ShardRuntime)>,
+    /// Divides the hosts among several processes.
+    pub shards: Option<ShardOptions>,
     /// The programs that [`Sim::add_program`] can run.
     pub programs: &'static [ProgramEntry],
     /// Callbacks into the process that contains the run.
@@ -66,7 +66,7 @@ pub fn run(options: RunOptions, set_up: impl FnOnce(&mut Sim)) -> RunSummary {
             let timeout_tick = with_world(|world| world.timeline.clock.round_up_to_tick(to_nanoseconds(timeout)));
             with_world(|world| world.timeline.trace.finish_set_up());
             with_world(|world| world.schedule_stop(timeout_tick, branch));
-            if shards.is_some_and(|(count, runtime)| !shards::start_shards(runtime, count, timeout)) {
+            if shards.as_ref().is_some_and(|options| !shards::start_shards(options, timeout)) {
                 return RunResult::Passed;
             }
             with_world(|world| world.hosts.list_ids()).for_each(start_process);

@@ -3,22 +3,23 @@
 use super::checks::check_pass;
 use crate::fault::FaultObservation;
 use crate::outcome::{end_run, record_summary};
-use crate::shard::{Assignment, RoundOutcome, Shard, ShardMerger, ShardRole, ShardRuntime, ShardView, assign_hosts};
+use crate::shard::{Assignment, RoundOutcome, Shard, ShardMerger, ShardOptions, ShardRole, ShardView};
 use crate::task::unwinding::find_waiting_hook;
-use crate::world::{Monitors, Stall, World, describe_stall, merge_stalls, summarize_state, with_world};
-use relaysim_model::{RunResult, ShardCount, ShardEndReason};
+use crate::world::{Stall, World, describe_stall, merge_stalls, summarize_state, with_world};
+use relaysim_model::{RunResult, ShardEndReason};
 use std::time::Duration;
 
 /// Returns true in each shard, and false in the supervisor once it has recorded the summary of the run.
-pub(super) fn start_shards(runtime: &'static dyn ShardRuntime, shard_count: ShardCount, timeout: Duration) -> bool {
+pub(super) fn start_shards(options: &ShardOptions, timeout: Duration) -> bool {
+    let &ShardOptions { runtime, count: shard_count, is_probe, .. } = options;
     let hooks = with_world(|world| world.hooks);
-    let assignment = hooks.call_on_side_heap(|| with_world(|world| plan_shards(world, shard_count)));
+    let assignment = hooks.call_on_side_heap(|| with_world(|world| plan_shards(world, options)));
     let assignment = assignment.unwrap_or_else(|message| end_run(RunResult::UsageError(message)));
     hooks.call_on_side_heap(|| match runtime.start_shards(shard_count) {
         ShardRole::Shard(index, memory) => with_world(|world| {
-            world.enter_shard(&assignment, index as u8);
+            world.enter_shard(&assignment, index as u8, is_probe);
             let shard =
-                Shard::new(runtime, (index, memory), shard_count.get(), assignment.lookahead, world.get_shard_view());
+                Shard::new(options, (index, memory), assignment.lookahead, world.stop_tick, world.get_shard_view());
             world.shard = Some(Box::new(shard));
             true
         }),
@@ -27,13 +28,14 @@ pub(super) fn start_shards(runtime: &'static dyn ShardRuntime, shard_count: Shar
                 let (set_up, timeline) = (summarize_state(world), &world.timeline);
                 ShardMerger::new(
                     shard_count.get(),
-                    assignment.host_shards,
+                    assignment.host_shards.clone(),
                     timeline.clock.resolution_ns,
                     set_up,
                     timeline.trace.get_hash_sum(),
                 )
             });
             runtime.supervise_shards(&mut merger);
+            with_world(|world| world.report_loads(options, &assignment, &merger));
             let conflict_limit = merger.get_conflict_limit();
             record_summary(with_world(|world| {
                 let mut summary =
@@ -41,7 +43,7 @@ pub(super) fn start_shards(runtime: &'static dyn ShardRuntime, shard_count: Shar
                 let isolation = world.hooks.isolation.filter(|_| summary.result == RunResult::Passed);
                 match world.describe_conflict(conflict_limit).or_else(|| isolation?.find_read_across_shards()) {
                     Some(conflict) => summary.result = conflict.into(),
-                    None => assert_ne!(conflict_limit, u64::MAX, "the shards have stopped without a result"),
+                    None => assert!(is_probe || conflict_limit != u64::MAX, "the shards have stopped without a result"),
                 }
                 summary
             }));
@@ -51,8 +53,8 @@ pub(super) fn start_shards(runtime: &'static dyn ShardRuntime, shard_count: Shar
 }
 
 /// Assigns the hosts and prepares the detection of shared state, or describes what needs one shard.
-fn plan_shards(world: &World, shard_count: ShardCount) -> Result<Assignment, String> {
-    let World { timeline, network, faults, invariants, .. } = world;
+fn plan_shards(world: &World, options: &ShardOptions) -> Result<Assignment, String> {
+    let World { network, invariants, .. } = world;
     if let Some(name) = invariants.first().map(|invariant| &invariant.name) {
         return Err(format!(
             "the invariant {name:?} cannot be used with several shards; \
@@ -62,14 +64,10 @@ fn plan_shards(world: &World, shard_count: ShardCount) -> Result<Assignment, Str
     if let Some(feature) = network.find_unshardable_feature() {
         return Err(describe_unshardable_feature(&feature));
     }
-    let (resolution_ns, fault_list) = (timeline.clock.resolution_ns, faults.list_faults());
-    let assignment = assign_hosts(shard_count.get(), resolution_ns, |lookahead| {
-        network.group_hosts(timeline, &fault_list, lookahead)
-    });
-    let lookahead = faults.limit_lookahead(assignment.lookahead.min(Monitors::get_delay(timeline)), resolution_ns)?;
+    let (assignment, shard_count) = (world.assign_shards(options)?, options.count);
     world.hooks.shared_state.map(|detector| detector.prepare_shards(shard_count.get() as u32)).transpose()?;
     world.hooks.isolation.inspect(|isolation| isolation.prepare_shards(shard_count.get()));
-    Ok(Assignment { lookahead, ..assignment })
+    Ok(assignment)
 }
 
 fn describe_unshardable_feature(feature: &str) -> String {

@@ -1,12 +1,18 @@
 //! Divides the hosts among the shards. The result is a function of the run's inputs.
+//!
+//! journal/shard-assignment.md has the measurements.
 
+use relaysim_model::{HostLoads, ShardAssignment};
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
-/// Hosts with a shorter link share a shard if the balance allows, because shards wait for each other once per lookahead.
+/// Hosts with a shorter link may be put into one shard, because shards wait for each other once per lookahead.
 const PREFERRED_LOOKAHEAD_NS: u64 = 1_000_000;
 /// A longer lookahead gains nothing, and each shard keeps the history of one.
 const MAX_LOOKAHEAD_NS: u64 = 20_000_000;
+/// The rounds of one lookahead take each shard about as long as this many events.
+const LOOKAHEAD_EVENT_COUNT: u64 = 16;
+/// A probe with fewer events has seen little but the start of the processes.
+const MIN_PROBE_EVENT_COUNT: u64 = 20_000;
 
 pub(crate) struct Assignment {
     /// By host.
@@ -15,13 +21,12 @@ pub(crate) struct Assignment {
     pub(crate) lookahead: u64,
 }
 
-/// Returns the hosts of each group, largest group first, and otherwise in the order of their first hosts.
-fn list_groups(host_groups: Vec<u32>) -> Vec<Vec<usize>> {
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    host_groups.into_iter().enumerate().for_each(|(host, group)| groups.entry(group).or_default().push(host));
-    let mut groups = Vec::from_iter(groups.into_values());
-    groups.sort_by_key(|hosts| (Reverse(hosts.len()), hosts[0]));
-    groups
+pub(crate) struct HostGrouping<F> {
+    pub(crate) shard_count: usize,
+    pub(crate) resolution_ns: u64,
+    /// Returns a group number per host, from 0 in the order of the groups' first hosts, such that no packet between two
+    /// groups takes fewer ticks than its argument.
+    pub(crate) group_hosts: F,
 }
 
 /// Returns the last value up to `max_value` that meets `is_valid`, which `min_value` and a prefix of the rest do.
@@ -33,32 +38,99 @@ fn find_last_valid(mut min_value: u64, mut max_value: u64, mut is_valid: impl Fn
     min_value
 }
 
-/// `group_hosts` returns a group number per host, such that no packet between two groups takes fewer ticks than its argument.
-pub(crate) fn assign_hosts(
-    shard_count: usize,
-    resolution_ns: u64,
-    mut group_hosts: impl FnMut(u64) -> Vec<u32>,
-) -> Assignment {
-    let mut list_groups = |lookahead| list_groups(group_hosts(lookahead));
-    let forced_groups = list_groups(1);
-    let host_count: usize = forced_groups.iter().map(Vec::len).sum();
-    let max_group_size = forced_groups[0].len().max(host_count.div_ceil(shard_count));
-    let lookahead = find_last_valid(1, PREFERRED_LOOKAHEAD_NS / resolution_ns, |lookahead| {
-        list_groups(lookahead)[0].len() <= max_group_size
-    });
-    let groups = list_groups(lookahead);
-    let lookahead = find_last_valid(lookahead, MAX_LOOKAHEAD_NS / resolution_ns, |lookahead| {
-        list_groups(lookahead).len() == groups.len()
-    });
+/// Adds up `host_values` by group.
+fn sum_by_group(host_groups: &[u32], host_values: &[u64]) -> Vec<u64> {
+    let mut sums = vec![0; host_groups.iter().max().map_or(0, |&group| group as usize + 1)];
+    host_groups.iter().zip(host_values).for_each(|(&group, value)| sums[group as usize] += value);
+    sums
+}
 
-    // A test adds the hosts of one role together, so this spreads each role evenly.
-    let (mut host_shards, mut shard_sizes) = (vec![0; host_count], vec![0; shard_count]);
-    for hosts in groups {
-        let shard = (0..shard_count).min_by_key(|&shard| shard_sizes[shard]).expect("shard_count is positive");
-        shard_sizes[shard] += hosts.len();
-        hosts.into_iter().for_each(|host| host_shards[host] = shard as u8);
+impl<F: Fn(u64) -> Vec<u32>> HostGrouping<F> {
+    /// Follows `assignment` as far as the faults of the run allow. Without one, it deals out the hosts in order.
+    pub(crate) fn apply_assignment(&self, assignment: Option<&ShardAssignment>) -> Assignment {
+        let forced_groups = (self.group_hosts)(1);
+        let is_applicable = |ShardAssignment { host_shards, .. }: &&ShardAssignment| {
+            host_shards.len() == forced_groups.len()
+                && host_shards.iter().all(|&shard| usize::from(shard) < self.shard_count)
+        };
+        // A set-up function can add other hosts for another seed.
+        let Some(ShardAssignment { host_shards, lookahead_ns }) = assignment.filter(is_applicable) else {
+            return self.assign_in_order(forced_groups.len());
+        };
+        let move_to_first_hosts = |host_groups: &[u32], host_shards: &[u8]| {
+            let mut group_shards = vec![None; host_groups.len()];
+            let hosts = host_groups.iter().zip(host_shards);
+            Vec::from_iter(hosts.map(|(&group, &shard)| *group_shards[group as usize].get_or_insert(shard)))
+        };
+        let host_shards = move_to_first_hosts(&forced_groups, host_shards);
+        let is_valid = |lookahead| move_to_first_hosts(&(self.group_hosts)(lookahead), &host_shards) == host_shards;
+        let max_lookahead = (lookahead_ns / self.resolution_ns).max(1);
+        let lookahead =
+            if is_valid(max_lookahead) { max_lookahead } else { find_last_valid(1, max_lookahead, is_valid) };
+        Assignment { host_shards, lookahead }
     }
-    Assignment { host_shards, lookahead }
+
+    /// `loads` are those of a probe, in `tick_count` ticks.
+    pub(crate) fn balance_loads(&self, loads: &HostLoads, tick_count: u64) -> ShardAssignment {
+        let Assignment { host_shards, lookahead } = if loads.event_counts.iter().sum::<u64>() < MIN_PROBE_EVENT_COUNT {
+            self.assign_in_order(loads.event_counts.len())
+        } else {
+            let (host_groups, lookahead) = self.select_groups(&loads.event_counts, tick_count);
+            Assignment { host_shards: self.assign_groups(&host_groups, loads), lookahead }
+        };
+        ShardAssignment { host_shards, lookahead_ns: lookahead * self.resolution_ns }
+    }
+
+    fn assign_in_order(&self, host_count: usize) -> Assignment {
+        let loads = HostLoads { event_counts: vec![1; host_count], flows: Vec::new() };
+        let (host_groups, lookahead) = self.select_groups(&loads.event_counts, 0);
+        Assignment { host_shards: self.assign_groups(&host_groups, &loads), lookahead }
+    }
+
+    /// Returns the groups and the lookahead with which the busiest shard would end first. Larger groups allow fewer rounds.
+    fn select_groups(&self, event_counts: &[u64], tick_count: u64) -> (Vec<u32>, u64) {
+        let total_count: u64 = event_counts.iter().sum();
+        let mut candidates = Vec::new();
+        let mut min_lookahead = Some(1);
+        while let Some(first_lookahead) = min_lookahead {
+            let host_groups = (self.group_hosts)(first_lookahead);
+            let lookahead = find_last_valid(first_lookahead, MAX_LOOKAHEAD_NS / self.resolution_ns, |lookahead| {
+                (self.group_hosts)(lookahead) == host_groups
+            });
+            let group_counts = sum_by_group(&host_groups, event_counts).into_iter();
+            let max_count = group_counts.fold(total_count.div_ceil(self.shard_count as u64), u64::max);
+            let cost = max_count + (tick_count / lookahead).min(total_count) * LOOKAHEAD_EVENT_COUNT;
+            candidates.push(((cost, Reverse(lookahead)), host_groups));
+            let preferred_lookahead = PREFERRED_LOOKAHEAD_NS / self.resolution_ns;
+            min_lookahead = (lookahead < preferred_lookahead).then(|| (2 * lookahead).min(preferred_lookahead));
+        }
+        let ((_, Reverse(lookahead)), host_groups) = candidates.into_iter().min().expect("the first has 1 tick");
+        (host_groups, lookahead)
+    }
+
+    /// Gives each group, busiest first, to the shard with the fewest events. Returns the shard of each host.
+    fn assign_groups(&self, host_groups: &[u32], loads: &HostLoads) -> Vec<u8> {
+        let event_counts = sum_by_group(host_groups, &loads.event_counts);
+        let host_counts = sum_by_group(host_groups, &vec![1; host_groups.len()]);
+        let mut has_traffic = vec![false; event_counts.len()];
+        for host in loads.flows.iter().flat_map(|&(source, destination, _)| [source, destination]) {
+            has_traffic[host_groups[host as usize] as usize] = true;
+        }
+        let mut group_shards = vec![0; event_counts.len()];
+        // The load of a host without traffic may be still to come. A test adds the hosts of one role together, so their
+        // order spreads each role evenly.
+        for (is_active, weights) in [(true, &event_counts), (false, &host_counts)] {
+            let mut groups = Vec::from_iter((0..weights.len()).filter(|&group| has_traffic[group] == is_active));
+            groups.sort_by_key(|&group| Reverse(weights[group]));
+            let mut shard_weights = vec![0; self.shard_count];
+            for group in groups {
+                let shard = (0..self.shard_count).min_by_key(|&shard| shard_weights[shard]).expect("a shard exists");
+                shard_weights[shard] += weights[group];
+                group_shards[group] = shard as u8;
+            }
+        }
+        host_groups.iter().map(|&group| group_shards[group as usize]).collect()
+    }
 }
 
 #[cfg(test)]
@@ -66,19 +138,50 @@ mod tests {
     use super::*;
 
     /// Eight hosts in two sites, with ticks of 10 µs and 700 ticks between the sites.
-    fn assign_sites(shard_count: usize, site_latency: u64) -> (Vec<u8>, u64) {
-        let assignment = assign_hosts(shard_count, 10_000, |lookahead| {
+    fn create_sites(shard_count: usize, site_latency: u64) -> HostGrouping<impl Fn(u64) -> Vec<u32>> {
+        let group_hosts = move |lookahead| {
             let group_size =
                 [(site_latency, 1), (700, 4), (u64::MAX, 8)].iter().find(|&&(max, _)| lookahead <= max).unwrap().1;
             (0..8).map(|host| host / group_size).collect()
-        });
-        (assignment.host_shards, assignment.lookahead)
+        };
+        HostGrouping { shard_count, resolution_ns: 10_000, group_hosts }
+    }
+
+    fn create_loads(event_counts: [u64; 8], flows: &[(u32, u32)]) -> HostLoads {
+        let flows = flows.iter().map(|&(source, destination)| (source, destination, 1)).collect();
+        HostLoads { event_counts: event_counts.map(|count| count * 10_000).into(), flows }
     }
 
     #[test]
     fn hosts_with_short_links_share_a_shard_unless_that_leaves_shards_idle() {
+        let assign_sites = |shard_count, site_latency| {
+            let assignment = create_sites(shard_count, site_latency).apply_assignment(None);
+            (assignment.host_shards, assignment.lookahead)
+        };
         assert_eq!(assign_sites(2, 5), (vec![0, 0, 0, 0, 1, 1, 1, 1], 700));
         assert_eq!(assign_sites(4, 5), (vec![0, 1, 2, 3, 0, 1, 2, 3], 5));
         assert_eq!(assign_sites(2, 200), (vec![0, 1, 0, 1, 0, 1, 0, 1], 200));
+    }
+
+    #[test]
+    fn short_lookahead_needs_enough_events_per_round() {
+        let loads = create_loads([1; 8], &[(0, 1), (2, 3), (4, 5), (6, 7)]);
+        let lookaheads =
+            [1_000, 100_000].map(|tick_count| create_sites(4, 5).balance_loads(&loads, tick_count).lookahead_ns);
+        assert_eq!(lookaheads, [50_000, 7_000_000]);
+    }
+
+    #[test]
+    fn hosts_without_traffic_are_spread_evenly() {
+        let loads = create_loads([9, 1, 0, 0, 0, 0, 0, 0], &[(0, 1)]);
+        assert_eq!(create_sites(2, 200).balance_loads(&loads, 1000).host_shards, [0, 1, 0, 1, 0, 1, 0, 1]);
+    }
+
+    #[test]
+    fn assignment_of_other_hosts_or_more_shards_is_ignored() {
+        for host_shards in [vec![1; 7], vec![2; 8]] {
+            let assignment = ShardAssignment { host_shards, lookahead_ns: 1 };
+            assert_eq!(create_sites(2, 200).apply_assignment(Some(&assignment)).host_shards, [0, 1, 0, 1, 0, 1, 0, 1]);
+        }
     }
 }

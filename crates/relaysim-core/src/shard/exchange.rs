@@ -14,7 +14,7 @@ use super::runtime::{ShardRuntime, SharedMemory};
 use crate::fault::FaultObservation;
 use crate::network::Network;
 use crate::timeline::Timeline;
-use relaysim_model::ShardCount;
+use relaysim_model::{ShardCount, ShardPhase};
 use std::mem::MaybeUninit;
 
 /// Two cache lines, because the processor fetches them in pairs.
@@ -49,6 +49,7 @@ struct Status {
 pub(super) struct RoundHeader {
     /// No event of the shard, and no packet that it has exported, is earlier. `u64::MAX` means that none is pending.
     pub(super) next_tick: u64,
+    pub(super) event_count: u64,
     pub(super) observation_count: u32,
     /// The size of the values for monitors, which follow the observations.
     pub(super) value_size: u32,
@@ -236,6 +237,7 @@ impl Exchange {
 
     #[cold]
     fn wait_until_ready(&self, word: u32, is_ready: &dyn Fn() -> bool) {
+        self.runtime.set_phase(ShardPhase::Waiting);
         self.wake_sleepers();
         self.runtime.spin_until(is_ready);
         let address = self.locate_sleeper(self.index);
@@ -249,6 +251,7 @@ impl Exchange {
             // SAFETY: as above.
             unsafe { address.write_volatile(0) };
         }
+        self.runtime.set_phase(ShardPhase::Exchanging);
     }
 
     fn read_run_extent(&self, shard: usize) -> u64 {

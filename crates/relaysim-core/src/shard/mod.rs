@@ -10,13 +10,14 @@ mod exchange;
 mod history;
 mod merged_summary;
 mod merger;
+mod probe;
 mod runtime;
 mod tick_log;
 
-pub(crate) use assignment::{Assignment, assign_hosts};
+pub(crate) use assignment::{Assignment, HostGrouping};
 pub(crate) use merged_summary::ShardStall;
 pub use merger::ShardMerger;
-pub use runtime::{ShardRole, ShardRuntime, SharedMemory};
+pub use runtime::{ShardOptions, ShardRole, ShardRuntime, SharedMemory};
 
 use crate::executor::Executor;
 use crate::fault::FaultObservation;
@@ -26,8 +27,9 @@ use crate::timeline::Timeline;
 use epoch::EpochSchedule;
 use exchange::{Exchange, RoundHeader};
 use history::History;
+use probe::ProbeLimit;
 use relaysim_model::{
-    RunCounters, ShardDefinition, ShardEndReason, ShardEnding, ShardMessage, ShardObservation, ShardTotals,
+    RunCounters, ShardDefinition, ShardEndReason, ShardEnding, ShardMessage, ShardObservation, ShardPhase, ShardTotals,
 };
 
 /// The supervisor holds the output of all shards until each has sent a message, and each message wakes it.
@@ -51,6 +53,7 @@ pub(crate) struct Shard {
     exchange: Exchange,
     pub(crate) epochs: EpochSchedule,
     lookahead: u64,
+    probe_limit: Option<ProbeLimit>,
     history: History,
     /// What the shard is about to send to all shards. It is otherwise empty.
     pub(crate) fault_observations: Vec<FaultObservation>,
@@ -88,18 +91,19 @@ impl Shard {
     }
 
     pub(crate) fn new(
-        runtime: &'static dyn ShardRuntime,
+        &ShardOptions { count, is_probe, runtime, .. }: &ShardOptions,
         (index, memory): (usize, SharedMemory),
-        shard_count: usize,
         lookahead: u64,
+        timeout_tick: u64,
         view: ShardView<'_>,
     ) -> Self {
         let epochs = EpochSchedule::new(lookahead);
         Self {
             runtime,
-            exchange: Exchange::new(runtime, memory, index, shard_count, epochs.get_delay()),
+            exchange: Exchange::new(runtime, memory, index, count.get(), epochs.get_delay()),
             epochs,
             lookahead,
+            probe_limit: is_probe.then(|| ProbeLimit::new(timeout_tick)),
             history: History::default(),
             fault_observations: Vec::new(),
             set_up_event_count: view.timeline.trace.event_count(),
@@ -163,6 +167,7 @@ impl Shard {
         (values, value_tick): (&[u8], u64),
         next_tick: u64,
     ) -> Result<(), String> {
+        self.runtime.set_phase(ShardPhase::Exchanging);
         let first_cause = self.fault_observations.iter().find(|observation| observation.can_start_fault());
         let mut arrival_tick =
             first_cause.map_or(u64::MAX, |observation| observation.tick + self.lookahead).min(value_tick);
@@ -180,7 +185,8 @@ impl Shard {
         let next_tick = next_tick.min(self.epochs.record_exports(arrival_tick));
         let (observation_count, value_size) = (self.fault_observations.len() as u32, values.len() as u32);
         self.extend_run(self.epochs.get_last_tick() + 1);
-        self.exchange.publish_round(RoundHeader { next_tick, observation_count, value_size });
+        let event_count = timeline.trace.event_count() - self.set_up_event_count;
+        self.exchange.publish_round(RoundHeader { next_tick, event_count, observation_count, value_size });
         self.fault_observations.clear();
         Ok(())
     }
@@ -199,8 +205,9 @@ impl Shard {
             return RoundOutcome::Stop;
         }
         let headers = (0..self.exchange.get_shard_count()).map(|source| self.exchange.read_header(source, round));
-        match headers.fold(u64::MAX, |tick, header| header.next_tick.min(tick)) {
+        match headers.clone().fold(u64::MAX, |tick, header| header.next_tick.min(tick)) {
             _ if has_passed => RoundOutcome::Pass,
+            _ if self.probe_limit.is_some_and(|limit| limit.is_reached(headers)) => RoundOutcome::Stop,
             u64::MAX => RoundOutcome::Deadlock,
             next_tick => RoundOutcome::Continue(next_tick),
         }
@@ -225,6 +232,7 @@ impl Shard {
     /// Imports the batches of the round that has started.
     pub(crate) fn import_batches(&self, timeline: &mut Timeline, network: &mut Network) {
         self.get_imported_round().inspect(|&round| self.exchange.import_packets(round, timeline, network));
+        self.runtime.set_phase(ShardPhase::Computing);
     }
 
     /// In shard 0, passes the values for monitors to `import_values`: those that the started round imports or, with a
@@ -269,6 +277,7 @@ impl Shard {
             let ending = ShardEnding {
                 tick: totals.tick,
                 reason: self.end_reason.clone().unwrap_or(failure),
+                loads: view.timeline.trace.load_counter.as_ref().expect("a shard counts its load").summarize_loads(),
                 running_client_count: client_count,
                 observations,
                 waiting_panics: self.waiting_panics.clone(),

@@ -1,7 +1,19 @@
 //! What a sharded run needs from the process that contains it.
 
 use super::merger::ShardMerger;
-use relaysim_model::{ShardCount, ShardMessage};
+use relaysim_model::{ShardAssignment, ShardCount, ShardMessage, ShardPhase, ShardProfile};
+
+/// The inputs of a run with several shards.
+pub struct ShardOptions {
+    /// The number of shards.
+    pub count: ShardCount,
+    /// Without it, the hosts are dealt out in order.
+    pub assignment: Option<ShardAssignment>,
+    /// Whether the run ends early, and calls [`ShardRuntime::propose_assignment`].
+    pub is_probe: bool,
+    /// Starts the shards.
+    pub runtime: &'static dyn ShardRuntime,
+}
 
 /// Memory that starts as zeros, and that all shards and nothing else use.
 #[derive(Clone, Copy)]
@@ -42,9 +54,18 @@ pub trait ShardRuntime {
     /// In a shard: ends the sleep on `address`, whose word the caller has changed.
     fn wake_sleeper(&self, address: *const u32);
 
+    /// In a shard: publishes `phase` for the profile. It can be called on any heap.
+    fn set_phase(&self, phase: ShardPhase);
+
     /// In a shard: sends `message` to the supervisor at once, after all earlier output.
     fn send_message(&self, message: ShardMessage);
 
     /// In the supervisor: passes every shard's messages and summary to `merger`, and then calls [`ShardMerger::find_end`].
     fn supervise_shards(&self, merger: &mut ShardMerger);
+
+    /// In the supervisor of a probe, after the shards have ended: reports the division that balances their loads.
+    fn propose_assignment(&self, assignment: ShardAssignment);
+
+    /// In the supervisor, after the shards have ended: reports `profile`, to which it adds the samples of the phases.
+    fn report_profile(&self, profile: ShardProfile);
 }

@@ -6,6 +6,7 @@
 mod digest;
 mod hashing_copy;
 mod lifecycle;
+mod load;
 #[cfg(target_arch = "x86_64")]
 mod publication;
 
@@ -13,6 +14,7 @@ pub(crate) use digest::HashState;
 pub use hashing_copy::detect_vector_extensions;
 pub(crate) use hashing_copy::{concatenate_and_hash, copy_and_hash, hash_data, hash_payload};
 pub(crate) use lifecycle::LifecycleLog;
+pub(crate) use load::LoadCounter;
 
 use crate::hooks::{Hooks, Observation};
 use digest::{Digest, SplitState};
@@ -69,6 +71,8 @@ pub(crate) struct Trace {
     remote_hosts: Vec<bool>,
     /// Whether another shard records the lifecycle events without a host.
     is_secondary_shard: bool,
+    /// `None` in a run with one shard.
+    pub(crate) load_counter: Option<Box<LoadCounter>>,
     /// The event count when the clock last advanced.
     instant_start: u64,
     /// The digest's sum at the previous value of `instant_start`, and at the current one.
@@ -101,6 +105,7 @@ impl Trace {
             digest: Digest::new(),
             remote_hosts: Vec::new(),
             is_secondary_shard: false,
+            load_counter: None,
             instant_start: 0,
             instant_sums: Default::default(),
             checkpoints: Vec::new(),
@@ -237,6 +242,9 @@ impl Trace {
     fn finish_block(&mut self, time_ns: u64) {
         if self.event_count == BUFFER_LENGTH as u64 {
             self.position_bits = RING_START;
+        }
+        if let Some(counter) = &mut self.load_counter {
+            counter.count_block(&self.buffer[get_position(self.event_count - BLOCK_LENGTH)..][..BLOCK_LENGTH as usize]);
         }
 
         let create_checkpoint =

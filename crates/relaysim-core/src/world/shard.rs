@@ -1,15 +1,85 @@
 //! The world as one shard of a run.
 
-use super::World;
-use crate::shard::{Assignment, ShardView};
-use relaysim_model::RunCounters;
+use super::{Monitors, World};
+use crate::network::{Coupling, CouplingCause};
+use crate::shard::{Assignment, HostGrouping, ShardMerger, ShardOptions, ShardView};
+use crate::trace::LoadCounter;
+use relaysim_model::{BusyHost, HostId, RunCounters, ShardProfile, ShardStatistics};
+use std::cmp::Reverse;
+
+const BUSY_HOST_COUNT: usize = 5;
 
 impl World {
+    fn create_grouping(&self, options: &ShardOptions) -> HostGrouping<impl Fn(u64) -> Vec<u32>> {
+        let (Self { timeline, network, .. }, faults) = (self, self.faults.list_faults());
+        HostGrouping {
+            shard_count: options.count.get(),
+            resolution_ns: timeline.clock.resolution_ns,
+            group_hosts: move |lookahead| network.group_hosts(timeline, &faults, lookahead),
+        }
+    }
+
+    /// The error describes a trigger whose delay is shorter than the lookahead.
+    pub(crate) fn assign_shards(&self, options: &ShardOptions) -> Result<Assignment, String> {
+        let assignment = self.create_grouping(options).apply_assignment(options.assignment.as_ref());
+        let lookahead = self.faults.limit_lookahead(
+            assignment.lookahead.min(Monitors::get_delay(&self.timeline)),
+            self.timeline.clock.resolution_ns,
+        )?;
+        Ok(Assignment { lookahead, ..assignment })
+    }
+
+    /// In the supervisor, after the shards have ended: reports the result of a probe, or the profile of another run.
+    pub(crate) fn report_loads(&self, options: &ShardOptions, assignment: &Assignment, merger: &ShardMerger) {
+        let (loads, tick_count) = merger.sum_loads();
+        if options.is_probe {
+            // When a conflict stops the shards depends on their speed.
+            if self.hooks.shared_state.and_then(|detector| detector.get_conflict_tick()).is_none() {
+                options.runtime.propose_assignment(self.create_grouping(options).balance_loads(&loads, tick_count));
+            }
+            return;
+        }
+        let (mut shards, mut busiest_hosts) = (vec![ShardStatistics::default(); options.count.get()], Vec::new());
+        for ((host, &shard), event_count) in self.hosts.iter().zip(&assignment.host_shards).zip(loads.event_counts) {
+            shards[usize::from(shard)].host_count += 1;
+            shards[usize::from(shard)].event_count += event_count;
+            busiest_hosts.extend((event_count > 0).then(|| BusyHost { name: host.name.clone(), shard, event_count }));
+        }
+        busiest_hosts.sort_by_key(|host| Reverse(host.event_count));
+        busiest_hosts.truncate(BUSY_HOST_COUNT);
+        let lookahead_ns = assignment.lookahead * self.timeline.clock.resolution_ns;
+        let lookahead_limit = self.describe_lookahead_limit(assignment);
+        options.runtime.report_profile(ShardProfile { shards, busiest_hosts, lookahead_ns, lookahead_limit });
+    }
+
+    fn describe_lookahead_limit(&self, Assignment { host_shards, lookahead }: &Assignment) -> String {
+        let couplings = self.network.list_couplings(&self.timeline, &self.faults.list_faults(), lookahead + 1);
+        let get_shard = |host: HostId| host_shards[host.0 as usize];
+        let crosses_shards = |coupling: &Coupling| get_shard(coupling.hosts[0]) != get_shard(coupling.hosts[1]);
+        let Some(Coupling { hosts, cause }) = couplings.into_iter().find(crosses_shards) else {
+            let has_trigger = self.faults.limit_lookahead(lookahead + 1, self.timeline.clock.resolution_ns);
+            return if has_trigger == Ok(lookahead + 1) { "the maximum" } else { "the delay of a trigger" }.into();
+        };
+        let [source, destination] = hosts.map(|host| &self.hosts.get_host(host).name);
+        match cause {
+            CouplingCause::Link => format!("the link from {source} to {destination}"),
+            CouplingCause::LinkFault => format!("a link fault that includes {source} and {destination}"),
+            CouplingCause::Gateway => "the links of a NAT gateway".into(),
+            CouplingCause::Service => "the links between the members of a service address".into(),
+        }
+    }
+
     /// Leaves the hosts of other shards to them. The supervisor has the totals of the set-up function.
-    pub(crate) fn enter_shard(&mut self, Assignment { host_shards, lookahead }: &Assignment, shard: u8) {
+    pub(crate) fn enter_shard(
+        &mut self,
+        Assignment { host_shards, lookahead }: &Assignment,
+        shard: u8,
+        is_probe: bool,
+    ) {
         let (injector, mut context) = self.borrow_injector();
         injector.enter_shard(&mut context, *lookahead);
         self.timeline.trace.enter_shard(host_shards, shard);
+        self.timeline.trace.load_counter = Some(Box::new(LoadCounter::new(host_shards.len(), is_probe)));
         self.network.assign_shards(host_shards, shard);
         self.checked_hosts.retain(|host, _| host_shards[host.0 as usize] == shard);
         self.monitors.enter_shard();

@@ -114,6 +114,7 @@ impl<'a> TrialRunner<'a> {
             seed,
             schedule: Some(candidate.schedule.clone()),
             branch: self.original.spec.branch,
+            shard_assignment: self.original.spec.shard_assignment.clone(),
             cutoff: candidate.cutoff,
         }));
         let deadline = self.start_time.checked_add(self.timeout);

@@ -5,6 +5,7 @@ mod faults;
 mod junit;
 mod not_run;
 mod selection;
+mod shards;
 mod summary;
 mod text;
 mod values;
@@ -13,6 +14,7 @@ pub use faults::FaultReport;
 pub use junit::render_junit_report;
 pub use not_run::NotRunSeed;
 pub use selection::{SkippedItems, format_test_name};
+pub use shards::ShardReport;
 pub use summary::CampaignSummary;
 pub use text::format_seed_count;
 pub use values::{SeedValue, ValueBaseline, ValueReport, ValueStatistics};
@@ -67,6 +69,9 @@ pub struct CampaignReport {
     /// The seeds of a sharded campaign that were repeated on one shard, and had another trace hash there.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub shard_dependent_seeds: Vec<u64>,
+    /// For a sharded campaign: where the time of its slowest seed went.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub shards: Option<ShardReport>,
     /// If a seed passed: a message for each trigger whose event no seed had, and one if no declared fault ever fired.
     pub unmet_expectations: Vec<String>,
     /// Whether `unmet_expectations` make an otherwise successful campaign a usage error. If not, they are warnings.

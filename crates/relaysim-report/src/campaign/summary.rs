@@ -2,7 +2,7 @@
 
 use super::faults::{FaultSummary, add_counts};
 use super::values::{SeedValue, ValueSummary, insert_ranked};
-use super::{CampaignReport, FailedSeed, FailureGroup, MarkerCoverage, MissingFile, RunTimePercentiles};
+use super::{CampaignReport, FailedSeed, FailureGroup, MarkerCoverage, MissingFile, RunTimePercentiles, ShardReport};
 use crate::{CauseKey, KnownFailures, SeedVariation};
 use relaysim_format::{BuildId, Compressed, Distribution, Expectations, FailureCause, Verdict};
 use serde::de::{DeserializeOwned, Error as _};
@@ -33,6 +33,8 @@ pub struct CampaignSummary {
     missing_files: PathCounts,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     shard_dependent_seeds: BTreeSet<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    shards: Option<ShardReport>,
     expectations: Expectations,
     /// By the cause's ID.
     failure_groups: BTreeMap<String, FailureGroup>,
@@ -113,6 +115,7 @@ impl CampaignSummary {
         }
         self.add_missing_files(outcome.missing_files.iter().map(|path| ((path.len(), path.clone()), 1)));
         self.shard_dependent_seeds.extend(outcome.one_shard_hash.map(|_| verdict.seed));
+        self.shards = ShardReport::select_slowest([self.shards.take(), ShardReport::from_verdict(verdict)]);
         self.expectations.add_run(&outcome.expectations);
         for (name, distribution) in &outcome.values {
             self.values.entry(name.clone()).or_default().add_seed(verdict.seed, distribution);
@@ -139,6 +142,7 @@ impl CampaignSummary {
         add_counts(&mut self.marker_seed_counts, other.marker_seed_counts.clone());
         self.add_missing_files(other.missing_files.clone());
         self.shard_dependent_seeds.extend(&other.shard_dependent_seeds);
+        self.shards = ShardReport::select_slowest([self.shards.take(), other.shards.clone()]);
         self.expectations.add_run(&other.expectations);
         other.failure_groups.values().for_each(|group| _ = self.add_group(group.clone()));
         other.values.iter().for_each(|(name, summary)| self.values.entry(name.clone()).or_default().merge(summary));
@@ -249,6 +253,7 @@ impl CampaignSummary {
             markers,
             missing_files,
             shard_dependent_seeds: self.shard_dependent_seeds.iter().copied().collect(),
+            shards: self.shards.clone(),
             unmet_expectations: if passed_count > 0 { self.expectations.list_unmet() } else { Vec::new() },
             is_vacuous: has_passed && self.expectations.is_vacuous(passed_count),
             replaced_known_failures: self.known_failures.list_replaced_entries(&failure_groups),

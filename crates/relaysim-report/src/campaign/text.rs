@@ -114,6 +114,10 @@ impl Display for CampaignReport {
                 .push("Seeds with another trace hash on one shard, as when a program depends on addresses:".to_owned());
             append_list(&mut lines, self.shard_dependent_seeds.iter().map(|seed| format!("seed {seed}")));
         }
+        if let Some(shards) = &self.shards {
+            lines.push(format!("Shards of the slowest seed, {}:", shards.seed));
+            lines.extend(shards.format_rows().into_iter().map(|(label, value)| format!("  {label}: {value}")));
+        }
         let [passed_count, failed_count] = [self.passed_count, self.failed_count].map(format_count);
         lines.push(format!("{}: {passed_count} passed, {failed_count} failed", self.test));
         if self.tolerated_count > 0 {
@@ -139,6 +143,7 @@ impl Display for CampaignReport {
         for layer in &self.missing_guard_layers {
             lines.push(format!("  warning: runs lacked a layer of the guard: {layer}"));
         }
+        lines.extend(self.suggest_shards().map(|advice| format!("  help: {advice}")));
         if self.not_run_count > 0 {
             let seed_count = format_seed_count(self.not_run_count);
             lines.push(format!(

@@ -15,7 +15,7 @@ mod task_list;
 #[cfg(relaysim_instrumented)]
 mod training;
 
-use relaysim_core::{Hooks, RunOptions, Sim, process};
+use relaysim_core::{Hooks, RunOptions, ShardOptions, Sim, process};
 use relaysim_format::protocol::{self, Frame, LIST_ARGUMENT, PAUSABLE_RUN_ARGUMENT, RUN_ARGUMENT};
 use relaysim_format::{Failure, FailureKind, RunRequest, RunResult, RunSpec, RunSummary, decode_json, encode_json};
 use relaysim_guard::{self as guard, GuardOptions};
@@ -131,7 +131,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
 }
 
 fn create_run_options(encoded_spec: &[u8]) -> RunOptions {
-    let RunSpec { seed, parameters, schedule, branch, shard_count, .. } =
+    let RunSpec { seed, parameters, schedule, branch, shard_count, shard_assignment, is_probe, .. } =
         decode_json(encoded_spec).expect("the harness encoded the spec");
     let hooks = Hooks {
         #[allow(clippy::let_and_return, reason = "only a training run changes it")]
@@ -164,7 +164,12 @@ fn create_run_options(encoded_spec: &[u8]) -> RunOptions {
             prefetch_objects: guard::prefetch_objects,
         }),
     };
-    let shards = (!shard_count.is_one()).then_some((shard_count, &shards::ForkingRuntime as _));
+    let shards = (!shard_count.is_one()).then_some(ShardOptions {
+        count: shard_count,
+        assignment: shard_assignment,
+        is_probe,
+        runtime: &shards::ForkingRuntime,
+    });
     RunOptions { seed, parameters, schedule, branch, shards, programs: &[], hooks }
 }
 

@@ -3,7 +3,7 @@
 use super::{capture, log, output};
 use relaysim_core::{ShardMerger, ShardRole, ShardRuntime, SharedMemory};
 use relaysim_format::protocol::{self, CapturedEvent, Frame};
-use relaysim_format::{EventKind, ShardCount, ShardMessage, TraceRecord};
+use relaysim_format::{EventKind, ShardAssignment, ShardCount, ShardMessage, ShardPhase, ShardProfile, TraceRecord};
 use relaysim_guard::{self as guard, ForkedProcess, ShardProcesses};
 use std::collections::VecDeque;
 use std::sync::Mutex;
@@ -44,6 +44,10 @@ impl ShardRuntime for ForkingRuntime {
         guard::wake_sleeper(address);
     }
 
+    fn set_phase(&self, phase: ShardPhase) {
+        guard::set_shard_phase(phase);
+    }
+
     fn send_message(&self, message: ShardMessage) {
         output::write_frame(&Frame::ShardMessage(Box::new(message)));
         output::flush_frames();
@@ -71,6 +75,19 @@ impl ShardRuntime for ForkingRuntime {
         }
         write_merged_frames(merger, &mut streams);
         processes.end_processes();
+        *PROCESSES.lock().expect("no call has panicked") = Some(processes);
+    }
+
+    fn propose_assignment(&self, assignment: ShardAssignment) {
+        output::write_frame(&Frame::ShardAssignment(assignment));
+    }
+
+    fn report_profile(&self, mut profile: ShardProfile) {
+        let processes = PROCESSES.lock().expect("no call has panicked").take().expect("the shards have ended");
+        for (statistics, counts) in profile.shards.iter_mut().zip(processes.phase_sample_counts) {
+            statistics.phase_sample_counts = counts;
+        }
+        output::write_frame(&Frame::ShardProfile(profile));
     }
 }
 

@@ -1,5 +1,6 @@
 //! A run has one result, end and hash for every shard count.
 
+mod assignment;
 mod checks;
 mod network;
 mod threads;

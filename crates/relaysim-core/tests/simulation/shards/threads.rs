@@ -1,8 +1,11 @@
 //! Runs each shard on a thread of the test. Instead of a fork, each repeats the set-up function.
 
 use relaysim_core::process::get_process_index;
-use relaysim_core::{Hooks, RunOptions, ShardMerger, ShardRole, ShardRuntime, SharedMemory, Sim, run};
-use relaysim_model::{Branch, FaultSchedule, RunSummary, ShardCount, ShardMessage};
+use relaysim_core::{Hooks, RunOptions, ShardMerger, ShardOptions, ShardRole, ShardRuntime, SharedMemory, Sim, run};
+use relaysim_model::{
+    Branch, FaultSchedule, RunSummary, ShardAssignment, ShardCount, ShardMessage, ShardPhase, ShardProfile,
+};
+use std::cell::Cell;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Condvar, Mutex};
 
@@ -14,6 +17,14 @@ pub struct Inputs {
     pub seed: u64,
     pub schedule: Option<FaultSchedule>,
     pub branch: Option<Branch>,
+    pub assignment: Option<ShardAssignment>,
+    pub is_probe: bool,
+}
+
+thread_local! {
+    /// What the latest run on this thread has reported.
+    pub static PROPOSED_ASSIGNMENT: Cell<Option<ShardAssignment>> = const { Cell::new(None) };
+    pub static PROFILE: Cell<Option<ShardProfile>> = const { Cell::new(None) };
 }
 
 enum Output {
@@ -54,6 +65,16 @@ impl ShardRuntime for ThreadRuntime {
         condition.notify_all();
     }
 
+    fn set_phase(&self, _: ShardPhase) {}
+
+    fn propose_assignment(&self, assignment: ShardAssignment) {
+        PROPOSED_ASSIGNMENT.set(Some(assignment));
+    }
+
+    fn report_profile(&self, profile: ShardProfile) {
+        PROFILE.set(Some(profile));
+    }
+
     fn send_message(&self, message: ShardMessage) {
         let Self::Shard { index, sender, .. } = self else { panic!("the supervisor sent a message") };
         sender.send((*index, Output::Message(message))).unwrap();
@@ -77,11 +98,16 @@ impl ShardRuntime for ThreadRuntime {
 
 pub fn run_shards(shard_count: usize, inputs: &Inputs, set_up: &(dyn Fn(&mut Sim) + Sync)) -> RunSummary {
     let run_process = |runtime: ThreadRuntime| {
-        let Inputs { seed, schedule, branch } = inputs.clone();
+        let Inputs { seed, schedule, branch, assignment, is_probe } = inputs.clone();
         // Every stalled task gets one sample, so the result shows which were selected.
         let hooks = Hooks { capture_backtrace: Some(|| vec![get_process_index() as u64]), ..Hooks::default() };
         let runtime: &dyn ShardRuntime = Box::leak(Box::new(runtime));
-        let shards = (shard_count > 1).then(|| (shard_count.try_into().unwrap(), runtime));
+        let shards = (shard_count > 1).then(|| ShardOptions {
+            count: shard_count.try_into().unwrap(),
+            assignment,
+            is_probe,
+            runtime,
+        });
         run(RunOptions { seed, schedule, branch, shards, hooks, ..RunOptions::default() }, set_up)
     };
     let (mut memory, (sender, receiver)) = (vec![0_u8; MEMORY_SIZE + 128], channel());
