@@ -70,6 +70,8 @@ pub struct Hooks {
     pub on_finish: Option<fn(&RunSummary)>,
     /// Calls its argument with allocation redirected, so that the addresses of the code under test are unaffected.
     pub with_side_heap: Option<ScopeHook>,
+    /// Calls its argument on the stack of `with_side_heap`, but leaves the heap as it is.
+    pub with_side_stack: Option<ScopeHook>,
     /// Calls its argument so that a panic inside it, even an abandoned one, has no effect on other code.
     pub with_hidden_panics: Option<ScopeHook>,
     /// Returns the code addresses of the caller's stack, innermost frame first. Without it, a stall has no `stack_samples`.
@@ -93,9 +95,18 @@ pub struct Hooks {
 impl Hooks {
     /// Calls `operation` with allocation redirected, so that the addresses of the code under test are unaffected.
     pub(crate) fn call_on_side_heap<T>(&self, operation: impl FnOnce() -> T) -> T {
-        let Some(with_side_heap) = self.with_side_heap else { return operation() };
-        let (mut operation, mut result) = (Some(operation), None);
-        with_side_heap(&mut || result = operation.take().map(|operation| operation()));
-        result.expect("the hook calls its argument once")
+        call_through_hook(self.with_side_heap, operation)
     }
+
+    pub(crate) fn call_on_side_stack<T>(&self, operation: impl FnOnce() -> T) -> T {
+        call_through_hook(self.with_side_stack, operation)
+    }
+}
+
+#[inline(always)]
+fn call_through_hook<T>(hook: Option<ScopeHook>, operation: impl FnOnce() -> T) -> T {
+    let Some(hook) = hook else { return operation() };
+    let (mut operation, mut result) = (Some(operation), None);
+    hook(&mut || result = operation.take().map(|operation| operation()));
+    result.expect("the hook calls its argument once")
 }

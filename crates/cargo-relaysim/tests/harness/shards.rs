@@ -257,7 +257,7 @@ fn probe_assigns_the_hosts_of_a_seed_and_its_bundle_records_that() {
         "addresses depend on the assignment"
     );
 
-    let schedule = Some(FaultSchedule { faults: bundle.summary.schedule.faults[..1].to_vec(), ..Default::default() });
+    let schedule = Some(FaultSchedule { faults: bundle.summary.schedule.faults[..1].to_vec() });
     let other = execute_seed(&RunRequest::new(RunSpec { schedule, ..request.spec.clone() }));
     assert_eq!(other.bundle.spec.shard_assignment, bundle.spec.shard_assignment);
 }

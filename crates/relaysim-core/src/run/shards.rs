@@ -164,13 +164,16 @@ pub(super) fn advance_shard(world: &mut World, timeout: Duration, timeout_tick: 
     }
 }
 
-/// It runs on the side heap, because a generator has observations that its saved schedule lacks.
+/// It uses the side heap and stack, because a generator has observations and rounds that its saved schedule lacks.
 fn finish_round(world: &mut World, next_tick: u64) -> Result<(), String> {
-    world.with_side_heap(|world| {
+    let hooks = world.hooks;
+    hooks.call_on_side_stack(|| {
         if world.faults.needs_observations() {
-            with_observations(world, |world, observations| {
-                let (injector, mut context) = world.borrow_injector();
-                injector.take_observations(&mut context, observations);
+            world.with_side_heap(|world| {
+                with_observations(world, |world, observations| {
+                    let (injector, mut context) = world.borrow_injector();
+                    injector.take_observations(&mut context, observations);
+                })
             });
         }
         let World { shard, timeline, network, monitors, .. } = world;
@@ -199,10 +202,14 @@ fn start_round(world: &mut World, next_tick: u64) {
         }
     });
     let event_count = world.timeline.trace.event_count();
-    get_shard(&mut world.shard).import_batches(&mut world.timeline, &mut world.network);
-    if !world.monitors.entries.is_empty() {
-        get_shard(&mut world.shard).import_values(1, |values| world.monitors.import_values(values));
-    }
+    // The addresses of the batches depend on the number of rounds, which a generator and its schedule do not share.
+    let World { hooks, shard, timeline, network, monitors, .. } = world;
+    hooks.call_on_side_stack(|| {
+        get_shard(shard).import_batches(timeline, network);
+        if !monitors.entries.is_empty() {
+            get_shard(shard).import_values(1, |values| monitors.import_values(values));
+        }
+    });
     if world.timeline.trace.event_count() != event_count {
         update_shard(world, Shard::record_events);
     }

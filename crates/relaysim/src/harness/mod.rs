@@ -152,6 +152,7 @@ fn create_run_options(encoded_spec: &[u8]) -> RunOptions {
         process_memory: Some(&guard::MemoryReclaimer),
         shared_state: (!shard_count.is_one()).then_some(&guard::SharedStateDetector),
         with_side_heap: Some(|body| guard::with_side_heap(body)),
+        with_side_stack: Some(|body| guard::with_side_stack(body)),
         with_hidden_panics: Some(guard::with_hidden_panics),
         capture_backtrace: Some(guard::capture_whole_backtrace),
         can_suspend_stack: Some(guard::can_suspend_stack),
