@@ -22,6 +22,8 @@ const SCANNED_BYTES_PER_UNPREFETCHED_POLL: usize = 512;
 const SCANNED_BYTES_PER_POLL: usize = 3;
 /// The same for a poll whose hash table entry has moved since.
 const SCANNED_BYTES_PER_OUTDATED_POLL: usize = 128;
+/// An aligned scan is postponed by at most this much virtual time, which is a power of two.
+const MAX_SCAN_DELAY_NS: u64 = 1 << 33;
 /// With fewer tasks, none becomes cold.
 const MIN_COLD_TASK_COUNT: usize = 256;
 const POLLS_PER_EPOCH: u64 = 256;
@@ -113,6 +115,8 @@ pub struct TaskPrefetcher {
     prefetched_poll_count: usize,
     /// The bytes that could be scanned in the time that outdated working sets have lost.
     full_scan_credit: usize,
+    /// With [`Self::align_scans`]: the virtual time of the latest scan, and that of the next once it is due.
+    aligned_scan_times: Option<(u64, Option<u64>)>,
     /// The result of `count_moved_entries` when all tasks were last scanned.
     scanned_moved_entry_count: usize,
     /// The polls of tasks that are older than one instant and have no working set, since the last scan.
@@ -280,11 +284,18 @@ impl TaskPrefetcher {
         }));
     }
 
+    /// Postpones each scan to a multiple of a power of two that covers the time since the previous one.
+    ///
+    /// All shards of a run wait for one that scans, so they should scan together (journal/shard-waiting.md).
+    pub fn align_scans(&mut self) {
+        self.aligned_scan_times = Some((0, None));
+    }
+
     /// Returns the scan that is due.
     ///
     /// New tasks are due when `unprefetched_poll_count * 512` reaches the heap size, and all when `full_scan_credit` does.
     #[inline]
-    pub fn plan_scan(&mut self, slot_count: usize) -> Option<ScanScope> {
+    pub fn plan_scan(&mut self, slot_count: usize, now_ns: u64) -> Option<ScanScope> {
         let scanner = self.scanner.as_ref().filter(|_| slot_count >= MIN_TASK_COUNT)?;
         if self.prefetched_poll_count + self.unprefetched_poll_count < MIN_TASK_COUNT {
             return None;
@@ -298,6 +309,11 @@ impl TaskPrefetcher {
         let includes_new = self.unprefetched_poll_count * SCANNED_BYTES_PER_UNPREFETCHED_POLL >= addresses.len();
         if !(includes_all || includes_new) || addresses.len() < MIN_HEAP_SIZE {
             return None;
+        }
+        if let Some((latest_ns, next_ns)) = &mut self.aligned_scan_times {
+            let period_ns = (now_ns - *latest_ns).min(MAX_SCAN_DELAY_NS).next_power_of_two();
+            next_ns.get_or_insert(now_ns.next_multiple_of(period_ns));
+            *latest_ns = next_ns.take_if(|next_ns| *next_ns <= now_ns)?;
         }
         self.unprefetched_poll_count = 0;
         if includes_all {

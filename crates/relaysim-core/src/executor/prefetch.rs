@@ -114,8 +114,8 @@ impl Executor {
 
     /// Called once per tick, before its polls.
     #[inline]
-    pub(crate) fn update_working_sets(&mut self) {
-        if let Some(scope) = self.prefetcher.plan_scan(self.slots.len()) {
+    pub(crate) fn update_working_sets(&mut self, now_ns: u64) {
+        if let Some(scope) = self.prefetcher.plan_scan(self.slots.len(), now_ns) {
             let report_progress = || _ = PROGRESS.fetch_add(1, Ordering::Relaxed);
             self.hooks.call_on_side_heap(|| self.prefetcher.scan_heap(&mut self.slots, scope, report_progress));
         }

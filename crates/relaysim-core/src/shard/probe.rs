@@ -8,7 +8,7 @@ use relaysim_model::HostLoads;
 
 /// The timeout is the only known bound on the length of the run, and the probe covers at most this fraction of it.
 const TIMEOUT_DIVISOR: u64 = 64;
-const MAX_EVENT_COUNT: u64 = 2_000_000;
+const MAX_EVENT_COUNT: u64 = 1_000_000;
 
 #[derive(Clone, Copy)]
 pub(super) struct ProbeLimit {

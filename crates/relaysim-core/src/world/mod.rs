@@ -177,6 +177,6 @@ impl World {
         }
         network.receive_due_packets(timeline, executor);
         executor.expire_deadlines(timeline);
-        executor.update_working_sets();
+        executor.update_working_sets(timeline.clock.now_ns());
     }
 }
