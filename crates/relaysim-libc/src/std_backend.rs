@@ -22,6 +22,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::SocketAddr as UnixAddress;
 use std::panic::{Location, PanicHookInfo};
 use std::ptr;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The backlog that std passes for a TCP listener. That of a Unix listener is the maximum.
@@ -194,6 +195,7 @@ impl Backend for Simulator {
     fn spawn_thread(
         &self,
         main: Box<dyn FnOnce()>,
+        name: Option<Arc<str>>,
         stack_size: usize,
         location: &'static Location<'static>,
     ) -> Result<SpawnedThread> {
@@ -203,16 +205,20 @@ impl Backend for Simulator {
         if process::count_threads() as u64 >= limit.rlim_cur {
             return Err(Error::from_raw_os_error(EAGAIN));
         }
-        let (thread, task) = process::spawn_thread(facade::get_real_thread, main, stack_size, location);
+        let initialize = || {
+            name.into_iter().for_each(relaysim_core::task::set_thread_name);
+            facade::get_real_thread()
+        };
+        let (thread, task) = process::spawn_thread(initialize, main, stack_size, location);
         Ok(SpawnedThread { thread, wait_for_exit: Box::new(|| _ = process::block_thread(task, None)) })
     }
 
-    fn is_main_thread(&self) -> bool {
-        process::is_main_thread()
+    fn find_thread_name(&self) -> Option<Arc<str>> {
+        relaysim_core::task::find_thread_name()
     }
 
-    fn find_runtime_thread_name(&self) -> Option<&'static str> {
-        relaysim_core::task::find_runtime_thread_name()
+    fn find_default_thread_name(&self) -> Option<&'static str> {
+        if process::is_main_thread() { Some("main") } else { relaysim_core::task::find_default_thread_name() }
     }
 
     fn report_panic(&self, payload: &(dyn Any + Send)) {

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::net::SocketAddr as UnixAddress;
 use std::panic::{Location, PanicHookInfo};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 use std::time::Duration;
 
@@ -108,13 +108,14 @@ pub trait Backend: Sync {
     fn spawn_thread(
         &self,
         main: Box<dyn FnOnce()>,
+        name: Option<Arc<str>>,
         stack_size: usize,
         location: &'static Location<'static>,
     ) -> Result<SpawnedThread>;
-    /// Whether the caller runs on the main thread of a process.
-    fn is_main_thread(&self) -> bool;
-    /// Returns the name of the caller's thread, if a runtime of tokio has started that.
-    fn find_runtime_thread_name(&self) -> Option<&'static str>;
+    /// Returns the name that its builder or its runtime has given the caller's thread.
+    fn find_thread_name(&self) -> Option<Arc<str>>;
+    /// Returns the name of the caller's thread, if that is the main thread or a worker of a host's own runtime.
+    fn find_default_thread_name(&self) -> Option<&'static str>;
     /// Treats the panic of a managed thread as that of a task.
     fn report_panic(&self, payload: &(dyn Any + Send));
     /// Adds `change` to the number of `catch_unwind` calls on the caller's stack.

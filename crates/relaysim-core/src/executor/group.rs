@@ -1,6 +1,7 @@
 //! The core's part of a tokio runtime: which resources its tasks can use, and whether it has shut down.
 //!
-//! Each incarnation has a default group, which has every resource and never closes.
+//! Each incarnation has a default group, which has every resource and never closes. A created group takes over the entry of a
+//! closed one of its process, with the next generation. The sockets and timers of that one still find their owner there.
 
 use super::Executor;
 use super::context::Selection;
@@ -9,8 +10,10 @@ use super::reactor::Reactor;
 use super::table::BoxedFuture;
 use rustc_hash::FxHashMap;
 use std::any::Any;
+use std::collections::VecDeque;
 use std::fmt::Debug;
 use std::rc::Rc;
+use std::sync::Arc;
 
 /// What the tasks of a group can do.
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +34,8 @@ pub struct GroupOptions {
 #[derive(Default)]
 pub(crate) struct TaskGroupTable {
     created_groups: Vec<CreatedGroup>,
+    /// Stands in for the reactor of each group whose entry has been reused.
+    discarded_reactor: Reactor,
 }
 
 /// What a process knows about its groups.
@@ -44,6 +49,8 @@ pub(crate) struct ProcessGroups {
     io_group_count: usize,
     /// The first created multi-thread group.
     first_worker_group: Option<TaskGroup>,
+    /// The closed groups whose entries have not been reused.
+    closed_groups: VecDeque<TaskGroup>,
     /// The number of unfinished operations of `tokio::fs` of each group that has one.
     pub(crate) file_operation_counts: FxHashMap<TaskGroup, usize>,
 }
@@ -52,12 +59,13 @@ pub(crate) struct ProcessGroups {
 pub type PoolCallback = fn(TaskGroup) -> BoxedFuture<Box<dyn Any>>;
 
 struct CreatedGroup {
+    group: TaskGroup,
     owner: IncarnationId,
     options: GroupOptions,
     is_closed: bool,
     reactor: Reactor,
     pool_callback: Option<PoolCallback>,
-    worker_name: Option<&'static str>,
+    worker_name: Option<Arc<str>>,
     state: Rc<dyn Any>,
 }
 
@@ -83,13 +91,20 @@ impl TaskGroupTable {
         self.get_created_group(group).map_or(default_options, |group| group.options)
     }
 
+    #[inline]
     pub(crate) fn is_closed(&self, group: TaskGroup) -> bool {
-        self.get_created_group(group).is_some_and(|group| group.is_closed)
+        self.get_created_group(group).is_some_and(|entry| entry.is_closed | (entry.group != group))
     }
 
     #[inline]
     pub(crate) fn get_reactor(&mut self, group: TaskGroup) -> &mut Reactor {
-        &mut self.created_groups[group.get_created_index().expect("a default group needs no driver")].reactor
+        let entry = &mut self.created_groups[group.get_created_index().expect("a default group needs no driver")];
+        if entry.group == group {
+            return &mut entry.reactor;
+        }
+        std::hint::cold_path();
+        self.discarded_reactor = Reactor::new(1, 0);
+        &mut self.discarded_reactor
     }
 
     /// Returns `None` for a default group, whose pool has no limit.
@@ -98,19 +113,20 @@ impl TaskGroupTable {
     }
 
     /// The name that the tasks of a created group see on the workers of their process.
-    pub(crate) fn get_worker_name(&mut self, group: TaskGroup) -> Option<&mut Option<&'static str>> {
+    pub(crate) fn get_worker_name(&mut self, group: TaskGroup) -> Option<&mut Option<Arc<str>>> {
         group.get_created_index().map(|index| &mut self.created_groups[index].worker_name)
     }
 }
 
 /// A group of one incarnation. Use by another incarnation ends the run as `stale_handle`.
-// The field is the index of the incarnation whose default group this is, or `CREATED_BIT` and an index into
-// `created_groups`. One comparison therefore validates a resource of a default group.
+// The field is the index of the incarnation whose default group this is, or `CREATED_BIT`, a generation and
+// an index into `created_groups`. One comparison therefore validates a resource of a default group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TaskGroup(u32);
 
 impl TaskGroup {
     const CREATED_BIT: u32 = 1 << 31;
+    const GENERATION_UNIT: u32 = 1 << 24;
 
     /// The group of the set-up function, and of code outside a run.
     pub(crate) const SET_UP: Self = Self::get_default(IncarnationId::NONE);
@@ -122,7 +138,12 @@ impl TaskGroup {
 
     #[inline]
     fn get_created_index(self) -> Option<usize> {
-        self.0.checked_sub(Self::CREATED_BIT).map(|index| index as usize)
+        self.0.checked_sub(Self::CREATED_BIT).map(|bits| (bits % Self::GENERATION_UNIT) as usize)
+    }
+
+    /// Returns `None` for the last generation, whose entry is never reused.
+    fn get_next_generation(self) -> Option<Self> {
+        self.0.checked_add(Self::GENERATION_UNIT).map(Self)
     }
 
     /// Whether this is the default group of an incarnation.
@@ -161,9 +182,9 @@ impl Executor {
         })
     }
 
-    /// Whether the process of `group` has created a multi-thread group before it.
+    /// Whether the process of the multi-thread `group` has created another one before it.
     pub(crate) fn has_earlier_workers(&self, group: TaskGroup) -> bool {
-        self.find_owner_groups(group).and_then(|groups| groups.first_worker_group).is_some_and(|first| first < group)
+        self.find_owner_groups(group).and_then(|groups| groups.first_worker_group).is_some_and(|first| first != group)
     }
 
     #[inline]
@@ -179,19 +200,54 @@ impl Executor {
         self.get_process(self.task_groups.get_owner(group)).groups.default_state = Some(state);
     }
 
-    pub(crate) fn create_group(&mut self, options: GroupOptions, state: Rc<dyn Any>, now_ns: u64) -> TaskGroup {
-        let reactor = Reactor::new(if options.uses_main_thread { 0 } else { options.max_parallel_polls }, now_ns);
-        let groups = &mut self.task_groups.created_groups;
-        groups.push(CreatedGroup {
+    /// Removes a closed group of the current process whose state only the table has, and for which `is_unused` is true.
+    ///
+    /// A call examines two groups, so the entries stay proportional to the groups that are in use.
+    fn take_unused_group(&mut self, is_unused: impl Fn(&dyn Any) -> bool) -> Option<TaskGroup> {
+        let closed_groups = &mut self.processes[self.current_incarnation.index()].as_mut()?.groups.closed_groups;
+        (0..2).find_map(|_| {
+            let group = closed_groups.pop_front()?;
+            let state = &self.task_groups.get_created_group(group)?.state;
+            let is_unused = Rc::strong_count(state) == 1 && is_unused(&**state);
+            closed_groups.extend((!is_unused).then_some(group));
+            is_unused.then_some(group)
+        })
+    }
+
+    /// Returns the group, and the state that it replaces. The caller drops that once the world is not borrowed.
+    pub(crate) fn create_group(
+        &mut self,
+        options: GroupOptions,
+        state: Rc<dyn Any>,
+        is_unused: impl Fn(&dyn Any) -> bool,
+        now_ns: u64,
+    ) -> (TaskGroup, Option<Rc<dyn Any>>) {
+        let unused_group = self.take_unused_group(is_unused);
+        let entries = &mut self.task_groups.created_groups;
+        let unused_entry = unused_group.and_then(|group| entries.get_mut(group.get_created_index()?));
+        let unused_state = unused_entry.map(|entry| {
+            entry.worker_name = None;
+            std::mem::replace(&mut entry.state, Rc::new(()))
+        });
+        let group = unused_group.and_then(TaskGroup::get_next_generation).unwrap_or_else(|| {
+            let entry_count = entries.len() as u32;
+            assert!(entry_count < TaskGroup::GENERATION_UNIT, "a run can have at most {entry_count} runtimes");
+            TaskGroup(TaskGroup::CREATED_BIT | entry_count)
+        });
+        let entry = CreatedGroup {
+            group,
             owner: self.current_incarnation,
             options,
             is_closed: false,
-            reactor,
+            reactor: Reactor::new(if options.uses_main_thread { 0 } else { options.max_parallel_polls }, now_ns),
             pool_callback: None,
             worker_name: None,
             state,
-        });
-        let group = TaskGroup(TaskGroup::CREATED_BIT | (groups.len() as u32 - 1));
+        };
+        match group.get_created_index().and_then(|index| entries.get_mut(index)) {
+            Some(unused_entry) => *unused_entry = entry,
+            None => entries.push(entry),
+        }
         let groups = &mut self.get_current_process().groups;
         if !options.uses_main_thread {
             groups.first_worker_group.get_or_insert(group);
@@ -204,13 +260,14 @@ impl Executor {
                 self.wake_reactor_waiters(first_group);
             }
         }
-        group
+        (group, unused_state)
     }
 
     pub(crate) fn close_group(&mut self, group: TaskGroup) {
         let index = group.get_created_index().expect("a default group cannot be closed");
         let CreatedGroup { owner, options, ref mut is_closed, .. } = self.task_groups.created_groups[index];
         *is_closed = true;
+        self.get_process(owner).groups.closed_groups.push_back(group);
         if options.has_timers || options.has_io {
             self.wake_timer_waiters(owner);
             self.wake_reactor_waiters(group);

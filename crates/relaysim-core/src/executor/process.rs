@@ -9,6 +9,7 @@ use super::incarnation::IncarnationId;
 use super::statics::ProcessStatics;
 use super::threads::Threads;
 use rustc_hash::FxHashMap;
+use std::sync::Arc;
 
 #[derive(Default)]
 pub(crate) struct Process {
@@ -19,8 +20,8 @@ pub(crate) struct Process {
     /// The number of identifiers of runtimes and local sets.
     pub(crate) generated_id_count: u32,
     pub(super) statics: ProcessStatics,
-    /// The names of the threads that runtimes have started, by the index of each one's `ThreadSlot`.
-    pub(crate) thread_names: FxHashMap<u32, &'static str>,
+    /// The names of the live threads, by the index of each one's `ThreadSlot`.
+    pub(crate) thread_names: FxHashMap<u32, Arc<str>>,
 }
 
 impl Executor {

@@ -20,15 +20,20 @@ pub const CLOSED_GROUP_MESSAGE: &str = "A Tokio 1.x context was found, but it is
 
 impl TaskGroup {
     /// Creates a group in the current incarnation. [`Self::get_state`] returns `state`.
-    pub fn new(options: GroupOptions, state: Rc<dyn Any>) -> Self {
-        with_world(|world| {
+    ///
+    /// It can drop the state of a closed group, if nothing else has that and `is_unused` returns true. From then on, only the
+    /// sockets and timers of that group may use it.
+    pub fn new<T: Any>(options: GroupOptions, state: Rc<T>, is_unused: fn(&T) -> bool) -> Self {
+        let (group, _unused_state) = with_world(|world| {
             let now_ns = world.timeline.get_monotonic_ns(|| world.executor.get_current_host());
-            let group = world.executor.create_group(options, state, now_ns);
+            let is_unused = |state: &dyn Any| state.downcast_ref().is_some_and(is_unused);
+            let (group, unused_state) = world.executor.create_group(options, state, is_unused, now_ns);
             if !options.uses_main_thread {
                 world.inherit_signal_mask(ThreadKey::Workers(group));
             }
-            group
-        })
+            (group, unused_state)
+        });
+        group
     }
 
     /// Returns the caller's group. There is none outside a host, and in a synchronous `main` that has entered none.

@@ -43,7 +43,7 @@ pub use readiness::{NetworkReadiness, ReadReadiness};
 pub use relaysim_prefetch::HeapScanner;
 pub(crate) use thread::call_outlined;
 pub use thread::restart_idle_workers;
-pub use thread_name::{DEFAULT_THREAD_NAME, find_runtime_thread_name, set_thread_name};
+pub use thread_name::{DEFAULT_THREAD_NAME, find_default_thread_name, find_thread_name, set_thread_name};
 pub use unwinding::has_fatal_panic;
 
 use crate::executor::WakerKey;

@@ -14,7 +14,7 @@ pub(crate) fn call_outlined<R>(function: impl FnOnce() -> R) -> R {
 }
 
 /// Creates a thread of the current incarnation for [`call_on_thread`], and calls `initialize` on it.
-pub(crate) fn create_thread<R>(initialize: fn() -> R) -> (Option<ThreadSlot>, R) {
+pub(crate) fn create_thread<R>(initialize: impl FnOnce() -> R) -> (Option<ThreadSlot>, R) {
     let outer_thread = with_world(|world| world.executor.statics.get_thread());
     let thread = with_world(|world| Some(world.executor.start_thread(world.hooks.isolation?)));
     let output = call_outlined(initialize);
@@ -62,6 +62,7 @@ pub(crate) fn call_on_thread<R>(thread: Option<ThreadSlot>, function: impl FnOnc
                 if !world.executor.statics.is_inspected(thread) {
                     self.isolation.free_thread(thread);
                 }
+                world.executor.get_current_process().thread_names.remove(&thread.0)
             });
         }
     }

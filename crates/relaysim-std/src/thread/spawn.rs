@@ -14,7 +14,7 @@ use std::{fmt, io};
 #[must_use]
 pub struct Builder {
     real: real::Builder,
-    name: Option<String>,
+    name: Option<Arc<str>>,
     stack_size: usize,
 }
 
@@ -33,7 +33,7 @@ impl Builder {
 
     /// As in std.
     pub fn name(self, name: String) -> Self {
-        Self { real: self.real.name(name.clone()), name: Some(name), ..self }
+        Self { real: self.real.name(name.clone()), name: Some(name.into()), ..self }
     }
 
     /// As in std.
@@ -77,10 +77,10 @@ impl Builder {
         // SAFETY: the caller guarantees the lifetime.
         let main: Box<dyn FnOnce() + Send> = unsafe { std::mem::transmute(main) };
         let SpawnedThread { thread, wait_for_exit } = match get_backend() {
-            Some(backend) => backend.spawn_thread(main, self.stack_size, Location::caller())?,
+            Some(backend) => backend.spawn_thread(main, self.name.clone(), self.stack_size, Location::caller())?,
             None => spawn_real_thread(self.real, main)?,
         };
-        Ok(JoinHandle { thread: Thread::with_name(thread, self.name), wait_for_exit, output })
+        Ok(JoinHandle { thread: Thread { real: thread, name: self.name }, wait_for_exit, output })
     }
 }
 

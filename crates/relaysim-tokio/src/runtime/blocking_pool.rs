@@ -87,7 +87,7 @@ pub(crate) fn spawn_blocking_call<R: 'static>(
     let (is_closed, reservation) = (state.blocking_pool.is_closed.get(), Reservation::new(state.clone()));
     let call = core_task::call_blocking(move || {
         let name = state.thread_names.acquire_name();
-        let output = state.run_thread(group, name, function);
+        let output = state.run_thread(group, name.clone(), function);
         state.thread_names.release_name(name);
         output
     });

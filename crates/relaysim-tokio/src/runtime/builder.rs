@@ -167,7 +167,8 @@ impl Builder {
         } else {
             Some(1)
         };
-        let identity = Identity { id: Id::generate_unique(), is_multi_thread, name: self.name.clone() };
+        let reference = Some(relaysim_core::process::call_as_kernel(Arc::default));
+        let identity = Identity { id: Id::generate_unique(), is_multi_thread, name: self.name.clone(), reference };
         let default_state = RuntimeState::default();
         let state = RuntimeState {
             identity: identity.clone(),
@@ -189,7 +190,7 @@ impl Builder {
             uses_main_thread: !is_multi_thread,
             max_parallel_polls: worker_count.unwrap_or(usize::MAX),
         };
-        let group = TaskGroup::new(options, state.clone());
+        let group = TaskGroup::new(options, state.clone(), |state| !state.has_handle());
         group.set_pool_callback(reserve_blocking_thread);
         if is_multi_thread {
             state.workers.start_all(&state, group);

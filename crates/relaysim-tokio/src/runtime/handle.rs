@@ -102,7 +102,7 @@ impl Handle {
 
     /// Returns the scheduler's metrics.
     pub fn metrics(&self) -> RuntimeMetrics {
-        RuntimeMetrics(self.group)
+        RuntimeMetrics(self.clone())
     }
 }
 

@@ -1,13 +1,13 @@
 //! The metrics of a runtime. All work is attributed to the first worker, and takes no virtual time.
 
+use super::Handle;
 use super::state::RuntimeState;
-use relaysim_core::task::TaskGroup;
 use std::rc::Rc;
 use std::time::Duration;
 
 /// The counters of a runtime.
 #[derive(Clone, Debug)]
-pub struct RuntimeMetrics(pub(super) TaskGroup);
+pub struct RuntimeMetrics(pub(super) Handle);
 
 /// Defines metrics of what a simulated runtime lacks: queues between polls, work stealing, CPU time and histograms.
 macro_rules! define_zero_metrics {
@@ -21,7 +21,7 @@ macro_rules! define_zero_metrics {
 
 impl RuntimeMetrics {
     fn get_state(&self) -> Rc<RuntimeState> {
-        self.0.get_state()
+        self.0.group.get_state()
     }
 
     /// Returns the number of workers.
@@ -31,7 +31,11 @@ impl RuntimeMetrics {
 
     /// Returns the number of unfinished tasks. A host's own runtime counts the tasks of its whole process.
     pub fn num_alive_tasks(&self) -> usize {
-        if self.0.is_default() { self.0.count_process_tasks() } else { self.get_state().tasks.count_members() }
+        if self.0.group.is_default() {
+            self.0.group.count_process_tasks()
+        } else {
+            self.get_state().tasks.count_members()
+        }
     }
 
     /// Returns how often `worker` has parked.
@@ -46,7 +50,7 @@ impl RuntimeMetrics {
         let state = self.get_state();
         assert!(worker < state.worker_count, "worker {worker} is not below num_workers, {}", state.worker_count);
         // A host's own runtime does not observe its polls, except the one that makes this call.
-        if self.0.is_default() {
+        if self.0.group.is_default() {
             state.activity.record_poll();
         }
         let count = if worker == 0 { state.activity.count_transitions() } else { 0 };

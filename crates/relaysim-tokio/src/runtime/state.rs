@@ -43,10 +43,12 @@ pub(super) struct Identity {
     pub(super) id: Id,
     pub(super) is_multi_thread: bool,
     pub(super) name: Option<Arc<str>>,
+    /// Counts the handles of a created runtime.
+    pub(super) reference: Option<Arc<()>>,
 }
 
 impl Identity {
-    pub(super) const HOST: Self = Self { id: Id::HOST, is_multi_thread: true, name: None };
+    pub(super) const HOST: Self = Self { id: Id::HOST, is_multi_thread: true, name: None, reference: None };
 
     pub(super) fn get_flavor(&self) -> RuntimeFlavor {
         if self.is_multi_thread { RuntimeFlavor::MultiThread } else { RuntimeFlavor::CurrentThread }
@@ -96,6 +98,10 @@ impl Default for RuntimeState {
 }
 
 impl RuntimeState {
+    pub(super) fn has_handle(&self) -> bool {
+        self.identity.reference.as_ref().is_none_or(|reference| Arc::strong_count(reference) > 1)
+    }
+
     pub(crate) fn spawn_task(
         self: &Rc<Self>,
         future: BoxedFuture,

@@ -14,13 +14,13 @@ const DEFAULT_NAME: &str = match cfg!(any(tokio_since_1_50, not(tokio_since_1_0)
 /// `None` selects tokio's default.
 pub(super) type NameFunction = Option<Arc<dyn Fn() -> String + Send + Sync>>;
 
-/// A handle can outlive its thread, so names are leaked. A new thread reuses that of an ended one, as in tokio's pool.
+/// A new thread reuses that of an ended one, as in tokio's pool.
 /// The names and their lists outlive the runtime, so a program's allocator must not count them.
 #[derive(Default)]
 pub(super) struct ThreadNames {
     function: NameFunction,
-    free_names: RefCell<Vec<&'static str>>,
-    worker_names: RefCell<Vec<&'static str>>,
+    free_names: RefCell<Vec<Arc<str>>>,
+    worker_names: RefCell<Vec<Arc<str>>>,
 }
 
 impl ThreadNames {
@@ -28,24 +28,23 @@ impl ThreadNames {
         Self { function, ..Self::default() }
     }
 
-    pub(super) fn acquire_name(&self) -> &'static str {
-        let Some(function) = &self.function else { return DEFAULT_NAME };
+    pub(super) fn acquire_name(&self) -> Arc<str> {
         let free_name = self.free_names.borrow_mut().pop();
         free_name.unwrap_or_else(|| {
-            let name = function();
-            call_as_kernel(|| name.clone().leak())
+            let name = self.function.as_ref().map(|function| function());
+            call_as_kernel(|| name.as_deref().unwrap_or(DEFAULT_NAME).into())
         })
     }
 
     /// A blocked poll starts a further worker, which tokio does not have. That reuses one of the `worker_count` names.
-    pub(super) fn acquire_worker_name(&self, worker_count: usize) -> &'static str {
-        let earlier_name = self.worker_names.borrow().iter().rev().nth(worker_count - 1).copied();
+    pub(super) fn acquire_worker_name(&self, worker_count: usize) -> Arc<str> {
+        let earlier_name = self.worker_names.borrow().iter().rev().nth(worker_count - 1).cloned();
         let name = earlier_name.unwrap_or_else(|| self.acquire_name());
-        call_as_kernel(|| self.worker_names.borrow_mut().push(name));
+        call_as_kernel(|| self.worker_names.borrow_mut().push(name.clone()));
         name
     }
 
-    pub(super) fn release_name(&self, name: &'static str) {
-        call_as_kernel(|| self.free_names.borrow_mut().extend(self.function.as_ref().map(|_| name)));
+    pub(super) fn release_name(&self, name: Arc<str>) {
+        call_as_kernel(|| self.free_names.borrow_mut().push(name));
     }
 }

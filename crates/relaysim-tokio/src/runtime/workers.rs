@@ -11,6 +11,7 @@ use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
+use std::sync::Arc;
 
 #[derive(Default)]
 pub(super) struct Workers {
@@ -70,8 +71,9 @@ impl Workers {
 
 impl RuntimeState {
     /// Calls `function` as the body of a new thread of this runtime, whose group is `group`.
-    pub(super) fn run_thread<R>(&self, group: TaskGroup, name: &'static str, function: impl FnOnce() -> R) -> R {
-        let _guards = (group.enter_scope(), core_task::set_thread_name(name));
+    pub(super) fn run_thread<R>(&self, group: TaskGroup, name: Arc<str>, function: impl FnOnce() -> R) -> R {
+        let _scope = group.enter_scope();
+        core_task::set_thread_name(name);
         call_thread_hook(&self.hooks.on_thread_start);
         let output = function();
         call_thread_hook(&self.hooks.on_thread_stop);

@@ -1,6 +1,8 @@
 //! Under a steady load, the memory of the simulator does not grow with the length of a run.
 
 use super::*;
+use relaysim_tokio::runtime::Builder;
+use relaysim_tokio::task::spawn_blocking;
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 
@@ -115,4 +117,41 @@ fn unassigned_destinations_are_not_all_interned() {
             socket.send_to(&[0], (Ipv4Addr::from_bits(0x6440_0000 + index), 7000)).await.map(drop)
         },
     );
+}
+
+#[test]
+fn dropped_runtimes_and_their_thread_names_are_freed() {
+    assert_bounded_memory(
+        |_| {},
+        async |index| {
+            let run_runtime = move || {
+                let runtime = Builder::new_multi_thread().thread_name(format!("worker-{index}")).build()?;
+                Ok(runtime.block_on(runtime.spawn_blocking(|| ()))?)
+            };
+            spawn_blocking(run_runtime).await?
+        },
+    );
+}
+
+#[test]
+fn handles_and_sockets_of_a_dropped_runtime_do_not_reach_its_successors() {
+    let summary = run_seed(0, |sim| {
+        sim.add_client("client", async {
+            let check_successors = || {
+                let create_runtime = |count| Builder::new_multi_thread().worker_threads(count).enable_all().build();
+                let socket = create_runtime(1)?.block_on(UdpSocket::bind("0.0.0.0:0"))?;
+                let (handle, metrics) = (create_runtime(2)?.handle().clone(), create_runtime(3)?.metrics());
+                for _ in 0..300 {
+                    let runtime = create_runtime(4)?;
+                    let error = runtime.block_on(socket.readable()).unwrap_err();
+                    assert!(relaysim_tokio::runtime::is_rt_shutdown_err(&error), "{error}");
+                    assert!(runtime.block_on(handle.spawn(async {})).unwrap_err().is_cancelled());
+                    assert_eq!([handle.metrics().num_workers(), metrics.num_workers()], [2, 3]);
+                }
+                OK
+            };
+            spawn_blocking(check_successors).await?
+        });
+    });
+    assert_eq!(summary.result, RunResult::Passed);
 }

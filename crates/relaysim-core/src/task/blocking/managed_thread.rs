@@ -20,7 +20,7 @@ use std::panic::Location;
 ///
 /// `initialize` runs on that thread before this function returns.
 pub fn spawn_thread<R>(
-    initialize: fn() -> R,
+    initialize: impl FnOnce() -> R,
     main: Box<dyn FnOnce()>,
     stack_size: usize,
     location: &'static Location<'static>,
