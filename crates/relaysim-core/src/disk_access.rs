@@ -33,7 +33,7 @@ pub fn request_disk(request: DiskRequest<'_>) -> DiskResponse {
 
 /// Blocks the caller's thread after [`DiskResponse::Wait`].
 pub fn wait_for_disk(latency_ms: u64) {
-    block_until_ready(async move {
+    block_until_ready(Box::pin(async move {
         if latency_ms > 0 {
             // A timer fires strictly after its deadline.
             let mut timer = Timer::new(get_monotonic_ns() + latency_ms * 1_000_000 - 1);
@@ -46,5 +46,5 @@ pub fn wait_for_disk(latency_ms: u64) {
             })
         })
         .await
-    })
+    }))
 }

@@ -1,17 +1,16 @@
 //! Unix signals of a process.
 
-use crate::executor::IncarnationId;
-use crate::host::{InterruptibleCall, ProcessChange, SignalDeliveries, SignalHandler, get_signal_bit};
+use crate::executor::{IncarnationId, InterruptibleCall};
+use crate::host::{ProcessChange, SignalDeliveries, SignalHandler, get_signal_bit};
 use crate::outcome::reject_usage;
 use crate::ownership::with_owner;
 use crate::task::blocking::can_wait;
 use crate::timed_wait::block_thread;
 use crate::world::{World, with_world};
-use std::collections::btree_map::Entry;
 use std::fmt::Debug;
 use std::future::poll_fn;
 use std::panic::Location;
-use std::pin::pin;
+use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -148,9 +147,9 @@ pub fn postpone_blocked_signal(signal_number: i32) -> bool {
 /// Interrupts the system call of the thread that has received `signal_number`. `restarts_calls` is `SA_RESTART`.
 pub fn interrupt_receiver(signal_number: i32, restarts_calls: bool) {
     with_world(|World { executor, hosts, .. }| {
-        let process = &mut hosts.get_host_mut(executor.get_current_host()).process;
-        if let Some(handler) = process.signal_handlers.get(&signal_number) {
-            process.signal_masks.interrupt_call(executor, handler.receiver, restarts_calls);
+        let host = hosts.get_host(executor.get_current_host());
+        if let Some(handler) = host.process.signal_handlers.get(&signal_number) {
+            host.interrupt_call(executor, handler.receiver, restarts_calls);
         }
     });
 }
@@ -160,33 +159,25 @@ pub fn interrupt_receiver(signal_number: i32, restarts_calls: bool) {
 pub struct Interrupted;
 
 /// As [`block_thread`], for a system call that fails with `EINTR`. `is_restartable` is whether `SA_RESTART` prevents that.
-pub fn block_interruptibly<F: Future>(
-    future: F,
+pub fn block_interruptibly<F: Future + Unpin>(
+    mut future: F,
     timeout: Option<Duration>,
     is_restartable: bool,
 ) -> Result<Option<F::Output>, Interrupted> {
-    if timeout == Some(Duration::ZERO) {
-        return Ok(block_thread(future, timeout));
-    }
-    let start_call = |world: &mut World| {
-        let (task, (masks, thread)) = (world.executor.current_task?, world.find_signal_masks()?);
-        let Entry::Vacant(entry) = masks.calls.entry(thread) else { return None };
-        entry.insert(InterruptibleCall { task, is_restartable });
-        Some(thread)
+    let start_call = |World { executor, .. }: &mut World| {
+        let task = executor.current_task.filter(|_| timeout != Some(Duration::ZERO) && executor.is_in_poll())?;
+        let group = executor.get_current_group();
+        executor.blocking.suspensions.add_call(InterruptibleCall { task, group, is_restartable });
+        Some(task)
     };
-    let Some(thread) = with_world(start_call) else { return Ok(block_thread(future, timeout)) };
-    let is_interrupted =
-        move |world: &mut World| world.find_signal_masks().is_some_and(|(masks, _)| !masks.calls.contains_key(&thread));
-    let call = async move {
-        let mut future = pin!(future);
-        poll_fn(|context| match with_world(is_interrupted) {
-            true => Poll::Ready(Err(Interrupted)),
-            false => future.as_mut().poll(context).map(Ok),
-        })
-        .await
-    };
+    let task = with_world(start_call);
+    let is_interrupted = |task| with_world(|world| world.executor.blocking.suspensions.find_call(task).is_none());
+    let call = poll_fn(move |context| match task.is_some_and(is_interrupted) {
+        true => Poll::Ready(Err(Interrupted)),
+        false => Pin::new(&mut future).poll(context).map(Ok),
+    });
     let result = block_thread(call, timeout);
-    with_world(|world| world.find_signal_masks().map(|(masks, _)| masks.calls.remove(&thread)));
+    with_world(|world| task.map(|task| world.executor.blocking.suspensions.remove_call(task)));
     result.transpose()
 }
 

@@ -169,11 +169,19 @@ impl Target {
         mut operation: impl FnMut() -> io::Result<T>,
     ) -> io::Result<T> {
         match operation() {
-            Err(error) if error.kind() == WouldBlock && self.may_wait(flags) => self
-                .retry_operation(direction, self.get_timeout(direction), Restart::OnRequest, operation)
-                .unwrap_or(Err(error)),
+            Err(error) if error.kind() == WouldBlock && self.may_wait(flags) => {
+                self.wait_and_retry(direction, operation)
+            }
             result => result,
         }
+    }
+
+    /// Continues [`Self::call_blocking`] after `operation` has failed with `EAGAIN`.
+    fn wait_and_retry<T>(&self, direction: Direction, mut operation: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        let mut has_waited = false;
+        let retry = || if std::mem::replace(&mut has_waited, true) { operation() } else { Err(WouldBlock.into()) };
+        self.retry_operation(direction, self.get_timeout(direction), Restart::OnRequest, retry)
+            .unwrap_or_else(|| create_error(EAGAIN))
     }
 
     /// Calls `transfer` with the length so far, until that is `total_length`, the call fails or the timeout has passed.
@@ -189,6 +197,9 @@ impl Target {
     ) -> io::Result<usize> {
         let mut length = match transfer(0) {
             Ok(length) if (1..total_length).contains(&length) => length,
+            Err(error) if error.kind() == WouldBlock && self.may_wait(flags) && total_length == 0 => {
+                return self.wait_and_retry(direction, || transfer(0));
+            }
             Err(error) if error.kind() == WouldBlock && self.may_wait(flags) => 0,
             result => return result,
         };

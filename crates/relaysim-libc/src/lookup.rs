@@ -16,7 +16,8 @@ struct Entry {
 
 /// Blocks the thread until the simulated resolver has answered.
 pub(crate) fn lookup_host(name: &str, port: u16) -> io::Result<Vec<SocketAddr>> {
-    relaysim_core::process::block_thread(lookup_socket_addresses(name, port), None).expect("the wait has no timeout")
+    relaysim_core::process::block_thread(Box::pin(lookup_socket_addresses(name, port)), None)
+        .expect("the wait has no timeout")
 }
 
 /// `getaddrinfo(3)`. A service must be a port number.

@@ -5,6 +5,7 @@ use super::context::{Selection, TaskContext};
 use super::futex::FutexTable;
 use super::incarnation::IncarnationId;
 use super::local_queue::LocalQueue;
+use super::suspensions::Suspensions;
 use super::table::Affinity;
 use super::threads::{SuspendedWorker, ThreadPool, ThreadState};
 use crate::task_key::TaskKey;
@@ -61,6 +62,10 @@ pub(crate) type StackPool = std::collections::BTreeMap<usize, Vec<DefaultStack>>
 #[derive(Default)]
 pub(crate) struct BlockingState {
     pub(crate) thread: ThreadContext,
+    pub(crate) suspensions: Suspensions,
+    /// Makes the next thread that resumes store its backtrace in `stack_sample`, and suspend again.
+    pub(crate) is_sampling: bool,
+    pub(crate) stack_sample: Vec<u64>,
     pub(crate) free_stacks: StackPool,
     /// The suspended worker to which the running one yields.
     pub(crate) successor: Option<SuspendedWorker>,

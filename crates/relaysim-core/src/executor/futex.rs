@@ -3,6 +3,7 @@
 use super::{CallContext, Executor};
 use crate::task_key::TaskKey;
 use relaysim_model::{Failure, FailureKind, TaskDescription};
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 /// The address of a futex, and the sequence number of a wait.
@@ -12,12 +13,14 @@ pub(crate) type WaiterKey = (usize, u64);
 pub(crate) struct FutexTable {
     waiters: BTreeMap<WaiterKey, Waiter>,
     wait_count: u64,
+    /// The waiter whose stack is the backtrace of the run's deadlock or timeout.
+    pub(crate) stalled_task: Cell<Option<TaskKey>>,
 }
 
 struct Waiter {
     task: TaskKey,
-    /// Present if the wait is expected to be short. An idle thread can wait on a condition variable forever.
-    backtrace: Option<Vec<u64>>,
+    /// An idle thread can wait on a condition variable forever.
+    is_expected_to_end: bool,
     /// Present in a wait for a lock without a timeout. It differs from the futex's address for parking_lot.
     lock_address: Option<usize>,
     /// The idle threads of a pool can wait for a mutex forever.
@@ -45,18 +48,19 @@ impl Executor {
         address: usize,
         lock_address: usize,
         is_mutex: bool,
-        capture_backtrace: Option<fn() -> Vec<u64>>,
+        has_timeout: bool,
     ) -> WaiterKey {
         let task = self.current_task.expect("only a task can wait");
         let context = self.blocking.thread.context;
         let is_lock = !std::mem::take(&mut self.blocking.thread.expects_condition_wait);
-        let backtrace =
-            capture_backtrace.filter(|_| is_mutex || context != CallContext::Blocking).map(|capture| capture());
-        let (lock_address, is_thread) =
-            (capture_backtrace.and(is_lock.then_some(lock_address)), context == CallContext::Blocking);
+        let is_thread = context == CallContext::Blocking;
+        let is_expected_to_end = !has_timeout && (is_mutex || !is_thread);
+        let lock_address = (is_lock && !has_timeout).then_some(lock_address);
         let futexes = &mut self.blocking.futexes;
         futexes.wait_count += 1;
-        futexes.waiters.insert((address, futexes.wait_count), Waiter { task, backtrace, lock_address, is_thread });
+        futexes
+            .waiters
+            .insert((address, futexes.wait_count), Waiter { task, is_expected_to_end, lock_address, is_thread });
         (address, futexes.wait_count)
     }
 
@@ -97,7 +101,7 @@ impl Executor {
             failure.help = Some("release a lock that the test shares between processes before any wait".into());
             waiter
         } else {
-            let lock_waiters = self.blocking.futexes.waiters.iter().filter(|(_, waiter)| waiter.backtrace.is_some());
+            let lock_waiters = self.blocking.futexes.waiters.iter().filter(|(_, waiter)| waiter.is_expected_to_end);
             // Only the waits of one host have the same order for every shard count.
             let get_rank = |waiter: &Waiter| (waiter.is_thread, self.get_task_host(waiter.task));
             let oldest = lock_waiters.min_by_key(|((_, sequence_number), waiter)| (get_rank(waiter), sequence_number));
@@ -109,8 +113,6 @@ impl Executor {
         failure
             .notes
             .push(format!("the task of {} spawned at {} is blocked on a lock", task.host, task.spawn_location));
-        if is_stall {
-            failure.backtrace = waiter.backtrace.clone().unwrap_or_default();
-        }
+        self.blocking.futexes.stalled_task.set((is_stall && waiter.is_expected_to_end).then_some(waiter.task));
     }
 }

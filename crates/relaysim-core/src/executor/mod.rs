@@ -21,6 +21,7 @@ mod run_queue;
 mod scheduler;
 mod sites;
 mod statics;
+mod suspensions;
 mod table;
 mod threads;
 mod timer;
@@ -28,7 +29,7 @@ mod waiters;
 mod waits;
 mod waker;
 
-pub(crate) use blocking::CallContext;
+pub(crate) use blocking::{CallContext, ThreadContext};
 pub(crate) use context::{DriverId, Driving, Scope, Selection, TaskContext};
 pub(crate) use cpu::CpuSettings;
 pub(crate) use futex::WaiterKey;
@@ -37,6 +38,7 @@ pub(crate) use incarnation::{Incarnation, IncarnationId};
 #[cfg(test)]
 pub(crate) use run_queue::REVERSES_TURNS;
 pub(crate) use scheduler::{Interruption, POLL_BUDGET, POLLED_SLOT_INDEX, StartedPoll};
+pub(crate) use suspensions::InterruptibleCall;
 pub use table::{Affinity, BoxedFuture};
 pub(crate) use threads::{SuspendedWorker, ThreadPool, ThreadState};
 pub(crate) use timer::TimerState;

@@ -102,6 +102,7 @@ impl TaskTable<Runnable> for Executor {
 
     #[inline(always)]
     fn prefetch_entry(&mut self, entry: Runnable) {
+        self.prefetch_frames(entry.get_task());
         self.prefetcher.prefetch_task(&mut self.slots, entry.get_task().index(), entry.is_aborted());
     }
 }

@@ -127,14 +127,24 @@ impl Executor {
         self.hooks.isolation.inspect(|isolation| isolation.switch_thread(thread));
     }
 
+    /// As [`Self::select_thread`], for a `thread` that is often selected already. It ends no inspection.
+    #[inline]
+    pub(crate) fn restore_thread(&mut self, thread: ThreadSlot) {
+        if thread != self.statics.thread {
+            self.select_thread(thread);
+        }
+    }
+
     /// Calls `update` if `thread` is a worker. Returns its first argument.
     fn update_worker(
         &mut self,
         (incarnation, thread): (IncarnationId, ThreadSlot),
         update: fn(&mut WorkerThread),
     ) -> (IncarnationId, ThreadSlot) {
-        (self.statics.resident, self.incarnations[incarnation.index()].idle_worker) = (None, None);
-        self.get_process(incarnation).statics.workers.iter_mut().find(|worker| worker.slot == thread).map(update);
+        let mut workers = self.get_process(incarnation).statics.workers.iter_mut();
+        if workers.find(|worker| worker.slot == thread).map(update).is_some() {
+            (self.statics.resident, self.incarnations[incarnation.index()].idle_worker) = (None, None);
+        }
         (incarnation, thread)
     }
 
@@ -148,7 +158,8 @@ impl Executor {
 
     pub(crate) fn release_thread(&mut self, thread: (IncarnationId, ThreadSlot)) {
         self.update_worker(thread, |worker| worker.suspended_poll_count -= 1);
-        if self.current_task.is_some_and(|task| self.statics.waiting_inspectors.remove(&task).is_some()) {
+        let inspector = self.current_task.filter(|_| !self.statics.waiting_inspectors.is_empty());
+        if inspector.is_some_and(|task| self.statics.waiting_inspectors.remove(&task).is_some()) {
             self.current_incarnation = thread.0;
         }
     }
@@ -184,7 +195,7 @@ impl Executor {
         let mut workers = self.get_current_process().statics.workers.iter();
         let worker = workers.find(|worker| worker.pin_count > 0 && worker.suspended_poll_count <= max_poll_count);
         if let Some(&WorkerThread { slot, .. }) = worker {
-            self.select_thread(slot);
+            self.restore_thread(slot);
         }
     }
 

@@ -12,7 +12,7 @@ pub use disk::DiskLatency;
 pub use memory_limit::MemoryLimit;
 pub(crate) use restart::{ProcessChange, RunningProgram};
 pub(crate) use signal::{SignalDeliveries, SignalHandler};
-pub(crate) use signal_masks::{InterruptibleCall, SignalMasks, ThreadKey, get_signal_bit};
+pub(crate) use signal_masks::{SignalMasks, ThreadKey, get_signal_bit};
 
 use crate::executor::{Affinity, BoxedFuture, CpuSettings, Executor, Incarnation, IncarnationId};
 use crate::network::Network;

@@ -1,7 +1,8 @@
 //! The signal handlers of a process.
 
 use super::{Hosts, ThreadKey, get_signal_bit};
-use crate::executor::{Executor, Incarnation, TaskWaits, WaiterList};
+use crate::executor::{Executor, Incarnation, TaskGroup, TaskWaits, WaiterList};
+use crate::task_key::TaskKey;
 use crate::timeline::Timeline;
 use relaysim_model::{EventKind, HostId, Signal};
 use std::collections::BTreeMap;
@@ -95,15 +96,15 @@ impl Hosts {
         signal_number: i32,
         receiver: ThreadKey,
     ) -> bool {
-        let process = &mut self.get_host_mut(host).process;
-        let Some(handler) = process.signal_handlers.get_mut(&signal_number) else { return false };
+        let host = self.get_host_mut(host);
+        let Some(handler) = host.process.signal_handlers.get_mut(&signal_number) else { return false };
         handler.receiver = receiver;
         if handler.has_action {
             handler.action_deliveries.add_delivery(executor);
         } else {
-            // The handler of tokio has `SA_RESTART`.
-            process.signal_masks.interrupt_call(executor, receiver, true);
             handler.runtime_deliveries.add_delivery(executor);
+            // The handler of tokio has `SA_RESTART`.
+            host.interrupt_call(executor, receiver, true);
         }
         true
     }
@@ -113,6 +114,33 @@ impl Hosts {
         for mut handler in std::mem::take(&mut self.get_host_mut(host).process.signal_handlers).into_values() {
             handler.action_deliveries.waiters.wake_all(executor);
             handler.runtime_deliveries.waiters.wake_all(executor);
+        }
+    }
+}
+
+impl super::Host {
+    /// Returns the thread on which `task` runs while it is in `group`.
+    pub(crate) fn get_thread_key(
+        &self,
+        executor: &Executor,
+        task: Option<TaskKey>,
+        group: Option<TaskGroup>,
+    ) -> ThreadKey {
+        let Some(task) = task.filter(|&task| Some(task) != self.process.main_task) else { return ThreadKey::Main };
+        group
+            .filter(|_| !executor.has_own_coroutine(task))
+            .and_then(|group| self.process.signal_masks.drivers.get(&group).copied())
+            .unwrap_or(ThreadKey::Task(executor.get_task_id(task)))
+    }
+
+    /// Follows a handler on `thread`. `restarts_calls` is its `SA_RESTART`.
+    pub(crate) fn interrupt_call(&self, executor: &mut Executor, thread: ThreadKey, restarts_calls: bool) {
+        let tasks = executor.list_tasks(self.incarnation).into_iter();
+        let mut calls = tasks.filter_map(|task| executor.blocking.suspensions.find_call(task));
+        let call = calls.find(|call| self.get_thread_key(executor, Some(call.task), call.group) == thread);
+        if let Some(call) = call.filter(|call| !(call.is_restartable && restarts_calls)) {
+            executor.blocking.suspensions.remove_call(call.task);
+            executor.wake_task(call.task);
         }
     }
 }

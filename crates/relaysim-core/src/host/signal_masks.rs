@@ -1,7 +1,6 @@
-//! Which thread of a process receives a signal, and the system call that this interrupts.
+//! Which thread of a process receives a signal.
 
-use crate::executor::{Executor, TaskGroup};
-use crate::task_key::TaskKey;
+use crate::executor::TaskGroup;
 use relaysim_model::TaskId;
 use std::collections::BTreeMap;
 
@@ -16,13 +15,6 @@ pub(crate) enum ThreadKey {
     Task(TaskId),
 }
 
-/// A system call that a handler can interrupt.
-pub(crate) struct InterruptibleCall {
-    pub(crate) task: TaskKey,
-    /// `SA_RESTART` continues it.
-    pub(crate) is_restartable: bool,
-}
-
 /// Bit `n - 1` of each set stands for signal `n`, as in the first word of a `sigset_t`.
 #[derive(Default)]
 pub(crate) struct SignalMasks {
@@ -32,7 +24,6 @@ pub(crate) struct SignalMasks {
     task_masks: BTreeMap<ThreadKey, u64>,
     /// The latest thread in the `block_on` of each current-thread runtime.
     pub(crate) drivers: BTreeMap<TaskGroup, ThreadKey>,
-    pub(crate) calls: BTreeMap<ThreadKey, InterruptibleCall>,
     /// The signals that have come from a fault, and not only from `raise`.
     pub(crate) fault_signals: u64,
     pub(crate) pending_signals: u64,
@@ -79,11 +70,5 @@ impl SignalMasks {
         let threads = [ThreadKey::Main].into_iter().chain(default_group.map(ThreadKey::Workers));
         let mut threads = threads.chain(self.thread_masks.keys().copied());
         threads.find(|&thread| self.get_mask(thread, None) & get_signal_bit(signal_number) == 0)
-    }
-
-    /// Follows a handler on `thread`. `restarts_calls` is its `SA_RESTART`.
-    pub(crate) fn interrupt_call(&mut self, executor: &mut Executor, thread: ThreadKey, restarts_calls: bool) {
-        let is_interrupted = |_: &_, call: &mut InterruptibleCall| !(call.is_restartable && restarts_calls);
-        self.calls.extract_if(thread..=thread, is_interrupted).for_each(|(_, call)| executor.wake_task(call.task));
     }
 }

@@ -161,10 +161,10 @@ impl Driver {
         let is_alive = || with_world(|world| world.executor.is_current_alive());
         let Some(thread) = self.thread.filter(|_| is_alive()) else { return call() };
         let outer_thread = with_world(|world| world.executor.statics.get_thread());
-        with_world(|world| world.executor.select_thread(thread));
+        with_world(|world| world.executor.restore_thread(thread));
         // The panic count is a thread-local, so a panic must end on the thread on which it started.
         let result = call_outlined(|| catch_unwind(std::panic::AssertUnwindSafe(call)));
-        with_world(|world| world.executor.select_thread(outer_thread));
+        with_world(|world| world.executor.restore_thread(outer_thread));
         result.unwrap_or_else(|payload| call_outlined(|| std::panic::resume_unwind(payload)))
     }
 }

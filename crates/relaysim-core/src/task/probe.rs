@@ -29,12 +29,15 @@ struct Probe {
     samples: StackSamples,
 }
 
-/// Adds the stacks of the stalled clients to the failure in `summary`, if it is a deadlock or timeout.
+/// Adds the stacks of a task that waits for a lock and of the stalled clients to the failure in `summary`, if it is a deadlock or timeout.
 pub(crate) fn sample_stalled_clients(mut summary: RunSummary) -> RunSummary {
     let capture_backtrace = with_world(|world| world.hooks.capture_backtrace);
     let (Some(capture_backtrace), RunResult::Failed(failure)) = (capture_backtrace, &mut summary.result) else {
         return summary;
     };
+    if let Some(task) = with_world(|world| world.executor.blocking.futexes.stalled_task.take()) {
+        failure.backtrace = super::blocking::sample_suspended_thread(task);
+    }
     if failure.unfinished_clients.is_empty() {
         return summary;
     }

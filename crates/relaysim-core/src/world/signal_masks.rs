@@ -8,15 +8,9 @@ impl World {
     /// Returns the masks and the caller's thread, or `None` outside a live process.
     pub(crate) fn find_signal_masks(&mut self) -> Option<(&mut SignalMasks, ThreadKey)> {
         let host = self.get_live_host().filter(|&host| host != HostId::NONE)?;
-        let (process, group) = (&mut self.hosts.get_host_mut(host).process, self.executor.get_current_group());
-        let thread = match self.executor.current_task.filter(|&task| Some(task) != process.main_task) {
-            None => ThreadKey::Main,
-            Some(task) => group
-                .filter(|_| !self.executor.has_own_coroutine(task))
-                .and_then(|group| process.signal_masks.drivers.get(&group).copied())
-                .unwrap_or(ThreadKey::Task(self.executor.get_task_id(task))),
-        };
-        Some((&mut process.signal_masks, thread))
+        let (host, group) = (self.hosts.get_host_mut(host), self.executor.get_current_group());
+        let thread = host.get_thread_key(&self.executor, self.executor.current_task, group);
+        Some((&mut host.process.signal_masks, thread))
     }
 
     /// Gives `new_thread` the mask of the caller.

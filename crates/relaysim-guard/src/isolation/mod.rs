@@ -139,6 +139,7 @@ pub(crate) fn get_futex_key(address: usize) -> usize {
 /// Returns the address of the lock for which parking_lot parks the current thread on the futex at `address`.
 pub(crate) fn find_parking_key(address: usize) -> Option<usize> {
     with_state(|State { table, threads, .. }| {
+        threads.get_current_block().as_ptr_range().contains(&(address as *const u8)).then_some(())?;
         let variable = table
             .thread_locals
             .iter()

@@ -95,9 +95,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
             manage_signals: relaysim_libc::manage_signals,
             run_exit_handlers: process::run_exit_handlers,
             can_wait_on_futex: process::can_suspend,
-            wait_on_futex: |address, lock_address, is_mutex, timeout| {
-                process::wait_on_futex(address, lock_address, is_mutex, timeout, guard::capture_backtrace)
-            },
+            wait_on_futex: process::wait_on_futex,
             wake_futex: process::wake_futex,
             is_killed: process::is_killed,
             abandon_dead_destructor: process::abandon_dead_destructor,

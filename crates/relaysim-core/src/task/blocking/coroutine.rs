@@ -4,18 +4,16 @@
 #![allow(unsafe_code)]
 
 use super::stack::{StackKind, abandon_stack, acquire_stack, get_last_address, leave_stack, release_stack};
+use crate::executor::ThreadContext;
 use crate::run_local::run_local;
 use crate::task::unwinding::catch_unwind;
 use crate::world::with_world;
 use corosensei::{CoroutineResult, Yielder};
-use relaysim_prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 use std::cell::Cell;
-use std::mem::{ManuallyDrop, replace, take};
+use std::mem::{ManuallyDrop, swap};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::ptr::NonNull;
-
-const MAX_PREFETCHED_LINE_COUNT: usize = 24;
 
 #[derive(Clone, Copy)]
 struct RunningCoroutine {
@@ -42,6 +40,8 @@ pub(super) struct Coroutine<R> {
     stack_kind: StackKind,
     /// From the latest suspension to the end of the stack.
     frames: Range<usize>,
+    /// Its own context while it is suspended, and that of its caller while it runs. It is abandoned with the frames.
+    thread: ManuallyDrop<ThreadContext>,
 }
 
 impl<R> Drop for Coroutine<R> {
@@ -66,17 +66,17 @@ impl<R> Coroutine<R> {
         let stack = acquire_stack(stack_kind);
         let stack_address = get_last_address(&stack);
         let inner = corosensei::Coroutine::with_stack(stack, body);
-        Self { inner: Some(ManuallyDrop::new(inner)), stack_kind, frames: stack_address..stack_address }
+        let (inner, frames) = (Some(ManuallyDrop::new(inner)), stack_address..stack_address);
+        Self { inner, stack_kind, frames, thread: ManuallyDrop::default() }
     }
 
     /// Returns `None` if the coroutine suspends or has already returned. Its panic propagates.
     pub(super) fn resume_execution(&mut self, reason: ResumeReason) -> Option<R> {
         let inner = self.inner.as_mut()?;
-        // The frames return one after another, so their cache misses would not overlap.
-        let line_count = self.frames.len().div_ceil(CACHE_LINE_SIZE).min(MAX_PREFETCHED_LINE_COUNT);
-        prefetch_lines(std::ptr::without_provenance::<u8>(self.frames.start - CACHE_LINE_SIZE), line_count + 1);
-        let (outer_thread, outer_slot) =
-            with_world(|world| (take(&mut world.executor.blocking.thread), world.executor.statics.get_thread()));
+        let outer_slot = with_world(|world| {
+            swap(&mut world.executor.blocking.thread, &mut self.thread);
+            world.executor.statics.get_thread()
+        });
         let outer_yielder = RUNNING_COROUTINE.take();
         let result = match leave_stack(|_| inner.resume(reason)) {
             CoroutineResult::Yield(suspension_address) => {
@@ -86,16 +86,17 @@ impl<R> Coroutine<R> {
             CoroutineResult::Return(result) => Some(result),
         };
         RUNNING_COROUTINE.set(outer_yielder);
-        if let Some(inner) = self.inner.take_if(|inner| inner.done()) {
-            release_stack(self.stack_kind, ManuallyDrop::into_inner(inner).into_stack());
-        }
         with_world(|world| {
             // The event loop selects the thread of each poll itself.
             if matches!(self.stack_kind, StackKind::BlockingCall(_)) {
-                world.executor.select_thread(outer_slot);
+                world.executor.restore_thread(outer_slot);
             }
-            replace(&mut world.executor.blocking.thread, outer_thread)
+            swap(&mut world.executor.blocking.thread, &mut self.thread);
         });
+        if let Some(inner) = self.inner.take_if(|inner| inner.done()) {
+            release_stack(self.stack_kind, ManuallyDrop::into_inner(inner).into_stack());
+            *self.thread = ThreadContext::default();
+        }
         result.map(|result| result.unwrap_or_else(|payload| resume_unwind(payload)))
     }
 
@@ -117,16 +118,12 @@ pub(super) fn is_on_event_loop_stack() -> bool {
 
 /// Returns from the `resume_execution` call of the innermost coroutine.
 pub(super) fn suspend_coroutine() -> ResumeReason {
-    let (thread, slot) =
-        with_world(|world| (take(&mut world.executor.blocking.thread), world.executor.statics.get_thread()));
+    let slot = with_world(|world| world.executor.statics.get_thread());
     let coroutine = RUNNING_COROUTINE.take().expect("the caller runs on a coroutine");
     // SAFETY: by the module's invariant, the pointer refers to the argument of the coroutine that runs this code.
     let yielder = unsafe { coroutine.yielder.as_ref() };
     let reason = leave_stack(|suspension_address| yielder.suspend(suspension_address));
     RUNNING_COROUTINE.set(Some(coroutine));
-    with_world(|world| {
-        world.executor.select_thread(slot);
-        world.executor.blocking.thread = thread;
-    });
+    with_world(|world| world.executor.restore_thread(slot));
     reason
 }

@@ -8,20 +8,29 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 /// Completes when its waiter has been removed from the table.
-pub(crate) struct FutexWait(WaiterKey);
+pub(crate) struct FutexWait {
+    /// `None` once it has completed.
+    key: Option<WaiterKey>,
+    /// Nothing runs between the insertion and the first poll.
+    is_new: bool,
+}
 
 impl Future for FutexWait {
     type Output = ();
 
-    fn poll(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<()> {
-        let is_waiting = with_world(|world| world.executor.blocking.futexes.has_waiter(self.0));
-        if is_waiting { Poll::Pending } else { Poll::Ready(()) }
+    fn poll(mut self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<()> {
+        if !std::mem::take(&mut self.is_new) {
+            self.key.take_if(|&mut key| !with_world(|world| world.executor.blocking.futexes.has_waiter(key)));
+        }
+        if self.key.is_some() { Poll::Pending } else { Poll::Ready(()) }
     }
 }
 
 impl Drop for FutexWait {
     fn drop(&mut self) {
-        with_world(|world| world.executor.blocking.futexes.remove_waiter(self.0));
+        if let Some(key) = self.key {
+            with_world(|world| world.executor.blocking.futexes.remove_waiter(key));
+        }
     }
 }
 
@@ -30,13 +39,12 @@ pub(crate) fn with_futex_wait<T>(
     address: usize,
     lock_address: usize,
     is_mutex: bool,
-    capture_backtrace: Option<fn() -> Vec<u64>>,
+    has_timeout: bool,
     wait: impl FnOnce(FutexWait) -> T,
 ) -> Option<T> {
     can_suspend().then(|| {
-        let key =
-            with_world(|world| world.executor.add_futex_waiter(address, lock_address, is_mutex, capture_backtrace));
-        wait_for_lock(|| wait(FutexWait(key)))
+        let key = with_world(|world| world.executor.add_futex_waiter(address, lock_address, is_mutex, has_timeout));
+        wait_for_lock(|| wait(FutexWait { key: Some(key), is_new: true }))
     })
 }
 

@@ -14,7 +14,9 @@ use crate::task::{Affinity, JoinHandle, call_outside_runtime, spawn_boxed, spawn
 use crate::world::{World, with_world};
 use relaysim_model::{Failure, FailureKind};
 use std::any::Any;
+use std::future::poll_fn;
 use std::panic::Location;
+use std::pin::Pin;
 
 /// Starts a thread of the current process. Its task ends after the destructors of its thread-locals.
 ///
@@ -68,17 +70,16 @@ pub fn yield_thread() {
 }
 
 /// Blocks the caller's thread, in async code too, until `future` completes.
-pub(crate) fn block_until_ready<F: Future>(future: F) -> F::Output {
+pub(crate) fn block_until_ready<F: Future + Unpin>(mut future: F) -> F::Output {
     if !can_wait() {
         return super::poll_once(future).unwrap_or_else(|| reject_wait());
     }
     let thread_guard = block_runtime_thread();
     // A kill drops only the awaited future.
-    let wait = async move {
-        let _thread_guard = thread_guard;
-        future.await
-    };
-    wait_for_future(wait)
+    wait_for_future(poll_fn(move |context| {
+        let _thread_guard = &thread_guard;
+        Pin::new(&mut future).poll(context)
+    }))
 }
 
 fn reject_wait() -> ! {

@@ -18,6 +18,7 @@ pub use read_queue::QueuedReader;
 pub use teardown::{abandon_dead_destructor, is_killed};
 pub(crate) use teardown::{call_as_destructor, drop_dead_futures, release_std_locks};
 pub(crate) use worker::run_workers;
+pub(super) use worker::sample_suspended_thread;
 
 use super::context::{Driver, ThreadPin, poll_driver_unblocked, with_context_field};
 use super::thread::call_on_thread;
@@ -248,12 +249,24 @@ fn wait_as_driver<F: Future>(future: F, driver: Option<DriverId>) -> F::Output {
 /// Meanwhile, the executor selects the caller's thread for no other task. An abort of the task sets `is_aborted`.
 fn suspend_task(is_aborted: &mut bool) -> ResumeReason {
     report_waiting_destructor();
-    let thread = with_world(|world| world.executor.occupy_thread());
-    with_world(|world| world.executor.suspend_thread());
-    let reason = suspend_coroutine();
+    let task = get_current_key().expect("only a task can wait");
+    let thread = with_world(|World { executor, .. }| {
+        executor.blocking.suspensions.set_frame_address(task, (&raw const task).addr());
+        let thread = executor.occupy_thread();
+        executor.suspend_thread();
+        thread
+    });
+    let mut reason = suspend_coroutine();
+    while with_world(|world| world.executor.blocking.is_sampling) {
+        worker::store_stack_sample();
+        reason = suspend_coroutine();
+    }
     if reason == ResumeReason::Wake {
-        *is_aborted |= with_world(|world| world.executor.resume_thread());
-        with_world(|world| world.executor.release_thread(thread));
+        with_world(|World { executor, .. }| {
+            executor.blocking.suspensions.set_frame_address(task, 0);
+            *is_aborted |= executor.resume_thread();
+            executor.release_thread(thread);
+        });
     }
     reason
 }

@@ -10,10 +10,11 @@
 use super::coroutine::{Coroutine, ResumeReason, is_on_event_loop_stack, suspend_coroutine};
 use super::stack::StackKind;
 use crate::executor::SuspendedWorker;
+use crate::task_key::TaskKey;
 use crate::world::with_world;
 use relaysim_model::RunResult;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 
 type Worker = Coroutine<RunResult>;
 
@@ -40,6 +41,36 @@ pub(crate) fn run_workers(run_event_loop: impl FnOnce() -> RunResult + Copy + 's
 
 pub(super) fn restore_worker(worker: SuspendedWorker) -> Worker {
     *worker.downcast().expect("`run_workers` stored it")
+}
+
+/// Returns the backtrace of the suspended thread of `task`. It resumes only for that, and runs no code under test.
+///
+/// A backtrace at the start of each wait would take ten times as long as the wait.
+pub(in crate::task) fn sample_suspended_thread(task: TaskKey) -> Vec<u64> {
+    let Some(mut future) = with_world(|world| world.executor.start_probe(&mut world.timeline, task)) else {
+        return Vec::new();
+    };
+    with_world(|world| world.executor.blocking.is_sampling = true);
+    if with_world(|world| world.executor.has_own_coroutine(task)) {
+        _ = future.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+        with_world(|world| world.executor.store_future(task, future));
+    } else {
+        with_world(|world| world.executor.select_suspended_worker(false));
+        let mut worker =
+            restore_worker(with_world(|world| world.executor.blocking.successor.take()).expect("it is selected"));
+        worker.resume_execution(ResumeReason::Wake);
+        with_world(|world| world.executor.store_suspended_worker(Box::new(worker), future));
+    }
+    with_world(|world| {
+        (world.executor.current_task, world.executor.blocking.is_sampling) = (None, false);
+        std::mem::take(&mut world.executor.blocking.stack_sample)
+    })
+}
+
+#[cold]
+pub(super) fn store_stack_sample() {
+    let backtrace = with_world(|world| world.hooks.capture_backtrace).map(|capture_backtrace| capture_backtrace());
+    with_world(|world| world.executor.blocking.stack_sample = backtrace.unwrap_or_default());
 }
 
 /// The future in the slot of a task whose poll is blocked.
