@@ -4,7 +4,7 @@ use super::tcp::{TcpSocket, with_live_owner};
 use super::udp::UdpSocket;
 use crate::executor::IncarnationId;
 use crate::network::{
-    DescriptorSettings, Device, Errno, FIRST_DESCRIPTOR, HostDescriptor, OwnedDescriptor, SocketKey, TcpReadiness,
+    DescriptionId, DescriptorSettings, Device, Errno, FIRST_DESCRIPTOR, OwnedDescriptor, SocketKey, TcpReadiness,
 };
 use crate::outcome::fail_run;
 use crate::task::can_block;
@@ -68,8 +68,8 @@ impl Socket {
 
     /// As [`Self::into_descriptor`], for `dup`. The result is a new number, which counts towards the limit.
     pub fn into_duplicate(self) -> std::io::Result<RawFd> {
-        let descriptor = self.get_original_descriptor();
-        let duplicate = with_world(|world| world.network.duplicate_descriptor(&world.executor, descriptor))?;
+        let id = self.get_description_id();
+        let duplicate = with_world(|world| world.network.duplicate_descriptor(&world.executor, id))?;
         std::mem::forget(self);
         Ok(duplicate)
     }
@@ -135,15 +135,15 @@ impl Socket {
         }
     }
 
-    fn get_original_descriptor(&self) -> HostDescriptor {
+    fn get_description_id(&self) -> DescriptionId {
         let (key, owner) = self.get_identity();
-        with_world(|world| world.network.get_or_create_descriptor(&world.executor, key, owner))
+        with_world(|world| world.network.get_description_id(&world.executor, key, owner))
     }
 
     /// Calls `access`, which must not use sockets, with the settings that all references share.
     pub fn with_settings<T>(&self, access: impl FnOnce(&mut DescriptorSettings) -> T) -> T {
-        let descriptor = self.get_original_descriptor();
-        with_world(|world| access(world.network.get_descriptor_settings(descriptor)))
+        let id = self.get_description_id();
+        with_world(|world| access(world.network.get_descriptor_settings(id)))
     }
 }
 
@@ -187,7 +187,10 @@ pub fn allocate_local_descriptor() -> RawFd {
 }
 
 fn get_or_create_descriptor(owned: OwnedDescriptor, key: SocketKey, owner: IncarnationId) -> RawFd {
-    owned
-        .get_number()
-        .unwrap_or_else(|| with_world(|world| world.network.get_or_create_descriptor(&world.executor, key, owner)).1)
+    owned.get_number().unwrap_or_else(|| {
+        with_world(|world| {
+            let id = world.network.get_description_id(&world.executor, key, owner);
+            world.network.get_original_number(id)
+        })
+    })
 }

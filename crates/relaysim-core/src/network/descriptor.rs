@@ -12,7 +12,8 @@ use super::tcp::TcpSocketId;
 use super::udp::SocketId;
 use crate::executor::{Executor, IncarnationId};
 use relaysim_model::HostId;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
+use slab::Slab;
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::os::fd::RawFd;
@@ -69,11 +70,16 @@ pub struct DescriptorSettings {
 const DIVIDED_NUMBER_COUNT: u32 = 1 << 29;
 
 /// A host, and one of its descriptor numbers.
-pub(crate) type HostDescriptor = (HostId, RawFd);
+type HostDescriptor = (HostId, RawFd);
 
-struct Entry {
+/// What all descriptors of one socket share.
+#[derive(Clone, Copy)]
+pub(crate) struct DescriptionId(u32);
+
+struct Description {
     key: SocketKey,
     owner: IncarnationId,
+    original: HostDescriptor,
     reference_count: u32,
     /// The references that `dup` created, each of which counts towards the descriptor limit.
     duplicate_count: u32,
@@ -84,24 +90,19 @@ struct Entry {
 
 #[derive(Default)]
 pub(super) struct DescriptorTable {
-    entries: FxHashMap<HostDescriptor, Entry>,
+    descriptions: Slab<Description>,
     /// A dead incarnation's socket index can be reused while its references exist, so the owner is part of the key.
-    descriptors: FxHashMap<(SocketKey, usize), HostDescriptor>,
-    /// The key in `entries` for each alias.
-    originals: FxHashMap<HostDescriptor, HostDescriptor>,
-    /// The closed numbers of the sockets that are still open.
-    closed_descriptors: FxHashSet<HostDescriptor>,
+    sockets: FxHashMap<(SocketKey, u32), DescriptionId>,
+    /// Each number of an open socket, and whether that number has been closed.
+    numbers: FxHashMap<HostDescriptor, (DescriptionId, bool)>,
     /// The `local_number_count` of the code that runs on no host.
     set_up_local_count: u32,
 }
 
 impl DescriptorTable {
-    fn get_entry_mut(&mut self, descriptor: HostDescriptor) -> &mut Entry {
-        self.entries.get_mut(&descriptor).expect("every descriptor has an entry")
-    }
-
-    fn find_original(&self, descriptor: HostDescriptor) -> Option<HostDescriptor> {
-        if self.entries.contains_key(&descriptor) { Some(descriptor) } else { self.originals.get(&descriptor).copied() }
+    #[inline]
+    fn get_description(&mut self, id: DescriptionId) -> &mut Description {
+        &mut self.descriptions[id.0 as usize]
     }
 }
 
@@ -127,25 +128,37 @@ impl Network {
         LOCAL_DESCRIPTORS.start + (offset + *count - 1) as RawFd
     }
 
-    pub(crate) fn get_or_create_descriptor(
+    /// Gives the socket its first number, if it has none.
+    #[inline]
+    pub(crate) fn get_description_id(
         &mut self,
         executor: &Executor,
         key: SocketKey,
         owner: IncarnationId,
-    ) -> HostDescriptor {
-        if let Some(&descriptor) = self.descriptors.descriptors.get(&(key, owner.index())) {
-            return descriptor;
-        }
-        let descriptor = self.allocate_descriptor(executor.get_incarnation(owner).host);
-        let (aliases, settings) = Default::default();
-        let entry = Entry { key, owner, reference_count: 1, duplicate_count: 0, aliases, settings };
-        self.descriptors.entries.insert(descriptor, entry);
-        self.descriptors.descriptors.insert((key, owner.index()), descriptor);
-        descriptor
+    ) -> DescriptionId {
+        let id = self.descriptors.sockets.get(&(key, owner.0)).copied();
+        id.unwrap_or_else(|| self.create_description(executor, key, owner))
     }
 
-    pub(crate) fn get_descriptor_settings(&mut self, descriptor: HostDescriptor) -> &mut DescriptorSettings {
-        &mut self.descriptors.get_entry_mut(descriptor).settings
+    #[cold]
+    fn create_description(&mut self, executor: &Executor, key: SocketKey, owner: IncarnationId) -> DescriptionId {
+        let original = self.allocate_descriptor(executor.get_incarnation(owner).host);
+        let (aliases, settings) = Default::default();
+        let description =
+            Description { key, owner, original, reference_count: 1, duplicate_count: 0, aliases, settings };
+        let id = DescriptionId(self.descriptors.descriptions.insert(description) as u32);
+        self.descriptors.numbers.insert(original, (id, false));
+        self.descriptors.sockets.insert((key, owner.0), id);
+        id
+    }
+
+    pub(crate) fn get_original_number(&mut self, id: DescriptionId) -> RawFd {
+        self.descriptors.get_description(id).original.1
+    }
+
+    #[inline]
+    pub(crate) fn get_descriptor_settings(&mut self, id: DescriptionId) -> &mut DescriptorSettings {
+        &mut self.descriptors.get_description(id).settings
     }
 
     /// Returns the socket that `number` names or, with `accepts_closed`, has named, and its owner.
@@ -158,19 +171,19 @@ impl Network {
         accepts_closed: bool,
         added_count: u32,
     ) -> Option<(SocketKey, IncarnationId)> {
-        let find_original = |host| Some((host, self.descriptors.find_original((host, number))?));
-        let (host, original) = find_original(executor.get_current_host()).or_else(|| {
+        let find_number = |host| self.descriptors.numbers.get(&(host, number)).copied();
+        let (id, is_closed) = find_number(executor.get_current_host()).or_else(|| {
             let offset = (number - FIRST_DESCRIPTOR) as u32;
             let own_count =
                 self.hosts.get(executor.get_current_host().0 as usize).map_or(0, |host| host.descriptors.number_count);
             let own_offset = executor.get_current_host().0.wrapping_mul(self.get_descriptor_range_length());
             let is_foreign = offset.wrapping_sub(own_offset) >= own_count;
-            is_foreign.then(|| find_original(HostId(offset / self.get_descriptor_range_length())))?
+            is_foreign.then(|| find_number(HostId(offset / self.get_descriptor_range_length())))?
         })?;
-        if !accepts_closed && self.descriptors.closed_descriptors.contains(&(host, number)) {
+        if is_closed && !accepts_closed {
             return None;
         }
-        let entry = self.descriptors.get_entry_mut(original);
+        let entry = self.descriptors.get_description(id);
         entry.reference_count += added_count;
         Some((entry.key, entry.owner))
     }
@@ -184,45 +197,43 @@ impl Network {
         owned: OwnedDescriptor,
     ) -> bool {
         let (table, incarnation) = (&mut self.descriptors, executor.get_incarnation(owner));
-        if let Some(&descriptor @ (host, number)) = table.descriptors.get(&(key, owner.index())) {
-            let entry = table.get_entry_mut(descriptor);
+        if let Some(&id) = table.sockets.get(&(key, owner.0)) {
+            let entry = table.get_description(id);
+            let (host, number) = entry.original;
             entry.reference_count -= 1;
             if entry.reference_count > 0 {
                 let is_duplicate = entry.reference_count == entry.duplicate_count;
                 entry.duplicate_count -= u32::from(is_duplicate);
                 if owned != OwnedDescriptor::NONE {
-                    table.closed_descriptors.insert((host, owned.get_number().unwrap_or(number)));
+                    table
+                        .numbers
+                        .entry((host, owned.get_number().unwrap_or(number)))
+                        .and_modify(|entry| entry.1 = true);
                 }
                 if is_duplicate {
                     self.release_descriptor(incarnation);
                 }
                 return false;
             }
-            for alias in table.entries.remove(&descriptor).into_iter().flat_map(|entry| entry.aliases) {
-                table.originals.remove(&(host, alias));
-                table.closed_descriptors.remove(&(host, alias));
+            for number in table.descriptions.remove(id.0 as usize).aliases.into_iter().chain([number]) {
+                table.numbers.remove(&(host, number));
             }
-            table.closed_descriptors.remove(&descriptor);
-            table.descriptors.remove(&(key, owner.index()));
+            table.sockets.remove(&(key, owner.0));
         }
         self.release_descriptor(incarnation);
         // The socket of a dead incarnation is already closed.
         incarnation.is_alive
     }
 
-    /// Counts a reference to `descriptor` towards the limit of its owner, for `dup`. Returns its new number.
-    pub(crate) fn duplicate_descriptor(
-        &mut self,
-        executor: &Executor,
-        descriptor: HostDescriptor,
-    ) -> Result<RawFd, Errno> {
-        let owner = self.descriptors.get_entry_mut(descriptor).owner;
+    /// Counts a reference to `id` towards the limit of its owner, for `dup`. Returns its new number.
+    pub(crate) fn duplicate_descriptor(&mut self, executor: &Executor, id: DescriptionId) -> Result<RawFd, Errno> {
+        let &mut Description { owner, original: (host, _), .. } = self.descriptors.get_description(id);
         self.acquire_descriptor(executor, owner)?;
-        let alias = self.allocate_descriptor(descriptor.0);
-        let entry = self.descriptors.get_entry_mut(descriptor);
+        let alias = self.allocate_descriptor(host);
+        let entry = self.descriptors.get_description(id);
         entry.duplicate_count += 1;
         entry.aliases.push(alias.1);
-        self.descriptors.originals.insert(alias, descriptor);
+        self.descriptors.numbers.insert(alias, (id, false));
         Ok(alias.1)
     }
 }
