@@ -34,6 +34,16 @@ impl CallContext {
     }
 }
 
+/// The calls of `yield_now` since a thread last waited, or its poll started.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct YieldSequence {
+    /// The low bits of the run's number of polls when the latest call returned.
+    pub(crate) poll_count: u32,
+    call_count: u8,
+    /// The calls since the latest one that switched.
+    skipped_count: u8,
+}
+
 /// What a real thread would keep in thread-local storage.
 #[derive(Default)]
 pub(crate) struct ThreadContext {
@@ -43,8 +53,7 @@ pub(crate) struct ThreadContext {
     pub(crate) suspension_state: ThreadState,
     /// The outermost function of the thread is no future, so only `block_on` polls one.
     pub(crate) has_synchronous_root: bool,
-    /// The calls of `yield_now` that have returned at once since the thread last yielded.
-    pub(crate) skipped_yield_count: u8,
+    pub(crate) yield_sequence: YieldSequence,
     pub(crate) local_set: Option<Rc<dyn Any>>,
     pub(crate) local_queue: LocalQueue,
     /// The number of `catch_unwind` calls of the code under test.
@@ -92,6 +101,24 @@ impl Executor {
     pub(crate) fn is_in_poll(&mut self) -> bool {
         let task = self.current_task.filter(|_| !self.blocking.is_in_teardown);
         task.and_then(|task| self.get_live_slot(task)).is_some_and(|slot| slot.future.is_none())
+    }
+
+    /// Returns whether a call of `yield_now` suspends the thread. See journal/thread-switches.md.
+    ///
+    /// Call n of a sequence does so with probability 1/n, because threads that spin would otherwise switch to each other
+    /// until all have parked. One of 16 calls always does: a spin loop can wait for another process, or be a livelock.
+    pub(crate) fn draw_yield(&mut self, poll_count: u32) -> bool {
+        const MAX_INTERVAL: u8 = 16;
+        let sequence = Some(self.blocking.thread.yield_sequence).filter(|sequence| sequence.poll_count == poll_count);
+        let YieldSequence { call_count, skipped_count, .. } = sequence.unwrap_or_default();
+        let call_count = (call_count + 1).min(MAX_INTERVAL);
+        let is_due = skipped_count + 1 == MAX_INTERVAL
+            || self.is_interrupted
+            || !self.deferred_calls.is_empty()
+            || self.run_queue.draw_switch(self.get_current_owner().index(), call_count.into());
+        let skipped_count = if is_due { 0 } else { skipped_count + 1 };
+        self.blocking.thread.yield_sequence = YieldSequence { poll_count, call_count, skipped_count };
+        is_due
     }
 
     /// Returns the pool of the running thread, if its runtime has a limited number of such threads.

@@ -205,11 +205,6 @@ impl Executor {
         }
     }
 
-    /// Returns false if a suspension of the current poll would resume it next.
-    pub(crate) fn may_have_other_work(&self) -> bool {
-        self.run_queue.may_have_current_entry() || !self.deferred_calls.is_empty() || self.is_interrupted
-    }
-
     pub(super) fn get_current_owner(&self) -> IncarnationId {
         self.current_task.map_or(IncarnationId::NONE, |task| self.slots[task.index()].owner)
     }

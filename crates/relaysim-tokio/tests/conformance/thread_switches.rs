@@ -56,3 +56,15 @@ fn yield_without_another_runnable_task_is_no_poll() {
     });
     assert!(poll_count < 2 * 100 + 4 * 100 / 16 + 10, "{poll_count} polls");
 }
+
+#[test]
+fn threads_that_spin_together_switch_at_few_yields() {
+    let poll_count = count_polls(8, |_| {
+        loop {
+            (0..32).for_each(|_| relaysim_core::process::yield_thread());
+            relaysim_core::process::sleep_thread(DELAY).unwrap();
+        }
+    });
+    // The first yield of each thread switches, and so do about four later ones.
+    assert!((2 * 800..8 * 800).contains(&poll_count), "{poll_count} polls");
+}

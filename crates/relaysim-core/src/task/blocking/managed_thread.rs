@@ -55,17 +55,10 @@ pub(crate) fn can_wait() -> bool {
 /// Lets the seed select the next task. Where the caller cannot wait, it has no effect.
 pub fn yield_thread() {
     abandon_dead_destructor();
-    // A spin loop can still wait for another process, and must reach the livelock limit.
-    const MAX_SKIPPED_YIELD_COUNT: u8 = 15;
-    let must_switch = |World { executor, .. }: &mut World| {
-        let is_due =
-            executor.blocking.thread.skipped_yield_count == MAX_SKIPPED_YIELD_COUNT || executor.may_have_other_work();
-        let count = &mut executor.blocking.thread.skipped_yield_count;
-        *count = if is_due { 0 } else { *count + 1 };
-        is_due
-    };
-    if can_wait() && with_world(must_switch) {
+    let get_poll_count = |world: &World| world.timeline.counters.poll_count as u32;
+    if can_wait() && with_world(|world| world.executor.draw_yield(get_poll_count(world))) {
         wait_for_future(yield_once());
+        with_world(|world| world.executor.blocking.thread.yield_sequence.poll_count = get_poll_count(world));
     }
 }
 
