@@ -71,6 +71,8 @@ pub trait Isolation: Sync {
     fn start_thread(&self, process: ProcessSlot, seed: u64) -> ThreadSlot;
     /// Selects the thread-locals of `thread` and the statics of its process.
     fn switch_thread(&self, thread: ThreadSlot);
+    /// Announces the thread that the switch after the next one will probably select. It affects only speed.
+    fn prefetch_thread(&self, thread: Option<ThreadSlot>);
     /// Runs the destructors of the current thread's thread-locals. They are code under test.
     fn run_thread_destructors(&self);
     /// Frees `thread`, which must not be the current one. The next call of [`Self::start_thread`] returns it.

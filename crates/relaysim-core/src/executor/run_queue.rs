@@ -37,8 +37,8 @@ pub(super) trait TaskTable<T> {
     fn admit_entry(&mut self, entry: T) -> Option<usize>;
     /// Announces that `entry` will be returned soon.
     fn prefetch_entry(&mut self, entry: T);
-    /// Announces that the next turn is that of `process`.
-    fn prefetch_process(&self, process: usize);
+    /// Announces each turn, `TURN_LOOKAHEAD` turns early. The end of a batch has no `process`.
+    fn prefetch_process(&mut self, process: Option<usize>);
 }
 
 /// A random permutation of entries.
@@ -394,9 +394,6 @@ impl<T: Copy + Default> RunQueue<T> {
         if let Some(process) = this.find_turn(TURN_LOOKAHEAD) {
             prefetch_lines(this.processes.as_ptr().wrapping_add(process), 1);
         }
-        if let Some(process) = this.find_turn(0) {
-            table.prefetch_process(process);
-        }
         Self::prefetch_turn(table, TURN_LOOKAHEAD - 1);
         Some(())
     }
@@ -423,7 +420,9 @@ impl<T: Copy + Default> RunQueue<T> {
 
     #[inline(always)]
     fn prefetch_turn(table: &mut impl TaskTable<T>, distance: usize) {
-        let Some(process) = table.get_queue().find_turn(distance) else { return };
+        let process = table.get_queue().find_turn(distance);
+        table.prefetch_process(process);
+        let Some(process) = process else { return };
         let queue = &table.get_queue().processes[process];
         let (first_entry, later_count) = (queue.first_entry, queue.later_entries.len());
         table.prefetch_entry(first_entry);
@@ -463,7 +462,7 @@ mod tests {
             self.prefetch_indices.insert(task, self.order.len());
         }
 
-        fn prefetch_process(&self, _: usize) {}
+        fn prefetch_process(&mut self, _: Option<usize>) {}
     }
 
     /// Runs an instant that starts with `task_counts[n]` tasks of process `n + 1`.

@@ -9,7 +9,7 @@ use super::{Executor, TaskGroup};
 use crate::task_key::TaskKey;
 use crate::timeline::Timeline;
 use relaysim_model::{EventKind, HostId, TaskId};
-use relaysim_prefetch::{prefetch_lines, prefetch_slot};
+use relaysim_prefetch::prefetch_slot;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::task::{Poll, Waker};
 
@@ -96,8 +96,8 @@ impl TaskTable<Runnable> for Executor {
     }
 
     #[inline(always)]
-    fn prefetch_process(&self, process: usize) {
-        prefetch_lines(self.incarnations.as_ptr().wrapping_add(process), 1);
+    fn prefetch_process(&mut self, process: Option<usize>) {
+        self.announce_incarnation(IncarnationId(process.unwrap_or(0) as u32));
     }
 
     #[inline(always)]

@@ -15,8 +15,17 @@ use std::collections::BTreeMap;
 use std::mem::ManuallyDrop;
 use std::rc::Rc;
 
+/// The statics and thread-locals of fewer hosts stay in the L2 cache.
+const MIN_PREFETCHED_HOST_COUNT: usize = 512;
+/// So do those of about this many processes that have just run.
+const RECENT_PROCESS_COUNT: usize = 256;
+
 #[derive(Default)]
 pub(crate) struct Statics {
+    /// The previous argument of `announce_incarnation`.
+    announced_index: usize,
+    /// A direct-mapped cache of those arguments. It is empty until the first prefetch.
+    recent_indices: Vec<u32>,
     /// The incarnation whose next poll can run on `thread`.
     resident: Option<IncarnationId>,
     /// The selected thread.
@@ -78,6 +87,28 @@ impl Executor {
         if self.statics.resident != Some(self.current_incarnation) {
             self.select_worker_thread();
         }
+    }
+
+    /// Prefetches for the third next switch, which will probably select `incarnation`. It affects only speed.
+    ///
+    /// Each of three calls loads the record that the previous one has prefetched, and prefetches what that leads to.
+    #[inline(always)]
+    pub(crate) fn announce_incarnation(&mut self, incarnation: IncarnationId) {
+        relaysim_prefetch::prefetch_lines(self.incarnations.as_ptr().wrapping_add(incarnation.index()), 1);
+        if self.run_queue.host_count >= MIN_PREFETCHED_HOST_COUNT {
+            self.prefetch_idle_worker(incarnation);
+        }
+    }
+
+    #[inline(never)]
+    fn prefetch_idle_worker(&mut self, next_incarnation: IncarnationId) {
+        let Some(isolation) = self.hooks.isolation else { return };
+        let index = std::mem::replace(&mut self.statics.announced_index, next_incarnation.index());
+        self.statics.recent_indices.resize(RECENT_PROCESS_COUNT, 0);
+        let recent_index =
+            std::mem::replace(&mut self.statics.recent_indices[index % RECENT_PROCESS_COUNT], index as u32);
+        let is_cold = recent_index as usize != index;
+        isolation.prefetch_thread(self.incarnations[index].idle_worker.filter(|_| is_cold));
     }
 
     #[inline(never)]
@@ -216,7 +247,9 @@ impl Executor {
         if incarnation != IncarnationId::NONE {
             self.statics.resident = None;
             self.switch_incarnation(incarnation);
-            self.select_pinned_thread(u32::MAX);
+            if self.statics.has_pinned_thread {
+                self.select_pinned_thread(u32::MAX);
+            }
             if let Some(thread) = self.hooks.isolation.and_then(Isolation::find_stateful_thread) {
                 self.select_thread(thread);
             }

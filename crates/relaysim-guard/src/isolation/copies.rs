@@ -13,6 +13,7 @@ use crate::memory::address_space::{
 use crate::memory::heaps::with_side_heap;
 use crate::sys::stdio::abandon_attempt;
 use relaysim_format::{Failure, FailureKind, ProcessSlot, RelocatableSection};
+use std::cell::Cell;
 use std::ops::Range;
 
 const WORD_SIZE: usize = size_of::<usize>();
@@ -55,6 +56,8 @@ pub(super) struct Copies {
     /// The sections that a new process can use without a trap.
     pub eager_indices: Vec<usize>,
     mapped_end: usize,
+    /// The entries that the latest sampled poll has used; see `hot_lines`. Each is 0, or equals that of its process.
+    sample_table: Box<[Cell<usize>]>,
     /// It is never written.
     reserved_bytes: Vec<u8>,
 }
@@ -86,6 +89,7 @@ impl Copies {
             template,
             eager_indices: Vec::new(),
             mapped_end: SMALL_STATICS.start,
+            sample_table: vec![Cell::new(0); descriptions.len()].into(),
             reserved_bytes: Vec::new(),
         };
         copies.map_block(ProcessSlot::TEST);
@@ -94,7 +98,7 @@ impl Copies {
     }
 
     #[inline(always)]
-    fn locate_block(&self, process: ProcessSlot) -> usize {
+    pub fn locate_block(&self, process: ProcessSlot) -> usize {
         SMALL_STATICS.start + process.0 as usize * self.template.len()
     }
 
@@ -121,6 +125,32 @@ impl Copies {
         unsafe { select_table(self.locate_block(process)) };
     }
 
+    /// Replaces the table of the current process by an empty one, until the next switch.
+    pub fn select_sample_table(&mut self) {
+        self.sample_table.fill(Cell::new(0));
+        // SAFETY: the table is never freed, and gets only the entries of the current process.
+        unsafe { select_table(self.sample_table.as_ptr().expose_provenance()) };
+    }
+
+    pub fn get_sample_table(&self) -> &[Cell<usize>] {
+        &self.sample_table
+    }
+
+    /// Returns whether the sample table is selected, and has got the entry that `process` has for the section `index`.
+    #[cfg(target_arch = "x86_64")]
+    pub fn add_sampled_entry(&self, process: ProcessSlot, index: usize) -> bool {
+        let entry = self.get_entry(process, index);
+        let is_added = super::stubs::get_table_address() == self.sample_table.as_ptr().addr() && entry != 0;
+        is_added.then(|| self.sample_table[index].set(entry)).is_some()
+    }
+
+    /// Lists the offsets in a block of the entry of the section `index`, and of a small section's copy.
+    pub fn list_block_offsets(&self, index: usize) -> impl Iterator<Item = usize> {
+        let copy_offset =
+            if let Placement::Block(offset) = self.sections[index].placement { Some(offset) } else { None };
+        std::iter::once(index * WORD_SIZE).chain(copy_offset)
+    }
+
     pub fn get_table(&self, process: ProcessSlot) -> &[usize] {
         // SAFETY: as in `select_process`. Only `set_entry` changes a table.
         unsafe { std::slice::from_raw_parts(self.locate_block(process) as *const usize, self.sections.len()) }
@@ -132,7 +162,8 @@ impl Copies {
     }
 
     pub fn set_entry(&mut self, process: ProcessSlot, index: usize, address: usize) {
-        assert!(index < self.sections.len());
+        // This checks `index` too.
+        self.sample_table[index].set(0);
         // SAFETY: as in `select_process`.
         unsafe { (self.locate_block(process) as *mut usize).add(index).write_volatile(address) }
     }

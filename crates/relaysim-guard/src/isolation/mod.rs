@@ -9,6 +9,7 @@
 mod constructors;
 mod copies;
 mod foreign_reference;
+mod hot_lines;
 mod lazy_guard;
 mod libraries;
 mod page;
@@ -49,6 +50,7 @@ struct State {
     table: &'static StaticTable,
     pager: Pager,
     threads: Threads,
+    hot_lines: hot_lines::HotLines,
     thread_local_guard: ThreadLocalGuard,
     lazy_guard: lazy_guard::LazyGuard,
     /// The live threads of each process, by their IDs and so from the oldest.
@@ -93,6 +95,7 @@ pub(crate) fn start_isolation(table: &'static StaticTable) {
     let state = State {
         table,
         threads: Threads::new(),
+        hot_lines: Default::default(),
         thread_local_guard: ThreadLocalGuard::default(),
         lazy_guard: Default::default(),
         process_threads: vec![BTreeMap::new()],
@@ -117,7 +120,12 @@ pub(crate) fn handle_fault(address: usize, registers: &mut libc::mcontext_t) -> 
 /// Returns whether `SIGILL` was the first use of a relocatable section by the current process, after which it can resume.
 #[cfg(target_arch = "x86_64")]
 pub(crate) fn handle_stub_trap(registers: &mut libc::mcontext_t) -> bool {
-    stubs::restart_stub(registers).and_then(|index| with_state(|state| state.pager.resolve_section(index))).is_some()
+    let resolve_section = |State { pager, .. }: &mut State, index| {
+        if !pager.copies.add_sampled_entry(pager.current, index) {
+            pager.resolve_section(index);
+        }
+    };
+    stubs::restart_stub(registers).and_then(|index| with_state(|state| resolve_section(state, index))).is_some()
 }
 
 /// Reverts a call of [`enter_print_scope`](crate::enter_print_scope) that returned true.
@@ -249,6 +257,10 @@ impl Isolation for ProcessIsolation {
 
     fn switch_thread(&self, thread: ThreadSlot) {
         with_state(|state| state.switch_thread(thread));
+    }
+
+    fn prefetch_thread(&self, thread: Option<ThreadSlot>) {
+        with_state(|state| state.prefetch_thread(thread));
     }
 
     #[inline(never)]
@@ -405,6 +417,9 @@ impl State {
             self.pager.switch_process(incoming);
             if self.has_process_ended {
                 self.free_process(outgoing);
+            }
+            if self.hot_lines.sampled_thread == Some(thread) {
+                self.start_sample();
             }
         }
     }

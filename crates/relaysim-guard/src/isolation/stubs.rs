@@ -62,6 +62,12 @@ pub(super) unsafe fn select_table(table_address: usize) {
     unsafe { (&raw mut RELAYSIM_STUB_STATE.table_address).write_volatile(table_address) };
 }
 
+#[cfg(target_arch = "x86_64")]
+pub(super) fn get_table_address() -> usize {
+    // SAFETY: one thread executes.
+    unsafe { (&raw const RELAYSIM_STUB_STATE.table_address).read_volatile() }
+}
+
 /// Replaces a function such as std's `Once::call`, whose arguments are in registers. Its stub has stored its body's address.
 #[cfg(target_arch = "x86_64")]
 unsafe extern "C-unwind" fn call_initializer(

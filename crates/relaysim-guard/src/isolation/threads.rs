@@ -32,6 +32,7 @@ unsafe extern "C" {
 }
 
 #[derive(Clone, Copy)]
+#[repr(align(32))]
 struct Thread {
     block_address: usize,
     process: ProcessSlot,
@@ -47,7 +48,7 @@ pub(super) struct Threads {
     threads: Vec<Thread>,
     pub current: ThreadSlot,
     /// The offset of the thread pointer in a block.
-    pointer_offset: usize,
+    pub pointer_offset: usize,
     /// Whether user code may execute `wrfsbase`.
     has_fsgsbase: bool,
     /// The variables that move to the next thread at each switch.
@@ -138,7 +139,20 @@ impl Threads {
         self.threads.get(thread.0 as usize).copied().unwrap_or_else(real_thread)
     }
 
-    fn locate_variable(&self, symbol: &StaticSymbol) -> std::ops::Range<usize> {
+    #[inline]
+    pub fn prefetch_record(&self, thread: ThreadSlot) {
+        relaysim_prefetch::prefetch_lines(self.threads.as_ptr().wrapping_add(thread.0 as usize), 1);
+    }
+
+    /// Returns the address of the block of `thread`, and its process.
+    #[inline]
+    pub fn locate_thread(&self, thread: ThreadSlot) -> (usize, ProcessSlot) {
+        let Thread { block_address, process, .. } = self.get_thread(thread);
+        (block_address, process)
+    }
+
+    /// Returns the offsets of `symbol` in a block.
+    pub fn locate_variable(&self, symbol: &StaticSymbol) -> std::ops::Range<usize> {
         let offset = self.anchor_offset.wrapping_add(symbol.address);
         offset..offset + symbol.size
     }
