@@ -39,8 +39,9 @@ impl Activities {
             next_check_time = Duration::from_secs(source.time.as_secs()) + CHECK_INTERVAL;
             // The run ends with a quiet period.
             let timeout = if now < end_time { PROGRESS_TIMEOUT } else { QUIET_PERIOD - RECOVERY_TIMEOUT };
+            // Only the first line identifies a cause, which does not depend on the tier of a server.
             match activity_names.iter().zip(&progress_times).find(|&(_, &time)| now - time >= timeout) {
-                Some((name, &time)) => Err(format!("{name} made no progress for {} s", (now - time).as_secs())),
+                Some((name, &time)) => Err(format!("no progress for {} s\nof {name}", (now - time).as_secs())),
                 None => Ok(()),
             }
         });

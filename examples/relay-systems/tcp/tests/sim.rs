@@ -99,7 +99,8 @@ struct Checks {
     bug: Option<Bug>,
     edges: Activities,
     sessions: Activities,
-    records: Monitor<(Position, RecordId)>,
+    /// Also receives whether the record is that of an acknowledged append, and not of a fetch.
+    records: Monitor<(Position, RecordId, bool)>,
 }
 
 impl Checks {
@@ -110,36 +111,41 @@ impl Checks {
             bug: sim.get_parameter("bug"),
             edges: Activities::new(sim, &size, "membership synchronization", list_host_names("edge", size.edge_count)),
             sessions: Activities::new(sim, &size, "appends", size.list_session_names()),
-            records: sim.add_monitor("all users see one log", move |(position, record): (Position, RecordId), _| {
-                let first_record = *records_by_position.entry(position).or_insert(record);
-                if first_record != record {
-                    return Err(format!(
-                        "position {position:?} held record {first_record:?}, and now holds {record:?}"
-                    ));
-                }
-                let first_position = *positions_by_record.entry(record).or_insert(position);
-                if first_position != position {
-                    return Err(format!("record {record:?} is at both {first_position:?} and {position:?}"));
-                }
-                Ok(())
-            }),
+            records: sim.add_monitor(
+                "one log",
+                move |(position, record, is_appended): (Position, RecordId, bool), _| {
+                    let (first_record, was_appended) = records_by_position.entry(position).or_insert((record, false));
+                    if *first_record != record {
+                        let state = if *was_appended { "acknowledged" } else { "fetched" };
+                        return Err(format!(
+                            "{record:?} has replaced the {state} record {first_record:?} at {position:?}"
+                        ));
+                    }
+                    *was_appended |= is_appended;
+                    let first_position = *positions_by_record.entry(record).or_insert(position);
+                    if first_position != position {
+                        return Err(format!("record {record:?} is at both {first_position:?} and {position:?}"));
+                    }
+                    Ok(())
+                },
+            ),
         }
     }
 
     fn create_config(self, boot_count: u64) -> Config {
         let (edges, sessions) = (self.edges.create_reporter(), self.sessions.create_reporter());
-        let send_record = move |position, Record { producer_id, sequence }| {
-            self.records.send_value(&(position, (producer_id, sequence)))
+        let send_record = move |position, Record { producer_id, sequence }, is_appended| {
+            self.records.send_value(&(position, (producer_id, sequence), is_appended))
         };
         let report_event = Arc::new(move |event| match event {
             Event::EdgeSynchronized { edge_index, relay_count } if relay_count == self.size.relay_count => {
                 edges.record_progress(edge_index);
             }
             Event::RecordAppended { session_id, topic_id, offset, record } => {
-                send_record((topic_id, offset), record);
+                send_record((topic_id, offset), record, true);
                 sessions.record_progress(session_id);
             }
-            Event::RecordFetched { topic_id, offset, record } => send_record((topic_id, offset), record),
+            Event::RecordFetched { topic_id, offset, record } => send_record((topic_id, offset), record, false),
             Event::EdgeSynchronized { .. } | Event::RequestCompleted { .. } => {}
         });
         Config { boot_count, max_request_count: 8 + self.size.get_session_count() / 16, bug: self.bug, report_event }

@@ -121,11 +121,11 @@ impl Checks {
             }
             Event::EncoderStarted { shard_index, epoch } => self.encoders.send_value(&(shard_index, epoch)),
             Event::FrameReceived { session_id, stream_id, frame } => {
-                let (picture, expected) = (frame.picture, [stream_id, frame.epoch, frame.sequence]);
-                assert!(
-                    picture == expected,
-                    "session {session_id} received picture {picture:?}, expected {expected:?}"
-                );
+                let [stream, epoch, sequence] = frame.picture;
+                assert!(stream == stream_id, "session {session_id} received stream {stream}, expected {stream_id}");
+                assert!(epoch == frame.epoch, "session {session_id} received epoch {epoch}, expected {}", frame.epoch);
+                let expected = frame.sequence;
+                assert!(sequence == expected, "session {session_id} received picture {sequence}, expected {expected}");
                 sessions.record_progress(session_id);
             }
         });
