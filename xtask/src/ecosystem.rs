@@ -9,14 +9,17 @@ use std::thread;
 use anyhow::{Context, Result, ensure};
 use serde_json::{Deserializer, Value};
 
-use self::Check::{Fails, Passes, RunsNatively};
+use self::Check::{Fails, HasOneHash, Passes, RunsNatively};
 use crate::cargo;
 use crate::process::{capture_stdout, run_command};
+use crate::shard_comparison::Comparison;
 
 /// A check of the example in the first field.
 enum Check {
     /// Every seed passes.
     Passes(&'static str),
+    /// With these seeds and further arguments, every shard count gives the same result.
+    HasOneHash(&'static str, &'static str),
     /// The named test target passes without the simulator.
     RunsNatively(&'static str, &'static str),
     /// With these seeds and further arguments, a planted bug or one of a third-party crate fails with this message.
@@ -53,6 +56,8 @@ const GROUPS: &[(&str, &[Check])] = &[
         "quinn",
         &[
             Passes("../benchmarks/programs"),
+            HasOneHash("../benchmarks/programs", "0"),
+            HasOneHash("../benchmarks/programs", "1 --parameter=corrupt=true"),
             Passes("quinn-mtu-panic/fixed"),
             Fails("quinn-mtu-panic", "0..1000", "ACKs are delivered in order"),
             Fails("hyper-keepalive", "0..16", "no keepalive timeout within 8 s"),
@@ -120,6 +125,10 @@ impl Runner<'_> {
     fn run_check(&self, check: &Check, seeds: &str) -> Result<()> {
         match *check {
             Passes(example) => run_command(&mut self.create_campaign_command(example, seeds)),
+            HasOneHash(example, arguments) => {
+                let comparison = Comparison { cli_path: self.cli_path, shard_counts: &[8, 1, 2, 3], job_count: 2 };
+                comparison.compare_campaign(&mut self.create_run_command(example, arguments))
+            }
             RunsNatively(example, test) => {
                 let mut command = cargo::create_command(&format!("examples/{example}"));
                 cargo::minimize_build_time(&mut command, 1).env("CARGO_TARGET_DIR", &self.target_directory);
@@ -131,14 +140,21 @@ impl Runner<'_> {
         }
     }
 
-    /// `arguments` starts with the seeds.
+    /// As [`Self::create_run_command`], and each seed runs twice.
     fn create_campaign_command(&self, example: &str, arguments: &str) -> Command {
+        let mut command = self.create_run_command(example, arguments);
+        command.args(["--fresh", "--verify=all"]);
+        command
+    }
+
+    /// `arguments` starts with the seeds.
+    fn create_run_command(&self, example: &str, arguments: &str) -> Command {
         let root = cargo::get_repository_root();
         let mut command = Command::new(self.cli_path);
         command.current_dir(root.join("examples").join(example)).env("CARGO_TARGET_DIR", &self.target_directory);
         // No check needs a backtrace, and line tables take a seventh of the CPU time.
         cargo::minimize_build_time(&mut command, 1).env("CARGO_PROFILE_RELAYSIM_DEBUG", "false");
-        command.args(["run", "--test=sim", "--fresh", "--verify=all", "--seeds"]).args(arguments.split(' '));
+        command.args(["run", "--test=sim", "--seeds"]).args(arguments.split(' '));
         command
     }
 

@@ -9,6 +9,7 @@ mod ecosystem;
 mod installation;
 mod prerequisites;
 mod process;
+mod shard_comparison;
 mod test_suite;
 mod tokio_api;
 
@@ -48,6 +49,8 @@ enum Task {
         #[command(flatten)]
         arguments: ecosystem::Arguments,
     },
+    /// Check that the saved schedule of each sharded run gives the same result with other shard counts
+    CompareShards(shard_comparison::Arguments),
     /// List the public items of the oldest and the locked tokio that the facade lacks
     CheckTokioApi,
     /// Install the CLI from its packages and from git, and use each installation in a new crate
@@ -74,6 +77,7 @@ fn main() -> ExitCode {
         Task::TestCrates { selection, arguments } => ecosystem::run_published_crates(&selection, &arguments),
         Task::TestEcosystem { delete_builds, arguments } => ecosystem::run_examples(&arguments, delete_builds),
         Task::InstallPrerequisites => prerequisites::install_prerequisites(),
+        Task::CompareShards(arguments) => shard_comparison::compare_workspaces(&arguments),
         Task::CheckTokioApi => tokio_api::check_facade(),
         Task::TestInstallation => installation::test_installation(),
         Task::Dist => dist::build_static_cli(),
