@@ -81,8 +81,8 @@ two cores, and with eight busy processes, all exceeded the 20 s that the experim
 
 A check that runs when a shard stops sees a later tick than the end of the run. An independent test found
 three wrong verdicts of that kind: a panic whose hook was waiting at the end and returned later passed, one that
-began after the end failed, and a modified static of the test went unnoticed. Each shard now logs its waiting panic by tick. Every new
-check at the end of a run needs such a log.
+began after the end failed, and a modified static of the test went unnoticed. Each shard now logs its waiting panic by tick. Since then,
+[no shard runs past the end of a pass](monitors.md#one-end-for-a-pass).
 
 ## Open work
 
@@ -91,24 +91,7 @@ check at the end of a run needs such a log.
 1. **Assignment by load.** Take each host's event count from a short training run, store it in the run's input, and deal the hosts
    out by weight. A probe inside each run was rejected on paper: it cannot know the run's length, so it can double a short, dense run.
 2. **Exchange.** A packet is allocated, copied to the arena, and allocated and copied again. The sender could write to the arena directly.
-3. **Triggers on one host.** A trigger with a delay below the lookahead is refused even if its event and its fault concern one host.
-4. **Checks across hosts.** Invariants and packet filters are refused. A monitor can receive values as the injector receives observations.
-5. **Snapshots.** A sharded run cannot pause, and ignores `ends_after_checkpoint`, so the replay of a finite hang searches for a timeout.
-6. **Ties.** Two failures in one tick are ordered by the position of their turns, which restarts whenever the run queue is empty. If
-   one of them follows such a restart, one shard can report the other. The stack samples of a timeout use each shard's last records.
-7. **Reports.** They lack each shard's shares of time, the busiest hosts and the link that limits the lookahead, and do not suggest
-   `--shards`. `trace` does not print an `EventName`, and `tasks` lists tasks by shard.
-8. **Late work.** Coverage counters and missing files include what a shard does within one lookahead after the end.
+3. **Reports.** They lack each shard's shares of time, the busiest hosts and the link that limits the lookahead, and do not suggest
+   `--shards`. `tasks` lists tasks by shard.
 
-## Open differences near the end of a run
-
-In each case the links have 20 ms, the client returns after 100 ms, and a host runs `sleep(T); COUNT.fetch_add(1); pending()`.
-
-| `COUNT` | T | One shard | Two shards |
-| --- | --- | --- | --- |
-| A static of the test file | 20 ms | `shared_static` at 101 ms, or a later panic | `shared_static` at 21 ms, with another hash |
-| A static of a library, which the client reads | 101 to 115 ms | Passes | A usage error |
-
-With T = 100 ms, one shard passed if the host had the last turn, because only a switch checked the static. The end of the run now checks it too.
-
-The line of a `hang` also differed between 1 and 3 shards in 4 of 4 seeds, with equal hashes and cause IDs. That was not investigated.
+[Checks across shards](monitors.md) has the open work on checks, triggers and snapshots.

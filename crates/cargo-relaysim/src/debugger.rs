@@ -4,8 +4,8 @@ use crate::diagnostic::print_diagnostic;
 use crate::duration::parse_nanoseconds;
 use crate::exit::{CommandError, CommandResult};
 use anyhow::{Context, Result, ensure};
-use relaysim_debug::{debug_run, find_failing_poll};
-use relaysim_format::{Bundle, EventWindow, RunSummary};
+use relaysim_debug::{TraceSource, debug_run, find_event_index, find_failing_poll};
+use relaysim_format::{Bundle, EventName, EventWindow, HostId, RunSummary};
 use relaysim_runner::{Executable, RunnerCommand, format_count, format_virtual_time, render_failure};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,21 +15,27 @@ pub struct DebuggerArguments {
     /// Open the build in a debugger, stopped at the start of the failing poll.
     #[arg(long = "debug", conflicts_with = "runner")]
     pub is_enabled: bool,
-    /// Stop at the event with this index instead.
-    #[arg(long = "at-event", value_name = "INDEX", value_parser = parse_event_index, requires = "is_enabled")]
-    event_index: Option<u64>,
+    /// Stop at the event with this index, or with this name of `trace --names`, instead.
+    #[arg(long = "at-event", value_name = "EVENT", requires = "is_enabled")]
+    event: Option<String>,
     /// Stop at the first event at or after this virtual time instead.
     #[arg(long = "at-time", value_name = "TIME", value_parser = parse_nanoseconds)]
-    #[arg(requires = "is_enabled", conflicts_with = "event_index")]
+    #[arg(requires = "is_enabled", conflicts_with = "event")]
     time_ns: Option<u64>,
     /// The command that starts gdb or lldb, such as "rust-gdb --tui".
     #[arg(long, value_name = "COMMAND", default_value = "gdb", requires = "is_enabled")]
     debugger: RunnerCommand,
 }
 
-/// Accepts an index as traces and failure reports print it.
-fn parse_event_index(text: &str) -> Result<u64> {
-    Ok(text.replace(['#', ',', '_'], "").parse()?)
+/// Returns the index of an event. Accepts an index or a name, as traces and failure reports print them.
+fn resolve_event(executable: &Executable, bundle: &Bundle, text: &str) -> Result<u64> {
+    let Some((time, rest)) = text.split_once('/') else { return Ok(text.replace(['#', ',', '_'], "").parse()?) };
+    let (host_name, ordinal) = rest.rsplit_once('/').context("expected an index, or TIME/HOST/ORDINAL")?;
+    let host = bundle.summary.names.hosts.iter().position(|name| name == host_name);
+    let host = HostId(host.with_context(|| format!("the run has no host {host_name:?}"))? as u32);
+    let name = EventName { time_ns: parse_nanoseconds(time)?, host, ordinal: ordinal.parse()? };
+    let index = find_event_index(&TraceSource::Replay(executable.clone()), bundle, name)?;
+    index.with_context(|| format!("the run has no event {text}"))
 }
 
 impl DebuggerArguments {
@@ -38,7 +44,10 @@ impl DebuggerArguments {
         let summary = &bundle.summary;
         let (breakpoint, position) = if let Some(time_ns) = self.time_ns {
             (select_time(summary, time_ns).context("invalid --at-time"), format_virtual_time(time_ns))
-        } else if let Some(index) = self.event_index {
+        } else if let Some(event) = &self.event {
+            let index = resolve_event(executable, bundle, event)
+                .context("invalid --at-event")
+                .map_err(CommandError::from_usage)?;
             (select_event(summary, index).context("invalid --at-event"), format_event(index))
         } else {
             let index = find_failing_poll(executable, bundle)?;
@@ -56,7 +65,7 @@ impl DebuggerArguments {
         signal_hook::flag::register_conditional_default(signal_hook::consts::SIGINT, has_exited.clone())
             .map_err(CommandError::from_infrastructure)?;
         let summary = debug_run(&self.debugger, executable, bundle, breakpoint, |unit, argument| {
-            parse_position(summary, unit, argument).map_err(|error| format!("invalid {unit}: {error}"))
+            parse_position(executable, bundle, unit, argument).map_err(|error| format!("invalid {unit}: {error}"))
         })?;
         has_exited.store(true, Ordering::Relaxed);
         Ok(summary)
@@ -80,10 +89,10 @@ fn select_time(summary: &RunSummary, time_ns: u64) -> Result<EventWindow> {
     Ok(EventWindow::from_time(time_ns))
 }
 
-fn parse_position(summary: &RunSummary, unit: &str, argument: &str) -> Result<EventWindow> {
+fn parse_position(executable: &Executable, bundle: &Bundle, unit: &str, argument: &str) -> Result<EventWindow> {
     if unit == "time" {
-        select_time(summary, parse_nanoseconds(argument)?)
+        select_time(&bundle.summary, parse_nanoseconds(argument)?)
     } else {
-        select_event(summary, parse_event_index(argument)?)
+        select_event(&bundle.summary, resolve_event(executable, bundle, argument)?)
     }
 }

@@ -44,6 +44,9 @@ pub struct Arguments {
     /// Show only the first N bytes of each payload in text and JSON; implies --payloads
     #[arg(long = "payload-bytes", value_name = "N")]
     max_payload_length: Option<usize>,
+    /// Show the name of each event, which is equal for every shard count
+    #[arg(long = "names", conflicts_with_all = ["tasks", "endpoints", "payload"])]
+    includes_names: bool,
     /// The output format [default: by the extension of --output, or text]
     #[arg(long, ignore_case = true)]
     format: Option<TraceFormat>,
@@ -100,6 +103,7 @@ impl Arguments {
                 ..EventFilter::default()
             },
             types: self.types.iter().map(|name| name.to_lowercase()).collect(),
+            includes_names: self.includes_names,
             log_pattern: self.log.pattern.clone(),
             max_payload_length: self.max_payload_length.or(self.includes_payloads.then_some(usize::MAX)),
         })

@@ -18,6 +18,8 @@ pub struct Observation {
     pub on_checkpoint: Option<fn(Checkpoint)>,
     /// The summary gets the hash of this many events.
     pub checkpoint_event_count: Option<u64>,
+    /// With several shards, the one whose own events `checkpoint_event_count` counts. It ends after them.
+    pub checkpoint_shard: Option<u8>,
     /// The run ends as a `hang` instead of starting a poll after `checkpoint_event_count` events.
     pub ends_after_checkpoint: bool,
     /// [`Hooks::on_pause`] is called at the end of the first instant with this many events in all.

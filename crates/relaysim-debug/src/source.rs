@@ -58,9 +58,9 @@ pub(crate) fn replay_frames(
     let end_time_ns = end_time_ns.unwrap_or(u64::MAX);
     let last_checkpoint = bundle.summary.trace.checkpoints.iter().find(|checkpoint| checkpoint.time_ns >= end_time_ns);
     let mut request = create_replay_request(executable, bundle, cancellation)?;
-    let Capture { checkpoint_event_count, ends_after_checkpoint, .. } = request.capture;
+    let Capture { checkpoint_event_count, ends_after_checkpoint, shard_end, .. } = request.capture;
     let checkpoints = capture.checkpoints || last_checkpoint.is_some();
-    request.capture = Capture { checkpoints, checkpoint_event_count, ends_after_checkpoint, ..capture };
+    request.capture = Capture { checkpoints, checkpoint_event_count, ends_after_checkpoint, shard_end, ..capture };
     if let Some(window) = request.capture.events.as_mut().filter(|_| !bundle.spec.shard_count.is_one()) {
         window.narrow_times(&bundle.summary.trace.checkpoints);
     }

@@ -81,6 +81,9 @@ pub struct Capture {
     /// The run ends as a `hang` instead of starting a poll after `checkpoint_event_count` events.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ends_after_checkpoint: bool,
+    /// With several shards, it replaces the two fields above: the `shard_end` of the hang at which the run ends.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shard_end: Option<(u8, u64)>,
     /// Lists the tasks that are alive after this virtual time, or at an earlier end of the run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub task_list_time_ns: Option<u64>,

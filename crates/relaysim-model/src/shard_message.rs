@@ -75,6 +75,8 @@ pub struct ShardEnding {
     pub running_client_count: usize,
     /// The markers and values that its summary omits, because they may be later than the end of the run.
     pub observations: Vec<ShardObservation>,
+    /// The tick, the fault's index and whether it ended, for each transition. `None` if every shard applies the same ones.
+    pub fault_transitions: Option<Vec<(u64, u32, bool)>>,
     /// The oldest fatal panic whose hook was waiting, from the end of each tick in which that changed.
     pub waiting_panics: Vec<(u64, Option<Failure>)>,
 }
@@ -85,7 +87,7 @@ pub enum ShardEndReason {
     /// Its summary has a failure or a usage error.
     Failure {
         /// Of two failures in one tick, one shard would meet that with the lower value first.
-        order: (u32, (u32, u32)),
+        order: [u32; 9],
         /// The hash chain of the host that failed, or `None` if every task of the tick had run.
         chain: Option<[u64; 2]>,
     },

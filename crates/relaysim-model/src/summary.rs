@@ -154,6 +154,9 @@ pub struct TraceExcerpt {
     /// events in it, which have other indices in a run that completes the tick.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub partial_tick_index: Option<u64>,
+    /// For such a run: the index of the shard that has failed, and the number of events in its own trace.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shard_end: Option<(u8, u64)>,
     /// The event index of `final_records[0]`. It is 0 if the whole trace fits in 256 KiB.
     pub final_start_index: u64,
     /// The last events of the run.

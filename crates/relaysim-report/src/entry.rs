@@ -29,6 +29,8 @@ pub struct EventEntry {
     pub packet: Option<PacketHeader>,
     /// The attachment of an event other than `Send`, such as the description of a fault.
     pub text: String,
+    /// The event's name, if it has one and that was requested.
+    pub name: Option<relaysim_format::EventName>,
 }
 
 /// The fields of a packet's `Send` event.
@@ -152,7 +154,7 @@ impl TraceEntry {
 impl EventEntry {
     /// Creates an entry without an attachment. Only a `Send` knows its packet.
     pub fn new(index: u64, event: TraceEvent) -> Self {
-        Self { index, event, packet: PacketHeader::from_event(&event), text: String::new() }
+        Self { index, event, packet: PacketHeader::from_event(&event), text: String::new(), name: None }
     }
 
     /// Identifiers are recognized by their field names, so a new event kind needs no code here.
@@ -171,7 +173,7 @@ impl EventEntry {
                 "site" => json!(get_site_name(names, SiteId(number as u32))),
                 "address" => json!(get_address(names, AddressId(number as u32))),
                 // Many JSON parsers round integers above 2^53.
-                "payload_hash" => json!(format!("{number:016x}")),
+                "payload_hash" | "value_hash" => json!(format!("{number:016x}")),
                 _ if name.ends_with("_host") => json!(names.hosts.get(number as usize)),
                 _ => continue,
             };

@@ -33,6 +33,7 @@ pub fn create_default_replay_request(bundle: &Bundle) -> RunRequest {
     if is_hang(&bundle.summary) {
         request.capture.checkpoint_event_count = Some(bundle.summary.counters.event_count);
         request.capture.ends_after_checkpoint = true;
+        request.capture.shard_end = bundle.summary.trace.shard_end;
     }
     request
 }

@@ -11,6 +11,10 @@ fn failures_with_addresses_threads_restarts_and_triggers_repeat_under_every_comm
         println!("seed {seed}");
         let mut request = create_request("scenarios::replay_gate::relays_under_faults");
         request.spec.seed = seed;
+        if seed % 4 == 3 {
+            request.spec.shard_count = 3.try_into().unwrap();
+            request.spec.parameters.insert("is_sharded".into(), "true".into());
+        }
         let (directory, bundle) = record_bundle(request.clone());
         let failure = bundle.summary.get_failure().unwrap();
         assert_eq!(failure.kind, FailureKind::Error, "{failure:?}");

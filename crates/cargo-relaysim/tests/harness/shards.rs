@@ -1,7 +1,7 @@
 //! Runs whose hosts are divided among forked processes.
 
 use crate::fixture::{EXECUTABLE, create_request_with, execute_request};
-use crate::replay::{BUNDLE_PATH, assert_replay, record_bundle, run_command};
+use crate::replay::{BUNDLE_PATH, assert_replay, record_bundle, run_command, save_bundle};
 use relaysim_format::protocol::{self, Frame, LogLine};
 use relaysim_format::{
     BuildId, EventKind, EventWindow, FailureKind, FaultSchedule, RunRequest, RunResult, RunSpec, RunSummary,
@@ -9,6 +9,7 @@ use relaysim_format::{
 };
 use relaysim_runner::{Cancellation, Executable, SeedExecution};
 use rustix::process::{Pid, Signal, kill_process};
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{BufReader, Read};
 use std::process::{Child, Command, Stdio};
@@ -101,6 +102,65 @@ fn counter_of_the_test_is_a_usage_error_instead_of_a_pass() {
         "{:?}",
         two.result
     );
+}
+
+#[test]
+fn monitor_finds_the_second_leader_and_a_filter_cannot_share_state() {
+    let execute = |count, hosts| {
+        let summary =
+            execute_request(&create_sharded_request("monitored_leaders", count, &[("filtered_hosts", hosts)])).summary;
+        (summary.result, summary.trace_hash)
+    };
+    let one = execute(1, "node-1");
+    assert!(matches!(&one.0, RunResult::Failed(failure) if failure.message == "one leader: two leaders"), "{one:?}");
+    assert_eq!(execute(2, "node-1"), one);
+    let (result, _) = execute(2, "*");
+    assert!(matches!(&result, RunResult::UsageError(message) if message.contains("different shards")), "{result:?}");
+}
+
+#[test]
+fn modified_static_of_the_test_ends_the_run_in_that_tick() {
+    for (write_ms, neighbor_count) in [(20, "0"), (20, "6"), (100, "0"), (100, "6"), (101, "6")] {
+        let [expected, others @ ..] = [1, 2, 3].map(|count| {
+            let parameters = [("write_ms", &*write_ms.to_string()), ("neighbor_count", neighbor_count)];
+            let summary = execute_request(&create_sharded_request("undeclared_static", count, &parameters)).summary;
+            (summary.end_time_ns / 1_000_000, summary.get_failure().map(|failure| failure.kind), summary.trace_hash)
+        });
+        assert_eq!(
+            (expected.0, expected.1),
+            (101.min(write_ms + 1), (write_ms <= 100).then_some(FailureKind::SharedStatic))
+        );
+        assert_eq!(others, [expected; 2], "{write_ms} ms, {neighbor_count} neighbors");
+    }
+}
+
+#[test]
+fn event_has_one_name_for_every_shard_count() {
+    let [expected, actual] = [1, 3].map(|count| {
+        let (directory, _) = record_bundle(create_traffic_request(count, &[]));
+        let text = run_command(&directory, &["trace", BUNDLE_PATH, "--names", "--type=send", "--format=json"], 0);
+        let entries = text.lines().filter_map(|line| serde_json::from_str::<serde_json::Value>(line).ok());
+        let hashes =
+            BTreeMap::from_iter(entries.map(|entry| (entry["name"].to_string(), entry["payload_hash"].clone())));
+        let text = run_command(&directory, &["trace", BUNDLE_PATH, "--names", "--host=actor", "--since=1ms"], 0);
+        assert!(text.lines().any(|line| line.starts_with("0.301s/actor/1 ") && line.contains(" poll ")), "{text}");
+        let text = run_command(&directory, &["replay", BUNDLE_PATH, "--debug", "--at-event=0.301s/actor/9"], 2);
+        assert!(text.contains("the run has no event 0.301s/actor/9"), "{text}");
+        hashes
+    });
+    assert!(expected.len() > 300 && actual == expected);
+}
+
+#[test]
+fn hang_in_a_poll_that_is_too_short_to_interrupt_is_no_mismatch() {
+    let mut request = create_traffic_request(3, &[("action", "long_poll")]);
+    request.hang_timeout = Duration::from_millis(50);
+    let (directory, mut bundle) = record_bundle(request);
+    // Emulates a much faster machine.
+    bundle.spec.parameters.insert("action".into(), "fast_poll".into());
+    save_bundle(&directory, &bundle);
+    assert_replay(&directory, &[], 0, &["error[hang]", "replay matched the record", "is a finite poll"]);
+    run_command(&directory, &["trace", BUNDLE_PATH], 0);
 }
 
 #[test]

@@ -154,6 +154,8 @@ pub(super) struct RunQueue<T> {
     next_batch: Vec<Turn>,
     /// The number of batches that have started since the queue was last empty.
     batch_count: u32,
+    /// How often the queue has been empty.
+    idle_count: u32,
     /// The processes that have ended in this instant. Their queues can still hold outdated entries.
     ended_processes: Vec<usize>,
     current_process: usize,
@@ -177,6 +179,7 @@ impl<T: Copy + Default> RunQueue<T> {
             turn_index: 0,
             next_batch: Vec::new(),
             batch_count: 0,
+            idle_count: 0,
             ended_processes: Vec::new(),
             current_process: 0,
             turn_poll_limit: 0,
@@ -225,16 +228,18 @@ impl<T: Copy + Default> RunQueue<T> {
         self.instant_index
     }
 
-    /// Returns the number of batches since the queue was last empty, and the rank of the current turn in the latest.
-    pub(super) fn get_turn_position(&self) -> (u32, u32) {
-        (self.batch_count, self.batch[..self.turn_index].last().map_or(0, |turn| (turn.0 >> 32) as u32))
+    /// Returns `idle_count`, the number of batches since then, and the rank of the current turn in the latest.
+    #[inline]
+    pub(super) fn get_turn_position(&self) -> [u32; 3] {
+        let turn = self.batch.get(self.turn_index.wrapping_sub(1));
+        [self.idle_count, self.batch_count, turn.map_or(0, |turn| (turn.0 >> 32) as u32)]
     }
 
     /// Ends the last turn, so that a later wake does not depend on which process had it. The queue must be empty.
     fn finish_batches(&mut self) {
         self.switch_process(0);
         self.batch.clear();
-        (self.turn_index, self.batch_count) = (0, 0);
+        (self.turn_index, self.batch_count, self.idle_count) = (0, 0, self.idle_count.wrapping_add(1));
     }
 
     /// Returns the process that has a turn after `distance` others of the current batch.

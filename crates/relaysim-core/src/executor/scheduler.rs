@@ -132,8 +132,10 @@ impl Executor {
         self.prefetcher.start_instant(poll_count - earlier_poll_count, self.slots.len());
     }
 
-    /// Orders the turns since the run queue was last empty. The value does not depend on the other processes.
-    pub(crate) fn get_turn_position(&self) -> (u32, u32) {
+    /// Orders the turns. The first value counts how often the run queue was empty, and the others do not depend on the
+    /// other processes.
+    #[inline]
+    pub(crate) fn get_turn_position(&self) -> [u32; 3] {
         self.run_queue.get_turn_position()
     }
 

@@ -20,6 +20,17 @@ pub(crate) struct ResolvedFault {
     pub(crate) fault: Fault,
     pub(crate) hosts: Vec<HostId>,
     pub(crate) description: String,
+    /// Other shards may not apply the fault, so its transitions must not affect other hosts.
+    pub(crate) is_confined: bool,
+}
+
+impl Topology<'_> {
+    /// `scheduled` must be valid, and have `index` in its schedule.
+    pub(super) fn resolve_scheduled_fault(&self, scheduled: &ScheduledFault, index: u32) -> Rc<ResolvedFault> {
+        let (fault, is_confined) = (scheduled.fault.clone(), self.is_confined(scheduled));
+        let hosts = self.resolve_fault(&fault).expect("the fault was checked");
+        Rc::new(ResolvedFault { index, description: fault.to_string(), fault, hosts, is_confined })
+    }
 }
 
 /// The start or the end of a fault.
@@ -33,7 +44,7 @@ pub(crate) struct FaultInjector {
     pub(super) schedule: FaultSchedule,
     pub(super) has_replacement_schedule: bool,
     pub(crate) started_count: u32,
-    statistics: StatisticsRecorder,
+    pub(super) statistics: StatisticsRecorder,
     /// By tick, fault index and `is_end`.
     transitions: BTreeMap<(u64, u32, bool), Transition>,
     pub(super) generator: Generator,
@@ -114,6 +125,9 @@ impl FaultInjector {
                 let transition = entry.remove();
                 self.started_count += u32::from(!transition.is_end);
                 self.statistics.record_transition(&transition, context.timeline.clock.now_ns());
+                if let Some(log) = self.shard.as_mut().and_then(|shard| shard.transition_log.as_mut()) {
+                    context.hooks.call_on_side_heap(|| log.push((tick, transition.fault.index, transition.is_end)));
+                }
                 context.network.packet_observer.transition_time = context.get_current_time();
                 return Some(transition);
             }
@@ -134,12 +148,10 @@ impl FaultInjector {
 
     /// Enqueues the start and end of the fault at `index`. `event_time` applies only if it has a trigger.
     pub(super) fn enqueue_transitions(&mut self, context: &mut FaultContext<'_>, index: usize, event_time: Duration) {
-        let ScheduledFault { at, fault, trigger } = &self.schedule.faults[index];
+        let scheduled @ ScheduledFault { at, fault, trigger } = &self.schedule.faults[index];
         let start_ns = to_nanoseconds(trigger.as_ref().map_or(*at, |trigger| event_time.saturating_add(trigger.delay)));
         let end_ns = start_ns + to_nanoseconds(fault.duration);
-        let (index, hosts) =
-            (index as u32, context.get_topology().resolve_fault(fault).expect("the fault was checked"));
-        let fault = Rc::new(ResolvedFault { index, fault: fault.clone(), hosts, description: fault.to_string() });
+        let (index, fault) = (index as u32, context.get_topology().resolve_scheduled_fault(scheduled, index as u32));
         for (time_ns, is_end) in [(start_ns, false), (end_ns, true)] {
             let key = (context.timeline.clock.round_up_to_tick(time_ns), index, is_end);
             self.transitions.insert(key, Transition { is_end, fault: fault.clone() });

@@ -3,12 +3,18 @@
 //! A shard does not react to what it observes. It sends that to all shards, itself included, each of which passes the
 //! same observations to the same injector at the start of the same epoch. No reaction starts less than one lookahead
 //! after its cause, so it is never too late.
+//!
+//! The exception is a quicker trigger whose fault is [confined](Topology::is_confined) to the host of its event. Only the
+//! shard of that host applies it.
 
-use super::context::FaultContext;
-use super::injector::FaultInjector;
+use super::context::{FaultContext, Topology};
+use super::injector::{FaultInjector, Transition};
+use super::trigger::TriggerAction;
+use super::trigger_table::TriggerTable;
 use crate::duration::to_nanoseconds;
 use crate::timeline::Timeline;
-use relaysim_model::{Fault, HostId};
+use relaysim_model::{Fault, FaultKind, HostId, RunSummary, ScheduledFault};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// Something that happened on `host` in `tick`.
@@ -43,6 +49,34 @@ pub(super) struct ShardState {
     pub(super) lookahead: Duration,
     /// What the shard has observed in the current epoch.
     observations: Vec<FaultObservation>,
+    /// The triggers that count only the events of this shard, and at once.
+    pub(super) local_triggers: TriggerTable<TriggerAction>,
+    /// The tick, the fault's index and `is_end` of each transition. `None` if every shard applies the same ones.
+    pub(super) transition_log: Option<Vec<(u64, u32, bool)>>,
+}
+
+impl Topology<'_> {
+    /// Whether a valid fault follows an event of its only host, and no other host reads what it changes.
+    pub(super) fn is_confined(&self, ScheduledFault { fault, trigger, .. }: &ScheduledFault) -> bool {
+        use FaultKind::*;
+        let Some(Ok([host])) =
+            trigger.as_ref().and_then(|trigger| trigger.host.as_ref()).map(|pattern| self.match_one_host(pattern))
+        else {
+            return false;
+        };
+        self.match_one_host(&fault.host) == Ok([host])
+            && match fault.kind {
+                // Senders select among the running members of a service.
+                Restart | Stop { .. } | Signal { .. } => !self.network.is_service_member(host),
+                Pause | ClockSet { .. } | ClockDrift { .. } | DnsFailure | DnsDelay { .. } => true,
+                DiskStall | DiskFull | DiskError { .. } => true,
+                _ => false,
+            }
+    }
+
+    fn match_one_host(&self, pattern: &str) -> Result<[HostId; 1], Vec<HostId>> {
+        self.network.match_hosts(pattern).unwrap_or_default().try_into()
+    }
 }
 
 impl ShardState {
@@ -59,16 +93,24 @@ impl FaultInjector {
     /// Returns at most `lookahead`, so that no triggered fault starts within it, or describes a trigger that is too quick.
     ///
     /// A saved schedule can be from a run with another lookahead, so its triggers shorten this one.
-    pub(crate) fn limit_lookahead(&self, lookahead: u64, resolution_ns: u64) -> Result<u64, String> {
+    pub(crate) fn limit_lookahead(
+        &self,
+        topology: &Topology<'_>,
+        lookahead: u64,
+        resolution_ns: u64,
+    ) -> Result<u64, String> {
         let min_lookahead = if self.has_replacement_schedule { 1 } else { lookahead };
         self.schedule.faults.iter().try_fold(lookahead, |lookahead, scheduled| {
-            let Some(trigger) = &scheduled.trigger else { return Ok(lookahead) };
+            let Some(trigger) = scheduled.trigger.as_ref().filter(|_| !topology.is_confined(scheduled)) else {
+                return Ok(lookahead);
+            };
             let delay = to_nanoseconds(trigger.delay).div_ceil(resolution_ns);
             (delay >= min_lookahead).then_some(lookahead.min(delay)).ok_or_else(|| {
                 let [delay, min_delay] = [trigger.delay, Duration::from_nanos(min_lookahead * resolution_ns)]
                     .map(humantime::format_duration);
                 format!(
-                    "{} starts {delay} after its trigger, and the least delay with shards is {min_delay}",
+                    "{} starts {delay} after its trigger, and the least delay with shards is {min_delay}, \
+                     unless the fault concerns only the process of the one host that the trigger names",
                     scheduled.fault
                 )
             })
@@ -78,8 +120,41 @@ impl FaultInjector {
     /// Call it on the side heap.
     pub(crate) fn enter_shard(&mut self, context: &mut FaultContext<'_>, lookahead: u64) {
         let lookahead = Duration::from_nanos(lookahead * context.timeline.clock.resolution_ns);
-        self.shard = Some(ShardState { lookahead, observations: Vec::new() });
+        let (topology, faults) = (context.get_topology(), &self.schedule.faults);
+        // The generator's triggers are never that quick, so its saved schedule gives each shard the same transitions.
+        let is_local = |scheduled: &ScheduledFault| {
+            scheduled.trigger.as_ref().is_some_and(|trigger| trigger.delay < lookahead)
+                && topology.is_confined(scheduled)
+        };
+        let local_triggers = self.triggers.split_off(|action| match *action {
+            TriggerAction::StartFault(index) => is_local(&faults[index]),
+            TriggerAction::MeetExpectation(_) => true,
+            TriggerAction::StartBurst { .. } => false,
+        });
+        let transition_log = faults.iter().any(is_local).then(Vec::new);
+        self.shard = Some(ShardState { lookahead, observations: Vec::new(), local_triggers, transition_log });
         context.network.packet_observer.enter_shard();
+    }
+
+    pub(crate) fn get_transition_log(&self) -> Option<&Vec<(u64, u32, bool)>> {
+        self.shard.as_ref()?.transition_log.as_ref()
+    }
+
+    /// In the supervisor: sets the totals of the faults in `summary` from the `transitions` of all shards.
+    pub(crate) fn recount_faults(
+        &mut self,
+        topology: &Topology<'_>,
+        transitions: BTreeSet<(u64, u32, bool)>,
+        summary: &mut RunSummary,
+    ) {
+        summary.unfired_fault_count = summary.schedule.faults.len() as u32;
+        for (tick, index, is_end) in transitions {
+            let fault = topology.resolve_scheduled_fault(&summary.schedule.faults[index as usize], index);
+            let time_ns = tick * topology.timeline.clock.resolution_ns;
+            self.statistics.record_transition(&Transition { is_end, fault }, time_ns);
+            summary.unfired_fault_count -= u32::from(!is_end);
+        }
+        summary.fault_statistics = self.statistics.create_statistics(topology.hosts, summary.end_time_ns);
     }
 
     /// Whether a shard can observe anything.

@@ -60,22 +60,20 @@ impl FaultInjector {
         self.triggers.is_watched(event)
             && hooks.call_on_side_heap(|| {
                 let index = self.triggers.get_event_index(event);
-                let Some(shard) = &mut self.shard else {
-                    return self.triggers.count_indexed_event(
-                        index,
-                        source,
-                        Duration::from_nanos(timeline.clock.now_ns()),
-                    );
-                };
-                shard.add_observation(timeline, source, ObservationKind::TriggerEvent(index));
-                false
+                let triggers = self.shard.as_mut().map_or(&mut self.triggers, |shard| {
+                    shard.add_observation(timeline, source, ObservationKind::TriggerEvent(index));
+                    &mut shard.local_triggers
+                });
+                triggers.count_indexed_event(index, source, Duration::from_nanos(timeline.clock.now_ns()))
             })
     }
 
     /// Schedules the faults of the triggers that have fired. Call it on the side heap.
     pub(crate) fn run_trigger_actions(&mut self, context: &mut FaultContext<'_>) {
         let now = context.get_current_time();
-        while let Some((action, source)) = self.triggers.pop_fired_trigger() {
+        while let Some((action, source)) =
+            self.triggers.pop_fired_trigger().or_else(|| self.shard.as_mut()?.local_triggers.pop_fired_trigger())
+        {
             match action {
                 TriggerAction::StartFault(index) => self.enqueue_transitions(context, index, now),
                 TriggerAction::MeetExpectation(index) => self.expectations[index].has_fired = Some(true),

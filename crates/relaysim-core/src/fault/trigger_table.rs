@@ -34,7 +34,7 @@ impl<'a> EventKey<'a> {
 /// Identifies a trigger. Later triggers have greater values.
 type TriggerId = u64;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Counter {
     event_count: u64,
     /// The occurrence of each trigger that does not count events yet, by its start time.
@@ -54,7 +54,7 @@ impl Counter {
 }
 
 /// The counters of one event.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct EventWatch {
     counters: Vec<Counter>,
     /// Indices into `counters`, by the triggers' host pattern.
@@ -68,8 +68,9 @@ pub(super) struct TriggerTable<Action> {
     watches: Vec<EventWatch>,
     /// Indices into `watches`.
     watch_indices: [BTreeMap<String, usize>; 2],
-    /// The deadline and action of each trigger that [`Self::pop_fired_trigger`] has not returned.
-    pending_triggers: BTreeMap<TriggerId, (Duration, Action)>,
+    /// Of each trigger that [`Self::pop_fired_trigger`] has not returned: its deadline, its action, and whether it counts
+    /// the events of only one host.
+    pending_triggers: BTreeMap<TriggerId, (Duration, Action, bool)>,
     /// The host of the event that fired each trigger.
     fired_triggers: BTreeMap<TriggerId, HostId>,
     trigger_count: u64,
@@ -114,7 +115,7 @@ impl<Action> TriggerTable<Action> {
         action: Action,
     ) {
         let index = self.get_event_index((&trigger.event).into());
-        let watch = &mut self.watches[index];
+        let (watch, has_one_host) = (&mut self.watches[index], hosts.as_ref().is_some_and(|hosts| hosts.len() == 1));
         let counter_index = *watch.pattern_indices.entry(trigger.host.clone()).or_insert_with(|| {
             for host in hosts.map_or(vec![None], |hosts| hosts.into_iter().map(Some).collect()) {
                 watch.host_indices.entry(host).or_default().push(watch.counters.len());
@@ -125,7 +126,16 @@ impl<Action> TriggerTable<Action> {
         let id = self.trigger_count;
         self.trigger_count += 1;
         watch.counters[counter_index].unarmed_triggers.insert((start_time, id), trigger.occurrence);
-        self.pending_triggers.insert(id, (trigger.deadline.unwrap_or(Duration::MAX), action));
+        self.pending_triggers.insert(id, (trigger.deadline.unwrap_or(Duration::MAX), action, has_one_host));
+    }
+
+    /// Moves the triggers of single hosts whose action `is_selected` to a new table.
+    pub(super) fn split_off(&mut self, is_selected: impl Fn(&Action) -> bool) -> Self {
+        let triggers =
+            self.pending_triggers.extract_if(.., |_, (_, action, has_one_host)| *has_one_host && is_selected(action));
+        let (pending_triggers, watches, watch_indices) =
+            (triggers.collect(), self.watches.clone(), self.watch_indices.clone());
+        Self { watches, watch_indices, pending_triggers, ..Self::default() }
     }
 
     /// Counts an event of the host `source`. Returns whether a trigger has fired.
@@ -133,7 +143,7 @@ impl<Action> TriggerTable<Action> {
         let watch = &mut self.watches[index];
         for &counter_index in [None, Some(source)].iter().filter_map(|host| watch.host_indices.get(host)).flatten() {
             watch.counters[counter_index].count_event(now, |id| {
-                if self.pending_triggers.get(&id).is_some_and(|&(deadline, _)| now <= deadline) {
+                if self.pending_triggers.get(&id).is_some_and(|&(deadline, ..)| now <= deadline) {
                     self.fired_triggers.insert(id, source);
                 }
             });

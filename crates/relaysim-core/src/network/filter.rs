@@ -125,6 +125,12 @@ impl FilterTable {
     }
 }
 
+impl Packet {
+    pub(crate) fn get_source_host(&self) -> HostId {
+        self.source_host
+    }
+}
+
 impl Network {
     /// Returns the filters of `packet`, in the order in which they were added, and their argument.
     pub(crate) fn prepare_filters<'a>(

@@ -150,7 +150,7 @@ impl ServiceTable {
 }
 
 impl Network {
-    pub(super) fn is_service_member(&self, host: HostId) -> bool {
+    pub(crate) fn is_service_member(&self, host: HostId) -> bool {
         !self.get_settings(host).services.is_empty()
     }
 

@@ -31,7 +31,7 @@ pub(super) fn check_hosts_and_monitors() {
     if deliver_values(super::get_current_tick()) {
         run_until_idle();
     }
-    with_world(|world| world.check_phase = None);
+    with_world(|world| world.position.check_phase = None);
 }
 
 /// Returns the first host from `start` that has invariants, and an event since their latest check.
@@ -52,7 +52,6 @@ pub(super) fn check_pass() -> RunResult {
     deliver_values(u64::MAX);
     with_world(|world| {
         world.enter_check(CheckPhase::Pass, HostId::NONE);
-        // No switch follows the last turn.
         world.hooks.isolation.inspect(|isolation| isolation.check_modifications());
     });
     find_thread_local_use().map_or(RunResult::Passed, Into::into)

@@ -5,7 +5,7 @@ use super::processes::{apply_process_changes, kill_process, postpone_kill, start
 use crate::fault::Transition;
 use crate::host::ProcessChange;
 use crate::outcome::end_run;
-use crate::world::{World, with_world};
+use crate::world::{InstantStep, World, with_world};
 use relaysim_model::{EventKind, FaultKind, HostId, RunResult};
 
 /// Applies the faults of `tick`. They follow the tick's arrivals and precede its polls.
@@ -38,9 +38,17 @@ fn update_outdated_queues() {
 
 #[cold]
 fn apply_transition(&Transition { is_end, ref fault }: &Transition, host: HostId) {
-    // A packet that waits for its filters was sent before the transition. But a filter must find the test's locks free.
-    if !with_world(|world| world.executor.has_preempted_in_instant()) {
-        apply_packet_filters();
+    if !fault.is_confined {
+        with_world(|World { position, network, timeline, executor, .. }| {
+            if std::mem::take(&mut position.is_triggered_fault_due) {
+                network.send_deferred_acknowledgments(timeline, executor);
+            }
+        });
+        // A packet that waits for its filters was sent before the transition. But a filter must find the test's locks free.
+        if !with_world(|world| world.executor.has_preempted_in_instant()) {
+            apply_packet_filters();
+        }
+        with_world(|world| world.count_step(InstantStep::Fault));
     }
     let (fault_index, kind) = (fault.index, &fault.fault.kind);
     let is_killed = with_world(|World { timeline, executor, network, hosts, .. }| {
@@ -83,12 +91,6 @@ pub(super) fn apply_triggered_faults(tick: u64) -> bool {
     if is_interrupted {
         with_world(|world| world.executor.current_task = None);
         apply_process_changes();
-        with_world(|world| {
-            // Another interruption occurs only in the shard of its host, so it must not affect other hosts.
-            if std::mem::take(&mut world.is_triggered_fault_due) {
-                world.network.send_deferred_acknowledgments(&mut world.timeline, &mut world.executor);
-            }
-        });
         apply_due_faults(tick);
     }
     is_interrupted

@@ -4,7 +4,7 @@ use crate::executor::IncarnationId;
 use crate::network::{FilterAction, Packet};
 use crate::sim::{describe_wrong_copy, list_repetitions, start_repetition};
 use crate::task::{call_as_destructor, call_outlined};
-use crate::world::with_world;
+use crate::world::{InstantStep, World, with_world};
 use relaysim_model::{Failure, Isolation, Substitution, ThreadSlot};
 use std::cell::Cell;
 use std::rc::Rc;
@@ -14,18 +14,31 @@ use std::rc::Rc;
 pub(super) fn apply_packet_filters() -> bool {
     let has_packets = with_world(|world| !world.network.filters.queue.is_empty());
     if has_packets {
-        let packets = with_world(|world| std::mem::take(&mut world.network.filters.queue));
+        let mut packets = with_world(|world| std::mem::take(&mut world.network.filters.queue));
+        with_world(|world| packets.sort_by_cached_key(|packet| rank_sender(world, packet)));
+        with_world(|world| world.count_step(InstantStep::PacketFilter));
         let mut filter_packets = || packets.iter().for_each(filter_packet);
         match with_world(|world| world.hooks.isolation) {
             Some(isolation) => isolation.guard_invariant(&mut filter_packets),
             None => filter_packets(),
         }
+        with_world(|world| world.position.sender_rank = None);
     }
     has_packets
 }
 
+/// Orders the senders of an instant at random, and independently of each other.
+fn rank_sender(world: &World, packet: &Packet) -> u32 {
+    let key = [world.timeline.clock.get_current_tick(), packet.get_source_host().0.into()];
+    xxhash_rust::xxh3::xxh3_64_with_seed(bytemuck::bytes_of(&key), world.seed) as u32
+}
+
 #[cold]
 fn filter_packet(packet: &Packet) {
+    with_world(|world| {
+        world.position.sender_rank = Some(rank_sender(world, packet));
+        world.timeline.trace.select_chain(packet.get_source_host());
+    });
     enter_test_process();
     let (filters, view) = with_world(|world| world.network.prepare_filters(&world.timeline, packet));
     let mut actions = filters.iter().map(|filter| call_outlined(|| filter.borrow_mut()(&view)));

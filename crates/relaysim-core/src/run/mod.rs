@@ -17,7 +17,7 @@ use crate::task::probe::sample_stalled_clients;
 use crate::task::release_std_locks;
 use crate::task::unwinding::find_waiting_hook;
 use crate::task::{poll_runnable_tasks, run_workers};
-use crate::world::{Stall, World, apply_deferred_updates, describe_stall, enter_world, with_world};
+use crate::world::{InstantStep, Stall, World, apply_deferred_updates, describe_stall, enter_world, with_world};
 use faults::{apply_due_faults, apply_triggered_faults};
 use filters::apply_packet_filters;
 use processes::{kill_process, start_process};
@@ -91,9 +91,18 @@ fn run_until_idle() {
             let has_woken_task = with_world(|world| world.executor.wake_cpu_waiters(&mut world.timeline));
             let retry_overflow =
                 |world: &mut World| world.network.retry_overflow(&mut world.timeline, &mut world.executor);
-            if !(has_woken_task || apply_packet_filters() || apply_deferred_updates() || with_world(retry_overflow)) {
+            let step = if has_woken_task {
+                InstantStep::CpuWaiter
+            } else if apply_packet_filters() {
+                continue;
+            } else if apply_deferred_updates() {
+                InstantStep::DeferredUpdate
+            } else if with_world(retry_overflow) {
+                InstantStep::Overflow
+            } else {
                 return;
-            }
+            };
+            with_world(|world| world.count_step(step));
         }
     }
 }
@@ -108,6 +117,8 @@ fn run_event_loop(timeout: Duration, timeout_tick: u64) -> RunResult {
         apply_due_faults(get_current_tick());
         with_world(|world| world.network.start_poll_phase());
         run_until_idle();
+        // No switch may follow the last turn for a long time.
+        with_world(|world| world.hooks.isolation.inspect(|isolation| isolation.check_modifications()));
         if with_world(|world| !(world.checked_hosts.is_empty() && world.monitors.entries.is_empty())) {
             checks::check_hosts_and_monitors();
         }

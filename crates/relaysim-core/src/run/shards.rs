@@ -6,7 +6,7 @@ use crate::outcome::{end_run, record_summary};
 use crate::shard::{Assignment, RoundOutcome, Shard, ShardMerger, ShardOptions, ShardRole, ShardView};
 use crate::task::unwinding::find_waiting_hook;
 use crate::world::{Stall, World, describe_stall, merge_stalls, summarize_state, with_world};
-use relaysim_model::{RunResult, ShardEndReason};
+use relaysim_model::{Failure, FailureKind, RunResult, ShardEndReason};
 use std::time::Duration;
 
 /// Returns true in each shard, and false in the supervisor once it has recorded the summary of the run.
@@ -38,8 +38,13 @@ pub(super) fn start_shards(options: &ShardOptions, timeout: Duration) -> bool {
             with_world(|world| world.report_loads(options, &assignment, &merger));
             let conflict_limit = merger.get_conflict_limit();
             record_summary(with_world(|world| {
+                let transitions = merger.list_fault_transitions();
                 let mut summary =
                     merger.create_summary(|kind, stalls| merge_stalls(world, Stall::new(kind, timeout), stalls));
+                if let Some(transitions) = transitions {
+                    let (injector, context) = world.borrow_injector();
+                    injector.recount_faults(&context.get_topology(), transitions, &mut summary);
+                }
                 let isolation = world.hooks.isolation.filter(|_| summary.result == RunResult::Passed);
                 match world.describe_conflict(conflict_limit).or_else(|| isolation?.find_read_across_shards()) {
                     Some(conflict) => summary.result = conflict.into(),
@@ -115,8 +120,9 @@ pub(super) fn record_waiting_panic() {
 /// Call it at the end of an instant. It starts the next one, or returns the result with which the shard ends.
 #[inline(never)]
 pub(super) fn advance_shard(world: &mut World, timeout: Duration, timeout_tick: u64) -> Option<RunResult> {
-    // A shard may not switch to another process before the run ends.
-    world.hooks.isolation.inspect(|isolation| isolation.check_modifications());
+    if world.timeline.trace.is_end_due {
+        return Some(Failure::new(FailureKind::Hang, Failure::REQUESTED_END_MESSAGE).into());
+    }
     if let Some(feature) = world.network.take_shard_conflict() {
         return Some(RunResult::UsageError(describe_unshardable_feature(&feature)));
     }
@@ -153,7 +159,8 @@ pub(super) fn advance_shard(world: &mut World, timeout: Duration, timeout_tick: 
             }
             RoundOutcome::Continue(next_tick) => start_round(world, next_tick),
             RoundOutcome::Pass => {
-                if current_tick < last_tick {
+                // No event is left before that tick, but the check of a cancelled timer can be.
+                while world.timeline.clock.get_current_tick() < last_tick {
                     world.dispatch_next_tick(last_tick);
                 }
                 return Some(RunResult::Passed);

@@ -4,8 +4,9 @@ use super::history::get_checkpoint_interval;
 use super::merger::{RunEnd, ShardMerger};
 use crate::trace::{HashState, LifecycleLog, MAX_FINAL_RECORD_COUNT};
 use relaysim_model::{
-    Failure, FailureKind, RunResult, RunSummary, ShardEndReason, TraceExcerpt, TraceHash, TraceRecord,
+    Checkpoint, Failure, FailureKind, RunResult, RunSummary, ShardEndReason, TraceExcerpt, TraceHash, TraceRecord,
 };
+use std::collections::BTreeSet;
 
 /// The failure of one shard at a deadlock or timeout, and its number of unfinished clients.
 pub(crate) type ShardStall<'a> = (&'a Failure, usize);
@@ -19,13 +20,23 @@ impl ShardMerger {
         (0..self.shards.len()).map(|shard| self.get_summary(shard))
     }
 
+    /// Returns the starts and ends of faults up to the end of the run, unless every shard has applied the same ones.
+    pub(crate) fn list_fault_transitions(&self) -> Option<BTreeSet<(u64, u32, bool)>> {
+        let mut transitions = BTreeSet::new();
+        for (shard, record) in self.shards.iter().enumerate() {
+            let log = record.get_ending().fault_transitions.as_ref()?;
+            transitions.extend(log.iter().filter(|&&(tick, ..)| tick < self.get_unmerged_tick(shard)));
+        }
+        Some(transitions)
+    }
+
     /// `merge_stalls` describes a deadlock or a timeout. After a conflict, the caller must replace the result.
     pub(crate) fn create_summary(
         mut self,
         merge_stalls: impl FnOnce(FailureKind, Vec<ShardStall<'_>>) -> Failure,
     ) -> RunSummary {
         let (end_tick, end) = self.end.expect("the runtime has called find_end");
-        // Every shard applies every fault, so any summary of the last tick has the faults of the run.
+        // Every shard draws every fault, so any summary of the last tick has the schedule of the run.
         let mut summary = match end {
             RunEnd::Failure(shard) | RunEnd::FailedCheck(shard) => self.get_summary(shard).clone(),
             RunEnd::Pass | RunEnd::Deadlock | RunEnd::Timeout | RunEnd::Conflict => self.get_summary(0).clone(),
@@ -47,6 +58,13 @@ impl ShardMerger {
         summary.trace = self.merge_excerpts(end_tick, summary.counters.event_count);
         summary.trace.partial_tick_index =
             matches!(end, RunEnd::Failure(_)).then(|| self.sum_totals(|_| end_tick).counters.event_count);
+        if let RunEnd::Failure(shard) = end {
+            let RunSummary { counters, trace, .. } = self.get_summary(shard);
+            summary.trace.shard_end = Some((shard as u8, counters.event_count));
+            let (event_count, time_ns, hash) = (summary.counters.event_count, summary.end_time_ns, summary.trace_hash);
+            summary.trace.requested_checkpoint =
+                trace.requested_checkpoint.map(|_| Checkpoint { event_count, time_ns, hash });
+        }
         self.merge_observations(&mut summary);
         self.merge_process_outputs(&mut summary);
         RunSummary { names: self.set_up.names, ..summary }
@@ -139,6 +157,9 @@ impl ShardMerger {
 
     /// These have no ticks, so after a failure they include what other shards have done within one lookahead.
     fn merge_process_outputs(&self, summary: &mut RunSummary) {
+        for (message, is_met) in &mut summary.expectations.0 {
+            *is_met = self.list_summaries().any(|summary| summary.expectations.0[message]);
+        }
         summary.missing_files = self.list_summaries().flat_map(|summary| summary.missing_files.clone()).collect();
         summary.missing_files.sort_unstable();
         summary.missing_files.dedup();

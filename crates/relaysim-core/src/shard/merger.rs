@@ -149,6 +149,10 @@ impl ShardMerger {
                 }
                 None => (first_end_tick, RunEnd::Conflict),
             });
+        assert!(
+            end.1 != RunEnd::Pass || endings().all(|(_, ending)| ending.tick == end.0),
+            "the shards passed at different ticks"
+        );
         (self.end, self.latest_count) = (Some(end), None);
         self.merge_ticks(end.0 + 1);
     }

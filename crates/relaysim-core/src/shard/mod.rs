@@ -267,6 +267,7 @@ impl Shard {
         event_count: u64,
         failure: ShardEndReason,
         client_count: usize,
+        transitions: Option<&Vec<(u64, u32, bool)>>,
     ) {
         hooks.call_on_side_heap(|| {
             self.stop_leading(self.get_tick(view.timeline));
@@ -283,6 +284,7 @@ impl Shard {
                 loads: view.timeline.trace.load_counter.as_ref().expect("a shard counts its load").summarize_loads(),
                 running_client_count: client_count,
                 observations,
+                fault_transitions: transitions.cloned(),
                 waiting_panics: self.waiting_panics.clone(),
             };
             self.runtime.send_message(ShardMessage { ending: Some(Box::new(ending)), ..message });

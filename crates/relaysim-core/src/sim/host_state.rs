@@ -89,7 +89,7 @@ impl<T: Default> HostState<T> {
         let host = require_host(host_name);
         let (is_current, has_value) = with_world(|world| {
             let host = world.hosts.get_host(host);
-            let is_last_check = match world.check_phase {
+            let is_last_check = match world.position.check_phase {
                 Some(phase) => matches!(phase, CheckPhase::HostInvariant(_)),
                 None => world.hosts.running_client_count == 0,
             };

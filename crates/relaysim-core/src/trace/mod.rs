@@ -43,6 +43,10 @@ pub(crate) enum TraceEnd {
     WithinInstant,
     /// The current step hangs, and its own events do not count.
     BeforeStep,
+    /// The hash omits the last instant.
+    BeforeInstant,
+    /// The trace ends at `Observation::checkpoint_event_count`, which has been reached.
+    AtCheckpoint,
 }
 
 /// The end of a trace prefix.
@@ -80,6 +84,7 @@ pub(crate) struct Trace {
     checkpoints: Vec<Checkpoint>,
     checkpoint_interval: u64,
     requested_checkpoint: Option<Checkpoint>,
+    requested_chain: HashState,
     /// `Observation::ends_after_checkpoint` forbids the next poll.
     pub(crate) is_end_due: bool,
     lifecycle_log: LifecycleLog,
@@ -111,6 +116,7 @@ impl Trace {
             checkpoints: Vec::new(),
             checkpoint_interval: BLOCK_LENGTH,
             requested_checkpoint: None,
+            requested_chain: HashState::default(),
             is_end_due: false,
             lifecycle_log: LifecycleLog::default(),
             step_start: 0,
@@ -142,8 +148,14 @@ impl Trace {
     pub(crate) fn enter_shard(&mut self, host_shards: &[u8], shard: u8) {
         self.remote_hosts = host_shards.iter().map(|&host_shard| host_shard != shard).collect();
         (self.is_secondary_shard, self.digest.sum) = (shard != 0, SplitState::default());
-        let Observation { on_event, task_listing, .. } = self.observation;
-        self.set_observation(Observation { on_event, task_listing, ..Observation::default() });
+        let Observation { on_event, task_listing, checkpoint_event_count, checkpoint_shard, .. } = self.observation;
+        self.set_observation(Observation {
+            on_event,
+            task_listing,
+            checkpoint_event_count: checkpoint_event_count.filter(|_| checkpoint_shard == Some(shard)),
+            ends_after_checkpoint: true,
+            ..Observation::default()
+        });
     }
 
     /// Whether another shard runs `host`.
@@ -228,7 +240,8 @@ impl Trace {
         }
         match self.observation.checkpoint_event_count {
             Some(event_count) if event_count == self.event_count => {
-                let hash = self.hash_partial_instant(event_count, self.digest.latest_chain.get());
+                self.requested_chain = self.digest.latest_chain.get();
+                let hash = self.hash_partial_instant(event_count, self.requested_chain);
                 self.requested_checkpoint = Some(Checkpoint { event_count, time_ns: record.0[0], hash });
                 self.is_end_due = self.observation.ends_after_checkpoint;
             }
@@ -278,12 +291,17 @@ impl Trace {
         let (event_count, chain) = match end {
             TraceEnd::AfterInstant | TraceEnd::WithinInstant => (self.event_count, self.digest.latest_chain.get()),
             TraceEnd::BeforeStep => (self.step_start, self.step_chain.get()),
+            TraceEnd::BeforeInstant => (self.event_count, HashState::default()),
+            TraceEnd::AtCheckpoint => {
+                (self.requested_checkpoint.map_or(0, |end| end.event_count), self.requested_chain)
+            }
         };
         let hash = match end {
             TraceEnd::AfterInstant => self.digest.sum.get().hash_sum(),
-            TraceEnd::WithinInstant | TraceEnd::BeforeStep => self.hash_partial_instant(event_count, chain),
+            _ => self.hash_partial_instant(event_count, chain),
         };
-        let saved_prefix = self.saved_prefix.as_ref().filter(|prefix| prefix.event_count == event_count);
+        let saved_prefix =
+            self.saved_prefix.as_ref().filter(|prefix| (prefix.event_count, prefix.chain) == (event_count, chain));
         saved_prefix.cloned().unwrap_or_else(|| TracePrefix {
             event_count,
             hash,
@@ -302,6 +320,7 @@ impl Trace {
             final_records: prefix.final_records,
             divergent_event: None,
             partial_tick_index: None,
+            shard_end: None,
             requested_checkpoint: self.requested_checkpoint.filter(|checkpoint| checkpoint.event_count <= end),
         }
     }

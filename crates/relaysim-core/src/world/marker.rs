@@ -47,8 +47,9 @@ impl World {
         let (injector, mut context) = self.borrow_injector();
         context.hooks.call_on_side_heap(|| injector.run_trigger_actions(&mut context));
         let current_tick = self.timeline.clock.get_current_tick();
-        self.is_triggered_fault_due |= self.faults.get_next_tick().is_some_and(|tick| tick <= current_tick);
-        self.executor.is_interrupted |= self.is_triggered_fault_due;
+        let is_due = self.faults.get_next_tick().is_some_and(|tick| tick <= current_tick);
+        self.position.is_triggered_fault_due |= is_due;
+        self.executor.is_interrupted |= is_due;
         if self.executor.is_interrupted {
             self.executor.finish_current_poll();
         }

@@ -6,6 +6,7 @@ mod invariant;
 mod marker;
 mod memory_usage;
 mod monitor;
+mod position;
 mod shard;
 mod shared_state;
 mod signal_masks;
@@ -20,9 +21,10 @@ pub(crate) use access::{
     apply_deferred_updates, enter_world, inspect_interrupted_world, is_run_active, try_with_world, update_world,
     with_idle_world, with_world,
 };
-pub(crate) use invariant::{CheckPhase, HostInvariant, Invariant};
+pub(crate) use invariant::{HostInvariant, Invariant};
 pub(crate) use memory_usage::format_memory_size;
 pub(crate) use monitor::{MonitorEntry, Monitors, PendingValue};
+pub(crate) use position::{CheckPhase, InstantStep};
 pub(crate) use summary::{
     MAX_STACK_SAMPLE_COUNT, Stall, describe_stall, get_trace_end, merge_stalls, summarize_run, summarize_run_until,
     summarize_state,
@@ -30,7 +32,7 @@ pub(crate) use summary::{
 pub(crate) use waker::create_waker;
 
 use crate::executor::{Executor, IncarnationId, Interruption, StartedPoll};
-use crate::fault::{FaultContext, FaultInjector};
+use crate::fault::{FaultContext, FaultInjector, Topology};
 use crate::hooks::Hooks;
 use crate::host::{Hosts, ProcessChange};
 use crate::marker::Markers;
@@ -53,15 +55,12 @@ pub(crate) struct World {
     pub(crate) hosts: Hosts,
     pub(crate) faults: FaultInjector,
     has_fired_trigger: bool,
-    /// Whether a trigger has interrupted the executor, for a fault in the current tick.
-    pub(crate) is_triggered_fault_due: bool,
     pub(crate) markers: Markers,
     pub(crate) invariants: Vec<Invariant>,
     /// Those of this shard.
     pub(crate) checked_hosts: BTreeMap<relaysim_model::HostId, invariant::CheckedHost>,
     pub(crate) monitors: Monitors,
-    /// `None` until the polls of an instant have ended.
-    pub(crate) check_phase: Option<CheckPhase>,
+    pub(crate) position: position::InstantPosition,
     /// The arguments of `record_value`, on the side heap.
     pub(crate) values: BTreeMap<String, relaysim_model::Distribution>,
     /// `None` in a run with one shard, and in the supervisor of several.
@@ -91,12 +90,11 @@ impl World {
             hosts: Hosts::new(seed),
             faults: FaultInjector::default(),
             has_fired_trigger: false,
-            is_triggered_fault_due: false,
             markers: Markers::default(),
             invariants: Vec::new(),
             checked_hosts: BTreeMap::new(),
             monitors: Monitors::default(),
-            check_phase: None,
+            position: Default::default(),
             values: BTreeMap::new(),
             shard: None,
             summary: None,
@@ -106,6 +104,10 @@ impl World {
     pub(crate) fn with_side_heap<T>(&mut self, operation: impl FnOnce(&mut Self) -> T) -> T {
         let hooks = self.hooks;
         hooks.call_on_side_heap(|| operation(self))
+    }
+
+    pub(crate) fn get_topology(&self) -> Topology<'_> {
+        Topology { seed: self.seed, timeline: &self.timeline, hosts: &self.hosts, network: &self.network }
     }
 
     #[inline]
@@ -155,7 +157,6 @@ impl World {
     /// Advances to the next event, or to `limit_tick`, and handles all events of that tick before any task runs.
     #[inline(never)]
     pub(crate) fn dispatch_next_tick(&mut self, limit_tick: u64) {
-        self.check_phase = None;
         let Self { timeline, executor, network, .. } = self;
         executor.reschedule_deadline_checks(timeline);
         let packet_tick = network.arrivals.find_next_tick(timeline.clock.get_current_tick()).unwrap_or(u64::MAX);
@@ -178,5 +179,6 @@ impl World {
         network.receive_due_packets(timeline, executor);
         executor.expire_deadlines(timeline);
         executor.update_working_sets(timeline.clock.now_ns());
+        self.reset_position();
     }
 }

@@ -23,6 +23,7 @@ impl World {
     pub(crate) fn assign_shards(&self, options: &ShardOptions) -> Result<Assignment, String> {
         let assignment = self.create_grouping(options).apply_assignment(options.assignment.as_ref());
         let lookahead = self.faults.limit_lookahead(
+            &self.get_topology(),
             assignment.lookahead.min(Monitors::get_delay(&self.timeline)),
             self.timeline.clock.resolution_ns,
         )?;
@@ -57,7 +58,8 @@ impl World {
         let get_shard = |host: HostId| host_shards[host.0 as usize];
         let crosses_shards = |coupling: &Coupling| get_shard(coupling.hosts[0]) != get_shard(coupling.hosts[1]);
         let Some(Coupling { hosts, cause }) = couplings.into_iter().find(crosses_shards) else {
-            let has_trigger = self.faults.limit_lookahead(lookahead + 1, self.timeline.clock.resolution_ns);
+            let has_trigger =
+                self.faults.limit_lookahead(&self.get_topology(), lookahead + 1, self.timeline.clock.resolution_ns);
             return if has_trigger == Ok(lookahead + 1) { "the maximum" } else { "the delay of a trigger" }.into();
         };
         let [source, destination] = hosts.map(|host| &self.hosts.get_host(host).name);

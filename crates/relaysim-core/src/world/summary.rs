@@ -2,7 +2,6 @@
 
 use super::{CheckPhase, World};
 use crate::executor::IncarnationId;
-use crate::fault::Topology;
 use crate::shard::ShardStall;
 use crate::trace::{TraceEnd, TracePrefix};
 use relaysim_model::{Failure, FailureKind, RunCounters, RunResult, RunSummary, ShardEndReason, TraceNames};
@@ -102,8 +101,10 @@ pub(crate) fn get_trace_end(world: &World, result: &RunResult) -> TraceEnd {
     let RunResult::Failed(failure) = result else { return TraceEnd::AfterInstant };
     match (failure.kind, world.executor.current_task) {
         (FailureKind::Hang, _) => TraceEnd::BeforeStep,
-        _ if matches!(world.check_phase, Some(CheckPhase::HostInvariant(_))) => TraceEnd::WithinInstant,
-        _ if world.check_phase.is_some() => TraceEnd::AfterInstant,
+        _ if matches!(world.position.check_phase, Some(CheckPhase::HostInvariant(_))) => TraceEnd::WithinInstant,
+        _ if world.position.check_phase.is_some() => TraceEnd::AfterInstant,
+        // A switch can notice a modification when another host has started its poll.
+        (FailureKind::SharedStatic, _) => TraceEnd::BeforeInstant,
         (FailureKind::Deadlock | FailureKind::Timeout | FailureKind::Invariant, None) => TraceEnd::AfterInstant,
         _ => TraceEnd::WithinInstant,
     }
@@ -136,19 +137,17 @@ pub(crate) fn summarize_run_until(world: &World, mut result: RunResult, end: Tra
         world.executor.annotate_lock_wait(failure, |task| world.hosts.describe_task(&world.executor, task));
         failure.truncate_message();
     }
-    let prefix = world.timeline.trace.get_prefix(end);
+    let trace = &world.timeline.trace;
+    let end = if trace.is_end_due && world.shard.is_some() { TraceEnd::AtCheckpoint } else { end };
+    let prefix = trace.get_prefix(end);
     if let Some(shard) = &world.shard {
-        let phase = world.check_phase.map_or(0, |phase| match phase {
-            CheckPhase::HostInvariant(host) => 1 + host.0,
-            CheckPhase::Monitor => u32::MAX - 1,
-            CheckPhase::Pass => u32::MAX,
-        });
-        let failure = ShardEndReason::Failure {
-            order: (phase, world.executor.get_turn_position()),
-            chain: (end != TraceEnd::AfterInstant).then_some(prefix.chain.0),
-        };
+        // The hang that a replay requests was the earliest failure.
+        let order = if trace.is_end_due { Default::default() } else { world.get_failure_order() };
+        let failure =
+            ShardEndReason::Failure { order, chain: (end != TraceEnd::AfterInstant).then_some(prefix.chain.0) };
         let client_count = world.hosts.running_client_count;
-        shard.report_end(&world.hooks, world.get_shard_view(), prefix.event_count, failure, client_count);
+        let transitions = world.faults.get_transition_log();
+        shard.report_end(&world.hooks, world.get_shard_view(), prefix.event_count, failure, client_count, transitions);
     }
     create_summary(world, result, prefix)
 }
@@ -159,8 +158,7 @@ pub(crate) fn summarize_state(world: &World) -> RunSummary {
 }
 
 fn create_summary(world: &World, result: RunResult, prefix: TracePrefix) -> RunSummary {
-    let topology =
-        Topology { seed: world.seed, timeline: &world.timeline, hosts: &world.hosts, network: &world.network };
+    let topology = world.get_topology();
     let (schedule, unfired_fault_count) = world.faults.summarize_faults(&topology);
     RunSummary {
         result,

@@ -27,6 +27,7 @@ pub(super) fn collect_window(
         filter: EventFilter::default(),
         types: ENTRY_LIMITS.iter().flat_map(|(types, _)| *types).map(|&name| name.into()).collect(),
         log_pattern: options.log_pattern.cloned(),
+        includes_names: false,
         max_payload_length: None,
     };
     let (names, mut entry_count) = (&bundle.summary.names, 0);

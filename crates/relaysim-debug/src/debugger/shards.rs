@@ -1,11 +1,11 @@
 //! Brings one shard of a run to a breakpoint, at which a debugger attaches to it.
 
+use crate::event_names::EventNamer;
 use crate::source::replay_frames;
 use relaysim_format::protocol::{self, Frame};
-use relaysim_format::{Bundle, Capture, EventName, EventWindow, HostId, RunRequest, RunSummary};
+use relaysim_format::{Bundle, Capture, EventName, EventWindow, RunRequest, RunSummary};
 use relaysim_runner::{Cancellation, Executable, ResumedRun, read_summary};
 use rustix::process::{Pid, Signal, kill_process};
-use std::collections::HashMap;
 use std::io;
 use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
@@ -27,23 +27,14 @@ pub(super) fn find_event_name(
     window.narrow_times(&bundle.summary.trace.checkpoints);
     let window = EventWindow::from_time(window.times_ns.start);
     let (capture, cancellation) = (Capture { events: Some(window.clone()), ..Capture::default() }, Cancellation::new());
-    let (mut latest_names, mut result) = (HashMap::<HostId, EventName>::new(), None);
+    let (mut namer, mut result) = (EventNamer::default(), None);
     let replay = replay_frames(executable, bundle, capture, &window.into(), &cancellation, &mut |frame| {
         if let Frame::Event(captured) = frame
-            && let Some(event) =
-                captured.record.decode().filter(|event| event.kind.is_ordered() && event.host != HostId::NONE)
+            && let Some(name) = captured.record.decode().and_then(|event| namer.name_event(event))
+            && breakpoint.contains_event(captured)
         {
-            let earlier = latest_names.get(&event.host).filter(|name| name.time_ns == event.time_ns);
-            let name = EventName {
-                time_ns: event.time_ns,
-                host: event.host,
-                ordinal: earlier.map_or(0, |name| name.ordinal + 1),
-            };
-            latest_names.insert(event.host, name);
-            if breakpoint.contains_event(captured) {
-                result.get_or_insert(name);
-                cancellation.cancel();
-            }
+            result.get_or_insert(name);
+            cancellation.cancel();
         }
         Ok(())
     });

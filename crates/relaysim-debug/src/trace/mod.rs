@@ -9,6 +9,7 @@ mod query;
 
 pub use query::TraceQuery;
 
+use crate::event_names::EventNamer;
 use crate::{DebugError, TraceSource};
 use lines::{JsonWriter, TextWriter};
 use packet_table::PacketTable;
@@ -74,7 +75,9 @@ pub fn write_trace(
 ) -> Result<TraceTotals, DebugError> {
     let (names, max_payload_length) = (&bundle.summary.names, query.max_payload_length);
     let mut writer: Box<dyn EntryWriter> = match query.format {
-        TraceFormat::Text => Box::new(TextWriter { output, names, max_payload_length }),
+        TraceFormat::Text => {
+            Box::new(TextWriter { output, names, max_payload_length, includes_names: query.includes_names })
+        }
         TraceFormat::Json => Box::new(JsonWriter { output, names, max_payload_length }),
         TraceFormat::Pcapng => Box::new(PcapngWriter::new(output, names).map_err(DebugError::Output)?),
         TraceFormat::Perfetto => Box::new(PerfettoWriter::new(output, names).map_err(DebugError::Output)?),
@@ -103,6 +106,7 @@ pub(crate) fn stream_items(
     let mut poll_end_index = None;
     let window = EventWindow { times_ns: query.times_ns.clone(), ..EventWindow::default() };
     let output = RequiredOutput { window, includes_earlier_sends: true };
+    let mut namer = query.includes_names.then(EventNamer::default);
     source.stream_frames(bundle, query.create_capture(&bundle.summary, capture), &output, &mut |frame| {
         let (entry, payload) = match frame {
             Frame::Log(line) if query.includes_log_line(line, names, poll_end_index == Some(line.event_count)) => {
@@ -113,7 +117,8 @@ pub(crate) fn stream_items(
                 if matches!(event.kind, EventKind::Poll { .. }) || poll_end_index == Some(captured.index) {
                     poll_end_index = Some(captured.index + 1);
                 }
-                let (entry, payload) = packets.resolve_event(captured.index, event, captured.attachment);
+                let (mut entry, payload) = packets.resolve_event(captured.index, event, captured.attachment);
+                entry.name = namer.as_mut().and_then(|namer| namer.name_event(event));
                 if !query.includes_event(&event) {
                     return Ok(());
                 }

@@ -30,6 +30,8 @@ pub struct TraceQuery {
     pub log_pattern: Option<Regex>,
     /// The number of payload bytes that a text or JSON entry shows. `None` omits the payload.
     pub max_payload_length: Option<usize>,
+    /// Whether text and JSON have the names of events. `filter` may then select only hosts.
+    pub includes_names: bool,
 }
 
 impl TraceQuery {
@@ -42,8 +44,9 @@ impl TraceQuery {
         }
         let start_ns = find_earliest_send_time(summary, self.times_ns.start);
         // The polls of a selected task identify its log lines.
-        let omits_scheduling =
-            self.filter.tasks.is_empty() && !["poll", "timer", "spawn"].iter().any(|name| self.includes_type(name));
+        let omits_scheduling = !self.includes_names
+            && self.filter.tasks.is_empty()
+            && !["poll", "timer", "spawn"].iter().any(|name| self.includes_type(name));
         Capture {
             events: Some(EventWindow {
                 indices: 0..summary.counters.event_count,

@@ -65,7 +65,10 @@ pub(super) fn create_observation() -> Observation {
     Observation {
         on_event: needs_events.then_some(capture_event),
         on_checkpoint: capture.checkpoints.then_some(capture_checkpoint),
-        checkpoint_event_count: copy_without_padding(&capture.checkpoint_event_count),
+        checkpoint_event_count: copy_without_padding(
+            &capture.shard_end.map(|(_, count)| count).or(capture.checkpoint_event_count),
+        ),
+        checkpoint_shard: capture.shard_end.map(|(shard, _)| shard),
         ends_after_checkpoint: capture.ends_after_checkpoint,
         pause_event_count: copy_without_padding(&capture.pause_event_count),
         pause_time_ns: capture.pause_time_ns,

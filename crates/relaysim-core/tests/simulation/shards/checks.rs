@@ -7,9 +7,10 @@ use crate::scenario::{OK, assert_passed, ms, sleep};
 use relaysim_core::net::FilterAction;
 use relaysim_core::{HostState, Monitor, Sim, reach_marker, record_value};
 use relaysim_model::{FailureKind, Fault, Link, RunResult};
-use std::future::pending;
+use std::future::{pending, poll_fn};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::task::Poll;
 
 /// Unlike `sleep`, it takes exactly `duration_ms`.
 async fn wait_ms(duration_ms: u64) {
@@ -192,5 +193,21 @@ fn no_shard_runs_past_the_last_client() {
             sim.add_client("late", async move { (wait_ms(end_ms).await, OK).1 });
         }));
         assert_eq!(last_poll_ms.load(Relaxed), end_ms, "{latency_ms} ms");
+    }
+}
+
+#[test]
+fn cancelled_timer_of_a_shard_without_clients_does_not_end_the_run() {
+    for deadline_ms in 95..104 {
+        let summary = assert_equal_runs(&create_inputs(0), &|sim| {
+            set_latency(sim, 20);
+            sim.add_client("client", async { (wait_ms(103).await, OK).1 });
+            sim.add_host("server", move || async move {
+                let mut timer = Box::pin(sleep(ms(deadline_ms)));
+                assert!(poll_fn(|context| Poll::Ready(timer.as_mut().poll(context).is_pending())).await);
+                (drop(timer), pending::<()>().await, OK).2
+            });
+        });
+        assert_eq!(summary.end_time_ns, 103_000_000);
     }
 }

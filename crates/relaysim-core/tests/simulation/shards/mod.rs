@@ -86,8 +86,8 @@ fn assert_equal_summaries(actual: &RunSummary, expected: &RunSummary, context: &
     assert_eq!(actual.result, expected.result, "{context}");
     assert_eq!((actual.end_time_ns, actual.trace_hash), (expected.end_time_ns, expected.trace_hash), "{context}");
     assert_eq!(
-        (&actual.schedule, &actual.fault_statistics),
-        (&expected.schedule, &expected.fault_statistics),
+        (&actual.schedule, &actual.fault_statistics, actual.unfired_fault_count),
+        (&expected.schedule, &expected.fault_statistics, expected.unfired_fault_count),
         "{context}"
     );
     if is_last_instant_complete {
@@ -160,6 +160,32 @@ fn trigger_counts_the_occurrences_of_all_shards() {
 }
 
 #[test]
+fn quick_trigger_acts_on_the_process_of_its_own_host() {
+    for inputs in list_seeds(12) {
+        let set_up = |sim: &mut Sim| {
+            add_traffic(sim, 20);
+            sim.add_packet_filter("*", "client-*", |_| relaysim_core::net::FilterAction::Pass);
+            let mut rng = sim.create_rng("triggers");
+            for index in 0..4 {
+                let (host, delay) = (format!("server-{index}"), ms(rng.draw_below(4).saturating_sub(1)));
+                for create_fault in [Fault::restart, Fault::pause, Fault::stop] {
+                    let trigger = Trigger::marker("request").host(&host).occurrence(1 + rng.draw_below(12) as u32);
+                    sim.schedule_fault_after(trigger, delay, create_fault(host.clone(), ms(rng.draw_below(30))));
+                }
+            }
+            if sim.seed() % 2 == 1 {
+                let profile = FaultProfile::new("server-*").window(ms(0)..=ms(400)).burst_count(2..=5);
+                sim.generate_faults(profile.trigger(Trigger::marker("request")));
+            }
+        };
+        let first = run_shards(4, &inputs, &set_up);
+        assert!(first.fault_statistics.kind_counts["pause"] > 0 && first.expectations.0.values().any(|&is_met| is_met));
+        let saved = assert_equal_runs(&Inputs { schedule: Some(first.schedule.clone()), ..inputs }, &set_up);
+        assert_equal_summaries(&first, &saved, &format!("seed {}, the first run", inputs.seed));
+    }
+}
+
+#[test]
 fn long_run_has_equal_checkpoints_and_an_excerpt_that_ends_with_its_trace() {
     let set_up = |sim: &mut Sim| add_traffic(sim, 250);
     let [one, two, three] = [1, 2, 3].map(|shard_count| run_shards(shard_count, &create_inputs(0), &set_up));
@@ -200,6 +226,32 @@ fn earliest_failure_is_reported_and_ties_have_one_winner() {
         messages.insert(get_failure(&summary).message.clone());
     }
     assert_eq!(Vec::from_iter(messages), [1, 2, 3].map(|index| format!("\"error {index}\"")));
+}
+
+/// The run queue is empty between some of the failures.
+#[test]
+fn failures_in_different_phases_of_a_tick_have_one_winner() {
+    let mut messages = std::collections::BTreeSet::new();
+    for inputs in list_seeds(40) {
+        let summary = assert_equal_runs(&inputs, &|sim| {
+            sim.set_link("*", "*", Link::new().latency(ms(5)..=ms(5)));
+            sim.add_client("client", pending::<Result<(), ()>>());
+            let mut rng = sim.create_rng("phases");
+            for index in 0..4 {
+                let (idle_count, is_filtered) = (rng.draw_below(3), rng.draw_bool(0.6));
+                sim.add_host(format!("host-{index}"), move || async move {
+                    for _ in 0..idle_count {
+                        relaysim_core::task::wait_until_idle().await;
+                    }
+                    bind_socket().try_send(&[index], Some(get_address(0))).unwrap();
+                    if is_filtered { pending().await } else { Err(format!("task {index}")) }
+                });
+            }
+            sim.add_packet_filter("*", "*", |packet| panic!("filter {}", packet.payload[0]));
+        });
+        messages.insert(get_failure(&summary).message.clone());
+    }
+    assert!(messages.len() >= 6, "{messages:?}");
 }
 
 #[test]
