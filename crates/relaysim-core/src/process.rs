@@ -3,6 +3,7 @@
 pub use crate::disk_access::{get_file_context, request_disk, wait_for_disk};
 pub use crate::outcome::record_panic;
 pub use crate::sim::{exit_program, get_watched_verbosity, observe_log_message};
+pub use crate::sim::{find_call_error, is_socket_option_ignored};
 pub use crate::task::blocking::{QueuedReader, abandon_dead_destructor, can_suspend, is_killed, wake_futex};
 pub use crate::task::blocking::{report_thread_panic, spawn_thread, yield_thread};
 pub use crate::task::exit_handlers::{add_exit_handler, run_exit_handlers};
@@ -146,6 +147,11 @@ pub fn watch_clocks(waker: &std::task::Waker) {
 /// Returns the argument of [`Sim::set_core_count`](crate::Sim) for the current host.
 pub fn find_core_count() -> Option<usize> {
     with_idle_world(|world| world.executor.find_core_count())?
+}
+
+/// Returns the sum of the CPU costs of the current process.
+pub fn get_cpu_time_ns() -> u64 {
+    with_idle_world(|world| world.executor.get_cpu_time_ns()).unwrap_or(0)
 }
 
 /// Returns the argument of [`Sim::set_descriptor_limit`](crate::Sim) for the current host.

@@ -37,10 +37,14 @@ pub struct Hooks {
     pub request_disk: fn(DiskRequest<'_>) -> DiskResponse,
     /// Blocks the current thread after [`DiskResponse::Wait`].
     pub wait_for_disk: fn(latency_ms: u64),
+    /// Returns the `errno` with which the named call fails instead of ending the run, if the test has set one.
+    pub find_call_error: fn(&str) -> Option<std::ffi::c_int>,
     /// Returns the limit on the current host's descriptors, if the test has set one.
     pub get_descriptor_limit: fn() -> Option<u32>,
     /// Returns the current host's number of cores, at most 1,024, if the test has set it.
     pub find_core_count: fn() -> Option<usize>,
+    /// Returns the CPU time that the current process has been charged.
+    pub get_cpu_time_ns: fn() -> u64,
     /// Limits the descriptors of the current process, which has called `setrlimit`.
     pub set_descriptor_limit: fn(u32),
     /// Returns the part of that limit which the sockets of the current process leave for its files.

@@ -1,12 +1,13 @@
 //! The control messages of `sendmsg` and `recvmsg`.
 
-use crate::errors::fail_unsupported;
+use crate::errors::deny_call;
 use libc::*;
 use relaysim_core::net::{Datagram, DescriptorSettings, SendOptions};
+use std::io;
 use std::net::IpAddr;
 
 /// The control messages of `header` must be well-formed.
-pub unsafe fn read_send_options(header: &msghdr) -> SendOptions {
+pub unsafe fn read_send_options(header: &msghdr) -> io::Result<SendOptions> {
     let mut options = SendOptions::default();
     // SAFETY: the caller guarantees the messages.
     unsafe {
@@ -26,17 +27,29 @@ pub unsafe fn read_send_options(header: &msghdr) -> SendOptions {
                 (IPPROTO_IPV6, IPV6_TCLASS) => options.traffic_classes[1] = Some(data.read()),
                 (IPPROTO_UDP, UDP_SEGMENT) => options.segment_size = Some(data.cast::<u16>().read_unaligned()),
                 (IPPROTO_IP, IP_TTL) | (IPPROTO_IPV6, IPV6_HOPLIMIT) => {}
-                _ => fail_unsupported(format_args!("control message {cmsg_type} of level {cmsg_level}")),
+                // As with Linux's default queueing disciplines, the datagram leaves at once.
+                (SOL_SOCKET, SO_TXTIME) => {}
+                _ => deny_call("sendmsg", format_args!("control message {cmsg_type} of level {cmsg_level}"), "")?,
             }
             message = CMSG_NXTHDR(header, message);
         }
     }
-    options
+    Ok(options)
 }
 
-/// Replaces the control messages of `header`, whose buffer must be writable, with those that `settings` request.
-pub unsafe fn write_control_messages(header: &mut msghdr, datagram: Datagram<'_>, settings: &DescriptorSettings) {
-    let mut writer = ControlWriter { capacity: std::mem::take(&mut header.msg_controllen), header };
+/// Appends the message of `SO_RXQ_OVFL` to `header`, whose control buffer must be writable for `capacity` bytes.
+pub unsafe fn write_drop_count(header: &mut msghdr, count: u32, capacity: usize) {
+    ControlWriter { capacity, header }.append_message(SOL_SOCKET, SO_RXQ_OVFL, count);
+}
+
+/// As [`write_drop_count`], for the other messages that `settings` request.
+pub unsafe fn write_control_messages(
+    header: &mut msghdr,
+    datagram: Datagram<'_>,
+    settings: &DescriptorSettings,
+    capacity: usize,
+) {
+    let mut writer = ControlWriter { capacity, header };
     if let Some(size) = datagram.segment_size {
         writer.append_message(IPPROTO_UDP, UDP_GRO, c_int::from(size));
     }

@@ -4,6 +4,9 @@ use libc::{__errno_location, EAGAIN, EIO, c_int};
 use relaysim_model::{Failure, FailureKind};
 use std::io;
 
+const HELP: &str =
+    "skip the call, or the setting that causes it, with #[cfg(not(relaysim))]; docs/std.md lists what is simulated";
+
 pub(crate) fn get_errno(error: io::Error) -> c_int {
     error.raw_os_error().unwrap_or(if error.kind() == io::ErrorKind::WouldBlock { EAGAIN } else { EIO })
 }
@@ -31,7 +34,19 @@ pub fn require_virtual_std(message: &str) {
 }
 
 pub(crate) fn fail_unsupported(operation: std::fmt::Arguments<'_>) -> ! {
-    relaysim_core::fail_run(Failure::new(FailureKind::Unsupported, format!("{operation} is not simulated")).with_help(
-        "skip the call, or the setting that causes it, with #[cfg(not(relaysim))]; docs/std.md lists what is simulated",
-    ))
+    relaysim_core::fail_run(describe_unsupported(operation).with_help(HELP))
+}
+
+/// Fails with the `errno` that the test has set for the function `name`, or ends the run. `remedy` precedes the usual help.
+pub(crate) fn deny_call<T>(name: &str, operation: std::fmt::Arguments<'_>, remedy: &str) -> io::Result<T> {
+    let Some(errno) = relaysim_core::process::find_call_error(name) else {
+        let help =
+            format!("{remedy}if the caller handles an error, call sim.fail_call({name:?}, errno); otherwise {HELP}");
+        relaysim_core::fail_run(describe_unsupported(operation).with_help(help))
+    };
+    create_error(errno)
+}
+
+fn describe_unsupported(operation: std::fmt::Arguments<'_>) -> Failure {
+    Failure::new(FailureKind::Unsupported, format!("{operation} is not simulated"))
 }

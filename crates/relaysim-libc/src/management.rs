@@ -1,7 +1,7 @@
 //! The calls on a simulated descriptor that the guard passes on.
 
 use crate::descriptor::Target;
-use crate::errors::{fail_unsupported, get_errno};
+use crate::errors::{deny_call, get_errno};
 use crate::{memory, options, socket, statistics, transfer};
 use libc::*;
 use relaysim_core::process::is_std_virtualized;
@@ -39,8 +39,8 @@ pub unsafe fn manage_descriptor(number: c_long, arguments: [usize; 5]) -> Option
                     .map(|length| (third as *mut u32).write_unaligned(length))
                     .map(|()| 0)
             }
-            (SYS_fcntl, command) => fail_unsupported(format_args!("fcntl command {command} on a socket")),
-            (SYS_ioctl, request) => fail_unsupported(format_args!("ioctl request {request:#x} on a socket")),
+            (SYS_fcntl, command) => deny_call("fcntl", format_args!("fcntl command {command} on a socket"), ""),
+            (SYS_ioctl, request) => deny_call("ioctl", format_args!("ioctl request {request:#x} on a socket"), ""),
             (SYS_getsockname, _) => socket::write_local_address(&target, second as _, third as _),
             (SYS_getpeername, _) => socket::write_peer_address(&target, second as _, third as _),
             (SYS_shutdown, direction) => socket::shut_down_socket(&target, direction),

@@ -1,12 +1,13 @@
 //! Socket options. Each is simulated, stored without effect, or refused as by an old kernel; any other ends the run.
 
 use crate::descriptor::{Target, with_target};
-use crate::errors::{create_error, fail_unsupported, get_errno};
+use crate::errors::{create_error, deny_call, get_errno};
 use crate::memory::{borrow_input, write_output};
 use crate::option_names::format_option;
 use crate::statistics::{encode_tcp_info, get_path_mtu};
 use libc::*;
-use relaysim_core::net::{MulticastInterface, Socket, SocketOption, TcpInfo, TcpOption, UdpSocket};
+use relaysim_core::net::{BpfInstruction, MulticastInterface, Socket, SocketOption, TcpInfo, TcpOption, UdpSocket};
+use relaysim_core::process::is_socket_option_ignored;
 use std::io;
 use std::net::IpAddr;
 use std::time::Duration;
@@ -73,15 +74,19 @@ fn find_simulated_option(key: OptionKey) -> (Option<SocketOption>, Option<TcpOpt
     SIMULATED_OPTIONS.iter().find(|row| row.0 == key).map_or((None, None), |row| (row.1, row.2))
 }
 
-/// Succeeds for a stored option, and for a simulated option of the other protocol.
-fn check_storable(key @ (level, name): OptionKey) -> io::Result<()> {
+/// Succeeds for a stored option, a simulated option of the other protocol, and one that the test ignores.
+fn check_storable(function_name: &str, key @ (level, name): OptionKey) -> io::Result<()> {
     let is_in = |table: &[(c_int, &[c_int])]| table.iter().any(|row| row.0 == level && row.1.contains(&name));
-    if is_in(UNAVAILABLE_OPTIONS) {
-        create_error(ENOPROTOOPT)
-    } else if is_in(STORED_OPTIONS) || !matches!(find_simulated_option(key), (None, None)) {
+    if is_in(STORED_OPTIONS)
+        || !matches!(find_simulated_option(key), (None, None))
+        || is_socket_option_ignored(level, name)
+    {
         Ok(())
+    } else if is_in(UNAVAILABLE_OPTIONS) {
+        create_error(ENOPROTOOPT)
     } else {
-        fail_unsupported(format_args!("socket option {}", format_option(level, name)))
+        let remedy = format!("to accept it without effect, call sim.ignore_socket_option({level}, {name}); ");
+        deny_call(function_name, format_args!("socket option {}", format_option(level, name)), &remedy)
     }
 }
 
@@ -114,17 +119,17 @@ pub(crate) fn set_option(target: &Target, key: OptionKey, value: &[u8]) -> io::R
             target.with_settings(|settings| settings.options.insert(key, size.to_ne_bytes().into()));
             return Ok(0);
         }
-        Target::Local(local) => local.file.get_kind().and_then(|_| check_local_option(key))?,
+        Target::Local(local) => local.file.get_kind().and_then(|_| check_local_option("setsockopt", key))?,
     }
     target.with_settings(|settings| settings.options.insert(key, value.to_vec()));
     Ok(0)
 }
 
 /// Succeeds for an option that a Unix or netlink socket stores.
-fn check_local_option(key: OptionKey) -> io::Result<()> {
+fn check_local_option(function_name: &str, key: OptionKey) -> io::Result<()> {
     match key {
         (SOL_NETLINK, NETLINK_EXT_ACK | NETLINK_CAP_ACK | NETLINK_NO_ENOBUFS | NETLINK_GET_STRICT_CHK) => Ok(()),
-        (SOL_SOCKET | SOL_NETLINK, _) => check_storable(key),
+        (SOL_SOCKET | SOL_NETLINK, _) => check_storable(function_name, key),
         _ => create_error(EOPNOTSUPP),
     }
 }
@@ -166,8 +171,33 @@ fn set_network_option(socket: &Socket, key: OptionKey, value: &[u8]) -> io::Resu
             let interface = MulticastInterface::Index(u32::from_ne_bytes(read_field(value, 16)?));
             set_membership(socket, read_field::<16>(value, 0)?.into(), interface, key.1 == IPV6_ADD_MEMBERSHIP)?;
         }
+        (Socket::Udp(socket), (SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF), _)
+            if let Some(program) = read_program(value)? =>
+        {
+            socket.attach_reuse_program(&program)?
+        }
+        (Socket::Udp(udp_socket), (SOL_SOCKET, SO_RXQ_OVFL), _) => {
+            let is_enabled = integer? != 0;
+            udp_socket.count_drops()?;
+            socket.with_settings(|settings| settings.reports_drop_count = is_enabled);
+        }
+        // Only the queueing disciplines fq and etf apply these two to datagrams, and neither is Linux's default.
+        (Socket::Udp(_), (SOL_SOCKET, SO_MAX_PACING_RATE), _) => {
+            let rate = read_field(value, 0).map(u64::from_ne_bytes).or(integer.map(u64::from))?;
+            socket.with_settings(|settings| settings.options.insert(key, rate.to_ne_bytes().into()));
+        }
+        (Socket::Udp(_), (SOL_SOCKET, SO_TXTIME), _) => {
+            let fields = <[u8; 8]>::try_from(value).or(create_error(EINVAL))?;
+            match [0, 4].map(|offset| u32::from_ne_bytes(*fields[offset..].first_chunk().expect("it has 8 bytes"))) {
+                [clock, _] if clock != CLOCK_MONOTONIC as u32 => return create_error(EPERM),
+                [_, flags] if flags & !(SOF_TXTIME_DEADLINE_MODE | SOF_TXTIME_REPORT_ERRORS) != 0 => {
+                    return create_error(EINVAL);
+                }
+                _ => _ = socket.with_settings(|settings| settings.options.insert(key, fields.into())),
+            }
+        }
         _ => {
-            check_storable(key)?;
+            check_storable("setsockopt", key)?;
             if let Socket::Udp(socket) = socket
                 && matches!(key, (IPPROTO_IP, IP_MTU_DISCOVER) | (IPPROTO_IPV6, IPV6_MTU_DISCOVER))
             {
@@ -192,6 +222,17 @@ fn set_network_option(socket: &Socket, key: OptionKey, value: &[u8]) -> io::Resu
         }
     }
     Ok(0)
+}
+
+/// Reads the program of a `sock_fprog`. Returns `None` if it loads a header or ancillary data, which are not simulated.
+fn read_program(value: &[u8]) -> io::Result<Option<Vec<BpfInstruction>>> {
+    let length = u16::from_ne_bytes(read_field(value, 0)?);
+    let address = usize::from_ne_bytes(read_field(value, std::mem::offset_of!(sock_fprog, filter))?);
+    // SAFETY: the caller of `setsockopt` guarantees the array.
+    let filters = unsafe { borrow_input(address as *const sock_filter, length.into()) };
+    let program =
+        filters.iter().map(|&sock_filter { code, jt, jf, k }| BpfInstruction { code, jumps: [jf, jt], operand: k });
+    Ok(program.clone().all(BpfInstruction::is_simulated).then(|| program.collect()))
 }
 
 fn set_membership(socket: &UdpSocket, group: IpAddr, interface: MulticastInterface, is_member: bool) -> io::Result<()> {
@@ -234,7 +275,7 @@ fn get_option(target: &Target, key: OptionKey) -> io::Result<Option<Vec<u8>>> {
         (SOL_SOCKET, SO_RCVBUF | SO_SNDBUF) if stored_value.is_none() => vec![crate::local::BUFFER_SIZE as c_int],
         // SAFETY: the calls have no precondition. A host has one process, which is therefore the peer.
         (SOL_SOCKET, SO_PEERCRED) => unsafe { vec![getpid(), getuid().cast_signed(), getgid().cast_signed()] },
-        _ => return check_local_option(key).map(|()| stored_value),
+        _ => return check_local_option("getsockopt", key).map(|()| stored_value),
     };
     Ok(Some(integers.into_iter().flat_map(c_int::to_ne_bytes).collect()))
 }
@@ -281,8 +322,17 @@ fn get_network_option(socket: &Socket, key: OptionKey) -> io::Result<Option<Vec<
             let fields = socket.linger()?.map_or([0, 0], |duration| [1, duration.as_secs() as c_int]);
             return Ok(Some(fields.map(c_int::to_ne_bytes).concat()));
         }
+        (Socket::Udp(_), (SOL_SOCKET, SO_RXQ_OVFL), _) => {
+            socket.with_settings(|settings| settings.reports_drop_count).into()
+        }
+        (Socket::Udp(_), (SOL_SOCKET, SO_MAX_PACING_RATE | SO_TXTIME), _) => {
+            let default_value = || vec![if key.1 == SO_TXTIME { 0 } else { u8::MAX }; 8];
+            return Ok(Some(
+                socket.with_settings(|settings| settings.options.get(&key).cloned()).unwrap_or_else(default_value),
+            ));
+        }
         _ => {
-            check_storable(key)?;
+            check_storable("getsockopt", key)?;
             return Ok(socket.with_settings(|settings| settings.options.get(&key).cloned()));
         }
     };

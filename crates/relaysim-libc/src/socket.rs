@@ -2,7 +2,7 @@
 
 use crate::address::{read_address, write_address};
 use crate::descriptor::{Direction, Restart, Target, with_target};
-use crate::errors::{convert_result, create_error, fail_unsupported};
+use crate::errors::{convert_result, create_error, deny_call};
 use crate::local::{self, NetlinkSocket, UnixSocket};
 use crate::memory::{borrow_input, write_output};
 use libc::*;
@@ -29,7 +29,7 @@ pub unsafe fn socket(domain: c_int, socket_type: c_int, protocol: c_int) -> c_in
             return local::open_file(NetlinkSocket::new(), socket_type);
         }
         (_, kind, _) => {
-            fail_unsupported(format_args!("a socket of domain {domain}, type {kind} and protocol {protocol}"))
+            deny_call("socket", format_args!("a socket of domain {domain}, type {kind} and protocol {protocol}"), "")
         }
     };
     convert_result(socket.map(|socket| open_descriptor(socket, socket_type)))
@@ -106,7 +106,7 @@ pub(crate) fn connect_target(
         Target::Local(local) => target.call_blocking(Direction::Write, 0, || local.file.connect_to(bytes)),
         Target::Network(Socket::Udp(socket)) if is_disconnect => socket.disconnect(),
         Target::Network(Socket::Udp(socket)) => socket.connect(address?),
-        _ if is_disconnect => fail_unsupported(format_args!("connect() of a TCP socket to AF_UNSPEC")),
+        _ if is_disconnect => deny_call("connect", format_args!("connect() of a TCP socket to AF_UNSPEC"), ""),
         Target::Network(Socket::Tcp(socket)) => {
             let set_unfinished =
                 |value| target.with_settings(|settings| std::mem::replace(&mut settings.is_connect_unfinished, value));

@@ -1,9 +1,9 @@
 //! The functions that send and receive. All of them are forms of `sendmsg` and `recvmsg`.
 
 use crate::address::{read_address, write_address};
-use crate::control::{read_send_options, write_control_messages};
+use crate::control::{read_send_options, write_control_messages, write_drop_count};
 use crate::descriptor::{Direction, Target, with_target};
-use crate::errors::fail_unsupported;
+use crate::errors::deny_call;
 use crate::memory::{borrow_input, write_output};
 use libc::*;
 use relaysim_core::net::{Datagram, ReceiveMode, Socket};
@@ -13,11 +13,12 @@ use std::ops::Range;
 use std::ptr::null_mut;
 use std::time::Duration;
 
-fn check_flags(flags: c_int, simulated_flags: c_int) {
+fn check_flags(function_name: &str, flags: c_int, simulated_flags: c_int) -> io::Result<()> {
     let other_flags = flags & !(simulated_flags | MSG_NOSIGNAL | MSG_DONTWAIT);
     if other_flags != 0 {
-        fail_unsupported(format_args!("the message flag {other_flags:#x}"));
+        return deny_call(function_name, format_args!("the message flag {other_flags:#x}"), "");
     }
+    Ok(())
 }
 
 pub(crate) fn create_header(buffers: &[iovec], address: *mut sockaddr, address_length: socklen_t) -> msghdr {
@@ -80,11 +81,11 @@ pub(crate) unsafe fn send_message(target: &Target, header: &msghdr, flags: c_int
     // SAFETY: the caller guarantees the header's pointers, and `IoSlice` has the layout of `iovec`.
     let (buffers, name, options) = unsafe {
         let buffers = borrow_input(header.msg_iov.cast::<IoSlice<'_>>(), header.msg_iovlen);
-        (buffers, borrow_input(header.msg_name.cast::<u8>(), name_length as usize), read_send_options(header))
+        (buffers, borrow_input(header.msg_name.cast::<u8>(), name_length as usize), read_send_options(header)?)
     };
     match target {
         Target::Network(Socket::Udp(socket)) => {
-            check_flags(flags, MSG_CONFIRM);
+            check_flags("sendmsg", flags, MSG_CONFIRM)?;
             // SAFETY: the pointer and the length are those of `name`.
             let destination = (name_length != 0).then(|| unsafe { read_address(name.as_ptr().cast(), name_length) });
             let destination = destination.transpose()?;
@@ -95,14 +96,14 @@ pub(crate) unsafe fn send_message(target: &Target, header: &msghdr, flags: c_int
             target.call_blocking(Direction::Write, flags, || socket.try_send_with(payload, destination, options))
         }
         Target::Network(Socket::Tcp(socket)) => {
-            check_flags(flags, MSG_MORE | MSG_EOR);
+            check_flags("sendmsg", flags, MSG_MORE | MSG_EOR)?;
             write_buffers(target, buffers, flags, |buffers| match flags & MSG_MORE {
                 0 => socket.try_write(buffers),
                 _ => socket.try_write_corked(buffers),
             })
         }
         Target::Local(local) => {
-            check_flags(flags, MSG_MORE | MSG_EOR);
+            check_flags("sendmsg", flags, MSG_MORE | MSG_EOR)?;
             write_buffers(target, buffers, flags, |buffers| local.file.send_data(buffers, name))
                 .inspect_err(|_| _ = (!target.may_wait(flags)).then(|| local.file.schedule_write_event()))
         }
@@ -232,27 +233,39 @@ unsafe fn try_receive_message(
     header.msg_flags = 0;
     match target {
         Target::Network(Socket::Tcp(socket)) => {
-            check_flags(flags, MSG_CMSG_CLOEXEC | if flags & MSG_PEEK == 0 { MSG_WAITALL } else { MSG_PEEK });
+            check_flags(
+                "recvmsg",
+                flags,
+                MSG_CMSG_CLOEXEC | if flags & MSG_PEEK == 0 { MSG_WAITALL } else { MSG_PEEK },
+            )?;
             (header.msg_namelen, header.msg_controllen) = (0, 0);
             socket.try_read_in_place(mode, capacity, append_bytes)?;
         }
         Target::Network(socket @ Socket::Udp(udp_socket)) => {
-            check_flags(flags, MSG_PEEK | MSG_TRUNC | MSG_WAITALL | MSG_CMSG_CLOEXEC);
+            check_flags("recvmsg", flags, MSG_PEEK | MSG_TRUNC | MSG_WAITALL | MSG_CMSG_CLOEXEC)?;
             let datagram = udp_socket.try_receive_datagram_in_place(mode, |datagram| {
                 append_bytes(datagram.payload);
                 Datagram { payload: &[], ..datagram }
             })?;
+            let control_capacity = std::mem::take(&mut header.msg_controllen);
             // SAFETY: the caller guarantees the address buffer and the control buffer.
             unsafe {
                 write_address(datagram.source, header.msg_name.cast(), &mut header.msg_namelen);
-                socket.with_settings(|settings| write_control_messages(header, datagram, settings));
+                let reports_drops = socket.with_settings(|settings| {
+                    write_control_messages(header, datagram, settings, control_capacity);
+                    settings.reports_drop_count
+                });
+                if reports_drops && let count @ 1.. = udp_socket.take_drop_count()? {
+                    write_drop_count(header, count, control_capacity);
+                }
             }
         }
         Target::Local(local) => {
             check_flags(
+                "recvmsg",
                 flags,
                 MSG_TRUNC | MSG_CMSG_CLOEXEC | if flags & MSG_PEEK == 0 { MSG_WAITALL } else { MSG_PEEK },
-            );
+            )?;
             let message = local.file.receive_data(capacity, mode)?;
             append_bytes(&message.payload);
             header.msg_controllen = 0;

@@ -108,7 +108,13 @@ fn check_failure(verdict: &Value, index: usize, (_, kind, text, package): Case, 
     assert_eq!(dependency_location.map(|location| &location[..package.map_or(0, str::len)]), package, "{verdict}");
     let bundle = relaysim_runner::read_bundle(verdict["bundle"].as_str().unwrap().as_ref()).unwrap();
     let help = bundle.summary.get_failure().unwrap().help.clone();
-    assert!(is_virtualized || help.unwrap().contains("sim.virtualize_std()"), "{verdict}");
+    let expected_help = match text {
+        _ if !is_virtualized => "sim.virtualize_std()",
+        "(io_uring_enter)" => "sim.fail_call(\"io_uring_enter\"",
+        "SO_COOKIE" => "sim.ignore_socket_option(1, 57)",
+        _ => "",
+    };
+    assert!(help.unwrap_or_default().contains(expected_help), "{verdict}");
 }
 
 /// Returns the trace hash of each test and seed.
@@ -122,6 +128,8 @@ fn check_verdicts(output: CommandOutput) -> BTreeSet<String> {
             _ => assert_eq!(verdict["status"], "passed", "{verdict}"),
         }
     }
+    let verdict = verdicts.iter().find(|verdict| verdict["test"] == "hosts::calls_fail_on_request").unwrap();
+    assert_eq!(verdict["markers"]["inotify_init1 failed with errno 38"], 2, "{verdict}");
     let messages = verdicts.iter().filter_map(|verdict| verdict["message"].as_str());
     let thread_orders = BTreeSet::from_iter(messages.filter(|message| message.starts_with("order")));
     assert_eq!(thread_orders.len(), SEED_COUNT, "{thread_orders:?}");

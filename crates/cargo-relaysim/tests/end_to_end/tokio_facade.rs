@@ -51,6 +51,7 @@ fn overlay_and_dependent_crates_conform_with_the_locked_tokio() {
                 "quinn_udp",
                 "std_descriptors",
                 "std_net",
+                "std_options",
                 "std_polling",
                 "std_sockets",
                 "std_wakes",

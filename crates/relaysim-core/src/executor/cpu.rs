@@ -28,6 +28,8 @@ pub(crate) struct CpuSettings {
 /// The state of a process that has had a cost.
 pub(super) struct Cpu {
     time: CpuTime,
+    /// The sum of all costs.
+    total_cost_ns: u64,
     queues: Vec<WaitQueue>,
     /// The tasks in all of `queues`.
     queued_tasks: FxHashSet<TaskKey>,
@@ -64,6 +66,13 @@ impl Executor {
         }
     }
 
+    /// Returns the sum of the costs of the current process.
+    pub(crate) fn get_cpu_time_ns(&self) -> u64 {
+        self.find_process(self.current_incarnation)
+            .and_then(|process| process.cpu.as_ref())
+            .map_or(0, |cpu| cpu.total_cost_ns)
+    }
+
     /// Returns the number of cores that the test has set for the current process.
     pub(crate) fn find_core_count(&self) -> Option<usize> {
         self.find_process(self.current_incarnation)?.cpu_settings.core_count
@@ -79,6 +88,7 @@ impl Executor {
             let capacity = (core_count.unwrap_or(1) as u64 * CORE_CAPACITY) as f64 * (1.0 - background_load);
             Box::new(Cpu {
                 time: CpuTime::new((capacity.round() as u64).max(1)),
+                total_cost_ns: 0,
                 queues: Vec::new(),
                 queued_tasks: FxHashSet::default(),
                 busy_until_ns: 0,
@@ -144,6 +154,7 @@ impl Executor {
         }
         let (thread_count, now_ns) = (self.count_pool_threads(owner, pool), self.instant_ns);
         let cpu = self.get_cpu(owner);
+        cpu.total_cost_ns = cpu.total_cost_ns.saturating_add(cost_ns);
         cpu.time.add_work(task, pool, thread_count, cost_ns);
         if !matches!(pool, ThreadPool::Task(_)) || cpu.time.is_saturated() {
             cpu.busy_until_ns = cpu.busy_until_ns.max(now_ns.saturating_add(cpu.time.get_delay_ns(pool, thread_count)));

@@ -18,6 +18,10 @@ pub(crate) struct Markers {
     pub(crate) reach_counts: BTreeMap<String, u64>,
     /// The CPU time of the markers that have a cost.
     pub(crate) costs_ns: BTreeMap<String, u64>,
+    /// The `errno` and the marker of each name of `Sim::fail_call`.
+    pub(crate) failed_calls: BTreeMap<String, (i32, &'static str)>,
+    /// The marker of each level and name of `Sim::ignore_socket_option`.
+    pub(crate) ignored_options: BTreeMap<(i32, i32), &'static str>,
     /// The markers that a log message reaches by containing their name.
     pub(crate) log_markers: BTreeSet<String>,
     /// The texts of log markers and log triggers.

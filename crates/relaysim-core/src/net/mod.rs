@@ -8,7 +8,7 @@ mod udp;
 mod udp_io;
 
 pub use crate::network::{
-    Datagram, DescriptorSettings, FIRST_DESCRIPTOR, FilterAction, FilteredPacket, LOCAL_DESCRIPTORS,
+    BpfInstruction, Datagram, DescriptorSettings, FIRST_DESCRIPTOR, FilterAction, FilteredPacket, LOCAL_DESCRIPTORS,
     MulticastInterface, Nat, NatType, ReceiveMode, Routing, SegmentCounts, SendOptions, SocketOption, TcpInfo,
     TcpOption, TcpReadiness,
 };

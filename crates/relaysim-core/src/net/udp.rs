@@ -103,6 +103,24 @@ impl UdpSocket {
         self.with_open_socket(|world| world.network.udp.get_supported_option(self.id, option))?
     }
 
+    /// `SO_ATTACH_REUSEPORT_CBPF`.
+    #[doc(hidden)]
+    pub fn attach_reuse_program(&self, program: &[super::BpfInstruction]) -> io::Result<()> {
+        Ok(self.with_open_socket(|world| world.network.attach_reuse_program(self.id, program.to_vec()))??)
+    }
+
+    /// Starts to count the datagrams that do not fit the receive buffer.
+    #[doc(hidden)]
+    pub fn count_drops(&self) -> io::Result<()> {
+        Ok(self.with_open_socket(|world| world.network.udp.count_drops(self.id))?)
+    }
+
+    /// Follows a receive, and returns that count at the arrival of its datagram.
+    #[doc(hidden)]
+    pub fn take_drop_count(&self) -> io::Result<u32> {
+        Ok(self.with_open_socket(|world| world.network.udp.take_drop_count(self.id))?)
+    }
+
     /// `IP_MTU`: the MTU towards the peer, as far as the host knows it.
     pub fn get_path_mtu(&self) -> io::Result<u16> {
         Ok(self.with_open_socket(|world| world.network.get_known_mtu(world.timeline.clock.now_ns(), self.id))??)

@@ -60,6 +60,8 @@ pub struct DescriptorSettings {
     pub reports_ipv6_destination: bool,
     /// The same for `IP_RECVTOS` and `IPV6_RECVTCLASS`.
     pub reports_traffic_class: [bool; 2],
+    /// Whether `SO_RXQ_OVFL` is on.
+    pub reports_drop_count: bool,
     /// The name that `SO_BINDTODEVICE` has set.
     pub device: Option<Vec<u8>>,
     /// The values of options that the network does not interpret, by level and name.

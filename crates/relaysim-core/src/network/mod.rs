@@ -70,7 +70,7 @@ pub(crate) use resolver::parse_numeric_host;
 pub use service::Routing;
 pub(crate) use tcp::TcpSocketId;
 pub use tcp::{SegmentCounts, TcpInfo, TcpOption, TcpReadiness};
-pub use udp::{Datagram, MulticastInterface, ReceiveMode, SendOptions, SocketOption};
+pub use udp::{BpfInstruction, Datagram, MulticastInterface, ReceiveMode, SendOptions, SocketOption};
 pub(crate) use udp::{MAX_IPV4_PAYLOAD_LENGTH, SocketId};
 
 use crate::executor::Executor;

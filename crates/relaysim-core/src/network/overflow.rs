@@ -89,7 +89,11 @@ impl Network {
         if !has_fitted {
             for (socket, packets) in std::mem::take(&mut self.overflow.packets) {
                 let reason = if socket.is_tcp { DropReason::BacklogFull } else { DropReason::ReceiveBufferFull };
-                packets.iter().for_each(|packet| record_drop(timeline, packet, reason));
+                let udp_socket = self.get_host(socket.host).udp.find_socket(socket.index).filter(|_| !socket.is_tcp);
+                for packet in &packets {
+                    udp_socket.inspect(|&socket| self.udp.record_overflow(socket));
+                    record_drop(timeline, packet, reason);
+                }
             }
         }
         has_fitted

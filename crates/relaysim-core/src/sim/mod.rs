@@ -1,5 +1,6 @@
 //! The interface of a test: set-up, and what its checks call during the run.
 
+mod call_overrides;
 mod constant;
 mod cpu;
 mod crypto;
@@ -16,6 +17,7 @@ mod recorded_value;
 mod static_reference;
 mod statics;
 
+pub use call_overrides::{find_call_error, is_socket_option_ignored};
 pub use cpu::consume_cpu;
 pub use host_state::HostState;
 pub use inspection::with_host;

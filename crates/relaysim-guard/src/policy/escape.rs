@@ -35,9 +35,23 @@ pub enum Escape {
 
 impl Escape {
     /// Ends the run. `operation` is the subject of the message.
+    #[inline(always)]
+    pub fn report(self, operation: impl Display) -> ! {
+        self.report_call(None, operation)
+    }
+
+    /// Returns the `errno` that the test has set for the call `name`, or ends the run.
+    #[cold]
+    pub fn deny_call(self, name: &str, operation: impl Display) -> std::ffi::c_int {
+        let errno = crate::state::get_active_hooks().and_then(|hooks| (hooks.find_call_error)(name));
+        // The other classes have a better remedy.
+        let can_fail = matches!(self, Self::SystemCall | Self::FileFeature | Self::HardwareClock | Self::Process);
+        errno.unwrap_or_else(|| self.report_call(can_fail.then_some(name), operation))
+    }
+
     #[cold]
     #[inline(never)]
-    pub fn report(self, operation: impl Display) -> ! {
+    fn report_call(self, failable_name: Option<&str>, operation: impl Display) -> ! {
         // After an exit, production does drop the tasks, so their escapes are real.
         if let Some(hooks) = crate::state::get_active_hooks()
             && (matches!(self, Self::Abort | Self::Exit | Self::BlockingWait)
@@ -46,7 +60,12 @@ impl Escape {
             (hooks.abandon_dead_destructor)();
         }
         let (kind, effect, help) = self.get_description();
-        fail_run(|| Failure::new(kind, format!("{operation} {effect}")).with_help(help))
+        fail_run(|| {
+            let offer = failable_name.map(|name| {
+                format!("if the caller handles an error, call sim.fail_call({name:?}, libc::ENOSYS); otherwise ")
+            });
+            Failure::new(kind, format!("{operation} {effect}")).with_help(offer.unwrap_or_default() + help)
+        })
     }
 
     fn get_description(self) -> (FailureKind, &'static str, &'static str) {

@@ -22,6 +22,16 @@ pub fn describe_memory() -> libc::sysinfo {
     info
 }
 
+/// Returns the result of `getrusage`. It has only the user time of the process, which is the sum of its costs.
+pub fn describe_usage(target: libc::c_int) -> libc::rusage {
+    // SAFETY: `rusage` consists of integers.
+    let mut usage: libc::rusage = unsafe { std::mem::zeroed() };
+    let hooks = state::get_active_hooks().filter(|_| target == libc::RUSAGE_SELF);
+    let time_us = hooks.map_or(0, |hooks| (hooks.get_cpu_time_ns)()) / 1000;
+    usage.ru_utime = libc::timeval { tv_sec: (time_us / 1_000_000) as _, tv_usec: (time_us % 1_000_000) as _ };
+    usage
+}
+
 pub fn get_core_count() -> usize {
     state::get_active_hooks().and_then(|hooks| (hooks.find_core_count)()).unwrap_or(1)
 }

@@ -58,6 +58,8 @@ unsafe fn serve_call(number: c_long, arguments: [usize; 4]) -> CallResult {
             SYS_getuid | SYS_geteuid | SYS_getgid | SYS_getegid => Ok(identity::USER_ID),
             SYS_uname => write_result(first, identity::describe_system()),
             SYS_sysinfo => write_result(first, identity::describe_memory()),
+            SYS_getrusage if !(RUSAGE_CHILDREN..=RUSAGE_THREAD).contains(&(first as c_int)) => Err(EINVAL),
+            SYS_getrusage => write_result(second, identity::describe_usage(first as c_int)),
             SYS_prlimit64 => match (third as *const rlimit).as_ref() {
                 Some(&limit) => write_result(fourth, replace_resource_limit(second as u32, limit)?),
                 None => write_result(fourth, get_resource_limit(second as u32)),
@@ -98,8 +100,9 @@ unsafe fn serve_call(number: c_long, arguments: [usize; 4]) -> CallResult {
 
             SYS_futex => futex::emulate_futex(first, second as c_int, third as u32, fourth as _),
             SYS_exit | SYS_exit_group => super::exit::exit_process(first as c_int),
-            _ => files::emulate_file_call(number, arguments)
-                .unwrap_or_else(|| classify_denied_call(number).report(SystemCallName(number))),
+            _ => files::emulate_file_call(number, arguments).unwrap_or_else(|| {
+                Err(classify_denied_call(number).deny_call(get_call_name(number), SystemCallName(number)))
+            }),
         }
     }
 }
@@ -132,12 +135,15 @@ pub unsafe fn emulate_trapped_call(number: c_long, arguments: [usize; 6]) -> Cal
     }
 }
 
+fn get_call_name(number: c_long) -> &'static str {
+    syscalls::Sysno::new(number as usize).map_or("unknown", |call| call.name())
+}
+
 struct SystemCallName(c_long);
 
 impl std::fmt::Display for SystemCallName {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let name = syscalls::Sysno::new(self.0 as usize).map_or("unknown", |call| call.name());
-        write!(formatter, "system call {} ({name})", self.0)
+        write!(formatter, "system call {} ({})", self.0, get_call_name(self.0))
     }
 }
 
@@ -146,7 +152,7 @@ fn classify_denied_call(number: c_long) -> Escape {
         SYS_socket | SYS_socketpair | SYS_bind | SYS_connect | SYS_listen | SYS_accept | SYS_accept4 | SYS_sendto
         | SYS_sendmsg | SYS_sendmmsg | SYS_recvfrom | SYS_recvmsg | SYS_recvmmsg => Escape::Socket,
         SYS_clock_nanosleep | SYS_timerfd_create | SYS_timer_create | SYS_setitimer => Escape::Sleep,
-        SYS_clock_gettime | SYS_gettimeofday | SYS_times | SYS_getrusage | SYS_adjtimex => Escape::HardwareClock,
+        SYS_clock_gettime | SYS_gettimeofday | SYS_times | SYS_adjtimex => Escape::HardwareClock,
         SYS_clone | SYS_clone3 => Escape::Thread,
         SYS_execve | SYS_execveat | SYS_kill | SYS_tkill | SYS_tgkill => Escape::Process,
         SYS_openat2 => Escape::File,

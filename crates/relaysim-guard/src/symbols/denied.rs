@@ -1,12 +1,42 @@
-//! Functions that end the run. They ignore their arguments, so one signature serves all of them.
+//! Functions that end the run, unless the test makes them fail. They ignore their arguments, so one signature serves all of them.
 
+use super::emulated::set_errno;
 use crate::policy::escape::Escape;
 
+/// What a function returns for an error.
+#[derive(Clone, Copy)]
+enum ErrorResult {
+    MinusOne,
+    Null,
+    /// The value of `errno`.
+    Number,
+    /// `EAI_SYSTEM`.
+    SystemError,
+    /// It cannot fail, or not without writing to an argument.
+    Never,
+}
+
+#[inline(always)]
+fn deny_function(escape: Escape, result: ErrorResult, name: &str, operation: &str) -> isize {
+    let fail_call = || {
+        let errno = escape.deny_call(name, operation);
+        set_errno(errno);
+        errno as isize
+    };
+    match result {
+        ErrorResult::MinusOne => (fail_call(), -1).1,
+        ErrorResult::Null => (fail_call(), 0).1,
+        ErrorResult::Number => fail_call(),
+        ErrorResult::SystemError => (fail_call(), libc::EAI_SYSTEM as isize).1,
+        ErrorResult::Never => escape.report(operation),
+    }
+}
+
 macro_rules! deny_functions {
-    ($($escape:ident: $($name:ident),+;)+) => {$($(
+    ($($escape:ident, $result:ident: $($name:ident),+;)+) => {$($(
         #[unsafe(export_name = concat!("__relaysim_deny_", stringify!($name)))]
-        extern "C" fn $name() -> ! {
-            Escape::$escape.report(concat!(stringify!($name), "()"))
+        extern "C" fn $name() -> isize {
+            deny_function(Escape::$escape, ErrorResult::$result, stringify!($name), concat!(stringify!($name), "()"))
         }
         // The code under test can define the name too. Link-time optimization rejects a second function, but lets one
         // replace an alias.
@@ -15,18 +45,29 @@ macro_rules! deny_functions {
 }
 
 deny_functions! {
-    Socket: socket, socketpair, bind, connect, listen, accept, accept4, send, sendto, sendmsg, sendmmsg, recv, recvfrom,
-        recvmsg, recvmmsg, if_nameindex;
-    NameLookup: getaddrinfo, getnameinfo, gethostbyname, gethostbyname_r, gethostbyname2, gethostbyname2_r,
-        gethostbyaddr, gethostbyaddr_r, res_query, res_nquery, res_search, res_nsearch;
-    Sleep: sleep, usleep, alarm, setitimer, timer_create;
-    HardwareClock: clock, times, getrusage, adjtimex;
-    Thread: pthread_create, thrd_create, clone;
-    Process: fork, vfork, posix_spawn, posix_spawnp, pidfd_spawnp, system, popen, execv, execve, execvp, kill;
-    Pipe: pipe, pipe2;
-    FileFeature: mkfifo, mkfifoat, mknod, mknodat, freopen, freopen64, seekdir, telldir, readdir_r, readdir64_r;
-    Exit: pthread_exit;
-    Abort: raise;
-    Polling: epoll_create, epoll_create1, eventfd, poll, timerfd_create;
-    SystemCall: epoll_ctl, epoll_wait, inotify_init1, signalfd, ppoll, select, pselect;
+    Socket, MinusOne: socket, socketpair, bind, connect, listen, accept, accept4, send, sendto, sendmsg, sendmmsg, recv,
+        recvfrom, recvmsg, recvmmsg;
+    Socket, Null: if_nameindex;
+    NameLookup, SystemError: getaddrinfo, getnameinfo;
+    NameLookup, Null: gethostbyname, gethostbyname2, gethostbyaddr;
+    NameLookup, Never: gethostbyname_r, gethostbyname2_r, gethostbyaddr_r;
+    NameLookup, MinusOne: res_query, res_nquery, res_search, res_nsearch;
+    Sleep, Never: sleep, alarm;
+    Sleep, MinusOne: usleep, setitimer, timer_create;
+    HardwareClock, MinusOne: clock, times, adjtimex;
+    Thread, Number: pthread_create;
+    Thread, Never: thrd_create;
+    Thread, MinusOne: clone;
+    Process, MinusOne: fork, vfork, system, execv, execve, execvp, kill;
+    Process, Number: posix_spawn, posix_spawnp, pidfd_spawnp;
+    Process, Null: popen;
+    Pipe, MinusOne: pipe, pipe2;
+    FileFeature, MinusOne: mkfifo, mkfifoat, mknod, mknodat, telldir;
+    FileFeature, Null: freopen, freopen64;
+    FileFeature, Never: seekdir;
+    FileFeature, Number: readdir_r, readdir64_r;
+    Exit, Never: pthread_exit;
+    Abort, Never: raise;
+    Polling, MinusOne: epoll_create, epoll_create1, eventfd, poll, timerfd_create;
+    SystemCall, MinusOne: epoll_ctl, epoll_wait, inotify_init, inotify_init1, signalfd, ppoll, select, pselect;
 }

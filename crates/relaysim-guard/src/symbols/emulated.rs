@@ -44,6 +44,7 @@ forward_functions! {
     SYS_getuid: getuid, geteuid, getgid, getegid;
     SYS_uname: uname;
     SYS_sysinfo: sysinfo;
+    SYS_getrusage: getrusage;
     SYS_prlimit64: prlimit, prlimit64;
     SYS_getcpu: getcpu;
     SYS_sched_yield: sched_yield;

@@ -2,7 +2,7 @@
 
 use super::{LocalFile, Message, Waiters, open_file, with_local_file};
 use crate::descriptor::combine_events;
-use crate::errors::{convert_result, create_error, fail_unsupported};
+use crate::errors::{convert_result, create_error, deny_call};
 use libc::*;
 use relaysim_core::net::ReceiveMode;
 use relaysim_core::process::{read_std_clocks, watch_clocks};
@@ -145,7 +145,7 @@ pub unsafe fn timerfd_settime(
     output: *mut itimerspec,
 ) -> c_int {
     if flags & TFD_TIMER_CANCEL_ON_SET != 0 {
-        fail_unsupported(format_args!("TFD_TIMER_CANCEL_ON_SET"));
+        return convert_result(deny_call("timerfd_settime", format_args!("TFD_TIMER_CANCEL_ON_SET"), ""));
     }
     // SAFETY: the caller guarantees `setting`, and `output` unless it is null.
     let (setting, output) = unsafe { (setting.read(), output.as_mut()) };

@@ -96,6 +96,7 @@ mod std_async_fd;
 mod std_descriptors;
 mod std_files;
 mod std_net;
+mod std_options;
 mod std_polling;
 mod std_runtimes;
 mod std_sockets;

@@ -81,6 +81,8 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
             is_std_virtualized: process::is_std_virtualized,
             get_file_context: process::get_file_context,
             request_disk: process::request_disk,
+            find_call_error: process::find_call_error,
+            get_cpu_time_ns: process::get_cpu_time_ns,
             wait_for_disk: process::wait_for_disk,
             get_descriptor_limit: process::get_descriptor_limit,
             find_core_count: process::find_core_count,

@@ -55,7 +55,7 @@ impl Network {
         executor: &mut Executor,
         header: &PacketHeader,
     ) {
-        match self.find_receiving_socket(header) {
+        match self.find_receiving_socket(header, &[]) {
             Some(socket) if self.udp.socket(socket).connection.is_some() => {
                 self.record_delivery(timeline, executor, header);
                 let state = self.udp.socket_mut(socket);

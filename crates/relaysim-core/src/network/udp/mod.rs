@@ -1,5 +1,7 @@
 //! The kernel side of UDP: port bindings, demultiplexing and receive queues.
 
+mod bpf;
+mod drop_count;
 mod group;
 mod icmp;
 mod name_server;
@@ -11,7 +13,9 @@ mod receive;
 mod send;
 mod send_buffer;
 mod socket;
+mod steering;
 
+pub use bpf::BpfInstruction;
 pub use group::MulticastInterface;
 pub use options::SocketOption;
 pub use receive::{Datagram, ReceiveMode};
@@ -23,7 +27,7 @@ use super::binding::LocalAddress;
 use super::errno::Errno;
 use super::interface::Interface;
 use super::overflow::SocketSlot;
-use super::packet::{Packet, PacketHeader, PacketMode, PacketQueue};
+use super::packet::{Packet, PacketMode, PacketQueue};
 use super::route::Route;
 use super::transit::record_drop;
 use crate::executor::{Executor, IncarnationId, TaskWaits, WaiterList};
@@ -132,6 +136,7 @@ fn get_charged_size(length: u16) -> u32 {
 pub(super) struct HostUdp {
     sockets: Slab<SocketId>,
     ports: ports::UdpPorts,
+    steered_groups: Vec<steering::SteeredGroup>,
     icmp_limits: icmp::RateLimits,
     mtu_discoveries: path_mtu::Discoveries,
     offload: offload::OffloadPolicy,
@@ -154,6 +159,8 @@ pub(crate) struct UdpTable {
     free_sockets: Vec<SocketId>,
     /// The options that have been set.
     options: FxHashMap<SocketId, FxHashMap<SocketOption, u32>>,
+    /// Of the sockets that have set `SO_RXQ_OVFL`.
+    drop_histories: FxHashMap<SocketId, drop_count::DropHistory>,
     memberships: group::Memberships,
     /// The sender of the datagram that is being transmitted, until its send buffer has been charged.
     pub(super) sending_socket: Option<SocketId>,
@@ -313,6 +320,7 @@ impl Network {
             buffer.writers.wake_all(executor);
         }
         udp.options.remove(&socket);
+        udp.drop_histories.remove(&socket);
         udp.memberships.remove_socket(socket);
     }
 
@@ -320,15 +328,19 @@ impl Network {
     ///
     /// Linux delivers it inside the system call, so a reader on the sender's thread cannot make room in between.
     #[inline(never)]
-    fn charge_loopback_burst(&mut self, timeline: &Timeline, header: &PacketHeader) -> bool {
-        let Some(socket) = self.find_receiving_socket(header) else { return false };
+    fn charge_loopback_burst(&mut self, timeline: &Timeline, packet: &Packet) -> bool {
+        let Some(socket) = self.find_receiving_socket(packet, packet.payload()) else { return false };
         let (capacity, (poll_count, sizes)) =
             (self.udp.socket(socket).receive_buffer_size, &mut self.udp.loopback_burst);
         if std::mem::replace(poll_count, timeline.counters.poll_count) != timeline.counters.poll_count {
             sizes.clear();
         }
         let size = sizes.entry(socket).or_default().get_mut();
-        std::mem::replace(size, size.saturating_add(get_charged_size(header.length))) >= capacity
+        let is_full = std::mem::replace(size, size.saturating_add(get_charged_size(packet.length))) >= capacity;
+        if is_full {
+            self.udp.record_overflow(socket);
+        }
+        is_full
     }
 
     /// Loads the sockets of `packets`, and then the slots of their readers.
@@ -373,7 +385,7 @@ impl Network {
         if packet.is_group() {
             return self.receive_group_datagram(timeline, executor, &packet);
         }
-        match self.find_receiving_socket(&packet) {
+        match self.find_receiving_socket(&packet, packet.payload()) {
             Some(socket) => self.enqueue_datagram(timeline, executor, socket, packet),
             None if self.answer_name_query(timeline, &packet) => {}
             None => self.reject_datagram(timeline, &packet),
@@ -391,6 +403,7 @@ impl Network {
             {
                 return self.overflow.defer_packet(state.get_slot(), packet);
             }
+            self.udp.record_overflow(socket);
             return record_drop(timeline, &packet, DropReason::ReceiveBufferFull);
         }
         let block_logs = &mut executor.prefetcher.block_logs;

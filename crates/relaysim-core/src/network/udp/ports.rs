@@ -126,10 +126,12 @@ impl Network {
         if ports.sockets.get_sockets(port).len() == 1 && primary_binding.is_none() {
             *primary_binding = NonZeroU16::new(port).zip(Some(socket));
         }
+        self.join_steered_group(socket);
         Ok(())
     }
 
     pub(super) fn release_udp_port(&mut self, socket: SocketId) {
+        self.leave_steered_group(socket);
         let state = self.udp.socket_mut(socket);
         let host = &mut self.hosts[state.host.0 as usize];
         host.udp.ports.remove_socket(socket, state);
@@ -184,8 +186,8 @@ impl Network {
         sockets.copied().filter(move |&socket| self.accepts_datagram(socket, header))
     }
 
-    /// Selects a connected socket, and then the most specific. Among equals: by flow with `SO_REUSEPORT`, and otherwise the newest.
-    pub(super) fn find_receiving_socket(&self, header: &PacketHeader) -> Option<SocketId> {
+    /// Selects a connected socket, and then the most specific. Among equals: by program or flow with `SO_REUSEPORT`, or the newest.
+    pub(super) fn find_receiving_socket(&self, header: &PacketHeader, payload: &[u8]) -> Option<SocketId> {
         let (mut group, mut max_specificity) = (SmallVec::<[SocketId; 64]>::new(), 0);
         for sockets in self.list_candidate_sockets(header) {
             for &socket in sockets.iter().filter(|&&socket| self.accepts_datagram(socket, header)) {
@@ -201,6 +203,9 @@ impl Network {
             match group[..] {
                 [] => {}
                 [.., _, newest] if self.udp.socket(newest).reuse_options[1] => {
+                    if let Some(socket) = self.steer_datagram(newest, payload).filter(|socket| group.contains(socket)) {
+                        return Some(socket);
+                    }
                     let mut rng =
                         header.get_flow().derive_stream(&Rng::from_name(self.seed, "udp/port"), &self.addresses);
                     return Some(group[rng.draw_below(group.len() as u64) as usize]);

@@ -55,6 +55,8 @@ const HOOKS: Hooks = Hooks {
     exit_program: |_| false,
     get_file_context: || None,
     request_disk: |_| unreachable!("no disk is impaired"),
+    find_call_error: |_| None,
+    get_cpu_time_ns: || 0,
     wait_for_disk: |_| unreachable!("no disk is impaired"),
     with_host_name: |callback| callback("edge-3"),
     on_output: |_, bytes| relaysim_guard::write_stdout(&std::hint::black_box(bytes.to_vec())),

@@ -199,3 +199,43 @@ fn idle_pool_and_killed_threads_end_in_a_deadlock(sim: &mut Sim) {
     sim.schedule_fault(SECOND, Fault::restart("server", SECOND));
     sim.add_client("client", std::future::pending::<io::Result<()>>());
 }
+
+#[relaysim::test]
+fn calls_fail_on_request(sim: &mut Sim) {
+    sim.virtualize_std();
+    ["inotify_init1", "popen", "posix_spawn"].into_iter().for_each(|name| sim.fail_call(name, libc::ENOSYS));
+    sim.fail_call("socket", libc::EAFNOSUPPORT);
+    sim.fail_call("getsockopt", libc::ENOPROTOOPT);
+    sim.ignore_socket_option(libc::SOL_SOCKET, libc::SO_RCVLOWAT);
+    sim.add_client("client", async {
+        let get_errno = |result: i64| (result == -1).then(|| io::Error::last_os_error().raw_os_error().unwrap());
+        let listener = TcpListener::bind("0.0.0.0:7000")?;
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&listener);
+        unsafe {
+            assert_eq!(get_errno(libc::inotify_init1(0).into()), Some(libc::ENOSYS));
+            assert_eq!(get_errno(libc::syscall(libc::SYS_inotify_init1, 0)), Some(libc::ENOSYS));
+            assert_eq!(get_errno(libc::socket(libc::AF_PACKET, libc::SOCK_RAW, 0).into()), Some(libc::EAFNOSUPPORT));
+            assert!(libc::popen(c"true".as_ptr(), c"r".as_ptr()).is_null());
+            assert_eq!(libc::posix_spawn(&mut 0, c"true".as_ptr(), 0 as _, 0 as _, 0 as _, 0 as _), libc::ENOSYS);
+            let mut value = [0_u8; 4];
+            assert_eq!(libc::setsockopt(descriptor, libc::SOL_SOCKET, libc::SO_RCVLOWAT, b"1234".as_ptr().cast(), 4), 0);
+            assert_eq!(libc::getsockopt(descriptor, libc::SOL_SOCKET, libc::SO_RCVLOWAT, value.as_mut_ptr().cast(), &mut 4), 0);
+            assert_eq!(&value, b"1234");
+        }
+        assert_eq!(socket2::SockRef::from(&listener).cookie().unwrap_err().raw_os_error(), Some(libc::ENOPROTOOPT));
+        io::Result::Ok(())
+    });
+}
+
+#[relaysim::test]
+fn resource_usage_has_the_costs_of_the_process(sim: &mut Sim) {
+    for (name, cost_ms) in [("busy", 1500), ("idle", 0)] {
+        sim.add_client(name, async move {
+            relaysim::consume_cpu(Duration::from_millis(cost_ms));
+            let mut usage = unsafe { std::mem::zeroed::<libc::rusage>() };
+            assert_eq!([libc::RUSAGE_SELF, 7].map(|target| unsafe { libc::getrusage(target, &mut usage) }), [0, -1]);
+            assert_eq!(usage.ru_utime.tv_sec * 1000 + usage.ru_utime.tv_usec / 1000, cost_ms as i64);
+            io::Result::Ok(())
+        });
+    }
+}
