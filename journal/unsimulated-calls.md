@@ -1,0 +1,28 @@
+# Calls that are not simulated
+
+## Problem
+
+moq-relay calls `inotify_init1`, and handles its failure, but the call ended the run. Its thread-per-core mode attaches a classic BPF program to a
+`SO_REUSEPORT` group. The only remedies were a stub and a fork.
+
+## Decisions
+
+`fail_call` applies only where the call would end the run. Applying it to simulated calls too would add a test to each `sendmsg` and clock reading, and tokio's
+sockets make no such call, so it would be incomplete. The narrow rule also lets `fail_call("socket", ..)` fail only unknown families.
+
+Uses are markers, which reports, shards and farms already carry. A misspelled name appears as `never reached`.
+
+A trapped system call instruction still ends the run. Under an emulator without seccomp it would reach the kernel.
+
+`SO_RXQ_OVFL` needs the count at each datagram's arrival. Storing it would cost every delivery, so a drop instead records the last queued datagram.
+
+`SO_TXTIME` and `SO_MAX_PACING_RATE` have no effect on UDP under Linux's default queueing disciplines. TCP paces by itself, so there the option still ends the run.
+
+The conformance tests in `std_options.rs` run on Linux and in the simulator. moq-relay itself has not been run with these options.
+
+## Open work
+
+- inotify on the simulated files; pacing for TCP; an `fq` discipline that honours both options.
+- BPF for TCP listeners, and ancillary loads such as `SKF_AD_CPU`. The validator accepts a read of scratch memory before its store, which Linux rejects.
+- `SCM_TXTIME` without `SO_TXTIME` is accepted, and has no test. Linux returns `EINVAL`.
+- `getrusage` has no resident size and no time per thread.
