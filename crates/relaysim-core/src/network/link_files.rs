@@ -2,7 +2,7 @@
 
 use super::link_trace::{CapacityPoint, Trace};
 use csv::{ReaderBuilder, StringRecord, Trim};
-use relaysim_model::{MAX_VIRTUAL_TIME, parse_duration};
+use relaysim_model::{MAX_VIRTUAL_TIME, normalize_name, parse_duration};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -46,7 +46,9 @@ fn visit_records(contents: &[u8], mut visit: impl FnMut(&StringRecord) -> Result
     if contents.len() > MAX_FILE_SIZE {
         return Err(format!("its {} bytes exceed the limit of {MAX_FILE_SIZE}", contents.len()));
     }
+    let lines = contents.split(|&byte| byte == b'\n').filter(|line| !line.contains(&b'#'));
     let mut builder = ReaderBuilder::new();
+    builder.delimiter(lines.flatten().copied().find(|byte| b",;\t".contains(byte)).unwrap_or(b','));
     let mut reader =
         builder.has_headers(false).flexible(true).trim(Trim::All).comment(Some(b'#')).from_reader(contents);
     let mut record = StringRecord::new();
@@ -101,9 +103,7 @@ fn parse_header(header: &StringRecord) -> Result<[Option<Column>; 4], String> {
     }
     if columns[0].is_none() || columns[1..].iter().all(Option::is_none) {
         let expected = "time_ms,rate_mbps,delay_ms,loss_percent";
-        return Err(format!(
-            "expected a mahimahi timestamp, or a comma-separated header with a time and another column of {expected}"
-        ));
+        return Err(format!("expected a mahimahi timestamp, or a header with a time and another column of {expected}"));
     }
     Ok(columns)
 }
@@ -187,7 +187,7 @@ impl TraceRecords {
 pub(crate) fn parse_link_trace(contents: &[u8]) -> Result<Trace, String> {
     let mut records = None;
     visit_records(contents, |record| match &mut records {
-        None if record.len() == 1 && record[0].parse::<f64>().is_ok() => {
+        None if check_field_count(record, 1).is_ok() && record[0].parse::<f64>().is_ok() => {
             records.insert(TraceRecords::Mahimahi(Vec::new())).add_record(record)
         }
         None => parse_header(record).map(|columns| {
@@ -214,15 +214,11 @@ pub(crate) fn parse_latency_matrix(contents: &[u8]) -> Result<Vec<MatrixCell>, S
         let Some(header) = &header else {
             header = Some(record.clone());
             let has_labels = record.iter().skip(1).any(|label| !label.is_empty());
-            return if has_labels {
-                Ok(())
-            } else {
-                Err("expected a corner cell and host patterns, with commas".into())
-            };
+            return if has_labels { Ok(()) } else { Err("expected a corner cell and host patterns".into()) };
         };
         check_field_count(record, header.len())?;
         if record.len() == 1 {
-            return Err(format!("expected latencies after {:?}, with commas", &record[0]));
+            return Err(format!("expected latencies after {:?}", &record[0]));
         }
         for (label, text) in header.iter().zip(record).skip(1).filter(|(_, text)| !matches!(*text, "" | "-")) {
             let latency = match text.parse::<f64>() {
@@ -233,7 +229,8 @@ pub(crate) fn parse_latency_matrix(contents: &[u8]) -> Result<Vec<MatrixCell>, S
             let patterns = [&record[0], label].map(str::to_owned);
             if patterns.iter().any(String::is_empty) {
                 return Err(format!("the row or the column of {text:?} has no host pattern"));
-            } else if indices.insert(patterns.clone(), cells.len()).is_some() {
+            } else if indices.insert(patterns.each_ref().map(|pattern| normalize_name(pattern)), cells.len()).is_some()
+            {
                 return Err(format!("the latency from {:?} to {label:?} is repeated", &record[0]));
             }
             cells.push(MatrixCell { patterns, latency, is_one_way: false });

@@ -209,6 +209,7 @@ fn matrix_sets_the_latency_of_each_direction() {
     for (contents, expected_us) in [
         ("from,a,b\na,0,12.5\nb,30,0", 12_500),
         ("\u{feff},A*,b\r\n\r\nb, 30 ms ,-\r\n", 30_000),
+        ("# Region, ms\nfrom;A;B\na;0;12.5\nb;30;0", 12_500),
         ("from,*\n*,7\na,0.009s", 9000),
     ] {
         let observe_delay = |set_matrix: fn(&mut Sim, &'static str, Link)| {

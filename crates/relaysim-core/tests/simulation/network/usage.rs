@@ -60,8 +60,8 @@ fn invalid_trace_or_matrix_names_its_line() {
         (b"1\r\n\r\n# note\r\n2.5\r\n3", "line 4: \"2.5\" is not a whole number"),
         (b"5\n4", "line 2: the time does not follow"),
         (b"\xff\xfe1\0", "line 1: the text is not UTF-8"),
-        (b"0,12\n1,13", "line 1: expected a mahimahi timestamp, or a comma-separated header"),
-        (b"time_s;rate_mbps\n0;1", "line 1: expected a mahimahi timestamp"),
+        (b"0,12\n1,13", "line 1: expected a mahimahi timestamp, or a header"),
+        (b"time_s;rate_mbps\n0;1,5", "line 2: \"1,5\" in the column"),
         (b"time,rate_mbps\n0,1", "line 1: the column \"time\" must end with one of the units ms, s, us"),
         (b"time_s,rate (MBps)\n0,1", "the column \"rate (MBps)\" must end"),
         (b"time_s,delay_ms,rtt_ms\n0,1,2", "have the same quantity"),
@@ -74,7 +74,7 @@ fn invalid_trace_or_matrix_names_its_line() {
         assert_usage_error(&[], expected_text, |sim| _ = sim.add_link_trace(contents));
     }
     for (contents, expected_text) in [
-        ("from;client\nclient;1", "line 1: expected a corner cell"),
+        ("from client\nclient 1", "line 1: expected a corner cell"),
         ("from,client\n\nclient,-1", "line 3: \"-1\" is not a latency"),
         ("from,client\nclient,1,5", "line 2: \"5\" follows"),
         ("from,client\nclient,1\nclient,2", "line 3: the latency from \"client\" to \"client\" is repeated"),
