@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 const PIPE_SIZE: usize = 1 << 20;
 /// The supervisor reads the phase of each shard at this interval, so no shard reads a clock.
-const SAMPLE_INTERVAL: libc::timespec = libc::timespec { tv_sec: 0, tv_nsec: 7_000_000 };
+const SAMPLE_INTERVAL: libc::timespec = libc::timespec { tv_sec: 0, tv_nsec: 13_000_000 };
 /// Two cache lines, because the processor fetches them in pairs.
 const PHASE_SLOT_SIZE: usize = 128;
 const PHASE_TABLE_ADDRESS: usize = SHARD_MEMORY.end - ShardCount::MAX.get() * PHASE_SLOT_SIZE;

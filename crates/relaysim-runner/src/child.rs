@@ -16,6 +16,8 @@ use std::time::{Duration, Instant};
 const CANCELLATION_POLL_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
 /// A child that is stopped for this many consecutive polls, which is 10 s, counts as lost.
 const MAX_STOPPED_POLL_COUNT: u32 = 200;
+/// A check for a stopped child takes the core of a shard, for which all others then wait. So it is made once a second.
+const POLLS_PER_STOP_CHECK: u32 = 20;
 const CPU_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// The CPU time after the first interruption at which a run is killed, because it does not handle the signal.
 const INTERRUPTION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -216,7 +218,7 @@ impl<'a> SupervisedChild<'a> {
 
 impl Read for SupervisedChild<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let mut stopped_poll_count = 0;
+        let (mut idle_poll_count, mut stopped_poll_count) = (0_u32, 0);
         while !self.cancellation.is_cancelled() {
             if stopped_poll_count == MAX_STOPPED_POLL_COUNT {
                 return Err(io::Error::other("a signal stopped the process, and it was not continued"));
@@ -226,7 +228,12 @@ impl Read for SupervisedChild<'_> {
                 [true, _, _] => self.write_input()?,
                 [_, _, true] => self.read_stderr()?,
                 [_, true, _] => return self.read_stdout(buffer),
-                _ => stopped_poll_count = if self.is_stopped()? { stopped_poll_count + 1 } else { 0 },
+                _ => {
+                    idle_poll_count += 1;
+                    if stopped_poll_count > 0 || idle_poll_count.is_multiple_of(POLLS_PER_STOP_CHECK) {
+                        stopped_poll_count = if self.is_stopped()? { stopped_poll_count + 1 } else { 0 };
+                    }
+                }
             }
         }
         Err(io::Error::other("the execution was cancelled"))

@@ -33,7 +33,7 @@ use relaysim_model::{
 };
 
 /// The supervisor holds the output of all shards until each has sent a message, and each message wakes it.
-const ROUNDS_PER_MESSAGE: u64 = 512;
+const ROUNDS_PER_MESSAGE: u64 = 2048;
 
 /// What the headers of a round say about the run.
 pub(crate) enum RoundOutcome {
