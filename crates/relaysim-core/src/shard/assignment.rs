@@ -10,7 +10,7 @@ const PREFERRED_LOOKAHEAD_NS: u64 = 1_000_000;
 /// A longer lookahead gains nothing, and each shard keeps the history of one.
 const MAX_LOOKAHEAD_NS: u64 = 20_000_000;
 /// The rounds of one lookahead take each shard about as long as this many events.
-const LOOKAHEAD_EVENT_COUNT: u64 = 16;
+const LOOKAHEAD_EVENT_COUNT: u64 = 32;
 /// A probe with fewer events has seen little but the start of the processes.
 const MIN_PROBE_EVENT_COUNT: u64 = 20_000;
 
