@@ -112,16 +112,3 @@ fn call_through_hook<T>(hook: Option<ScopeHook>, operation: impl FnOnce() -> T) 
     hook(&mut || result = operation.take().map(|operation| operation()));
     result.expect("the hook calls its argument once")
 }
-
-/// The variants of an experiment. The last three digits of a request's `lookahead_ns` select them.
-pub(crate) static VARIANTS: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
-pub(crate) const UNALIGNED_SCANS: u64 = 1;
-pub(crate) const NO_EXPORT_PREFETCH: u64 = 2;
-pub(crate) const NO_IMPORT_PREFETCH: u64 = 4;
-/// In a probe: a light group joins the shard with which it has most traffic.
-pub(crate) const TRAFFIC_AFFINITY: u64 = 8;
-
-#[inline]
-pub(crate) fn has_variant(variant: u64) -> bool {
-    VARIANTS.load(std::sync::atomic::Ordering::Relaxed) & variant != 0
-}

@@ -70,9 +70,7 @@ impl Exchange {
     #[inline(never)]
     pub(super) fn add_arrival(&mut self, shard: u8, arrival: Arrival) {
         let line_count = 1 + usize::from(arrival.packet.length).div_ceil(RECORD_ALIGNMENT);
-        if !crate::hooks::has_variant(crate::hooks::NO_EXPORT_PREFETCH) {
-            prefetch_for_writing(&mut self.prefetch_address, line_count);
-        }
+        prefetch_for_writing(&mut self.prefetch_address, line_count);
         self.outboxes[usize::from(shard)].arrivals.push(arrival);
     }
 

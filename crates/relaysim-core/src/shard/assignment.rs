@@ -48,8 +48,6 @@ fn sum_by_group(host_groups: &[u32], host_values: &[u64]) -> Vec<u64> {
 impl<F: Fn(u64) -> Vec<u32>> HostGrouping<F> {
     /// Follows `assignment` as far as the faults of the run allow. Without one, it deals out the hosts in order.
     pub(crate) fn apply_assignment(&self, assignment: Option<&ShardAssignment>) -> Assignment {
-        let variants = assignment.map_or(0, |assignment| assignment.lookahead_ns % 1000);
-        crate::hooks::VARIANTS.store(variants, std::sync::atomic::Ordering::Relaxed);
         let forced_groups = (self.group_hosts)(1);
         let is_applicable = |ShardAssignment { host_shards, .. }: &&ShardAssignment| {
             host_shards.len() == forced_groups.len()
@@ -118,32 +116,15 @@ impl<F: Fn(u64) -> Vec<u32>> HostGrouping<F> {
         for host in loads.flows.iter().flat_map(|&(source, destination, _)| [source, destination]) {
             has_traffic[host_groups[host as usize] as usize] = true;
         }
-        let mut group_shards = vec![u8::MAX; event_counts.len()];
-        let mut peers = vec![Vec::new(); event_counts.len()];
-        for &(source, destination, count) in
-            loads.flows.iter().filter(|_| crate::hooks::has_variant(crate::hooks::TRAFFIC_AFFINITY))
-        {
-            let [source, destination] = [source, destination].map(|host| host_groups[host as usize] as usize);
-            peers[source].push((destination, count));
-            peers[destination].push((source, count));
-        }
-        let mean_count = event_counts.iter().sum::<u64>() / self.shard_count as u64;
+        let mut group_shards = vec![0; event_counts.len()];
         // The load of a host without traffic may be still to come. A test adds the hosts of one role together, so their
         // order spreads each role evenly.
         for (is_active, weights) in [(true, &event_counts), (false, &host_counts)] {
             let mut groups = Vec::from_iter((0..weights.len()).filter(|&group| has_traffic[group] == is_active));
             groups.sort_by_key(|&group| Reverse(weights[group]));
-            let mut shard_weights = vec![0_u64; self.shard_count];
+            let mut shard_weights = vec![0; self.shard_count];
             for group in groups {
-                let mut affinities = [0; 256];
-                for &(peer, count) in peers[group].iter().filter(|_| weights[group] < mean_count * 3 / 100) {
-                    affinities[usize::from(group_shards[peer])] += count;
-                }
-                let get_affinity =
-                    |shard: usize| u64::from(shard_weights[shard] + weights[group] <= mean_count) * affinities[shard];
-                let shard = (0..self.shard_count)
-                    .min_by_key(|&shard| (Reverse(get_affinity(shard)), shard_weights[shard]))
-                    .expect("a shard exists");
+                let shard = (0..self.shard_count).min_by_key(|&shard| shard_weights[shard]).expect("a shard exists");
                 shard_weights[shard] += weights[group];
                 group_shards[group] = shard as u8;
             }

@@ -304,9 +304,7 @@ impl Exchange {
         }
         for shard in 0..self.get_shard_count() {
             // One round early, so that `prefetch_round` knows whether the next is complete.
-            if self.known_counts[shard]
-                <= round + u64::from(!crate::hooks::has_variant(crate::hooks::NO_IMPORT_PREFETCH))
-            {
+            if self.known_counts[shard] <= round + 1 {
                 let count = self.read_published_count(shard);
                 order_accesses();
                 // SAFETY: the status is mapped, and a shard writes the word before `ENDED`.
@@ -315,12 +313,7 @@ impl Exchange {
                 self.known_counts[shard] = if count == ENDED { read_final_count() } else { count };
             }
         }
-        for (shard, &count) in self
-            .known_counts
-            .iter()
-            .enumerate()
-            .filter(|_| !crate::hooks::has_variant(crate::hooks::NO_IMPORT_PREFETCH))
-        {
+        for (shard, &count) in self.known_counts.iter().enumerate() {
             (round..count.min(round + 2)).for_each(|round| prefetch_lines(self.locate_arena(shard, round), 1));
         }
         self.known_counts.iter().all(|&count| count > round)
@@ -330,9 +323,6 @@ impl Exchange {
     ///
     /// It omits the arenas that are not known to be complete, because their writers would lose those lines.
     pub(super) fn prefetch_round(&self, round: u64) {
-        if crate::hooks::has_variant(crate::hooks::NO_IMPORT_PREFETCH) {
-            return;
-        }
         for (source, &count) in self.known_counts.iter().enumerate().filter(|&(source, _)| source != self.index) {
             if count <= round + 1 {
                 prefetch_lines(self.locate_status(source), 1);

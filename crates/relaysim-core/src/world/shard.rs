@@ -82,9 +82,7 @@ impl World {
         injector.enter_shard(&mut context, *lookahead);
         self.timeline.trace.enter_shard(host_shards, shard);
         self.timeline.trace.load_counter = Some(Box::new(LoadCounter::new(host_shards.len(), is_probe)));
-        if !crate::hooks::has_variant(crate::hooks::UNALIGNED_SCANS) {
-            self.executor.prefetcher.align_scans();
-        }
+        self.executor.prefetcher.align_scans();
         self.network.assign_shards(host_shards, shard);
         self.checked_hosts.retain(|host, _| host_shards[host.0 as usize] == shard);
         self.monitors.enter_shard();
