@@ -68,7 +68,7 @@ start_host() {
         3?) command=(env "TMPDIR=$disk" relaysim farm worker --jobs 1 --name "worker-$1") ;;
     esac
     if ((load_worker_count > 0)) && [[ $1 == 3[1-4] ]]; then
-        command=(env "TMPDIR=$disk" load --farm "$RELAYSIM_FARM" --worker-count $((load_worker_count / 4))
+        command=(env "TMPDIR=$disk" nice load --farm "$RELAYSIM_FARM" --worker-count $((load_worker_count / 4))
             --runner "$load_runner" --interval-count 1000000)
     fi
     [[ ! -v runners[$1] ]] || command+=(--runner "${runners[$1]}")
@@ -201,6 +201,8 @@ inject_rollback() {
 wait_for_recovery() {
     local line_count deadline=$((SECONDS + 300))
     [[ $topology == embedded ]] || "$stack_script" wait --members "$MEMBER_LIST"
+    # The leases of the load generator need this time to reach their full size again.
+    ((load_worker_count == 0)) || sleep 10
     line_count=$(cat client-*.jsonl | wc --lines)
     while (($(cat client-*.jsonl | wc --lines) < line_count + 20)); do
         ((SECONDS < deadline)) || { log_event "VIOLATION: no progress for 300 s" && exit 1; }
@@ -294,6 +296,9 @@ log_event "the faults have ended"
 touch stop
 wait "${client_ids[@]}"
 log_event "the proxy has used $(ps -o times= -p "$proxy_id" | xargs) s of CPU time"
+
+# The polls of 1,000 idle workers would slow down the check.
+((load_worker_count == 0)) || for host in "${WORKERS[@]}"; do signal_host KILL "$host"; done
 
 # A restart empties the coordinator's cache, so the build is read from the store.
 inject_kill 21 1

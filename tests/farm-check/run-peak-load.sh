@@ -9,17 +9,13 @@ fi
 faults=kill:worker:8,pause:coordinator:8,pause:worker:8,kill:coordinator:3,isolate:worker:8,isolate:coordinator:8
 [[ $1 == embedded ]] || faults+=,kill:primary:5,pause:primary:30,isolate:primary:30,kill:synchronous:5,kill_stack:primary:5
 
-# The check needs one set of parameters per build, so the passing campaigns get a copy with another ID.
-directory=$(mktemp --directory)
-trap 'rm --recursive "$directory"' EXIT
-{ cat "$3" && echo; } >"$directory/build"
-chmod +x "$directory/build"
+schedule_path=$(mktemp --suffix .toml)
+trap 'rm "$schedule_path"' EXIT
 # About one seed in eight fails with this outage.
-printf '[[fault]]\nat = "1s"\nkind = "isolate"\nhost = "server-*"\nduration = "28s"\n' >"$directory/schedule.toml"
-options="relay_chain --parameter duration=40s --parameter session_count=10"
+printf '[[fault]]\nat = "1s"\nkind = "isolate"\nhost = "server-*"\nduration = "28s"\n' >"$schedule_path"
+options="relay_chain --executable $(realpath "$3") --parameter duration=40s --parameter session_count=10"
 export LOAD_WORKER_COUNT=${LOAD_WORKER_COUNT:-1000}
 # The load generator distinguishes campaigns by their parameters.
-export LOAD_RUN_ARGUMENTS="$options --parameter bug=false --executable $directory/build --seeds 0..${LOAD_SEED_COUNT:-2000000}"
+export LOAD_RUN_ARGUMENTS="$options --parameter bug=false --priority 10 --seeds 0..${LOAD_SEED_COUNT:-2000000}"
 # shellcheck disable=SC2086  # `options` has several words.
-"$(dirname "$0")/run-faults.sh" "$1" "$2" "${FAULTS:-$faults}" $options --executable "$(realpath "$3")" \
-    --seeds 0..2000 --schedule "$directory/schedule.toml"
+"$(dirname "$0")/run-faults.sh" "$1" "$2" "${FAULTS:-$faults}" $options --seeds 0..2000 --schedule "$schedule_path"

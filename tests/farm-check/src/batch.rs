@@ -6,7 +6,9 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use integer_encoding::VarIntReader;
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use std::io::Write;
+use std::cell::RefCell;
+use std::io::{Read, Write};
+use zstd::zstd_safe::DCtx;
 
 /// The verdicts of one report.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -26,7 +28,7 @@ impl TryFrom<EncodedBatch> for Batch {
     fn try_from(EncodedBatch { failures, passed_seeds, passes }: EncodedBatch) -> Result<Self> {
         let mut verdicts = Vec::new();
         if !passes.is_empty() {
-            verdicts = decode_passes(&mut &zstd::decode_all(&*BASE64_STANDARD.decode(passes)?)?[..])?;
+            verdicts = decode_passes(&mut &decompress_text(&passes)?[..])?;
         }
         let has_its_seeds = verdicts.iter().map(|verdict| verdict.seed).eq(passed_seeds.iter());
         ensure!(has_its_seeds, "the passes of a batch differ from its passed_seeds {passed_seeds:?}");
@@ -34,6 +36,14 @@ impl TryFrom<EncodedBatch> for Batch {
         verdicts.shrink_to_fit();
         Ok(Self(verdicts))
     }
+}
+
+/// Decodes Base64, and then Zstandard. A new context for each verdict would take a quarter of the check's time.
+pub(crate) fn decompress_text(text: &str) -> Result<Vec<u8>> {
+    thread_local!(static CONTEXT: RefCell<DCtx<'static>> = RefCell::default());
+    let (input, mut output) = (BASE64_STANDARD.decode(text)?, Vec::new());
+    CONTEXT.with_borrow_mut(|context| zstd::Decoder::with_context(&input[..], context).read_to_end(&mut output))?;
+    Ok(output)
 }
 
 fn read_slice<'a>(input: &mut &'a [u8], length: usize) -> Result<&'a [u8]> {

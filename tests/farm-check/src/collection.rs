@@ -2,9 +2,10 @@
 
 use crate::{Campaign, Evidence, History, Line, Page, Verdict, read_json_lines};
 use anyhow::{Context, Result, ensure};
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -128,9 +129,8 @@ impl FarmReader<'_> {
             submissions.insert(i64::deserialize(&submission["id"])?, (result_set_id, &request.body));
         }
         ensure!(!submissions.is_empty(), "the history has no acknowledged submission");
-        let mut campaigns = Vec::new();
         let listing: Vec<Value> = serde_json::from_slice(&self.read_body("/api/campaigns?limit=1000000").await?)?;
-        for (id, (result_set_id, request)) in submissions {
+        let read_campaign = async |(id, (result_set_id, request)): (i64, (i64, &Value))| {
             let seeds = request["seeds"].as_str().and_then(parse_seeds).context("a submission has invalid seeds")?;
             let is_removed = listing.iter().all(|status| status["id"] != id);
             let (status, verdicts) = if is_removed {
@@ -140,22 +140,23 @@ impl FarmReader<'_> {
                 (serde_json::from_slice(&status)?, self.read_verdicts(id).await?)
             };
             let spec = request["spec"].clone();
-            campaigns.push(Campaign { id, result_set_id, spec, seeds, status, verdicts, is_removed });
-        }
-        Ok(campaigns)
+            Ok(Campaign { id, result_set_id, spec, seeds, status, verdicts, is_removed })
+        };
+        stream::iter(submissions).map(read_campaign).buffered(CONCURRENT_DOWNLOAD_COUNT).try_collect().await
     }
 
+    /// Each page is decoded while the coordinator prepares the next.
     async fn read_verdicts(&self, id: i64) -> Result<Vec<Verdict>> {
-        let (mut verdicts, mut query) = (Vec::new(), String::new());
-        loop {
-            let page = self.read_body(&format!("/api/campaigns/{id}/verdicts{query}")).await?;
-            let page: Page = serde_json::from_slice(&page)?;
-            if page.verdicts.is_empty() {
-                return Ok(verdicts);
-            }
-            query = format!("?{}", page.format_cursor());
-            verdicts.extend(page.verdicts);
-        }
+        let pages = stream::try_unfold(String::new(), |query| async move {
+            let bytes = self.read_body(&format!("/api/campaigns/{id}/verdicts{query}")).await?;
+            let page: Page<IgnoredAny> = serde_json::from_slice(&bytes)?;
+            anyhow::Ok((!page.verdicts.is_empty()).then(|| (bytes, format!("?{}", page.format_cursor()))))
+        });
+        let decode_page = |bytes: Vec<u8>| {
+            let task = tokio::task::spawn_blocking(move || serde_json::from_slice::<Page>(&bytes));
+            async { anyhow::Ok(task.await??.verdicts) }
+        };
+        pages.map_ok(decode_page).try_buffered(CONCURRENT_DOWNLOAD_COUNT).try_concat().await
     }
 
     async fn read_body(&self, target: &str) -> Result<Vec<u8>> {

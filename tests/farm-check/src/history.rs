@@ -69,14 +69,14 @@ pub type Exchange = Call<ExchangeRequest, ExchangeResponse>;
 /// The answer to `GET /api/campaigns/ID/verdicts`.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[expect(missing_docs, reason = "docs/farm.md describes the fields")]
-pub struct Page {
-    pub verdicts: Vec<Verdict>,
+pub struct Page<Item = Verdict> {
+    pub verdicts: Vec<Item>,
     pub progress: Value,
     pub cursor: Value,
     pub is_last: bool,
 }
 
-impl Page {
+impl<Item> Page<Item> {
     /// Returns the query for the next page.
     pub(crate) fn format_cursor(&self) -> String {
         let fields = ["revision", "seed", "checksum"].into_iter().filter(|field| !self.cursor[field].is_null());

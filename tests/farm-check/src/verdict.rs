@@ -1,6 +1,6 @@
 //! What the farm and its clients say about one seed, in a form of which 10^7 fit in memory.
 
-use base64::prelude::{BASE64_STANDARD, Engine};
+use crate::batch::decompress_text;
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use std::collections::HashSet;
@@ -122,7 +122,7 @@ impl TryFrom<Value> for Outcome {
         fields.filter(|(name, _)| is_covered(name)).for_each(|field| field.hash(&mut hasher));
         outcome.digest = hasher.finish();
         if let Some(text) = value["fault_statistics"].as_str() {
-            outcome.add_fault_statistics(&zstd::decode_all(&*BASE64_STANDARD.decode(text)?)?);
+            outcome.add_fault_statistics(&decompress_text(text)?);
         }
         outcome.expectations = value["expectations"].to_string().as_str().into();
         Ok(outcome)
@@ -238,6 +238,7 @@ impl TryFrom<Value> for Line {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use base64::prelude::{BASE64_STANDARD, Engine};
     use itertools::Itertools;
 
     #[test]

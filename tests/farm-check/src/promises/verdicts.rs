@@ -88,7 +88,9 @@ fn has_required_rerun(history: SeedHistory, result: &SeedResult, verdict: &Verdi
         let executions = grant.get_executions(verdict.seed);
         executions.iter().any(|earlier| earlier.outcome.has_same_run(outcome) && earlier.generation >= executions.len())
     };
-    history.list_own_grants(result).any(is_later) && has_own_execution(history, result, verdict)
+    // Two executions of one worker can also have equal times.
+    let can_be_own = is_leased && outcome.worker == result.sender;
+    (can_be_own || history.list_own_grants(result).any(is_later)) && has_own_execution(history, result, verdict)
 }
 
 /// Returns whether the execution of the compared worker is known, for a `verdict` that is `nondeterminism`.
