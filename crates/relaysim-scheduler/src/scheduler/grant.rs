@@ -101,7 +101,7 @@ impl Scheduler {
             let core_count = result_set.options.shard_count.min(request.worker.core_count);
             if (request.worker.scope.is_none()
                 && core_count < result_set.options.shard_count.min(shares.max_core_count)
-                && self.has_larger_workers(share.set_id, core_count))
+                && core_count < self.find_min_core_count(share.set_id))
                 || request.stalled_builds.contains(&result_set.options.build_id)
                 || self.get_health_set(share.set_id).is_quarantined(&request.worker.name)
                 || (work == Work::Waiting && !share.accepts_worker(result_set, request))
@@ -147,17 +147,6 @@ impl Scheduler {
             }
             used_count += core_count;
         }
-    }
-
-    /// Returns whether the live workers with more than `core_count` cores can decide the sharded seeds by themselves.
-    fn has_larger_workers(&self, set_id: ResultSetId, core_count: u32) -> bool {
-        let workers = self.list_eligible_workers(set_id, None, false);
-        let mut larger_workers = workers.filter(|worker| worker.description.core_count > core_count);
-        // After a quarantine for mismatches, no machine verifies itself.
-        larger_workers.next().is_some_and(|first| {
-            !self.get_set(set_id).has_distrusted_machine()
-                || larger_workers.any(|other| other.get_machine_name() != first.get_machine_name())
-        })
     }
 
     /// Returns up to `size` seeds: queued ones, and a range of unissued ones.

@@ -43,6 +43,25 @@ impl Scheduler {
         self.state.clock.now_ms - open_seed.queued_at_ms - WAIT_MARGIN_MS > (wall_seconds * 1500.0) as i64
     }
 
+    /// Returns the number of cores that a worker needs for the seeds of the result set: one for each shard, or as many
+    /// as the largest workers have that can decide them. One whose last attempt failed does not count.
+    pub(super) fn find_min_core_count(&self, set_id: ResultSetId) -> u32 {
+        let result_set = self.get_set(set_id);
+        if result_set.options.shard_count <= 1 {
+            return 0;
+        }
+        let workers = self.list_eligible_workers(set_id, None, false).filter(|worker| !worker.is_failing);
+        let get_core_count = |worker: &Worker| worker.description.core_count.min(result_set.options.shard_count);
+        let mut workers = Vec::from_iter(workers);
+        // After a quarantine for mismatches, no machine verifies itself, so the second largest one is needed too.
+        if result_set.has_distrusted_machine()
+            && let Some(largest) = workers.iter().copied().max_by_key(|worker| get_core_count(worker))
+        {
+            workers.retain(|worker| worker.get_machine_name() != largest.get_machine_name());
+        }
+        workers.into_iter().map(get_core_count).max().unwrap_or(0)
+    }
+
     /// Returns whether `worker` should get the open `seed`. If it `is_idle`, it has nothing else to run.
     pub(super) fn is_suitable(&self, set_id: ResultSetId, seed: u64, worker: &Worker, is_idle: bool) -> bool {
         let (result_set, scope) = (self.get_set(set_id), worker.description.scope);
@@ -109,7 +128,7 @@ impl Scheduler {
         }
         // A machine with a mismatch verifies itself only once the others have been lost for long.
         let includes_lost = is_suspect_verifier && self.list_eligible_workers(set_id, scope, false).all(is_verifier);
-        let min_core_count = worker.description.core_count.min(result_set.options.shard_count);
+        let min_core_count = self.find_min_core_count(set_id);
         !self.list_eligible_workers(set_id, scope, includes_lost).any(|other| {
             compute_penalty(other) < penalty && other.description.core_count >= min_core_count && !is_forbidden(other)
         })

@@ -527,3 +527,12 @@ fn smaller_worker_verifies_a_sharded_seed_if_the_only_larger_one_must_not() {
     assert!(fixture.acquire_leases("a", 4).is_empty());
     assert_eq!(fixture.acquire_seeds("small", 2), [10]);
 }
+
+#[test]
+fn failing_larger_worker_does_not_use_up_the_attempts_of_a_sharded_seed() {
+    let fixture = Fixture::new(LONG_LEASES);
+    submit_sharded_seeds(&fixture, "7");
+    fixture.send_result(FAULTY.0, fixture.acquire_leases(FAULTY.0, 4)[0].id, create_error("no space"));
+    assert!(fixture.acquire_leases(FAULTY.0, 4).is_empty());
+    assert_eq!(fixture.acquire_seeds("small", 2), [7]);
+}
