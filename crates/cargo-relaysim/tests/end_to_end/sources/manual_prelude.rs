@@ -1,7 +1,7 @@
 //! The names that the manual's examples use without defining them.
 #![allow(unused)]
 
-use relaysim::{Fault, FaultProfile, FaultType, FilterAction, HostState, Link, Routing, Sim, Traffic};
+use relaysim::{Fault, FaultProfile, FaultType, FilterAction, HostState, Link, Routing, Sim, Traffic, Trigger};
 use std::{cell::RefCell, io, rc::Rc, sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::{net::UdpSocket, time::{sleep, timeout}};
 
