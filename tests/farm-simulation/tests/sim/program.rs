@@ -78,6 +78,7 @@ impl Program {
         summary.trace.requested_checkpoint = checkpoint_count.map(create_checkpoint);
         let run_time = Duration::from_micros(fastrand::u64(500 * self.run_ms..1500 * self.run_ms));
         let wall_time = run_time + if hang_index.is_some() { request.hang_timeout } else { Duration::ZERO };
-        Execution { summary, log_tail: Vec::new(), missing_layers: Vec::new(), wall_time }
+        let (log_tail, missing_layers, shard_assignment, shard_profile) = Default::default();
+        Execution { summary, log_tail, missing_layers, shard_assignment, shard_profile, wall_time }
     }
 }
