@@ -15,6 +15,8 @@ const EDGE_FLAGS: [&str; 4] = [
 /// Without link-time optimization each guard is a call. This skips those calls in a run without automatic triggers.
 /// With link-time optimization it crashes LLVM.
 const GATE_FLAG: &str = "-Cllvm-args=-sanitizer-coverage-gated-trace-callbacks";
+/// The rustflag of a profile-guided build whose tests have no automatic triggers. See journal/edge-guards.md.
+pub(crate) const OMIT_GUARDS_FLAG: &str = "--cfg=relaysim_without_edge_guards";
 /// The parser of raw profiles reads only uncompressed names.
 const COVERAGE_FLAGS: [&str; 2] = ["-Cinstrument-coverage", "-Cllvm-args=-enable-name-compression=false"];
 
@@ -23,9 +25,11 @@ pub(crate) fn list_wrapper_variables(
     optimization: Optimization,
     uses_lto: bool,
     measures_coverage: bool,
+    rustflags: &[String],
     user_packages: &BTreeSet<&str>,
 ) -> [(&'static str, String); 2] {
-    let mut flags = EDGE_FLAGS.to_vec();
+    let mut flags =
+        Vec::from_iter(EDGE_FLAGS.into_iter().filter(|_| !rustflags.iter().any(|flag| flag == OMIT_GUARDS_FLAG)));
     flags.extend((optimization == Optimization::Quick && !uses_lto).then_some(GATE_FLAG));
     flags.extend(COVERAGE_FLAGS.iter().filter(|_| measures_coverage));
     let package_names = Vec::from_iter(user_packages.iter().copied());
@@ -44,8 +48,13 @@ mod tests {
         {
             let (mut manifest, overrides) = (toml::Table::new(), setting.parse().unwrap());
             add_profile(&mut manifest, &overrides, Optimization::Quick, &BTreeSet::new(), &[]);
-            let variables =
-                list_wrapper_variables(Optimization::Quick, uses_lto(&manifest, &overrides), false, &BTreeSet::new());
+            let variables = list_wrapper_variables(
+                Optimization::Quick,
+                uses_lto(&manifest, &overrides),
+                false,
+                &[],
+                &BTreeSet::new(),
+            );
             assert_eq!(variables.iter().any(|(_, flags)| flags.contains(GATE_FLAG)), expects_gate, "{setting}");
         }
     }

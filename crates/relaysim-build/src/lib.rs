@@ -61,7 +61,7 @@ pub use description::describe_target;
 pub use error::BuildError;
 pub use instruction_sites::record_instruction_sites;
 pub use options::BuildOptions;
-pub use pgo::InstrumentedBuild;
+pub use pgo::{InstrumentedBuild, needs_edge_guards};
 pub use profile::Optimization;
 pub use workspace::read_workspace;
 

@@ -126,8 +126,13 @@ impl<'a> ShadowBuild<'a> {
         let sysroot_flags =
             sysroot::prepare_rustflags(&original_graph, &self.cargo.toolchain, &self.facade_directory.join("sysroot"))?;
         self.cargo.toolchain.rustflags.extend(sysroot_flags);
-        let variables =
-            instrumentation::list_wrapper_variables(optimization, uses_lto, options.measures_coverage, &user_packages);
+        let variables = instrumentation::list_wrapper_variables(
+            optimization,
+            uses_lto,
+            options.measures_coverage,
+            &self.cargo.toolchain.rustflags,
+            &user_packages,
+        );
         self.cargo.toolchain.wrapper_variables.extend(variables);
 
         programs.retain(|program| targets.iter().any(|target| program.is_listed_by(&target.package)));

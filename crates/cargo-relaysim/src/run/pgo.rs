@@ -4,7 +4,7 @@ use super::{Arguments, selection};
 use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult};
 use anyhow::Context;
-use relaysim_build::{Build, BuildOptions, InstrumentedBuild};
+use relaysim_build::{Build, BuildOptions, InstrumentedBuild, needs_edge_guards};
 use relaysim_format::protocol::Frame;
 use relaysim_format::{FaultSchedule, RunRequest, RunResult, RunSpec};
 use relaysim_runner::verdict_policy::compute_default_run_timeout;
@@ -15,6 +15,8 @@ use std::collections::BTreeMap;
 
 /// The training seeds start at 0 whatever `--seeds` is, so that other seeds extend the same campaign.
 const MAX_TRAINING_SEED: u64 = 3;
+/// The build has edge guards if the set-up function of one of this many seeds generates faults.
+const PROBED_SEED_COUNT: u64 = 32;
 
 /// Returns the build for the campaigns: by default quick on this machine, and profile-guided for a farm.
 pub fn build_campaign_tests(
@@ -36,6 +38,7 @@ pub fn build_campaign_tests(
     let runner = arguments.runner.clone();
     let mut executables = selection::list_executables(&instrumented.build);
     selection::select_tests(&mut executables, arguments)?;
+    let mut has_edge_guards = false;
     for test in selection::archive_tests(&executables, runner.as_ref(), archive_directory.path())?.0 {
         let name = escape_control_characters(&test.name).to_string();
         let spec = RunSpec {
@@ -46,21 +49,35 @@ pub fn build_campaign_tests(
             ..RunSpec::default()
         };
         let profile_path = instrumented.add_training_run(test.build_id, &spec);
+        // One byte: whether the test needs edge guards.
+        let guards_path = profile_path.with_extension("guards");
         if !profile_path.exists() {
             let executable = Executable::new(get_build_path(archive_directory.path(), test.build_id));
             let request = RunRequest { hang_timeout: arguments.hang_timeout.into(), ..RunRequest::new(spec) };
             let run_timeout = RunTimeout::new(arguments.run_timeout.unwrap_or(compute_default_run_timeout(None)));
-            let profile =
-                collect_profile(&executable.with_runner(runner.clone()).with_run_timeout(run_timeout), request);
+            let executable = executable.with_runner(runner.clone()).with_run_timeout(run_timeout);
+            let profile = collect_profile(&executable, request.clone());
+            let needs_guards = needs_edge_guards(&profile) || can_have_automatic_triggers(&executable, request);
+            write_durably(&guards_path, &[needs_guards.into()]).map_err(CommandError::from_infrastructure)?;
             // An empty profile is cached too: a later success would change the build ID, and restart the campaign.
             write_durably(&profile_path, &profile).map_err(CommandError::from_infrastructure)?;
         }
+        has_edge_guards |= !std::fs::read(guards_path).is_ok_and(|contents| contents == [0]);
         if profile_path.metadata().is_ok_and(|metadata| metadata.len() == 0) {
             print_diagnostic!("warning: test {name} has no profile; delete {} to train again", profile_path.display());
         }
     }
     drop(archive_directory);
-    instrumented.build_optimized_tests().map_err(CommandError::from)
+    instrumented.build_optimized_tests(has_edge_guards).map_err(CommandError::from)
+}
+
+/// Runs the set-up function of the first seeds, because a test can generate faults in only some of them.
+fn can_have_automatic_triggers(executable: &Executable, mut request: RunRequest) -> bool {
+    (request.capture.checkpoint_event_count, request.capture.ends_after_checkpoint) = (Some(1), true);
+    (0..PROBED_SEED_COUNT).any(|seed| {
+        request.spec.seed = seed;
+        execute_with_profile(executable, &request).map_or(true, |(_, profile)| needs_edge_guards(&profile))
+    })
 }
 
 /// Returns the raw profile of the first training seed that does not fail, or else of the last one. Returns no bytes if

@@ -4,6 +4,7 @@ use crate::farm::fixture::{Farm, TOKEN};
 use crate::fixture::{CommandOutput, Project, format_client_test, run_command};
 use object::{Object, ObjectSection};
 use serde_json::Value;
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
@@ -31,15 +32,26 @@ const LIBRARY: &str = "
         (COUNT.fetch_add(1, Relaxed), THREAD_COUNT.with(|count| std::hint::black_box(count).fetch_add(1, Relaxed)))
     }";
 
+const GENERATING_TEST: &str = r#"
+    #[relaysim::test]
+    fn generates_faults(sim: &mut relaysim::Sim) {
+        sim.add_host("server", std::future::pending::<std::io::Result<()>>);
+        sim.add_client("client", async { std::io::Result::Ok(()) });
+        if sim.seed() == 9 {
+            sim.generate_faults(relaysim::FaultProfile::new("server"));
+        }
+    }"#;
+
 fn get_field_values(output: &CommandOutput, field: &str) -> Vec<Value> {
     output.parse_verdicts().iter().map(|verdict| verdict.get(field).expect(field).clone()).collect()
 }
 
-/// Checks that the guard traps the instructions of `LIBRARY` that training never executed.
+/// Checks that the guard traps the instructions of `LIBRARY` that training never executed, and that no edge has a guard.
 fn check_split_code(build_path: &Path) {
     let contents = fs::read(build_path).unwrap();
     let executable = object::File::parse(contents.as_slice()).unwrap();
     let [code, sites] = [".text.split", ".relaysim_sites"].map(|name| executable.section_by_name(name).unwrap());
+    assert!(executable.section_by_name("__sancov_guards").is_none());
     let offset = code.data().unwrap().windows(8).position(|bytes| bytes == [0x0f, 0x31].repeat(4)).unwrap();
     let address = code.address() as u32 + offset as u32;
     assert!(sites.data().unwrap().as_chunks().0.contains(&address.to_le_bytes()));
@@ -50,15 +62,15 @@ fn profile_guided_campaign_keeps_verdicts_and_resumes() {
     let project = Project::new_optimized("profile_guided");
     let test = format_client_test("sleeps", STATEMENTS)
         .replace("sim.add_client(\"client\",", "for name in [\"a\", \"b\"] { sim.add_client(name,");
-    project.write_file("src/lib.rs", LIBRARY).write_file("tests/training.rs", test + "}");
+    project.write_file("src/lib.rs", LIBRARY).write_file("tests/training.rs", test + "}" + GENERATING_TEST);
     let expected = project
-        .run_campaign(&["--seeds=0..32", "--release"])
+        .run_campaign(&["sleeps", "--seeds=0..32", "--release"])
         .assert_exit_code(1)
         .assert_contains("the release profile");
     let passed_seed = get_field_values(&expected, "status").iter().position(|status| status == "passed").unwrap();
 
     let check_campaign = |extra_arguments: &[&str], is_resumed: bool| {
-        let mut command = project.create_relaysim_command(&["run", "--message-format=json", "--seeds=0..32"]);
+        let mut command = project.create_relaysim_command(&["run", "sleeps", "--message-format=json", "--seeds=0..32"]);
         let output = run_command(command.args(extra_arguments).env("RELAYSIM_TOKEN", TOKEN)).assert_exit_code(1);
         for field in ["seed", "status", "trace_hash"] {
             assert_eq!(get_field_values(&output, field), get_field_values(&expected, field), "{field}");
@@ -73,10 +85,11 @@ fn profile_guided_campaign_keeps_verdicts_and_resumes() {
     // The target directory outlives the project, and no other test uses its profiles.
     let profile_directory = &project.target_directory.join("relaysim/profiles");
     // Merged profiles stay. They are named after their contents, and a new file would recompile every dependency.
-    let clear_profiles = || {
+    let list_files = |extension: &'static str| {
         let paths = fs::read_dir(profile_directory).into_iter().flatten().map(|entry| entry.unwrap().path());
-        paths.filter(|path| path.extension() == Some("profraw".as_ref())).try_for_each(fs::remove_file)
+        paths.filter(move |path| path.extension() == Some(extension.as_ref()))
     };
+    let clear_profiles = || list_files("profraw").chain(list_files("guards")).try_for_each(fs::remove_file);
 
     clear_profiles().unwrap();
     let output = check_campaign(&["--pgo"], false);
@@ -88,12 +101,25 @@ fn profile_guided_campaign_keeps_verdicts_and_resumes() {
 
     // The build depends neither on the seeds nor on the cache.
     let build_ids = get_field_values(&output, "build_id");
+    let build_path = project.root.join(".relaysim/builds").join(build_ids[0].as_str().unwrap());
     if cfg!(target_arch = "x86_64") {
-        check_split_code(&project.root.join(".relaysim/builds").join(build_ids[0].as_str().unwrap()));
+        check_split_code(&build_path);
     }
+
+    // That build refuses automatic triggers. Training on their test keeps the guards, although seed 0 generates no fault.
+    project
+        .run_campaign(&["generates_faults", "--seeds=9", "--executable", build_path.to_str().unwrap()])
+        .assert_exit_code(2)
+        .assert_contains("this profile-guided build has no automatic triggers");
+    // An invalid profile ends the command before it compiles the simulator again.
+    list_files("profraw").for_each(|path| fs::write(path, "invalid").unwrap());
+    project.run_campaign(&["--pgo"]).assert_contains("the profile of a training run is invalid");
+    let decisions = BTreeSet::from_iter(list_files("guards").map(|path| fs::read(path).unwrap()));
+    assert_eq!(decisions, [vec![0], vec![1]].into());
+
     clear_profiles().unwrap();
     project.write_file("src/lib.rs", LIBRARY);
-    let output = project.run_campaign(&["--pgo", "--seeds=7"]).assert_contains("Training sleeps on seed 0");
+    let output = project.run_campaign(&["sleeps", "--pgo", "--seeds=7"]).assert_contains("Training sleeps on seed 0");
     assert_eq!(output.stderr.matches("Compiling profile_guided").count(), 2, "{}", output.stderr);
     assert_eq!(get_field_values(&output, "build_id"), build_ids[..1]);
 

@@ -45,6 +45,14 @@ impl Profile {
         self.functions.is_empty()
     }
 
+    /// Whether a function whose name contains `name_part` has been executed.
+    pub fn has_executed_function(&self, name_part: &str) -> bool {
+        let has_name = |name: &[u8]| String::from_utf8_lossy(name).contains(name_part);
+        self.functions
+            .iter()
+            .any(|(name, variants)| variants.values().flatten().any(|&count| count > 0) && has_name(name))
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         let bucket_count = self.functions.len().next_power_of_two();
         let mut buckets = vec![Vec::new(); bucket_count];

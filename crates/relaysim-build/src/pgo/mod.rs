@@ -14,6 +14,7 @@ use relaysim_format::{BuildId, RunSpec};
 use self::indexed_profile::Profile;
 use crate::error::{BuildError, IoContext};
 use crate::filesystem::{create_canonical_directory, hash_to_file_name};
+use crate::instrumentation::OMIT_GUARDS_FLAG;
 use crate::{Build, BuildOptions, Optimization, build_tests, build_variant};
 
 /// `__llvm_profile_write_buffer` omits value profiles, and they gain nothing (journal/compiler-settings.md).
@@ -45,6 +46,16 @@ const OPTIMIZATION_RUSTFLAGS: [&str; 10] = [
     "--remap-path-prefix=/rustc/relaysim-pgo=/rustc/relaysim-pgo",
 ];
 
+/// The function of the core that a run calls if its faults can have automatic triggers.
+const GUARD_REQUEST_FUNCTION: &str = "request_edge_guards";
+
+/// Whether the run that wrote `raw_profile` can have automatic triggers. It is true if the profile is empty or invalid.
+pub fn needs_edge_guards(raw_profile: &[u8]) -> bool {
+    let mut profile = Profile::default();
+    raw_profile::add_raw_profile(&mut profile, raw_profile, None).is_err()
+        || profile.has_executed_function(GUARD_REQUEST_FUNCTION)
+}
+
 /// A build whose runs emit a raw LLVM profile. Holds the build directory's lock.
 #[derive(Debug)]
 pub struct InstrumentedBuild<'a> {
@@ -75,7 +86,9 @@ impl<'a> InstrumentedBuild<'a> {
     }
 
     /// Builds the tests with the profiles of the training runs. Without any profile, returns the release build.
-    pub fn build_optimized_tests(self) -> Result<Build, BuildError> {
+    ///
+    /// Unless `has_edge_guards` is set, a run whose faults can have automatic triggers ends with a usage error.
+    pub fn build_optimized_tests(self, has_edge_guards: bool) -> Result<Build, BuildError> {
         let profile_path = self.merge_profiles()?;
         // The next build takes the lock again. A merged profile is immutable, so it stays valid in between.
         drop(self.build);
@@ -83,11 +96,9 @@ impl<'a> InstrumentedBuild<'a> {
             return build_tests(&BuildOptions { release: true, ..self.options.clone() });
         };
         let profile_flag = format!("-Cprofile-use={}", profile_path.display());
-        build_variant(
-            self.options,
-            Optimization::ProfileGuided,
-            &[&[profile_flag.as_str()][..], &OPTIMIZATION_RUSTFLAGS].concat(),
-        )
+        let mut rustflags = [&[profile_flag.as_str()][..], &OPTIMIZATION_RUSTFLAGS].concat();
+        rustflags.extend((!has_edge_guards).then_some(OMIT_GUARDS_FLAG));
+        build_variant(self.options, Optimization::ProfileGuided, &rustflags)
     }
 
     /// The merged profile is named after its contents, so cargo recompiles only when they change.

@@ -34,7 +34,8 @@ unsafe extern "C" fn __sanitizer_cov_trace_pc_guard_init(start: *mut u32, end: *
 // SAFETY: LLVM reserves the symbol for a function that takes a pointer to a guard.
 #[cfg_attr(relaysim, unsafe(no_mangle))]
 extern "C" fn __sanitizer_cov_trace_pc_guard(guard: &AtomicU32) {
-    if guard.load(Relaxed) == ENABLED {
+    // SAFETY: the guard is valid, and one thread executes. LLVM would hoist a plain load out of a loop, and spill it.
+    if unsafe { guard.as_ptr().read_volatile() } == ENABLED {
         std::hint::cold_path();
         guard.store(LATEST_HIT.load(Relaxed), Relaxed);
         LATEST_HIT.store(guard.as_ptr().addr() as u32, Relaxed);
@@ -52,6 +53,21 @@ fn find_edge_index(guard_address: usize) -> Option<usize> {
 
 pub(super) fn count_edges() -> usize {
     get_guards().len()
+}
+
+/// Returns whether the build has guards, or an error if a profile-guided build has omitted them.
+///
+/// The build looks for this function's name in the profiles of the training runs.
+#[inline(never)]
+pub(super) fn request_edge_guards() -> Result<bool, String> {
+    if cfg!(relaysim_without_edge_guards) {
+        return Err(
+            "this profile-guided build has no automatic triggers, because its training runs generated no faults; \
+            build it with this test and these parameters, or pass --no-pgo if only a few seeds generate faults"
+                .into(),
+        );
+    }
+    Ok(count_edges() > 0)
 }
 
 pub(super) fn enable_all_edges() {

@@ -7,7 +7,7 @@ use super::burst::Burst;
 use super::context::Topology;
 use super::declarations::FaultDeclarations;
 use super::distribution::choose_item;
-use super::edge_guard::count_edges;
+use super::edge_guard::request_edge_guards;
 use super::intensity::Intensity;
 use super::mix::FaultMix;
 use super::profile::FaultProfile;
@@ -192,7 +192,7 @@ impl FaultProfile {
             Some(burst_count) => Intensity::draw_unscaled(burst_count, &mut rng),
             None => {
                 let unit_count = (end_ms - start_ms).div_ceil(to_milliseconds(cycle.unit));
-                Intensity::draw_scaled(host_count, unit_count, !self.is_independent && count_edges() > 0, &mut rng)
+                Intensity::draw_scaled(host_count, unit_count, !self.is_independent && request_edge_guards()?, &mut rng)
             }
         };
         let cycle = self.burst_count.is_none().then_some(cycle);
