@@ -6,6 +6,9 @@
 //! The processes that have tasks form a batch, whose turns are sorted by a rank that each process draws. One that gets a
 //! task meanwhile joins the next batch. So no third process affects the order of two.
 //!
+//! In most instants of a large run, the turns that start with the same code are adjacent, which spares the instruction cache
+//! and the branch predictor. Each of two processes is still first with equal probability.
+//!
 //! Each queue is kept as a uniformly random permutation, instead of being drawn from at each step. The distribution is
 //! the same, but the next entries are known early enough to be prefetched.
 //!
@@ -26,6 +29,10 @@ const WOKEN_CAPACITY: usize = 128;
 const FIRST_WEIGHTED_BATCH_INDEX: u32 = 256;
 /// Bounds the weights, because a process can also spin until another has finished its work.
 const HOSTS_PER_WEIGHT: usize = 4;
+/// A run with fewer hosts has too few turns per instant to gain from grouping them.
+const MIN_GROUPED_HOST_COUNT: usize = 64;
+/// The turns of one in this many instants are not grouped, so that every order of processes occurs.
+const UNGROUPED_INSTANT_INTERVAL: u64 = 8;
 
 #[cfg(test)]
 thread_local!(pub(crate) static REVERSES_TURNS: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
@@ -35,6 +42,8 @@ pub(super) trait TaskTable<T> {
     fn get_queue(&mut self) -> &mut RunQueue<T>;
     /// Returns the index of the process that owns `entry`, or `None` to discard the entry.
     fn admit_entry(&mut self, entry: T) -> Option<usize>;
+    /// Returns a number that is equal for admitted entries that run the same code. No other process may affect it.
+    fn get_code_key(&self, entry: T) -> u32;
     /// Announces that `entry` will be returned soon.
     fn prefetch_entry(&mut self, entry: T);
     /// Announces each turn, `TURN_LOOKAHEAD` turns early. The end of a batch has no `process`.
@@ -129,15 +138,32 @@ impl<T: Copy + Default> WaitingQueue<T> {
 struct Turn(u64);
 
 impl Turn {
-    /// `rng` is the stream of `process`. It does not advance, so that the ends of turns do not affect the order of tasks.
-    #[inline(always)]
-    fn new(process: usize, rng: &Rng) -> Self {
-        Self(rng.derive_stream(1).next_u64() << 32 | process as u64)
-    }
-
     #[inline(always)]
     fn get_process(self) -> usize {
         self.0 as u32 as usize
+    }
+}
+
+/// The order of the groups of turns in one instant.
+#[derive(Clone, Copy, Default)]
+struct GroupOrder {
+    random_bits: u64,
+    /// The bits of a rank that its group determines.
+    rank_mask: u32,
+}
+
+impl GroupOrder {
+    fn new(mut rng: Rng) -> Self {
+        let rank_mask = if rng.draw_below(UNGROUPED_INSTANT_INTERVAL) == 0 { 0 } else { 0xff << 24 };
+        Self { random_bits: rng.next_u64(), rank_mask }
+    }
+
+    /// `rng` is the stream of `process`. It does not advance, so that the ends of turns do not affect the order of tasks.
+    #[inline(always)]
+    fn create_turn(self, process: usize, rng: &Rng, code_key: u32) -> Turn {
+        let group_rank = code_key.wrapping_mul(self.random_bits as u32 | 1) ^ (self.random_bits >> 32) as u32;
+        let rank = group_rank & self.rank_mask | rng.derive_stream(1).next_u64() as u32 & !self.rank_mask;
+        Turn(u64::from(rank) << 32 | process as u64)
     }
 }
 
@@ -152,6 +178,8 @@ pub(super) struct RunQueue<T> {
     /// The index in `batch` of the next turn.
     turn_index: usize,
     next_batch: Vec<Turn>,
+    group_rng: Rng,
+    group_order: GroupOrder,
     /// The number of batches that have started since the queue was last empty.
     batch_count: u32,
     /// How often the queue has been empty.
@@ -168,8 +196,8 @@ pub(super) struct RunQueue<T> {
 }
 
 impl<T: Copy + Default> RunQueue<T> {
-    /// Creates a queue with process 0, which has no tasks.
-    pub(super) fn new() -> Self {
+    /// Creates a queue with process 0, which has no tasks. `group_rng` orders the groups of turns.
+    pub(super) fn new(group_rng: Rng) -> Self {
         Self {
             woken: [T::default(); _],
             woken_count: 0,
@@ -178,6 +206,8 @@ impl<T: Copy + Default> RunQueue<T> {
             batch: Vec::new(),
             turn_index: 0,
             next_batch: Vec::new(),
+            group_rng,
+            group_order: GroupOrder::default(),
             batch_count: 0,
             idle_count: 0,
             ended_processes: Vec::new(),
@@ -201,7 +231,7 @@ impl<T: Copy + Default> RunQueue<T> {
 
     pub(super) fn apply_branch_key(&mut self, branch_key: u64) {
         let streams = self.processes.iter_mut().flat_map(|queue| [&mut queue.root_rng, &mut queue.rng]);
-        streams.chain([&mut self.current.rng]).for_each(|rng| rng.apply_branch_key(branch_key));
+        streams.chain([&mut self.current.rng, &mut self.group_rng]).for_each(|rng| rng.apply_branch_key(branch_key));
     }
 
     /// Frees the queue of `process` when the next instant starts.
@@ -218,6 +248,9 @@ impl<T: Copy + Default> RunQueue<T> {
         self.current.discard_popped_entries();
         (self.instant_ns, self.instant_index) = (instant_ns, self.instant_index.wrapping_add(1));
         self.finish_batches();
+        if self.host_count >= MIN_GROUPED_HOST_COUNT {
+            self.group_order = GroupOrder::new(self.group_rng.derive_stream(instant_ns));
+        }
         while let Some(process) = self.ended_processes.pop() {
             self.processes[process].later_entries = Vec::new();
         }
@@ -276,7 +309,7 @@ impl<T: Copy + Default> RunQueue<T> {
         let (queue, mut entries) = (&mut self.processes[self.current_process], self.current.entries.drain(..));
         (queue.has_entries, queue.first_entry) = (true, entries.next().expect("the turn has entries"));
         queue.later_entries.extend(entries);
-        self.next_batch.push(Turn::new(self.current_process, &self.current.rng));
+        self.next_batch.push(self.group_order.create_turn(self.current_process, &self.current.rng, 0));
     }
 
     #[inline(always)]
@@ -375,7 +408,9 @@ impl<T: Copy + Default> RunQueue<T> {
                     (queue.root_rng.derive_stream(this.instant_ns), this.instant_index);
             }
             (queue.has_entries, queue.first_entry) = (true, entry);
-            this.next_batch.push(Turn::new(process, &queue.rng));
+            let (rng, code_key) = (queue.rng.clone(), table.get_code_key(entry));
+            let this = table.get_queue();
+            this.next_batch.push(this.group_order.create_turn(process, &rng, code_key));
         }
     }
 
@@ -463,6 +498,10 @@ mod tests {
             Some(task / PROCESS_STRIDE + 1)
         }
 
+        fn get_code_key(&self, task: usize) -> u32 {
+            (task / PROCESS_STRIDE % 2) as u32
+        }
+
         fn prefetch_entry(&mut self, task: usize) {
             self.prefetch_indices.insert(task, self.order.len());
         }
@@ -472,7 +511,7 @@ mod tests {
 
     /// Runs an instant that starts with `task_counts[n]` tasks of process `n + 1`.
     fn run_instant(instant_ns: u64, task_counts: &[usize]) -> Recorder {
-        let queue = RunQueue::new();
+        let queue = RunQueue { host_count: task_counts.len(), ..RunQueue::new(Rng::FIXED) };
         let mut recorder = Recorder { queue, order: Vec::new(), prefetch_indices: BTreeMap::new() };
         recorder.queue.start_instant(instant_ns);
         for (index, &task_count) in task_counts.iter().enumerate() {
@@ -522,6 +561,15 @@ mod tests {
     #[test]
     fn processes_take_turns_in_uniform_order() {
         assert_counts_near(&count_orders(&[1, 9, 2], [0, PROCESS_STRIDE, 2 * PROCESS_STRIDE]), &[1_000; 6]);
+    }
+
+    #[test]
+    fn large_run_groups_turns_by_code_and_keeps_every_order() {
+        let mut task_counts = [0; MIN_GROUPED_HOST_COUNT];
+        task_counts[..3].fill(1);
+        // The second process runs other code than the first and the third, and is rarely between them.
+        let counts = count_orders(&task_counts, [0, PROCESS_STRIDE, 2 * PROCESS_STRIDE]);
+        assert_counts_near(&counts, &[125, 1_437, 1_437, 1_437, 1_437, 125]);
     }
 
     proptest::proptest! {

@@ -9,7 +9,7 @@ use super::{Executor, TaskGroup};
 use crate::task_key::TaskKey;
 use crate::timeline::Timeline;
 use relaysim_model::{EventKind, HostId, TaskId};
-use relaysim_prefetch::prefetch_slot;
+use relaysim_prefetch::{prefetch_lines, prefetch_slot};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::task::{Poll, Waker};
 
@@ -93,6 +93,12 @@ impl TaskTable<Runnable> for Executor {
         let (wake, is_queued) = (entry.get_wake(), slot.pending_wake != PendingWake::None);
         slot.pending_wake = slot.pending_wake.max(wake);
         (!is_queued).then_some(slot.owner.index())
+    }
+
+    /// The index of a site would depend on which host spawned first.
+    #[inline(always)]
+    fn get_code_key(&self, entry: Runnable) -> u32 {
+        self.sites.get_line(self.slots[entry.get_task().index()].get_site())
     }
 
     #[inline(always)]
@@ -179,6 +185,7 @@ impl Executor {
 
     pub(crate) fn abort_task(&mut self, task: TaskKey) {
         prefetch_slot(&self.slots, task.index());
+        prefetch_lines(self.slot_tags.as_ptr().wrapping_add(task.index()), 1);
         RunQueue::push(self, Runnable::new(task, PendingWake::Abort, self.cause_index as u32));
     }
 

@@ -11,6 +11,7 @@ const CACHE_LENGTH: usize = 64;
 
 pub(super) struct Site {
     name: String,
+    line: u32,
     /// Each site has its own, so that the slots of short-lived tasks occupy few pages.
     pub(super) free_slots: Vec<u32>,
 }
@@ -31,6 +32,11 @@ impl SiteTable {
     #[inline]
     pub(super) fn get_site(&mut self, site: SiteId) -> &mut Site {
         &mut self.sites[site.0 as usize]
+    }
+
+    #[inline(always)]
+    pub(super) fn get_line(&self, site: SiteId) -> u32 {
+        self.sites[site.0 as usize].line
     }
 
     pub(super) fn get_name(&self, site: SiteId) -> &str {
@@ -61,7 +67,7 @@ impl SiteTable {
         *self.ids.entry(location).or_insert_with(|| {
             assert!(self.sites.len() < MAX_SITE_COUNT, "tasks were spawned at more than {MAX_SITE_COUNT} locations");
             let (site, file, line) = (SiteId(self.sites.len() as u32), location.file(), location.line());
-            self.sites.push(Site { name: format!("{file}:{line}"), free_slots: Vec::new() });
+            self.sites.push(Site { name: format!("{file}:{line}"), line, free_slots: Vec::new() });
             timeline.record_event(HostId::NONE, EventKind::SiteDefined { site, line }, file.as_bytes());
             site
         })

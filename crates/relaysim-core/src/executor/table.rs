@@ -131,12 +131,13 @@ impl Executor {
     /// Whether `task` is in a blocking call. Like a thread, it then cannot be aborted.
     #[inline]
     pub(crate) fn has_own_coroutine(&self, task: TaskKey) -> bool {
-        let tag = self.slot_tags.get(task.index());
+        let tag = self.slot_tags.get(task.index()).filter(|_| self.has_had_own_coroutine);
         tag.is_some_and(|tag| tag.has_own_coroutine) && self.is_task_alive(task)
     }
 
     /// Sets the result of [`Self::has_own_coroutine`], and returns the previous one.
     pub(crate) fn set_own_coroutine(&mut self, task: TaskKey, has_own_coroutine: bool) -> bool {
+        self.has_had_own_coroutine |= has_own_coroutine;
         self.is_task_alive(task)
             && std::mem::replace(&mut self.slot_tags[task.index()].has_own_coroutine, has_own_coroutine)
     }
