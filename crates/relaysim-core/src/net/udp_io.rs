@@ -1,7 +1,7 @@
 //! Sending and receiving through the handle of a UDP socket.
 
 use super::udp::UdpSocket;
-use crate::network::{Datagram, MAX_IPV4_PAYLOAD_LENGTH, Packet, ReceiveMode, SendOptions, is_in_subnet};
+use crate::network::{Datagram, MAX_IPV4_PAYLOAD_LENGTH, ReceiveMode, SendOptions, is_in_subnet};
 use std::hint::cold_path;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -30,15 +30,13 @@ impl UdpSocket {
         let is_sent = self.with_open_socket(
             #[inline(always)]
             |world| {
-                // Inside the borrow, its memory is the simulator's and not the sender's.
-                let datagram = Packet::create_datagram(payload);
                 let is_sent = world.network.send_on_direct_route(
                     &mut world.timeline,
                     &world.executor,
                     self.id,
                     ip,
                     port,
-                    datagram,
+                    payload,
                 );
                 if is_sent {
                     world.charge_packet_cost();

@@ -5,6 +5,8 @@
 
 use super::interface::Interface;
 use crate::rng::Rng;
+use relaysim_model::HostId;
+use relaysim_prefetch::prefetch_lines;
 
 const INITIAL_COUNTER_COUNT: usize = 256;
 /// Bounds the probability that a lookup has a second probe, which is a mispredicted branch.
@@ -14,7 +16,7 @@ const NUMBERS_PER_TICK: u64 = 1 << 24;
 
 #[derive(Clone, Copy, Default)]
 struct Counter {
-    direction_key: u64,
+    path_key: u64,
     /// That of the next packet. It counts from the `first_number` of the tick in which the entry was created.
     packet_number: u64,
 }
@@ -42,6 +44,12 @@ pub(super) fn get_direction_key(source: &Interface, destination: &Interface) -> 
     source.link_key ^ destination.link_key.rotate_left(31)
 }
 
+/// Distinct for each source and destination. Unlike the key of a direction, it needs no load, so a send can prefetch its counter.
+#[inline(always)]
+fn get_path_key([source, destination]: [HostId; 2]) -> u64 {
+    (u64::from(source.0) << 20 ^ u64::from(destination.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32)
+}
+
 impl PacketStreams {
     pub(super) fn new(seed: u64) -> Self {
         let counters = vec![Counter::default(); INITIAL_COUNTER_COUNT].into();
@@ -59,12 +67,18 @@ impl PacketStreams {
     }
 
     #[inline(always)]
-    fn find_index(&self, direction_key: u64) -> usize {
+    pub(super) fn prefetch_counter(&self, hosts: [HostId; 2]) {
+        prefetch_lines(
+            self.counters.as_ptr().wrapping_add(get_path_key(hosts) as usize & (self.counters.len() - 1)),
+            1,
+        );
+    }
+
+    #[inline(always)]
+    fn find_index(&self, path_key: u64) -> usize {
         let mask = self.counters.len() - 1;
-        let mut index = direction_key as usize & mask;
-        while (self.counters[index].packet_number >= self.first_number)
-            & (self.counters[index].direction_key != direction_key)
-        {
+        let mut index = path_key as usize & mask;
+        while (self.counters[index].packet_number >= self.first_number) & (self.counters[index].path_key != path_key) {
             std::hint::cold_path();
             index = (index + 1) & mask;
         }
@@ -78,19 +92,20 @@ impl PacketStreams {
         let old_counters = std::mem::replace(&mut self.counters, counters);
         self.free_count = old_counters.len() / MAX_LOAD_DIVISOR;
         for &counter in old_counters.iter().filter(|counter| counter.packet_number >= self.first_number) {
-            self.counters[self.find_index(counter.direction_key)] = counter;
+            self.counters[self.find_index(counter.path_key)] = counter;
         }
     }
 
     #[inline(always)]
-    pub(super) fn open_direction(&mut self, direction_key: u64) -> Direction {
+    pub(super) fn open_direction(&mut self, hosts: [HostId; 2], direction_key: u64) -> Direction {
         if self.free_count == 0 {
             self.grow_table();
         }
-        let counter_index = self.find_index(direction_key);
+        let path_key = get_path_key(hosts);
+        let counter_index = self.find_index(path_key);
         let counter = &mut self.counters[counter_index];
         self.free_count -= usize::from(counter.packet_number < self.first_number);
-        *counter = Counter { direction_key, packet_number: counter.packet_number.max(self.first_number) };
+        *counter = Counter { path_key, packet_number: counter.packet_number.max(self.first_number) };
         Direction { counter_index, key_offset: (direction_key ^ self.tick_key).wrapping_sub(self.first_number) }
     }
 
@@ -109,7 +124,8 @@ mod tests {
     use std::collections::BTreeSet;
 
     fn draw_next(streams: &mut PacketStreams, direction_key: u64) -> u64 {
-        let direction = streams.open_direction(direction_key);
+        let direction =
+            streams.open_direction([0, 20].map(|shift| HostId((direction_key >> shift) as u32 >> 12)), direction_key);
         streams.create_packet_rng(direction).next_u64()
     }
 

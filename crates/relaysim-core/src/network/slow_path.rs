@@ -346,9 +346,9 @@ impl Network {
         link_id: LinkId,
     ) -> Result<(u64, Option<u64>), DropReason> {
         let link = self.links.get_model(link_id);
-        let [source, destination] =
-            [packet.source_host, packet.destination_host].map(|host| &self.interfaces[host.0 as usize]);
-        let direction = self.packet_streams.open_direction(get_direction_key(source, destination));
+        let hosts = [packet.source_host, packet.destination_host];
+        let [source, destination] = hosts.map(|host| &self.interfaces[host.0 as usize]);
+        let direction = self.packet_streams.open_direction(hosts, get_direction_key(source, destination));
         let mut rng = self.packet_streams.create_packet_rng(direction);
         let pair_rng = self.links.create_pair_rng(source, destination);
         let latency_ns = link.draw_latency_ns(pair_rng.clone());

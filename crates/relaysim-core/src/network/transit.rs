@@ -10,7 +10,7 @@ use crate::executor::Executor;
 use crate::timeline::Timeline;
 use crate::trace::hash_payload;
 use relaysim_model::{DropReason, EventKind, HostId, Protocol};
-use relaysim_prefetch::FlowKey;
+use relaysim_prefetch::{FlowKey, prefetch_lines};
 
 /// What the packets from one plain host to another have in common at one instant.
 pub(super) enum FastPath {
@@ -139,6 +139,13 @@ impl Network {
         }
     }
 
+    /// Prefetches what [`Self::find_fast_path`] reads. `destination` may be `NONE`.
+    #[inline(always)]
+    pub(super) fn prefetch_path(&self, source: HostId, destination: HostId) {
+        prefetch_lines(self.interfaces.as_ptr().wrapping_add(destination.0 as usize), 1);
+        self.packet_streams.prefetch_counter([source, destination]);
+    }
+
     /// Returns `None` unless both hosts and their link are plain.
     #[inline(always)]
     pub(super) fn find_fast_path(
@@ -164,7 +171,7 @@ impl Network {
             return None;
         }
         let jitter_ns = link.get_jitter_ns(|| pair_rng.clone(), source.link_key, timeline.clock.now_ns());
-        let direction = self.packet_streams.open_direction(get_direction_key(source, destination));
+        let direction = self.packet_streams.open_direction(hosts, get_direction_key(source, destination));
         Some(FastPath::Link { link_id, direction, latency_ns: link.draw_latency_ns(pair_rng), jitter_ns })
     }
 

@@ -193,7 +193,7 @@ impl Network {
         socket: SocketId,
         ip: Ipv4Addr,
         port: u16,
-        datagram: (Packet, u64),
+        payload: &[u8],
     ) -> bool {
         let state = self.udp.socket(socket);
         let Some(route) = self.find_direct_route(state.host, state.local, state.local_port, ip, port) else {
@@ -210,7 +210,8 @@ impl Network {
             return false;
         }
         let ip_fields = (state.send_modes[0], state.traffic_classes[0]);
-        self.transmit_datagram(timeline, executor, socket, route, ip_fields, datagram);
+        self.prefetch_path(route.source_host, route.destination_host);
+        self.transmit_datagram(timeline, executor, socket, route, ip_fields, Packet::create_datagram(payload));
         true
     }
 }
