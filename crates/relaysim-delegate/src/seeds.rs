@@ -10,11 +10,14 @@ use std::time::Duration;
 use relaysim_format::{
     BuildDescription, BuildId, Bundle, Expectations, Failure, FailureCause, Outcome, RunRequest, RunSpec, SeedRange,
 };
-use relaysim_runner::verdict_policy::{compute_default_run_timeout, extend_run_timeout};
+use relaysim_runner::verdict_policy::{
+    Execution, NextExecution, Requirement, Resolution, compute_default_run_timeout, extend_run_timeout, is_hang,
+    resolve_seed,
+};
 use relaysim_runner::{
-    Cancellation, EarlierExecution, Executable, Resolution, RunTimeout, SeedExecution, VerificationRate, archive_build,
-    capture_bundle_divergence, create_seed_request, format_failure_key, merge_mismatch, render_failure,
-    render_log_line, replay_failure, resolve_seed,
+    Cancellation, EarlierExecution, Executable, RunTimeout, SeedExecution, VerificationRate, archive_build,
+    capture_bundle_divergence, check_hang_prefix, create_seed_request, format_failure_key, merge_mismatch,
+    needs_replay, render_failure, render_log_line, replay_failure,
 };
 
 use crate::Result;
@@ -22,6 +25,8 @@ use crate::Result;
 const SEED_COUNT_VARIABLE: &str = "RELAYSIM_SEED_COUNT";
 const WORKER_NAME: &str = "cargo-test";
 const DEFAULT_SEED_COUNT: u64 = 16;
+/// Bounds the executions of a seed that hangs in a different poll each time.
+const MAX_EXECUTION_COUNT: usize = 6;
 
 pub(crate) fn read_seed_count() -> Result<u64> {
     let text = match env::var(SEED_COUNT_VARIABLE) {
@@ -45,15 +50,18 @@ pub(crate) fn run_seeds(
         // A range may be too short for the sample, so its first seed always runs twice.
         let is_sampled = seed == seeds.first() || VerificationRate::DEFAULT.includes_seed(seed);
         let run_timeout = compute_default_run_timeout(pass_durations.get(pass_durations.len() / 2).copied());
-        let (spec, mut earlier) = (RunSpec { seed, ..spec.clone() }, None);
-        let result = decide_seed(executable, (build_id, description), &spec, is_sampled, run_timeout, &mut earlier);
-        let SeedExecution { outcome, bundle } = result.map_err(|error| match earlier {
-            Some(SeedExecution { outcome: Outcome { failure: Some(cause), .. }, bundle }) => {
-                let report = report_failure(executable, bundle, cause, output_directory);
-                format!("{report}\n  note: the failure is unconfirmed: {error}").into()
-            }
-            _ => error,
-        })?;
+        let requirement = if is_sampled { Requirement::ConfirmAll } else { Requirement::ConfirmFailure };
+        let (spec, mut executions) = (RunSpec { seed, ..spec.clone() }, Vec::new());
+        let result = decide_seed(executable, (build_id, description), &spec, requirement, run_timeout, &mut executions);
+        let failures = executions.into_iter().filter(|execution| execution.outcome.failure.is_some());
+        let SeedExecution { outcome, bundle } =
+            result.map_err(|error| match failures.min_by_key(|failure| is_hang(&failure.outcome)) {
+                Some(SeedExecution { outcome: Outcome { failure: Some(cause), .. }, bundle }) => {
+                    let report = report_failure(executable, bundle, cause, output_directory);
+                    format!("{report}\n  note: the failure is unconfirmed: {error}").into()
+                }
+                _ => error,
+            })?;
         if let Some(cause) = outcome.failure {
             return Err(report_failure(executable, bundle, cause, output_directory).into());
         }
@@ -69,39 +77,74 @@ pub(crate) fn run_seeds(
     Ok(())
 }
 
-/// Returns the execution that is the verdict of `spec`. After an error, `provisional` has the one that awaited it.
+/// Returns the execution that is the verdict of `spec`. It adds each execution to `executions`, also before an error.
 fn decide_seed(
     executable: &Executable,
     (build_id, description): (BuildId, &BuildDescription),
     spec: &RunSpec,
-    is_sampled: bool,
+    requirement: Requirement,
     run_timeout: Duration,
-    provisional: &mut Option<SeedExecution>,
+    executions: &mut Vec<SeedExecution>,
 ) -> Result<SeedExecution> {
     let (hang_timeout, cancellation) = (RunRequest::DEFAULT_HANG_TIMEOUT, &Cancellation::new());
     let describe_error = |error: &dyn Display| format!("seed {} did not run: {error}", spec.seed);
+    let mut records = Vec::new();
     loop {
-        let earlier = provisional.clone().map(EarlierExecution::from);
-        let request = create_seed_request(spec.clone(), hang_timeout, earlier.as_ref());
-        let run_timeout =
-            extend_run_timeout(run_timeout, hang_timeout, earlier.as_ref().map(|earlier| &earlier.outcome));
-        let executable = executable.clone().with_run_timeout(RunTimeout::new(run_timeout));
+        let get_execution = |record| executions[records.element_offset(record).expect("it is a record")].clone();
+        let hang = records.iter().rfind(|record: &&Execution| record.is_hang()).map(|record| &record.outcome);
+        let run_timeout = RunTimeout::new(extend_run_timeout(run_timeout, hang_timeout, hang));
+        let executable = executable.clone().with_run_timeout(run_timeout);
+        let repeated = match resolve_seed(&records, requirement) {
+            Resolution::Mismatch(pair) => return Ok(merge_mismatch(pair.map(get_execution))),
+            Resolution::Verdict { execution, confirmation } => {
+                let equal_executions = Vec::from_iter([execution].into_iter().chain(confirmation).map(get_execution));
+                return confirm_verdict(&executable, spec, equal_executions);
+            }
+            Resolution::Execute(_) if records.len() == MAX_EXECUTION_COUNT => {
+                let error = format!(
+                    "{MAX_EXECUTION_COUNT} executions did not decide it, because some exceeded the hang timeout"
+                );
+                return Err(describe_error(&error).into());
+            }
+            Resolution::Execute(NextExecution::First) => None,
+            Resolution::Execute(NextExecution::Repeat(record)) => Some(EarlierExecution::from(get_execution(record))),
+        };
+        let request = create_seed_request(spec.clone(), hang_timeout, repeated.as_ref());
+        let replayed_machine = (request.spec != *spec).then(|| WORKER_NAME.into());
         let execution = executable.execute_seed(&request, cancellation).map_err(|error| describe_error(&error))?;
         let current = SeedExecution::new(build_id, Some(description.clone()), request.spec, execution, WORKER_NAME)?;
-        match resolve_seed(earlier, current, is_sampled).map_err(|error| describe_error(&error))? {
-            Resolution::Rerun(execution) => *provisional = Some(execution),
-            Resolution::Mismatch(executions) => return Ok(merge_mismatch(*executions)),
-            Resolution::Verdict { execution, needs_replay: false, .. } => return Ok(execution),
-            Resolution::Verdict { execution, .. } => {
-                return Ok(
-                    match replay_failure(&executable, &execution.bundle, hang_timeout, WORKER_NAME, cancellation)? {
-                        Some(replay) => merge_mismatch([execution, replay]),
-                        None => execution,
-                    },
-                );
-            }
-        }
+        let repeated_outcome = repeated.as_ref().map(|earlier| &earlier.outcome);
+        let prefix_checks =
+            executions.iter().filter_map(|other| check_hang_prefix(other.clone().into(), &current, repeated_outcome));
+        let (generation, prefix_checks) = (records.len() as u32, prefix_checks.collect());
+        records.push(Execution {
+            generation,
+            prefix_checks,
+            replayed_machine,
+            ..Execution::new(current.outcome.clone())
+        });
+        executions.push(current);
     }
+}
+
+/// Returns the verdict of `equal_executions`, after a replay if that has another input than all of them.
+fn confirm_verdict(
+    executable: &Executable,
+    spec: &RunSpec,
+    equal_executions: Vec<SeedExecution>,
+) -> Result<SeedExecution> {
+    let specs = Vec::from_iter(equal_executions.iter().map(|execution| execution.bundle.spec.clone()));
+    let verdict = equal_executions.into_iter().min_by_key(|execution| execution.bundle.spec != *spec);
+    let mut verdict = verdict.expect("a verdict has an execution");
+    verdict.bundle.summary.trace.requested_checkpoint = None;
+    let hang_timeout = RunRequest::DEFAULT_HANG_TIMEOUT;
+    if needs_replay(&verdict.bundle, &specs)
+        && let Some(replay) =
+            replay_failure(executable, &verdict.bundle, hang_timeout, WORKER_NAME, &Cancellation::new())?
+    {
+        return Ok(merge_mismatch([verdict, replay]));
+    }
+    Ok(verdict)
 }
 
 /// Prints the log of `bundle`, saves it, and returns the report of its failure.

@@ -56,10 +56,7 @@ pub use render::{
     render_failure, render_log_line,
 };
 pub use run_timeout::RunTimeout;
-pub use seed_resolution::{
-    EarlierExecution, IncompleteRerunError, Resolution, SeedExecution, check_hang_prefix, merge_mismatch, needs_replay,
-    resolve_seed,
-};
+pub use seed_resolution::{EarlierExecution, SeedExecution, check_hang_prefix, merge_mismatch, needs_replay};
 pub use snapshot::{DEFAULT_SNAPSHOT_MEMORY_BYTES, ResumedRun, SnapshotClient, SnapshotServer, SnapshotSet};
 pub use source_origin::{is_user_source, read_source_roots};
 pub use storage::{

@@ -20,6 +20,10 @@ pub enum DecodeError {
     Json(#[from] serde_json::Error),
 }
 
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
 fn create_compressor() -> Compressor<'static> {
     let mut compressor = Compressor::new(1).expect("the level is valid");
     compressor.include_checksum(true).expect("the parameter is valid");

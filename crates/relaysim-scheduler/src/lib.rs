@@ -1,4 +1,4 @@
-//! The leases, batches and verdict policy of relaysim campaigns. Nothing here does I/O, reads a clock or draws entropy.
+//! The leases and batches of relaysim campaigns. Nothing here does I/O, reads a clock or draws entropy.
 //!
 //! A *result set* has at most one verdict for each seed of one spec, and a *campaign* requests a range of them. Each
 //! seed of a result set is in one of four states:
@@ -19,10 +19,8 @@
 
 mod batch;
 mod encoding;
-mod execution;
 mod memory_ledger;
 mod protocol;
-mod resolution;
 mod scheduler;
 mod seed_set;
 mod tracked_map;
@@ -30,13 +28,15 @@ mod worker;
 
 pub use batch::{Batch, EncodedPasses};
 pub use encoding::{DecodeError, base64_text, count_json_bytes, decode_record, encode_record};
-pub use execution::{Execution, PrefixCheck};
 pub use memory_ledger::MemoryLedger;
 pub use protocol::{
     AttemptError, CampaignId, ExchangeRequest, ExchangeResponse, HeldLease, Lease, LeaseId, Report, ResultSetId,
-    ResultSetOptions, WorkerDescription, format_unique_name, get_machine_name,
+    ResultSetOptions, WorkerDescription, format_unique_name,
 };
-pub use resolution::{NextExecution, Requirement, Resolution, VerdictMismatch, find_mismatch, resolve_seed};
+pub use relaysim_runner::verdict_policy::{
+    Execution, NextExecution, PrefixCheck, Requirement, Resolution, VerdictMismatch, find_mismatch, get_machine_name,
+    resolve_seed,
+};
 pub use scheduler::{
     AcceptedBatch, Campaign, CampaignOptions, CampaignState, CampaignStatus, Effects, LeasePolicy, QuarantinedWorker,
     RecordedRequests, ResultSet, RunningSeed, Scheduler, VerdictQuery, WorkerActivity, WorkerStatus,

@@ -1,15 +1,13 @@
 //! The messages between a worker and the scheduler, independent of the transport.
 
-use crate::execution::is_default;
+use crate::encoding::is_default;
 use crate::{Batch, Execution, Requirement, SeedSet};
 use relaysim_format::{BuildId, TimedOutRun};
 use relaysim_runner::VerificationRate;
+use relaysim_runner::verdict_policy::{NAME_SEPARATOR, get_machine_name};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-
-/// Precedes the suffix that distinguishes the processes of one machine.
-const NAME_SEPARATOR: char = '~';
 
 /// A result set's key in one ledger.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -18,11 +16,6 @@ pub struct ResultSetId(pub i64);
 /// A campaign's key in one ledger.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CampaignId(pub i64);
-
-/// Returns the part of `worker_name` that a restart keeps. Workers with one machine name do not verify each other.
-pub fn get_machine_name(worker_name: &str) -> &str {
-    worker_name.split_once(NAME_SEPARATOR).map_or(worker_name, |(machine_name, _)| machine_name)
-}
 
 /// Returns a name with the machine name of `worker_name`, for the process with `session_id`.
 pub fn format_unique_name(worker_name: &str, session_id: u32) -> String {

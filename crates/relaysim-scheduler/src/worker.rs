@@ -6,12 +6,12 @@
 //! 2. Until [`WorkerState::compute_exchange_time`], and also during step 1: start each [`WorkerState::take_task`], and
 //!    pass its result to [`WorkerState::record_result`].
 
-use crate::batch::round_seconds;
 use crate::{
     AttemptError, Batch, ExchangeRequest, ExchangeResponse, Execution, HeldLease, Lease, LeaseId, Report, Requirement,
     SeedSet, WorkerDescription, format_unique_name,
 };
 use relaysim_format::{BuildId, Verdict};
+use relaysim_runner::verdict_policy::round_seconds;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;

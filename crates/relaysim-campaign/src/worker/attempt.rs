@@ -298,14 +298,13 @@ impl<C: Coordinator> Attempt<C> {
         let mut execution = self.add_execution(&current.outcome, repeated.filter(|_| is_replay), Vec::new());
         for other in self.task.get_executions() {
             if compare_outcomes(&other.outcome, &current.outcome) == Comparison::PossiblyTruncated {
-                let is_requested =
-                    other.is_hang() && repeated.is_some_and(|hang| hang.outcome.trace_hash == other.outcome.trace_hash);
                 let earlier =
                     EarlierExecution { outcome: other.outcome.clone(), bundle: self.load_bundle(spec, other).await? };
-                let check = check_hang_prefix(earlier, &current.bundle, is_requested);
-                execution
-                    .prefix_checks
-                    .extend(check.map(|is_prefix| PrefixCheck { other_hash: other.outcome.trace_hash, is_prefix }));
+                execution.prefix_checks.extend(check_hang_prefix(
+                    earlier,
+                    &current,
+                    repeated.map(|other| &other.outcome),
+                ));
                 self.lock_new_executions()[0].prefix_checks.clone_from(&execution.prefix_checks);
             }
         }

@@ -4,7 +4,6 @@ mod columns;
 mod passes;
 
 pub use passes::EncodedPasses;
-pub(crate) use passes::round_seconds;
 
 use crate::{DecodeError, SeedSet, get_machine_name};
 use itertools::Itertools;

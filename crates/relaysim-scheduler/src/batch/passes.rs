@@ -8,11 +8,11 @@ use crate::DecodeError;
 use crate::encoding::{base64_text, compress_bytes, decompress_bytes};
 use integer_encoding::VarIntReader;
 use relaysim_format::{Compressed, FaultStatistics, TraceHash, Verdict};
+use relaysim_runner::verdict_policy::MICROSECONDS_PER_SECOND;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::mem::take;
 
-const MICROSECONDS_PER_SECOND: f64 = 1e6;
 /// Precedes the 8 bytes of a duration that is no whole number of microseconds.
 const EXACT_TAG: u64 = 0;
 /// Stands for the previous duration.
@@ -22,11 +22,6 @@ const TAG_COUNT: u64 = 2;
 /// Passing verdicts, without loss. Its JSON is a Base64 string.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EncodedPasses(#[serde(with = "base64_text")] pub Vec<u8>);
-
-/// Rounds `seconds` to the precision that takes the least space.
-pub(crate) fn round_seconds(seconds: f64) -> f64 {
-    (seconds * MICROSECONDS_PER_SECOND).round() / MICROSECONDS_PER_SECOND
-}
 
 fn write_seconds(output: &mut Vec<u8>, seconds: f64, previous: f64) {
     let microseconds = (seconds * MICROSECONDS_PER_SECOND).round() as u32;

@@ -7,7 +7,7 @@
 use super::attempts::Attempts;
 use super::quarantine::MachineHealth;
 use super::{Campaign, CampaignState};
-use crate::execution::is_default;
+use crate::encoding::is_default;
 use crate::seed_set::{have_overlap, to_range};
 use crate::tracked_map::TrackedMap;
 use crate::{CampaignId, Execution, LeaseId, Requirement, ResultSetOptions, SeedSet};

@@ -1,7 +1,7 @@
 //! The workers' names and heartbeats. A lease lasts as long as the heartbeat of its worker.
 
 use super::Scheduler;
-use crate::execution::is_default;
+use crate::encoding::is_default;
 use crate::{ExchangeRequest, ExchangeResponse, ResultSetId, WorkerDescription, get_machine_name};
 use serde::{Deserialize, Serialize};
 

@@ -1,24 +1,17 @@
-//! The policy that turns executions into a verdict.
+//! The policy that turns executions into a verdict, for campaigns and plain `cargo test` alike. It does no I/O.
 
-use relaysim_format::{FailureCause, FailureKind, Outcome, RunSummary};
+mod execution;
+mod resolution;
+
+pub use execution::{Execution, MICROSECONDS_PER_SECOND, NAME_SEPARATOR, PrefixCheck, get_machine_name, round_seconds};
+pub use resolution::{NextExecution, Requirement, Resolution, VerdictMismatch, find_mismatch, resolve_seed};
+
+use relaysim_format::{FailureCause, FailureKind, Outcome};
 use std::time::Duration;
 
 const INITIAL_RUN_TIMEOUT: Duration = Duration::from_hours(1);
 const MIN_DEFAULT_RUN_TIMEOUT: Duration = Duration::from_mins(10);
 const MEDIAN_PASS_FACTOR: u32 = 30;
-
-/// What follows from an execution.
-#[derive(Debug, PartialEq, Eq)]
-pub enum Decision {
-    /// The current execution is the verdict.
-    AcceptCurrent,
-    /// The earlier execution is the verdict, although the current one did not complete.
-    AcceptEarlier,
-    /// The current execution becomes the provisional outcome, and the seed runs again.
-    Rerun,
-    /// The executions differ in a way that load cannot cause.
-    ReportNondeterminism,
-}
 
 /// Returns the hang timeout of an execution. `first_timeout` is that of the seed's first one.
 pub fn compute_hang_timeout(first_timeout: Duration, is_rerun: bool) -> Duration {
@@ -85,30 +78,6 @@ pub fn compare_outcomes(first: &Outcome, second: &Outcome) -> Comparison {
     }
 }
 
-/// Compares `current` with the provisional outcome `earlier`. Load can cause a hang, so a completed execution wins.
-///
-/// `summaries` are those of both executions, if they are available. They matter only if one of the two is a hang.
-pub fn decide_seed(
-    earlier: Option<&Outcome>,
-    current: &Outcome,
-    summaries: Option<[&RunSummary; 2]>,
-    is_sampled: bool,
-) -> Decision {
-    match earlier {
-        Some(_) if summaries.is_some_and(|[first, second]| crate::has_divergent_hang(first, second)) => {
-            Decision::ReportNondeterminism
-        }
-        Some(earlier) => match compare_outcomes(earlier, current) {
-            Comparison::Different => Decision::ReportNondeterminism,
-            Comparison::Equal => Decision::AcceptCurrent,
-            Comparison::PossiblyTruncated if is_hang(earlier) => decide_seed(None, current, None, is_sampled),
-            Comparison::PossiblyTruncated => Decision::AcceptEarlier,
-        },
-        None if is_sampled || current.failure.is_some() => Decision::Rerun,
-        None => Decision::AcceptCurrent,
-    }
-}
-
 /// Returns the cause of a seed whose executions differ.
 pub fn describe_nondeterminism(first: &Outcome, second: &Outcome) -> FailureCause {
     let is_emulated = first.missing_guard_layers != second.missing_guard_layers;
@@ -133,7 +102,6 @@ pub fn describe_nondeterminism(first: &Outcome, second: &Outcome) -> FailureCaus
 
 #[cfg(test)]
 mod tests {
-    use super::Decision::*;
     use super::*;
     use relaysim_format::{RunCounters, TraceHash};
 
@@ -164,39 +132,6 @@ mod tests {
             wall_seconds: 0.0,
             worker: String::new(),
             missing_guard_layers: Vec::new(),
-        }
-    }
-
-    #[test]
-    fn decides_each_pair_of_executions() {
-        let pass = &create_outcome(None, 1, 9);
-        let other_pass = &create_outcome(None, 2, 9);
-        let panic = &create_outcome(Some(FailureKind::Panic), 1, 9);
-        let hang = &create_outcome(Some(FailureKind::Hang), 3, 4);
-        let later_hang = &create_outcome(Some(FailureKind::Hang), 4, 5);
-        let divergent_hang = &create_outcome(Some(FailureKind::Hang), 5, 4);
-        for (earlier, current, is_sampled, expected) in [
-            (None, pass, false, AcceptCurrent),
-            (None, pass, true, Rerun),
-            (None, panic, false, Rerun),
-            (None, hang, false, Rerun),
-            (Some(pass), pass, true, AcceptCurrent),
-            (Some(panic), panic, false, AcceptCurrent),
-            (Some(pass), other_pass, true, ReportNondeterminism),
-            (Some(pass), panic, true, ReportNondeterminism),
-            (Some(panic), pass, false, ReportNondeterminism),
-            (Some(pass), hang, true, AcceptEarlier),
-            (Some(panic), hang, false, AcceptEarlier),
-            (Some(hang), hang, false, AcceptCurrent),
-            (Some(hang), later_hang, false, Rerun),
-            (Some(hang), divergent_hang, false, ReportNondeterminism),
-            (Some(pass), &create_outcome(Some(FailureKind::Hang), 6, 10), true, ReportNondeterminism),
-            (Some(hang), &create_outcome(Some(FailureKind::Deadlock), 7, 4), false, Rerun),
-            (Some(hang), pass, false, AcceptCurrent),
-            (Some(hang), pass, true, Rerun),
-            (Some(hang), panic, false, Rerun),
-        ] {
-            assert_eq!(decide_seed(earlier, current, None, is_sampled), expected, "{earlier:?} then {current:?}");
         }
     }
 

@@ -1,8 +1,6 @@
 //! The verdict policy: a pure function of a seed's set of executions.
 
-use crate::Execution;
-use itertools::Itertools;
-use relaysim_runner::verdict_policy::{Comparison, compare_outcomes, describe_nondeterminism};
+use super::{Comparison, Execution, compare_outcomes, describe_nondeterminism};
 use serde::{Deserialize, Serialize};
 
 /// The results that a second execution must confirm.
@@ -38,7 +36,7 @@ pub enum NextExecution<'a> {
     /// It is the first one.
     First,
     /// It repeats this execution. If that is a hang, it takes a checkpoint there and reports a
-    /// [`PrefixCheck`](crate::PrefixCheck). If that is another failure, it has the input of that failure's replay.
+    /// [`PrefixCheck`](super::PrefixCheck). If that is another failure, it has the input of that failure's replay.
     Repeat(&'a Execution),
 }
 
@@ -136,7 +134,9 @@ fn sort_executions(executions: &[Execution]) -> Vec<&Execution> {
 
 /// Prefers a pair with the verdict, then one with a completed failure, and then one with bundles.
 fn find_differing_pair<'a>(executions: &[&'a Execution]) -> Option<[&'a Execution; 2]> {
-    let pairs = executions.iter().copied().tuple_combinations().filter(|(first, second): &(&Execution, &Execution)| {
+    let pairs = (0..executions.len())
+        .flat_map(|index| executions[index + 1..].iter().map(move |other| (executions[index], *other)));
+    let pairs = pairs.filter(|(first, second)| {
         compare_outcomes(&first.outcome, &second.outcome) == Comparison::Different
             || first.find_prefix_check(second) == Some(false)
             || (first.is_verdict && first.is_hang() && !second.is_hang())

@@ -1,10 +1,23 @@
 //! What the verdict policy knows about one execution of a seed.
 
-use crate::batch::round_seconds;
-use crate::get_machine_name;
+use super::is_hang;
 use relaysim_format::{FailureKind, Outcome, TraceHash, Verdict};
-use relaysim_runner::verdict_policy::is_hang;
 use serde::{Deserialize, Serialize};
+
+/// Precedes the suffix that distinguishes the processes of one machine.
+pub const NAME_SEPARATOR: char = '~';
+/// The unit of [`round_seconds`].
+pub const MICROSECONDS_PER_SECOND: f64 = 1e6;
+
+/// Returns the part of `worker_name` that a restart keeps. Workers with one machine name do not verify each other.
+pub fn get_machine_name(worker_name: &str) -> &str {
+    worker_name.split_once(NAME_SEPARATOR).map_or(worker_name, |(machine_name, _)| machine_name)
+}
+
+/// Rounds `seconds` to the precision that takes the least space in a ledger.
+pub fn round_seconds(seconds: f64) -> f64 {
+    (seconds * MICROSECONDS_PER_SECOND).round() / MICROSECONDS_PER_SECOND
+}
 
 /// One execution of a seed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,7 +50,7 @@ pub struct PrefixCheck {
     pub is_prefix: bool,
 }
 
-pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
@@ -88,7 +101,8 @@ impl Execution {
         self.replayed_machine.as_deref().unwrap_or(self.get_machine_name())
     }
 
-    pub(crate) fn get_machine_name(&self) -> &str {
+    /// Returns the machine that ran it.
+    pub fn get_machine_name(&self) -> &str {
         get_machine_name(&self.outcome.worker)
     }
 
@@ -99,11 +113,11 @@ impl Execution {
     }
 
     /// Returns the result of a comparison of the two traces, if the worker of either has made one.
-    pub(crate) fn find_prefix_check(&self, other: &Self) -> Option<bool> {
+    pub(super) fn find_prefix_check(&self, other: &Self) -> Option<bool> {
         [(self, other), (other, self)].into_iter().filter_map(|(own, other)| own.find_own_prefix_check(other)).min()
     }
 
-    pub(crate) fn find_own_prefix_check(&self, other: &Self) -> Option<bool> {
+    pub(super) fn find_own_prefix_check(&self, other: &Self) -> Option<bool> {
         let checks = self.prefix_checks.iter().filter(|check| check.other_hash == other.outcome.trace_hash);
         checks.map(|check| check.is_prefix).min()
     }
