@@ -2,20 +2,30 @@
 # Measures a scratch farm with the load generator. docs/farm.md has the results.
 #
 # Usage: tests/farm-load.sh BUILD sqlite|POSTGRESQL_URL throughput|failures|sharing WORKER_COUNT SECONDS
-# BUILD is an archived build of examples/relay-chain. The database must be empty.
+# BUILD is an archived build of examples/relay-chain. The database must be empty. With PostgreSQL, COORDINATOR_COUNT
+# coordinators listen on consecutive ports from PORT.
 set -eu
 build=$(realpath "$1") ledger=$2 workload=$3 worker_count=$4 seconds=$5
 programs=${PROGRAM_DIRECTORY:-$PWD/target/release}
-address=${ADDRESS:-127.0.0.1:7400}
-directory=$(mktemp -d)
-export RELAYSIM_TOKEN=0123456789abcdef0123456789abcdef RELAYSIM_FARM=http://$address
-trap 'kill $(jobs -p) 2> /dev/null; wait; rm -rf "$directory"' EXIT
+ports=$(seq "${PORT:-7400}" $((${PORT:-7400} + ${COORDINATOR_COUNT:-1} - 1)))
+# The clients stand for 200 machines, so their builds should not compete for the ledger's disk: put TMPDIR in memory.
+directory=$(mktemp -d) data_directory=$(mktemp -dp "$PWD/target")
+RELAYSIM_FARM=$(printf 'http://127.0.0.1:%s\n' $ports | paste -sd,)
+export RELAYSIM_TOKEN=0123456789abcdef0123456789abcdef RELAYSIM_FARM
+url=${RELAYSIM_FARM%%,*} header="Authorization: Bearer $RELAYSIM_TOKEN"
+trap 'kill $(jobs -p) 2> /dev/null; wait; rm -rf "$directory" "$data_directory"' EXIT
 ulimit -n 20000
 cd "$directory"
 
 run_campaign() {
     exec timeout "${time_limit:-0}" "$programs/relaysim" run relay_chain --farm "$RELAYSIM_FARM" --executable "$@" \
         --parameter duration=40s --parameter session_count=10
+}
+
+# Prints the ID and the verdict count of the campaign with the most verdicts.
+find_largest_campaign() {
+    curl -s -H "$header" "$url/api/campaigns?limit=1000" | python3 -c 'import json, sys
+print(*max(((row["id"], row["passed_count"] + row["failed_count"]) for row in json.load(sys.stdin)), key=lambda row: row[1]))'
 }
 
 # Prints the wall time and the peak memory of a command.
@@ -28,9 +38,11 @@ print(f"{sys.argv[1]}: {time.monotonic() - start_time:.2f} s, {peak_mib} MiB, ex
 }
 
 if [ "$ledger" != sqlite ]; then export RELAYSIM_LEDGER_URL=$ledger; fi
-"$programs/relaysim" farm coordinator --listen "$address" --data-directory farm > coordinator.log 2>&1 &
-coordinator_pid=$!
-until "$programs/relaysim" farm list > /dev/null 2>&1; do sleep 0.2; done
+for port in $ports; do
+    "$programs/relaysim" farm coordinator --listen "127.0.0.1:$port" --data-directory "$data_directory" > "coordinator-$port.log" 2>&1 &
+    coordinator_pid=$!
+    until grep -qs Listening "coordinator-$port.log"; do sleep 0.2; done
+done
 options=(--seeds 0..1000000000)
 if [ "$workload" = failures ]; then
     printf '[[fault]]\nat = "1s"\nkind = "isolate"\nhost = "server-*"\nduration = "1h"\n' > schedule.toml
@@ -51,6 +63,7 @@ for index in $(seq "$process_count"); do
 done
 if [ "$workload" = sharing ]; then
     sleep $((seconds / interval_count))
+    read -r _ start_count < <(find_largest_campaign)
     start_seconds=$SECONDS client_pids=()
     for index in $(seq 200); do
         time_limit=$((seconds - seconds / interval_count)) run_campaign "build-$index" --seeds 0..1000 > /dev/null 2>&1 &
@@ -58,22 +71,23 @@ if [ "$workload" = sharing ]; then
     done
     passed_count=0
     for pid in "${client_pids[@]}"; do if wait "$pid"; then passed_count=$((passed_count + 1)); fi; done
-    echo "$passed_count of 200 campaigns passed in $((SECONDS - start_seconds)) s"
+    read -r _ end_count < <(find_largest_campaign)
+    duration=$((SECONDS - start_seconds))
+    echo "$passed_count of 200 campaigns passed in $duration s; the long one had $(((end_count - start_count) / duration)) verdicts/s"
 fi
 wait "${load_pids[@]}"
 cat load-1.log
 echo "coordinator: $(ps -o times= -p $coordinator_pid | xargs) s of CPU, $(grep VmHWM /proc/$coordinator_pid/status | xargs)"
 
-header="Authorization: Bearer $RELAYSIM_TOKEN"
-read -r id verdict_count < <(curl -s -H "$header" "$RELAYSIM_FARM/api/campaigns?limit=1000" | python3 -c 'import json, sys
-print(*max(((row["id"], row["passed_count"] + row["failed_count"]) for row in json.load(sys.stdin)), key=lambda row: row[1]))')
+read -r id verdict_count < <(find_largest_campaign)
 "$programs/relaysim" farm cancel "$id" > /dev/null 2>&1
 if [ "$ledger" = sqlite ]; then
-    byte_count=$(stat -c %s farm/farm.sqlite)
+    byte_count=$(stat -c %s "$data_directory/farm.sqlite")
 else
     byte_count=$(psql -At "$ledger" -c "SELECT pg_total_relation_size('batches')")
 fi
 echo "$verdict_count verdicts, $((byte_count / verdict_count)) bytes each"
-measure_command page curl -fs -H "$header" "$RELAYSIM_FARM/campaigns/$id"
+measure_command page curl -fs -H "$header" "$url/campaigns/$id"
+measure_command history curl -fs -H "$header" "$url/api/history/$id"
 measure_command "attach with a report" "$programs/relaysim" farm attach "$id" --report report.json
 measure_command prune "$programs/relaysim" farm prune --older-than 0s --drop-passes

@@ -29,7 +29,7 @@ CREATE TABLE inactive_result_sets (
     state BYTEA NOT NULL
 );
 
--- A row has either one failed verdict, or the passes of one batch. It is never updated.
+-- A row has one failed verdict, the passes of one batch, or those of small batches that it replaces. It is never updated.
 CREATE TABLE batches (
     result_set_id BIGINT NOT NULL,
     revision BIGINT NOT NULL,
@@ -45,9 +45,13 @@ CREATE TABLE batches (
     -- The totals of its passes. Empty for so few passes that decoding them is as fast.
     totals BYTEA NOT NULL,
     verdicts BYTEA NOT NULL,
+    -- The positions, checksums and sizes of the rows that it replaces. Empty if it is a batch of its own.
+    members BYTEA NOT NULL,
     PRIMARY KEY (result_set_id, revision, first_seed)
 );
 CREATE INDEX batches_by_seed ON batches (result_set_id, last_seed, first_seed);
+CREATE INDEX small_batches ON batches (result_set_id, revision, first_seed) WHERE failure_kind IS NULL AND verdict_count < 16;
+CREATE INDEX merged_batches ON batches (result_set_id, revision, first_seed) WHERE LENGTH(members) > 0;
 CREATE INDEX failures_by_revision ON batches (result_set_id, revision, first_seed) WHERE failure_kind IS NOT NULL;
 CREATE INDEX failures_by_seed ON batches (result_set_id, first_seed) WHERE failure_kind IS NOT NULL;
 
@@ -65,8 +69,8 @@ ALTER TABLE campaigns DROP COLUMN median_pass_ms;
 ALTER TABLE campaigns DROP COLUMN expectations;
 ALTER TABLE campaigns DROP COLUMN has_expectations;
 ALTER TABLE result_sets DROP COLUMN last_pruned_seed;
--- 1 while a prune has deleted only some of its passes.
-ALTER TABLE result_sets ADD COLUMN has_pass_rows BIGINT NOT NULL DEFAULT 0;
+-- While a prune has deleted only some of its passes: the revision at which it continues.
+ALTER TABLE result_sets ADD COLUMN next_pruned_revision BIGINT;
 CREATE INDEX receipts_by_campaign ON receipts (campaign_id);
 
 -- The size of the compressed build, or 0 if an earlier release stored it.

@@ -23,7 +23,7 @@ pub use campaign::{CampaignKey, CampaignRequest, CampaignSpec};
 pub use error::{CampaignError, format_error};
 pub use ledger::{
     CampaignHistory, CampaignProgress, CampaignStatus, ExchangeCommit, HighWaterMark, Ledger, ObsoleteBundle, Removal,
-    RetentionPolicy, SubmissionResponse, VerdictCursor, VerdictSelection,
+    RetentionPolicy, SchedulerHandover, SubmissionResponse, VerdictCursor, VerdictSelection,
 };
 pub use local::{LocalCampaign, OutputDirectory};
 pub use protocol::Coordinator;

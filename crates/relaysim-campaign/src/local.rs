@@ -113,7 +113,6 @@ impl LocalCampaign {
         let (commit_sender, commit_receiver) = watch::channel(());
         let coordinator = LocalCoordinator {
             directory: self.directory.clone(),
-
             build: self.build.clone(),
             commit_sender,
             saves_passes: self.saves_passes,
@@ -166,13 +165,15 @@ impl LocalCampaign {
 
 struct LocalCoordinator {
     directory: OutputDirectory,
-
     build: Arc<VerifiedBuild>,
     commit_sender: watch::Sender<()>,
     saves_passes: bool,
 }
 
 impl Coordinator for LocalCoordinator {
+    // Users list the directory `failures`.
+    const SAVES_FAILURES_ONCE: bool = false;
+
     fn saves_passes(&self) -> bool {
         self.saves_passes
     }

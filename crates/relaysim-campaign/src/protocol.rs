@@ -18,7 +18,7 @@ pub const MAX_LEASES_PER_WORKER: usize = 16_384;
 /// The limit on the length of a worker's name, without the suffix that it can get.
 pub const MAX_WORKER_NAME_BYTES: usize = 200;
 
-/// What the provisional bundle of a failure lacks to describe its execution.
+/// What the bundle of an unconfirmed failure lacks to describe its execution.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FailureOrigin {
     /// The task of the execution.
@@ -48,13 +48,13 @@ impl FailureOrigin {
         Self { task_id, worker, wall_seconds, missing_guard_layers, generation, prefix_checks, replayed_machine }
     }
 
-    /// Returns the report of the execution whose bundle has `summary`.
-    pub fn into_report(self, summary: &RunSummary) -> Result<ReportedFailure, CampaignError> {
+    /// Returns the report of the execution whose bundle has `key` and `summary`.
+    pub fn into_report(self, key: &str, summary: &RunSummary) -> Result<ReportedFailure, CampaignError> {
         let Self { task_id, worker, wall_seconds, missing_guard_layers, generation, prefix_checks, replayed_machine } =
             self;
         let outcome = Outcome::from_summary(summary, Duration::ZERO, &worker).map_err(CampaignError::InvalidInput)?;
         let execution = Execution::new(Outcome { wall_seconds, missing_guard_layers, ..outcome });
-        let bundle_key = Some(crate::store::format_provisional_key(task_id));
+        let bundle_key = Some(key.to_owned());
         Ok(ReportedFailure {
             task_id,
             execution: Execution { generation, prefix_checks, replayed_machine, bundle_key, ..execution },
@@ -91,6 +91,10 @@ impl ReleaseVersion {
 pub trait Coordinator: Send + Sync + 'static {
     /// False in a simulation, which has only [`Self::intercept_execution`]. A worker then searches for no divergence.
     const HAS_EXECUTABLE_BUILDS: bool = true;
+
+    /// Whether a seed's first failure is saved under the key of its verdict, which then needs no second upload. If
+    /// another verdict follows, that bundle remains among those of the verdicts.
+    const SAVES_FAILURES_ONCE: bool = true;
 
     /// Returns whether the bundles of passing seeds are saved too.
     fn saves_passes(&self) -> bool {
@@ -160,9 +164,12 @@ mod tests {
         let expected = Execution {
             generation: 1,
             replayed_machine: Some("faulty".into()),
-            bundle_key: Some(crate::store::format_provisional_key(TaskId::default())),
+            bundle_key: Some("key".into()),
             ..Execution::new(Outcome::from_summary(&summary, Duration::from_secs(1), "a").unwrap())
         };
-        assert_eq!(FailureOrigin::new(TaskId::default(), &expected).into_report(&summary).unwrap().execution, expected);
+        assert_eq!(
+            FailureOrigin::new(TaskId::default(), &expected).into_report("key", &summary).unwrap().execution,
+            expected
+        );
     }
 }

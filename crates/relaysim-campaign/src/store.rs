@@ -3,7 +3,7 @@
 //! | Key in an output directory | Key on a farm | Object |
 //! | --- | --- | --- |
 //! | `builds/BUILD_ID` | `builds/BUILD_ID-UPLOAD/executable.zst` | An executable |
-//! | `failures/TEST-SEED-DIGEST.bundle` | `failures/RESULT_SET/TEST-SEED-DIGEST.bundle` | The bundle of a verdict |
+//! | `failures/TEST-SEED-DIGEST.bundle` | `failures/RESULT_SET/TEST-SEED-DIGEST.bundle` | The bundle of a verdict. On a farm, also of a seed's first failure |
 //! | `provisional/RESULT_SET/SEED-TOKEN-NONCE.bundle` | The same | The bundle of an execution that awaits its comparison |
 //!
 //! Different contents never share a key, so a worker with a stale lease cannot replace the bundle of a verdict.
@@ -16,10 +16,12 @@ use futures_util::{StreamExt, TryStreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::{ObjectStore, ObjectStoreExt};
 use relaysim_runner::format_failure_key;
+use std::collections::HashSet;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime};
 
 /// Keeps a file name below the usual limit of 255 bytes.
 const MAX_KEY_LENGTH: usize = 220;
@@ -38,6 +40,8 @@ pub struct Store {
     preferred_index: Arc<AtomicUsize>,
     /// The root of a store in the local file system.
     directory: Option<Arc<Path>>,
+    /// The inode and creation time of each subdirectory whose entry, and those of its ancestors, a write has synced.
+    synced_directories: Arc<Mutex<HashSet<(u64, SystemTime)>>>,
 }
 
 impl Store {
@@ -53,7 +57,12 @@ impl Store {
     /// Creates a store whose `endpoints` all have the same objects. They need no timeout of their own.
     pub fn from_endpoints(endpoints: Vec<Arc<dyn ObjectStore>>) -> Self {
         assert!(!endpoints.is_empty(), "a store needs at least one endpoint");
-        Self { endpoints: endpoints.into(), preferred_index: Arc::default(), directory: None }
+        Self {
+            endpoints: endpoints.into(),
+            preferred_index: Arc::default(),
+            directory: None,
+            synced_directories: Arc::default(),
+        }
     }
 
     /// Returns after `bytes` is durable under `key`.
@@ -64,12 +73,19 @@ impl Store {
             self.limit_time(timeout, objects.put(&key.into(), bytes.clone().into())).await.map(drop)
         })
         .await?;
+        let Some(directory) = &self.directory else { return Ok(()) };
+        let metadata = directory.join(key).with_file_name("").metadata().ok();
+        let identity = metadata.and_then(|metadata| Some((metadata.ino(), metadata.created().ok()?)));
+        let lock_directories = || self.synced_directories.lock().expect("no holder of the lock panics");
+        if identity.is_some_and(|identity| lock_directories().contains(&identity)) {
+            return Ok(());
+        }
         // `put` syncs a directory's entry only if it created the directory. An earlier call can have failed to.
-        let ancestors = Path::new(key).ancestors().skip(2);
-        for path in ancestors.filter_map(|ancestor| Some(self.directory.as_ref()?.join(ancestor))).collect::<Vec<_>>() {
+        for path in Vec::from_iter(Path::new(key).ancestors().skip(2).map(|ancestor| directory.join(ancestor))) {
             let sync = async { tokio::fs::File::open(&path).await?.sync_all().await };
             sync.await.map_err(|source| CampaignError::File { path: path.clone(), source })?;
         }
+        lock_directories().extend(identity);
         Ok(())
     }
 
@@ -237,6 +253,12 @@ pub(crate) fn format_provisional_prefix(id: ResultSetId) -> String {
 pub fn format_provisional_key(TaskId { lease_id, seed }: TaskId) -> String {
     let LeaseId { result_set_id, fencing_token, nonce, .. } = lease_id;
     format!("{}/{seed}-{fencing_token}-{nonce}.bundle", format_provisional_prefix(result_set_id))
+}
+
+/// Returns whether an execution of the task `id` can have the bundle `key`.
+pub fn is_execution_key(key: &str, id: TaskId) -> bool {
+    key == format_provisional_key(id)
+        || parse_bundle_key(key) == Some((BundleKind::Failure, id.lease_id.result_set_id.0))
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use clap::Parser;
 use relaysim_campaign::protocol::{ExchangeRequest, ExchangeResponse, FailureOrigin};
 use relaysim_campaign::{CampaignError, CampaignSpec, Coordinator, ResultSetId, VerifiedBuild, Worker, WorkerOptions};
 use relaysim_farm::{ClientSecurity, FarmClient, PLAIN_HTTP_VARIABLE, RemoteCoordinator, Token, Url};
-use relaysim_format::{BuildId, RunRequest};
+use relaysim_format::{BuildId, RunRequest, RunSpec};
 use relaysim_runner::{Execution, RunnerCommand};
 use std::collections::{BTreeSet, HashMap};
 use std::num::NonZeroUsize;
@@ -23,7 +23,26 @@ use tokio::time::{Instant, sleep};
 const RECORDING_COUNT: u64 = 16;
 const START_DURATION: Duration = Duration::from_secs(2);
 
-type Recording = Arc<OnceCell<Execution>>;
+/// The executions of one test with one set of parameters.
+struct Recordings {
+    spec: RunSpec,
+    /// By `seed % RECORDING_COUNT`.
+    executions: [OnceCell<Execution>; RECORDING_COUNT as usize],
+}
+
+fn find_recordings(
+    list: &Mutex<Vec<Arc<Recordings>>>,
+    spec: &RunSpec,
+    create: impl FnOnce() -> Arc<Recordings>,
+) -> Arc<Recordings> {
+    let mut list = list.lock().expect("no holder of the lock panics");
+    let index =
+        list.iter().position(|other| (&other.spec.test, &other.spec.parameters) == (&spec.test, &spec.parameters));
+    match index {
+        Some(index) => list[index].clone(),
+        None => list.push_mut(create()).clone(),
+    }
+}
 
 #[derive(Parser)]
 struct Arguments {
@@ -53,8 +72,7 @@ struct Workload {
     arguments: Arguments,
     /// Keeps one copy of each build.
     remote: RemoteCoordinator,
-    /// By test, parameters and `seed % RECORDING_COUNT`.
-    recordings: Mutex<HashMap<(String, u64), Recording>>,
+    recordings: Mutex<Vec<Arc<Recordings>>>,
     busy_us: AtomicU64,
     download_count: AtomicU64,
     exchange_durations: Mutex<Vec<Duration>>,
@@ -63,6 +81,8 @@ struct Workload {
 struct MockCoordinator {
     /// Each fetch from `remote` takes a lock that all workers share.
     cached_builds: Mutex<HashMap<BuildId, Arc<VerifiedBuild>>>,
+    /// Avoids the lock of the shared list.
+    recordings: Mutex<Vec<Arc<Recordings>>>,
     client: FarmClient,
     workload: Arc<Workload>,
 }
@@ -74,9 +94,19 @@ impl Coordinator for MockCoordinator {
         execution: impl Future<Output = Result<Execution, E>> + Send,
     ) -> Result<Execution, E> {
         let (workload, spec) = (&self.workload, &request.spec);
-        let key = (format!("{} {:?}", spec.test, spec.parameters), spec.seed % RECORDING_COUNT);
-        let cell = workload.recordings.lock().expect("no holder of the lock panics").entry(key).or_default().clone();
-        let recording = cell.get_or_try_init(|| execution).await?;
+        let create_recordings = || Arc::new(Recordings { spec: spec.clone(), executions: Default::default() });
+        let recordings =
+            find_recordings(&self.recordings, spec, || find_recordings(&workload.recordings, spec, create_recordings));
+        let record_execution = async || {
+            let mut execution = execution.await?;
+            // 10,000 workers would keep 60 GB of the bundles of their sampled passes.
+            if execution.summary.get_failure().is_none() {
+                (execution.summary.trace, execution.summary.names) = Default::default();
+            }
+            Ok(execution)
+        };
+        let cell = &recordings.executions[(spec.seed % RECORDING_COUNT) as usize];
+        let recording = cell.get_or_try_init(record_execution).await?;
         let wall_time = workload.arguments.run_duration.mul_f64(0.8 + 0.4 * fastrand::Rng::with_seed(spec.seed).f64());
         // tokio rounds a deadline up to the next millisecond.
         sleep(wall_time.saturating_sub(Duration::from_millis(1))).await;
@@ -143,7 +173,12 @@ async fn main() -> anyhow::Result<()> {
         let client = create_client()?;
         client.select_random_coordinator();
         let worker = Worker::new(
-            MockCoordinator { cached_builds: Mutex::default(), client, workload: workload.clone() },
+            MockCoordinator {
+                cached_builds: Mutex::default(),
+                recordings: Mutex::default(),
+                client,
+                workload: workload.clone(),
+            },
             options,
         );
         workers.spawn(async move {

@@ -27,7 +27,8 @@ use std::time::Duration;
 use tokio::io::AsyncWrite;
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
-use transport::{Transport, compute_upload_time};
+use transport::Transport;
+pub(crate) use transport::compute_upload_time;
 
 /// Leaves time to renew the leases at another coordinator.
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(8);

@@ -114,7 +114,7 @@ impl Outcome {
             counters: summary.counters,
             fault_count: summary.schedule.faults.len() as u64,
             unfired_fault_count: summary.unfired_fault_count.into(),
-            fault_statistics: Compressed::encode(&summary.fault_statistics),
+            fault_statistics: Compressed::defer(summary.fault_statistics.clone()),
             coverage_counts: Compressed::encode(&summary.coverage_counts),
             markers: summary.markers.clone(),
             values: summary.values.clone(),

@@ -26,7 +26,7 @@ mod seed_set;
 mod tracked_map;
 mod worker;
 
-pub use batch::{Batch, EncodedPasses};
+pub use batch::{Batch, EncodedPasses, PassEncoder};
 pub use encoding::{DecodeError, base64_text, count_json_bytes, decode_record, encode_record};
 pub use memory_ledger::MemoryLedger;
 pub use protocol::{
@@ -45,4 +45,4 @@ pub use seed_set::SeedSet;
 pub use worker::{Task, TaskId, TaskResult, WorkerState};
 
 /// A ledger replaces its log with a snapshot once the changes have this multiple of the last snapshot's size.
-pub const MAX_LOG_GROWTH_FACTOR: usize = 8;
+pub const MAX_LOG_GROWTH_FACTOR: usize = 3;

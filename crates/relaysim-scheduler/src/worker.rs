@@ -6,8 +6,9 @@
 //! 2. Until [`WorkerState::compute_exchange_time`], and also during step 1: start each [`WorkerState::take_task`], and
 //!    pass its result to [`WorkerState::record_result`].
 
+use crate::batch::BatchBuilder;
 use crate::{
-    AttemptError, Batch, ExchangeRequest, ExchangeResponse, Execution, HeldLease, Lease, LeaseId, Report, Requirement,
+    AttemptError, ExchangeRequest, ExchangeResponse, Execution, HeldLease, Lease, LeaseId, Report, Requirement,
     SeedSet, WorkerDescription, format_unique_name,
 };
 use relaysim_format::{BuildId, Verdict};
@@ -23,8 +24,10 @@ const PREFETCH_LATENCY_FACTOR: u32 = 3;
 const MAX_PREFETCH_TIME: Duration = Duration::from_secs(2);
 /// If no seed starts for this time plus two mean run times, the queued ones are released to other workers.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The longest time for which a failure, an error or the result of a trial waits for others to share its commit.
-const MAX_FAILURE_DELAY: Duration = Duration::from_millis(50);
+/// The longest time for which an error or the result of a trial waits for others to share its commit.
+const MAX_URGENT_DELAY: Duration = Duration::from_millis(50);
+/// A failure waits for at most this part of the batch interval. The ledger has recorded it with its first upload.
+const FAILURE_DELAY_DIVISOR: u32 = 10;
 /// Results of this size as JSON are sent at once, which bounds requests and pages.
 const MAX_UNSENT_BYTES: u64 = 2 << 20;
 /// The first report of the time for which a campaign's first execution has run. The delay then doubles.
@@ -83,7 +86,7 @@ struct LeaseProgress {
     lease: Arc<Lease>,
     queued_seeds: SeedSet,
     running_tasks: BTreeMap<u64, RunningTask>,
-    verdicts: Vec<Verdict>,
+    batch: Option<Box<BatchBuilder>>,
     report: Report,
 }
 
@@ -103,6 +106,8 @@ pub struct WorkerState {
     report_time: Option<Duration>,
     unsent_bytes: u64,
     last_start_time: Duration,
+    /// A moving average of the time that a task takes besides its execution, as for the upload of a failure.
+    task_overhead: Duration,
     random: fastrand::Rng,
     poll_delay: Duration,
 }
@@ -122,6 +127,7 @@ impl WorkerState {
             report_time: None,
             unsent_bytes: 0,
             last_start_time: Duration::ZERO,
+            task_overhead: Duration::ZERO,
             poll_delay: Duration::ZERO,
         }
     }
@@ -184,29 +190,43 @@ impl WorkerState {
     /// Takes the result of a task, even if that was revoked.
     pub fn record_result(&mut self, id: TaskId, result: TaskResult, now: Duration) {
         let progress = self.leases.get_mut(&id.lease_id).expect("a lease remains while its task runs");
-        progress.running_tasks.remove(&id.seed);
-        let is_urgent = match result {
+        let task = progress.running_tasks.remove(&id.seed);
+        let outcome = match &result {
+            TaskResult::Verdict(verdict) => Some(&verdict.outcome),
+            TaskResult::Undecided(executions, _) => executions.last().map(|execution| &execution.outcome),
+        };
+        if let Some((task, outcome)) = task.zip(outcome) {
+            let run_time = Duration::try_from_secs_f64(outcome.wall_seconds).unwrap_or_default();
+            let overhead = now.saturating_sub(task.start_time).saturating_sub(run_time).min(MAX_PREFETCH_TIME);
+            self.task_overhead = (3 * self.task_overhead + overhead) / 4;
+        }
+        let batch_interval = self.response.batch_interval;
+        let select_delay = |is_urgent: bool, is_failure: bool| match (is_urgent, is_failure) {
+            (true, _) => MAX_URGENT_DELAY,
+            (false, true) => batch_interval / FAILURE_DELAY_DIVISOR,
+            (false, false) => batch_interval,
+        };
+        let delay = match result {
             TaskResult::Verdict(mut verdict) => {
                 for seconds in [&mut verdict.outcome.wall_seconds, &mut verdict.total_wall_seconds] {
                     *seconds = round_seconds(*seconds);
                 }
-                self.unsent_bytes += crate::count_json_bytes(&verdict);
-                let is_urgent = verdict.outcome.failure.is_some() || progress.lease.options.has_trials();
-                progress.verdicts.push(verdict);
-                is_urgent
+                let delay = select_delay(progress.lease.options.has_trials(), verdict.outcome.failure.is_some());
+                self.unsent_bytes += progress.batch.get_or_insert_default().add_verdict(verdict);
+                delay
             }
             TaskResult::Undecided(executions, error) => {
-                let is_urgent = error.is_some() || executions.iter().any(|execution| execution.bundle_key.is_some());
+                let delay =
+                    select_delay(error.is_some(), executions.iter().any(|execution| execution.bundle_key.is_some()));
                 // If the worker is the cause, it would fail on the whole range.
                 if let Some(AttemptError::Failed(_)) = error {
                     progress.queued_seeds = SeedSet::default();
                 }
                 progress.report.executions.extend(executions.into_iter().map(|execution| (id.seed, execution)));
                 progress.report.errors.extend(error.map(|error| (id.seed, error)));
-                is_urgent
+                delay
             }
         };
-        let delay = if is_urgent { MAX_FAILURE_DELAY } else { self.response.batch_interval };
         let report_time = if self.unsent_bytes < MAX_UNSENT_BYTES { now + delay } else { now };
         self.report_time = Some(self.report_time.map_or(report_time, |time| time.min(report_time)));
     }
@@ -218,7 +238,7 @@ impl WorkerState {
             let core_count = progress.queued_seeds.count_seeds() * u64::from(self.count_task_cores(&progress.lease));
             let mean_run_time = progress.lease.mean_run_time.unwrap_or(Duration::MAX);
             queued_core_count += core_count;
-            queued_seconds += core_count as f64 * mean_run_time.as_secs_f64();
+            queued_seconds += core_count as f64 * mean_run_time.saturating_add(self.task_overhead).as_secs_f64();
             has_long_run |= mean_run_time > MAX_PREFETCH_TIME && !progress.running_tasks.is_empty();
         }
         let idle_count = u64::from(self.count_free_cores()).saturating_sub(queued_core_count) as u32;
@@ -280,7 +300,7 @@ impl WorkerState {
         };
         self.is_starved = idle_core_count + prefetch_core_count > 0;
         self.leases.retain(|&id, progress| {
-            let batch = (!progress.verdicts.is_empty()).then(|| Batch::new(std::mem::take(&mut progress.verdicts)));
+            let batch = progress.batch.take().map(|builder| builder.into_batch());
             let report = Report { lease_id: id, batch, ..std::mem::take(&mut progress.report) };
             if report.batch.is_some() || !report.executions.is_empty() || !report.errors.is_empty() {
                 request.reports.push(report);
@@ -317,9 +337,9 @@ impl WorkerState {
             self.last_start_time = now;
         }
         for lease in std::mem::take(&mut response.leases) {
-            let (queued_seeds, (running_tasks, verdicts, report)) = (lease.seeds.clone(), Default::default());
+            let (queued_seeds, (running_tasks, batch, report)) = (lease.seeds.clone(), Default::default());
             self.leases
-                .insert(lease.id, LeaseProgress { lease: lease.into(), queued_seeds, running_tasks, verdicts, report });
+                .insert(lease.id, LeaseProgress { lease: lease.into(), queued_seeds, running_tasks, batch, report });
         }
         self.poll_delay = response.poll_interval.mul_f64(0.5 + f64::from(self.random.u8(..)) / 256.0);
         (self.response, self.response_time) = (response, now);

@@ -31,7 +31,7 @@ pub(super) fn encode_known_failures(known_failures: &KnownFailures) -> Option<St
 impl Ledger {
     /// Creates or resumes the campaign that `request` describes. Abandoned seeds get new attempts.
     pub async fn submit_campaign(&self, request: &CampaignRequest) -> Result<CampaignKey, CampaignError> {
-        let mut transaction = self.begin_write().await?;
+        let mut transaction = self.begin_scheduler_write().await?;
         let response = transaction.submit_campaign(request, false).await?;
         transaction.commit().await?;
         Ok(response.campaign)
@@ -59,7 +59,7 @@ impl Ledger {
     ) -> Result<SubmissionResponse, CampaignError> {
         // With the request in the key, a key that is reused for another request cannot return the wrong campaign.
         let key = blake3::hash(&serde_json::to_vec(&(idempotency_key, request))?).to_string();
-        let mut transaction = self.begin_write().await?;
+        let mut transaction = self.begin_scheduler_write().await?;
         let query = sqlx::query_scalar::<_, String>("SELECT receipt FROM receipts WHERE idempotency_key = $1");
         let response = match query.bind(&key).fetch_optional(&mut *transaction.connection).await? {
             Some(response) => serde_json::from_str(&response)?,
@@ -84,7 +84,7 @@ impl Ledger {
 
     /// Stops a campaign if it is active. Its verdicts remain.
     pub async fn cancel_campaign(&self, campaign: &CampaignKey) -> Result<(), CampaignError> {
-        let mut transaction = self.begin_write().await?;
+        let mut transaction = self.begin_scheduler_write().await?;
         let (scheduler, reason) = (transaction.load_scheduler().await?, Some("the campaign was cancelled".into()));
         scheduler.stop_campaign(campaign.result_set_id, campaign.id, CampaignState::Cancelled, reason);
         transaction.commit().await
@@ -92,7 +92,7 @@ impl Ledger {
 
     /// Ends every lease of a result set without waiting for its expiry, for a caller that knows the holders are dead.
     pub async fn revoke_leases(&self, id: ResultSetId) -> Result<(), CampaignError> {
-        let mut transaction = self.begin_write().await?;
+        let mut transaction = self.begin_scheduler_write().await?;
         let scheduler = transaction.load_scheduler().await?;
         for (_, campaign_id) in
             scheduler.find_active_campaigns(|_, _| true).into_iter().filter(|(set_id, _)| *set_id == id)

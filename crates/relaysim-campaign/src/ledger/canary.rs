@@ -10,7 +10,7 @@ use relaysim_scheduler::{Campaign, CampaignOptions, CampaignState, ResultSet, Re
 impl Ledger {
     /// Runs the canary of `campaign` again, because its bundle is lost or damaged.
     pub async fn restart_canary(&self, campaign: &CampaignKey) -> Result<(), CampaignError> {
-        let mut transaction = self.begin_write().await?;
+        let mut transaction = self.begin_scheduler_write().await?;
         if transaction.activate_result_set(campaign.result_set_id).await? {
             transaction.get_scheduler().forget_canary(campaign.result_set_id, campaign.id);
             transaction.start_canary(campaign.result_set_id, campaign.id).await?;

@@ -43,7 +43,7 @@ impl Ledger {
         if let Some(responses) = self.answer_idle_requests(&requests).await? {
             return Ok(ExchangeCommit { responses, obsolete_bundles: Vec::new() });
         }
-        let mut transaction = self.begin_write().await?;
+        let mut transaction = self.begin_scheduler_write().await?;
         let reports = requests.iter().flat_map(|request| &request.reports);
         transaction.activate_reported_sets(reports.map(|report| report.lease_id.result_set_id).collect()).await?;
         let deferred_names = std::mem::take(&mut transaction.writer.heartbeats).names;
@@ -80,7 +80,7 @@ impl Ledger {
 
     /// Records `failures`, and compares them with their verdicts. It changes no lease.
     pub async fn record_failures(&self, failures: Vec<ReportedFailure>) -> Result<(), CampaignError> {
-        let mut transaction = self.begin_write().await?;
+        let mut transaction = self.begin_scheduler_write().await?;
         transaction
             .activate_reported_sets(failures.iter().map(|failure| failure.task_id.lease_id.result_set_id).collect())
             .await?;
@@ -111,6 +111,7 @@ impl WriteTransaction {
                 self.get_scheduler().take_effects();
             self.obsolete_executions.extend(obsolete_executions);
             self.insert_batches(&batches).await?;
+            self.count_small_batches(&batches);
             self.add_to_totals(&batches);
             self.insert_mismatches(mismatches).await?;
             self.compare_related_sets(&batches, failures).await?;
@@ -127,7 +128,7 @@ impl WriteTransaction {
     async fn take_obsolete_bundles(&mut self) -> Result<Vec<ObsoleteBundle>, CampaignError> {
         let describe_bundle = |execution: Execution| {
             let is_failure = execution.is_failure() || execution.generation > 0;
-            // A late verdict has a bundle that equal verdicts share.
+            // A first failure and a late verdict have a bundle that equal verdicts share.
             let key = execution.bundle_key.filter(|key| !key.starts_with("failures/"))?;
             Some(ObsoleteBundle { key, is_failure })
         };

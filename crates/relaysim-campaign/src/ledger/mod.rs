@@ -16,6 +16,7 @@ mod exchange;
 mod high_water_mark;
 mod history;
 mod import;
+mod merging;
 mod mismatches;
 mod objects;
 mod resumption;
@@ -32,9 +33,10 @@ pub use exchange::{ExchangeCommit, ObsoleteBundle};
 pub use high_water_mark::HighWaterMark;
 pub use history::CampaignHistory;
 pub use retention::{Removal, RetentionPolicy};
+pub use scheduler_log::SchedulerHandover;
 pub use status::{CampaignProgress, CampaignStatus};
 
-use crate::{CampaignError, CampaignId};
+use crate::{CampaignError, CampaignId, ResultSetId};
 use exchange::DeferredHeartbeats;
 use high_water_mark::CommitId;
 use relaysim_scheduler::{Execution, LeasePolicy};
@@ -109,7 +111,10 @@ pub(crate) struct Writer {
     /// The epoch of the last write, if that was confirmed.
     epoch_id: Option<i64>,
     cache: Option<CachedScheduler>,
+    handover: SchedulerHandover,
     heartbeats: DeferredHeartbeats,
+    /// The passes that this process has stored in small rows since their last merge. It only triggers the next.
+    unmerged_pass_counts: BTreeMap<ResultSetId, u64>,
 }
 
 /// A connection pool to a ledger. Any number of processes can use one ledger.
@@ -267,7 +272,10 @@ impl Ledger {
     }
 
     async fn begin_write(&self) -> Result<WriteTransaction, CampaignError> {
-        let mut writer = self.pause_writes().await;
+        self.begin_locked_write(self.pause_writes().await).await
+    }
+
+    async fn begin_locked_write(&self, mut writer: OwnedMutexGuard<Writer>) -> Result<WriteTransaction, CampaignError> {
         let mut connection = self.pool.begin().await?;
         // Another process can see an unconfirmed commit, whose loss this one would not notice.
         let epoch_id = writer.epoch_id.take().unwrap_or_else(create_random_id);

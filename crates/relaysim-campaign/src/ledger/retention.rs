@@ -196,7 +196,7 @@ impl WriteTransaction {
     async fn delete_unreferenced_verdicts(&mut self) -> Result<bool, CampaignError> {
         let query = sqlx::query_scalar::<_, i64>("SELECT id FROM result_sets WHERE spec_digest = '' LIMIT 1");
         let Some(id) = query.fetch_optional(&mut *self.connection).await? else { return Ok(false) };
-        if self.delete_batches(id, "TRUE").await?.len() < MAX_DELETED_ROW_COUNT as usize {
+        if self.delete_batches(id, 0, "TRUE").await?.len() < MAX_DELETED_ROW_COUNT as usize {
             sqlx::query("DELETE FROM result_sets WHERE id = $1").bind(id).execute(&mut *self.connection).await?;
         }
         Ok(true)
@@ -205,30 +205,36 @@ impl WriteTransaction {
     /// Deletes some passes of a result set that stopped before `cutoff_ms`, and returns their number.
     /// Returns `None` if no such result set is left.
     async fn delete_passes(&mut self, cutoff_ms: i64) -> Result<Option<u64>, CampaignError> {
-        let query = sqlx::query_scalar::<_, i64>(AssertSqlSafe(format!(
-            "SELECT id FROM result_sets WHERE id IN ({OLD_RESULT_SETS_QUERY} AND MAX(passed_count) > 0)
-             AND (has_pruned_passes = 0 OR has_pass_rows = 1) LIMIT 1"
+        let query = sqlx::query_as::<_, (i64, i64)>(AssertSqlSafe(format!(
+            "SELECT id, COALESCE(next_pruned_revision, 0) FROM result_sets
+             WHERE id IN ({OLD_RESULT_SETS_QUERY} AND MAX(passed_count) > 0)
+             AND (has_pruned_passes = 0 OR next_pruned_revision IS NOT NULL) LIMIT 1"
         )));
-        let Some(id) = query.bind(cutoff_ms).fetch_optional(&mut *self.connection).await? else { return Ok(None) };
-        let pass_counts = self.delete_batches(id, "failure_kind IS NULL").await?;
+        let row = query.bind(cutoff_ms).fetch_optional(&mut *self.connection).await?;
+        let Some((id, revision)) = row else { return Ok(None) };
+        let rows = self.delete_batches(id, revision, "failure_kind IS NULL").await?;
+        let next_revision = rows.iter().map(|row| row.0).max().filter(|_| rows.len() == MAX_DELETED_ROW_COUNT as usize);
         let query =
-            sqlx::query("UPDATE result_sets SET has_pruned_passes = 1, has_pass_rows = $2 WHERE id = $1").bind(id);
-        query
-            .bind(i64::from(pass_counts.len() == MAX_DELETED_ROW_COUNT as usize))
-            .execute(&mut *self.connection)
-            .await?;
-        Ok(Some(pass_counts.iter().sum::<i64>() as u64))
+            sqlx::query("UPDATE result_sets SET has_pruned_passes = 1, next_pruned_revision = $2 WHERE id = $1");
+        query.bind(id).bind(next_revision).execute(&mut *self.connection).await?;
+        Ok(Some(rows.iter().map(|(_, pass_count)| *pass_count as u64).sum()))
     }
 
-    /// Deletes a bounded number of the result set's rows that satisfy the SQL `condition`. Returns their verdict counts.
-    async fn delete_batches(&mut self, id: i64, condition: &'static str) -> Result<Vec<i64>, CampaignError> {
-        let query = sqlx::query_scalar(AssertSqlSafe(format!(
+    /// Deletes a bounded number of the result set's first rows from `revision` on that satisfy the SQL `condition`.
+    /// Returns their revisions and verdict counts.
+    async fn delete_batches(
+        &mut self,
+        id: i64,
+        revision: i64,
+        condition: &'static str,
+    ) -> Result<Vec<(i64, i64)>, CampaignError> {
+        let query = sqlx::query_as(AssertSqlSafe(format!(
             "DELETE FROM batches WHERE (result_set_id, revision, first_seed) IN (
-                 SELECT result_set_id, revision, first_seed FROM batches WHERE result_set_id = $1 AND {condition}
-                 LIMIT {MAX_DELETED_ROW_COUNT}
-             ) RETURNING verdict_count"
+                 SELECT result_set_id, revision, first_seed FROM batches WHERE result_set_id = $1 AND revision >= $2
+                 AND {condition} ORDER BY revision, first_seed LIMIT {MAX_DELETED_ROW_COUNT}
+             ) RETURNING revision, verdict_count"
         )));
-        Ok(query.bind(id).fetch_all(&mut *self.connection).await?)
+        Ok(query.bind(id).bind(revision).fetch_all(&mut *self.connection).await?)
     }
 
     /// Shrinks the file of a SQLite ledger by a bounded amount. Returns whether it can have further free pages.

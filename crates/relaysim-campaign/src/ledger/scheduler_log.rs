@@ -1,14 +1,18 @@
 //! The scheduler's state in the ledger. Each process caches it, and reads only what other processes have changed.
 
 use super::sql::implement_from_row;
-use super::{Ledger, WriteTransaction, create_random_id};
+use super::{Ledger, WriteTransaction, Writer, create_random_id};
 use crate::{CampaignError, ResultSetId};
 use relaysim_scheduler::{LeasePolicy, MAX_LOG_GROWTH_FACTOR, ResultSet, Scheduler, decode_record, encode_record};
 use sqlx::{AnyConnection, AssertSqlSafe};
 use std::borrow::Cow;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 /// A log below this size is not replaced with a snapshot.
 const MIN_LOG_BYTES: usize = 256 << 10;
+/// An older cache is updated before a transaction, and not only within it.
+const MAX_CACHE_AGE: Duration = Duration::from_secs(1);
 
 /// A scheduler with the state of the log up to one row.
 #[derive(Debug)]
@@ -18,6 +22,34 @@ pub(super) struct CachedScheduler {
     position: (i64, i64),
     snapshot_bytes: usize,
     log_bytes: usize,
+    update_time: Instant,
+}
+
+/// Passes the scheduler from a dropped [`Ledger`] to the next one that connects to the same cluster. Otherwise, a
+/// timeout during the replay of a long log would start the next replay.
+#[derive(Clone, Debug, Default)]
+pub struct SchedulerHandover(Arc<Mutex<Option<CachedScheduler>>>);
+
+impl SchedulerHandover {
+    fn lock_cache(&self) -> MutexGuard<'_, Option<CachedScheduler>> {
+        self.0.lock().expect("no holder of the lock panics")
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        if let Some(cache) = self.cache.take() {
+            *self.handover.lock_cache() = Some(cache);
+        }
+    }
+}
+
+impl Writer {
+    async fn update_cache(&mut self, connection: &mut AnyConnection, policy: LeasePolicy) -> Result<(), CampaignError> {
+        let inherited_cache = self.handover.lock_cache().take();
+        self.cache = self.cache.take().or(inherited_cache);
+        update_cache(&mut self.cache, connection, policy).await
+    }
 }
 
 struct LogRow {
@@ -32,7 +64,7 @@ implement_from_row!(LogRow { columns: [revision, nonce, is_snapshot, changes] })
 impl CachedScheduler {
     fn new(policy: LeasePolicy) -> Self {
         let scheduler = Scheduler::new(policy, create_random_id() as u64);
-        Self { scheduler, position: (0, 0), snapshot_bytes: 0, log_bytes: 0 }
+        Self { scheduler, position: (0, 0), snapshot_bytes: 0, log_bytes: 0, update_time: Instant::now() }
     }
 
     fn add_row(&mut self, row: &LogRow) {
@@ -79,6 +111,7 @@ async fn update_cache(
         updated.add_row(row);
     }
     updated.scheduler.set_policy(policy);
+    updated.update_time = Instant::now();
     *cache = Some(updated);
     Ok(())
 }
@@ -92,6 +125,26 @@ pub(super) async fn query_inactive_result_set(
 }
 
 impl Ledger {
+    /// Makes a new ledger continue with the scheduler of its predecessor, and pass its own to its successor.
+    pub async fn set_handover(&self, handover: SchedulerHandover) {
+        self.writer.lock().await.handover = handover;
+    }
+
+    /// Starts a transaction that uses the scheduler. A long log is replayed first, because PostgreSQL ends a
+    /// transaction that is idle for 5 s, and other coordinators wait for its lock.
+    pub(super) async fn begin_scheduler_write(&self) -> Result<WriteTransaction, CampaignError> {
+        let mut writer = self.pause_writes().await;
+        // The second update reads what the others have written during the first.
+        for _ in 0..2 {
+            let start_time = Instant::now();
+            if writer.cache.as_ref().is_none_or(|cache| cache.update_time.elapsed() > MAX_CACHE_AGE) {
+                writer.update_cache(&mut *self.pool.acquire().await?, self.policy).await?;
+                writer.cache.as_mut().expect("the cache is current").update_time = start_time;
+            }
+        }
+        self.begin_locked_write(writer).await
+    }
+
     /// Calls `read` with the current scheduler, the ledger's time, and the result set `set_id` if that exists.
     pub(super) async fn read_scheduler<T>(
         &self,
@@ -104,7 +157,7 @@ impl Ledger {
         let mut inactive_set = None;
         // Another process can activate the result set between the two queries.
         for _ in 0..3 {
-            update_cache(&mut writer.cache, &mut connection, self.policy).await?;
+            writer.update_cache(&mut connection, self.policy).await?;
             let scheduler = &writer.cache.as_ref().expect("the cache is current").scheduler;
             let Some(id) = set_id.filter(|id| scheduler.get_result_set(*id).is_none()) else { break };
             inactive_set = query_inactive_result_set(&mut connection, id).await?;
@@ -122,7 +175,7 @@ impl WriteTransaction {
     /// Returns the scheduler at the time of this transaction. Unless that commits, the process discards it.
     pub(super) async fn load_scheduler(&mut self) -> Result<&mut Scheduler, CampaignError> {
         if self.cache.is_none() {
-            update_cache(&mut self.writer.cache, &mut self.connection, self.policy).await?;
+            self.writer.update_cache(&mut self.connection, self.policy).await?;
             self.cache = self.writer.cache.take();
             let now_ms = self.now_ms;
             self.get_scheduler().set_time(now_ms);
@@ -163,6 +216,7 @@ impl WriteTransaction {
         self.save_campaign_states().await?;
         let mut inactive_sets = self.get_scheduler().take_inactive_result_sets();
         inactive_sets.retain(|(_, result_set)| !result_set.is_canary());
+        self.merge_small_batches(&inactive_sets).await?;
         for (id, _) in inactive_sets.iter().filter(|(_, result_set)| result_set.options().has_trials()) {
             self.delete_trials(*id).await?;
         }

@@ -6,14 +6,14 @@ use crate::error::format_error;
 use crate::protocol::{AttemptError, Coordinator, Execution, FailureOrigin, PrefixCheck, TaskId};
 use crate::store::{format_pass_key, format_provisional_key};
 use crate::{CampaignError, CampaignSpec, VerifiedBuild};
-use relaysim_format::{Bundle, BundleError, Outcome, RunRequest, RunResult, RunSummary, Verdict};
+use relaysim_format::{Bundle, BundleError, FailureKind, Outcome, RunRequest, RunResult, RunSummary, Verdict};
 use relaysim_runner::verdict_policy::{Comparison, compare_outcomes};
 use relaysim_runner::{
     Cancellation, EarlierExecution, Executable, LocationCache, ReplayError, RunTimeout, SeedExecution,
     capture_bundle_divergence, check_hang_prefix, compare_with_one_shard, create_seed_request, execute_until,
     format_failure_key, is_compared_with_one_shard, merge_mismatch, needs_replay, replay_failure,
 };
-use relaysim_scheduler::{NextExecution, Resolution, Task, TaskResult, resolve_seed};
+use relaysim_scheduler::{NextExecution, Requirement, Resolution, Task, TaskResult, resolve_seed};
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -67,6 +67,8 @@ pub(super) struct Attempt<C> {
     pub cancellation: CancellationToken,
     /// The executions that have ended, which are reported even if the attempt then fails.
     pub new_executions: Mutex<Vec<Execution>>,
+    /// The keys and bundles of earlier executions that it has read from the store.
+    pub loaded_bundles: Mutex<Vec<(String, Bundle)>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -129,6 +131,10 @@ impl<C: Coordinator> Attempt<C> {
 
     fn lock_new_executions(&self) -> MutexGuard<'_, Vec<Execution>> {
         self.new_executions.lock().expect("no holder of the lock panics")
+    }
+
+    fn lock_loaded_bundles(&self) -> MutexGuard<'_, Vec<(String, Bundle)>> {
+        self.loaded_bundles.lock().expect("no holder of the lock panics")
     }
 
     fn run_until_cancelled<T>(
@@ -280,7 +286,12 @@ impl<C: Coordinator> Attempt<C> {
             earlier.bundle = self.run_until_cancelled(async { Ok(self.load_bundle(spec, execution).await?) }).await?;
         }
         let run_spec = spec.to_run_spec(self.task.id.seed);
-        let request = create_seed_request(run_spec.clone(), self.task.lease.options.hang_timeout, earlier.as_ref());
+        let mut request = create_seed_request(run_spec.clone(), self.task.lease.options.hang_timeout, earlier.as_ref());
+        // Such a pass is the verdict at once. Its excerpt is most of what the run writes and this process parses.
+        request.capture.omits_pass_excerpt = repeated.is_none()
+            && self.task.get_requirement() == Requirement::ConfirmFailure
+            && spec.shard_count.is_one()
+            && !self.context.coordinator.saves_passes();
         let is_replay = request.spec != run_spec;
         let (build, permit) = self.acquire_resources().await?;
         let result = match self.execute_seed(&request, &build).await {
@@ -332,10 +343,22 @@ impl<C: Coordinator> Attempt<C> {
             .last()
             .filter(|_| is_failure)
             .map(|execution| FailureOrigin::new(self.task.id, execution));
-        let key = format_provisional_key(self.task.id);
-        self.context.coordinator.save_bundle(&key, bundle.encode()?, origin).await?;
+        // Nearly every such failure becomes the verdict, with this bundle.
+        let is_first_failure = self.task.get_executions().is_empty()
+            && bundle.summary.get_failure().is_some_and(|failure| failure.kind != FailureKind::Hang);
+        let bytes = bundle.encode()?;
+        let key = match C::SAVES_FAILURES_ONCE && is_first_failure {
+            true => self.format_verdict_key(bundle, &bytes),
+            false => format_provisional_key(self.task.id),
+        };
+        self.context.coordinator.save_bundle(&key, bytes, origin).await?;
         self.lock_new_executions().last_mut().expect("an execution has ended").bundle_key = Some(key);
         Ok(())
+    }
+
+    fn format_verdict_key(&self, bundle: &Bundle, bytes: &[u8]) -> String {
+        let prefix = self.context.coordinator.format_failure_prefix(self.task.id.lease_id.result_set_id);
+        format_failure_key(&prefix, &bundle.spec.test, self.task.id.seed, bytes)
     }
 
     /// Returns the bundle of an earlier execution, or `None` if that is missing or corrupt.
@@ -347,7 +370,12 @@ impl<C: Coordinator> Attempt<C> {
                     && bundle.spec == spec.to_run_spec(self.task.id.seed)
             }));
         };
-        Ok(self.context.coordinator.load_bundle(key).await?.and_then(|bytes| Bundle::decode(&bytes).ok()))
+        if let Some((_, bundle)) = self.lock_loaded_bundles().iter().find(|(other_key, _)| other_key == key) {
+            return Ok(Some(bundle.clone()));
+        }
+        let bundle = self.context.coordinator.load_bundle(key).await?.and_then(|bytes| Bundle::decode(&bytes).ok());
+        self.lock_loaded_bundles().extend(bundle.clone().map(|bundle| (key.clone(), bundle)));
+        Ok(bundle)
     }
 
     /// Returns the outcome with its statistics and the bundle of `execution`, which can be `current`.
@@ -538,10 +566,13 @@ impl<C: Coordinator> Attempt<C> {
         let (seed, coordinator) = (self.task.id.seed, &self.context.coordinator);
         let mut verdict = Verdict { seed, outcome, compared_worker, total_wall_seconds, bundle_key: None };
         if verdict.outcome.failure.is_some() {
-            let (bytes, prefix) =
-                (bundle.encode()?, coordinator.format_failure_prefix(self.task.id.lease_id.result_set_id));
-            let key = verdict.bundle_key.insert(format_failure_key(&prefix, &bundle.spec.test, seed, &bytes));
-            coordinator.save_bundle(key, bytes, None).await?;
+            let is_equal = |(key, other): &&(String, Bundle)| key.starts_with("failures/") && *other == bundle;
+            verdict.bundle_key = self.lock_loaded_bundles().iter().find(is_equal).map(|(key, _)| key.clone());
+            if verdict.bundle_key.is_none() {
+                let bytes = bundle.encode()?;
+                let key = verdict.bundle_key.insert(self.format_verdict_key(&bundle, &bytes));
+                coordinator.save_bundle(key, bytes, None).await?;
+            }
         } else if coordinator.saves_passes() {
             let key = format_pass_key(&bundle.spec.test, seed, &self.task.lease.options.spec_digest);
             coordinator.save_bundle(&key, bundle.encode()?, None).await?;

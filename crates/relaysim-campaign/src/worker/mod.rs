@@ -186,6 +186,7 @@ impl<C: Coordinator> Worker<C> {
                 task,
                 cancellation: CancellationToken::new(),
                 new_executions: Default::default(),
+                loaded_bundles: Default::default(),
             });
             if self.result_sets.len() > MAX_CACHED_RESULT_SET_COUNT {
                 self.result_sets.pop_first();

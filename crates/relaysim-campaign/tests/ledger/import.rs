@@ -1,4 +1,4 @@
-//! The import of schema version 8, with states that no sample has. These tests also run on PostgreSQL.
+//! The import of schema version 8: samples, and states that no sample has. These tests also run on PostgreSQL.
 
 use super::*;
 use relaysim_campaign::{CampaignId, ResultSetId};
@@ -6,8 +6,8 @@ use serde_json::json;
 use sqlx::migrate::Migrator;
 
 impl Fixture {
-    /// Imports a ledger with the campaign 1 for the seeds 0..3, of which `passed_seeds` have passed, after `sql`.
-    async fn import_version_8(state: &str, passed_seeds: &[u64], sql: &str) -> (Self, CampaignKey) {
+    /// Returns a fixture whose `url` names an empty database, until [`Self::open_old_ledger`].
+    async fn create_empty_database() -> Self {
         let mut fixture = Self::new(LONG_LEASES).await;
         match fixture.url.split_once("[search_path]=") {
             Some((_, schema)) => {
@@ -15,6 +15,20 @@ impl Fixture {
             }
             None => fixture.url += "-8?mode=rwc",
         }
+        fixture
+    }
+
+    async fn open_old_ledger(&mut self) {
+        let ledger = match self.url.starts_with("sqlite:") {
+            true => Ledger::open_sqlite(&self.directory.path().join("ledger.sqlite-8")).await,
+            false => connect_postgresql(&self.url).await,
+        };
+        self.ledger = ledger.unwrap().with_policy(LONG_LEASES);
+    }
+
+    /// Imports a ledger with the campaign 1 for the seeds 0..3, of which `passed_seeds` have passed, after `sql`.
+    async fn import_version_8(state: &str, passed_seeds: &[u64], sql: &str) -> (Self, CampaignKey) {
+        let mut fixture = Self::create_empty_database().await;
         let directory = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("migrations");
         let mut migrator =
             Migrator::with_migrations(Migrator::new(directory).await.unwrap().iter().take(8).cloned().collect());
@@ -41,11 +55,7 @@ impl Fixture {
             statements += &format!("INSERT INTO verdicts VALUES (1, '{seed:020}', 2, NULL, '{text}', {checksum});");
         }
         fixture.execute_sql(&(statements + sql)).await;
-        let ledger = match fixture.url.starts_with("sqlite:") {
-            true => Ledger::open_sqlite(&fixture.directory.path().join("ledger.sqlite-8")).await,
-            false => connect_postgresql(&fixture.url).await,
-        };
-        fixture.ledger = ledger.unwrap().with_policy(LONG_LEASES);
+        fixture.open_old_ledger().await;
         let campaign = fixture.ledger.read_progress(CampaignId(1)).await.unwrap().campaign;
         (fixture, campaign)
     }
@@ -116,4 +126,46 @@ async fn damaged_verdict_is_kept_and_its_seed_runs_again_and_counts_once() {
         fixture.prune_campaigns(RetentionPolicy::default()).await;
         assert!(read_rows().await.unwrap().is_empty());
     }
+}
+
+/// Release 0.1.1 wrote both samples, in which each tenth seed fails. Only the source paths of their specs are replaced.
+/// It finished the seeds 0..20, and was killed during 100..130: in the second execution of 110, and the first of 113.
+#[tokio::test]
+async fn version_8_farm_sample_keeps_its_verdicts_and_continues() {
+    let mut fixture = Fixture::create_empty_database().await;
+    if fixture.url.starts_with("sqlite:") {
+        let bytes = zstd::decode_all(&include_bytes!("samples/version-8-farm.sqlite.zst")[..]).unwrap();
+        std::fs::write(fixture.directory.path().join("ledger.sqlite-8"), bytes).unwrap();
+    } else {
+        let dump = zstd::decode_all(&include_bytes!("samples/version-8-farm.sql.zst")[..]).unwrap();
+        fixture.execute_sql(str::from_utf8(&dump).unwrap()).await;
+    }
+    let pool = sqlx::AnyPool::connect(&fixture.url).await.unwrap();
+    let query = sqlx::query_scalar::<_, String>("SELECT verdict FROM verdicts WHERE campaign_id > 0 ORDER BY seed");
+    let texts = query.fetch_all(&pool).await.unwrap();
+    let expected = Vec::from_iter(texts.iter().map(|text| serde_json::from_str::<Verdict>(text).unwrap()));
+    pool.close().await;
+    fixture.open_old_ledger().await;
+
+    let [active, finished] = fixture.ledger.list_campaigns(9).await.unwrap().try_into().unwrap();
+    let mut verdicts = Vec::new();
+    for (progress, expected_totals) in [(&finished, ("finished", 18, 2)), (&active, ("active", 11, 1))] {
+        assert_eq!((&*progress.format_state(), progress.passed_count, progress.failed_count), expected_totals);
+        let cursor = &mut VerdictCursor::default();
+        verdicts.extend(fixture.ledger.read_verdicts(&progress.campaign, VerdictSelection::All, cursor).await.unwrap());
+    }
+    verdicts.sort_by_key(|verdict| verdict.seed);
+    assert_eq!(verdicts, expected);
+    let history = fixture.ledger.read_history(active.campaign.id).await.unwrap();
+    assert_eq!(json!(history.earlier_campaigns)["causes"][0]["rates"][0]["seed_count"], 2);
+
+    // In the dump of PostgreSQL, the canary has no verdict either.
+    let mut tasks = fixture.acquire_leases("c", 30).await;
+    tasks.retain(|task| task.lease.campaign_id == active.campaign.id && !task.lease.is_duplicate);
+    assert_eq!(
+        Vec::from_iter(tasks.iter().map(|task| task.id.seed)),
+        Vec::from_iter([110].into_iter().chain(113..130))
+    );
+    let [execution] = tasks[0].get_executions() else { panic!("{:?}", tasks[0]) };
+    assert!(execution.is_failure() && execution.bundle_key.is_some());
 }

@@ -8,6 +8,7 @@ mod executions;
 mod farm;
 mod history;
 mod import;
+mod merging;
 mod postgresql;
 
 mod retention;

@@ -154,6 +154,9 @@ async fn prune_drops_passes_in_steps_and_keeps_their_totals() {
     let fixture = Fixture::new(LONG_LEASES).await;
     let campaign = fixture.submit_seeds("0..4201").await;
     fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, create_panic(0)).await;
+    // After a damaged row, none is merged.
+    fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, create_pass(1, "a")).await;
+    fixture.execute_sql("UPDATE batches SET last_seed = '' WHERE failure_kind IS NULL").await;
     fixture.pass_available_seeds("a").await;
     let policy = RetentionPolicy { keeps_failures: true, drops_passes: true, ..Default::default() };
     let mut pass_counts = Vec::new();

@@ -69,3 +69,31 @@ async fn idle_polls_write_nothing() {
     // An ID is the number of the write transaction.
     assert_eq!(fixture.submit_seeds("7").await.id.0, 2);
 }
+
+const DAMAGE_SQL: &str = "UPDATE scheduler_log SET changes = SUBSTR(changes, 1, 3)";
+
+/// The error of a damaged log shows when that is read.
+#[tokio::test]
+async fn log_is_replayed_before_the_ledger_is_locked() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let campaign = fixture.submit_seeds("0").await;
+    let other = fixture.connect_again(LONG_LEASES).await;
+    fixture.execute_sql(DAMAGE_SQL).await;
+    let mut transaction = sqlx::AnyPool::connect(&fixture.url).await.unwrap().begin().await.unwrap();
+    sqlx::query("UPDATE ledger SET revision = revision").execute(&mut *transaction).await.unwrap();
+    let result = tokio::time::timeout(Duration::from_mins(1), other.ledger.cancel_campaign(&campaign)).await;
+    assert!(matches!(result, Ok(Err(CampaignError::InconsistentLedger(_)))), "{result:?}");
+}
+
+#[tokio::test]
+async fn successor_of_a_dropped_ledger_does_not_replay_the_log() {
+    let (fixture, handover) = (Fixture::new(LONG_LEASES).await, relaysim_campaign::SchedulerHandover::default());
+    let [first, second] = [fixture.connect_again(LONG_LEASES).await, fixture.connect_again(LONG_LEASES).await];
+    first.ledger.set_handover(handover.clone()).await;
+    second.ledger.set_handover(handover).await;
+    first.acquire_leases("a", 0).await;
+    drop(first);
+    fixture.execute_sql(DAMAGE_SQL).await;
+    assert_eq!(second.ledger.list_workers().await.unwrap().len(), 1);
+    fixture.ledger.list_workers().await.unwrap_err();
+}

@@ -153,7 +153,7 @@ impl Transport {
 }
 
 /// Returns the time that a body of `byte_count` bytes takes on the slowest supported link.
-pub(super) fn compute_upload_time(byte_count: usize) -> Duration {
+pub(crate) fn compute_upload_time(byte_count: usize) -> Duration {
     Duration::from_secs(byte_count as u64 / MIN_UPLOAD_BYTES_PER_SECOND)
 }
 

@@ -13,7 +13,7 @@ use relaysim_campaign::protocol::{
     ExchangeRequest, ExchangeResponse, MAX_LEASES_PER_WORKER, MAX_WORKER_NAME_BYTES, ReleaseVersion, Report, TaskId,
     WorkerDescription, get_machine_name,
 };
-use relaysim_campaign::store::{BundleKind, format_provisional_key, parse_bundle_key};
+use relaysim_campaign::store::{BundleKind, is_execution_key, parse_bundle_key};
 use relaysim_campaign::{CampaignError, Store};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -101,8 +101,9 @@ fn validate_request(request: &ExchangeRequest) -> Result<(), CampaignError> {
                 })
         });
         let has_valid_executions = executions.iter().all(|(seed, execution)| {
-            let key = format_provisional_key(TaskId { lease_id: *lease_id, seed: *seed });
-            execution.bundle_key.iter().all(|other| *other == key) && is_valid_time(execution.outcome.wall_seconds)
+            let id = TaskId { lease_id: *lease_id, seed: *seed };
+            execution.bundle_key.iter().all(|key| is_execution_key(key, id))
+                && is_valid_time(execution.outcome.wall_seconds)
         });
         require_input(is_valid_batch && has_valid_executions, || {
             format!("the report of lease {} has an invalid count, bundle_key or wall_seconds", lease_id.fencing_token)

@@ -5,7 +5,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use relaysim_campaign::HighWaterMark;
 use relaysim_campaign::format_error;
-use relaysim_campaign::{CampaignError, LeasePolicy, Ledger};
+use relaysim_campaign::{CampaignError, LeasePolicy, Ledger, SchedulerHandover};
 use sqlx::{AnyConnection, Connection};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -63,6 +63,7 @@ pub(super) struct Cluster {
     max_connection_count: u32,
     policy: LeasePolicy,
     high_water_mark: HighWaterMark,
+    handover: SchedulerHandover,
     last_storage_error: moka::future::Cache<(), String>,
     /// Whether the host with each index is reachable. Concurrent operations share a probe.
     probes: moka::future::Cache<usize, bool>,
@@ -92,6 +93,7 @@ impl LedgerPool {
                     max_connection_count,
                     policy,
                     high_water_mark: HighWaterMark::default(),
+                    handover: SchedulerHandover::default(),
                     last_storage_error: moka::future::Cache::builder().time_to_live(STORAGE_ERROR_LIFETIME).build(),
                     probes: moka::future::Cache::builder().time_to_live(PROBE_INTERVAL).build(),
                 };
@@ -243,7 +245,10 @@ async fn connect_primary(cluster: &Cluster) -> Result<(usize, Ledger), CampaignE
     // A URL can contain a password, so messages identify a host by its position.
     while let Some((host_number, result)) = attempts.next().await {
         match result {
-            Ok(Ok(ledger)) => return Ok((host_number - 1, ledger.with_policy(cluster.policy))),
+            Ok(Ok(ledger)) => {
+                ledger.set_handover(cluster.handover.clone()).await;
+                return Ok((host_number - 1, ledger.with_policy(cluster.policy)));
+            }
             Ok(Err(error)) => errors.push(format!("host {host_number}: {}", format_error(&error))),
             Err(_) => errors.push(format!("host {host_number}: no response within {CONNECT_TIMEOUT:?}")),
         }

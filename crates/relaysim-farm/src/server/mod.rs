@@ -68,6 +68,8 @@ struct ServerState {
     failure_queue: failure_queue::FailureQueue,
     build_cache: objects::BuildCache,
     build_checks: objects::BuildChecks,
+    /// One for each byte of the builds that are being uploaded.
+    upload_permits: tokio::sync::Semaphore,
     summary_cache: pages::SummaryCache,
     exchange_metrics: metrics::ExchangeMetrics,
     has_tls: bool,
@@ -111,6 +113,7 @@ pub async fn serve_farm(
         store,
         build_cache: objects::create_build_cache(objects::BUILD_IDLE_TIMEOUT),
         build_checks: objects::create_build_checks(),
+        upload_permits: tokio::sync::Semaphore::new(objects::MAX_CONCURRENT_UPLOAD_BYTES),
         summary_cache: pages::create_summary_cache(),
         exchange_metrics,
         has_tls: tls_config.is_some(),

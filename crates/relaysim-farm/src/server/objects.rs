@@ -3,15 +3,17 @@
 use super::{ServerState, State, require_input};
 use crate::api::{BuildStatus, FAILURE_ORIGIN_HEADER};
 use crate::build_archive::{MAX_COMPRESSED_BUILD_BYTES, verify_compressed_build};
+use crate::client::compute_upload_time;
 use crate::server::HttpError;
 use axum::Json;
-use axum::extract::Path;
+use axum::body::HttpBody;
+use axum::extract::{FromRequest, Path, Request};
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use percent_encoding::percent_decode;
 use relaysim_campaign::protocol::FailureOrigin;
-use relaysim_campaign::store::{BundleKind, format_build_key, format_provisional_key, parse_bundle_key};
+use relaysim_campaign::store::{BundleKind, format_build_key, is_execution_key, parse_bundle_key};
 use relaysim_campaign::{CampaignError, ResultSetId};
 use relaysim_format::{BuildId, Bundle};
 use relaysim_runner::format_digest_suffix;
@@ -19,6 +21,11 @@ use std::time::Duration;
 use tokio::task::spawn_blocking;
 
 pub(super) const BUILD_IDLE_TIMEOUT: Duration = Duration::from_mins(5);
+/// Further uploads of builds wait, unread. A build counts as at most a quarter of this, so that one slow client blocks no other.
+pub(super) const MAX_CONCURRENT_UPLOAD_BYTES: usize = 256 << 20;
+/// A larger build is cached alone.
+const MAX_CACHED_BYTES: usize = 512 << 20;
+const MIN_UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Concurrent downloads of a build share one read of the store and one copy in memory.
 pub(super) type BuildCache = moka::future::Cache<BuildId, Bytes>;
@@ -26,8 +33,8 @@ pub(super) type BuildCache = moka::future::Cache<BuildId, Bytes>;
 /// Must be called within a tokio runtime.
 pub(super) fn create_build_cache(idle_timeout: Duration) -> BuildCache {
     let cache = BuildCache::builder()
-        .weigher(|_, bytes| bytes.len().try_into().unwrap_or(u32::MAX))
-        .max_capacity(MAX_COMPRESSED_BUILD_BYTES as u64)
+        .weigher(|_, bytes| bytes.len().min(MAX_CACHED_BYTES) as u32)
+        .max_capacity(MAX_CACHED_BYTES as u64)
         .eviction_policy(moka::policy::EvictionPolicy::lru())
         .time_to_idle(idle_timeout)
         .build();
@@ -109,7 +116,14 @@ pub(super) async fn download_build(state: State, Path(id): Path<BuildId>) -> Res
     load.await.expect("loading a build does not panic").map_err(|error| HttpError::from(error).into_response())
 }
 
-pub(super) async fn upload_build(state: State, Path(id): Path<BuildId>, body: Bytes) -> Result<(), HttpError> {
+pub(super) async fn upload_build(state: State, Path(id): Path<BuildId>, request: Request) -> Result<(), HttpError> {
+    let size = request.body().size_hint().exact().unwrap_or(u64::MAX).min(MAX_COMPRESSED_BUILD_BYTES as u64) as usize;
+    let _permit = state.upload_permits.acquire_many(size.min(MAX_CONCURRENT_UPLOAD_BYTES / 4) as u32).await;
+    // A stalled client must not keep its permit.
+    let timeout = MIN_UPLOAD_TIMEOUT + compute_upload_time(size);
+    let body = tokio::time::timeout(timeout, Bytes::from_request(request, &())).await;
+    let body = body.map_err(|_| CampaignError::Unavailable(format!("the build did not arrive within {timeout:?}")))?;
+    let body = body.map_err(|rejection| HttpError(rejection.status(), rejection.body_text()))?;
     verify_build(id, body.clone()).await?;
     let (prefix, byte_count) = (&format!("builds/{id}-{}", uuid::Uuid::new_v4().simple()), body.len());
     state.ledger.run_operation(|ledger| async move { ledger.start_upload(prefix).await }).await?;
@@ -133,10 +147,8 @@ pub(super) async fn download_bundle(state: State, Path(key): Path<String>) -> Re
         return Ok(bytes);
     }
     let lookup = state.ledger.run_operation(|ledger| async move {
-        match kind {
-            BundleKind::Failure => ledger.has_bundle(ResultSetId(id), key).await,
-            BundleKind::Provisional => ledger.has_unconfirmed_bundle(ResultSetId(id), key).await,
-        }
+        let is_verdict = kind == BundleKind::Failure && ledger.has_bundle(ResultSetId(id), key).await?;
+        Ok(is_verdict || ledger.has_unconfirmed_bundle(ResultSetId(id), key).await?)
     });
     let is_reported = lookup.await?;
     Err(if is_reported { CampaignError::MissingObject(name).into() } else { CampaignError::NotFound(name).into() })
@@ -151,9 +163,9 @@ pub(super) async fn upload_bundle(
     let bundle = verify_bundle(&key, body.clone()).await?;
     let report = headers.get(FAILURE_ORIGIN_HEADER).map(|value| {
         let origin = serde_json::from_slice::<FailureOrigin>(&Vec::from_iter(percent_decode(value.as_bytes()))).ok();
-        let origin = origin.filter(|origin| format_provisional_key(origin.task_id) == key);
+        let origin = origin.filter(|origin| is_execution_key(&key, origin.task_id));
         let create_error = || CampaignError::InvalidInput(format!("{FAILURE_ORIGIN_HEADER} does not describe {key:?}"));
-        origin.ok_or_else(create_error)?.into_report(&bundle.summary)
+        origin.ok_or_else(create_error)?.into_report(&key, &bundle.summary)
     });
     let report = report.transpose()?;
     drop(bundle);

@@ -3,10 +3,9 @@
 mod columns;
 mod passes;
 
-pub use passes::EncodedPasses;
+pub use passes::{EncodedPasses, PassEncoder};
 
 use crate::{DecodeError, SeedSet, get_machine_name};
-use itertools::Itertools;
 use relaysim_format::{Distribution, Verdict};
 use relaysim_report::CampaignSummary;
 use serde::{Deserialize, Serialize};
@@ -38,25 +37,48 @@ pub(crate) fn find_unverified_machine(verdict: &Verdict) -> Option<&str> {
     verdict.compared_worker.iter().all(|worker| get_machine_name(worker) == machine_name).then_some(machine_name)
 }
 
-impl Batch {
-    /// Encodes `verdicts`, whose seeds must differ.
-    pub fn new(mut verdicts: Vec<Verdict>) -> Self {
-        verdicts.sort_by_key(|verdict| verdict.seed);
-        let (failures, passes): (_, Vec<_>) =
-            verdicts.into_iter().partition(|verdict| verdict.outcome.failure.is_some());
-        let mut batch = Self { failures, ..Self::default() };
-        for verdict in &passes {
-            batch.pass_totals.add_verdict(verdict);
-            batch.pass_seconds.add_value(verdict.outcome.wall_seconds);
+/// A [`Batch`] that is being filled.
+#[derive(Default)]
+pub(crate) struct BatchBuilder {
+    batch: Batch,
+    passes: PassEncoder,
+}
+
+impl BatchBuilder {
+    /// Returns the size of `verdict` as JSON.
+    pub fn add_verdict(&mut self, verdict: Verdict) -> u64 {
+        let batch = &mut self.batch;
+        if verdict.outcome.failure.is_some() {
+            return crate::count_json_bytes(batch.failures.push_mut(verdict));
         }
-        if !passes.is_empty() {
-            batch.passed_seeds = passes.iter().map(|verdict| verdict.seed).collect();
-            let machine_names = passes.iter().filter_map(find_unverified_machine).dedup().unique();
-            batch.unverified_machines = machine_names.map_into().collect();
-            batch.decoded_pass_bytes = crate::count_json_bytes(&passes);
-            batch.passes = EncodedPasses::new(passes);
+        batch.pass_totals.add_verdict(&verdict);
+        batch.pass_seconds.add_value(verdict.outcome.wall_seconds);
+        let machine_name = find_unverified_machine(&verdict);
+        if let Some(name) = machine_name.filter(|name| batch.unverified_machines.iter().all(|other| other != name)) {
+            batch.unverified_machines.push(name.into());
+        }
+        self.passes.add_verdict(verdict);
+        let previous_bytes = std::mem::replace(&mut batch.decoded_pass_bytes, self.passes.count_json_bytes());
+        batch.decoded_pass_bytes - previous_bytes
+    }
+
+    pub fn into_batch(self) -> Batch {
+        let Self { mut batch, mut passes } = self;
+        batch.failures.sort_by_key(|verdict| verdict.seed);
+        batch.passed_seeds = passes.sort_passes();
+        if !batch.passed_seeds.is_empty() {
+            batch.passes = passes.encode_passes();
         }
         batch
+    }
+}
+
+impl Batch {
+    /// Encodes `verdicts`, whose seeds must differ.
+    pub fn new(verdicts: Vec<Verdict>) -> Self {
+        let mut builder = BatchBuilder::default();
+        verdicts.into_iter().for_each(|verdict| _ = builder.add_verdict(verdict));
+        builder.into_batch()
     }
 
     /// Returns the seeds of all its verdicts.

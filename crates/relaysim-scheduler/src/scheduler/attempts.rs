@@ -117,8 +117,8 @@ impl Scheduler {
         result_set.update_queue(seed, now_ms);
     }
 
-    /// Ends the lease with `token`, whose worker is lost.
-    pub(super) fn record_lost_lease(&mut self, id: ResultSetId, token: u64) {
+    /// Ends the lease with `token`, whose worker is lost. Returns the number of its open seeds.
+    pub(super) fn record_lost_lease(&mut self, id: ResultSetId, token: u64) -> usize {
         let (now_ms, result_set) = (self.state.clock.now_ms, self.get_set_mut(id));
         let (seeds, worker_name) = (result_set.leases[&token].seeds.clone(), result_set.leases[&token].worker.clone());
         let seed_count = seeds.count_seeds();
@@ -129,10 +129,11 @@ impl Scheduler {
         for range in seeds.difference(&open_seeds.iter().copied().collect()).list_ranges() {
             result_set.lost_ranges.insert(range, seed_count.div_ceil(SPLIT_FACTOR));
         }
-        for seed in open_seeds {
+        for &seed in &open_seeds {
             self.add_failed_attempt(id, token, seed, format!("the lease of worker {worker_name} expired"), true);
         }
         self.get_set_mut(id).end_lease(token, now_ms);
+        open_seeds.len()
     }
 
     /// Takes the open `seed` from the lease with `token`, and either schedules a retry or abandons it.

@@ -18,6 +18,8 @@ fn insert_execution(executions: &mut Vec<Execution>, execution: Execution) -> bo
     let is_equal = |other: &Execution| other.get_identity() == execution.get_identity();
     let is_new = !executions.iter().any(is_equal);
     if is_new {
+        // Nearly every open seed has one.
+        executions.reserve_exact(1);
         executions.push(execution);
     }
     is_new

@@ -13,7 +13,7 @@ use std::time::Duration;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Limits the polls of all idle workers together to 1,000 per second.
 const POLL_INTERVAL_PER_WORKER: Duration = Duration::from_millis(1);
-const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// Limits the batches that are sent before the end of their leases to 100 per second.
 const BATCH_INTERVAL_PER_WORKER: Duration = Duration::from_millis(10);
 /// Longer runs go only to a core that is idle.
@@ -88,13 +88,14 @@ impl Scheduler {
         let mut used_count: u32 = self.list_new_leases(request).map(|(.., lease)| lease.core_count).sum();
         let prefetch_count = if work == Work::Waiting { request.prefetch_core_count } else { 0 };
         let core_limit = request.idle_core_count.saturating_add(prefetch_count).min(request.worker.core_count);
-        let mut skipped_indexes = Vec::new();
+        let has_work = |share: &Share| {
+            let has_work =
+                if work == Work::Duplicates { !share.duplicable_seeds.is_empty() } else { share.has_waiting_seed };
+            has_work && is_in_scope(request, share)
+        };
+        let mut ranking = None;
         while used_count < core_limit && !request.is_exiting {
-            let Some(index) = shares.find_next(|index, share| {
-                let has_work =
-                    if work == Work::Duplicates { !share.duplicable_seeds.is_empty() } else { share.has_waiting_seed };
-                has_work && is_in_scope(request, share) && !skipped_indexes.contains(&index)
-            }) else {
+            let Some(index) = ranking.get_or_insert_with(|| shares.rank_shares(has_work).into_iter()).next() else {
                 return;
             };
             let (share, result_set) = (&shares.shares[index], self.get_set(shares.shares[index].set_id));
@@ -106,7 +107,6 @@ impl Scheduler {
                 || self.get_health_set(share.set_id).is_quarantined(&request.worker.name)
                 || (work == Work::Waiting && !share.accepts_worker(result_set, request))
             {
-                skipped_indexes.push(index);
                 continue;
             }
             let size = shares.compute_lease_size(index, result_set, request);
@@ -121,7 +121,6 @@ impl Scheduler {
             };
             let seed_sets = Vec::from_iter(seed_sets.into_iter().filter(|seeds| !seeds.is_empty()));
             if seed_sets.is_empty() {
-                skipped_indexes.push(index);
                 continue;
             }
             // Other work would keep the worker from ever having enough idle cores for the campaign whose turn it is.
@@ -145,7 +144,7 @@ impl Scheduler {
                 shares.add_lease(index, &lease);
                 self.insert_lease(request, &mut shares.shares[index], lease);
             }
-            used_count += core_count;
+            (used_count, ranking) = (used_count + core_count, None);
         }
     }
 

@@ -50,6 +50,11 @@ impl Scheduler {
     /// Records an `execution` of `seed` whose report may never arrive. It changes no lease.
     pub fn record_execution(&mut self, lease_id: LeaseId, seed: u64, execution: Execution) {
         if self.has_spec(lease_id) {
+            // Otherwise, all leases would be searched for the seed.
+            let (result_set, token) = (self.get_set_mut(lease_id.result_set_id), lease_id.fencing_token);
+            if result_set.leases.get(&token).is_some_and(|lease| lease.seeds.contains(seed)) {
+                result_set.open_leased_seed(seed, token);
+            }
             self.add_executions(lease_id.result_set_id, vec![(seed, execution)]);
         }
     }

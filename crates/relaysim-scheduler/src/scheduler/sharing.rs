@@ -5,6 +5,7 @@ use super::result_set::RunTimes;
 use super::{ResultSet, Scheduler};
 use crate::seed_set::{count_range, to_range};
 use crate::{CampaignId, ExchangeRequest, Requirement, ResultSetId, get_machine_name};
+use itertools::Itertools;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -52,6 +53,8 @@ pub(super) struct Share {
 
 struct Command {
     priority: u32,
+    /// The lowest ID of its campaigns.
+    first_id: i64,
     core_count: u64,
     /// Breaking ties at random serves every command even if there are fewer workers.
     tie_breaker: u32,
@@ -108,16 +111,36 @@ impl Share {
 }
 
 impl Shares {
-    /// Returns the index of the share that gets the next core, among those that satisfy `predicate`: in the command with
-    /// the fewest cores for its priority, the campaign with the fewest.
-    pub fn find_next(&self, mut predicate: impl FnMut(usize, &Share) -> bool) -> Option<usize> {
-        let shares = self.shares.iter().enumerate().filter(|(index, share)| predicate(*index, share));
-        let (index, _) = shares.min_by_key(|(_, share)| {
+    /// Returns the indexes of the shares that satisfy `predicate`, in the order of their claims to the next core: in the
+    /// command with the fewest cores for its priority, the campaign with the fewest.
+    pub fn rank_shares(&self, predicate: impl Fn(&Share) -> bool) -> Vec<usize> {
+        let mut shares = Vec::from_iter(self.shares.iter().enumerate().filter(|(_, share)| predicate(share)));
+        shares.sort_by_cached_key(|(_, share)| {
             let command = &self.commands[share.command_index];
             let weighted_count = (command.core_count << 32) / u64::from(command.priority);
             (weighted_count, !share.is_canary, command.tie_breaker, share.core_count)
-        })?;
-        Some(index)
+        });
+        if let Some(oldest_index) = self.find_displaced_command() {
+            let is_later = |(_, share): &(usize, &Share)| {
+                self.commands[share.command_index].priority <= self.commands[oldest_index].priority
+            };
+            let start_index = shares.iter().position(is_later).unwrap_or(0);
+            shares[start_index..].sort_by_key(|(_, share)| share.command_index != oldest_index);
+        }
+        shares.into_iter().map(|(index, _)| index).collect()
+    }
+
+    /// Returns the index of the oldest command, if that has fewer cores than the later ones without a higher priority
+    /// together. It then precedes them all, so that no number of pull requests takes over half of the night's workers.
+    fn find_displaced_command(&self) -> Option<usize> {
+        let oldest_index = self.commands.iter().position_min_by_key(|command| command.first_id)?;
+        let oldest = &self.commands[oldest_index];
+        let later_commands =
+            self.commands.iter().filter(|other| other.first_id != oldest.first_id && other.priority <= oldest.priority);
+        let (sum, max) =
+            later_commands.fold((0, 0), |(sum, max), other| (sum + other.core_count, other.core_count.max(max)));
+        // Leases are not preempted, so several of them need a margin.
+        (oldest.core_count < sum + (sum - max) / 2).then_some(oldest_index)
     }
 
     pub fn add_lease(&mut self, index: usize, lease: &LeaseRecord) {
@@ -157,9 +180,15 @@ impl Scheduler {
             for (campaign_id, campaign) in result_set.list_active_campaigns() {
                 let command_index = *command_indexes.entry(campaign.options.command_id).or_insert_with(|| {
                     let priority = campaign.options.priority.get();
-                    commands.push(Command { priority, core_count: 0, tie_breaker: self.random.u32(..) });
+                    commands.push(Command {
+                        priority,
+                        first_id: i64::MAX,
+                        core_count: 0,
+                        tie_breaker: self.random.u32(..),
+                    });
                     commands.len() - 1
                 });
+                commands[command_index].first_id = commands[command_index].first_id.min(campaign_id.0.abs());
                 let mut share = Share {
                     set_id: *set_id,
                     campaign_id,

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 const HEARTBEATS_PER_LEASE_DURATION: i64 = 4;
 /// The number of lease durations for which a campaign waits for a lost worker that no live one can replace.
 pub(super) const LOST_WORKER_TIMEOUT_FACTOR: i64 = 20;
+/// After this many failed attempts, further lost workers expire in the next transaction. Each attempt can scan all workers.
+const MAX_LOST_ATTEMPT_COUNT: usize = 2000;
 const WORKER_RETENTION_MS: i64 = 24 * 3_600_000;
 /// Above this number of workers, a lost one is deleted once no campaign waits for it.
 const MAX_RETAINED_WORKER_COUNT: usize = 20_000;
@@ -202,7 +204,12 @@ impl Scheduler {
                 && !self.is_live(worker)
                 && requests.iter().all(|request| request.worker != worker.description)
         };
-        self.state.workers.find_keys(is_expired).iter().for_each(|name| self.expire_leases(name));
+        let mut attempt_count = 0;
+        for name in self.state.workers.find_keys(is_expired) {
+            if attempt_count < MAX_LOST_ATTEMPT_COUNT {
+                attempt_count += self.expire_leases(&name);
+            }
+        }
         let (now_ms, is_full) = (self.state.clock.now_ms, self.state.workers.len() > MAX_RETAINED_WORKER_COUNT);
         let is_obsolete = |worker: &Worker| {
             let is_old = is_full || now_ms - worker.last_seen_at_ms > WORKER_RETENTION_MS;
@@ -220,11 +227,12 @@ impl Scheduler {
         worker.leases.iter().copied().filter(is_current).collect()
     }
 
-    fn expire_leases(&mut self, name: &str) {
-        for (id, token) in self.list_worker_leases(&self.state.workers[name]) {
-            self.record_lost_lease(id, token);
-        }
+    /// Returns the number of failed attempts that this records.
+    fn expire_leases(&mut self, name: &str) -> usize {
+        let leases = self.list_worker_leases(&self.state.workers[name]);
+        let attempt_count = leases.into_iter().map(|(id, token)| self.record_lost_lease(id, token)).sum();
         self.state.workers.get_mut(name).expect("the worker exists").leases.clear();
+        attempt_count
     }
 
     /// Returns the farm's workers that sent a heartbeat in the 24 hours before `ledger_time_ms`, by name.

@@ -46,7 +46,7 @@ fn pass_takes_under_60_bytes() {
 #[test]
 fn damage_never_changes_a_verdict() {
     let verdicts = Vec::from_iter((0..3).map(create_pass));
-    let EncodedPasses(bytes) = EncodedPasses::new(verdicts.clone());
+    let EncodedPasses(bytes) = Batch::new(verdicts.clone()).passes;
     for index in 0..bytes.len() {
         let mut damaged_bytes = bytes.clone();
         damaged_bytes[index] ^= 1 << (index % 8);

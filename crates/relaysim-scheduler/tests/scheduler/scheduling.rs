@@ -52,6 +52,20 @@ fn priority_weights_the_shares() {
 }
 
 #[test]
+fn oldest_command_keeps_half_against_any_number_without_a_higher_priority() {
+    for (priority, later_priority, expected) in [(1, 1, 30..=40), (2, 1, 30..=40), (1, 2, 1..=2)] {
+        let fixture = Fixture::new(LONG_LEASES);
+        let submit_campaign = |set_id, priority: u32| {
+            fixture.submit_campaign(set_id, "0..1000", |_, options| options.priority = priority.try_into().unwrap())
+        };
+        let night = submit_campaign(1, priority);
+        (2..22).for_each(|set_id| _ = submit_campaign(set_id, later_priority));
+        let counts = fixture.count_shares(60);
+        assert!(expected.contains(&counts[&night.id]) && counts.len() == 21, "{counts:?}");
+    }
+}
+
+#[test]
 fn later_campaign_does_not_wait_for_an_earlier_one() {
     let fixture = Fixture::new(LONG_LEASES);
     fixture.submit_seeds("0..50000");

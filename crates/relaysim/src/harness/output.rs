@@ -3,13 +3,15 @@
 //! A fatal signal can interrupt a caller and then write the summary. Therefore only whole frames are flushed, and no
 //! function waits for the lock.
 
-use relaysim_format::RunSummary;
 use relaysim_format::protocol::{self, Frame};
+use relaysim_format::{RunResult, RunSummary};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 const FLUSH_THRESHOLD_BYTES: usize = 32 << 10;
 
 static BUFFER: Mutex<Vec<u8>> = Mutex::new(Vec::new());
+static OMITS_PASS_EXCERPT: AtomicBool = AtomicBool::new(false);
 
 pub(super) fn write_frame(frame: &Frame<'_>) {
     let Ok(mut buffer) = BUFFER.try_lock() else { return };
@@ -28,7 +30,15 @@ fn take_buffer() -> Vec<u8> {
     BUFFER.try_lock().map(|mut buffer| std::mem::take(&mut *buffer)).unwrap_or_default()
 }
 
+pub(super) fn set_pass_excerpt_omission(omits_excerpt: bool) {
+    OMITS_PASS_EXCERPT.store(omits_excerpt, Ordering::Relaxed);
+}
+
 pub(super) fn write_summary(summary: &RunSummary) {
+    let summary = match summary.result == RunResult::Passed && OMITS_PASS_EXCERPT.load(Ordering::Relaxed) {
+        true => &RunSummary { trace: Default::default(), names: Default::default(), ..summary.clone() },
+        false => summary,
+    };
     let mut buffer = take_buffer();
     if let Err(error) = protocol::write_summary(&mut buffer, summary) {
         let fault_count = summary.schedule.faults.len();

@@ -242,15 +242,35 @@ fn visit_choices(index: &Index, shares: &[Share], mut visit_choice: impl FnMut(C
                 share.possible_leases.count_open(response_index, send_index)
                     + if is_one_command { 0 } else { canary_count }
             };
+            let chosen_count =
+                chosen_members.iter().map(|share| share.certain_leases.count_open(send_index, response_index)).sum();
+            // The oldest command precedes the later ones without a higher priority until it has their cores together, and
+            // half of those beside the largest one's.
+            if !is_one_command && chosen_members.iter().any(|share| share.campaign.id < other.campaign.id) {
+                let later_commands = commands.values().filter(|members| {
+                    members[0].campaign.status["command_id"] != chosen.campaign.status["command_id"]
+                        && members
+                            .iter()
+                            .any(|share| chosen_members.iter().any(|own| own.campaign.id < share.campaign.id))
+                        && members.iter().any(|share| share.priority <= chosen.priority || !is_stable(share))
+                });
+                let counts = Vec::from_iter(later_commands.map(|members| {
+                    let start_index = members.iter().map(|share| share.submission_index).min().unwrap_or(0);
+                    let unknown_count =
+                        index.timeline.count_unknown_cores(start_index.min(response_index), response_index);
+                    members.iter().map(count_max_cores).sum::<u64>() + unknown_count
+                }));
+                let (sum, max) = (counts.iter().sum::<u64>(), counts.iter().copied().max().unwrap_or(0));
+                if chosen_count < sum + (sum - max) / 2 {
+                    continue;
+                }
+            }
             let start_index = other_members.iter().map(|share| share.submission_index).min().unwrap_or(0);
             visit_choice(Choice {
                 response_index,
                 campaign_ids: [chosen.campaign.id, other.campaign.id],
                 core_counts: [
-                    chosen_members
-                        .iter()
-                        .map(|share| share.certain_leases.count_open(send_index, response_index))
-                        .sum(),
+                    chosen_count,
                     other_members.iter().map(count_max_cores).sum::<u64>()
                         + index.timeline.count_unknown_cores(start_index, response_index),
                 ],

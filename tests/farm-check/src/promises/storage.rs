@@ -2,7 +2,7 @@
 
 use super::{Promise, Violations};
 use crate::index::{Acceptance, Index};
-use crate::{Evidence, Name, Summary};
+use crate::{Call, Evidence, Name, Summary};
 use itertools::Itertools;
 use std::collections::HashMap;
 
@@ -11,9 +11,20 @@ type Uploads<'a> = HashMap<&'a str, Vec<(usize, Name)>>;
 
 pub(super) fn check_objects(index: &Index, violations: &mut Violations) {
     let evidence = index.evidence;
-    let calls = evidence.history.uploads.iter().filter_map(|call| Some((&call.request, call.response.as_ref()?)));
-    let uploads =
-        calls.map(|(request, response)| (&*request.target, (response.index, request.body.0))).into_group_map();
+    // If the response to the upload of a failure is lost, the first lease that names its bundle acknowledges it.
+    let grants = index.result_sets.values().flat_map(|result_set| &result_set.grants);
+    let leased_keys = grants.flat_map(|grant| {
+        let executions = grant.lease.executions.values().flatten();
+        executions.filter_map(|execution| Some((execution.bundle_key?, grant.response_index)))
+    });
+    let grant_indexes = leased_keys.into_grouping_map().min();
+    let uploads = evidence.history.uploads.iter().filter_map(|Call { request, response }| {
+        let grant_index = request.body.1.as_ref().and_then(|failure| grant_indexes.get(&failure.execution.bundle_key?));
+        let response_index = response.as_ref().map(|response| &response.index);
+        let indexes = response_index.into_iter().chain(grant_index.filter(|index| **index > request.index));
+        Some((&*request.target, (*indexes.min()?, request.body.0)))
+    });
+    let uploads = uploads.into_group_map();
     check_save_order(index, &uploads, violations);
     for campaign in evidence.campaigns.iter().filter(|campaign| !campaign.is_removed) {
         let build_id = campaign.spec["build_id"].as_str().unwrap_or_default();

@@ -61,7 +61,7 @@ async fn serve_request(
         }
         Request::SaveBundle(key, bytes, origin) => {
             let summary = Bundle::decode(&bytes).expect("the worker has encoded it").summary;
-            let failure = origin.map(|origin| origin.into_report(&summary).expect("it is no usage error"));
+            let failure = origin.map(|origin| origin.into_report(&key, &summary).expect("it is no usage error"));
             let description = failure.as_ref().map(|failure| {
                 json!({ "lease_id": failure.task_id.lease_id, "seed": failure.task_id.seed, "execution": failure.execution })
             });

@@ -109,7 +109,7 @@ fn failure_without_a_second_execution_is_reported_as_unconfirmed() {
     let page = farm.send_request(TOKEN, &format!("GET /campaigns/{}", farm.list_campaigns()[0]["id"]), &[]).1;
     let reports = ["report.json", "report.xml"].map(|name| std::fs::read_to_string(farm.get_path(name)).unwrap());
     for text in reports.iter().chain([&page]) {
-        assert!(text.contains("is unlucky") && text.contains("/bundles/provisional/"), "{text}");
+        assert!(text.contains("is unlucky") && text.contains("/bundles/failures/"), "{text}");
     }
 }
 

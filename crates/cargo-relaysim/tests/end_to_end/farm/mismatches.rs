@@ -41,10 +41,10 @@ impl Farm {
         let client = self.start_campaign(&[OPTIONS, ["--seeds=1..3", "--verify=0%"]].concat());
         wait_until(|| self.read_progress()["canary_bundle_key"].is_string());
         self.wait_for_execution(0);
-        let directory = self.get_path(&format!(".relaysim-farm/store/provisional/{}", self.read_progress()["id"]));
+        let directory = self.get_path(&format!(".relaysim-farm/store/failures/{}", self.read_progress()["id"]));
         fs::write(&directory, "").unwrap();
         fs::write(self.get_path("outage"), "").unwrap();
-        wait_until(|| workers.iter().any(|worker| worker.read_output()[1].contains("PUT /bundles/provisional")));
+        wait_until(|| workers.iter().any(|worker| worker.read_output()[1].contains("PUT /bundles/failures")));
         fs::write(self.get_path("failed"), "").unwrap();
         wait_until(|| self.read_progress()["passed_count"] == 2);
         (workers, client, directory)
@@ -119,7 +119,7 @@ fn uploaded_failure_counts_although_its_result_never_arrives() {
     let worker = Process::spawn(farm.create_command(&["farm", "worker", "--jobs=1", "--name=é a"]).args(options));
     let client = farm.start_campaign(&[OPTIONS, ["--seeds=1", "--verify=0%"]].concat());
     farm.wait_for_execution(0);
-    let directory = farm.get_path(&format!(".relaysim-farm/store/provisional/{}", farm.read_progress()["id"]));
+    let directory = farm.get_path(&format!(".relaysim-farm/store/failures/{}", farm.read_progress()["id"]));
     wait_until(|| directory.exists());
     worker.send_signal(Signal::TERM);
     worker.wait_for_exit();

@@ -189,9 +189,11 @@ fn build_that_takes_longer_to_read_than_a_request_waits_reaches_the_worker() {
 fn bucket_keeps_the_provisional_bundles_of_failures_only() {
     let mut farm = Farm::new(1);
     let (_postgresql, s3_server) = (start_postgresql(&mut farm), S3Server::new(&mut farm));
-    let _processes = (s3_server.start_process(), farm.start_server(0, &["coordinator"]), farm.start_worker("a", ""));
-    let [failure_prefix, pass_prefix] = [("--seeds=50", 1), ("--seeds=51", 0)].map(|(option, exit_code)| {
-        farm.run_campaign(&[option, "--verify=all", REFERENCE_OPTIONS[1]]).assert_exit_code(exit_code);
+    let _processes = (s3_server.start_process(), farm.start_server(0, &["coordinator"]));
+    // Only a failure that follows another execution has a provisional bundle.
+    let _worker = farm.start_worker("a", "[ $seed != 50 ] || mkdir was-executed || mode=fail");
+    let [failure_prefix, pass_prefix] = [("--seeds=50", 3), ("--seeds=51", 0)].map(|(option, exit_code)| {
+        farm.run_campaign(&[option, "--verify=all", "--parameter=mode=pass"]).assert_exit_code(exit_code);
         format!("provisional/{}/", farm.list_campaigns()[0]["id"])
     });
     super::fixture::wait_until(|| !s3_server.has_objects(&pass_prefix));

@@ -51,8 +51,13 @@ impl FarmStore {
         };
         let (mut bytes, mut chunk_index) = (Vec::new(), 0);
         loop {
-            let chunk = pool.run_operation(|ledger| async move { ledger.load_chunk(key, chunk_index).await });
-            let Some((chunk, chunk_count)) = chunk.await? else { return Ok(None) };
+            // A key determines its contents, so only the absence of a chunk needs the confirmation of the standby.
+            let load_chunk = |ledger: Ledger| async move { ledger.load_chunk(key, chunk_index).await };
+            let chunk = match pool.run_on_primary(Duration::ZERO, load_chunk).await? {
+                None => pool.run_operation(load_chunk).await?,
+                chunk => chunk,
+            };
+            let Some((chunk, chunk_count)) = chunk else { return Ok(None) };
             bytes.extend_from_slice(&chunk);
             chunk_index += 1;
             if chunk_index >= chunk_count {

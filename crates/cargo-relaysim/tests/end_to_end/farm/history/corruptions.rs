@@ -145,8 +145,20 @@ const CORRUPTIONS: &[Corruption] = &[
     }),
     (ClientOutput, |evidence| evidence.campaigns[0].status["abandoned_seeds"] = json!([{ "seed": NEW_SEED }])),
     (SaveOrder, |evidence| delay_uploads(evidence, "/api/builds/")),
-    (SaveOrder, |evidence| delay_uploads(evidence, "/bundles/failures/")),
-    (SaveOrder, |evidence| delay_uploads(evidence, "/bundles/provisional/")),
+    (SaveOrder, |evidence| {
+        // Only the verdicts then name those bundles.
+        delay_uploads(evidence, "/bundles/failures/");
+        evidence.history.uploads.iter_mut().for_each(|call| call.request.body.1 = None);
+        list_reports(evidence)
+            .flat_map(|report| &mut report.executions)
+            .for_each(|(_, execution)| execution.bundle_key = None);
+    }),
+    (SaveOrder, |evidence| {
+        let executions = list_reports(evidence).flat_map(|report| &mut report.executions);
+        executions
+            .filter_map(|(_, execution)| execution.bundle_key.as_mut())
+            .for_each(|key| *key = "provisional/1/1".into());
+    }),
     (Replay, |evidence| *evidence.build_digests.values_mut().next().unwrap() = Ok("0".into())),
     (Replay, |evidence| *evidence.bundle_digests.values_mut().next().unwrap() = Err("404".into())),
     (Replay, |evidence| *evidence.bundle_digests.values_mut().next_back().unwrap() = Ok("0".into())),
