@@ -4,6 +4,7 @@
 
 mod crypto;
 mod linker;
+mod lock_edits;
 mod original_directory;
 mod programs;
 mod source_edits;
@@ -90,10 +91,13 @@ fn add_instrumentation_flags(arguments: &mut Vec<OsString>) {
         ["CARGO_PKG_NAME", "RELAYSIM_USER_PACKAGES", "RELAYSIM_INSTRUMENTATION_FLAGS"]
             .map(|name| env::var(name).unwrap_or_default());
     // A build script's own calls of rustc lack the variable, and crates for the host lack the `cfg`.
-    if env::var_os("CARGO_CRATE_NAME").is_some()
-        && user_packages.split_whitespace().any(|name| name == package)
-        && let Some(index) = arguments.iter().position(|argument| argument == "--cfg=relaysim")
-    {
+    let index = arguments.iter().position(|argument| argument == "--cfg=relaysim");
+    let Some(index) = env::var_os("CARGO_CRATE_NAME").and(index) else { return };
+    if !user_packages.split_whitespace().any(|name| name == package) {
+        // A relative path would make the locks and atomics of a vendored simulator preemption points.
+        let root = arguments.iter_mut().find(|argument| Path::new(argument).ends_with("src/lib.rs"));
+        root.into_iter().for_each(|root| *root = env::current_dir().unwrap_or_default().join(&root).into());
+    } else {
         let level = arguments.iter().find_map(|argument| argument.to_str()?.strip_prefix("opt-level="));
         let flags = flags.replace("{opt-level}", level.unwrap_or("0"));
         // LLVM's first pass sets the type of the pipeline, so a module pass must precede `lower-atomic`.

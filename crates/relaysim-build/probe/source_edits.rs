@@ -1,9 +1,10 @@
-//! Compiles a dependency of a simulation from a copy in which one file is edited.
+//! Compiles a dependency of a simulation from a copy in which some files are edited.
 
 use std::ffi::OsString;
 use std::path::Path;
 use std::{env, fs, io};
 
+use crate::lock_edits::{LOCK_API_FILES, add_lock_points, track_callers};
 use crate::{find_joined_value, find_output_path};
 
 /// A stand-in for the address `%`, which differs between the kinds of build.
@@ -75,54 +76,65 @@ const SELECTING_EXPRESSION: &str = "{ #[unsafe(no_mangle)] static mut relaysim_s
     unsafe { slice::from_raw_parts(start as *const T, size / core::mem::size_of::<T>().max(1)) } }";
 
 /// Appends the sysroot's suffix to the `libc` crate, makes allocators call `System`, lets the guard select the entries of
-/// linkme, and makes the seeds of generators depend only on that of the run.
+/// linkme, adds preemption points to lock_api, and makes the seeds of generators depend only on that of the run.
 pub fn edit_crate(arguments: &mut [OsString]) -> io::Result<()> {
-    let package = env::var("CARGO_PKG_NAME").unwrap_or_default();
+    let [package, version] = ["CARGO_PKG_NAME", "CARGO_PKG_VERSION"].map(|name| env::var(name).unwrap_or_default());
     let suffix_path = find_joined_value(arguments, "--sysroot=").map(|path| Path::new(path).join("libc_suffix.rs"));
     // Only a simulation has that sysroot.
     let Some(suffix_path) = suffix_path.filter(|path| path.exists()) else { return Ok(()) };
     if package == "libc" {
         let suffix = fs::read_to_string(suffix_path)?;
-        return edit_file(arguments, "lib.rs", |source| source + &suffix);
+        return edit_files(arguments, &["lib.rs"], |source| source + &suffix);
     }
-    if package == "linkme" && env::var("CARGO_PKG_VERSION_MINOR").is_ok_and(|version| version == "3") {
-        return edit_file(arguments, "distributed_slice.rs", |source| {
+    if package == "linkme" && version.starts_with("0.3.") {
+        return edit_files(arguments, &["distributed_slice.rs"], |source| {
             source.replace(SLICE_EXPRESSION, SELECTING_EXPRESSION)
         });
     }
     if let Some((_, type_name)) = ALLOCATORS.iter().find(|allocator| allocator.0 == package) {
         let header = format!("unsafe impl GlobalAlloc for {type_name} {{");
         let replacement = FORWARDING_IMPLEMENTATION.replace('%', &header);
-        return edit_file(arguments, "lib.rs", |source| source.replace(&header, &replacement));
+        return edit_files(arguments, &["lib.rs"], |source| source.replace(&header, &replacement));
+    }
+    if package == "lock_api" && ["0.4.", "0.5."].iter().any(|series| version.starts_with(series)) {
+        return edit_files(arguments, &LOCK_API_FILES, add_lock_points);
+    }
+    if package == "dashmap" {
+        return edit_files(arguments, &["lib.rs", "set.rs"], track_callers);
     }
     let edits = SEED_EDITS.iter().filter(|edit| edit.0 == package);
     let Some((_, file_name, ..)) = edits.clone().next() else { return Ok(()) };
     let replacements =
         edits.flat_map(|(_, _, patterns, replacement)| patterns.iter().map(move |pattern| (pattern, replacement)));
-    edit_file(arguments, file_name, |source| {
+    edit_files(arguments, &[file_name], |source| {
         replacements
+            .clone()
             .fold(source, |source, (pattern, replacement)| source.replace(pattern, &replacement.replace('%', pattern)))
     })
 }
 
-/// Replaces the crate's root in `arguments` by that of a copy, if `edit` changes the file `file_name` beside that root.
-fn edit_file(arguments: &mut [OsString], file_name: &str, edit: impl FnOnce(String) -> String) -> io::Result<()> {
+/// Replaces the crate's root in `arguments` by that of a copy, if `edit` changes any of `file_names` beside that root.
+fn edit_files(arguments: &mut [OsString], file_names: &[&str], edit: impl Fn(String) -> String) -> io::Result<()> {
     let directory = find_output_path(arguments);
     let root = arguments.iter_mut().find(|argument| Path::new(argument).ends_with("lib.rs"));
     let Some((directory, root)) = directory.zip(root) else { return Ok(()) };
-    let original_path = fs::canonicalize(&root)?.with_file_name(file_name);
-    let original_source = if original_path.exists() { fs::read_to_string(&original_path)? } else { return Ok(()) };
-    let source = edit(original_source.clone());
-    if source == original_source {
+    let (original_directory, mut sources) = (fs::canonicalize(&root)?.with_file_name(""), Vec::new());
+    for name in file_names.iter().filter(|name| original_directory.join(name).exists()) {
+        let original_source = fs::read_to_string(original_directory.join(name))?;
+        sources.extend(Some((name, edit(original_source.clone()))).filter(|(_, source)| *source != original_source));
+    }
+    if sources.is_empty() {
         return Ok(());
     }
     *root = directory.join("lib.rs").into();
     fs::remove_dir_all(&directory).or_else(|error| if directory.exists() { Err(error) } else { Ok(()) })?;
     fs::create_dir(&directory)?;
-    fs::write(directory.join(file_name), source)?;
-    // Cargo would rebuild a crate whose source is newer than the start of its compilation.
-    fs::File::open(directory.join(file_name))?.set_modified(std::time::UNIX_EPOCH)?;
-    for entry in fs::read_dir(original_path.with_file_name(""))?.flatten().filter(|entry| entry.path() != original_path)
+    for (name, source) in sources {
+        fs::write(directory.join(name), source)?;
+        // Cargo would rebuild a crate whose source is newer than the start of its compilation.
+        fs::File::open(directory.join(name))?.set_modified(std::time::UNIX_EPOCH)?;
+    }
+    for entry in fs::read_dir(original_directory)?.flatten().filter(|entry| !directory.join(entry.file_name()).exists())
     {
         std::os::unix::fs::symlink(entry.path(), directory.join(entry.file_name()))?;
     }

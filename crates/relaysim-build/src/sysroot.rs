@@ -1,4 +1,4 @@
-//! The sysroot of a simulation build: symlinks to the toolchain's, with `relaysim-std` under the name `std`.
+//! The sysroot of a simulation build: symlinks to the toolchain's, with `relaysim-std` under the names `std` and `core`.
 //!
 //! It also holds the text that the rustc wrapper appends to the `libc` crate. See journal/std-facade.md.
 
@@ -19,7 +19,7 @@ use crate::workspace::get_directory;
 const LIBC_SUFFIX_FILE: &str = "libc_suffix.rs";
 const LINKER_SCRIPT_FILE: &str = "libc.ld";
 const FACADE_FLAGS: [&str; 8] = [
-    "--crate-name=std",
+    "--cfg=relaysim_sysroot",
     "--crate-type=rlib",
     "--edition=2024",
     "--cap-lints=allow",
@@ -48,15 +48,22 @@ pub(crate) fn prepare_rustflags(
     if !sysroot.join(LIBC_SUFFIX_FILE).exists() {
         let output_directory = sysroot.join(&library_directory);
         fs::create_dir_all(&output_directory).with_path("create", &output_directory)?;
-        let is_linked = |path: &Path| !path.file_name().unwrap_or_default().to_string_lossy().starts_with("libstd-");
+        let is_linked = |path: &Path| {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            !name.starts_with("libstd-") && !name.starts_with("libcore-")
+        };
         for directory in library_directory.ancestors().take_while(|directory| directory.starts_with("lib/rustlib")) {
             link_missing_entries(&real_sysroot.join(directory), &sysroot.join(directory), is_linked)?;
         }
-        let mut command = Command::new(&toolchain.rustc);
-        command.arg(source_directory.join("lib.rs")).args(FACADE_FLAGS).args(SIMULATION_FLAGS);
-        // A failure's location skips frames below this directory, as it skips those of the real std.
-        command.arg(format!("--remap-path-prefix={}=/rustc/relaysim-std", source_directory.display()));
-        run_rustc(command.args(["--target", &toolchain.target_triple, "--out-dir"]).arg(output_directory))?;
+        let core_flag = format!("--extern=core_facade={}", output_directory.join("libcore.rlib").display());
+        for (name, root, extern_flag) in [("core", "core/lib.rs", None), ("std", "lib.rs", Some(core_flag))] {
+            let mut command = Command::new(&toolchain.rustc);
+            command.arg(source_directory.join(root)).args(["--crate-name", name]).args(extern_flag);
+            command.args(FACADE_FLAGS).args(SIMULATION_FLAGS);
+            // A failure's location skips frames below this directory, as it skips those of the real std.
+            command.arg(format!("--remap-path-prefix={}=/rustc/relaysim-std", source_directory.display()));
+            run_rustc(command.args(["--target", &toolchain.target_triple, "--out-dir"]).arg(&output_directory))?;
+        }
         filesystem::write_if_changed(&sysroot.join(LINKER_SCRIPT_FILE), &format_linker_script(&libc_suffix))?;
         filesystem::write_if_changed(&sysroot.join(LIBC_SUFFIX_FILE), &libc_suffix)?;
     }

@@ -38,6 +38,7 @@ impl Toolchain {
         write_if_changed(&directory.join("linker.rs"), include_str!("../probe/linker.rs"))?;
         write_if_changed(&directory.join("original_directory.rs"), include_str!("../probe/original_directory.rs"))?;
         write_if_changed(&directory.join("programs.rs"), include_str!("../probe/programs.rs"))?;
+        write_if_changed(&directory.join("lock_edits.rs"), include_str!("../probe/lock_edits.rs"))?;
         write_if_changed(&directory.join("source_edits.rs"), include_str!("../probe/source_edits.rs"))?;
         // A git source in the configuration's `[patch]` is fetched unless it is locked.
         write_if_changed(&directory.join(LOCK_FILE), &read_or_empty(&workspace_root.join(LOCK_FILE))?)?;

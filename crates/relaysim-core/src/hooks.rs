@@ -3,6 +3,7 @@
 use relaysim_model::{Branch, Checkpoint, FaultSchedule, RunSummary, TaskDescription, TraceRecord};
 use relaysim_prefetch::HeapScanner;
 use std::ffi::OsString;
+use std::sync::atomic::{AtomicPtr, AtomicU16};
 
 type EventHook = fn(u64, TraceRecord, &[u8], &[u8]);
 type CommandLineHook = fn(&[OsString], &[(OsString, OsString)]);
@@ -47,6 +48,19 @@ impl PublicationStack {
     }
 }
 
+/// The number of countdowns that a process has for the sites of its preemption points. The last counts loop iterations.
+pub const COUNTDOWN_COUNT: usize = 1025;
+pub(crate) type Countdowns = [AtomicU16; COUNTDOWN_COUNT];
+
+/// The connection to the locks and atomics of the code under test.
+#[derive(Clone, Copy)]
+pub struct PreemptionPoints {
+    /// Receives the address of the countdowns of the running process.
+    pub countdowns: &'static AtomicPtr<u16>,
+    /// Returns the number of locks that the running thread holds, and the sum of their addresses.
+    pub get_held_locks: fn() -> (usize, usize),
+}
+
 /// How a paused run continues.
 pub struct Continuation {
     /// Replaces the observation so far.
@@ -82,6 +96,8 @@ pub struct Hooks {
     pub can_suspend_stack: Option<fn() -> bool>,
     /// Gives each incarnation its own statics and thread-locals. Without it, all are shared.
     pub isolation: Option<&'static dyn relaysim_model::Isolation>,
+    /// Without it, only the locks of tokio are preemption points. It needs `isolation` and `process_memory`.
+    pub preemption_points: Option<PreemptionPoints>,
     /// Sets the arguments of the current process, and adds to its environment.
     pub set_command_line: Option<CommandLineHook>,
     /// Gives each host a file system.

@@ -97,7 +97,7 @@ fn record_host_events(seed: u64, is_active: impl Fn(u32) -> bool) -> Vec<Vec<Tra
     let mut events = EVENTS.take();
     for event in &mut events {
         match &mut event.kind {
-            EventKind::Spawn { site, .. } => *site = SiteId(0),
+            EventKind::Spawn { site, .. } | EventKind::Preemption { site, .. } => *site = SiteId(0),
             EventKind::Poll { site, cause_index, .. } => (*site, *cause_index) = (SiteId(0), 0),
             _ => {}
         }

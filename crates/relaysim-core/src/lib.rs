@@ -43,7 +43,7 @@ mod trace;
 mod world;
 
 pub use fault::FaultProfile;
-pub use hooks::{Continuation, Hooks, Observation, PublicationStack};
+pub use hooks::{COUNTDOWN_COUNT, Continuation, Hooks, Observation, PreemptionPoints, PublicationStack};
 pub use host::{DiskLatency, MemoryLimit};
 pub use outcome::fail_run;
 pub use relaysim_model::{Link, LinkTrace};

@@ -42,5 +42,5 @@ pub use poll::{
 pub use signals::{manage_signals, raise_signal, wait_for_signal_handler};
 pub use socket::{accept, accept4, bind, connect, getpeername, getsockname, listen, shutdown};
 pub use socket::{pipe, pipe2, socket, socketpair};
-pub use std_backend::install_std_backend;
+pub use std_backend::{PreemptionPause, install_preemption_points, install_std_backend};
 pub use transfer::{recv, recvfrom, recvmmsg, recvmsg, send, sendmmsg, sendmsg, sendto};

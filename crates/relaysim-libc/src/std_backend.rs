@@ -5,9 +5,10 @@ use crate::descriptor::{Restart, Target};
 use crate::options::set_option;
 use crate::socket::{accept, bind, connect_target, listen, socket, socketpair};
 use crate::transfer::{create_header, receive_message, send_message};
+pub use facade::PreemptionPause;
 use facade::{Address, Backend, SocketType, SpawnedThread};
 use libc::*;
-use relaysim_core::process;
+use relaysim_core::{COUNTDOWN_COUNT, PreemptionPoints, process, task};
 #[cfg(any(not(relaysim), relaysim_facade_sources))]
 use relaysim_std::__relaysim as facade;
 #[cfg(all(relaysim, not(relaysim_facade_sources)))]
@@ -32,6 +33,17 @@ const UNIX_FAMILY: [u8; 2] = (AF_UNIX as sa_family_t).to_ne_bytes();
 /// Connects the facade of `std` to the simulator. `allocator_hook` receives each allocator of the workspace.
 pub fn install_std_backend(allocator_hook: fn(&'static dyn std::alloc::GlobalAlloc)) {
     facade::install_backend(&Simulator, allocator_hook);
+}
+
+/// Connects the locks and atomics of the code under test to the simulator.
+pub fn install_preemption_points() -> PreemptionPoints {
+    const { assert!(facade::COUNTDOWN_COUNT == COUNTDOWN_COUNT) };
+    let handlers = facade::Handlers { handle_point: task::handle_preemption_point, handle_spin: task::handle_spin };
+    // SAFETY: only the harness calls this function, and the core stores only addresses of its countdowns.
+    let countdowns = unsafe { facade::install_handlers(handlers) };
+    // SAFETY: the facade's atomic is a transparent wrapper of the real one.
+    let countdowns = unsafe { std::sync::atomic::AtomicPtr::from_ptr(countdowns.as_ptr()) };
+    PreemptionPoints { countdowns, get_held_locks: facade::get_held_locks }
 }
 
 /// A `sockaddr` of any family.

@@ -225,6 +225,17 @@ define_event_kinds! {
         /// Index of the event that woke the task: a poll, timer, delivery, fault or process start.
         cause_index: u64 = 44,
     }
+    /// The running thread was preempted. The next `Poll` of the task continues it.
+    Preemption = 60 {
+        /// The lock or atomic operation that follows. If `line` is 0, where the task was spawned.
+        site: SiteId = 34,
+        /// The task whose poll was suspended.
+        task: TaskId = 64,
+        /// The line of `site`, or 0 after a lock of tokio or a clock read.
+        line: u32 = 32,
+        /// How long a fault deschedules the thread, or 0.
+        duration_ms: u32 = 32,
+    }
     /// A timer expired. Up to version 0.1.1, the event has no host.
     Timer = 8 {
         /// The task that last polled the timer.
@@ -393,10 +404,13 @@ impl EventKind {
         }
     }
 
-    /// Returns the task that a `Poll`, `Timer` or `Spawn` event concerns.
+    /// Returns the task that a `Poll`, `Timer`, `Spawn` or `Preemption` event concerns.
     pub fn get_task(self) -> Option<TaskId> {
         match self {
-            Self::Poll { task, .. } | Self::Timer { task } | Self::Spawn { task, .. } => Some(task),
+            Self::Poll { task, .. }
+            | Self::Timer { task }
+            | Self::Spawn { task, .. }
+            | Self::Preemption { task, .. } => Some(task),
             _ => None,
         }
     }

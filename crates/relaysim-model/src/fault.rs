@@ -21,6 +21,7 @@ use std::time::Duration;
 ///     Fault::signal("edge-*", Signal::Sighup),
 ///     Fault::power_loss("edge-0", secs(60)),
 ///     Fault::pause("edge-0", ms(500)),
+///     Fault::preempt("edge-0", ms(20), secs(5)),
 ///     Fault::suspend("viewer-0", secs(60)),
 /// ];
 /// let clock_faults = [
@@ -179,6 +180,12 @@ pub enum FaultKind {
         /// The probability, from 0 to 1, that an operation fails.
         probability: f64,
     },
+    /// See [`Fault::preempt`].
+    Preempt {
+        /// The longest time for which a thread is descheduled.
+        #[serde(with = "crate::duration")]
+        delay: Duration,
+    },
 }
 
 impl FaultType {
@@ -236,6 +243,9 @@ impl fmt::Display for Fault {
             FaultKind::Signal { signal, .. } => write!(formatter, "signal {signal} to {host}"),
             FaultKind::PowerLoss => write!(formatter, "power loss on {host} (down {duration})"),
             FaultKind::Pause => write!(formatter, "pause {host} for {duration}"),
+            FaultKind::Preempt { delay } => {
+                write!(formatter, "preempt threads of {host} by up to {} for {duration}", format_duration(delay))
+            }
             FaultKind::Suspend => write!(formatter, "suspend {host} for {duration}"),
             FaultKind::ClockSet { offset, direction } => {
                 write!(formatter, "clock set {direction} {} on {host} for {duration}", format_duration(offset))

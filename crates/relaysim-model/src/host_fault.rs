@@ -78,6 +78,12 @@ impl Fault {
         Self::new(FaultKind::Pause, host, duration)
     }
 
+    /// Deschedules single threads of `host`, each for up to `delay`, at a few of their locks, atomic operations and clock
+    /// reads. Its other threads continue.
+    pub fn preempt(host: impl Into<String>, delay: Duration, duration: Duration) -> Self {
+        Self::new(FaultKind::Preempt { delay }, host, duration)
+    }
+
     /// Stops the tasks, the network interface and the monotonic clock of `host`. Its wall clock advances.
     pub fn suspend(host: impl Into<String>, duration: Duration) -> Self {
         Self::new(FaultKind::Suspend, host, duration)

@@ -17,6 +17,8 @@ pub trait ProcessMemory: Sync {
     fn get_final_bytes(&self, process_index: Option<u32>) -> Option<usize>;
     /// Returns one of `uses`, each an address and a process index, that is in a shared static or another owner's block.
     fn find_foreign_use(&self, uses: &BTreeSet<(usize, u32)>) -> Option<(usize, u32)>;
+    /// Whether `address` is in a block, a stack or an isolated static of the selected process.
+    fn is_own_address(&self, address: usize) -> bool;
     /// Gives a suspended stack to the current process. It is never resumed, and has only saved registers below `frames`.
     fn abandon_stack(&self, frames: Range<usize>);
 }

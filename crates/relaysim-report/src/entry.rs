@@ -200,6 +200,15 @@ impl EventEntry {
                 format!("task {task} ({}), woken by #{cause_index}", get_site_name(names, site))
             }
             EventKind::Spawn { task, site, .. } => format!("task {task} ({})", get_site_name(names, site)),
+            EventKind::Preemption { site, task, line, duration_ms } => {
+                let site = get_site_name(names, site);
+                match (line, duration_ms) {
+                    (0, 0) => format!("task {task} ({site}) after a lock of tokio"),
+                    (0, _) => format!("task {task} ({site}) after a clock read, for {duration_ms}ms"),
+                    (_, 0) => format!("task {task} before {site}"),
+                    _ => format!("task {task} before {site}, for {duration_ms}ms"),
+                }
+            }
             EventKind::Send { .. } => self.describe_packet(names),
             EventKind::Delivery { source_host, send_index, .. } => describe_origin(source_host, send_index),
             EventKind::Drop { reason, source_host, send_index } => {

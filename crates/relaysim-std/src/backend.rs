@@ -11,6 +11,9 @@ use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 use std::time::Duration;
 
+pub use crate::allocator::UnpreemptedAllocator;
+pub use crate::core_facade::__relaysim::*;
+pub use crate::sync::held_locks::{add_held_lock, get_held_locks, remove_held_lock};
 pub use std::thread::current as get_real_thread;
 
 static BACKEND: OnceLock<&'static dyn Backend> = OnceLock::new();

@@ -9,7 +9,9 @@ use crate::fixture::Project;
 use relaysim_shared_fixture::share_fixture;
 
 const SEED_COUNT: usize = 40;
-const MANIFEST_SUFFIX: &str = r#"libc = "0.2"
+const MANIFEST_SUFFIX: &str = r#"dashmap = { version = "6", features = ["raw-api"] }
+libc = "0.2"
+log = "0.4"
 parking_lot = "0.12"
 signal-hook = "0.3"
 [package.metadata.relaysim]
@@ -22,6 +24,7 @@ const SOURCES: &[(&str, &str)] = &[
     ("limits", include_str!("sources/processes/limits.rs")),
     ("loopback", include_str!("sources/processes/loopback.rs")),
     ("panics", include_str!("sources/processes/panics.rs")),
+    ("races", include_str!("sources/processes/races.rs")),
     ("signals", include_str!("sources/processes/signals.rs")),
     ("threads", include_str!("sources/processes/threads.rs")),
     ("timers", include_str!("sources/processes/timers.rs")),
@@ -66,8 +69,26 @@ fn list_unexpected_outcomes() -> BTreeMap<String, BTreeSet<String>> {
     for verdict in &verdicts {
         outcomes.entry(verdict["test"].as_str().unwrap().to_owned()).or_default().insert(describe_outcome(verdict));
     }
+    check_preempted_runs(&project, &verdicts);
     outcomes.retain(|test, outcomes| !outcomes.iter().eq(list_expected_outcomes(test)));
     outcomes
+}
+
+/// Checks that neither shards nor printed statements change a preemption, and that an explanation names its line.
+fn check_preempted_runs(project: &Project, verdicts: &[Value]) {
+    let find_failure = |test: &str| {
+        verdicts.iter().find(|verdict| verdict["test"] == test && verdict["status"] != "passed").expect(test)
+    };
+    let verdict = find_failure("races::run_of_busy_hosts_fails");
+    let arguments = ["races::run_of_busy_hosts_fails", &format!("--seeds={}", verdict["seed"]), "--shards=3"];
+    assert_eq!(project.run_campaign(&arguments).parse_verdicts()[0]["trace_hash"], verdict["trace_hash"]);
+    let replay = project.run_relaysim(&["replay", verdict["bundle"].as_str().unwrap(), "--log=debug"]);
+    replay.assert_exit_code(0).assert_contains("the count was 0");
+
+    let bundle = find_failure("races::update_of_an_atomic_fails_by_seed")["bundle"].as_str().unwrap();
+    let line_index = include_str!("sources/processes/races.rs").lines().position(|line| line.contains("counter.store"));
+    let site = format!(" before tests/sim/races.rs:{}", line_index.unwrap() + 1);
+    project.run_relaysim(&["explain", bundle]).assert_exit_code(0).assert_contains(&site);
 }
 
 #[test]

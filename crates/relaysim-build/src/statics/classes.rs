@@ -12,10 +12,12 @@ const TEST_ENTRY_SUFFIX: &str = "::RELAYSIM_TEST_ENTRY";
 /// Macros define these in the calling crate, outside the paged sections, and a simulation build never writes them.
 const CONSTANT_SUFFIXES: [&str; 3] = ["::__CALLSITE", "::CALLSITE", TEST_ENTRY_SUFFIX];
 
+/// The state of the preemption points belongs to the simulator.
+const FACADE_PREFIXES: [&str; 2] = ["core::__relaysim::", "std::sync::held_locks::"];
+
 /// The exceptions to isolation. The first match applies.
 const FIXED_CLASSES: &[(&str, StaticClass)] = &[
     // CPU features, and what the kernel offers.
-    ("dashmap::default_shard_amount::*", Shared),
     ("getrandom::*", Shared),
     ("httparse::simd::*", Shared),
     ("libm::math::arch::*", Shared),
@@ -45,6 +47,7 @@ const FIXED_CLASSES: &[(&str, StaticClass)] = &[
     ("chrono::*", Isolated),
     ("crossbeam_channel::*", Isolated),
     ("crossbeam_epoch::default::HANDLE", Isolated),
+    ("dashmap::default_shard_amount::*", Isolated),
     ("fastrand::RNG", Isolated),
     ("futures_executor::*", Isolated),
     ("futures_util::*", Isolated),
@@ -110,7 +113,8 @@ impl<'a> Classifier<'a> {
         let is_in_executable_crate = test_modules.peek().is_some();
         let is_user_defined = is_in_executable_crate || self.roles.user_libraries.contains(*crate_name);
         let is_constant = CONSTANT_SUFFIXES.iter().any(|suffix| path.ends_with(suffix));
-        if is_constant || !is_user_defined && crate_name.split('_').next() == Some("relaysim") {
+        let is_facade_state = FACADE_PREFIXES.iter().any(|prefix| path.starts_with(prefix));
+        if is_constant || is_facade_state || !is_user_defined && crate_name.split('_').next() == Some("relaysim") {
             return None;
         }
         let fixed_class = self.fixed_classes.iter().find(|(pattern, _)| pattern.matches(path));

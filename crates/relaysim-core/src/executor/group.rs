@@ -55,6 +55,13 @@ pub(crate) struct ProcessGroups {
     pub(crate) file_operation_counts: FxHashMap<TaskGroup, usize>,
 }
 
+impl ProcessGroups {
+    /// Whether the process has had a multi-thread runtime.
+    pub(super) fn has_workers(&self) -> bool {
+        !self.is_default_unused || self.first_worker_group.is_some()
+    }
+}
+
 /// Joins the queue of the blocking pool of a group. The output of the result occupies a thread until it is dropped.
 pub type PoolCallback = fn(TaskGroup) -> BoxedFuture<Box<dyn Any>>;
 

@@ -37,6 +37,8 @@ pub(crate) struct Incarnation {
     pub(crate) entropy: Rng,
     /// The first worker thread that no suspended poll occupies, if it is known.
     pub(super) idle_worker: Option<ThreadSlot>,
+    /// Selects the countdowns of its [preemption points](super::preemption_points).
+    pub(super) countdown_table_index: u32,
     /// The end of the list of its tasks, or `NO_SLOT`.
     pub(super) newest_slot_index: u32,
     /// The number of tasks that it and the earlier incarnations of its host have spawned.
@@ -63,6 +65,7 @@ impl Incarnation {
             may_lack_thread: false,
             entropy,
             idle_worker: None,
+            countdown_table_index: super::preemption_points::INITIAL_TABLE,
             newest_slot_index: NO_SLOT,
             spawn_count,
             file_operation_count: 0,

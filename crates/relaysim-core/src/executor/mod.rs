@@ -13,6 +13,7 @@ mod incarnation;
 mod join;
 mod local_queue;
 mod preemption;
+mod preemption_points;
 mod prefetch;
 mod probe;
 mod process;
@@ -35,6 +36,7 @@ pub(crate) use cpu::CpuSettings;
 pub(crate) use futex::WaiterKey;
 pub use group::{GroupOptions, PoolCallback, TaskGroup};
 pub(crate) use incarnation::{Incarnation, IncarnationId};
+pub(crate) use preemption_points::CLOCK_SITE_INDEX;
 #[cfg(test)]
 pub(crate) use run_queue::REVERSES_TURNS;
 pub(crate) use scheduler::{Interruption, POLL_BUDGET, POLLED_SLOT_INDEX, StartedPoll};
@@ -129,7 +131,7 @@ pub(crate) struct Executor {
 impl Executor {
     pub(crate) fn new(seed: u64, hooks: Hooks, waker_vtable: &'static RawWakerVTable) -> Self {
         let test_process = Process { statics: ProcessStatics::create_for_test(), ..Process::default() };
-        Self {
+        let mut executor = Self {
             hooks,
             waker_vtable,
             incarnations: vec![Incarnation::new(HostId::NONE, 0, 0, Rng::from_name(seed, "set-up"))],
@@ -167,7 +169,9 @@ impl Executor {
             current_task: None,
             cause_index: 0,
             omitted_yield_index: 0,
-        }
+        };
+        executor.disable_preemption_points(IncarnationId::NONE);
+        executor
     }
 
     /// Records an event that the bundle keeps however early it occurs. It is the cause of the wakes that follow.

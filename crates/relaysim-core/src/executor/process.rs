@@ -6,6 +6,8 @@ use super::Executor;
 use super::cpu::{Cpu, CpuSettings};
 use super::group::ProcessGroups;
 use super::incarnation::IncarnationId;
+use super::preemption::ProcessPreemption;
+use super::preemption_points::PreemptionSites;
 use super::statics::ProcessStatics;
 use super::threads::Threads;
 use rustc_hash::FxHashMap;
@@ -16,6 +18,8 @@ pub(crate) struct Process {
     pub(crate) threads: Threads,
     pub(super) cpu_settings: CpuSettings,
     pub(super) cpu: Option<Box<Cpu>>,
+    pub(super) preemption_sites: PreemptionSites,
+    pub(crate) preemption: ProcessPreemption,
     pub(crate) groups: ProcessGroups,
     /// The number of identifiers of runtimes and local sets.
     pub(crate) generated_id_count: u32,
@@ -46,6 +50,7 @@ impl Executor {
     /// The caller drops the result once the world is not borrowed.
     pub(crate) fn remove_current_process(&mut self) -> Option<Box<Process>> {
         self.load_statics();
+        self.release_countdowns();
         self.incarnations[self.current_incarnation.index()].idle_worker = None;
         self.processes[self.current_incarnation.index()].take()
     }

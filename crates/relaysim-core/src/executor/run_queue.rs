@@ -356,6 +356,23 @@ impl<T: Copy + Default> RunQueue<T> {
         }
     }
 
+    /// Lets the current turn last while its process has a task or, unless `is_unlimited`, for the polls of a new turn.
+    #[cold]
+    pub(super) fn extend_turn(&mut self, is_unlimited: bool) {
+        let poll_count = TURN_POLLS_PER_TASK * (self.current.len() + 2);
+        self.turn_poll_limit = if is_unlimited { usize::MAX } else { self.current.popped_count + poll_count };
+    }
+
+    pub(super) fn get_current_process(&self) -> usize {
+        self.current_process
+    }
+
+    /// Admits the entries that have been pushed.
+    #[cold]
+    pub(super) fn admit_woken_entries(table: &mut impl TaskTable<T>) {
+        Self::distribute_woken_entries(table);
+    }
+
     /// Whether the process that has its turn may have a queued task.
     #[inline]
     pub(super) fn may_have_current_entry(&self) -> bool {

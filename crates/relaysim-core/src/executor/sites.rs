@@ -1,4 +1,4 @@
-//! The locations at which tasks are spawned.
+//! The locations at which tasks are spawned or preempted.
 
 use crate::timeline::Timeline;
 use relaysim_model::{EventKind, HostId, SiteId};

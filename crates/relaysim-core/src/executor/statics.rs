@@ -55,6 +55,11 @@ struct WorkerThread {
 }
 
 impl ProcessStatics {
+    /// Whether the process has started a thread that is no worker.
+    pub(super) fn has_own_threads(&self) -> bool {
+        self.started_thread_count > self.workers.len() as u64
+    }
+
     pub(super) fn create_for_test() -> Self {
         let workers = smallvec::smallvec![WorkerThread { slot: ThreadSlot::TEST, ..WorkerThread::default() }];
         Self { slot: Some(ProcessSlot::TEST), workers, ..Self::default() }
@@ -115,6 +120,7 @@ impl Executor {
     fn select_worker_thread(&mut self) {
         self.hooks.process_memory.inspect(|memory| memory.select_process(self.current_incarnation.index() as u32));
         if let Some(isolation) = self.hooks.isolation {
+            self.select_countdowns();
             if let Some(thread) = self.get_incarnation(self.current_incarnation).idle_worker {
                 self.statics.thread = thread;
                 isolation.switch_thread(thread);
@@ -256,6 +262,7 @@ impl Executor {
         } else if let Some(isolation) = self.hooks.isolation {
             is_new_process = self.select_placeholder_thread(isolation, host, incarnation_count);
         }
+        self.disable_countdowns();
         Inspection { caller_incarnation, caller_thread, is_new_process }
     }
 
@@ -276,6 +283,7 @@ impl Executor {
     pub(crate) fn end_inspection(&mut self, inspection: Inspection) {
         self.current_incarnation = inspection.caller_incarnation;
         self.hooks.process_memory.inspect(|memory| memory.select_process(self.current_incarnation.0));
+        self.select_countdowns();
         self.select_thread(inspection.caller_thread);
     }
 }

@@ -35,6 +35,8 @@ pub(crate) enum ThreadPool {
     Task(TaskKey),
     /// The thread whose thread-locals the tasks that are [pinned](Affinity::is_pinned) expect. Any preempted poll may be on it.
     Pinned,
+    /// No task needs it. It counts the threads that a preemption has suspended for no time.
+    Preempted,
 }
 
 /// Why a thread is suspended.
@@ -45,8 +47,12 @@ pub(crate) enum ThreadState {
     Blocked,
     /// It waits for a lock that a preempted thread may hold, so it may resume at this instant.
     Contending,
-    /// It can resume at any time.
+    /// It was preempted at a lock of tokio, and can resume at any time.
     Preempted,
+    /// It was preempted at a [point](super::preemption_points), and resumes before any other process runs.
+    Switched,
+    /// A fault has preempted it for some time. It holds no lock.
+    Descheduled,
     /// It was preempted, and only resumes to return its future before a kill.
     Cancelled,
 }
@@ -56,8 +62,9 @@ pub(crate) type SuspendedWorker = Box<dyn Any>;
 
 pub(super) struct Thread {
     pub(super) task: TaskKey,
-    /// Any state but `Blocked` occupies `ThreadPool::Pinned`.
     pub(super) state: ThreadState,
+    /// The pools that it occupies because of `state`.
+    pub(super) preemption_pools: &'static [ThreadPool],
     /// `None` if the task has its own coroutine.
     worker: Option<SuspendedWorker>,
     /// As in tokio, the poll finishes before an abort takes effect.
@@ -223,11 +230,17 @@ impl Executor {
     pub(crate) fn suspend_thread(&mut self) {
         let (task, owner) = (self.current_task.expect("only a task can wait"), self.get_current_owner());
         let state = match self.blocking.thread.suspension_state {
-            ThreadState::Contending if !self.has_preempted_poll() => ThreadState::Blocked,
+            ThreadState::Contending if self.has_idle_thread(ThreadPool::Preempted) => ThreadState::Blocked,
             state => state,
         };
-        if state != ThreadState::Blocked {
-            self.occupy_pool(owner, ThreadPool::Pinned);
+        let preemption_pools: &[_] = match state {
+            ThreadState::Blocked | ThreadState::Descheduled => &[],
+            ThreadState::Switched if !self.is_on_shared_worker() => &[ThreadPool::Preempted],
+            ThreadState::Contending if self.has_idle_thread(ThreadPool::Pinned) => &[ThreadPool::Preempted],
+            _ => &[ThreadPool::Preempted, ThreadPool::Pinned],
+        };
+        if !preemption_pools.is_empty() {
+            preemption_pools.iter().for_each(|&pool| self.occupy_pool(owner, pool));
             self.record_preemption(task, state);
         }
         if let Some(lifo_task) = self.blocking.thread.local_queue.lifo_task {
@@ -240,7 +253,7 @@ impl Executor {
         self.get_process(owner)
             .threads
             .suspended
-            .insert(number, Thread { task, state, worker: None, is_aborted: false });
+            .insert(number, Thread { task, state, preemption_pools, worker: None, is_aborted: false });
     }
 
     /// Returns whether the task has been aborted during the suspension of its thread.
@@ -252,7 +265,7 @@ impl Executor {
         let number = self.slots[task.index()].number;
         let Some(thread) = self.get_process(owner).threads.suspended.remove(&number) else { return false };
         if thread.state != ThreadState::Blocked {
-            self.release_pool(owner, ThreadPool::Pinned);
+            thread.preemption_pools.iter().for_each(|&pool| self.release_pool(owner, pool));
             self.finish_preemption(task, thread.state);
         }
         thread.is_aborted

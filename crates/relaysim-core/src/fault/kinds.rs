@@ -10,6 +10,8 @@ use std::time::Duration;
 
 const MAX_CLOCK_OFFSET_MS: u64 = 3_600_000;
 const MAX_DRIFT_PPM: u64 = 50_000;
+/// The period for which a control group is throttled by default.
+const MAX_PREEMPTION_MS: u64 = 100;
 /// The first represents the types that every running process observes.
 const REPORTED_TYPES: [FaultType; 5] =
     [FaultType::Pause, FaultType::Signal, FaultType::ResetConnections, FaultType::ClockSet, FaultType::DnsFailure];
@@ -18,7 +20,9 @@ impl Topology<'_> {
     /// Whether a fault of `fault_type` is valid on `host`.
     pub(super) fn is_applicable(&self, fault_type: FaultType, host: HostId) -> bool {
         match fault_type {
-            FaultType::Restart | FaultType::Stop | FaultType::PowerLoss => !self.hosts.get_host(host).is_client,
+            FaultType::Restart | FaultType::Stop | FaultType::PowerLoss | FaultType::Preempt => {
+                !self.hosts.get_host(host).is_client
+            }
             FaultType::Partition | FaultType::Hold | FaultType::Link => self.hosts.len() > 1,
             FaultType::NatRebind => self.network.is_behind_nat(host),
             _ if uses_disk(fault_type) => self.timeline.is_std_virtualized,
@@ -129,6 +133,9 @@ pub(super) fn draw_kind(
         FaultType::DiskError => FaultKind::DiskError { probability: draw_magnitude(100, rng).max(1) as f64 / 100.0 },
         FaultType::SendError => FaultKind::SendError,
         FaultType::ResetConnections => FaultKind::ResetConnections,
+        FaultType::Preempt => {
+            FaultKind::Preempt { delay: Duration::from_millis(draw_magnitude(MAX_PREEMPTION_MS, rng)) }
+        }
     };
     (kind, delay)
 }

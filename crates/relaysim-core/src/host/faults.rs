@@ -8,6 +8,7 @@ use crate::task_key::TaskKey;
 use crate::timeline::{MAX_DRIFT_PPM, Timeline};
 use relaysim_model::{ClockDirection, EventKind, FaultKind, HostId, Signal, TaskId, check_probability};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// The state that process faults keep per host.
 #[derive(Default)]
@@ -17,6 +18,8 @@ pub(crate) struct ProcessState {
     pub(super) power_loss_count: u32,
     pause_count: u32,
     suspend_count: u32,
+    /// The delays of the active `preempt` faults.
+    preemption_delays: Vec<Duration>,
     /// Tasks that were woken while the process was paused or the host was suspended, and whether each was aborted.
     parked_tasks: BTreeMap<TaskId, (TaskKey, bool)>,
     /// A signal that found no handler. As on Linux, it ends a paused process only when that continues.
@@ -38,8 +41,21 @@ pub(crate) struct ProcessState {
 }
 
 impl ProcessState {
+    pub(super) fn get_max_preemption_delay_ns(&self) -> u64 {
+        self.preemption_delays.iter().copied().max().map_or(0, crate::duration::to_nanoseconds)
+    }
+
     pub(crate) fn is_paused(&self) -> bool {
         self.pause_count > 0 || self.suspend_count > 0
+    }
+}
+
+/// Adds the `value` of a fault that starts to `values`, or removes that of one that ends.
+fn update_list<T: PartialEq>(values: &mut Vec<T>, value: T, is_end: bool) {
+    if is_end {
+        values.remove(values.iter().position(|other| *other == value).expect("the fault has started"));
+    } else {
+        values.push(value);
     }
 }
 
@@ -150,6 +166,15 @@ impl Hosts {
             }
             FaultKind::DiskStall | FaultKind::DiskFull | FaultKind::DiskError { .. } => {
                 self.get_host_mut(host).disk.get_or_insert_default().apply_fault(executor, kind, is_end)
+            }
+            FaultKind::Preempt { delay } => {
+                update_list(&mut process.preemption_delays, delay, is_end);
+                let (delay_ns, count) = (process.get_max_preemption_delay_ns(), &mut executor.preemption.fault_count);
+                *count = if is_end { *count - 1 } else { *count + 1 };
+                if let Some(owner) = Some(self.get_host(host).incarnation).filter(|&owner| owner != IncarnationId::NONE)
+                {
+                    executor.set_max_preemption_delay(owner, delay_ns);
+                }
             }
             _ => {}
         }

@@ -144,6 +144,10 @@ impl Hosts {
         incarnation.is_paused = host.process.is_paused();
         host.incarnation = executor.add_incarnation(incarnation, create_rng("scheduler"));
         executor.set_cpu(timeline, host.incarnation, host.cpu);
+        executor.set_max_preemption_delay(host.incarnation, host.process.get_max_preemption_delay_ns());
+        if host.is_client {
+            executor.disable_preemption_points(host.incarnation);
+        }
         network.attach_process(timeline, executor, host.incarnation);
         executor.record_lifecycle_event(timeline, host_id, EventKind::ProcessStart { incarnation: number }, &[]);
         host.process.main_task =

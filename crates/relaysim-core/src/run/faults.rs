@@ -90,6 +90,10 @@ pub(super) fn apply_triggered_faults(tick: u64) -> bool {
     let is_interrupted = with_world(|world| std::mem::take(&mut world.executor.is_interrupted));
     if is_interrupted {
         with_world(|world| world.executor.current_task = None);
+        if with_world(|world| world.executor.finish_switched_threads()) {
+            with_world(|world| world.executor.is_interrupted = true);
+            return true;
+        }
         apply_process_changes();
         apply_due_faults(tick);
     }

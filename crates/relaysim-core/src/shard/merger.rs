@@ -261,9 +261,9 @@ impl ShardMerger {
                 translate_site(&self.shards[shard], site);
                 *cause_index = self.translate_index(shard, *cause_index);
             }
-            EventKind::Spawn { site, .. } | EventKind::SiteDefined { site, .. } => {
-                translate_site(&self.shards[shard], site)
-            }
+            EventKind::Spawn { site, .. }
+            | EventKind::Preemption { site, .. }
+            | EventKind::SiteDefined { site, .. } => translate_site(&self.shards[shard], site),
             EventKind::Delivery { send_index, source_host, .. } | EventKind::Drop { send_index, source_host, .. } => {
                 let source = self.host_shards.get(source_host.0 as usize).map_or(shard, |&source| source.into());
                 *send_index = self.translate_index(source, *send_index);

@@ -294,6 +294,11 @@ impl Sim {
         self.finish_network_set_up(replacement_schedule.as_ref());
         let result = with_world(|world| {
             world.network.arrivals.set_resolution(world.timeline.clock.resolution_ns);
+            let triggers = self.fault_declarations.faults.iter().filter_map(|(_, fault)| fault.trigger.as_ref());
+            for trigger in triggers.filter(|trigger| trigger.delay.is_zero()) {
+                let hosts = world.network.match_hosts(trigger.host.as_deref().unwrap_or("*"));
+                hosts.into_iter().flatten().for_each(|host| world.executor.preemption.add_immediate_trigger(host));
+            }
             let (injector, mut context) = world.borrow_injector();
             context.hooks.call_on_side_heap(|| {
                 self.fault_declarations.install_faults(injector, &mut context, self.timeout, replacement_schedule)

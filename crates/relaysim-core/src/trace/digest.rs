@@ -91,7 +91,7 @@ impl Digest {
             EventKind::HostDefined {} => self.chains.push(HashState::INITIAL),
             EventKind::AddressDefined { address } => return self.define_address(*address, attachment),
             EventKind::SiteDefined { .. } => return,
-            EventKind::Spawn { site, .. } => *site = SiteId(0),
+            EventKind::Spawn { site, .. } | EventKind::Preemption { site, .. } => *site = SiteId(0),
             EventKind::Poll { site, cause_index, .. } => (*site, *cause_index) = (SiteId(0), 0),
             EventKind::Delivery { send_index, .. } | EventKind::StaleDelivery { send_index, .. } => *send_index = 0,
             // The sender's shard can record these for the destination host.

@@ -50,6 +50,9 @@ impl World {
         let is_due = self.faults.get_next_tick().is_some_and(|tick| tick <= current_tick);
         self.position.is_triggered_fault_due |= is_due;
         self.executor.is_interrupted |= is_due;
+        if is_due {
+            self.executor.preemption.remove_immediate_trigger(self.executor.get_current_host());
+        }
         if self.executor.is_interrupted {
             self.executor.finish_current_poll();
         }

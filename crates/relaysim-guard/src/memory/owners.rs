@@ -188,12 +188,21 @@ impl LargeBlock {
     /// `range` must be mapped in a heap, and must not start inside a block.
     pub unsafe fn find_first(range: Range<usize>) -> Option<Self> {
         let mut granules = (range.start.next_multiple_of(GRANULE_SIZE)..range.end).step_by(GRANULE_SIZE);
-        // SAFETY: the entries are mapped, and only `write_record` writes the marker.
-        let (granule, Record { owner, offset, alignment_shift, size, .. }) = unsafe {
-            let granule = granules.find(|&granule| locate_entry(granule).read() == Owner::RECORD_MARKER)?;
-            (granule, Self::locate_record(granule).read())
+        // SAFETY: the entries are mapped.
+        granules.find_map(|granule| unsafe { Self::read_record(granule) })
+    }
+
+    /// Returns the block that the entries from `granule` describe, if they start with the marker.
+    ///
+    /// # Safety
+    /// `granule` must be a multiple of [`GRANULE_SIZE`] that is mapped in a heap, or the end of its mapped range.
+    #[inline]
+    pub unsafe fn read_record(granule: usize) -> Option<Self> {
+        // SAFETY: the table has room for a record after the entry of each such address.
+        let Record { owner, offset, alignment_shift, size, .. } = unsafe {
+            (locate_entry(granule).read() == Owner::RECORD_MARKER).then(|| Self::locate_record(granule).read())?
         };
-        let layout = Layout::from_size_align(size, 1 << alignment_shift).expect("the record was made from a layout");
+        let layout = Layout::from_size_align(size, 1_usize.checked_shl(alignment_shift.into())?).ok()?;
         Some(Self { address: granule - usize::from(offset), layout, owner })
     }
 }

@@ -4,6 +4,7 @@
 //! Its pages can move to files.
 
 use crate::isolation;
+use crate::memory::address_space::{LARGE_STATICS, MAPPINGS, RUN_HEAP, SMALL_STATICS};
 use crate::memory::dead_pages::swap_out_dead_pages;
 use crate::memory::heaps::borrow_run_heap;
 use crate::memory::mapping_table::edit_mapping_table;
@@ -57,6 +58,15 @@ impl ProcessMemory for MemoryReclaimer {
                 .chain(heap.list_blocks().filter(|(_, owner)| ![Owner::CHUNK, Owner::SIMULATOR].contains(owner)))
                 .find_map(find_use)
         })
+    }
+
+    fn is_own_address(&self, address: usize) -> bool {
+        if RUN_HEAP.contains(&address) {
+            let owner = borrow_run_heap(|heap| heap.find_owner(address));
+            return owner == Some(Owner::get_current()) || owner == Some(Owner::SIMULATOR);
+        }
+        [MAPPINGS, SMALL_STATICS, LARGE_STATICS].iter().any(|range| range.contains(&address))
+            || isolation::get_futex_key(address) != address
     }
 
     fn abandon_stack(&self, frames: Range<usize>) {

@@ -43,6 +43,7 @@ unsafe fn serve_call(number: c_long, arguments: [usize; 4]) -> CallResult {
             }
             SYS_clock_gettime => {
                 let time = read_clock(first as clockid_t);
+                crate::state::get_active_hooks().inspect(|hooks| (hooks.on_clock_read)());
                 write_result(second, timespec { tv_sec: time.as_secs() as i64, tv_nsec: time.subsec_nanos().into() })
             }
             SYS_gettimeofday => {

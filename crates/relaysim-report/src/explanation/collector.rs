@@ -16,6 +16,7 @@ const MAX_REPEAT_COUNT: usize = 2;
 const MAX_STEP_LENGTH: usize = 8;
 const MAX_DROPS_PER_TASK: usize = 3;
 const MAX_LOG_LINES_PER_TASK: usize = 8;
+const MAX_PREEMPTIONS_PER_HOST: usize = 3;
 const MAX_BATCHED_DELIVERY_COUNT: usize = 4;
 
 #[derive(Default)]
@@ -56,6 +57,8 @@ pub(super) struct Collector<'a> {
     /// The hosts that received a packet from the failing host after the path's last delivery.
     contacted_hosts: HashSet<HostId>,
     has_path_delivery: bool,
+    /// The number of shown preemptions of each host, by whether their tasks are on the path.
+    preemption_counts: HashMap<(HostId, bool), usize>,
 }
 
 impl<'a> Collector<'a> {
@@ -160,6 +163,14 @@ impl<'a> Collector<'a> {
             EventKind::Send { .. } => self.add_packet_fields(index, &event),
             EventKind::Spawn { task, .. } if self.tasks.contains_key(&task) => {
                 self.insert_event(EventEntry::new(index, event), false);
+            }
+            // The thread that loses a race need not be on the path.
+            EventKind::Preemption { task, .. } if self.hosts.contains(&event.host) => {
+                let count = self.preemption_counts.entry((event.host, self.tasks.contains_key(&task))).or_default();
+                *count += 1;
+                if *count <= MAX_PREEMPTIONS_PER_HOST {
+                    self.insert_event(EventEntry::new(index, event), false);
+                }
             }
             EventKind::Poll { task, .. } => self.add_poll_effects(index, &event, task),
             _ => {}

@@ -43,7 +43,7 @@ pub struct Explanation {
 pub struct ExplanationRow {
     /// The event or log line.
     pub entry: TraceEntry,
-    /// False for context: faults and restarts of the path's hosts, and spawns, drops and log lines of its tasks.
+    /// False for context: faults, restarts and the last preemptions of the path's hosts, and spawns, drops and log lines of its tasks.
     pub is_on_path: bool,
     /// The number of steps of the path that are omitted before this row.
     pub omitted_step_count: u64,

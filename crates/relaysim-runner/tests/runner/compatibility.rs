@@ -58,6 +58,7 @@ fn schedule_has_every_fault_kind_and_both_triggers() {
     assert_eq!(schedule, create_expected_schedule());
     schedule.faults.extend(parse_schedule(DEPLOYMENT_SCHEDULE).unwrap().faults);
     schedule.faults.extend(parse_schedule(include_str!("samples/disk-faults-1.toml")).unwrap().faults);
+    schedule.faults.extend(parse_schedule(include_str!("samples/cpu-faults-1.toml")).unwrap().faults);
     for fault_type in FaultType::ALL {
         let is_present = schedule.faults.iter().any(|entry| FaultType::from(&entry.fault.kind) == *fault_type);
         assert!(is_present, "no sample has the fault type {fault_type:?}");

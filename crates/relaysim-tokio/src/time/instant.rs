@@ -25,6 +25,14 @@ impl Instant {
     /// Reads the clock.
     #[inline]
     pub fn now() -> Self {
+        let now = Self::read_clock();
+        relaysim_core::task::handle_clock_read();
+        now
+    }
+
+    /// As [`Self::now`], without a preemption point.
+    #[inline]
+    pub(super) fn read_clock() -> Self {
         Self(BIAS_NS | relaysim_core::time::get_monotonic_ns())
     }
 

@@ -11,7 +11,7 @@ const MISSED_TICK_THRESHOLD: Duration = Duration::from_millis(5);
 /// Creates an interval whose first deadline is now. Panics if `period` is zero.
 #[track_caller]
 pub fn interval(period: Duration) -> Interval {
-    interval_at(Instant::now(), period)
+    interval_at(Instant::read_clock(), period)
 }
 
 /// Creates an interval whose first deadline is `start`. Panics if `period` is zero.
@@ -40,7 +40,7 @@ impl Interval {
     #[inline]
     pub fn poll_tick(&mut self, cx: &mut Context<'_>) -> Poll<Instant> {
         ready!(Pin::new(&mut self.sleep).poll(cx));
-        let (deadline, now) = (self.deadline(), Instant::now());
+        let (deadline, now) = (self.deadline(), Instant::read_clock());
         let is_missed = now > deadline.saturating_add(MISSED_TICK_THRESHOLD);
         let period_start = if is_missed { self.compute_missed_period_start(now) } else { deadline };
         self.reset_at(period_start.saturating_add(self.period));
@@ -67,13 +67,13 @@ impl Interval {
     /// Sets the next deadline to now.
     #[inline]
     pub fn reset_immediately(&mut self) {
-        self.reset_at(Instant::now());
+        self.reset_at(Instant::read_clock());
     }
 
     /// Sets the next deadline to `delay` from now.
     #[inline]
     pub fn reset_after(&mut self, delay: Duration) {
-        self.reset_at(Instant::now().saturating_add(delay));
+        self.reset_at(Instant::read_clock().saturating_add(delay));
     }
 
     /// Sets the next deadline.

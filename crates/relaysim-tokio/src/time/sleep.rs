@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 #[inline]
 #[track_caller]
 pub fn sleep(duration: Duration) -> Sleep {
-    sleep_until(Instant::now().saturating_add(duration))
+    sleep_until(Instant::read_clock().saturating_add(duration))
 }
 
 /// Completes at the first tick after `deadline`.

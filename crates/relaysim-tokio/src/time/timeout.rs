@@ -12,7 +12,7 @@ use std::task::{Context, Poll};
 #[inline]
 #[track_caller]
 pub fn timeout<F: IntoFuture>(duration: Duration, future: F) -> Timeout<F::IntoFuture> {
-    timeout_at(Instant::now().saturating_add(duration), future)
+    timeout_at(Instant::read_clock().saturating_add(duration), future)
 }
 
 /// Polls `future` until `deadline` at the latest.

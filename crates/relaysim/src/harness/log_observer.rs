@@ -6,12 +6,20 @@ use relaysim_core::process;
 use relaysim_format::protocol::Frame;
 use relaysim_format::{LogFilter, SpanKind};
 use relaysim_guard as guard;
+use relaysim_libc::PreemptionPause;
 use relaysim_log::{Observer, Site};
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 static STATE: Mutex<ObserverState> = Mutex::new(ObserverState::new(LogFilter::OFF, Vec::new()));
+
+/// Exists in a print scope, whose code the other executions of the seed do not run.
+static PAUSE: Mutex<Option<PreemptionPause>> = Mutex::new(None);
+
+fn lock_pause() -> MutexGuard<'static, Option<PreemptionPause>> {
+    PAUSE.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 /// In a fork, `filter` must select the same earlier spans as that of the snapshot, or none of them.
 pub(super) fn install_observer(filter: LogFilter) {
@@ -94,10 +102,15 @@ impl Observer for LogObserver {
     }
 
     fn enter_print_scope(&self) -> bool {
-        guard::enter_print_scope()
+        let is_outermost = guard::enter_print_scope();
+        if is_outermost {
+            *lock_pause() = Some(PreemptionPause::start());
+        }
+        is_outermost
     }
 
     fn exit_print_scope(&self) {
+        *lock_pause() = None;
         guard::exit_print_scope();
     }
 

@@ -56,6 +56,19 @@ impl Heap {
         }
     }
 
+    /// Returns the owner of the allocated block that contains `address`.
+    pub fn find_owner(&self, address: usize) -> Option<Owner> {
+        let used_range = Some(self.get_used_range()).filter(|range| range.contains(&address))?;
+        // A record is at the first granule boundary in its block. A word of its size can equal the marker, but that
+        // describes a block which is free or empty.
+        let last_granule = (address / GRANULE_SIZE + 1) * GRANULE_SIZE;
+        let granules = (used_range.start..last_granule + GRANULE_SIZE).step_by(GRANULE_SIZE).rev();
+        // SAFETY: the table has room for a record after the entry of each mapped address.
+        let mut blocks = granules.filter_map(|granule| unsafe { LargeBlock::read_record(granule) });
+        let block = blocks.find(|block| block.owner != Owner::FREE && block.get_range().contains(&address))?;
+        list_nested_blocks(block).find(|(range, _)| range.contains(&address)).map(|(_, owner)| owner)
+    }
+
     /// Lists the large blocks and the chunks in order of their addresses.
     fn list_large_blocks(&self) -> impl Iterator<Item = LargeBlock> {
         self.list_large_blocks_from(self.get_used_range().start)

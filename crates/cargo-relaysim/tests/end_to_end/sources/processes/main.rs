@@ -6,6 +6,7 @@ mod known_bugs;
 mod limits;
 mod loopback;
 mod panics;
+mod races;
 mod signals;
 mod threads;
 mod timers;

@@ -1,6 +1,12 @@
 //! As in std. The simulator learns which waits are for a condition variable, and not for a lock.
 
+pub(crate) mod held_locks;
+mod lock;
+
 use crate::__relaysim::get_installed_backend;
+pub use crate::core_facade::sync::atomic;
+use lock::map_result;
+pub use lock::{Mutex, MutexGuard, RwLock, RwLockReadGuard, RwLockWriteGuard};
 pub use std::sync::*;
 use std::time::Duration;
 
@@ -18,7 +24,7 @@ impl Condvar {
     /// As in std.
     pub fn wait<'a, T>(&self, guard: MutexGuard<'a, T>) -> LockResult<MutexGuard<'a, T>> {
         get_installed_backend().inspect(|backend| backend.expect_condition_wait());
-        self.0.wait(guard)
+        map_result(self.0.wait(guard.0), |inner| MutexGuard(inner, guard.1))
     }
 
     /// As in std.
@@ -39,7 +45,7 @@ impl Condvar {
         guard: MutexGuard<'a, T>,
         timeout: Duration,
     ) -> LockResult<(MutexGuard<'a, T>, WaitTimeoutResult)> {
-        self.0.wait_timeout(guard, timeout)
+        map_result(self.0.wait_timeout(guard.0, timeout), |(inner, result)| (MutexGuard(inner, guard.1), result))
     }
 
     /// As in std.
@@ -49,7 +55,14 @@ impl Condvar {
         timeout: Duration,
         condition: F,
     ) -> LockResult<(MutexGuard<'a, T>, WaitTimeoutResult)> {
-        self.0.wait_timeout_while(guard, timeout, condition)
+        let result = self.0.wait_timeout_while(guard.0, timeout, condition);
+        map_result(result, |(inner, result)| (MutexGuard(inner, guard.1), result))
+    }
+
+    /// As in std.
+    pub fn wait_timeout_ms<'a, T>(&self, guard: MutexGuard<'a, T>, ms: u32) -> LockResult<(MutexGuard<'a, T>, bool)> {
+        let result = self.wait_timeout(guard, Duration::from_millis(ms.into()));
+        map_result(result, |(guard, result)| (guard, !result.timed_out()))
     }
 
     /// As in std.
@@ -63,7 +76,7 @@ impl Condvar {
     }
 }
 
-/// For the deprecated methods, and later additions.
+/// For later additions.
 impl std::ops::Deref for Condvar {
     type Target = std::sync::Condvar;
 

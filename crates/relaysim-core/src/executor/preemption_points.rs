@@ -1,0 +1,149 @@
+//! Selects the locks, atomic operations and clock reads at which a thread is preempted. See journal/preemption.md.
+//!
+//! The facade of `core` counts down the hits of each site, and reports only the one that this module has sampled. Samples
+//! become sparse as the hits of a site in one process grow, so their number is logarithmic in the length of a run.
+
+use super::Executor;
+use super::incarnation::IncarnationId;
+use crate::hooks::{COUNTDOWN_COUNT, Countdowns};
+use crate::rng::Rng;
+use rustc_hash::FxHashMap;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+
+/// The `n`th hit of a site is sampled with a probability of about this number divided by `n`.
+const SAMPLING_SCALE: u64 = 32;
+/// The `k`th sample at which another thread can run is preempted once in `k + 1` times, or else in this many.
+const MAX_PREEMPTION_INTERVAL: u64 = 16;
+/// The index of the site that stands for all clock reads.
+pub(crate) const CLOCK_SITE_INDEX: usize = COUNTDOWN_COUNT;
+
+/// The index of the countdowns of a process that has not yet reached a point. They stay 0.
+pub(super) const INITIAL_TABLE: u32 = 0;
+/// The index of those of the test's own code, whose values have no effect.
+const UNUSED_TABLE: u32 = 1;
+
+/// The countdowns of all processes.
+pub(super) struct CountdownTables {
+    tables: Vec<&'static Countdowns>,
+    free_indices: Vec<u32>,
+}
+
+impl Default for CountdownTables {
+    fn default() -> Self {
+        static COMMON_TABLES: [Countdowns; 2] = [const { [const { AtomicU16::new(0) }; _] }; _];
+        Self { tables: COMMON_TABLES.iter().collect(), free_indices: Vec::new() }
+    }
+}
+
+impl CountdownTables {
+    fn allocate_table(&mut self) -> u32 {
+        self.free_indices.pop().unwrap_or_else(|| {
+            self.tables.push(Box::leak(Box::new([const { AtomicU16::new(0) }; _])));
+            self.tables.len() as u32 - 1
+        })
+    }
+
+    /// Has no effect on the site of clock reads.
+    fn set_countdown(&self, table_index: u32, site_index: usize, count: u16) {
+        self.tables[table_index as usize].get(site_index).inspect(|countdown| countdown.store(count, Relaxed));
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Site {
+    /// Includes the hits that the countdown will skip.
+    hit_count: u64,
+    /// The samples at which a preemption was possible.
+    candidate_count: u64,
+}
+
+/// The sites that a process has reached, by the indices of their countdowns.
+#[derive(Default)]
+pub(super) struct PreemptionSites(FxHashMap<usize, Site>);
+
+impl Executor {
+    /// Makes the points of the running code use the countdowns of the current incarnation.
+    #[inline(always)]
+    pub(super) fn select_countdowns(&self) {
+        self.select_table(self.get_incarnation(self.current_incarnation).countdown_table_index);
+    }
+
+    /// Keeps the points of the running code from counting, until the next call of [`Self::select_countdowns`].
+    pub(super) fn disable_countdowns(&self) {
+        self.select_table(UNUSED_TABLE);
+    }
+
+    #[inline(always)]
+    fn select_table(&self, index: u32) {
+        if let Some(points) = &self.hooks.preemption_points {
+            points
+                .countdowns
+                .store(self.preemption.countdowns.tables[index as usize].as_ptr().cast_mut().cast(), Relaxed);
+        }
+    }
+
+    /// Exempts `owner`, which runs the test's own code, from preemption at points.
+    pub(crate) fn disable_preemption_points(&mut self, owner: IncarnationId) {
+        self.incarnations[owner.index()].countdown_table_index = UNUSED_TABLE;
+    }
+
+    /// Whether the running code is a task or thread of a live host.
+    pub(crate) fn has_preemption_points(&self) -> bool {
+        let owner = self.get_incarnation(self.current_incarnation);
+        owner.is_alive && owner.countdown_table_index != UNUSED_TABLE && self.blocking.thread.inspected_host.is_none()
+    }
+
+    /// Makes each site of `owner` as likely to be sampled as at its first hit.
+    pub(super) fn reset_preemption_sites(&mut self, owner: IncarnationId) {
+        let table_index = self.get_incarnation(owner).countdown_table_index;
+        for site_index in std::mem::take(&mut self.get_process(owner).preemption_sites.0).into_keys() {
+            self.preemption.countdowns.set_countdown(table_index, site_index, 0);
+        }
+    }
+
+    /// Keeps the countdowns of the current process, which has ended, for a later one.
+    pub(super) fn release_countdowns(&mut self) {
+        let owner = self.current_incarnation;
+        self.reset_preemption_sites(owner);
+        let table_index = self.get_incarnation(owner).countdown_table_index;
+        self.preemption.countdowns.free_indices.extend((table_index > UNUSED_TABLE).then_some(table_index));
+        self.disable_preemption_points(owner);
+        self.select_countdowns();
+    }
+
+    /// Restarts the expired countdown at `index`. Returns a stream for this sample, if the running code has points.
+    pub(crate) fn sample_site(&mut self, index: usize) -> Option<Rng> {
+        if !self.has_preemption_points() {
+            self.preemption.countdowns.set_countdown(UNUSED_TABLE, index, u16::MAX);
+            return None;
+        }
+        let owner = &mut self.incarnations[self.current_incarnation.index()];
+        if owner.countdown_table_index == INITIAL_TABLE {
+            owner.countdown_table_index = self.preemption.countdowns.allocate_table();
+        }
+        let (table_index, entropy) = (owner.countdown_table_index, owner.entropy.derive_stream(index as u64));
+        let site = self.get_current_process().preemption_sites.0.entry(index).or_default();
+        let mut rng = entropy.derive_stream(site.hit_count);
+        let skipped_count = rng.draw_below((2 * site.hit_count / SAMPLING_SCALE).min(u16::MAX.into()));
+        site.hit_count += skipped_count + 1;
+        self.preemption.countdowns.set_countdown(table_index, index, skipped_count as u16);
+        self.select_table(table_index);
+        Some(rng)
+    }
+
+    /// Counts a clock read, which has no countdown. Returns a stream if it is sampled.
+    pub(crate) fn sample_clock_read(&mut self) -> Option<Rng> {
+        let entropy = self.get_incarnation(self.current_incarnation).entropy.derive_stream(CLOCK_SITE_INDEX as u64);
+        let site = self.get_current_process().preemption_sites.0.entry(CLOCK_SITE_INDEX).or_default();
+        site.hit_count += 1;
+        let mut rng = entropy.derive_stream(site.hit_count);
+        (rng.draw_below(site.hit_count) < SAMPLING_SCALE).then_some(rng)
+    }
+
+    /// Draws whether the sample of the site at `index`, which can be preempted, is.
+    pub(crate) fn draw_site_preemption(&mut self, index: usize, rng: &mut Rng) -> bool {
+        let site = self.get_current_process().preemption_sites.0.entry(index).or_default();
+        site.candidate_count += 1;
+        rng.draw_below((site.candidate_count + 1).min(MAX_PREEMPTION_INTERVAL)) == 0
+    }
+}

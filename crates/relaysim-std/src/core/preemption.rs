@@ -1,0 +1,124 @@
+//! Preemption points: the locks and atomic operations in the source of the workspace. See journal/preemption.md.
+//!
+//! A point decrements the countdown of its site, and calls the simulator only when that expires. A site is identified by its
+//! position in the source, so every kind of build makes the same calls.
+#![allow(unsafe_code)]
+
+use core::cell::Cell;
+use core::panic::Location;
+use core::sync::atomic::{AtomicPtr, Ordering::Relaxed};
+
+/// The number of countdowns for the sites of a process. Sites with equal hashes share one.
+const SITE_COUNT: usize = 1024;
+/// The number of countdowns of a process. The last one is that of loop iterations.
+pub const COUNTDOWN_COUNT: usize = SITE_COUNT + 1;
+
+/// What the simulator does at a preemption point.
+#[derive(Clone, Copy)]
+pub struct Handlers {
+    /// Receives the index of an expired countdown, which is now 0, its site, and the address of the lock or atomic.
+    pub handle_point: fn(usize, &'static Location<'static>, usize),
+    /// Called in each iteration of a spin loop.
+    pub handle_spin: fn(),
+}
+
+struct State {
+    handlers: Cell<Option<Handlers>>,
+    /// The countdowns of code that is never preempted.
+    idle_countdowns: [Cell<u16>; COUNTDOWN_COUNT],
+}
+
+// SAFETY: only a simulation build has preemption points, and its guard allows no second thread.
+unsafe impl Sync for State {}
+
+static STATE: State = State { handlers: Cell::new(None), idle_countdowns: [const { Cell::new(0) }; _] };
+static COUNTDOWNS: AtomicPtr<u16> = AtomicPtr::new(get_idle_countdowns());
+
+/// Returns the countdowns with which no point calls the simulator.
+pub const fn get_idle_countdowns() -> *mut u16 {
+    STATE.idle_countdowns.as_ptr().cast_mut().cast()
+}
+
+/// Returns the variable that selects the countdowns of the running process.
+///
+/// # Safety
+/// The process must have one thread. Each value that the caller stores must point to [`COUNTDOWN_COUNT`] writable countdowns.
+pub unsafe fn install_handlers(handlers: Handlers) -> &'static AtomicPtr<u16> {
+    STATE.handlers.set(Some(handlers));
+    &COUNTDOWNS
+}
+
+/// While it lives, no point counts or preempts.
+pub struct PreemptionPause(AtomicPtr<u16>);
+
+impl PreemptionPause {
+    /// Starts a pause, during which the running process must not change.
+    #[inline]
+    pub fn start() -> Self {
+        Self(COUNTDOWNS.swap(get_idle_countdowns(), Relaxed).into())
+    }
+}
+
+impl Drop for PreemptionPause {
+    #[inline]
+    fn drop(&mut self) {
+        COUNTDOWNS.store(*self.0.get_mut(), Relaxed);
+    }
+}
+
+/// Whether `site` is in a member of the workspace, whose paths are relative. It is a constant after inlining.
+#[inline(always)]
+pub fn is_workspace_site(site: &Location<'_>) -> bool {
+    !matches!(site.file().as_bytes(), [b'/', ..])
+}
+
+/// Precedes an operation on the lock or atomic at `address`.
+#[inline(always)]
+#[track_caller]
+pub fn reach_point(address: usize) {
+    let site = Location::caller();
+    if is_workspace_site(site) {
+        let key = site.line() ^ site.column() << 16 ^ (site.file().len() as u32) << 24;
+        count_point((key.wrapping_mul(0x9e37_79b1) >> (u32::BITS - SITE_COUNT.ilog2())) as usize, site, address);
+    }
+}
+
+/// Counts an iteration of a loop, or a call of a closure. The build inserts the calls for `Sim::set_iteration_cost`.
+#[inline(always)]
+pub fn count_iteration() {
+    decrement_countdown(SITE_COUNT, Location::caller(), 0);
+}
+
+/// Only link-time optimization inlines it, so that its branch gets no edge guard.
+fn count_point(index: usize, site: &'static Location<'static>, address: usize) {
+    decrement_countdown(index, site, address);
+}
+
+#[inline(always)]
+fn decrement_countdown(index: usize, site: &'static Location<'static>, address: usize) {
+    // SAFETY: the contract of `install_handlers` holds, and `index` is below `COUNTDOWN_COUNT`.
+    let countdown = unsafe { &*COUNTDOWNS.load(Relaxed).add(index).cast::<Cell<u16>>() };
+    let (count, has_expired) = countdown.get().overflowing_sub(1);
+    countdown.set(count);
+    if has_expired {
+        handle_expiry(index, site, address);
+    }
+}
+
+#[cold]
+#[inline(never)]
+extern "C" fn handle_expiry(index: usize, site: &'static Location<'static>, address: usize) {
+    let countdowns = COUNTDOWNS.load(Relaxed);
+    if let Some(handlers) = STATE.handlers.get().filter(|_| countdowns != get_idle_countdowns()) {
+        // SAFETY: as in `decrement_countdown`.
+        unsafe { countdowns.add(index).write(0) };
+        (handlers.handle_point)(index, site, address);
+    }
+}
+
+/// As in core. It lets a preempted thread continue, which may hold the lock that the caller waits for.
+pub fn spin_loop() {
+    if let Some(handlers) = STATE.handlers.get().filter(|_| COUNTDOWNS.load(Relaxed) != get_idle_countdowns()) {
+        (handlers.handle_spin)();
+    }
+}
