@@ -32,12 +32,43 @@ Only the chosen options were built. A task also has a final progress of its own,
 
 The earlier tests of the packet cost pass unchanged. A process without costs takes no new branch per poll, and one at the end of each task.
 
+## Default costs
+
+CPU time per operation of a native program on one pinned core of an AMD EPYC in a Firecracker machine, as the median (range) of 7 batches, under a load of 60 on 32 cores.
+
+| Operation | ns | Default |
+| --- | --- | --- |
+| A poll, in a ping-pong over two bounded channels | 142 (134-144) | 150 |
+| A UDP call on loopback, 64; 1,200; 32,832 bytes | 2,617; 2,746; 4,252 | 3,000 per call |
+| A TCP call on loopback, 64; 32,832 bytes | 4,373; 6,274 | 60 per KiB |
+| ECDSA P-256, sign; verify | 22,459; 70,942 | 22,000; 70,000 |
+| RSA-2048 with PSS, sign; verify | 754,580; 31,669 | 750,000; as above |
+| X25519, generate and agree | 85,696 (77,941-95,464) | 85,000 |
+| AES-128-GCM, 64; 1,024; 16,384 bytes | 90; 213; 2,574 | 200 per KiB |
+
+The overlays of fast cryptography are in every build, so their prologues report each operation. A stand-in calls the real algorithm through the same prologue,
+and suspends the reports meanwhile. Otherwise the first signature of a process would cost twice, and only with fast cryptography.
+
+## The cost of a plain loop
+
+| Option | Verdict |
+| --- | --- |
+| Count the edge guards | Rejected by analysis. A third of the guards of a delivery are in the simulator's inlined code, and a log macro branches on whether it is printed. A replay with `--log`, or another shard count, would then have other virtual times. Every default run would also carry a larger guard |
+| The counters of `-Cinstrument-coverage` | Exact, but each poll would have to sum all counters |
+| **Insert a statement into each loop and closure, in the mirror** | Chosen. It is independent of the optimizer, and costs nothing unless the workspace names the method. It misses dependencies and the arguments of macros |
+
+The statement decrements one more countdown of the [preemption points](preemption.md), so printed log arguments, `with_host` and allocators are already exempt. Its expiry
+charges the next microsecond of iterations to the running thread. Reading a counter at the end of each poll would have cost every program, and would not know the thread of a `block_on`.
+
+## A slow host
+
+The first plan was to lower `CpuTime::capacity`. That does not slow a host with more cores than busy threads. The fault instead multiplies each cost when it is charged, so
+the one poll that a thread is busy with keeps its cost across the fault's start or end.
+
 ## Open work
 
-- Costs for bytes, spans and cryptography, documented defaults, and an exact cost for a plain loop. A loop could count the edges that the build already instruments.
-- A fault that slows a host. `CpuTime::capacity` is the value to change, after `advance_time` and followed by a check of the waiting tasks.
-- Background load that takes bandwidth.
-- A trace shows the delay of a poll, but not that a busy thread caused it. `relaysim tasks` does.
+- Background load reduces the bandwidth, but adds no queueing delay.
+- Cryptography of RustCrypto other than aes-gcm, digests and OpenSSL have no cost.
 - A charge scans the busy threads of its process, which is slow with thousands.
 - The tasks of `relaysim::runtime::spawn` each count as a thread, and have no poll cost.
 - A constructor that reads the number of cores is not repeated for a host with another number.

@@ -13,9 +13,9 @@ use syn::spanned::Spanned;
 use syn::visit::Visit;
 
 use crate::error::BuildError;
-use crate::filesystem;
 use crate::mirror::Mirror;
 use crate::workspace::list_source_files;
+use crate::{filesystem, iteration_counts};
 
 const ATTRIBUTE: &str = "global_allocator";
 /// It has the length of [`ATTRIBUTE`], so source locations are unchanged.
@@ -28,15 +28,12 @@ const IMPL_PREFIX: &str = "GlobalAlloc for ";
 const INNER_TYPES: [&str; 4] = ["System", "Jemalloc", "MiMalloc", "SnMalloc"];
 const INNER_CRATES: [&str; 4] = ["tikv_jemallocator", "jemallocator", "mimalloc", "snmalloc_rs"];
 
-/// Replaces each member's source files that declare an allocator with rewritten copies in `copy_directory`.
+/// Replaces each member's source files that declare an allocator, or all if [iterations](iteration_counts) are counted,
+/// with rewritten copies in `copy_directory`.
 ///
 /// A copy changes only between builds, and has the time of that change. With the original's time, a file that is saved
 /// during a build would appear older than the artifact. For the same reason, a file that had a copy keeps having one.
-pub(crate) fn disable_global_allocators(
-    mirror: &Mirror,
-    workspace: &Metadata,
-    copy_directory: &Path,
-) -> Result<(), BuildError> {
+pub(crate) fn rewrite_sources(mirror: &Mirror, workspace: &Metadata, copy_directory: &Path) -> Result<(), BuildError> {
     let paths = BTreeSet::from_iter(workspace.packages.iter().flat_map(list_source_files));
     // The compiler reports a source file that is unreadable.
     let sources = Vec::from_iter(paths.iter().filter_map(|path| Some((path, fs::read_to_string(path).ok()?))));
@@ -45,9 +42,14 @@ pub(crate) fn disable_global_allocators(
         Vec::from_iter(wrapper_sources.filter(|source| source.contains(IMPL_PREFIX) && names_inner_type(source)));
     let mut copies = Vec::new();
     let has_allocator = sources.iter().any(|(_, source)| source.contains(ATTRIBUTE));
+    let counts_iterations = sources.iter().any(|(_, source)| source.contains(iteration_counts::METHOD_NAME));
     for (path, source) in &sources {
         let copy_path = copy_directory.join(filesystem::hash_to_file_name(path));
-        if source.contains(ATTRIBUTE) || has_allocator && source.contains(INCLUSION) || copy_path.exists() {
+        if counts_iterations && !source.is_empty()
+            || source.contains(ATTRIBUTE)
+            || has_allocator && source.contains(INCLUSION)
+            || copy_path.exists()
+        {
             let registered_source = register_wrappers(source, &wrapper_sources);
             let rewritten_source = rewrite_source(&registered_source);
             if rewritten_source != *source && registered_source == *source {
@@ -57,6 +59,11 @@ pub(crate) fn disable_global_allocators(
                     "note: runs use relaysim's allocator instead of the #[{ATTRIBUTE}] in {path}"
                 );
             }
+            let rewritten_source = if counts_iterations {
+                iteration_counts::add_iteration_counts(&rewritten_source)
+            } else {
+                rewritten_source
+            };
             filesystem::write_if_changed(&copy_path, &rewritten_source.replace(INCLUSION, MIRRORED_INCLUSION))?;
             copies.push((path, copy_path));
         }

@@ -29,6 +29,7 @@ mod generated_package;
 mod global_allocator;
 mod instruction_sites;
 mod instrumentation;
+mod iteration_counts;
 mod log_overlay;
 mod manifest;
 mod mirror;

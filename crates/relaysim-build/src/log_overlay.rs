@@ -86,12 +86,19 @@ pub(crate) const TRACING_EDITS: &[Edit] = &[
         &[(
             "macro_rules! if_log_enabled {",
             "% ($level:expr, { true } else { false }) => { $crate::__relaysim::is_log_enabled!($crate, $level) \
-             || $crate::__relaysim::is_printed($crate::__relaysim::get_verbosity($level)) };",
+             || $crate::__relaysim::is_printed($crate::__relaysim::get_verbosity($level)) \
+             || $crate::__relaysim::are_spans_watched() };",
         )],
     ),
     Edit::Replace("span.rs", &[("pub struct Span {", "% printed: PrintedSpan,")]),
     Edit::Replace("span.rs", &[("inner: None,", "% printed: PrintedSpan::NONE,")]),
-    Edit::Replace("span.rs", &[("let span = Self {", "% printed: PrintedSpan::new(meta, new_span.values()),")]),
+    Edit::Replace(
+        "span.rs",
+        &[(
+            "let span = Self {",
+            "crate::__relaysim::watch_span(meta); % printed: PrintedSpan::new(meta, new_span.values()),",
+        )],
+    ),
     Edit::Replace("span.rs", &[("inner: Some(Inner::new(id, dispatch)),", "% printed: PrintedSpan::get_current(),")]),
     Edit::Replace("span.rs", &[("Self::none()", "%.with_printed(PrintedSpan::get_current())")]),
     Edit::Replace("span.rs", &[("return Self::current()", "%.with_printed(self.printed.clone())")]),

@@ -55,7 +55,7 @@ fn build_in_mirror(
     toolchain.rustflags.extend(options.measures_coverage.then(|| "--cfg=relaysim_coverage".into()));
     toolchain.rustflags.extend(statics::prepare_rustflags(&build_directory, &toolchain.target_triple)?);
     let mirror = Mirror::create(build_directory.join("mirror"), &workspace, &target_directory, &lock)?;
-    global_allocator::disable_global_allocators(&mirror, &workspace, &state_directory.join("sources"))?;
+    global_allocator::rewrite_sources(&mirror, &workspace, &state_directory.join("sources"))?;
     let shadow_build = ShadowBuild {
         workspace: &workspace,
         cargo: Cargo {

@@ -42,6 +42,7 @@ mod timeline;
 mod trace;
 mod world;
 
+pub use executor::CpuCosts;
 pub use fault::FaultProfile;
 pub use hooks::{COUNTDOWN_COUNT, Continuation, Hooks, Observation, PreemptionPoints, PublicationStack};
 pub use host::{DiskLatency, MemoryLimit};

@@ -20,12 +20,14 @@ mod key {
 mod in_place {
     impl AesGcm {
         fn encrypt_in_place_detached(nonce: _, associated_data: _, buffer: _) {
+            crate::__relaysim::report_cipher(buffer.len());
             if let Some(tag) = self.relaysim_key.seal_packet(nonce, associated_data, buffer) {
                 return Ok(tag.iter().copied().collect());
             }
         }
 
         fn decrypt_in_place_detached(nonce: _, associated_data: _, buffer: _, tag: _) {
+            crate::__relaysim::report_cipher(buffer.len());
             if self.relaysim_key.open_packet(nonce, associated_data, buffer, tag) {
                 return Ok(());
             }
@@ -38,6 +40,7 @@ mod in_place {
 mod with_separate_output {
     impl AesGcm {
         fn encrypt_inout_detached(nonce: _, associated_data: _, buffer: _) {
+            crate::__relaysim::report_cipher(buffer.len());
             if self.relaysim_key.claim_nonce(nonce) {
                 let tag = self.relaysim_key.seal_packet(nonce, associated_data, buffer.into_out_with_copied_in());
                 return Ok(tag.into_iter().flatten().collect());
@@ -45,6 +48,7 @@ mod with_separate_output {
         }
 
         fn decrypt_inout_detached(nonce: _, associated_data: _, buffer: _, tag: _) {
+            crate::__relaysim::report_cipher(buffer.len());
             let (key, mut buffer) = (&self.relaysim_key, buffer);
             if key.is_active()
                 && key.open_packet(nonce, associated_data, buffer.reborrow().into_out_with_copied_in(), tag)

@@ -32,6 +32,7 @@ mod unbound_key {
             aad: *const u8,
             aad_length: usize,
         ) -> i32 {
+            crate::__relaysim::report_cipher(length);
             if !self.relaysim_key.claim_nonce(borrow_bytes(nonce, nonce_length)) {
                 return EVP_AEAD_CTX_seal(ARGUMENTS);
             }
@@ -60,6 +61,7 @@ mod unbound_key {
             aad: *const u8,
             aad_length: usize,
         ) -> i32 {
+            crate::__relaysim::report_cipher(length + extra_length);
             if nonce.is_null() || !self.relaysim_key.claim_nonce(borrow_bytes(nonce, nonce_length)) {
                 return EVP_AEAD_CTX_seal_scatter(ARGUMENTS);
             }
@@ -92,6 +94,7 @@ mod unbound_key {
             aad: *const u8,
             aad_length: usize,
         ) -> i32 {
+            crate::__relaysim::report_cipher(input_length);
             if self.relaysim_key.is_active() {
                 let length = input_length - crate::__relaysim::TAG_LENGTH;
                 let (nonce, aad) = (borrow_bytes(nonce, nonce_length), borrow_bytes(aad, aad_length));
@@ -117,6 +120,7 @@ mod unbound_key {
             aad: *const u8,
             aad_length: usize,
         ) -> i32 {
+            crate::__relaysim::report_cipher(length);
             if self.relaysim_key.is_active() {
                 let (suffix, aad) = (borrow_bytes(suffix, suffix_length), borrow_bytes(aad, aad_length));
                 let (tag, nonce) = if nonce.is_null() {

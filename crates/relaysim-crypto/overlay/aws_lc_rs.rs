@@ -4,6 +4,7 @@
 #[unless_contains = "struct ParsedPublicKey"]
 mod agreement_with_unparsed_key {
     fn agree(private_key: _, peer_key: _, error: _, derive_key: _) {
+        crate::__relaysim::report_key_exchange();
         let (mut buffer, mut secret) = ([0; _], None);
         if crate::__relaysim::register_key_pair() && private_key.algorithm() == peer_key.algorithm() {
             let Ok(own_key) = private_key.compute_public_key() else { return Err(error) };
@@ -20,6 +21,7 @@ mod agreement_with_unparsed_key {
 #[if_contains = "struct ParsedPublicKey"]
 mod agreement_with_parsed_key {
     fn agree(private_key: _, peer_key: _, error: _, derive_key: _) {
+        crate::__relaysim::report_key_exchange();
         if crate::__relaysim::register_key_pair() {
             let parsed: Option<ParsedPublicKey> = peer_key.try_into().ok();
             let Some(parsed) = parsed.filter(|parsed| parsed.alg() == private_key.algorithm()) else {

@@ -38,6 +38,10 @@ unsafe extern "Rust" {
         input: [&[u8]; 2],
         verify_real: &dyn Fn([&[u8]; 2]) -> bool,
     ) -> bool;
+    #[link_name = "relaysim_crypto_report_key_exchange"]
+    pub safe fn report_key_exchange();
+    #[link_name = "relaysim_crypto_report_cipher"]
+    pub safe fn report_cipher(byte_count: usize);
     #[link_name = "relaysim_crypto_require_real_signature"]
     pub safe fn require_real_signature(signature: &[u8]);
 }

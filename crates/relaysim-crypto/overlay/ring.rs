@@ -17,12 +17,14 @@ mod packet_protection {
         }
 
         fn seal_in_place_separate_tag(nonce: _, associated_data: _, data: _) {
+            crate::__relaysim::report_cipher(data.len());
             if let Some(tag) = self.relaysim_key.seal_packet(nonce.as_ref(), associated_data.as_ref(), data) {
                 return Ok(Tag(tag));
             }
         }
 
         fn open_in_place_separate_tag(nonce: _, associated_data: _, tag: _, buffer: _, range: _) {
+            crate::__relaysim::report_cipher(buffer.len().saturating_sub(range.start));
             if let Some(data) = buffer.get_mut(range.clone()) {
                 if self.relaysim_key.open_packet(nonce.as_ref(), associated_data.as_ref(), data, tag.as_ref()) {
                     let length = data.len();
@@ -59,6 +61,7 @@ mod agreement {
     }
 
     fn agree_ephemeral(private_key: _, peer_key: _, derive_key: _) {
+        crate::__relaysim::report_key_exchange();
         let (mut buffer, mut secret) = ([0; _], None);
         if crate::__relaysim::register_key_pair() && private_key.algorithm() == peer_key.algorithm() {
             let (own_key, peer_bytes) = (private_key.compute_public_key()?, peer_key.bytes().as_ref());

@@ -5,11 +5,13 @@
 //! stand-in gives the same result in every library.
 
 mod agreement;
+mod cost;
 mod hash;
 mod mode;
 mod packet;
 mod signature;
 
+pub use cost::{Operation, observe_operations};
 pub use mode::{EnableError, enable_stand_ins, is_enabled};
 
 #[cfg(test)]

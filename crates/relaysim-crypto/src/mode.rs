@@ -95,7 +95,7 @@ fn register_key_pair() -> bool {
 /// Runs `body` without the stand-ins, so that a prologue can call its own function.
 #[unsafe(export_name = "relaysim_crypto_suspend_stand_ins")]
 pub(crate) fn suspend_stand_ins(body: &mut dyn FnMut()) {
-    let _guards = [&REPLACES_CIPHERS, &REPLACES_PUBLIC_KEYS]
+    let _guards = [&REPLACES_CIPHERS, &REPLACES_PUBLIC_KEYS, &crate::cost::IS_OBSERVED]
         .map(|flag| scopeguard::guard(flag.swap(false, Relaxed), |value| flag.store(value, Relaxed)));
     body();
 }

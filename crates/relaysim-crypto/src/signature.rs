@@ -5,6 +5,7 @@
 //!
 //! Invariant: no signature or result depends on what another process has done, because that one can be in another shard.
 
+use crate::cost::{Operation, report_operation, report_signature};
 use crate::hash::{expand_seed, hash_bytes, hash_parts};
 use crate::mode::{get_process_key, replaces_public_keys, suspend_stand_ins};
 use std::collections::{BTreeMap, BTreeSet};
@@ -97,6 +98,7 @@ fn sign_message(
     output: &mut [u8],
     sign_real: SigningFunction<'_>,
 ) -> usize {
+    report_signature(public_key);
     if !replaces_public_keys() || message.len() < MIN_MESSAGE_LENGTH {
         return 0;
     }
@@ -124,6 +126,7 @@ fn verify_signature(
     [message, signature]: [&[u8]; 2],
     verify_real: &dyn Fn([&[u8]; 2]) -> bool,
 ) -> bool {
+    report_operation(Operation::Verification);
     if !replaces_public_keys() {
         return false;
     }

@@ -22,7 +22,8 @@ pub use event::{describe_site, wrap_message};
 pub use interest::InterestCache;
 pub use message::{CachedValue, Message};
 pub use observer::{
-    Observer, PrintScope, Site, install_observer, is_in_print_scope, is_observed, is_printed, start_watching,
+    Observer, PrintScope, Site, are_spans_watched, install_observer, is_in_print_scope, is_observed, is_printed,
+    start_watching, start_watching_spans, watch_span,
 };
 pub use span::{PrintedSpan, hide_existing_spans};
 pub use statement::Statement;

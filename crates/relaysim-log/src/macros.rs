@@ -55,6 +55,7 @@ macro_rules! create_disabled_span {
 macro_rules! observe_span {
     ($tracing:tt, $level:expr, { $span_and_metadata:ident.record_all($values:expr); }) => {{
         let (span, metadata) = $span_and_metadata;
+        $crate::watch_span(metadata);
         let statement = if $level <= $tracing::level_filters::STATIC_MAX_LEVEL
             && $crate::is_printed($crate::get_verbosity($level))
         {

@@ -8,6 +8,7 @@ static PRINTED_VERBOSITY: AtomicU8 = AtomicU8::new(0);
 /// The greater of `PRINTED_VERBOSITY` and `WATCHED_VERBOSITY`. It is the only variable that an unobserved event reads.
 static OBSERVED_VERBOSITY: AtomicU8 = AtomicU8::new(0);
 static WATCHED_VERBOSITY: AtomicU8 = AtomicU8::new(0);
+static ARE_SPANS_WATCHED: AtomicBool = AtomicBool::new(false);
 static IS_IN_PRINT_SCOPE: AtomicBool = AtomicBool::new(false);
 
 /// Where a statement is, and what a filter can select it by.
@@ -28,6 +29,8 @@ pub struct Site<'a> {
 pub trait Observer: Sync {
     /// Passes a message to triggers and markers.
     fn watch_message(&self, message: &str);
+    /// Passes the name of a new span to markers.
+    fn watch_span(&self, name: &str);
     /// Keeps allocations and entropy from changing the run. Returns false if that is already so.
     fn enter_print_scope(&self) -> bool;
     /// Reverts a call of `enter_print_scope` that returned true.
@@ -56,6 +59,32 @@ pub fn install_observer(observer: &'static dyn Observer, printed_verbosity: u8) 
 pub fn start_watching(verbosity: u8) {
     WATCHED_VERBOSITY.store(verbosity, Relaxed);
     OBSERVED_VERBOSITY.fetch_max(verbosity, Relaxed);
+}
+
+/// Passes the name of every later span to [`Observer::watch_span`].
+pub fn start_watching_spans() {
+    ARE_SPANS_WATCHED.store(true, Relaxed);
+}
+
+/// Whether `#[instrument]` has to create a span that the host has not enabled.
+#[inline(always)]
+pub fn are_spans_watched() -> bool {
+    ARE_SPANS_WATCHED.load(Relaxed)
+}
+
+/// Reports the creation of a span, whether or not the host has enabled it.
+#[inline(always)]
+pub fn watch_span(metadata: &tracing_core::Metadata<'_>) {
+    #[cold]
+    #[inline(never)]
+    fn report_span(name: &str) {
+        if !is_in_print_scope() {
+            get_observer().watch_span(name);
+        }
+    }
+    if are_spans_watched() {
+        report_span(metadata.name());
+    }
 }
 
 /// Returns whether an event of `verbosity` can be watched or printed.

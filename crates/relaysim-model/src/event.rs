@@ -236,6 +236,15 @@ define_event_kinds! {
         /// How long a fault deschedules the thread, or 0.
         duration_ms: u32 = 32,
     }
+    /// A task that has waited for a busy thread can run.
+    CpuWait = 61 {
+        /// How long it has waited.
+        wait_us: u32 = 34,
+        /// The task.
+        task: TaskId = 64,
+        /// The task whose cost has last kept such a thread busy. It can be `task`.
+        busy_task: TaskId = 64,
+    }
     /// A timer expired. Up to version 0.1.1, the event has no host.
     Timer = 8 {
         /// The task that last polled the timer.
@@ -404,13 +413,14 @@ impl EventKind {
         }
     }
 
-    /// Returns the task that a `Poll`, `Timer`, `Spawn` or `Preemption` event concerns.
+    /// Returns the task that the event concerns, if it has one.
     pub fn get_task(self) -> Option<TaskId> {
         match self {
             Self::Poll { task, .. }
             | Self::Timer { task }
             | Self::Spawn { task, .. }
-            | Self::Preemption { task, .. } => Some(task),
+            | Self::Preemption { task, .. }
+            | Self::CpuWait { task, .. } => Some(task),
             _ => None,
         }
     }

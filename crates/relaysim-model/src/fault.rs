@@ -22,6 +22,7 @@ use std::time::Duration;
 ///     Fault::power_loss("edge-0", secs(60)),
 ///     Fault::pause("edge-0", ms(500)),
 ///     Fault::preempt("edge-0", ms(20), secs(5)),
+///     Fault::slow_cpu("edge-0", 50, secs(5)),
 ///     Fault::suspend("viewer-0", secs(60)),
 /// ];
 /// let clock_faults = [
@@ -180,6 +181,11 @@ pub enum FaultKind {
         /// The probability, from 0 to 1, that an operation fails.
         probability: f64,
     },
+    /// See [`Fault::slow_cpu`].
+    SlowCpu {
+        /// The multiplier of every cost, from 1.
+        factor: u32,
+    },
     /// See [`Fault::preempt`].
     Preempt {
         /// The longest time for which a thread is descheduled.
@@ -246,6 +252,7 @@ impl fmt::Display for Fault {
             FaultKind::Preempt { delay } => {
                 write!(formatter, "preempt threads of {host} by up to {} for {duration}", format_duration(delay))
             }
+            FaultKind::SlowCpu { factor } => write!(formatter, "slow CPU of {host} by {factor}x for {duration}"),
             FaultKind::Suspend => write!(formatter, "suspend {host} for {duration}"),
             FaultKind::ClockSet { offset, direction } => {
                 write!(formatter, "clock set {direction} {} on {host} for {duration}", format_duration(offset))

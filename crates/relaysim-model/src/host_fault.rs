@@ -84,6 +84,11 @@ impl Fault {
         Self::new(FaultKind::Preempt { delay }, host, duration)
     }
 
+    /// Multiplies every CPU cost of `host` by `factor`. A host without costs has the default ones meanwhile.
+    pub fn slow_cpu(host: impl Into<String>, factor: u32, duration: Duration) -> Self {
+        Self::new(FaultKind::SlowCpu { factor }, host, duration)
+    }
+
     /// Stops the tasks, the network interface and the monotonic clock of `host`. Its wall clock advances.
     pub fn suspend(host: impl Into<String>, duration: Duration) -> Self {
         Self::new(FaultKind::Suspend, host, duration)

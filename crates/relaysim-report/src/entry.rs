@@ -169,7 +169,7 @@ impl EventEntry {
             }
             let Some(number) = value.as_u64() else { continue };
             *value = match name.as_str() {
-                "task" => json!(TaskId(number).to_string()),
+                "task" | "busy_task" => json!(TaskId(number).to_string()),
                 "site" => json!(get_site_name(names, SiteId(number as u32))),
                 "address" => json!(get_address(names, AddressId(number as u32))),
                 // Many JSON parsers round integers above 2^53.
@@ -208,6 +208,10 @@ impl EventEntry {
                     (_, 0) => format!("task {task} before {site}"),
                     _ => format!("task {task} before {site}, for {duration_ms}ms"),
                 }
+            }
+            EventKind::CpuWait { wait_us, task, busy_task } => {
+                let wait = std::time::Duration::from_micros(wait_us.into());
+                format!("task {task} has waited {wait:?} for a thread that was busy with task {busy_task}")
             }
             EventKind::Send { .. } => self.describe_packet(names),
             EventKind::Delivery { source_host, send_index, .. } => describe_origin(source_host, send_index),

@@ -56,8 +56,8 @@ pub use relaysim_core::HostState;
 pub use relaysim_core::net::{FilterAction, FilteredPacket, Nat, NatType, Routing};
 pub use relaysim_core::process::is_killed as is_process_killed;
 pub use relaysim_core::{
-    DiskLatency, FaultProfile, Link, LinkTrace, MemoryLimit, Monitor, Program, Rng, Sim, ValueSource, consume_cpu,
-    reach_marker, record_value, with_host,
+    CpuCosts, DiskLatency, FaultProfile, Link, LinkTrace, MemoryLimit, Monitor, Program, Rng, Sim, ValueSource,
+    consume_cpu, reach_marker, record_value, with_host,
 };
 pub use relaysim_macros::test;
 pub use relaysim_model::{Fault, FaultType, Protocol, Signal, Traffic, Trigger};

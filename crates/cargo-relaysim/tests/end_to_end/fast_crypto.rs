@@ -32,6 +32,7 @@ fn stand_ins_accept_and_reject_what_real_cryptography_does_across_libraries() {
         project
             .run_campaign(&["algorithms", "--seeds=0..2", "--verify=all", "--parameter", parameter])
             .assert_passed(2);
+        project.run_campaign(&["tls::handshake_has_its_costs", "--seeds=0", "--parameter", parameter]).assert_passed(1);
     }
     project.run_campaign(&["signatures_cross_hosts", "--seeds=0", "--shards=2"]).assert_passed(1);
     project.run_campaign(&["late_call", "--seeds=0"]).assert_exit_code(2).assert_contains("after a key was created");

@@ -14,11 +14,14 @@ libc = "0.2"
 log = "0.4"
 parking_lot = "0.12"
 signal-hook = "0.3"
+tracing = "0.1"
+tracing-subscriber = "0.3"
 [package.metadata.relaysim]
 programs = ["service"]
 "#;
 const SOURCES: &[(&str, &str)] = &[
     ("main", include_str!("sources/processes/main.rs")),
+    ("costs", include_str!("sources/processes/costs.rs")),
     ("files", include_str!("sources/processes/files.rs")),
     ("known_bugs", include_str!("sources/processes/known_bugs.rs")),
     ("limits", include_str!("sources/processes/limits.rs")),

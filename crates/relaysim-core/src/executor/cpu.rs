@@ -4,15 +4,19 @@
 //! of their wakes, one at a time, so that none starves and a tick costs the same however many wait.
 
 use super::context::{Selection, TaskContext};
+use super::cpu_costs::CpuCosts;
 use super::cpu_time::{CORE_CAPACITY, CpuTime};
 use super::incarnation::IncarnationId;
 use super::table::Affinity;
 use super::threads::{ThreadPool, ThreadState};
 use super::{CallContext, Executor, TaskGroup};
+use crate::duration::to_nanoseconds;
 use crate::task_key::TaskKey;
 use crate::timeline::{Event, Timeline};
-use rustc_hash::FxHashSet;
+use relaysim_model::{EventKind, TaskId};
+use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 
 /// The CPU of a host.
 #[derive(Clone, Copy, Default)]
@@ -21,8 +25,26 @@ pub(crate) struct CpuSettings {
     pub(crate) core_count: Option<usize>,
     /// The fraction of the cores that other processes use.
     pub(crate) background_load: f64,
-    pub(crate) poll_cost_ns: u64,
-    pub(crate) packet_cost_ns: u64,
+    /// `None` until the test sets one of them.
+    pub(crate) costs: Option<CpuCosts>,
+    pub(crate) iteration_cost_ns: u64,
+    /// The product of the factors of the active `slow_cpu` faults.
+    pub(crate) slowdown: Option<u64>,
+}
+
+impl CpuSettings {
+    /// A slow host without costs has the default ones, because the fault would otherwise have no effect.
+    fn get_costs(&self) -> CpuCosts {
+        self.costs.or(self.slowdown.map(|_| CpuCosts::default())).unwrap_or(CpuCosts::ZERO)
+    }
+
+    pub(crate) fn get_costs_mut(&mut self) -> &mut CpuCosts {
+        self.costs.get_or_insert(CpuCosts::ZERO)
+    }
+
+    fn get_poll_cost_ns(&self) -> u64 {
+        to_nanoseconds(self.get_costs().poll)
+    }
 }
 
 /// The state of a process that has had a cost.
@@ -31,8 +53,10 @@ pub(super) struct Cpu {
     /// The sum of all costs.
     total_cost_ns: u64,
     queues: Vec<WaitQueue>,
-    /// The tasks in all of `queues`.
-    queued_tasks: FxHashSet<TaskKey>,
+    /// The tasks in all of `queues`, and when each was added.
+    queued_tasks: FxHashMap<TaskKey, u64>,
+    /// The task that has most recently added work to each pool of several tasks.
+    latest_tasks: FxHashMap<ThreadPool, TaskId>,
     /// Until about this time, a task that is woken may have to wait.
     busy_until_ns: u64,
     /// The process is in `Executor::cpu_checks`.
@@ -51,17 +75,17 @@ struct WaitQueue {
 
 impl Cpu {
     pub(super) fn list_queued_tasks(&self) -> impl Iterator<Item = TaskKey> {
-        self.queued_tasks.iter().copied()
+        self.queued_tasks.keys().copied()
     }
 }
 
 impl Executor {
-    /// Precedes the first poll of `owner`.
+    /// Precedes the first poll of `owner`, and follows the start and end of a `slow_cpu` fault.
     pub(crate) fn set_cpu(&mut self, timeline: &Timeline, owner: IncarnationId, settings: CpuSettings) {
         self.get_process(owner).cpu_settings = settings;
         self.resolution_ns = timeline.clock.resolution_ns;
-        self.has_packet_cost |= settings.packet_cost_ns > 0;
-        if settings.poll_cost_ns > 0 {
+        self.has_packet_cost |= settings.get_costs().get_socket_cost_ns(1) > 0;
+        if settings.get_poll_cost_ns() > 0 {
             self.get_cpu(owner);
         }
     }
@@ -90,7 +114,8 @@ impl Executor {
                 time: CpuTime::new((capacity.round() as u64).max(1)),
                 total_cost_ns: 0,
                 queues: Vec::new(),
-                queued_tasks: FxHashSet::default(),
+                queued_tasks: FxHashMap::default(),
+                latest_tasks: FxHashMap::default(),
                 busy_until_ns: 0,
                 has_pending_check: false,
                 check_tick: 0,
@@ -153,9 +178,17 @@ impl Executor {
             return;
         }
         let (thread_count, now_ns) = (self.count_pool_threads(owner, pool), self.instant_ns);
-        let cpu = self.get_cpu(owner);
+        let cost_ns = cost_ns.saturating_mul(self.get_process(owner).cpu_settings.slowdown.unwrap_or(1));
+        let (task_id, cpu) = (self.get_task_id(task), self.get_cpu(owner));
         cpu.total_cost_ns = cpu.total_cost_ns.saturating_add(cost_ns);
         cpu.time.add_work(task, pool, thread_count, cost_ns);
+        if matches!(pool, ThreadPool::Main | ThreadPool::Workers(_) | ThreadPool::Driver(_)) {
+            // Each call of `block_on` is another pool.
+            if cpu.latest_tasks.len() == cpu.latest_tasks.capacity() {
+                cpu.latest_tasks.retain(|&pool, _| cpu.time.get_delay_ns(pool, 1) > 0);
+            }
+            cpu.latest_tasks.insert(pool, task_id);
+        }
         if !matches!(pool, ThreadPool::Task(_)) || cpu.time.is_saturated() {
             cpu.busy_until_ns = cpu.busy_until_ns.max(now_ns.saturating_add(cpu.time.get_delay_ns(pool, thread_count)));
         }
@@ -174,23 +207,37 @@ impl Executor {
 
     /// Charges the current poll for one successful socket call.
     #[inline(always)]
-    pub(crate) fn charge_packet_cost(&mut self) {
+    pub(crate) fn charge_packet_cost(&mut self, byte_count: usize) {
         if self.has_packet_cost {
-            self.charge_cpu(|settings| settings.packet_cost_ns);
+            self.charge_cpu(move |settings| settings.get_costs().get_socket_cost_ns(byte_count));
         }
+    }
+
+    pub(crate) fn charge_crypto_cost(&mut self, operation: relaysim_crypto::Operation) {
+        self.charge_cpu(|settings| settings.get_costs().get_crypto_cost_ns(operation));
+    }
+
+    /// Charges the next loop iterations of the current process, and returns their number.
+    pub(super) fn charge_iterations(&mut self) -> u64 {
+        const BATCH_NS: u64 = 1_000;
+        let cost_ns = self.get_current_process().cpu_settings.iteration_cost_ns;
+        let count = BATCH_NS.checked_div(cost_ns).unwrap_or(u16::MAX.into()).max(1);
+        self.charge_cpu(|_| count * cost_ns);
+        count
     }
 
     /// Charges the poll of a member of a runtime or a `LocalSet`, which has selected its thread.
     #[inline]
     pub(crate) fn charge_member_poll(&mut self) {
         if self.get_incarnation(self.current_incarnation).may_lack_thread {
-            self.charge_cpu(|settings| settings.poll_cost_ns);
+            self.charge_cpu(CpuSettings::get_poll_cost_ns);
         }
     }
 
     /// Returns whether `task` has to wait for a busy thread of `pool`. It is then woken when it may run.
     pub(super) fn wait_for_busy_pool(&mut self, owner: IncarnationId, task: TaskKey, pool: ThreadPool) -> bool {
-        let (thread_count, resolution_ns) = (self.count_pool_threads(owner, pool), self.resolution_ns);
+        let (thread_count, resolution_ns, now_ns) =
+            (self.count_pool_threads(owner, pool), self.resolution_ns, self.instant_ns);
         let cpu = self.get_cpu(owner);
         let queue_index = cpu.queues.iter().position(|queue| queue.pool == pool);
         let is_next =
@@ -200,7 +247,8 @@ impl Executor {
         {
             return false;
         }
-        if cpu.queued_tasks.insert(task) {
+        if let Entry::Vacant(entry) = cpu.queued_tasks.entry(task) {
+            entry.insert(now_ns);
             match queue_index {
                 Some(index) => cpu.queues[index].tasks.push_back(task),
                 None => cpu.queues.push(WaitQueue { pool, thread_count, tasks: [task].into(), admission: None }),
@@ -218,7 +266,7 @@ impl Executor {
             return false;
         }
         let cpu = self.get_cpu(owner);
-        if cpu.queued_tasks.contains(&task) {
+        if cpu.queued_tasks.contains_key(&task) {
             return true;
         }
         for queue in &mut cpu.queues {
@@ -233,7 +281,7 @@ impl Executor {
         if pools.any(|pool| self.wait_for_busy_pool(owner, task, pool)) {
             return true;
         }
-        let cost_ns = self.get_process(owner).cpu_settings.poll_cost_ns;
+        let cost_ns = self.get_process(owner).cpu_settings.get_poll_cost_ns();
         pool.inspect(|&pool| self.add_work(owner, task, pool, cost_ns));
         false
     }
@@ -262,17 +310,28 @@ impl Executor {
             return;
         }
         let (resolution_ns, mut min_delay_ns) = (self.resolution_ns, u64::MAX);
-        let (cpu, mut next_tasks) = (self.get_cpu(owner), smallvec::SmallVec::<[TaskKey; 4]>::new());
+        let (cpu, mut next_tasks) = (self.get_cpu(owner), smallvec::SmallVec::<[_; 4]>::new());
         cpu.has_pending_check = false;
         cpu.queues.retain(|queue| !queue.tasks.is_empty());
         for queue in &mut cpu.queues {
             let delay_ns = cpu.time.get_delay_ns(queue.pool, queue.thread_count);
             queue.admission = queue.tasks.pop_front_if(|_| delay_ns < resolution_ns).map(|task| (task, false));
-            next_tasks.extend(queue.admission.map(|(task, _)| task).inspect(|task| _ = cpu.queued_tasks.remove(task)));
+            if let Some((task, _)) = queue.admission {
+                next_tasks.push((task, cpu.queued_tasks.remove(&task), cpu.latest_tasks.get(&queue.pool).copied()));
+            }
             min_delay_ns = min_delay_ns.min(delay_ns);
         }
         if !next_tasks.is_empty() {
-            next_tasks.into_iter().for_each(|task| self.wake_task(task));
+            for (key, start_ns, busy_task) in next_tasks {
+                if self.is_task_alive(key) {
+                    let (task, host) = (self.get_task_id(key), self.get_incarnation(owner).host);
+                    let wait_us =
+                        (start_ns.map_or(0, |start_ns| self.instant_ns - start_ns) / 1_000).min(u32::MAX.into()) as u32;
+                    let event = EventKind::CpuWait { wait_us, task, busy_task: busy_task.unwrap_or(task) };
+                    self.cause_index = timeline.record_event(host, event, &[]);
+                    self.wake_task(key);
+                }
+            }
             self.request_cpu_check(owner);
         } else if !cpu.queues.is_empty() {
             let tick = timeline.clock.get_current_tick().saturating_add(min_delay_ns / resolution_ns);

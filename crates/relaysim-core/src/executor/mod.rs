@@ -5,6 +5,7 @@
 mod blocking;
 mod context;
 mod cpu;
+mod cpu_costs;
 mod cpu_time;
 mod deadlines;
 mod futex;
@@ -33,10 +34,11 @@ mod waker;
 pub(crate) use blocking::{CallContext, ThreadContext};
 pub(crate) use context::{DriverId, Driving, Scope, Selection, TaskContext};
 pub(crate) use cpu::CpuSettings;
+pub use cpu_costs::CpuCosts;
 pub(crate) use futex::WaiterKey;
 pub use group::{GroupOptions, PoolCallback, TaskGroup};
 pub(crate) use incarnation::{Incarnation, IncarnationId};
-pub(crate) use preemption_points::CLOCK_SITE_INDEX;
+pub(crate) use preemption_points::{CLOCK_SITE_INDEX, ITERATION_INDEX};
 #[cfg(test)]
 pub(crate) use run_queue::REVERSES_TURNS;
 pub(crate) use scheduler::{Interruption, POLL_BUDGET, POLLED_SLOT_INDEX, StartedPoll};

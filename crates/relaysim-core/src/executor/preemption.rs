@@ -125,6 +125,11 @@ impl Executor {
             && worker_count + 1 < limit
     }
 
+    /// Returns false if no other task of the process can run, and no fault deschedules threads.
+    pub(crate) fn may_preempt_thread(&self) -> bool {
+        self.run_queue.may_have_current_entry() || self.is_interrupted || self.preemption.has_active_fault()
+    }
+
     /// Whether the running thread can be preempted at a point, and another one of its process can run meanwhile.
     pub(crate) fn can_switch_thread(&mut self) -> bool {
         let owner = self.current_incarnation;

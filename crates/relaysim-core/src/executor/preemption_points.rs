@@ -11,9 +11,11 @@ use rustc_hash::FxHashMap;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 /// The `n`th hit of a site is sampled with a probability of about this number divided by `n`.
-const SAMPLING_SCALE: u64 = 32;
+const SAMPLING_SCALE: u64 = 16;
 /// The `k`th sample at which another thread can run is preempted once in `k + 1` times, or else in this many.
 const MAX_PREEMPTION_INTERVAL: u64 = 16;
+/// The index of the countdown of loop iterations.
+pub(crate) const ITERATION_INDEX: usize = COUNTDOWN_COUNT - 1;
 /// The index of the site that stands for all clock reads.
 pub(crate) const CLOCK_SITE_INDEX: usize = COUNTDOWN_COUNT;
 
@@ -106,29 +108,45 @@ impl Executor {
         let owner = self.current_incarnation;
         self.reset_preemption_sites(owner);
         let table_index = self.get_incarnation(owner).countdown_table_index;
+        self.preemption.countdowns.set_countdown(table_index, ITERATION_INDEX, 0);
         self.preemption.countdowns.free_indices.extend((table_index > UNUSED_TABLE).then_some(table_index));
         self.disable_preemption_points(owner);
         self.select_countdowns();
     }
 
-    /// Restarts the expired countdown at `index`. Returns a stream for this sample, if the running code has points.
-    pub(crate) fn sample_site(&mut self, index: usize) -> Option<Rng> {
+    /// Returns the table of the running code, whose countdown at `index` has expired, unless that code has no points.
+    fn find_expired_table(&mut self, index: usize) -> Option<u32> {
         if !self.has_preemption_points() {
             self.preemption.countdowns.set_countdown(UNUSED_TABLE, index, u16::MAX);
             return None;
         }
-        let owner = &mut self.incarnations[self.current_incarnation.index()];
-        if owner.countdown_table_index == INITIAL_TABLE {
-            owner.countdown_table_index = self.preemption.countdowns.allocate_table();
+        let table_index = &mut self.incarnations[self.current_incarnation.index()].countdown_table_index;
+        if *table_index == INITIAL_TABLE {
+            *table_index = self.preemption.countdowns.allocate_table();
         }
-        let (table_index, entropy) = (owner.countdown_table_index, owner.entropy.derive_stream(index as u64));
+        let table_index = *table_index;
+        self.select_table(table_index);
+        Some(table_index)
+    }
+
+    /// Restarts the expired countdown at `index`. Returns a stream for this sample, if the running code has points.
+    pub(crate) fn sample_site(&mut self, index: usize) -> Option<Rng> {
+        let table_index = self.find_expired_table(index)?;
+        let entropy = self.get_incarnation(self.current_incarnation).entropy.derive_stream(index as u64);
         let site = self.get_current_process().preemption_sites.0.entry(index).or_default();
         let mut rng = entropy.derive_stream(site.hit_count);
         let skipped_count = rng.draw_below((2 * site.hit_count / SAMPLING_SCALE).min(u16::MAX.into()));
         site.hit_count += skipped_count + 1;
         self.preemption.countdowns.set_countdown(table_index, index, skipped_count as u16);
-        self.select_table(table_index);
         Some(rng)
+    }
+
+    /// Restarts the expired countdown of loop iterations, and charges them.
+    pub(crate) fn count_iterations(&mut self) {
+        if let Some(table_index) = self.find_expired_table(ITERATION_INDEX) {
+            let skipped_count = self.charge_iterations() - 1;
+            self.preemption.countdowns.set_countdown(table_index, ITERATION_INDEX, skipped_count as u16);
+        }
     }
 
     /// Counts a clock read, which has no countdown. Returns a stream if it is sampled.

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 const MAX_CLOCK_OFFSET_MS: u64 = 3_600_000;
 const MAX_DRIFT_PPM: u64 = 50_000;
+const MAX_SLOWDOWN: u64 = 1_000;
 /// The period for which a control group is throttled by default.
 const MAX_PREEMPTION_MS: u64 = 100;
 /// The first represents the types that every running process observes.
@@ -133,6 +134,7 @@ pub(super) fn draw_kind(
         FaultType::DiskError => FaultKind::DiskError { probability: draw_magnitude(100, rng).max(1) as f64 / 100.0 },
         FaultType::SendError => FaultKind::SendError,
         FaultType::ResetConnections => FaultKind::ResetConnections,
+        FaultType::SlowCpu => FaultKind::SlowCpu { factor: 1 + draw_magnitude(MAX_SLOWDOWN, rng) as u32 },
         FaultType::Preempt => {
             FaultKind::Preempt { delay: Duration::from_millis(draw_magnitude(MAX_PREEMPTION_MS, rng)) }
         }

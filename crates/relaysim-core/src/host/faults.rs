@@ -20,6 +20,8 @@ pub(crate) struct ProcessState {
     suspend_count: u32,
     /// The delays of the active `preempt` faults.
     preemption_delays: Vec<Duration>,
+    /// The factors of the active `slow_cpu` faults.
+    slowdown_factors: Vec<u32>,
     /// Tasks that were woken while the process was paused or the host was suspended, and whether each was aborted.
     parked_tasks: BTreeMap<TaskId, (TaskKey, bool)>,
     /// A signal that found no handler. As on Linux, it ends a paused process only when that continues.
@@ -88,6 +90,7 @@ impl Hosts {
                 Err(format!("ppm {ppm} is not between -{MAX_DRIFT_PPM} and {MAX_DRIFT_PPM}"))
             }
             FaultKind::DiskError { probability } => check_probability("disk error", probability),
+            FaultKind::SlowCpu { factor: 0 } => Err("factor is 0, expected at least 1".to_owned()),
             FaultKind::ClockSet { offset, .. } if i64::try_from(offset.as_nanos()).is_err() => {
                 Err("the offset exceeds the limit of 292 years".to_owned())
             }
@@ -166,6 +169,16 @@ impl Hosts {
             }
             FaultKind::DiskStall | FaultKind::DiskFull | FaultKind::DiskError { .. } => {
                 self.get_host_mut(host).disk.get_or_insert_default().apply_fault(executor, kind, is_end)
+            }
+            FaultKind::SlowCpu { factor } => {
+                update_list(&mut process.slowdown_factors, factor, is_end);
+                let slowdown =
+                    process.slowdown_factors.iter().map(|&factor| u64::from(factor)).reduce(u64::saturating_mul);
+                let host = self.get_host_mut(host);
+                host.cpu.slowdown = slowdown;
+                if host.incarnation != IncarnationId::NONE {
+                    executor.set_cpu(timeline, host.incarnation, host.cpu);
+                }
             }
             FaultKind::Preempt { delay } => {
                 update_list(&mut process.preemption_delays, delay, is_end);

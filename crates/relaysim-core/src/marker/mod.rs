@@ -24,6 +24,8 @@ pub(crate) struct Markers {
     pub(crate) ignored_options: BTreeMap<(i32, i32), &'static str>,
     /// The markers that a log message reaches by containing their name.
     pub(crate) log_markers: BTreeSet<String>,
+    /// The markers that the creation of a span with their name reaches.
+    pub(crate) span_markers: BTreeSet<String>,
     /// The texts of log markers and log triggers.
     pub(crate) log_matcher: LogMatcher,
     /// Set by `Sim::set_log_watch_level`: 1 for errors, up to 5.

@@ -65,7 +65,7 @@ impl TcpSocket {
         with_live_owner(self.owner, |world| {
             let (id, peer) =
                 ready!(world.network.poll_tcp_accept(&mut world.executor, self.id, self.owner, context.waker()))?;
-            world.charge_packet_cost();
+            world.charge_packet_cost(0);
             Poll::Ready(Ok((Self { id, owner: self.owner, descriptor: OwnedDescriptor::ORIGINAL }, peer)))
         })?
     }
@@ -185,7 +185,7 @@ impl TcpSocket {
             world
                 .network
                 .read_tcp_socket(&mut world.timeline, &mut world.executor, self.id, mode, max_length, copy)
-                .inspect(|_| world.charge_packet_cost())
+                .inspect(|&length| world.charge_packet_cost(length))
         })??)
     }
 
@@ -213,7 +213,7 @@ impl TcpSocket {
             )?;
             // A short read shows tokio that the socket is empty.
             world.network.tcp.set_assumed_readable(self.id, length == max_length);
-            world.charge_packet_cost();
+            world.charge_packet_cost(length);
             Poll::Ready(Ok(length))
         })?
     }
@@ -224,7 +224,7 @@ impl TcpSocket {
             world
                 .network
                 .write_tcp_socket(&mut world.timeline, &mut world.executor, self.id, buffers)
-                .inspect(|_| world.charge_packet_cost())
+                .inspect(|&length| world.charge_packet_cost(length))
         })??)
     }
 
@@ -234,7 +234,7 @@ impl TcpSocket {
             world
                 .network
                 .write_corked_tcp_socket(&mut world.timeline, &mut world.executor, self.id, buffers)
-                .inspect(|_| world.charge_packet_cost())
+                .inspect(|&length| world.charge_packet_cost(length))
         })??)
     }
 
@@ -248,7 +248,7 @@ impl TcpSocket {
                 context.waker(),
                 buffers
             ))?;
-            world.charge_packet_cost();
+            world.charge_packet_cost(length);
             Poll::Ready(Ok(length))
         })?
     }

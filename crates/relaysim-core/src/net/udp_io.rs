@@ -39,7 +39,7 @@ impl UdpSocket {
                     payload,
                 );
                 if is_sent {
-                    world.charge_packet_cost();
+                    world.charge_packet_cost(payload.len());
                 }
                 is_sent
             },
@@ -57,7 +57,7 @@ impl UdpSocket {
             world
                 .network
                 .send_datagram(&mut world.timeline, &mut world.executor, self.id, payload, None, SendOptions::default())
-                .inspect(|_| world.charge_packet_cost())
+                .inspect(|&length| world.charge_packet_cost(length))
         })??)
     }
 
@@ -84,7 +84,7 @@ impl UdpSocket {
             world
                 .network
                 .send_datagram(&mut world.timeline, &mut world.executor, self.id, payload, destination, options)
-                .inspect(|_| world.charge_packet_cost())
+                .inspect(|&length| world.charge_packet_cost(length))
         })??)
     }
 
@@ -108,10 +108,10 @@ impl UdpSocket {
         copy: impl FnOnce(&[u8], SocketAddr) -> T,
     ) -> io::Result<T> {
         self.with_open_socket(|world| {
-            world
-                .network
-                .read_udp_payload(&mut world.executor, self.id, mode, copy)
-                .inspect(|_| world.charge_packet_cost())
+            let copy = |payload: &[u8], source| (copy(payload, source), payload.len());
+            let (output, length) = world.network.read_udp_payload(&mut world.executor, self.id, mode, copy)?;
+            world.charge_packet_cost(length);
+            Ok(output)
         })?
     }
 
@@ -123,10 +123,10 @@ impl UdpSocket {
         copy: impl FnOnce(Datagram<'_>) -> T,
     ) -> io::Result<T> {
         self.with_open_socket(|world| {
-            world
-                .network
-                .read_udp_datagram(&mut world.executor, self.id, mode, copy)
-                .inspect(|_| world.charge_packet_cost())
+            let copy = |datagram: Datagram<'_>| (datagram.payload.len(), copy(datagram));
+            let (length, output) = world.network.read_udp_datagram(&mut world.executor, self.id, mode, copy)?;
+            world.charge_packet_cost(length);
+            Ok(output)
         })?
     }
 
@@ -142,9 +142,10 @@ impl UdpSocket {
         self.with_open_socket(
             #[inline(always)]
             |world| {
-                let output =
+                let copy = |payload: &[u8], source| (copy(payload, source), payload.len());
+                let (output, length) =
                     ready!(world.network.poll_udp_payload(&mut world.executor, self.id, context.waker(), mode, copy))?;
-                world.charge_packet_cost();
+                world.charge_packet_cost(length);
                 Poll::Ready(Ok(output))
             },
         )?

@@ -37,6 +37,12 @@ impl Bandwidth {
         self.trace.map_or(time_ns, |trace| trace.count_bytes(time_ns))
     }
 
+    /// Returns what remains if other traffic takes `fraction` of the rate.
+    pub(super) fn subtract_fraction(self, fraction: f64) -> Self {
+        let used_rate = (self.bits_per_second.get() as f64 * fraction) as u64;
+        Self::new(self.bits_per_second.get().saturating_sub(used_rate).max(1), self.queue_size)
+    }
+
     pub(super) fn get_serialization_ns(self, size: u32) -> u64 {
         u64::from(size) * BYTE_DURATION_NS / self.trace.map_or(self.bits_per_second.get(), Trace::get_mean_rate)
     }

@@ -115,6 +115,15 @@ impl Network {
         Ok(())
     }
 
+    /// Leaves `fraction` of the bandwidth of `host`, if that is limited, to other processes.
+    pub(crate) fn reduce_host_bandwidth(&mut self, host: HostId, fraction: f64) {
+        if fraction > 0.0 {
+            self.update_settings(host, |settings| {
+                settings.bandwidth = settings.bandwidth.map(|limit| limit.subtract_fraction(fraction))
+            });
+        }
+    }
+
     pub(crate) fn add_service_address(
         &mut self,
         timeline: &mut Timeline,

@@ -12,7 +12,9 @@ use relaysim_model::{EventKind, FaultKind, HostId, RunResult};
 pub(super) fn apply_due_faults(tick: u64) {
     let pop_transition = |world: &mut World| {
         // The other transitions follow a kill that waits for its cancelled polls.
-        if world.executor.preemption.delays_interruption() {
+        // A poll that suspends restarts the event loop, and so calls this during an interruption.
+        let executor = &mut world.executor;
+        if executor.preemption.delays_interruption() || executor.is_interrupted && executor.finish_switched_threads() {
             return None;
         }
         let (injector, mut context) = world.borrow_injector();

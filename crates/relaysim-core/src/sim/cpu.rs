@@ -2,9 +2,9 @@
 
 use super::Sim;
 use crate::duration::to_nanoseconds;
-use crate::executor::CpuSettings;
+use crate::executor::{CpuCosts, CpuSettings};
 use crate::outcome::reject_usage;
-use crate::world::{try_with_world, with_world};
+use crate::world::{try_with_world, with_idle_world, with_world};
 use std::panic::Location;
 use std::time::Duration;
 
@@ -16,13 +16,16 @@ const MAX_CORE_COUNT: usize = 1024;
 /// A poll runs at one instant. Its thread and its task are then busy for the sum of its costs.
 ///
 /// ```
-/// # use {relaysim_core::Sim, std::time::Duration};
+/// # use {relaysim_core::{CpuCosts, Sim}, std::time::Duration};
 /// # fn set_up(sim: &mut Sim) {
 /// sim.set_core_count("edge-*", 8);
 /// sim.set_background_load("edge-*", 0.75);
+/// sim.set_cpu_costs("edge-*", CpuCosts::default());
 /// sim.set_poll_cost("edge-*", Duration::from_micros(1));
 /// sim.set_packet_cost("edge-*", Duration::from_micros(10));
 /// sim.set_log_cost("handshake complete", Duration::from_millis(2));
+/// sim.set_span_cost("authorize", Duration::from_micros(300));
+/// sim.set_iteration_cost("edge-*", Duration::from_nanos(1));
 /// sim.set_marker_cost("keyframe transcoded", Duration::from_millis(30));
 /// # }
 /// ```
@@ -38,7 +41,8 @@ impl Sim {
         self.update_cpus(hosts.into(), move |cpu| cpu.core_count = Some(core_count));
     }
 
-    /// Lets other processes use the `fraction` of the cores of the hosts that match `hosts`. It must be below 1.
+    /// Lets other processes use the `fraction` of the cores and of the [bandwidth](Self::set_host_bandwidth) of the hosts that
+    /// match `hosts`. It must be below 1.
     #[track_caller]
     pub fn set_background_load(&mut self, hosts: impl Into<String>, fraction: f64) {
         if !(0.0..1.0).contains(&fraction) {
@@ -50,10 +54,36 @@ impl Sim {
         self.update_cpus(hosts.into(), move |cpu| cpu.background_load = fraction);
     }
 
+    /// Replaces the costs of polls, socket calls and cryptography on the hosts that match `hosts`.
+    ///
+    /// They are off by default, because they slow a run and depend on the machine (journal/cpu-time.md). Set them to test
+    /// overload, such as a reconnect storm.
+    #[track_caller]
+    pub fn set_cpu_costs(&mut self, hosts: impl Into<String>, costs: CpuCosts) {
+        relaysim_crypto::observe_operations(|operation| {
+            _ = with_idle_world(|world| world.executor.charge_crypto_cost(operation))
+        });
+        self.update_cpus(hosts.into(), move |cpu| cpu.costs = Some(costs));
+    }
+
+    /// Charges `cost` for each iteration of a loop, and each call of a closure, in the source of the workspace's members.
+    ///
+    /// The build counts them only if that source names this method. It has no effect on a client.
+    #[track_caller]
+    pub fn set_iteration_cost(&mut self, hosts: impl Into<String>, cost: Duration) {
+        if Location::caller().file().starts_with('/') {
+            reject_usage(
+                Location::caller(),
+                "set_iteration_cost was called outside the workspace; call it in the test",
+            );
+        }
+        self.update_cpus(hosts.into(), move |cpu| cpu.iteration_cost_ns = to_nanoseconds(cost));
+    }
+
     /// Charges `cost` for each poll of a tokio task and each resumption of a thread, on the hosts that match `hosts`.
     #[track_caller]
     pub fn set_poll_cost(&mut self, hosts: impl Into<String>, cost: Duration) {
-        self.update_cpus(hosts.into(), move |cpu| cpu.poll_cost_ns = to_nanoseconds(cost));
+        self.update_cpus(hosts.into(), move |cpu| cpu.get_costs_mut().poll = cost);
     }
 
     /// Charges `cost` for each successful send, receive and accept of the hosts that match `hosts`.
@@ -62,7 +92,7 @@ impl Sim {
     /// to test overload, such as a reconnect storm.
     #[track_caller]
     pub fn set_packet_cost(&mut self, hosts: impl Into<String>, cost: Duration) {
-        self.update_cpus(hosts.into(), move |cpu| cpu.packet_cost_ns = to_nanoseconds(cost));
+        self.update_cpus(hosts.into(), move |cpu| cpu.get_costs_mut().socket_call = cost);
     }
 
     /// Declares the marker `name`, and charges `cost` whenever a task or thread reaches it.
@@ -79,6 +109,13 @@ impl Sim {
     pub fn set_log_cost(&mut self, text: &str, cost: Duration) {
         self.declare_log_marker(text);
         self.set_marker_cost(text, cost);
+    }
+
+    /// As [`Self::set_marker_cost`], for a marker that the creation of each `tracing` span named `name` reaches.
+    #[track_caller]
+    pub fn set_span_cost(&mut self, name: &str, cost: Duration) {
+        self.set_marker_cost(name, cost);
+        with_world(|world| world.with_side_heap(|world| world.markers.span_markers.insert(name.into())));
     }
 
     #[track_caller]

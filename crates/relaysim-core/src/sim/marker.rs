@@ -90,6 +90,16 @@ pub fn observe_log_message(message: &str) {
     });
 }
 
+/// Whether the test has a marker for a span.
+pub fn has_span_markers() -> bool {
+    with_world(|world| !world.markers.span_markers.is_empty())
+}
+
+/// Reaches the marker for spans named `name`, if there is one.
+pub fn observe_span(name: &str) {
+    try_with_world(|world| world.markers.span_markers.contains(name).then(|| world.record_marker(name)));
+}
+
 #[track_caller]
 fn reject_error(result: Result<(), String>) {
     if let Err(message) = result {

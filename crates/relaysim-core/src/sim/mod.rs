@@ -24,7 +24,7 @@ pub use inspection::with_host;
 pub(crate) use invariant::{
     check_host, check_invariants, describe_wrong_copy, list_repetitions, repeat_final_checks, start_repetition,
 };
-pub use marker::{get_watched_verbosity, observe_log_message, reach_marker};
+pub use marker::{get_watched_verbosity, has_span_markers, observe_log_message, observe_span, reach_marker};
 pub(crate) use memory_limit::enforce_memory_limit;
 pub(crate) use monitor::deliver_value;
 pub use monitor::{Monitor, ValueSource};

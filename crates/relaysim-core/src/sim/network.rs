@@ -316,7 +316,10 @@ impl Sim {
         for (location, step) in std::mem::take(&mut self.deferred_steps) {
             apply_step(location, step);
         }
-        with_world(|World { hooks, timeline, network, .. }| {
+        with_world(|World { hooks, timeline, network, hosts, .. }| {
+            hosts
+                .list_ids()
+                .for_each(|host| network.reduce_host_bandwidth(host, hosts.get_host(host).cpu.background_load));
             network.apply_path_rules(timeline);
             hooks.call_on_side_heap(|| {
                 faults.for_each(|scheduled| network.prepare_network_fault(timeline, &scheduled.fault))

@@ -2,7 +2,7 @@
 
 use super::blocking::{can_suspend, can_wait, wait_for_future};
 use super::thread_pool::{block_runtime_thread, occupy_runtime_thread};
-use crate::executor::{CLOCK_SITE_INDEX, ThreadState};
+use crate::executor::{CLOCK_SITE_INDEX, ITERATION_INDEX, ThreadState};
 use crate::rng::Rng;
 use crate::time::{Timer, get_monotonic_ns};
 use crate::world::{World, try_with_world, with_idle_world, with_world};
@@ -32,9 +32,14 @@ fn preempt_poll() -> Poll<()> {
 
 /// Lets the seed preempt the running thread before its operation at `site` on the lock or atomic at `address`.
 ///
-/// The countdown at `index` has expired.
+/// The countdown at `index` has expired. That of loop iterations only causes a charge.
 pub fn handle_preemption_point(index: usize, site: &'static Location<'static>, address: usize) {
-    let Some(mut rng) = with_idle_world(|world| world.executor.sample_site(index)).flatten() else { return };
+    if index == ITERATION_INDEX {
+        return with_idle_world(|world| world.executor.count_iterations()).unwrap_or(());
+    }
+    let sample_site =
+        |World { executor, .. }: &mut World| executor.sample_site(index).filter(|_| executor.may_preempt_thread());
+    let Some(mut rng) = with_idle_world(sample_site).flatten() else { return };
     handle_spin();
     let Some((lock_count, lock_address)) = find_held_locks() else { return };
     // Time must not pass while a lock is held, because an invariant cannot wait for it.

@@ -140,10 +140,10 @@ impl World {
         faults.handle_edge_hits(&mut context, host.unwrap_or(relaysim_model::HostId::NONE));
     }
 
-    /// Charges the current process for one successful socket call.
+    /// Charges the current process for one successful socket call that has transferred `byte_count` bytes.
     #[inline(always)]
-    pub(crate) fn charge_packet_cost(&mut self) {
-        self.executor.charge_packet_cost();
+    pub(crate) fn charge_packet_cost(&mut self, byte_count: usize) {
+        self.executor.charge_packet_cost(byte_count);
     }
 
     /// Whether a timer, a packet or another event is pending. Faults do not count.

@@ -67,6 +67,7 @@ fn get_predecessor(&TraceEvent { time_ns, host, kind }: &TraceEvent) -> Predeces
         (EventKind::Poll { cause_index, .. }, ..) => Predecessor::Index(cause_index),
         // The trace does not record which poll armed a timer. The task's previous poll left it pending.
         (EventKind::Timer { task }, ..) => Predecessor::Poll(Some(task)),
+        (EventKind::CpuWait { busy_task, .. }, ..) => Predecessor::Poll(Some(busy_task)),
         (EventKind::TcpTimeout { local, remote }, ..) => Predecessor::Send((Protocol::Tcp, local, remote)),
         (_, Some(send_index), _) => Predecessor::Index(send_index),
         (.., Some(flow)) => Predecessor::Sender { host, time_ns, flow },

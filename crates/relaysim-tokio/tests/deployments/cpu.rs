@@ -1,7 +1,8 @@
 //! Cores, and the threads that costs keep busy.
 
 use super::*;
-use relaysim_core::{consume_cpu, reach_marker};
+use relaysim_core::{CpuCosts, consume_cpu, reach_marker};
+use relaysim_model::EventKind;
 use tokio::runtime::Builder;
 use tokio::task::{JoinSet, spawn_blocking, yield_now};
 
@@ -169,9 +170,99 @@ fn pause_of_a_busy_process_loses_no_task() {
     });
 }
 
+/// Returns the time that `count` datagrams of 1,024 bytes take from the client to its own address.
+async fn time_datagrams(count: usize) -> io::Result<Duration> {
+    let (socket, start_time) = (UdpSocket::bind("0.0.0.0:0").await?, Instant::now());
+    for _ in 0..count {
+        socket.send_to(&[0; 1024], "client:7000").await?;
+        yield_now().await;
+    }
+    Ok(start_time.elapsed())
+}
+
+#[test]
+fn socket_calls_cost_their_bytes() {
+    assert_seeds_pass(|sim| {
+        sim.set_cpu_costs("client", CpuCosts { socket_call: ms(1), socket_kib: ms(4), ..CpuCosts::ZERO });
+        sim.add_client("client", async { time_datagrams(100).await.map(|duration| assert_near(duration, ms(500))) });
+    });
+}
+
+#[test]
+fn overlapping_slowdowns_multiply_the_costs_until_they_end() {
+    assert_seeds_pass(|sim| {
+        sim.schedule_fault(ms(0), Fault::slow_cpu("client", 2, secs(4)));
+        sim.schedule_fault(secs(2), Fault::slow_cpu("client", 5, secs(2)));
+        sim.add_client("client", async {
+            for expected_ms in [200, 1000, 100] {
+                let end_time = Instant::now() + ms(2001);
+                assert_near(time_tasks(1, 100, ms(1)).await, ms(expected_ms));
+                tokio::time::sleep_until(end_time).await;
+            }
+            OK
+        });
+    });
+}
+
+#[test]
+fn slow_host_without_costs_has_the_default_ones() {
+    assert_seeds_pass(|sim| {
+        sim.schedule_fault(ms(0), Fault::slow_cpu("client", 1000, secs(1)));
+        sim.add_client("client", async {
+            let CpuCosts { poll, socket_call, socket_kib, .. } = CpuCosts::default();
+            assert_near(time_datagrams(100).await?, (poll + socket_call + socket_kib) * 100_000);
+            sleep(secs(1)).await;
+            time_datagrams(100).await.map(|duration| assert_eq!(duration, ms(0)))
+        });
+    });
+}
+
+#[test]
+fn background_load_takes_bandwidth() {
+    assert_seeds_pass(|sim| {
+        sim.set_background_load("server", 0.75);
+        sim.set_host_bandwidth("server", 4_000_000, 1 << 20);
+        sim.add_host("server", || async {
+            let socket = UdpSocket::bind("0.0.0.0:0").await?;
+            sleep(ms(1)).await;
+            for _ in 0..125 {
+                // With its headers, it has 8,000 bits.
+                socket.send_to(&[0; 972], "client:7000").await?;
+            }
+            pending::<io::Result<()>>().await
+        });
+        sim.add_client("client", async {
+            let (socket, start_time) = (UdpSocket::bind("0.0.0.0:7000").await?, Instant::now());
+            for _ in 0..125 {
+                socket.recv(&mut [0; 972]).await?;
+            }
+            assert_near(start_time.elapsed(), secs(1));
+            OK
+        });
+    });
+}
+
+#[test]
+fn trace_names_the_task_that_has_delayed_another() {
+    let summary = run_seed(0, |sim| {
+        sim.add_client("client", async {
+            let sleeper = tokio::spawn(sleep(ms(9)));
+            tokio::spawn(async { (sleep(ms(4)).await, consume_cpu(ms(50))) });
+            sleeper.await.map(|()| panic!("the end"))
+        });
+    });
+    let events = summary.trace.final_records.iter().filter_map(|record| match record.decode()?.kind {
+        EventKind::CpuWait { wait_us, task, busy_task } => Some(format!("{task} {wait_us} {busy_task}")),
+        _ => None,
+    });
+    let events = Vec::from_iter(events);
+    assert!(events.contains(&"0.1 45000 0.2".into()), "{events:?}");
+}
+
 #[test]
 fn invalid_settings_are_usage_errors() {
-    let cases: [(fn(&mut Sim), _); 4] = [
+    let cases: [(fn(&mut Sim), _); 5] = [
+        (|sim| sim.schedule_fault(ms(0), Fault::slow_cpu("client", 0, ms(1))), "factor is 0"),
         (|sim| sim.set_core_count("client", 0), "core_count is 0"),
         (|sim| sim.set_background_load("client", 1.0), "the background load is 1"),
         (|sim| sim.set_background_load("client", f64::NAN), "the background load is NaN"),

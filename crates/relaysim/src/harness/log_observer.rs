@@ -42,6 +42,9 @@ fn lock_state() -> MutexGuard<'static, ObserverState> {
 /// Enables the events that log triggers and markers need, which are known only after set-up.
 pub(super) fn enable_watched_events() {
     relaysim_log::start_watching(process::get_watched_verbosity());
+    if process::has_span_markers() {
+        relaysim_log::start_watching_spans();
+    }
 }
 
 struct ObserverState {
@@ -99,6 +102,10 @@ struct LogObserver;
 impl Observer for LogObserver {
     fn watch_message(&self, message: &str) {
         process::observe_log_message(message);
+    }
+
+    fn watch_span(&self, name: &str) {
+        process::observe_span(name);
     }
 
     fn enter_print_scope(&self) -> bool {

@@ -1,7 +1,7 @@
 //! The blocks of a heap, with their owners.
 
 use super::{CACHE_LINE_SIZE, ChunkHeader, Heap, find_size_class, get_block_size, pad_large_layout};
-use crate::memory::owners::{GRANULE_SIZE, LargeBlock, Owner, locate_entry};
+use crate::memory::owners::{GRANULE_SIZE, LargeBlock, MIN_LARGE_SIZE, Owner, locate_entry};
 use std::alloc::Layout;
 use std::ops::Range;
 
@@ -58,15 +58,21 @@ impl Heap {
 
     /// Returns the owner of the allocated block that contains `address`.
     pub fn find_owner(&self, address: usize) -> Option<Owner> {
-        let used_range = Some(self.get_used_range()).filter(|range| range.contains(&address))?;
-        // A record is at the first granule boundary in its block. A word of its size can equal the marker, but that
-        // describes a block which is free or empty.
-        let last_granule = (address / GRANULE_SIZE + 1) * GRANULE_SIZE;
-        let granules = (used_range.start..last_granule + GRANULE_SIZE).step_by(GRANULE_SIZE).rev();
+        let start = Some(self.get_used_range()).filter(|range| range.contains(&address))?.start;
+        let granule = address - address % GRANULE_SIZE;
+        // SAFETY: the table covers the used range.
+        let entries = unsafe { std::slice::from_raw_parts(locate_entry(start), (granule - start) / GRANULE_SIZE + 1) };
+        // The only entries of a block that are not 0 are its owner or its record, which can start after `address`.
+        let index = entries.iter().rposition(|&owner| owner != Owner::FREE).unwrap_or(0);
+        let record_granules =
+            (index.saturating_sub(MIN_LARGE_SIZE / GRANULE_SIZE)..=index).map(|index| start + index * GRANULE_SIZE);
         // SAFETY: the table has room for a record after the entry of each mapped address.
-        let mut blocks = granules.filter_map(|granule| unsafe { LargeBlock::read_record(granule) });
-        let block = blocks.find(|block| block.owner != Owner::FREE && block.get_range().contains(&address))?;
-        list_nested_blocks(block).find(|(range, _)| range.contains(&address)).map(|(_, owner)| owner)
+        let mut blocks = record_granules
+            .chain([granule + GRANULE_SIZE])
+            .filter_map(|granule| unsafe { LargeBlock::read_record(granule) });
+        let block = blocks
+            .find(|block| ![Owner::FREE, Owner::CHUNK].contains(&block.owner) && block.get_range().contains(&address));
+        Some(block.map_or(entries[index], |block| block.owner))
     }
 
     /// Lists the large blocks and the chunks in order of their addresses.

@@ -32,7 +32,7 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
     ]
 }
 
-/// Fills each block with its own byte, checks the contents at each later use, and returns the addresses.
+/// Fills each block with its own byte and gives it its own owner, checks both later, and returns the addresses.
 fn apply_operations(heap: &mut Heap, operations: &[Operation]) -> Vec<usize> {
     let mut live_blocks: Vec<(NonNull<u8>, Layout, u8)> = Vec::new();
     let mut addresses = Vec::new();
@@ -68,10 +68,20 @@ fn apply_operations(heap: &mut Heap, operations: &[Operation]) -> Vec<usize> {
             };
             assert_eq!(block.addr().get() % layout.align(), 0);
             block.write_bytes(byte, layout.size());
+            let (address, owner) = (block.addr().get(), Owner::from_process_index(byte.into()));
+            match find_size_class(layout) {
+                Some(_) => locate_entry(address).write(owner),
+                None => LargeBlock { address, layout: pad_large_layout(layout), owner }.write_record(),
+            }
             live_blocks.push((block, layout, byte));
             addresses.push(block.addr().get());
         }
-        live_blocks.into_iter().for_each(|(block, layout, byte)| assert_filled(block, layout.size(), byte));
+        for (block, layout, byte) in live_blocks {
+            assert_filled(block, layout.size(), byte);
+            for offset in [0, layout.size() / 2, layout.size() - 1] {
+                assert_eq!(heap.find_owner(block.addr().get() + offset), Some(Owner::from_process_index(byte.into())));
+            }
+        }
     }
     addresses
 }

@@ -59,3 +59,24 @@ fn exchange_data(
     assert_eq!(&request, b"request");
     Ok(())
 }
+
+/// A handshake has one signature, two key exchanges and two verifications. Each is a digit of its duration.
+#[relaysim::test]
+#[allow(deprecated)]
+fn handshake_has_its_costs(sim: &mut relaysim::Sim) {
+    if sim.get_parameter("is_fast").unwrap() {
+        sim.use_fast_crypto();
+    }
+    let [cipher_kib, verification, key_exchange, rsa_signature] = [2, 100, 1_000, 10_000].map(Duration::from_millis);
+    let costs = relaysim::CpuCosts { cipher_kib, verification, key_exchange, rsa_signature, ..relaysim::CpuCosts::ZERO };
+    sim.set_cpu_costs("client", costs);
+    sim.add_client("client", async {
+        for provider in [ring::default_provider(), aws_lc_rs::default_provider()].map(Arc::new) {
+            let start_time = tokio::time::Instant::now();
+            exchange_data([provider.clone(), provider], &version::TLS13).unwrap();
+            tokio::task::yield_now().await;
+            assert!((12_202..12_220).contains(&start_time.elapsed().as_millis()), "{:?}", start_time.elapsed());
+        }
+        std::io::Result::Ok(())
+    });
+}

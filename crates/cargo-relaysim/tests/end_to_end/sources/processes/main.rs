@@ -1,6 +1,7 @@
 //! A test passes, unless its name ends with `_fails` or `_fails_by_seed`. Those fail with the message `planted bug`.
 //! After `_ends_as_`, a name has the kind of its failure.
 
+mod costs;
 mod files;
 mod known_bugs;
 mod limits;

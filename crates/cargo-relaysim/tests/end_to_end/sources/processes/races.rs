@@ -262,7 +262,10 @@ fn stale_clock_read_fails_by_seed(sim: &mut Sim) {
 
 #[relaysim::test]
 fn time_between_two_reads_of_tokio_fails(sim: &mut Sim) {
-    add_periodic_requests(sim, |_, _| assert!(tokio::time::Instant::now().elapsed().is_zero(), "planted bug"));
+    add_periodic_requests(sim, |_, _| {
+        let start_time = tokio::time::Instant::now();
+        assert!((0..1000).all(|_| start_time.elapsed().is_zero()), "planted bug");
+    });
     sim.schedule_fault(Duration::ZERO, Fault::preempt("server", 5 * MILLISECOND, SECOND));
 }
 
