@@ -57,7 +57,7 @@ and suspends the reports meanwhile. Otherwise the first signature of a process w
 | The counters of `-Cinstrument-coverage` | Exact, but each poll would have to sum all counters |
 | **Insert a statement into each loop and closure, in the mirror** | Chosen. It is independent of the optimizer, and costs nothing unless the workspace names the method. It misses dependencies and the arguments of macros |
 
-The statement decrements one more countdown of the [preemption points](preemption.md), so printed log arguments, `with_host` and allocators are already exempt. Its expiry
+The statement decrements one more countdown of the [preemption points](preemption-points.md), so printed log arguments, `with_host` and allocators are already exempt. Its expiry
 charges the next microsecond of iterations to the running thread. Reading a counter at the end of each poll would have cost every program, and would not know the thread of a `block_on`.
 
 ## A slow host

@@ -1,4 +1,4 @@
-//! Selects the locks, atomic operations and clock reads at which a thread is preempted. See journal/preemption.md.
+//! Selects the locks, atomic operations and clock reads at which a thread is preempted. See journal/preemption-points.md.
 //!
 //! The facade of `core` counts down the hits of each site, and reports only the one that this module has sampled. Samples
 //! become sparse as the hits of a site in one process grow, so their number is logarithmic in the length of a run.
