@@ -62,8 +62,8 @@ charges the next microsecond of iterations to the running thread. Reading a coun
 
 ## A slow host
 
-The first plan was to lower `CpuTime::capacity`. That does not slow a host with more cores than busy threads. The fault instead multiplies each cost when it is charged, so
-the one poll that a thread is busy with keeps its cost across the fault's start or end.
+The first plan was to lower `CpuTime::capacity`. That does not slow a host with more cores than busy threads. The second multiplied each cost when it was charged, and the
+factors of overlapping faults with each other. A test of profiles then timed out, because one poll's work outlasted its faults by minutes. The fault now divides the rate of progress, by the greatest factor.
 
 ## Open work
 

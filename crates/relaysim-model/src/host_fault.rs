@@ -84,7 +84,9 @@ impl Fault {
         Self::new(FaultKind::Preempt { delay }, host, duration)
     }
 
-    /// Multiplies every CPU cost of `host` by `factor`. A host without costs has the default ones meanwhile.
+    /// Makes every CPU cost of `host` take `factor` times as long. A host without costs has the default ones meanwhile.
+    ///
+    /// Of overlapping faults, the greatest factor applies.
     pub fn slow_cpu(host: impl Into<String>, factor: u32, duration: Duration) -> Self {
         Self::new(FaultKind::SlowCpu { factor }, host, duration)
     }

@@ -28,7 +28,7 @@ pub(crate) struct CpuSettings {
     /// `None` until the test sets one of them.
     pub(crate) costs: Option<CpuCosts>,
     pub(crate) iteration_cost_ns: u64,
-    /// The product of the factors of the active `slow_cpu` faults.
+    /// The greatest factor of the active `slow_cpu` faults.
     pub(crate) slowdown: Option<u64>,
 }
 
@@ -85,8 +85,14 @@ impl Executor {
         self.get_process(owner).cpu_settings = settings;
         self.resolution_ns = timeline.clock.resolution_ns;
         self.has_packet_cost |= settings.get_costs().get_socket_cost_ns(1) > 0;
-        if settings.get_poll_cost_ns() > 0 {
-            self.get_cpu(owner);
+        if settings.get_poll_cost_ns() > 0 || settings.slowdown.is_some() || self.has_cpu_costs(owner) {
+            let (now_ns, slowdown, cpu) = (self.instant_ns, settings.slowdown.unwrap_or(1), self.get_cpu(owner));
+            let old_slowdown = std::mem::replace(&mut cpu.time.slowdown, slowdown);
+            let busy_ns = cpu.busy_until_ns.saturating_sub(now_ns) / old_slowdown;
+            cpu.busy_until_ns = now_ns.saturating_add(busy_ns.saturating_mul(slowdown));
+            if !cpu.queues.is_empty() {
+                self.request_cpu_check(owner);
+            }
         }
     }
 
@@ -178,7 +184,6 @@ impl Executor {
             return;
         }
         let (thread_count, now_ns) = (self.count_pool_threads(owner, pool), self.instant_ns);
-        let cost_ns = cost_ns.saturating_mul(self.get_process(owner).cpu_settings.slowdown.unwrap_or(1));
         let (task_id, cpu) = (self.get_task_id(task), self.get_cpu(owner));
         cpu.total_cost_ns = cpu.total_cost_ns.saturating_add(cost_ns);
         cpu.time.add_work(task, pool, thread_count, cost_ns);

@@ -12,6 +12,8 @@ pub(super) const CORE_CAPACITY: u64 = 1_000_000;
 
 pub(super) struct CpuTime {
     capacity: u64,
+    /// Divides the rate of progress.
+    pub(super) slowdown: u64,
     now_ns: u64,
     /// The CPU time that a thread would have had by `now_ns`, if it had always been busy.
     progress_ns: u64,
@@ -23,11 +25,12 @@ pub(super) struct CpuTime {
 
 impl CpuTime {
     pub(super) fn new(capacity: u64) -> Self {
-        Self { capacity, now_ns: 0, progress_ns: 0, threads: Vec::new(), tasks: FxHashMap::default() }
+        Self { capacity, slowdown: 1, now_ns: 0, progress_ns: 0, threads: Vec::new(), tasks: FxHashMap::default() }
     }
 
     /// Returns how long each of `thread_count` busy threads needs for `work_ns`.
     fn get_duration_ns(&self, work_ns: u64, thread_count: usize) -> u64 {
+        let work_ns = work_ns.saturating_mul(self.slowdown);
         match thread_count as u64 * CORE_CAPACITY {
             demand if demand <= self.capacity => work_ns,
             demand => {
@@ -44,13 +47,14 @@ impl CpuTime {
             let duration_ns = self.get_duration_ns(end_ns - self.progress_ns, self.threads.len());
             if duration_ns > elapsed_ns {
                 let demand = (self.threads.len() as u64 * CORE_CAPACITY).max(self.capacity);
-                self.progress_ns += (u128::from(elapsed_ns) * u128::from(self.capacity) / u128::from(demand)) as u64;
+                self.progress_ns +=
+                    (u128::from(elapsed_ns) * u128::from(self.capacity) / u128::from(demand)) as u64 / self.slowdown;
                 return;
             }
             (self.progress_ns, elapsed_ns) = (end_ns, elapsed_ns - duration_ns);
             self.threads.pop();
         }
-        self.progress_ns = self.progress_ns.saturating_add(elapsed_ns);
+        self.progress_ns = self.progress_ns.saturating_add(elapsed_ns / self.slowdown);
     }
 
     /// Returns the index of the thread of `pool` that becomes idle first, or `None` if one of its `thread_count` is idle.

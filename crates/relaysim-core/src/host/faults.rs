@@ -172,8 +172,7 @@ impl Hosts {
             }
             FaultKind::SlowCpu { factor } => {
                 update_list(&mut process.slowdown_factors, factor, is_end);
-                let slowdown =
-                    process.slowdown_factors.iter().map(|&factor| u64::from(factor)).reduce(u64::saturating_mul);
+                let slowdown = process.slowdown_factors.iter().copied().max().map(u64::from);
                 let host = self.get_host_mut(host);
                 host.cpu.slowdown = slowdown;
                 if host.incarnation != IncarnationId::NONE {

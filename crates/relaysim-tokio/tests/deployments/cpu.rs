@@ -189,16 +189,27 @@ fn socket_calls_cost_their_bytes() {
 }
 
 #[test]
-fn overlapping_slowdowns_multiply_the_costs_until_they_end() {
+fn greatest_slowdown_applies_until_its_end() {
     assert_seeds_pass(|sim| {
         sim.schedule_fault(ms(0), Fault::slow_cpu("client", 2, secs(4)));
         sim.schedule_fault(secs(2), Fault::slow_cpu("client", 5, secs(2)));
         sim.add_client("client", async {
-            for expected_ms in [200, 1000, 100] {
+            for expected_ms in [200, 500, 100] {
                 let end_time = Instant::now() + ms(2001);
                 assert_near(time_tasks(1, 100, ms(1)).await, ms(expected_ms));
                 tokio::time::sleep_until(end_time).await;
             }
+            OK
+        });
+    });
+}
+
+#[test]
+fn work_in_progress_speeds_up_at_the_end_of_a_slowdown() {
+    assert_seeds_pass(|sim| {
+        sim.schedule_fault(ms(50), Fault::slow_cpu("client", 1000, secs(10)));
+        sim.add_client("client", async {
+            assert_eq!(time_tasks(1, 1, ms(200)).await, ms(50) + secs(10) + ms(140));
             OK
         });
     });
