@@ -27,6 +27,7 @@ pub mod net;
 mod network;
 mod outcome;
 mod ownership;
+pub mod preemption_points;
 pub mod process;
 mod rng;
 mod run;

@@ -8,7 +8,7 @@ use crate::transfer::{create_header, receive_message, send_message};
 pub use facade::PreemptionPause;
 use facade::{Address, Backend, SocketType, SpawnedThread};
 use libc::*;
-use relaysim_core::{COUNTDOWN_COUNT, PreemptionPoints, process, task};
+use relaysim_core::{COUNTDOWN_COUNT, PreemptionPoints, preemption_points, process};
 #[cfg(any(not(relaysim), relaysim_facade_sources))]
 use relaysim_std::__relaysim as facade;
 #[cfg(all(relaysim, not(relaysim_facade_sources)))]
@@ -38,7 +38,10 @@ pub fn install_std_backend(allocator_hook: fn(&'static dyn std::alloc::GlobalAll
 /// Connects the locks and atomics of the code under test to the simulator.
 pub fn install_preemption_points() -> PreemptionPoints {
     const { assert!(facade::COUNTDOWN_COUNT == COUNTDOWN_COUNT) };
-    let handlers = facade::Handlers { handle_point: task::handle_preemption_point, handle_spin: task::handle_spin };
+    let handlers = facade::Handlers {
+        handle_point: preemption_points::handle_preemption_point,
+        handle_spin: preemption_points::handle_spin,
+    };
     // SAFETY: only the harness calls this function, and the core stores only addresses of its countdowns.
     let countdowns = unsafe { facade::install_handlers(handlers) };
     // SAFETY: the facade's atomic is a transparent wrapper of the real one.

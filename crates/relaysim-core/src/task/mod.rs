@@ -9,7 +9,7 @@ mod join;
 mod local_queue;
 mod panics;
 mod polling;
-mod preemption;
+pub(crate) mod preemption;
 pub(crate) mod probe;
 mod readiness;
 mod thread;
@@ -38,7 +38,7 @@ pub use local_queue::{close_local_queue, defer_wake, fill_lifo_slot, with_local_
 pub use panics::{PanicPayload, has_task_panicked};
 pub(crate) use polling::poll_runnable_tasks;
 pub(crate) use preemption::abandon_cancelled_poll;
-pub use preemption::{handle_clock_read, handle_preemption_point, handle_spin, offer_preemption};
+pub use preemption::offer_preemption;
 pub use readiness::{NetworkReadiness, ReadReadiness};
 pub use relaysim_prefetch::HeapScanner;
 pub(crate) use thread::call_outlined;

@@ -26,7 +26,7 @@ impl Instant {
     #[inline]
     pub fn now() -> Self {
         let now = Self::read_clock();
-        relaysim_core::task::handle_clock_read();
+        relaysim_core::preemption_points::handle_clock_read();
         now
     }
 

@@ -90,7 +90,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
             get_file_limit: process::get_file_limit,
             wait_for_signal_handler: relaysim_libc::wait_for_signal_handler,
             read_clocks: process::read_std_clocks,
-            on_clock_read: relaysim_core::task::handle_clock_read,
+            on_clock_read: relaysim_core::preemption_points::handle_clock_read,
             manage_descriptor: relaysim_libc::manage_descriptor,
             with_host_name: |callback| _ = process::with_host_name(callback),
             sleep_thread: process::sleep_thread,
