@@ -5,11 +5,11 @@ use super::context::{Selection, TaskContext};
 use super::futex::FutexTable;
 use super::incarnation::IncarnationId;
 use super::local_queue::LocalQueue;
+use super::stacks::ThreadStack;
 use super::suspensions::Suspensions;
 use super::table::Affinity;
 use super::threads::{SuspendedWorker, ThreadPool, ThreadState};
 use crate::task_key::TaskKey;
-use corosensei::stack::DefaultStack;
 use relaysim_model::{Failure, FailureKind, HostId};
 use std::any::Any;
 use std::rc::Rc;
@@ -66,7 +66,7 @@ pub(crate) struct ThreadContext {
 }
 
 /// The unused stacks of each size.
-pub(crate) type StackPool = std::collections::BTreeMap<usize, Vec<DefaultStack>>;
+pub(crate) type StackPool = std::collections::BTreeMap<usize, Vec<ThreadStack>>;
 
 #[derive(Default)]
 pub(crate) struct BlockingState {

@@ -22,6 +22,7 @@ mod reactor;
 mod run_queue;
 mod scheduler;
 mod sites;
+mod stacks;
 mod statics;
 mod suspensions;
 mod table;
@@ -42,6 +43,7 @@ pub(crate) use preemption_points::{CLOCK_SITE_INDEX, ITERATION_INDEX};
 #[cfg(test)]
 pub(crate) use run_queue::REVERSES_TURNS;
 pub(crate) use scheduler::{Interruption, POLL_BUDGET, POLLED_SLOT_INDEX, StartedPoll};
+pub(crate) use stacks::ThreadStack;
 pub(crate) use suspensions::InterruptibleCall;
 pub use table::{Affinity, BoxedFuture};
 pub(crate) use threads::{SuspendedWorker, ThreadPool, ThreadState};

@@ -14,8 +14,6 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 const MAPPING_ALIGNMENT: usize = 64 << 10;
 /// An upper bound on the frames and saved registers below the address at which a stack is suspended.
 const SWITCH_FRAME_SIZE: usize = 1024;
-/// The addresses that are reserved below a stack, so that its successors fit below the frames of dead processes.
-const STACK_PADDING_SIZE: usize = 512 << 10;
 const MAX_PAGE_SIZE: usize = if cfg!(target_arch = "x86_64") { 4 << 10 } else { MAPPING_ALIGNMENT };
 
 static TABLE: Mutex<MappingTable> = Mutex::new(MappingTable {
@@ -39,8 +37,6 @@ struct Mapping {
     range: Range<usize>,
     /// The addresses that are reserved from the start of `range` on.
     reserved_size: usize,
-    /// The addresses that are reserved below `range`.
-    padding_size: usize,
     owner: Owner,
     swap_state: SwapState,
 }
@@ -60,8 +56,8 @@ impl Mapping {
 pub struct MappingTable {
     /// By start address.
     mappings: BTreeMap<usize, Mapping>,
-    /// The start and padding size of each unmapped range, by its reserved size.
-    free_starts: BTreeMap<usize, Vec<(usize, usize)>>,
+    /// The start of each unmapped range, by its reserved size.
+    free_starts: BTreeMap<usize, Vec<usize>>,
     next_address: usize,
     /// The accessible pages of the code under test. The memory limit applies to them separately from the heap.
     pub counted_pages: RangeSet,
@@ -81,28 +77,22 @@ pub fn edit_mapping_table<T>(edit: impl FnOnce(&mut MappingTable) -> T) -> T {
 impl MappingTable {
     /// Returns the address for a new mapping, or `None` if the address space is exhausted.
     pub fn reserve_range(&mut self, size: usize, protection: c_int, is_stack: bool) -> Option<usize> {
-        let (alignment, padding_size, owner) = if is_stack {
-            (MAX_PAGE_SIZE, STACK_PADDING_SIZE, Owner::TEST)
-        } else {
-            (MAPPING_ALIGNMENT, 0, Owner::get_current())
-        };
-        let reserved_size = size.checked_next_multiple_of(alignment).filter(|&size| size <= MAPPINGS.len())?;
-        let (start, padding_size) = self.free_starts.get_mut(&reserved_size).and_then(Vec::pop).or_else(|| {
-            let start = self.next_address.next_multiple_of(MAPPING_ALIGNMENT) + padding_size;
-            self.next_address = Some(start + reserved_size).filter(|&end| end <= MAPPINGS.end)?;
-            Some((start, padding_size))
+        let owner = if is_stack { Owner::TEST } else { Owner::get_current() };
+        let reserved_size = size.checked_next_multiple_of(MAPPING_ALIGNMENT).filter(|&size| size <= MAPPINGS.len())?;
+        let start = self.free_starts.get_mut(&reserved_size).and_then(Vec::pop).or_else(|| {
+            let end = Some(self.next_address + reserved_size).filter(|&end| end <= MAPPINGS.end)?;
+            Some(std::mem::replace(&mut self.next_address, end))
         })?;
         let swap_state =
             if protection == READ_WRITE && !is_stack { SwapState::Swappable } else { SwapState::Unswappable };
-        self.mappings
-            .insert(start, Mapping { range: start..start + size, reserved_size, padding_size, owner, swap_state });
+        self.mappings.insert(start, Mapping { range: start..start + size, reserved_size, owner, swap_state });
         Some(start)
     }
 
     /// Records that `range` has been unmapped. The address of each mapping inside it can be used again.
     pub fn release_range(&mut self, range: Range<usize>) {
         for (start, mapping) in self.mappings.extract_if(range.clone(), |_, mapping| mapping.range.end <= range.end) {
-            self.free_starts.entry(mapping.reserved_size).or_default().push((start, mapping.padding_size));
+            self.free_starts.entry(mapping.reserved_size).or_default().push(start);
         }
         self.counted_pages.set_membership(range, false);
     }
@@ -123,15 +113,9 @@ impl MappingTable {
         stack.owner = Owner::get_current();
         let kept_start = (frames.start - SWITCH_FRAME_SIZE) / MAX_PAGE_SIZE * MAX_PAGE_SIZE;
         // If the code under test has switched to a stack of its own, the extent of the frames is unknown.
-        if !(start + 1..stack.range.end).contains(&kept_start) {
-            return;
-        }
-        // SAFETY: the caller guarantees that the range holds no frame, and never will.
-        unsafe { unmap_range(start..kept_start) };
-        let next_start = kept_start - stack.reserved_size;
-        if let Some(padding_size) = stack.padding_size.checked_sub(start - next_start) {
-            self.free_starts.entry(stack.reserved_size).or_default().push((next_start, padding_size));
-            self.mappings.remove(&start);
+        if (start + 1..stack.range.end).contains(&kept_start) {
+            // SAFETY: the caller guarantees that the range holds no frame, and never will.
+            unsafe { unmap_range(start..kept_start) };
         }
     }
 

@@ -4,14 +4,13 @@
 #![allow(unsafe_code)]
 
 use super::stack::{StackKind, abandon_stack, acquire_stack, get_last_address, leave_stack, release_stack};
-use crate::executor::ThreadContext;
+use crate::executor::{ThreadContext, ThreadStack};
 use crate::run_local::run_local;
 use crate::task::unwinding::catch_unwind;
 use crate::world::with_world;
 use corosensei::{CoroutineResult, Yielder};
 use std::cell::Cell;
 use std::mem::{ManuallyDrop, swap};
-use std::ops::Range;
 use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::ptr::NonNull;
 
@@ -33,21 +32,26 @@ pub(super) enum ResumeReason {
     Kill,
 }
 
-/// Dropping a coroutine abandons its frames and its stack. Unwinding them would run destructors that can panic or block,
-/// and reusing the stack would invalidate pinned values.
+/// It yields the address at which it is suspended.
+type RawCoroutine<R> = corosensei::Coroutine<ResumeReason, usize, std::thread::Result<R>, ThreadStack>;
+
+/// Dropping a coroutine abandons its frames. Unwinding them would run destructors that can panic or block, and
+/// overwriting them would invalidate pinned values.
 pub(super) struct Coroutine<R> {
-    inner: Option<ManuallyDrop<corosensei::Coroutine<ResumeReason, usize, std::thread::Result<R>>>>,
+    inner: Option<ManuallyDrop<RawCoroutine<R>>>,
     stack_kind: StackKind,
-    /// From the latest suspension to the end of the stack.
-    frames: Range<usize>,
+    /// Of the latest suspension.
+    stack_address: usize,
     /// Its own context while it is suspended, and that of its caller while it runs. It is abandoned with the frames.
     thread: ManuallyDrop<ThreadContext>,
 }
 
 impl<R> Drop for Coroutine<R> {
     fn drop(&mut self) {
-        if self.inner.is_some() {
-            abandon_stack(self.frames.clone());
+        if let Some(mut inner) = self.inner.take().map(ManuallyDrop::into_inner) {
+            // SAFETY: the frames are leaked, and `abandon_stack` keeps their memory.
+            unsafe { inner.force_reset() };
+            abandon_stack(self.stack_kind, inner.into_stack(), self.stack_address);
         }
     }
 }
@@ -66,8 +70,7 @@ impl<R> Coroutine<R> {
         let stack = acquire_stack(stack_kind);
         let stack_address = get_last_address(&stack);
         let inner = corosensei::Coroutine::with_stack(stack, body);
-        let (inner, frames) = (Some(ManuallyDrop::new(inner)), stack_address..stack_address);
-        Self { inner, stack_kind, frames, thread: ManuallyDrop::default() }
+        Self { inner: Some(ManuallyDrop::new(inner)), stack_kind, stack_address, thread: ManuallyDrop::default() }
     }
 
     /// Returns `None` if the coroutine suspends or has already returned. Its panic propagates.
@@ -80,7 +83,7 @@ impl<R> Coroutine<R> {
         let outer_yielder = RUNNING_COROUTINE.take();
         let result = match leave_stack(|_| inner.resume(reason)) {
             CoroutineResult::Yield(suspension_address) => {
-                self.frames.start = suspension_address;
+                self.stack_address = suspension_address;
                 None
             }
             CoroutineResult::Return(result) => Some(result),

@@ -29,6 +29,21 @@ fn undeclared_application_statics(sim: &mut Sim) {
     add_servers(sim, handle_request);
 }
 
+/// With this many hosts, the prefetcher samples the statics that some polls use.
+#[relaysim::test]
+fn sampled_polls_use_the_copies_of_their_process(sim: &mut Sim) {
+    for index in 0..600 {
+        add_client(sim, &format!("client-{index}"), async {
+            for number in 1..=8 {
+                handle_request(number);
+                assert_eq!(with_host("idle", || NEXT_ID.load(Relaxed)), 1);
+                sleep(DELAY).await;
+            }
+        });
+    }
+    sim.add_host("idle", std::future::pending::<Result<(), ()>>);
+}
+
 #[relaysim::test]
 fn pointers_and_offsets_lead_to_the_copy_of_the_process(sim: &mut Sim) {
     let count_request = |number| {
