@@ -1,6 +1,7 @@
 //! `cargo xtask bench-peers`: selects benchmarks and runs them in alternation.
 
 mod backend;
+pub mod cliffs;
 mod report;
 mod workload;
 

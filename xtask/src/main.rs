@@ -59,6 +59,8 @@ enum Task {
     Dist,
     /// Time relaysim and other simulators on the same workloads
     BenchPeers(bench::Arguments),
+    /// Time the same traffic in the styles and at the sizes that cost relaysim most
+    BenchCliffs(bench::cliffs::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -81,6 +83,7 @@ fn main() -> ExitCode {
         Task::CheckTokioApi => tokio_api::check_facade(),
         Task::TestInstallation => installation::test_installation(),
         Task::Dist => dist::build_static_cli(),
+        Task::BenchCliffs(arguments) => bench::cliffs::compare_tests(&arguments),
         Task::BenchPeers(arguments) => bench::run_benchmarks(&arguments),
     };
     match result {
