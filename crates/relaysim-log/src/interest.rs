@@ -1,7 +1,6 @@
 //! Caches, for one process, whether its subscribers are interested in each call site.
 
-use std::collections::HashMap;
-use std::hash::{BuildHasherDefault, Hasher};
+use std::collections::BTreeMap;
 use std::sync::{Mutex, PoisonError};
 use tracing_core::callsite::DefaultCallsite;
 use tracing_core::{Callsite, Interest};
@@ -10,33 +9,13 @@ use tracing_core::{Callsite, Interest};
 ///
 /// tracing caches the interest in one static per statement. With this cache those statics are never written, and a process
 /// has copies only of those that it uses.
-pub struct InterestCache(Mutex<HashMap<usize, &'static DefaultCallsite, BuildHasherDefault<AddressHasher>>>);
-
-/// This crate adds no dependency to the user's graph.
-#[derive(Default)]
-struct AddressHasher(u64);
-
-impl Hasher for AddressHasher {
-    fn write(&mut self, _: &[u8]) {
-        unreachable!("each key is a usize")
-    }
-
-    #[inline]
-    fn write_usize(&mut self, address: usize) {
-        self.0 = (address as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    }
-
-    #[inline]
-    fn finish(&self) -> u64 {
-        self.0 ^ self.0 >> 32
-    }
-}
+pub struct InterestCache(Mutex<BTreeMap<usize, &'static DefaultCallsite>>);
 
 impl InterestCache {
     /// Creates an empty cache.
     #[expect(clippy::new_without_default, reason = "only a static has this type")]
     pub const fn new() -> Self {
-        Self(Mutex::new(HashMap::with_hasher(BuildHasherDefault::new())))
+        Self(Mutex::new(BTreeMap::new()))
     }
 
     /// Replaces `callsite.interest()`.

@@ -108,7 +108,7 @@ impl Executor {
     #[cold]
     #[inline(never)]
     pub(super) fn prefetch_objects(&self, task: TaskKey) {
-        let tasks = std::iter::once(task).chain(self.list_next_tasks());
+        let tasks = std::iter::once(task).chain(self.run_queue.list_entries().map(|entry| entry.get_task()));
         self.prefetcher.prefetch_objects(tasks.map(|task| &self.slots[task.index()]));
     }
 

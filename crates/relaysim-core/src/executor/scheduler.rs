@@ -89,6 +89,7 @@ impl TaskTable<Runnable> for Executor {
 
     #[inline(always)]
     fn admit_entry(&mut self, entry: Runnable) -> Option<usize> {
+        self.blocking.suspensions.prefetch_stack_page(entry.get_task());
         let slot = self.get_live_slot(entry.get_task())?;
         let (wake, is_queued) = (entry.get_wake(), slot.pending_wake != PendingWake::None);
         slot.pending_wake = slot.pending_wake.max(wake);
@@ -108,7 +109,7 @@ impl TaskTable<Runnable> for Executor {
 
     #[inline(always)]
     fn prefetch_entry(&mut self, entry: Runnable) {
-        self.prefetch_frames(entry.get_task());
+        self.prefetch_thread(entry.get_task());
         self.prefetcher.prefetch_task(&mut self.slots, entry.get_task().index(), entry.is_aborted());
     }
 }
@@ -165,9 +166,11 @@ impl Executor {
             self.run_queue.push_to_turn(entry);
             if self.prefetcher.is_cold(hint) {
                 self.prefetch_unexpected_task(task);
+                self.prefetch_thread(task);
             }
         } else {
             self.prefetch_slot(task.index() as u32);
+            self.blocking.suspensions.prefetch_entry(task);
             RunQueue::push(self, entry);
         }
     }
@@ -187,10 +190,6 @@ impl Executor {
         prefetch_slot(&self.slots, task.index());
         prefetch_lines(self.slot_tags.as_ptr().wrapping_add(task.index()), 1);
         RunQueue::push(self, Runnable::new(task, PendingWake::Abort, self.cause_index as u32));
-    }
-
-    pub(super) fn list_next_tasks(&self) -> impl Iterator<Item = TaskKey> {
-        self.run_queue.get_next_entries().iter().map(|entry| entry.get_task())
     }
 
     /// Whether tokio, which polls in the order of the wakes, could have polled other tasks of the process before this point.

@@ -98,7 +98,7 @@ impl Executor {
     ///
     /// Each of three calls loads the record that the previous one has prefetched, and prefetches what that leads to.
     #[inline(always)]
-    pub(crate) fn announce_incarnation(&mut self, incarnation: IncarnationId) {
+    pub(super) fn announce_incarnation(&mut self, incarnation: IncarnationId) {
         relaysim_prefetch::prefetch_lines(self.incarnations.as_ptr().wrapping_add(incarnation.index()), 1);
         if self.run_queue.host_count >= MIN_PREFETCHED_HOST_COUNT {
             self.prefetch_idle_worker(incarnation);

@@ -2,6 +2,7 @@
 
 use super::{Executor, TaskGroup};
 use crate::task_key::TaskKey;
+use relaysim_model::ThreadSlot;
 use relaysim_prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 
 /// The frames of a blocking system call and of its caller.
@@ -20,8 +21,9 @@ pub(crate) struct InterruptibleCall {
 #[derive(Clone, Copy, Default)]
 #[repr(align(32))]
 struct Suspension {
-    /// An address in the innermost frame, or 0.
-    frame_address: usize,
+    /// The low bits of the index of a cache line in the innermost frame, or 0 while the thread runs.
+    frame_line: u32,
+    thread: ThreadSlot,
     call: Option<InterruptibleCall>,
 }
 
@@ -39,10 +41,42 @@ impl Suspensions {
         &mut self.0[task.index()]
     }
 
-    /// An `address` of 0 ends the suspension.
+    /// `frame_address` is in the innermost frame of `thread`.
     #[inline]
-    pub(crate) fn set_frame_address(&mut self, task: TaskKey, address: usize) {
-        self.get_entry(task).frame_address = address;
+    pub(crate) fn start_suspension(&mut self, task: TaskKey, thread: ThreadSlot, frame_address: usize) {
+        let entry = self.get_entry(task);
+        (entry.frame_line, entry.thread) = ((frame_address / CACHE_LINE_SIZE) as u32, thread);
+    }
+
+    #[inline]
+    pub(crate) fn end_suspension(&mut self, task: TaskKey) {
+        self.get_entry(task).frame_line = 0;
+    }
+
+    /// Returns the thread of `task` and the start of its frames, if that is suspended.
+    #[inline(always)]
+    fn find_frames(&self, task: TaskKey) -> Option<(ThreadSlot, *const u8)> {
+        // The switch of stacks has a few frames of its own.
+        const SWITCH_LINE_COUNT: usize = 4;
+        let &Suspension { frame_line: line @ 1.., thread, .. } = self.0.get(task.index())? else { return None };
+        std::hint::cold_path();
+        Some((
+            thread,
+            std::ptr::without_provenance((line as usize).saturating_sub(SWITCH_LINE_COUNT) * CACHE_LINE_SIZE),
+        ))
+    }
+
+    /// The first stage of the prefetch of a thread, at its wake.
+    #[inline(always)]
+    pub(super) fn prefetch_entry(&self, task: TaskKey) {
+        self.0.get(task.index()).inspect(|&entry| prefetch_lines(entry, 1));
+    }
+
+    /// The second stage, for many threads together. A prefetch that misses the TLB retires only after the walk of the page
+    /// table, so the walks overlap only here.
+    #[inline(always)]
+    pub(super) fn prefetch_stack_page(&self, task: TaskKey) {
+        self.find_frames(task).inspect(|&(_, frames)| prefetch_lines(frames, 1));
     }
 
     #[inline]
@@ -62,13 +96,19 @@ impl Suspensions {
 }
 
 impl Executor {
-    /// Prefetches the frames of `task`, if its thread is suspended. They return one after another, so their cache misses
-    /// would not overlap.
+    /// The last stage, if the thread of `task` is suspended. Its frames return one after another, so their cache misses would
+    /// not overlap.
     #[inline(always)]
-    pub(crate) fn prefetch_frames(&self, task: TaskKey) {
-        if let Some(&Suspension { frame_address: address @ 1.., .. }) = self.blocking.suspensions.0.get(task.index()) {
-            std::hint::cold_path();
-            prefetch_lines(std::ptr::without_provenance::<u8>(address - 4 * CACHE_LINE_SIZE), PREFETCHED_LINE_COUNT);
+    pub(super) fn prefetch_thread(&self, task: TaskKey) {
+        if let Some((thread, frames)) = self.blocking.suspensions.find_frames(task) {
+            self.prefetch_frames_and_thread_locals(thread, frames);
         }
+    }
+
+    #[inline(never)]
+    fn prefetch_frames_and_thread_locals(&self, thread: ThreadSlot, frames: *const u8) {
+        self.hooks.isolation.inspect(|isolation| isolation.prefetch_thread(Some(thread)));
+        prefetch_lines(frames, PREFETCHED_LINE_COUNT);
+        self.hooks.isolation.inspect(|isolation| isolation.prefetch_thread(None));
     }
 }

@@ -70,7 +70,7 @@ impl State {
     /// Records the previous sample's statics and the current thread's thread-locals, and samples its statics.
     #[cold]
     pub(super) fn start_sample(&mut self) {
-        let Self { hot_lines, threads, pager, table, .. } = self;
+        let Self { hot_lines, threads, pager, table, thread_local_guard, process_threads, .. } = self;
         hot_lines.sampled_thread = None;
         with_side_heap(|| {
             let uses = pager.copies.get_sample_table().iter().map(|entry| entry.get() != 0);
@@ -79,7 +79,9 @@ impl State {
             let uses = table.thread_locals.iter().map(|symbol| threads.is_modified(symbol));
             let symbols =
                 add_sample(&mut hot_lines.thread_local_histories, uses).map(|index| &table.thread_locals[index]);
-            let offsets = symbols.map(|symbol| threads.locate_variable(symbol).start);
+            let has_siblings = process_threads[pager.current.0 as usize].len() > 1;
+            let compared_symbols = thread_local_guard.small_symbols.iter().copied().filter(|_| has_siblings);
+            let offsets = symbols.chain(compared_symbols).map(|symbol| threads.locate_variable(symbol).start);
             // Code that takes the address of a thread-local reads the word at the thread pointer.
             hot_lines.thread_offsets = list_lines(offsets.chain([threads.pointer_offset]));
         });

@@ -418,9 +418,9 @@ impl State {
             if self.has_process_ended {
                 self.free_process(outgoing);
             }
-            if self.hot_lines.sampled_thread == Some(thread) {
-                self.start_sample();
-            }
+        }
+        if self.hot_lines.sampled_thread == Some(thread) {
+            self.start_sample();
         }
     }
 

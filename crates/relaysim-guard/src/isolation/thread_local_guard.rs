@@ -31,7 +31,7 @@ pub(super) struct ThreadLocalGuard {
     /// Those of the workspace come first.
     variables: Vec<Variable>,
     /// The small variables of the workspace.
-    small_symbols: Vec<&'static StaticSymbol>,
+    pub small_symbols: Vec<&'static StaticSymbol>,
     /// The variables with a destructor that the test has used, each with its first value in each thread of the hosts.
     used_variables: Vec<(&'static StaticSymbol, ThreadValues)>,
     /// The variables that the test has from another thread, each with the test's value and that thread's.

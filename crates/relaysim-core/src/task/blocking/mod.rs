@@ -251,7 +251,7 @@ fn suspend_task(is_aborted: &mut bool) -> ResumeReason {
     report_waiting_destructor();
     let task = get_current_key().expect("only a task can wait");
     let thread = with_world(|World { executor, .. }| {
-        executor.blocking.suspensions.set_frame_address(task, (&raw const task).addr());
+        executor.blocking.suspensions.start_suspension(task, executor.statics.get_thread(), (&raw const task).addr());
         let thread = executor.occupy_thread();
         executor.suspend_thread();
         thread
@@ -263,7 +263,7 @@ fn suspend_task(is_aborted: &mut bool) -> ResumeReason {
     }
     if reason == ResumeReason::Wake {
         with_world(|World { executor, .. }| {
-            executor.blocking.suspensions.set_frame_address(task, 0);
+            executor.blocking.suspensions.end_suspension(task);
             *is_aborted |= executor.resume_thread();
             executor.release_thread(thread);
         });
