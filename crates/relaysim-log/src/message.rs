@@ -12,10 +12,11 @@ struct TextWriter(String);
 
 impl Write for TextWriter {
     fn write_str(&mut self, text: &str) -> fmt::Result {
-        if text.len() <= 4 {
-            text.chars().for_each(|character| self.0.push(character));
-        } else {
-            self.0.push_str(text);
+        match text.len() {
+            1 => self.0.push_str(&text[..1]),
+            2 => self.0.push_str(&text[..2]),
+            3 => self.0.push_str(&text[..3]),
+            _ => self.0.push_str(text),
         }
         Ok(())
     }
