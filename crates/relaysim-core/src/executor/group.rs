@@ -49,6 +49,8 @@ pub(crate) struct ProcessGroups {
     io_group_count: usize,
     /// The first created multi-thread group.
     first_worker_group: Option<TaskGroup>,
+    /// The first group of each of its entries.
+    first_generations: Vec<TaskGroup>,
     /// The closed groups whose entries have not been reused.
     closed_groups: VecDeque<TaskGroup>,
     /// The number of unfinished operations of `tokio::fs` of each group that has one.
@@ -73,7 +75,15 @@ struct CreatedGroup {
     reactor: Reactor,
     pool_callback: Option<PoolCallback>,
     worker_name: Option<Arc<str>>,
-    state: Rc<dyn Any>,
+    /// `None` once its process has ended, or a later group has replaced it.
+    state: Option<Rc<dyn Any>>,
+}
+
+impl CreatedGroup {
+    fn take_state(&mut self) -> Option<Rc<dyn Any>> {
+        self.worker_name = None;
+        self.state.take()
+    }
 }
 
 impl TaskGroupTable {
@@ -197,7 +207,7 @@ impl Executor {
     #[inline]
     pub(crate) fn find_group_state(&self, group: TaskGroup) -> Option<Rc<dyn Any>> {
         match self.task_groups.get_created_group(group) {
-            Some(group) => Some(group.state.clone()),
+            Some(group) => group.state.clone(),
             None => self.find_owner_groups(group)?.default_state.clone(),
         }
     }
@@ -214,7 +224,7 @@ impl Executor {
         let closed_groups = &mut self.processes[self.current_incarnation.index()].as_mut()?.groups.closed_groups;
         (0..2).find_map(|_| {
             let group = closed_groups.pop_front()?;
-            let state = &self.task_groups.get_created_group(group)?.state;
+            let state = self.task_groups.get_created_group(group)?.state.as_ref()?;
             let is_unused = Rc::strong_count(state) == 1 && is_unused(&**state);
             closed_groups.extend((!is_unused).then_some(group));
             is_unused.then_some(group)
@@ -232,10 +242,7 @@ impl Executor {
         let unused_group = self.take_unused_group(is_unused);
         let entries = &mut self.task_groups.created_groups;
         let unused_entry = unused_group.and_then(|group| entries.get_mut(group.get_created_index()?));
-        let unused_state = unused_entry.map(|entry| {
-            entry.worker_name = None;
-            std::mem::replace(&mut entry.state, Rc::new(()))
-        });
+        let unused_state = unused_entry.and_then(CreatedGroup::take_state);
         let group = unused_group.and_then(TaskGroup::get_next_generation).unwrap_or_else(|| {
             let entry_count = entries.len() as u32;
             assert!(entry_count < TaskGroup::GENERATION_UNIT, "a run can have at most {entry_count} runtimes");
@@ -249,11 +256,14 @@ impl Executor {
             reactor: Reactor::new(if options.uses_main_thread { 0 } else { options.max_parallel_polls }, now_ns),
             pool_callback: None,
             worker_name: None,
-            state,
+            state: Some(state),
         };
         match group.get_created_index().and_then(|index| entries.get_mut(index)) {
             Some(unused_entry) => *unused_entry = entry,
-            None => entries.push(entry),
+            None => {
+                entries.push(entry);
+                self.get_current_process().groups.first_generations.push(group);
+            }
         }
         let groups = &mut self.get_current_process().groups;
         if !options.uses_main_thread {
@@ -268,6 +278,12 @@ impl Executor {
             }
         }
         (group, unused_state)
+    }
+
+    /// Removes the states of the groups of the current process, whose tasks have been dropped.
+    pub(crate) fn take_group_states(&mut self) -> Vec<Rc<dyn Any>> {
+        let groups = std::mem::take(&mut self.get_current_process().groups.first_generations).into_iter();
+        groups.filter_map(|group| self.task_groups.created_groups[group.get_created_index()?].take_state()).collect()
     }
 
     pub(crate) fn close_group(&mut self, group: TaskGroup) {

@@ -105,6 +105,7 @@ pub(super) fn kill_process(host: HostId) {
     with_world(|world| world.hooks.file_systems).inspect(|file_systems| file_systems.end_process(host));
     with_world(|world| world.hooks.isolation).into_iter().for_each(release_std_locks);
     drop_dead_futures(futures);
+    drop_dead_futures(with_world(|world| world.executor.take_group_states()));
     drop(with_world(|world| world.executor.remove_current_process()));
     with_world(|world| world.hooks.isolation).inspect(|isolation| isolation.end_process());
 }

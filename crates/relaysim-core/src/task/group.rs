@@ -228,7 +228,7 @@ impl TaskGroup {
         Some(with_world(|world| *world.executor.task_groups.get_pool_callback(self)?)?(self))
     }
 
-    /// Returns the argument of [`Self::new`]. The state of a default group starts as `T::default()`.
+    /// Returns the argument of [`Self::new`]. The state of a default group, or of a dead process, is `T::default()`.
     pub fn get_state<T: Any + Default>(self) -> Rc<T> {
         let state = with_world(|world| world.executor.find_group_state(self));
         let state = state.unwrap_or_else(|| {

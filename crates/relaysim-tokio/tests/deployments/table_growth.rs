@@ -155,3 +155,30 @@ fn handles_and_sockets_of_a_dropped_runtime_do_not_reach_its_successors() {
     });
     assert_eq!(summary.result, RunResult::Passed);
 }
+
+/// Handles of a dead process must still name it, so it and its runtime keep a record each.
+#[test]
+fn restart_leaves_only_the_records_of_its_identifiers() {
+    const RESTART_COUNT: u32 = 1 << 12;
+    const MAX_RECORD_BYTES: isize = 640;
+    let summary = run_seed(0, |sim| {
+        sim.set_timeout(3 * RESTART_COUNT * OPERATION_INTERVAL);
+        sim.add_process("server", || Builder::new_multi_thread().build()?.block_on(pending::<io::Result<()>>()));
+        (0..2 * RESTART_COUNT).for_each(|index| {
+            sim.schedule_fault(ms(1000) + index * OPERATION_INTERVAL, Fault::restart("server", ms(10)))
+        });
+        sim.add_client("client", async {
+            let mut live_bytes = [0; 2];
+            for bytes in &mut live_bytes {
+                for _ in 0..RESTART_COUNT - 16 {
+                    sleep(OPERATION_INTERVAL).await;
+                }
+                *bytes = LIVE_BYTES.get();
+            }
+            let record_bytes = (live_bytes[1] - live_bytes[0]) / RESTART_COUNT as isize;
+            assert!(record_bytes <= MAX_RECORD_BYTES, "each restart retained {record_bytes} bytes");
+            OK
+        });
+    });
+    assert_eq!(summary.result, RunResult::Passed);
+}
