@@ -39,10 +39,9 @@ impl Scheduler {
         self.finish_campaigns();
         let mut shares = self.compute_shares();
         self.revoke_slow_duplicates(&shares);
+        let mut new_requests = requests.iter().zip(&kinds).filter(|(_, kind)| **kind == RequestKind::New).collect_vec();
         for work in [Work::Waiting, Work::Overdue, Work::Duplicates] {
-            for (request, _) in requests.iter().zip(&kinds).filter(|(_, kind)| **kind == RequestKind::New) {
-                self.grant_work(request, &mut shares, work);
-            }
+            new_requests.retain(|(request, _)| self.grant_work(request, &mut shares, work));
         }
         for (request, kind, response) in izip!(&requests, kinds, &mut responses) {
             self.complete_response(request, kind, response);
@@ -84,7 +83,8 @@ impl Scheduler {
         leases.filter_map(|&(set_id, token)| Some((set_id, token, self.get_result_set(set_id)?.leases.get(&token)?)))
     }
 
-    fn grant_work(&mut self, request: &ExchangeRequest, shares: &mut Shares, work: Work) {
+    /// Returns whether the worker's remaining cores can get other work.
+    fn grant_work(&mut self, request: &ExchangeRequest, shares: &mut Shares, work: Work) -> bool {
         let mut used_count: u32 = self.list_new_leases(request).map(|(.., lease)| lease.core_count).sum();
         let prefetch_count = if work == Work::Waiting { request.prefetch_core_count } else { 0 };
         let core_limit = request.idle_core_count.saturating_add(prefetch_count).min(request.worker.core_count);
@@ -96,7 +96,7 @@ impl Scheduler {
         let mut ranking = None;
         while used_count < core_limit && !request.is_exiting {
             let Some(index) = ranking.get_or_insert_with(|| shares.rank_shares(has_work).into_iter()).next() else {
-                return;
+                break;
             };
             let (share, result_set) = (&shares.shares[index], self.get_set(shares.shares[index].set_id));
             let core_count = result_set.options.shard_count.min(request.worker.core_count);
@@ -125,7 +125,7 @@ impl Scheduler {
             }
             // Other work would keep the worker from ever having enough idle cores for the campaign whose turn it is.
             if !has_cores {
-                return;
+                return false;
             }
             let (last_index, mut planned_count) = (seed_sets.len() - 1, 0);
             for (set_index, seeds) in seed_sets.into_iter().enumerate() {
@@ -146,6 +146,7 @@ impl Scheduler {
             }
             (used_count, ranking) = (used_count + core_count, None);
         }
+        true
     }
 
     /// Returns up to `size` seeds: queued ones, and a range of unissued ones.

@@ -195,6 +195,16 @@ fn unsharded_campaign_does_not_starve_a_sharded_one() {
 }
 
 #[test]
+fn duplicate_does_not_take_the_cores_that_a_sharded_seed_waits_for() {
+    let fixture = Fixture::new(LONG_LEASES);
+    fixture.describe_worker("a", 4, 0);
+    fixture.submit_sampled_seeds("100");
+    assert_eq!(fixture.acquire_leases("a", 1).len(), 1);
+    fixture.submit_campaign(2, "0..10", |options, _| options.shard_count = 4);
+    assert_eq!(fixture.acquire_seeds("a", 3), [0; 0]);
+}
+
+#[test]
 fn seed_that_small_workers_cannot_run_waits_for_a_larger_one() {
     let fixture = Fixture::new(LONG_LEASES);
     let small_workers = Vec::from_iter((0..7).map(|index| format!("small-{index}")));
