@@ -210,6 +210,9 @@ fn find_failure_streak(
     record.failed_attempts.get(QUARANTINE_SEED_COUNT - 1)?;
     let result_set = index.get_result_set(campaign.result_set_id);
     let own_messages = index.messages.iter().filter(|message| *message.body.worker.name == *worker);
+    // A process can have died with a lease that the history lacks. Its seed has then failed under this name already.
+    let lost_messages = own_messages.clone().filter(|message| message.commit_index.is_none());
+    let lost_seed_count: u32 = lost_messages.map(|message| message.body.idle_core_count).sum();
     let mut completing_messages = own_messages
         .filter(|message| message.body.reports.iter().any(|report| report.batch.0.len() + report.executions.len() > 0));
     let first_execution_index = completing_messages.next().map_or(usize::MAX, |message| message.send_index);
@@ -224,7 +227,9 @@ fn find_failure_streak(
             && (result.is_accepted_before(first_execution_index)
                 || !other_grants.iter().any(|grant| can_have_failed_before(index, history, grant, result)))
     });
-    find_streak_end(failures.map(|result| (*result, "")), &record.completions, |_| true)
+    find_streak_end(failures.map(|result| (*result, "")), &record.completions, |streak| {
+        streak.len() >= QUARANTINE_SEED_COUNT + lost_seed_count as usize
+    })
 }
 
 /// Like [`find_failure_streak`], for the mismatches of `machine`.

@@ -65,6 +65,9 @@ async fn run_campaigns(scenario: Scenario, database: Rc<RefCell<Database>>) -> a
     let mut violations = find_violations(&evidence)?;
     // A step of the ledger's clock can free a name before the time that the checker requires.
     violations.retain(|violation| !(scenario.has_clock_steps && violation.promise == Promise::WorkerName));
+    if !violations.is_empty() {
+        eprintln!("{scenario:?}");
+    }
     evidence::print_violations(&evidence, &violations);
     // A second verdict breaks several other promises too.
     let promises = violations.iter().map(|violation| violation.promise);

@@ -14,7 +14,7 @@ pub const NONDETERMINISTIC_TEST: &str = "nondeterministic";
 const EVENT_COUNT: u64 = 100;
 const ENDLESS_POLL_INDEX: u64 = 40;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Program {
     pub run_ms: u64,
     pub failure_period: u64,

@@ -10,7 +10,7 @@ use std::time::Duration;
 const WORK_DURATION: Duration = Duration::from_secs(15);
 const MAX_SEED_COUNT: u64 = 400;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Defect {
     /// Half of its executions have a result that no other one has.
     WrongResults,
@@ -18,13 +18,14 @@ pub enum Defect {
     FailedAttempts,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Machine {
     pub name: String,
     pub core_count: NonZeroUsize,
     pub defect: Option<Defect>,
 }
 
+#[derive(Debug)]
 pub struct Submission {
     /// The time since the previous one.
     pub delay: Duration,
@@ -38,6 +39,7 @@ pub struct Submission {
     pub max_failure_count: Option<NonZeroU32>,
 }
 
+#[derive(Debug)]
 pub struct Scenario {
     pub lease_policy: LeasePolicy,
     pub has_clock_steps: bool,
