@@ -41,10 +41,5 @@ In all, about 26,000 seeds ran after the scheduler's fix, and none showed a lost
 
 ## Open
 
-- Run 100,000 seeds, which takes about 8 core-hours, and time the checker on 10^7 verdicts. Record a history under kills at peak load.
-- The simulation has no SQL, clients, pruning, run timeouts, shards, or two result sets of one spec.
-- The checker is more lenient than its predecessor where the scheduler's rules changed:
-  - A worker without the build may prefer another campaign, and seeds that two campaigns share are not checked for starvation.
-  - A quarantine belongs to a result set, so one in any of its campaigns excuses that machine's executions, also in the check of hangs.
-  - Only a streak after the result set's last submission must cause a quarantine.
-  - The second execution of a `nondeterminism` verdict, or a confirmation, can be the sender's own, of which the history shows only the time.
+- [The independent check](ledger-check.md) added runs on several cores and two result sets of one spec, and tightened the checker. It lists what remains.
+- The simulation has no SQL, clients, pruning or run timeouts, and no comparison between result sets or with one shard.

@@ -92,7 +92,7 @@ and the load generator. The generator had `opt-level = 3`. A rate is the mean of
 ## Open
 
 - The missed targets above. For 10,000 workers, first move the generator to other machines. For the 200 campaigns, bound the memory of concurrent uploads.
-- Nobody but the authors has recorded the traffic under faults at peak load.
+- The [independent check under load](ledger-check.md#open) did not reach the peak rate.
 - `cargo test` still uses the runner's pairwise `resolve_seed`. Moving it to the scheduler's needs that function in a crate that compiles quickly.
 - Trials exist only in the core: a result set without a `verification_rate` runs each index once. No spec has a list of trials yet.
 - Each failure is uploaded twice, provisionally and finally.
@@ -100,6 +100,5 @@ and the load generator. The generator had `opt-level = 3`. A rate is the mean of
 - The import's speed on a large ledger, several coordinators at peak load, and 10^8 verdicts in one campaign have not been measured.
 - The import logs a damaged verdict, and then deletes it. Its tests for version 8 and PostgreSQL insert their rows by hand; the samples are SQLite files of versions 2 to 4.
 - No test runs a real worker whose replay meets a quarantine; the scheduler's tests set `replayed_machine` themselves.
-- Some ported tests assert less: that a step of `prune --drop-passes` rescans nothing, that a late hang which is reported again in a later request starts no second comparison,
-  the values in the history of a large campaign, and 3 instead of 5 writes for idle polls. Two tests of quarantines ask the scheduler instead of running a prune.
-- The checker asserts less than it did; [its entry](farm-simulation.md#open) has the list.
+- An idle worker writes a heartbeat four times per lease duration instead of twice, so its test expects 5 writes instead of 3.
+- A hang that is reported again in a new request, such as a late copy of its upload, is compared again. Only a repeated request is ignored.
