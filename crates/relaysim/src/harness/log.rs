@@ -4,6 +4,7 @@ use super::output;
 use relaysim_core::process;
 use relaysim_format::protocol::{Frame, LogLine};
 use relaysim_guard::OutputStream;
+use std::io::BufRead;
 use std::sync::Mutex;
 
 /// Longer lines are split, which bounds the memory that output can use.
@@ -48,13 +49,17 @@ pub(super) fn write_event(text: &str) {
     append_bytes(&mut None, text.as_bytes());
 }
 
-fn append_bytes(slot: &mut Option<PartialLine>, bytes: &[u8]) {
-    for &byte in bytes {
-        if slot.as_ref().is_some_and(|line| is_split_point(line.bytes.len(), byte)) {
+fn append_bytes(slot: &mut Option<PartialLine>, mut bytes: &[u8]) {
+    while let Some(&next_byte) = bytes.first() {
+        if slot.as_ref().is_some_and(|line| is_split_point(line.bytes.len(), next_byte)) {
             flush_line(slot);
         }
         let line = slot.get_or_insert_with(start_line);
-        if byte == b'\n' { flush_line(slot) } else { line.bytes.push(byte) }
+        let mut part = &bytes[..MAX_LINE_BYTES.saturating_sub(line.bytes.len()).clamp(1, bytes.len())];
+        bytes = &bytes[part.read_until(b'\n', &mut line.bytes).expect("reading a slice cannot fail")..];
+        if line.bytes.pop_if(|byte| *byte == b'\n').is_some() {
+            flush_line(slot);
+        }
     }
 }
 
@@ -79,6 +84,7 @@ fn start_line() -> PartialLine {
 
 fn flush_line(slot: &mut Option<PartialLine>) {
     if let Some(PartialLine { stamp, bytes }) = slot.take() {
-        output::write_frame(&Frame::Log(LogLine { text: String::from_utf8_lossy(&bytes).into_owned(), ..stamp }));
+        let text = String::from_utf8(bytes).unwrap_or_else(|error| String::from_utf8_lossy(error.as_bytes()).into());
+        output::write_frame(&Frame::Log(LogLine { text, ..stamp }));
     }
 }
