@@ -77,6 +77,8 @@ impl Epoll {
         let mut registrations = self.registrations.borrow_mut();
         let registration = registrations.entry(descriptor).or_insert_with(|| {
             let entry = Arc::new(QueueEntry { descriptor, is_queued: false.into(), queue: self.queue.clone() });
+            // This keeps the number known after its close.
+            drop(Socket::find_registered(descriptor));
             let local_file = find_file(descriptor).as_ref().map(Rc::downgrade).unwrap_or_default();
             Registration { interest: 0, token: 0, waker: entry.clone().into(), entry, local_file }
         });

@@ -30,7 +30,7 @@ impl Socket {
         Self::create_reference(descriptor, OwnedDescriptor::NONE, false)
     }
 
-    /// As [`Self::find`], also for a closed `descriptor` whose socket has another one. An epoll registration lasts that long.
+    /// As [`Self::find`], and later calls succeed while the socket has any descriptor. An epoll registration lasts that long.
     pub fn find_registered(descriptor: RawFd) -> Option<Self> {
         Self::create_reference(descriptor, OwnedDescriptor::NONE, true)
     }

@@ -85,9 +85,23 @@ struct Description {
     reference_count: u32,
     /// The references that `dup` created, each of which counts towards the descriptor limit.
     duplicate_count: u32,
-    /// The numbers that `dup` has returned.
+    /// The numbers from `dup` that are in the table.
     aliases: Vec<RawFd>,
     settings: DescriptorSettings,
+}
+
+#[derive(Clone, Copy)]
+struct Number {
+    id: DescriptionId,
+    is_closed: bool,
+    /// It has been looked up with `accepts_closed`, so it stays until its socket is closed.
+    is_registered: bool,
+}
+
+impl Number {
+    fn new(id: DescriptionId) -> Self {
+        Self { id, is_closed: false, is_registered: false }
+    }
 }
 
 #[derive(Default)]
@@ -95,13 +109,23 @@ pub(super) struct DescriptorTable {
     descriptions: Slab<Description>,
     /// A dead incarnation's socket index can be reused while its references exist, so the owner is part of the key.
     sockets: FxHashMap<(SocketKey, u32), DescriptionId>,
-    /// Each number of an open socket, and whether that number has been closed.
-    numbers: FxHashMap<HostDescriptor, (DescriptionId, bool)>,
+    /// The open numbers, and the closed ones that an epoll instance can still use.
+    numbers: FxHashMap<HostDescriptor, Number>,
     /// The `local_number_count` of the code that runs on no host.
     set_up_local_count: u32,
 }
 
 impl DescriptorTable {
+    fn close_number(&mut self, descriptor: HostDescriptor) {
+        let Some(number) = self.numbers.get_mut(&descriptor) else { return };
+        number.is_closed = true;
+        if !number.is_registered {
+            let aliases = &mut self.descriptions[number.id.0 as usize].aliases;
+            aliases.iter().rposition(|&alias| alias == descriptor.1).map(|index| aliases.swap_remove(index));
+            self.numbers.remove(&descriptor);
+        }
+    }
+
     #[inline]
     fn get_description(&mut self, id: DescriptionId) -> &mut Description {
         &mut self.descriptions[id.0 as usize]
@@ -149,7 +173,7 @@ impl Network {
         let description =
             Description { key, owner, original, reference_count: 1, duplicate_count: 0, aliases, settings };
         let id = DescriptionId(self.descriptors.descriptions.insert(description) as u32);
-        self.descriptors.numbers.insert(original, (id, false));
+        self.descriptors.numbers.insert(original, Number::new(id));
         self.descriptors.sockets.insert((key, owner.0), id);
         id
     }
@@ -173,17 +197,23 @@ impl Network {
         accepts_closed: bool,
         added_count: u32,
     ) -> Option<(SocketKey, IncarnationId)> {
-        let find_number = |host| self.descriptors.numbers.get(&(host, number)).copied();
-        let (id, is_closed) = find_number(executor.get_current_host()).or_else(|| {
-            let offset = (number - FIRST_DESCRIPTOR) as u32;
-            let own_count =
-                self.hosts.get(executor.get_current_host().0 as usize).map_or(0, |host| host.descriptors.number_count);
-            let own_offset = executor.get_current_host().0.wrapping_mul(self.get_descriptor_range_length());
-            let is_foreign = offset.wrapping_sub(own_offset) >= own_count;
-            is_foreign.then(|| find_number(HostId(offset / self.get_descriptor_range_length())))?
-        })?;
+        let find_number = |host| Some((host, *self.descriptors.numbers.get(&(host, number))?));
+        let (host, Number { id, is_closed, is_registered }) =
+            find_number(executor.get_current_host()).or_else(|| {
+                let offset = (number - FIRST_DESCRIPTOR) as u32;
+                let own_count = self
+                    .hosts
+                    .get(executor.get_current_host().0 as usize)
+                    .map_or(0, |host| host.descriptors.number_count);
+                let own_offset = executor.get_current_host().0.wrapping_mul(self.get_descriptor_range_length());
+                let is_foreign = offset.wrapping_sub(own_offset) >= own_count;
+                is_foreign.then(|| find_number(HostId(offset / self.get_descriptor_range_length())))?
+            })?;
         if is_closed && !accepts_closed {
             return None;
+        }
+        if accepts_closed && !is_registered {
+            self.descriptors.numbers.insert((host, number), Number { id, is_closed, is_registered: true });
         }
         let entry = self.descriptors.get_description(id);
         entry.reference_count += added_count;
@@ -207,10 +237,7 @@ impl Network {
                 let is_duplicate = entry.reference_count == entry.duplicate_count;
                 entry.duplicate_count -= u32::from(is_duplicate);
                 if owned != OwnedDescriptor::NONE {
-                    table
-                        .numbers
-                        .entry((host, owned.get_number().unwrap_or(number)))
-                        .and_modify(|entry| entry.1 = true);
+                    table.close_number((host, owned.get_number().unwrap_or(number)));
                 }
                 if is_duplicate {
                     self.release_descriptor(incarnation);
@@ -235,7 +262,7 @@ impl Network {
         let entry = self.descriptors.get_description(id);
         entry.duplicate_count += 1;
         entry.aliases.push(alias.1);
-        self.descriptors.numbers.insert(alias, (id, false));
+        self.descriptors.numbers.insert(alias, Number::new(id));
         Ok(alias.1)
     }
 }

@@ -1,6 +1,7 @@
 //! Under a steady load, the memory of the simulator does not grow with the length of a run.
 
 use super::*;
+use relaysim_core::net::Socket;
 use relaysim_tokio::runtime::Builder;
 use relaysim_tokio::task::spawn_blocking;
 use std::alloc::{GlobalAlloc, Layout, System};
@@ -181,4 +182,18 @@ fn restart_leaves_only_the_records_of_its_identifiers() {
         });
     });
     assert_eq!(summary.result, RunResult::Passed);
+}
+
+#[test]
+fn closed_duplicates_of_an_open_socket_are_freed() {
+    let socket = std::cell::OnceCell::new();
+    assert_bounded_memory(
+        |_| {},
+        async move |_| {
+            let socket = socket.get_or_init(|| relaysim_core::net::UdpSocket::bind(([0; 4], 0).into()).unwrap());
+            let duplicate = Socket::find(socket.get_descriptor()).unwrap().into_duplicate()?;
+            drop(Socket::from_descriptor(duplicate));
+            OK
+        },
+    );
 }
