@@ -95,6 +95,9 @@ impl Timer {
     fn poll_other_group(&mut self, waker: &Waker) -> Poll<()> {
         self.check_owner();
         assert!(!self.0.group.is_closed(), "{CLOSED_GROUP_MESSAGE}");
+        if !self.0.group.is_default() {
+            with_world(|world| world.executor.record_resource_waker(self.0.group, waker));
+        }
         if !self.is_missed() {
             return Poll::Ready(());
         }

@@ -79,6 +79,8 @@ pub(crate) struct BlockingState {
     /// The suspended worker to which the running one yields.
     pub(crate) successor: Option<SuspendedWorker>,
     pub(crate) futexes: FutexTable,
+    /// The processes whose pools have woken only some of their waiters in this instant.
+    pub(super) draining_processes: Vec<IncarnationId>,
     /// The tasks that are in the hook of a panic that fails the run, oldest first.
     pub(crate) fatal_panic_hooks: Vec<(IncarnationId, TaskKey)>,
     /// Destructors of a dead process are running.

@@ -292,8 +292,7 @@ impl Executor {
         *is_closed = true;
         self.get_process(owner).groups.closed_groups.push_back(group);
         if options.has_timers || options.has_io {
-            self.wake_timer_waiters(owner);
-            self.wake_reactor_waiters(group);
+            self.wake_resource_waiters(group);
         }
     }
 }

@@ -2,10 +2,17 @@
 
 use super::waker::OwnedWaker;
 use super::{Executor, TaskGroup, WaiterList};
+use crate::task_key::TaskKey;
 use std::task::{Poll, Waker};
+
+/// A runtime that serves one request has few tasks.
+const MAX_POLLING_TASK_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Reactor {
+    /// The tasks that have polled a timer or a socket of the runtime, unless `has_unlisted_poller`.
+    polling_tasks: Vec<TaskKey>,
+    has_unlisted_poller: bool,
     /// The threads that are in the runtime's `block_on`, or the workers of a multi-thread runtime.
     driver_count: i32,
     /// The polls in progress, or the blocked polls of workers. Each one occupies a driver.
@@ -82,6 +89,33 @@ impl Executor {
         }
     }
 
+    /// Records that `waker` may wait for a timer or a socket of the created `group`.
+    #[inline]
+    pub(crate) fn record_resource_waker(&mut self, group: TaskGroup, waker: &Waker) {
+        let task = self.get_waker_task(waker);
+        let Reactor { polling_tasks, has_unlisted_poller: has_unlisted_poller @ false, .. } =
+            self.task_groups.get_reactor(group)
+        else {
+            return;
+        };
+        match task {
+            Some(task) if polling_tasks.contains(&task) => {}
+            Some(task) if polling_tasks.len() < MAX_POLLING_TASK_COUNT => polling_tasks.push(task),
+            _ => *has_unlisted_poller = true,
+        }
+    }
+
+    /// Wakes everything that may wait for a timer or a socket of `group`, which has been closed.
+    pub(super) fn wake_resource_waiters(&mut self, group: TaskGroup) {
+        let reactor = self.task_groups.get_reactor(group);
+        if reactor.has_unlisted_poller {
+            self.wake_timer_waiters(self.task_groups.get_owner(group));
+        } else {
+            std::mem::take(&mut reactor.polling_tasks).into_iter().for_each(|task| self.wake_task(task));
+        }
+        self.wake_reactor_waiters(group);
+    }
+
     pub(crate) fn add_reactor_waiter(&mut self, group: TaskGroup, waker: &Waker) {
         let mut waiters = std::mem::take(&mut self.task_groups.get_reactor(group).waiters);
         waiters.register(self, waker);
@@ -123,6 +157,7 @@ impl Executor {
             self.add_reactor_waiter(group, waker);
             return Poll::Pending;
         }
+        self.record_resource_waker(group, waker);
         self.reactor_group = Some(group);
         self.record_omitted_yield(None);
         Poll::Ready(Some(()))

@@ -222,6 +222,12 @@ impl Executor {
     #[inline(never)]
     fn wake_idle_waiters(&mut self) -> bool {
         self.current_task = None;
+        // The waiters that a pool has woken can end without a poll, and then wake no others.
+        while let Some(owner) = self.blocking.draining_processes.pop() {
+            if self.get_incarnation(owner).is_alive {
+                self.drain_pools(owner, usize::MAX);
+            }
+        }
         self.block_contending_threads();
         if self.run_queue.is_empty() {
             while let Some(task) = self.idle_waiters.pop() {

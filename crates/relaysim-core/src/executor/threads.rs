@@ -22,6 +22,11 @@ use std::mem::ManuallyDrop;
 use std::os::fd::RawFd;
 use std::task::{Poll, Waker};
 
+/// An idle thread wakes all waiters of its pool up to this number. Of more, it and each later poll of its process wake a few,
+/// because the first one often blocks the thread again.
+const MAX_WOKEN_WAITER_COUNT: usize = 16;
+const WAKES_PER_POLL: usize = 2;
+
 /// Threads of one process, any of which can poll a task. All but `Workers` have one thread.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum ThreadPool {
@@ -71,7 +76,7 @@ pub(super) struct Thread {
     is_aborted: bool,
 }
 
-/// A pool with suspended threads.
+/// A pool with suspended threads or waiters.
 #[derive(Default)]
 struct OccupiedPool {
     suspended_count: usize,
@@ -86,6 +91,9 @@ pub(crate) struct Threads {
     /// By the number of each one's task. A blocked thread with its own coroutine needs no record.
     pub(super) suspended: BTreeMap<u32, Thread>,
     pools: FxHashMap<ThreadPool, OccupiedPool>,
+    /// The pools that had an idle thread, and have not woken all their waiters.
+    draining_pools: Vec<ThreadPool>,
+    drawn_waiter_count: u64,
     /// The first and the later tasks that block in a read of the socket with each descriptor.
     pub(crate) read_queues: FxHashMap<RawFd, (TaskKey, VecDeque<TaskKey>)>,
     block_on_count: u64,
@@ -170,6 +178,7 @@ impl Executor {
     /// Returns false if the task of `entry` may run. Otherwise keeps `entry` until a thread of the full pool is idle.
     #[cold]
     pub(super) fn defer_without_thread(&mut self, owner: IncarnationId, entry: Runnable) -> bool {
+        self.drain_pools(owner, WAKES_PER_POLL);
         let task = entry.get_task();
         let affinity = self.get_affinity(task);
         let pools = [
@@ -201,19 +210,44 @@ impl Executor {
         if !self.get_incarnation(owner).is_alive {
             return;
         }
-        let pools = &mut self.get_process(owner).threads.pools;
-        pools.get_mut(&pool).expect("the pool is occupied").suspended_count -= 1;
-        if self.is_pool_full(owner, pool) {
-            return;
+        self.get_process(owner).threads.pools.get_mut(&pool).expect("the pool is occupied").suspended_count -= 1;
+        if self.wake_pool_waiters(owner, pool, WAKES_PER_POLL) {
+            self.blocking.draining_processes.push(owner);
         }
-        let pools = &mut self.get_process(owner).threads.pools;
-        let OccupiedPool { suspended_count, tasks, wakers } = pools.remove(&pool).expect("the pool is occupied");
-        if suspended_count > 0 {
-            pools.insert(pool, OccupiedPool { suspended_count, ..OccupiedPool::default() });
+    }
+
+    /// Unless `pool` is full, wakes all of a few waiters, or `max_count` random ones of many. Returns whether some remain then.
+    fn wake_pool_waiters(&mut self, owner: IncarnationId, pool: ThreadPool, max_count: usize) -> bool {
+        if self.is_pool_full(owner, pool) {
+            return false;
+        }
+        let entropy = self.get_incarnation(owner).entropy.clone();
+        let Threads { pools, draining_pools, drawn_waiter_count, .. } = &mut self.get_process(owner).threads;
+        let Some(OccupiedPool { suspended_count, tasks, wakers }) = pools.get_mut(&pool) else { return false };
+        let (tasks, is_partial) = (std::mem::take(tasks), wakers.len() > MAX_WOKEN_WAITER_COUNT.max(max_count));
+        let woken_wakers = if is_partial {
+            draining_pools.extend((!draining_pools.contains(&pool)).then_some(pool));
+            *drawn_waiter_count += 1;
+            // The streams with small keys seed the threads.
+            let mut rng = entropy.derive_stream(!*drawn_waiter_count);
+            (0..max_count).map(|_| wakers.swap_remove(rng.draw_below(wakers.len() as u64) as usize)).collect()
+        } else {
+            std::mem::take(wakers)
+        };
+        if *suspended_count == 0 && !is_partial {
+            pools.remove(&pool);
         }
         self.incarnations[owner.index()].may_lack_thread = !pools.is_empty() || self.has_cpu_costs(owner);
         tasks.into_values().for_each(|entry| RunQueue::push(self, entry));
-        wakers.into_iter().for_each(|waker| self.wake(ManuallyDrop::into_inner(waker)));
+        woken_wakers.into_iter().for_each(|waker| self.wake(ManuallyDrop::into_inner(waker)));
+        is_partial
+    }
+
+    /// Wakes up to `max_count` more waiters of each pool of `owner` that still has an idle thread.
+    pub(super) fn drain_pools(&mut self, owner: IncarnationId, max_count: usize) {
+        for pool in std::mem::take(&mut self.get_process(owner).threads.draining_pools) {
+            self.wake_pool_waiters(owner, pool, max_count);
+        }
     }
 
     pub(super) fn find_thread(&mut self, task: TaskKey) -> Option<&mut Thread> {

@@ -68,3 +68,57 @@ fn threads_that_spin_together_switch_at_few_yields() {
     // The first yield of each thread switches, and so do about four later ones.
     assert!((2 * 800..8 * 800).contains(&poll_count), "{poll_count} polls");
 }
+
+fn count_process_polls(main: fn()) -> u64 {
+    let summary = relaysim_core::run(Default::default(), |sim| {
+        sim.virtualize_std();
+        crate::process::add_awaited_process(sim, main);
+    });
+    assert_eq!(summary.result, relaysim_model::RunResult::Passed);
+    summary.counters.poll_count
+}
+
+#[test]
+fn idle_worker_wakes_few_of_many_tasks_that_block() {
+    const TASK_COUNT: u64 = 1000;
+    let poll_count = count_process_polls(|| {
+        let runtime = relaysim_tokio::runtime::Builder::new_multi_thread().worker_threads(2).build().unwrap();
+        let tasks = (0..TASK_COUNT).map(|_| runtime.spawn(async { relaysim_core::process::sleep_thread(DELAY) }));
+        Vec::from_iter(tasks).into_iter().for_each(|task| _ = runtime.block_on(task).unwrap());
+    });
+    assert!(poll_count < 10 * TASK_COUNT, "{poll_count} polls");
+}
+
+/// The woken tasks end without a poll, so nothing but the idle executor can wake the others.
+#[test]
+fn tasks_get_an_idle_worker_although_the_woken_ones_have_been_aborted() {
+    count_process_polls(|| {
+        let runtime = relaysim_tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let local_set = relaysim_tokio::task::LocalSet::new();
+        (0..500).for_each(|_| _ = local_set.spawn_local(async {}));
+        runtime.block_on(async {
+            let task = local_set.run_until(async {
+                let task = relaysim_tokio::spawn(async { relaysim_core::process::get_context().unwrap().time_ns });
+                relaysim_core::process::sleep_thread(DELAY);
+                (task,)
+            });
+            let ((task,), end_ns) = (task.await, relaysim_core::process::get_context().unwrap().time_ns);
+            drop(local_set);
+            assert_eq!(task.await.unwrap(), end_ns);
+        });
+    });
+}
+
+#[test]
+fn dropped_runtime_wakes_no_task_of_another() {
+    const TASK_COUNT: u64 = 100;
+    let poll_count = count_process_polls(|| {
+        let runtime = relaysim_tokio::runtime::Runtime::new().unwrap();
+        (0..TASK_COUNT).for_each(|_| _ = runtime.spawn(std::future::pending::<()>()));
+        for _ in 0..100 {
+            let runtime = relaysim_tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            runtime.block_on(async { relaysim_tokio::time::sleep(DELAY).await });
+        }
+    });
+    assert!(poll_count < 10 * TASK_COUNT, "{poll_count} polls");
+}
