@@ -1,6 +1,7 @@
-# Removing edge guards from a running process
+# The cost of edge guards
 
-The patching described here was later deleted: see [the panic at event 2^20](bug-edge-guard-panic.md).
+The patching described first was later deleted: see [the panic at event 2^20](bug-edge-guard-panic.md). A profile-guided build now
+[omits guards that no run needs](#no-guards-in-a-profile-guided-build).
 
 ## Problem
 
@@ -50,3 +51,47 @@ Full-size `udp-system` with `--release` and automatic triggers, against its sche
 | 6 seeds, three variants per core | +2.7% (2.2-6.2%) | +2.1% (0.6-3.2%) |
 
 The first column includes the fault generator. The median of all 18 is 4.5%, and 8 exceed the target of 5%.
+
+## No guards in a profile-guided build
+
+In a profile-guided `relay-chain`, **a fifth of the samples were in `.text.split`**, the section for code that never ran: the relays' whole receive
+loop, `deliver_event` and a hash table's `remove`. 7153d485 has the same share. The profile has the right counts for those functions, so the optimizer
+loses them later. It had also hoisted the guards' loads out of the probe loops, and spilled them. Without guards, the section has 3.6% of the samples.
+Which pass loses the counts was not found.
+
+Variants took turns of 50 or 100 ms on one core of a busy machine. Cells are speeds in user time, as the median (range) of the rounds.
+
+| Option | Program, virtual time, processor | Against | Speed |
+| --- | --- | --- | --- |
+| No-ops instead of the 5,644 comparisons and branches, patched into the file | `relay-chain`, `--release`, 60 s, model 17; one round | Guards | 1.00 |
+| **No guards** | `relay-chain`, `--pgo`, 80 s, model 17; 3 rounds | Guards with a plain load | 1.11 |
+| | `voice-rooms`, `--release`, 40 s, model 17; 2 rounds | The same | 1.04 |
+| **A volatile load**, where guards stay | `relay-chain`, `--pgo`, 100 s, model 1; 5 rounds | No guards | 0.93 (0.92-0.97) |
+| | `signalling`, `--pgo`, 80 s, model 1; 3 rounds | No guards | 0.93 (0.89-0.95) |
+| That, without the optimization pipeline that precedes the guards | `relay-chain`, as above | No guards | 0.95 (0.93-0.97) |
+
+So the cost is the code that the compiler makes around guards, and not their instructions. The volatile load was not timed against the plain one on one
+machine. The extra pipeline stays, because it lets loops be vectorized.
+
+| How to know that no run needs guards | Assessment |
+| --- | --- |
+| The executable does not link the fault generator | Exact, but `relay-chain` generates faults for one value of a parameter, as many tests will |
+| The training run did not ask for them | Wrong for a test that generates faults in half of its seeds |
+| **Neither it nor the set-up function of seeds 0 to 31 asked** | Chosen. The profile counts the calls of one function. A run that asks anyway is a usage error, so no search is weakened silently |
+| Both executables in one build | Exact, but it links twice, and debuggers would read the wrong one |
+
+Other compiler settings, with `--pgo`, without guards, on model 1:
+
+| Setting | `relay-chain` | `signalling` |
+| --- | --- | --- |
+| `-pgso=false`, so that code which is taken for cold is not optimized for size | 1.01 (0.95-1.03) | 1.00 (0.99-1.02) |
+| The extra pipeline, as a second optimization | 1.00 (0.92-1.01) | 1.00 (0.99-1.01) |
+| Thresholds of 2,000 for hot calls and 45 for cold ones, for less code | 0.96 (0.93-0.99) | |
+| `-preinline-threshold=1000` | Not built within 9 minutes | The same |
+
+### Open work
+
+- A test with automatic triggers still loses 7%. An edge that training finds hot is disabled within the first instants of a run, so its guard
+  is useless, but stable Rust cannot tell LLVM's instrumentation to skip it.
+- Quick and release builds always have guards. They could omit them if no source names `generate_faults`, with the same usage error. Cargo must then
+  notice the changed flags without recompiling dependencies; the wrapper could add an `env-dep` line to the dependency file.
