@@ -7,6 +7,8 @@ use relaysim_prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 
 /// The frames of a blocking system call and of its caller.
 const PREFETCHED_LINE_COUNT: usize = 20;
+/// If threads are rarer among the tasks, each other task's cache miss in the table costs more than their prefetches save.
+const MAX_ENTRIES_PER_THREAD: usize = 16;
 
 /// A system call that a signal handler can interrupt.
 #[derive(Clone, Copy)]
@@ -27,30 +29,45 @@ struct Suspension {
     call: Option<InterruptibleCall>,
 }
 
-/// By the slot index of each thread's task. A kill leaves its entries.
 #[derive(Default)]
-pub(crate) struct Suspensions(Vec<Suspension>);
+pub(crate) struct Suspensions {
+    /// By the slot index of each thread's task. A kill leaves its entries.
+    entries: Vec<Suspension>,
+    /// The `entries` whose `frame_line` is not 0.
+    suspended_count: usize,
+}
 
 impl Suspensions {
     #[inline]
     fn get_entry(&mut self, task: TaskKey) -> &mut Suspension {
-        if self.0.len() <= task.index() {
+        if self.entries.len() <= task.index() {
             std::hint::cold_path();
-            self.0.resize(task.index() + 1, Suspension::default());
+            self.entries.resize(task.index() + 1, Suspension::default());
         }
-        &mut self.0[task.index()]
+        &mut self.entries[task.index()]
     }
 
     /// `frame_address` is in the innermost frame of `thread`.
     #[inline]
     pub(crate) fn start_suspension(&mut self, task: TaskKey, thread: ThreadSlot, frame_address: usize) {
-        let entry = self.get_entry(task);
-        (entry.frame_line, entry.thread) = ((frame_address / CACHE_LINE_SIZE) as u32, thread);
+        self.get_entry(task).thread = thread;
+        self.set_frame_line(task, (frame_address / CACHE_LINE_SIZE) as u32);
     }
 
     #[inline]
     pub(crate) fn end_suspension(&mut self, task: TaskKey) {
-        self.get_entry(task).frame_line = 0;
+        self.set_frame_line(task, 0);
+    }
+
+    #[inline(always)]
+    fn set_frame_line(&mut self, task: TaskKey, line: u32) {
+        let old_line = std::mem::replace(&mut self.get_entry(task).frame_line, line);
+        self.suspended_count = self.suspended_count + usize::from(line != 0) - usize::from(old_line != 0);
+    }
+
+    #[inline(always)]
+    fn find_prefetched_entry(&self, task: TaskKey) -> Option<&Suspension> {
+        self.entries.get(task.index()).filter(|_| self.suspended_count * MAX_ENTRIES_PER_THREAD >= self.entries.len())
     }
 
     /// Returns the thread of `task` and the start of its frames, if that is suspended.
@@ -58,7 +75,7 @@ impl Suspensions {
     fn find_frames(&self, task: TaskKey) -> Option<(ThreadSlot, *const u8)> {
         // The switch of stacks has a few frames of its own.
         const SWITCH_LINE_COUNT: usize = 4;
-        let &Suspension { frame_line: line @ 1.., thread, .. } = self.0.get(task.index())? else { return None };
+        let &Suspension { frame_line: line @ 1.., thread, .. } = self.find_prefetched_entry(task)? else { return None };
         std::hint::cold_path();
         Some((
             thread,
@@ -69,7 +86,7 @@ impl Suspensions {
     /// The first stage of the prefetch of a thread, at its wake.
     #[inline(always)]
     pub(super) fn prefetch_entry(&self, task: TaskKey) {
-        self.0.get(task.index()).inspect(|&entry| prefetch_lines(entry, 1));
+        self.find_prefetched_entry(task).inspect(|&entry| prefetch_lines(entry, 1));
     }
 
     /// The second stage, for many threads together. A prefetch that misses the TLB retires only after the walk of the page
@@ -86,7 +103,7 @@ impl Suspensions {
 
     #[inline]
     pub(crate) fn find_call(&self, task: TaskKey) -> Option<InterruptibleCall> {
-        self.0.get(task.index())?.call.filter(|call| call.task == task)
+        self.entries.get(task.index())?.call.filter(|call| call.task == task)
     }
 
     #[inline]
