@@ -12,6 +12,12 @@ use std::io;
 use std::net::SocketAddr;
 use std::task::{Context, Poll};
 
+/// Gives the closure `copy` the types of its parameters.
+#[inline(always)]
+fn apply_copy<T>(copy: impl FnOnce(&[u8], SocketAddr) -> T, payload: &[u8], source: SocketAddr) -> T {
+    copy(payload, source)
+}
+
 /// Defines a receive operation's asynchronous and non-blocking methods from one copy expression.
 macro_rules! define_receive {
     ($(
@@ -25,7 +31,14 @@ macro_rules! define_receive {
             -> impl Future<Output = io::Result<$output>>
         {
             poll_inline(#[inline(always)] move |cx| {
-                self.socket.poll_input(cx, #[inline(always)] |socket, cx| socket.poll_receive_in_place(cx, $mode, $copy))
+                // Each layer would copy a returned address with loads that span its stores, and so wait for the payload's copy.
+                let mut output = None;
+                let result = self.socket.poll_input(cx, #[inline(always)] |socket, cx| {
+                    socket.poll_receive_in_place(cx, $mode, #[inline(always)] |payload, source| {
+                        output = Some(apply_copy($copy, payload, source));
+                    })
+                });
+                result.map_ok(|()| output.expect("a datagram was received"))
             })
         }
 
