@@ -1,8 +1,28 @@
 //! Why a run failed.
 
-use crate::{StackSamples, TaskId};
+use crate::{EventKind, HostId, StackSamples, TaskId, TraceEvent};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+
+/// The host whose value or state has failed a check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckSubject {
+    /// The host.
+    pub host: HostId,
+    /// The task that has sent the value.
+    pub task: Option<TaskId>,
+    /// The virtual time of the value or state.
+    pub time_ns: u64,
+}
+
+impl CheckSubject {
+    /// Whether `event` is a poll that can have produced the value or state.
+    pub fn includes_poll(self, event: &TraceEvent) -> bool {
+        matches!(event.kind, EventKind::Poll { task, .. } if self.task.is_none_or(|expected| expected == task))
+            && event.host == self.host
+            && event.time_ns <= self.time_ns
+    }
+}
 
 /// The class of a failure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -140,10 +160,13 @@ pub struct Failure {
     pub stack_samples: Option<Vec<StackSamples>>,
     /// For a deadlock or timeout: the host of each of `stack_samples`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub sampled_hosts: Vec<crate::HostId>,
+    pub sampled_hosts: Vec<HostId>,
     /// If the last note names a task that waits for a lock: whether that is a thread, and its host. The least is named.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub lock_waiter: Option<(bool, crate::HostId)>,
+    pub lock_waiter: Option<(bool, HostId)>,
+    /// For a monitor or the invariant of a host: what it has checked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub check_subject: Option<CheckSubject>,
     /// For `memory_limit`: the owner of the most memory, without any size.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub memory_owner: Option<String>,
@@ -186,6 +209,7 @@ impl Failure {
             stack_samples: None,
             sampled_hosts: Vec::new(),
             lock_waiter: None,
+            check_subject: None,
             memory_owner: None,
             backtrace: Vec::new(),
             required_layer: None,

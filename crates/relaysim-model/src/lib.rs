@@ -44,7 +44,7 @@ pub use distribution::Distribution;
 pub use duration::{MAX_VIRTUAL_TIME, parse_duration};
 pub use event::{DropReason, EventKind, EventName, Protocol, TraceEvent};
 pub use expectation::Expectations;
-pub use failure::{Failure, FailureKind, SourceFingerprint, TaskDescription};
+pub use failure::{CheckSubject, Failure, FailureKind, SourceFingerprint, TaskDescription};
 pub use fault::{Fault, FaultKind, FaultSchedule, FaultType, ScheduledFault};
 pub use fault_interval::FaultInterval;
 pub use fault_statistics::FaultStatistics;

@@ -11,7 +11,7 @@ const MAX_LINK_AGE: Duration = Duration::from_secs(120);
 /// How close a fault is to the failure. Closer faults compare less.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Relevance {
-    /// It affects the host of the failing task, or one that the failure's message names.
+    /// It affects the host of the failing task or check, or one that the failure's message names.
     FailingHost,
     /// It affects a host of the path to the failure, or a recent peer of a failing host.
     Path,
@@ -117,7 +117,8 @@ fn list_failing_hosts(summary: &RunSummary) -> BTreeSet<HostId> {
     let words = failure.message.split(|character: char| !character.is_alphanumeric() && !"-_.".contains(character));
     let task_host = failure.task.as_ref().or(failure.waiting_tasks.first()).map(|task| task.host.as_str());
     let index = index_hosts(summary);
-    words.chain(task_host).filter_map(|name| index.get(&normalize_name(name)).copied()).collect()
+    let hosts = words.chain(task_host).filter_map(|name| index.get(&normalize_name(name)).copied());
+    hosts.chain(failure.check_subject.map(|subject| subject.host)).collect()
 }
 
 fn index_hosts(summary: &RunSummary) -> BTreeMap<String, HostId> {

@@ -114,6 +114,10 @@ fn monitor_finds_the_second_leader_and_a_filter_cannot_share_state() {
     let one = execute(1, "node-1");
     assert!(matches!(&one.0, RunResult::Failed(failure) if failure.message == "one leader: two leaders"), "{one:?}");
     assert_eq!(execute(2, "node-1"), one);
+    let (directory, _) = record_bundle(create_sharded_request("monitored_leaders", 2, &[("filtered_hosts", "node-1")]));
+    let text = run_command(&directory, &["explain", BUNDLE_PATH], 0);
+    let last_step = text.lines().rfind(|line| line.starts_with('*')).unwrap();
+    assert!(["2.001s", "node-1", "poll"].iter().all(|word| last_step.contains(word)), "{text}");
     let (result, _) = execute(2, "*");
     assert!(matches!(&result, RunResult::UsageError(message) if message.contains("different shards")), "{result:?}");
 }

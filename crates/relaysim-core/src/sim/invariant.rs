@@ -6,7 +6,7 @@ use crate::executor::IncarnationId;
 use crate::outcome::{describe_panic, fail_run};
 use crate::task::call_outlined;
 use crate::world::{CheckPhase, HostInvariant, Invariant, with_world};
-use relaysim_model::{Failure, FailureKind, HostId, Isolation, Substitution, ThreadSlot};
+use relaysim_model::{CheckSubject, Failure, FailureKind, HostId, Isolation, Substitution, ThreadSlot};
 use std::cell::RefCell;
 use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, Location, catch_unwind};
@@ -110,6 +110,8 @@ pub(crate) fn check_host(host: HostId) {
         });
         if let Err(mut failure) = call_check(name, &mut || with_host(&host_name, || check.borrow_mut()(&host_name))) {
             failure.notes.push(format!("the invariant was checked for {host_name}"));
+            let time_ns = with_world(|world| world.timeline.clock.now_ns());
+            failure.check_subject = Some(CheckSubject { host, task: None, time_ns });
             fail_run(failure.with_location(location));
         }
     }

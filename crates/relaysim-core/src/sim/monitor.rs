@@ -4,8 +4,8 @@ use super::Sim;
 use super::invariant::call_check;
 use crate::executor::IncarnationId;
 use crate::outcome::{fail_run, reject_usage};
-use crate::world::{CheckPhase, MonitorEntry, PendingValue, try_with_world, with_world};
-use relaysim_model::{EventKind, HostId, format_virtual_time};
+use crate::world::{CheckPhase, MonitorEntry, PendingValue, World, try_with_world, with_world};
+use relaysim_model::{CheckSubject, EventKind, HostId, format_virtual_time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
@@ -59,7 +59,10 @@ impl<T: Serialize> Monitor<T> {
         let bytes = postcard::to_extend(value, SmallVec::<[u8; 128]>::new()).unwrap_or_else(|error| {
             reject_usage(location, format!("cannot serialize a {} for a monitor: {error}", type_name::<T>()))
         });
-        with_world(|world| world.monitors.send_value(&mut world.timeline, host, self.index, &bytes));
+        with_world(|World { monitors, timeline, executor, .. }| {
+            let task = executor.current_task.filter(|&task| executor.get_task_owner(task).host == host);
+            monitors.send_value(timeline, (host, task.map(|task| executor.get_task_id(task))), self.index, &bytes)
+        });
     }
 }
 
@@ -109,19 +112,20 @@ impl Sim {
 }
 
 /// Passes `value` to its monitor.
-pub(crate) fn deliver_value(PendingValue { tick, host, monitor_index, bytes }: PendingValue) {
-    let (host_name, time_ns, name, location, mut check) = with_world(|world| {
+pub(crate) fn deliver_value(PendingValue { source, monitor_index, bytes }: PendingValue) {
+    let CheckSubject { host, time_ns, .. } = source;
+    let (host_name, name, location, mut check) = with_world(|world| {
         let entry = &mut world.monitors.entries[monitor_index as usize];
         let (name, location, check) = (entry.name.clone(), entry.location, entry.check.take());
         let event = EventKind::MonitorReceive { monitor_index, source_host: host };
         world.timeline.record_event(HostId::NONE, event, name.as_bytes());
         world.enter_check(CheckPhase::Monitor, HostId::NONE);
         world.executor.enter_code_under_test(&mut world.timeline, IncarnationId::NONE);
-        let time_ns = tick * world.timeline.clock.resolution_ns;
-        (world.hosts.get_host(host).name.clone(), time_ns, name, location, check.expect("no monitor is running"))
+        (world.hosts.get_host(host).name.clone(), name, location, check.expect("no monitor is running"))
     });
     if let Err(mut failure) = call_check(&name, &mut || check(&bytes, &host_name, Duration::from_nanos(time_ns))) {
         failure.notes.push(format!("{host_name} sent the value at {}", format_virtual_time(time_ns)));
+        failure.check_subject = Some(source);
         fail_run(failure.with_location(location));
     }
     with_world(|world| world.monitors.entries[monitor_index as usize].check = Some(check));

@@ -3,7 +3,7 @@
 //! Shard 0 runs the monitors. A value is due after a delay that no lookahead exceeds, so it reaches that shard in time.
 
 use crate::timeline::Timeline;
-use relaysim_model::{EventKind, HostId};
+use relaysim_model::{CheckSubject, EventKind, HostId, TaskId};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::panic::Location;
@@ -25,8 +25,7 @@ pub(crate) struct MonitorEntry {
 }
 
 pub(crate) struct PendingValue {
-    pub(crate) tick: u64,
-    pub(crate) host: HostId,
+    pub(crate) source: CheckSubject,
     pub(crate) monitor_index: u32,
     pub(crate) bytes: SmallVec<[u8; 32]>,
 }
@@ -56,17 +55,25 @@ impl Monitors {
         self.exports = Some(Vec::new());
     }
 
-    pub(crate) fn send_value(&mut self, timeline: &mut Timeline, host: HostId, monitor_index: u32, bytes: &[u8]) {
+    pub(crate) fn send_value(
+        &mut self,
+        timeline: &mut Timeline,
+        (host, task): (HostId, Option<TaskId>),
+        monitor_index: u32,
+        bytes: &[u8],
+    ) {
         let event = EventKind::MonitorSend { monitor_index, value_hash: xxh3_64(bytes) };
         let event_index = timeline.record_event(host, event, self.entries[monitor_index as usize].name.as_bytes());
         let key = (timeline.clock.get_current_tick(), host, event_index);
-        let Some(exports) = &mut self.exports else { return self.insert_value(key, monitor_index, bytes) };
-        *exports = postcard::to_extend(&(key, monitor_index, bytes), std::mem::take(exports)).expect("a vector grows");
+        let value = (key, timeline.clock.now_ns(), task.map(|task| task.0), monitor_index, bytes);
+        let Some(exports) = &mut self.exports else { return self.insert_value(value) };
+        *exports = postcard::to_extend(&value, std::mem::take(exports)).expect("a vector grows");
         self.first_export_tick.get_or_insert(key.0);
     }
 
-    fn insert_value(&mut self, key @ (tick, host, _): ValueKey, monitor_index: u32, bytes: &[u8]) {
-        self.pending_values.insert(key, PendingValue { tick, host, monitor_index, bytes: bytes.into() });
+    fn insert_value(&mut self, (key, time_ns, task, monitor_index, bytes): (ValueKey, u64, Option<u64>, u32, &[u8])) {
+        let source = CheckSubject { host: key.1, task: task.map(TaskId), time_ns };
+        self.pending_values.insert(key, PendingValue { source, monitor_index, bytes: bytes.into() });
     }
 
     /// Returns the encoded values of the current round, and the tick at which the first is due, or `u64::MAX`.
@@ -83,8 +90,8 @@ impl Monitors {
     /// Adds the values that [`Self::get_exports`] has returned in any shard.
     pub(crate) fn import_values(&mut self, mut exports: &[u8]) {
         while !exports.is_empty() {
-            let ((key, monitor_index, bytes), rest) = postcard::take_from_bytes(exports).expect("a shard encoded it");
-            self.insert_value(key, monitor_index, bytes);
+            let (value, rest) = postcard::take_from_bytes(exports).expect("a shard encoded it");
+            self.insert_value(value);
             exports = rest;
         }
     }

@@ -131,15 +131,21 @@ impl DebuggedRun<'_> {
 }
 
 /// Returns the event index of the run's last poll, in which a task's failure occurred, or 0 if there is no poll.
+/// For a failed check, it is the last poll of its subject.
 pub fn find_failing_poll(executable: &Executable, bundle: &Bundle) -> Result<u64, DebugError> {
-    let is_poll =
-        |record: &TraceRecord| record.decode().is_some_and(|event| matches!(event.kind, EventKind::Poll { .. }));
+    let subject = bundle.summary.get_failure().and_then(|failure| failure.check_subject);
+    let is_poll = |record: &TraceRecord| {
+        record.decode().is_some_and(|event| {
+            subject.map_or(matches!(event.kind, EventKind::Poll { .. }), |subject| subject.includes_poll(&event))
+        })
+    };
     let RunSummary { trace, end_time_ns, .. } = &bundle.summary;
     if let Some(offset) = trace.final_records.iter().rposition(is_poll) {
         return Ok(trace.final_start_index + offset as u64);
     }
-    // The poll caused more events than the bundle retains.
-    let window = EventWindow { indices: 0..trace.final_start_index, times_ns: *end_time_ns..u64::MAX };
+    // More events have followed the poll than the bundle retains.
+    let start_ns = subject.map_or(*end_time_ns, |subject| subject.time_ns);
+    let window = EventWindow { indices: 0..trace.final_start_index, times_ns: start_ns..u64::MAX };
     let mut poll_index = 0;
     let capture = Capture { events: Some(window.clone()), ..Capture::default() };
     replay_frames(executable, bundle, capture, &window.into(), &Cancellation::new(), &mut |frame| {

@@ -1,12 +1,13 @@
 //! Follows wakes, timers and packets backwards from a failure.
 
-use relaysim_format::{DropReason, Endpoint, EventKind, HostId, Protocol, TaskId, TraceEvent};
+use relaysim_format::{CheckSubject, DropReason, Endpoint, EventKind, HostId, Protocol, TaskId, TraceEvent};
 
 /// A predicate for the next older event of the path.
 #[derive(Clone, Copy)]
 enum Predecessor {
     /// The latest poll of the task, or of any task.
     Poll(Option<TaskId>),
+    CheckedPoll(CheckSubject),
     Index(u64),
     /// The event whose handling sent a packet.
     Sender {
@@ -27,9 +28,9 @@ pub(super) struct CausalPath {
 }
 
 impl CausalPath {
-    /// Starts at the last poll of `task`, or at the last poll of the run.
-    pub(super) fn new(task: Option<TaskId>) -> Self {
-        Self { predecessor: Predecessor::Poll(task) }
+    /// Starts at the last poll of `subject`, or else of `task`, or else of the run.
+    pub(super) fn new(subject: Option<CheckSubject>, task: Option<TaskId>) -> Self {
+        Self { predecessor: subject.map_or(Predecessor::Poll(task), Predecessor::CheckedPoll) }
     }
 
     /// Returns whether the path has reached an event without a cause, such as a process start or a fault.
@@ -43,6 +44,7 @@ impl CausalPath {
             Predecessor::Poll(expected) => {
                 matches!(event.kind, EventKind::Poll { task, .. } if expected.is_none_or(|expected| expected == task))
             }
+            Predecessor::CheckedPoll(subject) => subject.includes_poll(event),
             Predecessor::Index(expected) => index == expected,
             Predecessor::Sender { host, time_ns, flow } => {
                 let is_sender = can_send(event.kind, flow.0);

@@ -74,10 +74,11 @@ impl Explanation {
         max_step_count: usize,
     ) -> Self {
         let task = summary.get_failure().and_then(|failure| failure.task.as_ref().or(failure.waiting_tasks.first()));
-        let mut path = CausalPath::new(task.map(|task| task.id));
+        let subject = summary.get_failure().and_then(|failure| failure.check_subject);
+        let mut path = CausalPath::new(subject, task.map(|task| task.id));
         let mut collector = Collector::new(log);
         let host_index = task.and_then(|task| summary.names.hosts.iter().position(|name| *name == task.host));
-        collector.hosts.extend(host_index.map(|index| HostId(index as u32)));
+        collector.hosts.extend(host_index.map(|index| HostId(index as u32)).or(subject.map(|subject| subject.host)));
         let mut start_time_ns = summary.end_time_ns;
         for (index, event) in events {
             let follows_path = !path.is_complete() && collector.shown_step_count < max_step_count;

@@ -83,6 +83,12 @@ fn second_leader_fails_the_run_unless_it_follows_the_end() {
         if let Some(failure) = summary.get_failure() {
             assert_eq!((failure.kind, &*failure.message), (FailureKind::Invariant, "one leader: first and second"));
             assert_eq!(failure.notes, ["second sent the value at 0.050s"]);
+            let subject = failure.check_subject.unwrap();
+            assert!(
+                super::list_events(&summary)
+                    .iter()
+                    .any(|event| event.time_ns == 50_000_000 && subject.includes_poll(event))
+            );
         }
     }
 }
