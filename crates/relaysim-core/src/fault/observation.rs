@@ -68,8 +68,8 @@ impl Topology<'_> {
             && match fault.kind {
                 // Senders select among the running members of a service.
                 Restart | Stop { .. } | Signal { .. } => !self.network.is_service_member(host),
-                Pause | ClockSet { .. } | ClockDrift { .. } | DnsFailure | DnsDelay { .. } => true,
-                DiskStall | DiskFull | DiskError { .. } => true,
+                Pause | ClockSet { .. } | ClockDrift { .. } | DiskStall | DiskFull | DiskError { .. } => true,
+                // Even a DNS fault changes how other hosts batch their TCP segments.
                 _ => false,
             }
     }

@@ -168,7 +168,9 @@ fn quick_trigger_acts_on_the_process_of_its_own_host() {
             let mut rng = sim.create_rng("triggers");
             for index in 0..4 {
                 let (host, delay) = (format!("server-{index}"), ms(rng.draw_below(4).saturating_sub(1)));
-                for create_fault in [Fault::restart, Fault::pause, Fault::stop] {
+                let drift_clock = |host, duration| Fault::clock_drift(host, 90_000, duration);
+                let set_clock = |host, duration| Fault::clock_forward(host, ms(50), duration);
+                for create_fault in [Fault::restart, Fault::pause, Fault::stop, drift_clock, set_clock] {
                     let trigger = Trigger::marker("request").host(&host).occurrence(1 + rng.draw_below(12) as u32);
                     sim.schedule_fault_after(trigger, delay, create_fault(host.clone(), ms(rng.draw_below(30))));
                 }
@@ -316,6 +318,13 @@ fn features_that_need_one_shard_are_usage_errors() {
         (
             &|sim| sim.schedule_fault_after(Trigger::marker("start"), ms(0), Fault::isolate("client", ms(1))),
             "starts 0s after its trigger, and the least delay with shards is",
+        ),
+        (
+            &|sim| {
+                let trigger = Trigger::marker("start").host("client");
+                sim.schedule_fault_after(trigger, ms(0), Fault::dns_failure("client", ms(1)))
+            },
+            "unless the fault concerns only the process",
         ),
         (&|sim| sim.add_client("inspector", async { with_host("client", || OK) }), "client is on another shard"),
     ];
