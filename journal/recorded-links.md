@@ -22,7 +22,7 @@ its first cycle, which delayed the first packets by 9 ms in a test.
 
 ## Files
 
-The `csv` crate parses both formats and the matrix. A column needs a unit, because a guess would be silently wrong by a factor of 1,000.
+`csv-core` parses both formats and the matrix; `csv` itself took an ordinary test build past its limit of 50 packages. A column needs a unit, because a guess would be silently wrong by a factor of 1,000.
 Of 113 variants of three samples, as people and spreadsheets save them, one was misread: with `EU` as a column and `eu` as a row, a cell overwrote the opposite direction.
 That is fixed. Semicolons and tabs were rejected, and now load. Title rows and units in a trace's cells remain errors with a line number.
 

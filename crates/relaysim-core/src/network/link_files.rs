@@ -1,7 +1,7 @@
 //! Parses link traces and latency matrices.
 
 use super::link_trace::{CapacityPoint, Trace};
-use csv::{ReaderBuilder, StringRecord, Trim};
+use csv_core::{ReadFieldResult, ReaderBuilder};
 use relaysim_model::{MAX_VIRTUAL_TIME, normalize_name, parse_duration};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -42,32 +42,41 @@ const QUANTITIES: [Quantity; 4] = [
 ];
 
 /// Passes each record that is not blank or a comment to `visit`, and adds the line number to its error.
-fn visit_records(contents: &[u8], mut visit: impl FnMut(&StringRecord) -> Result<(), String>) -> Result<(), String> {
+fn visit_records(contents: &[u8], mut visit: impl FnMut(&[String]) -> Result<(), String>) -> Result<(), String> {
     if contents.len() > MAX_FILE_SIZE {
         return Err(format!("its {} bytes exceed the limit of {MAX_FILE_SIZE}", contents.len()));
     }
     let lines = contents.split(|&byte| byte == b'\n').filter(|line| !line.contains(&b'#'));
     let mut builder = ReaderBuilder::new();
     builder.delimiter(lines.flatten().copied().find(|byte| b",;\t".contains(byte)).unwrap_or(b','));
-    let mut reader =
-        builder.has_headers(false).flexible(true).trim(Trim::All).comment(Some(b'#')).from_reader(contents);
-    let mut record = StringRecord::new();
+    let mut reader = builder.comment(Some(b'#')).build();
+    let (mut buffer, mut position) = (vec![0; contents.len() + 1], 0);
+    let (mut record, mut field_length) = (Vec::new(), 0);
     loop {
-        let result = match reader.read_record(&mut record) {
-            Ok(false) => return Ok(()),
-            Ok(true) if record.iter().all(str::is_empty) => Ok(()),
-            Ok(true) => visit(&record),
-            Err(_) => Err("the text is not UTF-8".to_owned()),
+        let (status, read_count, write_count) = reader.read_field(&contents[position..], &mut buffer[field_length..]);
+        (position, field_length) = (position + read_count, field_length + write_count);
+        let record_end = match status {
+            ReadFieldResult::Field { record_end } => record_end,
+            ReadFieldResult::End => return Ok(()),
+            ReadFieldResult::InputEmpty | ReadFieldResult::OutputFull => continue,
         };
-        result.map_err(|message| {
-            let prefix = contents[..reader.position().byte() as usize].trim_ascii_end();
-            format!("line {}: {message}", prefix.split(|&byte| byte == b'\n').count())
-        })?;
+        let add_line_number = |message: String| {
+            let line_count = contents[..position].trim_ascii_end().split(|&byte| byte == b'\n').count();
+            format!("line {line_count}: {message}")
+        };
+        let field = str::from_utf8(&buffer[..std::mem::take(&mut field_length)]);
+        record.push(field.map_err(|_| add_line_number("the text is not UTF-8".to_owned()))?.trim().to_owned());
+        if record_end {
+            if !record.iter().all(String::is_empty) {
+                visit(&record).map_err(add_line_number)?;
+            }
+            record.clear();
+        }
     }
 }
 
 /// Rejects a value beyond the header's last column, such as the digits after a decimal comma.
-fn check_field_count(record: &StringRecord, column_count: usize) -> Result<(), String> {
+fn check_field_count(record: &[String], column_count: usize) -> Result<(), String> {
     let extra_field = record.iter().skip(column_count).find(|field| !field.is_empty());
     extra_field.map_or(Ok(()), |field| Err(format!("{field:?} follows the last of {column_count} columns")))
 }
@@ -79,7 +88,7 @@ struct Column {
 }
 
 /// Returns the column of each of [`QUANTITIES`]. Other columns are ignored.
-fn parse_header(header: &StringRecord) -> Result<[Option<Column>; 4], String> {
+fn parse_header(header: &[String]) -> Result<[Option<Column>; 4], String> {
     let (mut columns, is_listed) = ([None; 4], |list: &str, word: &str| list.split(' ').any(|item| item == word));
     for (index, title) in header.iter().enumerate().filter(|_| header.len() > 1) {
         let lowercase_title = title.to_lowercase().replace('%', " %");
@@ -113,11 +122,11 @@ enum TraceRecords {
     /// The time in milliseconds of each delivery opportunity.
     Mahimahi(Vec<u32>),
     /// Each row has the values of [`QUANTITIES`].
-    Csv { header: StringRecord, columns: [Option<Column>; 4], rows: Vec<[f64; 4]> },
+    Csv { header: Vec<String>, columns: [Option<Column>; 4], rows: Vec<[f64; 4]> },
 }
 
 impl TraceRecords {
-    fn add_record(&mut self, record: &StringRecord) -> Result<(), String> {
+    fn add_record(&mut self, record: &[String]) -> Result<(), String> {
         let is_ascending = match self {
             Self::Mahimahi(times_ms) => {
                 check_field_count(record, 1)?;
@@ -130,7 +139,7 @@ impl TraceRecords {
                 let mut row = [0.0, MAX_BITS_PER_SECOND, 0.0, 0.0];
                 for ((value, column), Quantity { max_value, .. }) in row.iter_mut().zip(columns).zip(QUANTITIES) {
                     let Some(Column { index, scale }) = *column else { continue };
-                    let text = record.get(index).unwrap_or_default();
+                    let text = record.get(index).map_or("", String::as_str);
                     let number = text.parse().ok().map(|number: f64| number * scale);
                     *value = number.filter(|number| (0.0..=max_value).contains(number)).ok_or_else(|| {
                         format!(
@@ -191,7 +200,7 @@ pub(crate) fn parse_link_trace(contents: &[u8]) -> Result<Trace, String> {
             records.insert(TraceRecords::Mahimahi(Vec::new())).add_record(record)
         }
         None => parse_header(record).map(|columns| {
-            records = Some(TraceRecords::Csv { header: record.clone(), columns, rows: Vec::new() });
+            records = Some(TraceRecords::Csv { header: record.to_vec(), columns, rows: Vec::new() });
         }),
         Some(records) => records.add_record(record),
     })?;
@@ -212,7 +221,7 @@ pub(crate) fn parse_latency_matrix(contents: &[u8]) -> Result<Vec<MatrixCell>, S
     let (mut header, mut cells, mut indices) = (None, Vec::new(), BTreeMap::new());
     visit_records(contents, |record| {
         let Some(header) = &header else {
-            header = Some(record.clone());
+            header = Some(record.to_vec());
             let has_labels = record.iter().skip(1).any(|label| !label.is_empty());
             return if has_labels { Ok(()) } else { Err("expected a corner cell and host patterns".into()) };
         };
@@ -220,13 +229,13 @@ pub(crate) fn parse_latency_matrix(contents: &[u8]) -> Result<Vec<MatrixCell>, S
         if record.len() == 1 {
             return Err(format!("expected latencies after {:?}", &record[0]));
         }
-        for (label, text) in header.iter().zip(record).skip(1).filter(|(_, text)| !matches!(*text, "" | "-")) {
+        for (label, text) in header.iter().zip(record).skip(1).filter(|(_, text)| !matches!(text.as_str(), "" | "-")) {
             let latency = match text.parse::<f64>() {
                 Ok(milliseconds) => Duration::try_from_secs_f64(milliseconds / 1e3).ok(),
                 Err(_) => parse_duration(text).ok(),
             };
             let latency = latency.ok_or_else(|| format!("{text:?} is not a latency such as 12.5 or 12.5ms"))?;
-            let patterns = [&record[0], label].map(str::to_owned);
+            let patterns = [record[0].clone(), label.clone()];
             if patterns.iter().any(String::is_empty) {
                 return Err(format!("the row or the column of {text:?} has no host pattern"));
             } else if indices.insert(patterns.each_ref().map(|pattern| normalize_name(pattern)), cells.len()).is_some()
