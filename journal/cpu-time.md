@@ -60,6 +60,19 @@ and suspends the reports meanwhile. Otherwise the first signature of a process w
 The statement decrements one more countdown of the [preemption points](preemption-points.md), so printed log arguments, `with_host` and allocators are already exempt. Its expiry
 charges the next microsecond of iterations to the running thread. Reading a counter at the end of each poll would have cost every program, and would not know the thread of a `block_on`.
 
+## A reconnect storm
+
+The unchanged moq-relay 0.17.10 as an edge with 300 viewers, the default costs and fast cryptography. It restarts after 8 s, and the viewers notice that at their idle timeout. Means of 3 seeds, in ms.
+
+| Background load | Stall on 1 core | On 8 | Join on 1 core | On 8 |
+| --- | --- | --- | --- | --- |
+| 0 | 14,028 | 14,028 | 359 | 359 |
+| 0.9 | 14,086 | 14,026 | 365 | 359 |
+| 0.96 | 14,269 | 14,025 | 787 | 358 |
+| 0.98 | 15,349 | 14,026 | 2,765 | 359 |
+
+300 handshakes over a few seconds do not saturate an idle core. The load stands for the sessions that the run omits.
+
 ## A slow host
 
 The first plan was to lower `CpuTime::capacity`. That does not slow a host with more cores than busy threads. The second multiplied each cost when it was charged, and the

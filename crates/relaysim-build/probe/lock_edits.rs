@@ -18,7 +18,7 @@ trait TrackedLock {
     #[inline(always)]
     fn __try_lock<T: TryLockResult>(&self, acquire: impl FnOnce(&Self) -> T) -> T {
         let result = acquire(self);
-        if result.__is_acquired() { self.__add_held(); }
+        if result.__is_acquired() { self.__add_held(); } else { __std::hint::spin_loop(); }
         result
     }
 }

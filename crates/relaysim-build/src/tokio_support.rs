@@ -25,6 +25,11 @@ pub(crate) const EDITS: &[Edit] = &[
     Edit::Replace("io/async_fd.rs", SCHEDULER_IMPORT),
     Edit::Replace("io/poll_evented.rs", SCHEDULER_IMPORT),
     Edit::Replace("sync/batch_semaphore.rs", PREEMPTION),
+    // A loop of `try_lock` calls can wait for a preempted thread.
+    Edit::Replace(
+        "sync/batch_semaphore.rs",
+        &[("return Err(TryAcquireError::NoPermits);", "std::hint::spin_loop(); %")],
+    ),
     // It resumes the panic, so the simulator need not count the call.
     Edit::Replace(
         "sync/task/atomic_waker.rs",

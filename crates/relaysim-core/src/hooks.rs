@@ -3,7 +3,7 @@
 use relaysim_model::{Branch, Checkpoint, FaultSchedule, RunSummary, TaskDescription, TraceRecord};
 use relaysim_prefetch::HeapScanner;
 use std::ffi::OsString;
-use std::sync::atomic::{AtomicPtr, AtomicU16};
+use std::sync::atomic::{AtomicPtr, AtomicUsize};
 
 type EventHook = fn(u64, TraceRecord, &[u8], &[u8]);
 type CommandLineHook = fn(&[OsString], &[(OsString, OsString)]);
@@ -48,17 +48,22 @@ impl PublicationStack {
     }
 }
 
-/// The number of countdowns that a process has for the sites of its preemption points. The last counts loop iterations.
-pub const COUNTDOWN_COUNT: usize = 1025;
-pub(crate) type Countdowns = [AtomicU16; COUNTDOWN_COUNT];
-
 /// The connection to the locks and atomics of the code under test.
 #[derive(Clone, Copy)]
 pub struct PreemptionPoints {
     /// Receives the address of the countdowns of the running process.
     pub countdowns: &'static AtomicPtr<u16>,
-    /// Returns the number of locks that the running thread holds, and the sum of their addresses.
-    pub get_held_locks: fn() -> (usize, usize),
+    /// The number of locks that the running thread holds, and the sum of their addresses.
+    pub held_locks: &'static AtomicUsize,
+}
+
+impl PreemptionPoints {
+    /// The number of countdowns that a process has for its sites. The last counts loop iterations.
+    pub const COUNTDOWN_COUNT: usize = 1025;
+    /// The distance between two of them.
+    pub const COUNTDOWN_STRIDE: usize = 32;
+    /// The position of the number in `held_locks`.
+    pub const LOCK_COUNT_SHIFT: u32 = 52;
 }
 
 /// How a paused run continues.

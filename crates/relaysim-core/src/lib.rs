@@ -45,7 +45,7 @@ mod world;
 
 pub use executor::CpuCosts;
 pub use fault::FaultProfile;
-pub use hooks::{COUNTDOWN_COUNT, Continuation, Hooks, Observation, PreemptionPoints, PublicationStack};
+pub use hooks::{Continuation, Hooks, Observation, PreemptionPoints, PublicationStack};
 pub use host::{DiskLatency, MemoryLimit};
 pub use outcome::fail_run;
 pub use relaysim_model::{Link, LinkTrace};

@@ -1,6 +1,6 @@
 //! What the locks, atomics, spin hints and clock reads of the code under test call. See journal/preemption-points.md.
 
-use crate::executor::{CLOCK_SITE_INDEX, ITERATION_INDEX, ThreadState};
+use crate::executor::{CLOCK_SITE_INDEX, ITERATION_INDEX, Spin, ThreadState};
 use crate::rng::Rng;
 use crate::task::blocking::{block_until_ready, can_wait};
 use crate::task::preemption::{record_preemption, with_suspension_state, yield_in_state};
@@ -17,10 +17,14 @@ pub fn handle_preemption_point(index: usize, site: &'static Location<'static>, a
     if index == ITERATION_INDEX {
         return with_idle_world(|world| world.executor.count_iterations()).unwrap_or(());
     }
+    match count_spin(true) {
+        Spin::Unlikely => {}
+        Spin::Possible { interval } => return with_world(|world| world.executor.restart_countdown(index, interval)),
+        Spin::Due => return yield_to_preempted_threads(),
+    }
     let sample_site =
         |World { executor, .. }: &mut World| executor.sample_site(index).filter(|_| executor.may_preempt_thread());
     let Some(mut rng) = with_idle_world(sample_site).flatten() else { return };
-    handle_spin();
     let Some((lock_count, lock_address)) = find_held_locks() else { return };
     // Time must not pass while a lock is held, because an invariant cannot wait for it.
     let can_deschedule = lock_count == 0 && with_world(|world| world.executor.can_deschedule_thread());
@@ -62,18 +66,29 @@ fn preempt_clock_read() {
 
 /// Returns the number of locks that the running thread holds and the sum of their addresses, if it can be suspended.
 fn find_held_locks() -> Option<(usize, usize)> {
-    let points = with_world(|world| world.hooks.preemption_points)?;
-    (can_wait() && !std::thread::panicking()).then(points.get_held_locks)
+    with_world(|world| world.executor.find_held_locks()).filter(|_| can_wait() && !std::thread::panicking())
 }
 
 /// Counts an iteration of what may be a spin loop. After many, the preempted threads of the process continue.
 pub fn handle_spin() {
+    if matches!(count_spin(false), Spin::Due) {
+        yield_to_preempted_threads();
+    }
+}
+
+#[inline]
+fn count_spin(is_sample: bool) -> Spin {
     let count_spin = |World { executor, timeline, .. }: &mut World| {
-        executor.has_preemption_points() && executor.count_spin(timeline.counters.poll_count)
+        executor.has_preemption_points().then(|| executor.count_spin(timeline.counters.poll_count, is_sample))
     };
-    if with_idle_world(count_spin) == Some(true) && can_wait() {
+    with_idle_world(count_spin).flatten().unwrap_or(Spin::Unlikely)
+}
+
+#[cold]
+fn yield_to_preempted_threads() {
+    if can_wait() {
         with_world(|world| world.executor.wake_descheduled_threads(world.executor.get_current_incarnation()));
-        yield_in_state(ThreadState::Contending);
+        yield_in_state(ThreadState::Switched);
     }
 }
 

@@ -8,7 +8,7 @@ use crate::transfer::{create_header, receive_message, send_message};
 pub use facade::PreemptionPause;
 use facade::{Address, Backend, SocketType, SpawnedThread};
 use libc::*;
-use relaysim_core::{COUNTDOWN_COUNT, PreemptionPoints, preemption_points, process};
+use relaysim_core::{PreemptionPoints, preemption_points, process};
 #[cfg(any(not(relaysim), relaysim_facade_sources))]
 use relaysim_std::__relaysim as facade;
 #[cfg(all(relaysim, not(relaysim_facade_sources)))]
@@ -24,6 +24,7 @@ use std::os::unix::net::SocketAddr as UnixAddress;
 use std::panic::{Location, PanicHookInfo};
 use std::ptr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicPtr, AtomicUsize};
 use std::time::Duration;
 
 /// The backlog that std passes for a TCP listener. That of a Unix listener is the maximum.
@@ -37,16 +38,22 @@ pub fn install_std_backend(allocator_hook: fn(&'static dyn std::alloc::GlobalAll
 
 /// Connects the locks and atomics of the code under test to the simulator.
 pub fn install_preemption_points() -> PreemptionPoints {
-    const { assert!(facade::COUNTDOWN_COUNT == COUNTDOWN_COUNT) };
+    const { assert!(facade::COUNTDOWN_COUNT == PreemptionPoints::COUNTDOWN_COUNT) };
+    const { assert!(facade::COUNTDOWN_STRIDE == PreemptionPoints::COUNTDOWN_STRIDE) };
+    const { assert!(facade::LOCK_COUNT_SHIFT == PreemptionPoints::LOCK_COUNT_SHIFT) };
     let handlers = facade::Handlers {
         handle_point: preemption_points::handle_preemption_point,
         handle_spin: preemption_points::handle_spin,
     };
     // SAFETY: only the harness calls this function, and the core stores only addresses of its countdowns.
     let countdowns = unsafe { facade::install_handlers(handlers) };
-    // SAFETY: the facade's atomic is a transparent wrapper of the real one.
-    let countdowns = unsafe { std::sync::atomic::AtomicPtr::from_ptr(countdowns.as_ptr()) };
-    PreemptionPoints { countdowns, get_held_locks: facade::get_held_locks }
+    // SAFETY: both are statics, and the facade's atomics are transparent wrappers of the real ones.
+    unsafe {
+        PreemptionPoints {
+            countdowns: AtomicPtr::from_ptr(countdowns.as_ptr()),
+            held_locks: AtomicUsize::from_ptr(facade::HELD_LOCKS.as_ptr()),
+        }
+    }
 }
 
 /// A `sockaddr` of any family.

@@ -1,5 +1,7 @@
 //! The interface between this crate and the simulator.
 
+pub(crate) mod held_locks;
+
 use std::alloc::GlobalAlloc;
 use std::any::Any;
 use std::io::{IoSlice, IoSliceMut, Result};
@@ -13,7 +15,7 @@ use std::time::Duration;
 
 pub use crate::allocator::UnpreemptedAllocator;
 pub use crate::core_facade::__relaysim::*;
-pub use crate::sync::held_locks::{add_held_lock, get_held_locks, remove_held_lock};
+pub use held_locks::{HELD_LOCKS, LOCK_COUNT_SHIFT, add_held_lock, remove_held_lock};
 pub use std::thread::current as get_real_thread;
 
 static BACKEND: OnceLock<&'static dyn Backend> = OnceLock::new();

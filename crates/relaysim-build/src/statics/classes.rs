@@ -13,7 +13,7 @@ const TEST_ENTRY_SUFFIX: &str = "::RELAYSIM_TEST_ENTRY";
 const CONSTANT_SUFFIXES: [&str; 3] = ["::__CALLSITE", "::CALLSITE", TEST_ENTRY_SUFFIX];
 
 /// The state of the preemption points belongs to the simulator.
-const FACADE_PREFIXES: [&str; 2] = ["core::__relaysim::", "std::sync::held_locks::"];
+const FACADE_PREFIXES: [&str; 2] = ["core::__relaysim::", "std::__relaysim::held_locks::"];
 
 /// The exceptions to isolation. The first match applies.
 const FIXED_CLASSES: &[(&str, StaticClass)] = &[

@@ -132,6 +132,7 @@ impl Executor {
         self.hooks.process_memory.inspect(|memory| memory.end_process(self.current_incarnation.0));
         self.incarnations[self.current_incarnation.index()].is_alive = false;
         self.blocking.fatal_panic_hooks.retain(|(owner, _)| *owner != self.current_incarnation);
+        self.preemption.cancelled_tasks.retain(|task| self.slots[task.index()].owner != self.current_incarnation);
         self.preemption.urgent_tasks.retain(|task| self.slots[task.index()].owner != self.current_incarnation);
         self.run_queue.end_process(self.current_incarnation.index());
     }

@@ -39,6 +39,7 @@ pub use cpu_costs::CpuCosts;
 pub(crate) use futex::WaiterKey;
 pub use group::{GroupOptions, PoolCallback, TaskGroup};
 pub(crate) use incarnation::{Incarnation, IncarnationId};
+pub(crate) use preemption::Spin;
 pub(crate) use preemption_points::{CLOCK_SITE_INDEX, ITERATION_INDEX};
 #[cfg(test)]
 pub(crate) use run_queue::REVERSES_TURNS;

@@ -18,8 +18,23 @@ use std::panic::Location;
 const MAX_PARALLEL_POLLS: usize = 256;
 /// A poll is preempted at its `n`th lock once in `n` times this many, so a loop pays for the logarithm of its length.
 const PREEMPTION_INTERVAL: u64 = 8;
-/// A poll that has had this many samples and spin hints may be waiting for a preempted thread.
-const MAX_SPIN_COUNT: u32 = 256;
+/// A poll that has had this many samples, or as many intervals of spin hints, may be waiting for a preempted thread.
+const MAX_SPIN_COUNT: u32 = 8;
+/// The operations between two such samples. Each yield adds a quarter, so that two long loops do not yield to each other forever.
+const MIN_SPIN_INTERVAL: u16 = 8;
+/// A process with this many polls at one instant may be waiting for a descheduled thread.
+const MAX_SPIN_POLL_COUNT: u64 = 1024;
+
+/// Whether the running thread waits in a loop for a preempted one.
+pub(crate) enum Spin {
+    Unlikely,
+    /// Its site must be sampled again within `interval` hits.
+    Possible {
+        interval: u16,
+    },
+    /// It must yield.
+    Due,
+}
 
 /// What a process knows about its preemptions.
 #[derive(Default)]
@@ -30,6 +45,8 @@ pub(crate) struct ProcessPreemption {
     pub(crate) wake_count: u64,
     /// The latest instant at which one of its threads was [`ThreadState::Switched`].
     switch_ns: Option<u64>,
+    /// What the yields since its latest preemption have added to [`MIN_SPIN_INTERVAL`].
+    spin_backoff: u16,
 }
 
 #[derive(Default)]
@@ -38,14 +55,16 @@ pub(crate) struct Preemption {
     pub(super) urgent_tasks: Vec<TaskKey>,
     /// The tasks whose threads are [`ThreadState::Contending`].
     contending_tasks: Vec<TaskKey>,
-    /// The task whose poll has most recently resumed as [`ThreadState::Cancelled`].
-    cancelled_task: Option<TaskKey>,
+    /// The tasks whose polls have resumed as [`ThreadState::Cancelled`], until their process ends.
+    pub(super) cancelled_tasks: Vec<TaskKey>,
+    /// The processes that have switched a thread during the pending interruption.
+    interrupted_owners: Vec<IncarnationId>,
     /// The value of `RunCounters::poll_count` when `lock_count` was last changed.
     poll_count: u64,
     lock_count: u64,
     /// The instant at which a poll was last preempted.
     preemption_ns: Option<u64>,
-    /// The number of threads that are [`ThreadState::Switched`]. All belong to the process that has its turn.
+    /// The number of threads that are [`ThreadState::Switched`].
     switched_count: usize,
     /// The pending triggers of the set-up function that each host can fire, and whose faults precede any other poll.
     immediate_trigger_counts: FxHashMap<HostId, usize>,
@@ -54,6 +73,10 @@ pub(crate) struct Preemption {
     /// The number of a poll, and its spins.
     spins: (u64, u32),
     pub(super) countdowns: CountdownTables,
+    /// The index of the process whose locks `PreemptionPoints::held_locks` counts.
+    pub(super) lock_owner_index: u32,
+    /// The values of that variable for other processes, unless they are 0.
+    pub(super) held_locks: FxHashMap<u32, usize>,
 }
 
 impl Preemption {
@@ -198,15 +221,47 @@ impl Executor {
         self.hooks.process_memory.is_some_and(|memory| memory.is_own_address(address))
     }
 
-    /// Counts a spin of the poll with the number `poll_count`. Returns whether it has to let a preempted thread continue.
-    pub(crate) fn count_spin(&mut self, poll_count: u64) -> bool {
+    /// Whether a thread of the current process is preempted, or waits for one that is.
+    fn has_preempted_thread(&self) -> bool {
+        !self.has_idle_thread(ThreadPool::Preempted) || !self.has_idle_thread(ThreadPool::Descheduled)
+    }
+
+    /// Counts a sample, or else a spin hint, of the poll with the number `poll_count`.
+    pub(crate) fn count_spin(&mut self, poll_count: u64, is_sample: bool) -> Spin {
         // Only the spins of a thread that can be suspended occur in every execution of a seed.
-        if self.hooks.can_suspend_stack.is_some_and(|can_suspend| !can_suspend()) {
-            return false;
+        if !self.has_preempted_thread() || self.hooks.can_suspend_stack.is_some_and(|can_suspend| !can_suspend()) {
+            return Spin::Unlikely;
         }
-        let spins = &mut self.preemption.spins;
-        *spins = (poll_count, if spins.0 == poll_count { spins.1.wrapping_add(1) } else { 1 });
-        spins.1.is_multiple_of(MAX_SPIN_COUNT) && !self.list_preempted_tasks(self.current_incarnation, true).is_empty()
+        let interval = MIN_SPIN_INTERVAL.saturating_add(self.get_current_process().preemption.spin_backoff);
+        let earlier_count = if self.preemption.spins.0 == poll_count { self.preemption.spins.1 } else { 0 };
+        let count = earlier_count + if is_sample { interval.into() } else { 1 };
+        self.preemption.spins = (poll_count, count % (MAX_SPIN_COUNT * u32::from(interval)));
+        match count / u32::from(interval) {
+            ..=3 => Spin::Unlikely,
+            MAX_SPIN_COUNT.. if !self.list_preempted_tasks(self.current_incarnation, true).is_empty() => {
+                let backoff = &mut self.get_current_process().preemption.spin_backoff;
+                *backoff = backoff.saturating_add(interval / 4);
+                Spin::Due
+            }
+            _ => Spin::Possible { interval },
+        }
+    }
+
+    /// Precedes a poll of `owner`. Time cannot advance while a task yields in a loop until a descheduled thread has run.
+    pub(super) fn check_spinning_polls(&mut self, owner: IncarnationId) {
+        if self.get_incarnation(owner).instant_poll_count % MAX_SPIN_POLL_COUNT == MAX_SPIN_POLL_COUNT - 1 {
+            self.wake_descheduled_threads(owner);
+        }
+    }
+
+    /// Lets the descheduled polls of `owner`, which has just been paused, return before anything else happens.
+    ///
+    /// A later kill would have to resume them in a process whose clock may have stopped.
+    pub(crate) fn finish_descheduled_threads(&mut self, owner: IncarnationId) {
+        self.get_process(owner).preemption.wake_count += 1;
+        let tasks = self.list_threads(owner, |state| state == ThreadState::Descheduled);
+        self.is_interrupted |= !tasks.is_empty();
+        self.preemption.urgent_tasks.extend(tasks);
     }
 
     /// Lists the tasks of `owner` that a preemption has suspended and that can continue, or have to first be woken.
@@ -232,14 +287,20 @@ impl Executor {
     ///
     /// Returns whether there is one. Unlike at a lock of tokio, such a poll cannot be cancelled.
     pub(crate) fn finish_switched_threads(&mut self) -> bool {
-        let owner = IncarnationId(self.run_queue.get_current_process() as u32);
-        if self.find_process(owner).is_none_or(|process| process.preemption.switch_ns != Some(self.instant_ns)) {
-            return false;
-        }
-        let mut tasks = self.list_preempted_tasks(owner, false);
-        tasks.retain(|&task| self.find_thread(task).is_some_and(|thread| thread.state != ThreadState::Preempted));
-        self.preemption.urgent_tasks.extend(&tasks);
-        !tasks.is_empty()
+        let mut owners = std::mem::take(&mut self.preemption.interrupted_owners);
+        let turn_owner = IncarnationId(self.run_queue.get_current_process() as u32);
+        owners.extend(Some(turn_owner).filter(|owner| !owners.contains(owner)));
+        owners.retain(|&owner| {
+            if self.find_process(owner).is_none_or(|process| process.preemption.switch_ns != Some(self.instant_ns)) {
+                return false;
+            }
+            let mut tasks = self.list_preempted_tasks(owner, false);
+            tasks.retain(|&task| self.find_thread(task).is_some_and(|thread| thread.state != ThreadState::Preempted));
+            self.preemption.urgent_tasks.extend(&tasks);
+            !tasks.is_empty()
+        });
+        self.preemption.interrupted_owners = owners;
+        !self.preemption.interrupted_owners.is_empty()
     }
 
     pub(crate) fn record_preemption_event(
@@ -249,6 +310,7 @@ impl Executor {
         duration_ms: u32,
     ) {
         let (key, host) = (self.current_task.expect("only a task is preempted"), self.get_current_host());
+        self.get_current_process().preemption.spin_backoff = 0;
         let (site, line) = match location {
             Some(location) => (self.sites.intern_location(timeline, location), location.line()),
             None => (self.slots[key.index()].get_site(), 0),
@@ -271,6 +333,9 @@ impl Executor {
         if state == ThreadState::Switched {
             self.preemption.switched_count += 1;
             self.get_current_process().preemption.switch_ns = Some(self.instant_ns);
+            if self.is_interrupted && !self.preemption.interrupted_owners.contains(&self.current_incarnation) {
+                self.preemption.interrupted_owners.push(self.current_incarnation);
+            }
             // The thread may borrow a cell that the test shares with other processes.
             self.run_queue.extend_turn(true);
         }
@@ -281,7 +346,7 @@ impl Executor {
         self.preemption.urgent_tasks.retain(|&other| other != task);
         self.preemption.contending_tasks.retain(|&other| other != task);
         if state == ThreadState::Cancelled {
-            self.preemption.cancelled_task = Some(task);
+            self.preemption.cancelled_tasks.push(task);
         } else if state == ThreadState::Switched {
             self.preemption.switched_count -= 1;
             self.run_queue.extend_turn(self.preemption.switched_count > 0);
@@ -290,7 +355,7 @@ impl Executor {
 
     /// Whether the current poll only runs to return its future before a kill.
     pub(crate) fn is_poll_cancelled(&self) -> bool {
-        self.current_task.is_some() && self.preemption.cancelled_task == self.current_task
+        self.current_task.is_some_and(|task| self.preemption.cancelled_tasks.contains(&task))
     }
 
     /// Called when no task is runnable. The threads that still wait for a lock may then wait for any time.

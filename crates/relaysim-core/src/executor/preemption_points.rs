@@ -5,11 +5,13 @@
 
 use super::Executor;
 use super::incarnation::IncarnationId;
-use crate::hooks::{COUNTDOWN_COUNT, Countdowns};
+use crate::hooks::PreemptionPoints;
 use crate::rng::Rng;
 use rustc_hash::FxHashMap;
-use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU16, AtomicUsize, Ordering::Relaxed};
 
+const COUNTDOWN_COUNT: usize = PreemptionPoints::COUNTDOWN_COUNT;
+const STRIDE: usize = PreemptionPoints::COUNTDOWN_STRIDE;
 /// The `n`th hit of a site is sampled with a probability of about this number divided by `n`.
 const SAMPLING_SCALE: u64 = 16;
 /// The `k`th sample at which another thread can run is preempted once in `k + 1` times, or else in this many.
@@ -24,30 +26,43 @@ pub(super) const INITIAL_TABLE: u32 = 0;
 /// The index of those of the test's own code, whose values have no effect.
 const UNUSED_TABLE: u32 = 1;
 
+/// The interleaved countdowns of `STRIDE` processes. With a cache line per process and site, most points would miss the cache.
+type CountdownBlock = [AtomicU16; COUNTDOWN_COUNT * STRIDE];
+
 /// The countdowns of all processes.
 pub(super) struct CountdownTables {
-    tables: Vec<&'static Countdowns>,
+    /// Each starts at the first countdown of one process.
+    tables: Vec<&'static [AtomicU16]>,
     free_indices: Vec<u32>,
 }
 
 impl Default for CountdownTables {
     fn default() -> Self {
-        static COMMON_TABLES: [Countdowns; 2] = [const { [const { AtomicU16::new(0) }; _] }; _];
-        Self { tables: COMMON_TABLES.iter().collect(), free_indices: Vec::new() }
+        // A process has one run with points, which touches only the pages of its sites.
+        static FIRST_BLOCK: CountdownBlock = [const { AtomicU16::new(0) }; _];
+        let mut tables = Self { tables: Vec::new(), free_indices: Vec::new() };
+        tables.add_block(&FIRST_BLOCK);
+        tables.free_indices.retain(|&index| index > UNUSED_TABLE);
+        tables
     }
 }
 
 impl CountdownTables {
+    fn add_block(&mut self, block: &'static [AtomicU16]) {
+        self.free_indices.extend((self.tables.len() as u32..).take(STRIDE));
+        self.tables.extend((0..STRIDE).map(|offset| &block[offset..]));
+    }
+
     fn allocate_table(&mut self) -> u32 {
-        self.free_indices.pop().unwrap_or_else(|| {
-            self.tables.push(Box::leak(Box::new([const { AtomicU16::new(0) }; _])));
-            self.tables.len() as u32 - 1
-        })
+        if self.free_indices.is_empty() {
+            self.add_block(Vec::from_iter((0..COUNTDOWN_COUNT * STRIDE).map(|_| AtomicU16::new(0))).leak());
+        }
+        self.free_indices.pop().expect("a block has tables")
     }
 
     /// Has no effect on the site of clock reads.
     fn set_countdown(&self, table_index: u32, site_index: usize, count: u16) {
-        self.tables[table_index as usize].get(site_index).inspect(|countdown| countdown.store(count, Relaxed));
+        self.tables[table_index as usize].get(site_index * STRIDE).inspect(|countdown| countdown.store(count, Relaxed));
     }
 }
 
@@ -64,10 +79,45 @@ struct Site {
 pub(super) struct PreemptionSites(FxHashMap<usize, Site>);
 
 impl Executor {
-    /// Makes the points of the running code use the countdowns of the current incarnation.
+    /// Makes the points of the running code use the countdowns and the held locks of the current incarnation.
     #[inline(always)]
-    pub(super) fn select_countdowns(&self) {
-        self.select_table(self.get_incarnation(self.current_incarnation).countdown_table_index);
+    pub(super) fn select_countdowns(&mut self) {
+        let Some(points) = &self.hooks.preemption_points else { return };
+        let (held_locks, owner) = (points.held_locks, self.current_incarnation);
+        self.select_table(self.get_incarnation(owner).countdown_table_index);
+        let previous_owner = std::mem::replace(&mut self.preemption.lock_owner_index, owner.0);
+        if held_locks.load(Relaxed) | self.preemption.held_locks.len() != 0 {
+            self.exchange_held_locks(held_locks, previous_owner);
+        }
+    }
+
+    /// A guard that a task holds across an `await` counts for all polls of its process.
+    #[cold]
+    #[inline(never)]
+    fn exchange_held_locks(&mut self, held_locks: &AtomicUsize, previous_owner: u32) {
+        let (table, owner) = (&mut self.preemption.held_locks, self.current_incarnation.0);
+        let previous_locks = held_locks.load(Relaxed);
+        if previous_locks != 0 && self.incarnations[previous_owner as usize].is_alive {
+            table.insert(previous_owner, previous_locks);
+        }
+        held_locks.store(table.remove(&owner).unwrap_or(0), Relaxed);
+    }
+
+    /// Returns the number of locks that the running thread holds, and the sum of their addresses.
+    pub(crate) fn find_held_locks(&self) -> Option<(usize, usize)> {
+        let locks = self.hooks.preemption_points?.held_locks.load(Relaxed);
+        Some((locks >> PreemptionPoints::LOCK_COUNT_SHIFT, locks % (1 << PreemptionPoints::LOCK_COUNT_SHIFT)))
+    }
+
+    /// Precedes the suspension of the running thread. [`Self::restore_held_locks`] receives the result.
+    #[inline]
+    pub(crate) fn take_held_locks(&self) -> usize {
+        self.hooks.preemption_points.map_or(0, |points| points.held_locks.swap(0, Relaxed))
+    }
+
+    #[inline]
+    pub(crate) fn restore_held_locks(&self, locks: usize) {
+        self.hooks.preemption_points.inspect(|points| _ = points.held_locks.fetch_add(locks, Relaxed));
     }
 
     /// Keeps the points of the running code from counting, until the next call of [`Self::select_countdowns`].
@@ -139,6 +189,15 @@ impl Executor {
         site.hit_count += skipped_count + 1;
         self.preemption.countdowns.set_countdown(table_index, index, skipped_count as u16);
         Some(rng)
+    }
+
+    /// Restarts the expired countdown at `index` with `count`, for a loop whose hits say nothing about its site.
+    pub(crate) fn restart_countdown(&mut self, index: usize, count: u16) {
+        if let Some(table_index) = self.find_expired_table(index) {
+            // Only the countdowns of known sites are reset for the table's next process.
+            self.get_current_process().preemption_sites.0.entry(index).or_default();
+            self.preemption.countdowns.set_countdown(table_index, index, count);
+        }
     }
 
     /// Restarts the expired countdown of loop iterations, and charges them.

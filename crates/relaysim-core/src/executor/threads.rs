@@ -42,6 +42,8 @@ pub(crate) enum ThreadPool {
     Pinned,
     /// No task needs it. It counts the threads that a preemption has suspended for no time.
     Preempted,
+    /// No task needs it. It counts the threads that a fault has descheduled.
+    Descheduled,
 }
 
 /// Why a thread is suspended.
@@ -54,7 +56,7 @@ pub(crate) enum ThreadState {
     Contending,
     /// It was preempted at a lock of tokio, and can resume at any time.
     Preempted,
-    /// It was preempted at a [point](super::preemption_points), and resumes before any other process runs.
+    /// It was preempted at a [point](super::preemption_points) or in a spin loop, and resumes before any other process runs.
     Switched,
     /// A fault has preempted it for some time. It holds no lock.
     Descheduled,
@@ -179,6 +181,7 @@ impl Executor {
     #[cold]
     pub(super) fn defer_without_thread(&mut self, owner: IncarnationId, entry: Runnable) -> bool {
         self.drain_pools(owner, WAKES_PER_POLL);
+        self.check_spinning_polls(owner);
         let task = entry.get_task();
         let affinity = self.get_affinity(task);
         let pools = [
@@ -268,13 +271,14 @@ impl Executor {
             state => state,
         };
         let preemption_pools: &[_] = match state {
-            ThreadState::Blocked | ThreadState::Descheduled => &[],
+            ThreadState::Blocked => &[],
+            ThreadState::Descheduled => &[ThreadPool::Descheduled],
             ThreadState::Switched if !self.is_on_shared_worker() => &[ThreadPool::Preempted],
             ThreadState::Contending if self.has_idle_thread(ThreadPool::Pinned) => &[ThreadPool::Preempted],
             _ => &[ThreadPool::Preempted, ThreadPool::Pinned],
         };
-        if !preemption_pools.is_empty() {
-            preemption_pools.iter().for_each(|&pool| self.occupy_pool(owner, pool));
+        preemption_pools.iter().for_each(|&pool| self.occupy_pool(owner, pool));
+        if preemption_pools.contains(&ThreadPool::Preempted) {
             self.record_preemption(task, state);
         }
         if let Some(lifo_task) = self.blocking.thread.local_queue.lifo_task {

@@ -228,6 +228,9 @@ impl Hosts {
         let host = &mut self.hosts[host.0 as usize];
         if host.incarnation != IncarnationId::NONE {
             executor.incarnations[host.incarnation.index()].is_paused = is_paused;
+            if is_paused {
+                executor.finish_descheduled_threads(host.incarnation);
+            }
         }
         if !is_paused {
             for (task, is_aborted) in std::mem::take(&mut host.process.parked_tasks).into_values() {

@@ -12,6 +12,8 @@ use core::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 const SITE_COUNT: usize = 1024;
 /// The number of countdowns of a process. The last one is that of loop iterations.
 pub const COUNTDOWN_COUNT: usize = SITE_COUNT + 1;
+/// The distance between two countdowns of a process. Those of one site in many processes share a cache line.
+pub const COUNTDOWN_STRIDE: usize = 32;
 
 /// What the simulator does at a preemption point.
 #[derive(Clone, Copy)]
@@ -25,7 +27,7 @@ pub struct Handlers {
 struct State {
     handlers: Cell<Option<Handlers>>,
     /// The countdowns of code that is never preempted.
-    idle_countdowns: [Cell<u16>; COUNTDOWN_COUNT],
+    idle_countdowns: [Cell<u16>; COUNTDOWN_COUNT * COUNTDOWN_STRIDE],
 }
 
 // SAFETY: only a simulation build has preemption points, and its guard allows no second thread.
@@ -42,7 +44,8 @@ pub const fn get_idle_countdowns() -> *mut u16 {
 /// Returns the variable that selects the countdowns of the running process.
 ///
 /// # Safety
-/// The process must have one thread. Each value that the caller stores must point to [`COUNTDOWN_COUNT`] writable countdowns.
+/// The process must have one thread. Each value that the caller stores must point to [`COUNTDOWN_COUNT`] writable countdowns,
+/// which are [`COUNTDOWN_STRIDE`] apart.
 pub unsafe fn install_handlers(handlers: Handlers) -> &'static AtomicPtr<u16> {
     STATE.handlers.set(Some(handlers));
     &COUNTDOWNS
@@ -97,7 +100,7 @@ fn count_point(index: usize, site: &'static Location<'static>, address: usize) {
 #[inline(always)]
 fn decrement_countdown(index: usize, site: &'static Location<'static>, address: usize) {
     // SAFETY: the contract of `install_handlers` holds, and `index` is below `COUNTDOWN_COUNT`.
-    let countdown = unsafe { &*COUNTDOWNS.load(Relaxed).add(index).cast::<Cell<u16>>() };
+    let countdown = unsafe { &*COUNTDOWNS.load(Relaxed).add(index * COUNTDOWN_STRIDE).cast::<Cell<u16>>() };
     let (count, has_expired) = countdown.get().overflowing_sub(1);
     countdown.set(count);
     if has_expired {
@@ -111,7 +114,7 @@ extern "C" fn handle_expiry(index: usize, site: &'static Location<'static>, addr
     let countdowns = COUNTDOWNS.load(Relaxed);
     if let Some(handlers) = STATE.handlers.get().filter(|_| countdowns != get_idle_countdowns()) {
         // SAFETY: as in `decrement_countdown`.
-        unsafe { countdowns.add(index).write(0) };
+        unsafe { countdowns.add(index * COUNTDOWN_STRIDE).write(0) };
         (handlers.handle_point)(index, site, address);
     }
 }

@@ -1,6 +1,6 @@
 //! As in std. Each acquisition is a [preemption point](reach_point), and each guard counts its lock as held.
 
-use super::held_locks::HeldLock;
+use crate::__relaysim::held_locks::HeldLock;
 use crate::core_facade::__relaysim::reach_point;
 use std::sync::{self as real, LockResult, PoisonError, TryLockError, TryLockResult};
 use std::{fmt, ops, ptr};
@@ -54,7 +54,10 @@ macro_rules! define_lock {
                     let result = match self.0.$try_acquire() {
                         Ok(guard) => Ok(guard),
                         Err(TryLockError::Poisoned(error)) => Err(error),
-                        Err(TryLockError::WouldBlock) => return Err(TryLockError::WouldBlock),
+                        Err(TryLockError::WouldBlock) => {
+                            crate::hint::spin_loop();
+                            return Err(TryLockError::WouldBlock);
+                        }
                     };
                     Ok(map_result(result, |guard| $guard(guard, HeldLock::new(address)))?)
                 }

@@ -1,6 +1,5 @@
 //! As in std. The simulator learns which waits are for a condition variable, and not for a lock.
 
-pub(crate) mod held_locks;
 mod lock;
 
 use crate::__relaysim::get_installed_backend;

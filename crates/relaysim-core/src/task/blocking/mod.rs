@@ -256,6 +256,7 @@ fn suspend_task(is_aborted: &mut bool) -> ResumeReason {
         executor.suspend_thread();
         thread
     });
+    let held_locks = with_world(|world| world.executor.take_held_locks());
     let mut reason = suspend_coroutine();
     while with_world(|world| world.executor.blocking.is_sampling) {
         worker::store_stack_sample();
@@ -266,6 +267,7 @@ fn suspend_task(is_aborted: &mut bool) -> ResumeReason {
             executor.blocking.suspensions.end_suspension(task);
             *is_aborted |= executor.resume_thread();
             executor.release_thread(thread);
+            executor.restore_held_locks(held_locks);
         });
     }
     reason

@@ -94,6 +94,54 @@ fn update_under_a_spin_lock_passes(sim: &mut Sim) {
     });
 }
 
+/// Adds two hosts whose tasks keep calling `use_lock` during faults.
+fn add_spinning_tasks<T: Default + Send + Sync + 'static>(sim: &mut Sim, use_lock: fn(&T)) {
+    for name in ["server-0", "server-1"] {
+        sim.add_host(name, move || async move {
+            for lock in vec![Arc::new(T::default()); 4] {
+                tokio::spawn(async move {
+                    loop {
+                        use_lock(&lock);
+                        sleep(20 * MILLISECOND).await;
+                    }
+                });
+            }
+            pending::<io::Result<()>>().await
+        });
+    }
+    sim.schedule_fault(Duration::ZERO, Fault::preempt("server-*", 50 * MILLISECOND, SECOND));
+    let fault_types = [FaultType::Restart, FaultType::Pause, FaultType::Suspend, FaultType::Preempt];
+    sim.generate_faults(FaultProfile::new("server-*").window(Duration::ZERO..=SECOND).only(fault_types));
+    sim.virtualize_std();
+    sim.add_client("client", async { io::Result::Ok(sleep(SECOND).await) });
+}
+
+#[relaysim::test]
+fn ticket_lock_passes(sim: &mut Sim) {
+    add_spinning_tasks(sim, |[next_ticket, served_ticket]: &[AtomicU64; 2]| {
+        let ticket = next_ticket.fetch_add(1, SeqCst);
+        while served_ticket.load(SeqCst) != ticket {}
+        served_ticket.fetch_add(1, SeqCst);
+    });
+}
+
+#[relaysim::test]
+fn yielding_spin_lock_passes(sim: &mut Sim) {
+    add_spinning_tasks(sim, |is_locked: &AtomicBool| {
+        while is_locked.swap(true, SeqCst) {
+            std::thread::yield_now();
+        }
+        is_locked.store(false, SeqCst);
+    });
+}
+
+#[relaysim::test]
+fn loop_of_try_lock_of_tokio_passes(sim: &mut Sim) {
+    add_spinning_tasks(sim, |counter: &tokio::sync::Mutex<AtomicU64>| {
+        increment_atomic(&std::iter::repeat_with(|| counter.try_lock()).flatten().next().unwrap());
+    });
+}
+
 #[relaysim::test]
 fn inverted_lock_order_fails_by_seed(sim: &mut Sim) {
     sim.add_host("server", || async {
@@ -287,6 +335,10 @@ fn run_of_busy_hosts_fails(sim: &mut Sim) {
         });
     }
     sim.schedule_fault(20 * MILLISECOND, Fault::preempt("server-1", 5 * MILLISECOND, 20 * MILLISECOND));
+    // A new process gets the countdowns of a dead one, which depends on the shards.
+    for index in 1..10 {
+        sim.schedule_fault(7 * index * MILLISECOND, Fault::restart(format!("server-{}", index % 3), 9 * MILLISECOND));
+    }
     add_checking_client(sim, || panic!("planted bug"));
 }
 
